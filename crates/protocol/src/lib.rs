@@ -1,0 +1,1 @@
+//! Types, canonical encoding, signatures, proofs and admission rules.
