@@ -1,0 +1,37 @@
+//! Subcommands. Each module exports `Arguments`, whose doc comment is the help text, and
+//! `run(Arguments, &GlobalOptions) -> CommandResult`.
+
+mod completions;
+
+use crate::failure::{Classify, CommandResult};
+use crate::options::GlobalOptions;
+
+macro_rules! define_commands {
+    ($($variant:ident => $module:ident,)*) => {
+        #[derive(clap::Subcommand)]
+        pub enum Command {
+            $($variant($module::Arguments),)*
+        }
+
+        impl Command {
+            pub fn run(self, options: &GlobalOptions) -> CommandResult {
+                match self {
+                    $(Self::$variant(arguments) => $module::run(arguments, options),)*
+                }
+            }
+        }
+    };
+}
+
+// In the order of `veract --help`.
+define_commands! {
+    Completions => completions,
+}
+
+/// Runs the asynchronous part of a command on a new multi-threaded runtime.
+pub fn block_on<T>(future: impl Future<Output = CommandResult<T>>) -> CommandResult<T> {
+    let runtime = tokio::runtime::Runtime::new().or_unavailable()?;
+    let result = runtime.block_on(future);
+    runtime.shutdown_background();
+    result
+}

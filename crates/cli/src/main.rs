@@ -1,0 +1,37 @@
+//! The `veract` binary. Each subcommand is one file in [`commands`].
+
+mod commands;
+mod failure;
+mod options;
+mod output;
+
+use std::process::ExitCode;
+
+use clap::Parser;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+const EXIT_CODES: &str = "Exit codes: 0 success, 1 a verification or check failed, \
+                          2 bad usage or input, 3 unavailable or outcome unknown.";
+
+/// Runs verifiable WebAssembly processes on machines that their users do not trust.
+#[derive(Parser)]
+#[command(name = "veract", version, after_help = EXIT_CODES)]
+struct Cli {
+    #[command(flatten)]
+    options: options::GlobalOptions,
+    #[command(subcommand)]
+    command: commands::Command,
+}
+
+fn main() -> ExitCode {
+    let Cli { options, command } = Cli::parse();
+    match command.run(&options) {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(failure) => {
+            options.output.print_failure(&failure);
+            ExitCode::from(failure.kind as u8)
+        }
+    }
+}
