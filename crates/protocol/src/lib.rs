@@ -1,1 +1,58 @@
 //! Types, canonical encoding, signatures, proofs and admission rules.
+//!
+//! This crate performs no I/O. Nodes, clients and verifiers all check data with it.
+
+pub mod admission;
+mod assignment;
+mod attestation;
+mod block;
+mod certificate;
+mod checkpoint;
+mod encoding;
+mod entry;
+mod error;
+mod execution;
+mod feed;
+mod genesis;
+mod hash;
+mod id;
+mod key;
+pub mod limits;
+mod log_page;
+pub mod merkle;
+mod message;
+mod proposal;
+mod record;
+mod registry;
+mod signed;
+#[cfg(feature = "testing")]
+pub mod testing;
+pub mod wire;
+
+pub use assignment::*;
+pub use attestation::*;
+pub use block::*;
+pub use bytes::Bytes;
+pub use certificate::*;
+pub use checkpoint::*;
+pub use encoding::{decode, encode, get_encoded_size};
+pub use entry::*;
+pub use error::*;
+pub use execution::*;
+pub use feed::*;
+pub use genesis::*;
+pub use hash::*;
+pub use id::*;
+pub use key::*;
+pub use log_page::*;
+pub use message::*;
+pub use proposal::*;
+pub use record::*;
+pub use registry::*;
+pub use signed::*;
+
+/// Version of every hashed, signed and transmitted format. The network id and all signatures cover it.
+pub const PROTOCOL_VERSION: u8 = 1;
+
+/// Version of the module rewrite, fuel schedule, guest ABI and state layout.
+pub const VM_VERSION: u8 = 1;

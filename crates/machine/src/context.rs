@@ -1,0 +1,123 @@
+//! What a machine receives from its host, and the effects that it returns.
+
+use std::sync::Arc;
+
+use veract_protocol::{
+    Error, LaneId, NodeId, NodeRole, Registry, Result, Timestamp,
+    wire::{Packet, Request, Response},
+};
+
+use crate::Instant;
+
+/// The authenticated other end of a connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Peer {
+    Node(NodeId),
+    /// An anonymous connection. The host never reuses the number.
+    Client(u64),
+    /// The operator of this node.
+    Operator,
+}
+
+impl Peer {
+    /// Returns the peer's node id if it is a node of `role`.
+    pub fn require_role(self, registry: &Registry, role: NodeRole) -> Result<NodeId> {
+        match self {
+            Self::Node(id) => registry.get_key(id, role).map(|_| id),
+            _ => Err(Error::Unauthorized(format!("sender is not a registered {role} node"))),
+        }
+    }
+}
+
+/// One machine of a peer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Address {
+    pub peer: Peer,
+    pub lane: LaneId,
+}
+
+impl Address {
+    pub fn for_node(node: NodeId, lane: LaneId) -> Self {
+        Self { peer: Peer::Node(node), lane }
+    }
+}
+
+/// The worker pool that runs a task. Tasks of one kind never wait for those of another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum TaskKind {
+    /// An fsync on the message path.
+    Sync,
+    /// A disk read, or the encoding of a large answer.
+    Read,
+    /// CPU work for which someone waits: execution, compilation, replay.
+    Compute,
+    /// Work for which nobody waits: sealing, snapshots, checkpoints.
+    Background,
+}
+
+pub enum Effect<C> {
+    /// Sends a packet, connecting if necessary. Delivery is not guaranteed.
+    Send(Address, Packet),
+    /// Sends one packet to this lane's machine on each node, encoding it once.
+    Broadcast(Vec<NodeId>, Packet),
+    /// Runs a task and passes its result to `Machine::handle_completion`.
+    Spawn(TaskKind, Box<dyn FnOnce() -> C + Send>),
+    /// Makes a registry current for the whole node, unless a later version already is.
+    PublishRegistry(Arc<Registry>),
+    /// Adds to the counter with this metric name.
+    Count(&'static str, u64),
+    /// Stops the node for this reason, without performing any later effect.
+    Halt(String),
+}
+
+/// The inputs and outputs of calls to a machine whose completion type is `C`.
+pub struct Context<C> {
+    /// For timeouts.
+    pub now: Instant,
+    /// The wall clock, which may jump in either direction.
+    pub wall_time: Timestamp,
+    pub registry: Arc<Registry>,
+    /// The host performs these in order.
+    pub effects: Vec<Effect<C>>,
+}
+
+impl<C> Context<C> {
+    pub fn new(now: Instant, wall_time: Timestamp, registry: Arc<Registry>) -> Self {
+        Self { now, wall_time, registry, effects: Vec::new() }
+    }
+
+    pub fn send(&mut self, to: Address, packet: Packet) {
+        self.effects.push(Effect::Send(to, packet));
+    }
+
+    pub fn broadcast(&mut self, nodes: Vec<NodeId>, packet: Packet) {
+        self.effects.push(Effect::Broadcast(nodes, packet));
+    }
+
+    pub fn send_request(&mut self, to: Address, id: u64, request: Request) {
+        self.send(to, Packet::Request { id, request: Box::new(request) });
+    }
+
+    pub fn send_response(&mut self, to: Address, id: u64, response: Result<Response>) {
+        self.send(to, Packet::Response { id, response: Box::new(response) });
+    }
+
+    pub fn spawn(&mut self, kind: TaskKind, task: impl FnOnce() -> C + Send + 'static) {
+        self.effects.push(Effect::Spawn(kind, Box::new(task)));
+    }
+
+    pub fn publish_registry(&mut self, registry: Arc<Registry>) {
+        if registry.version() > self.registry.version() {
+            self.registry = registry.clone();
+            self.effects.push(Effect::PublishRegistry(registry));
+        }
+    }
+
+    pub fn count(&mut self, name: &'static str, amount: u64) {
+        self.effects.push(Effect::Count(name, amount));
+    }
+
+    pub fn halt(&mut self, reason: impl ToString) {
+        self.effects.push(Effect::Halt(reason.to_string()));
+    }
+}

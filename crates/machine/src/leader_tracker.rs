@@ -1,0 +1,61 @@
+//! Finds the leader of a lane from its replicas' hints.
+
+use veract_protocol::{LaneId, MILLISECOND, NodeId, Registry};
+
+use crate::{Address, Instant, Peer};
+
+/// Time without an answer from the leader after which other replicas are asked as well.
+const SILENCE_TIMEOUT: u64 = 120 * MILLISECOND;
+
+/// Tracks the leader of one lane for a machine that sends to it periodically.
+///
+/// A silent leader stays a target, so that a slow answer does not also interrupt heartbeats.
+#[derive(Debug)]
+pub struct LeaderTracker {
+    lane: LaneId,
+    /// The last replica that named itself as leader.
+    leader: Option<NodeId>,
+    /// When the first unanswered packet went to `leader`.
+    unanswered_since: Option<Instant>,
+    next_probe: usize,
+}
+
+impl LeaderTracker {
+    pub fn new(lane: LaneId, seed: u64) -> Self {
+        Self { lane, leader: None, unanswered_since: None, next_probe: seed as u16 as usize }
+    }
+
+    pub fn get_leader(&self) -> Option<Address> {
+        self.leader.map(|leader| Address::for_node(leader, self.lane))
+    }
+
+    /// Returns where to send a packet that any replica answers with its status: the leader, and
+    /// while the leader is unknown or silent, one other replica in rotation.
+    pub fn select_targets(&mut self, registry: &Registry, now: Instant) -> Vec<Address> {
+        let mut targets = Vec::from_iter(self.leader);
+        if self.leader.is_none()
+            || now >= *self.unanswered_since.get_or_insert(now) + SILENCE_TIMEOUT
+        {
+            let replicas = registry.get_replicas(self.lane);
+            let others: Vec<_> = replicas.iter().filter(|id| Some(**id) != self.leader).collect();
+            self.next_probe += 1;
+            targets.extend(others.get(self.next_probe % others.len().max(1)).copied());
+        }
+        targets.into_iter().map(|node| Address::for_node(node, self.lane)).collect()
+    }
+
+    /// Records that the replica `from` names `leader`. Returns the address of a possible new leader,
+    /// to which the caller repeats its packet.
+    pub fn handle_hint(&mut self, from: NodeId, leader: Option<NodeId>) -> Option<Address> {
+        if leader == Some(from) {
+            (self.leader, self.unanswered_since) = (leader, None);
+        } else if self.leader == Some(from) {
+            self.leader = None;
+        }
+        leader.filter(|_| leader != self.leader).map(|node| Address::for_node(node, self.lane))
+    }
+
+    pub fn handle_disconnect(&mut self, peer: Peer) {
+        self.leader.take_if(|leader| peer == Peer::Node(*leader));
+    }
+}

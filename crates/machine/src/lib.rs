@@ -1,0 +1,92 @@
+//! The interface between protocol logic and its host.
+//!
+//! A node runs one [`Machine`] per lane. A machine performs no I/O and reads no clock: it takes
+//! inputs and a [`Context`], and leaves [`Effect`]s in the context. The node runtime and the
+//! simulator host the same machines.
+
+mod context;
+mod leader_tracker;
+mod registry_follower;
+
+pub use context::*;
+pub use leader_tracker::LeaderTracker;
+pub use registry_follower::{CONTROL_HEARTBEAT_INTERVAL, RegistryFollower};
+use veract_protocol::{LaneId, Registry, wire::Packet};
+
+/// Microseconds on a clock that never goes back, from an arbitrary origin.
+pub type Instant = u64;
+
+/// The part of a node that its machines share.
+pub trait Role: Send + Sync + 'static {
+    type Machine: Machine;
+
+    /// Returns the lanes whose machines must run under `registry`. The host calls it at start and
+    /// after each registry change. It also creates a machine when a packet arrives for another
+    /// existing lane. Machines run until the node stops.
+    fn list_lanes(&self, registry: &Registry) -> Vec<LaneId>;
+
+    /// Creates the machine for `lane`; it may block on the disk. `seed` differs on every start.
+    /// An error stops the node.
+    fn create_machine(
+        &self,
+        lane: LaneId,
+        registry: &Registry,
+        seed: u64,
+    ) -> veract_protocol::Result<Self::Machine>;
+}
+
+/// One lane's protocol logic on one node.
+///
+/// The host makes any number of `handle_*` calls and then calls [`Machine::flush`], so that batches
+/// grow with load. It also calls `flush` after creation, after a registry change, and when
+/// [`Machine::get_deadline`] has passed.
+pub trait Machine: Send + 'static {
+    /// A packet after [`Machine::prepare`].
+    type Input: Send + 'static;
+    /// The result of a task given to [`Context::spawn`].
+    type Completion: Send + 'static;
+
+    /// Does the work on a packet for `lane` that needs no machine state, such as signature checks.
+    /// The host runs it concurrently with the machine, and keeps the order of each connection's
+    /// packets for one lane. An error drops the packet.
+    fn prepare(
+        registry: &Registry,
+        lane: LaneId,
+        from: Address,
+        packet: Packet,
+    ) -> veract_protocol::Result<Self::Input>;
+
+    fn handle_input(
+        &mut self,
+        context: &mut Context<Self::Completion>,
+        from: Address,
+        input: Self::Input,
+    );
+
+    fn handle_completion(
+        &mut self,
+        context: &mut Context<Self::Completion>,
+        completion: Self::Completion,
+    );
+
+    /// Reports that a connection to `peer` closed or failed, so packets may have been lost.
+    fn handle_disconnect(&mut self, context: &mut Context<Self::Completion>, peer: Peer);
+
+    /// Sends what has accumulated and runs the timers that are due.
+    fn flush(&mut self, context: &mut Context<Self::Completion>);
+
+    /// Returns when `flush` is next due without any input. The host performs the pending effects
+    /// first, so a deadline in the past yields and continues.
+    fn get_deadline(&self) -> Option<Instant>;
+
+    fn get_status(&self) -> MachineStatus;
+}
+
+/// What a machine reports to health checks and metrics.
+#[derive(Clone, Debug, Default)]
+pub struct MachineStatus {
+    /// Why the machine cannot serve yet; `None` when it is ready.
+    pub unready_reason: Option<String>,
+    /// Current values by metric name.
+    pub gauges: Vec<(&'static str, u64)>,
+}

@@ -1,0 +1,76 @@
+//! The control lane's logic on schedulers and compute units.
+
+use std::sync::Arc;
+
+use veract_protocol::{LaneId, MILLISECOND, NodeRole, wire::Packet};
+
+use crate::{Address, Context, Instant, LeaderTracker, MachineStatus, Peer};
+
+/// Time between a node's heartbeats to the control lane's leader.
+pub const CONTROL_HEARTBEAT_INTERVAL: u64 = 250 * MILLISECOND;
+
+/// Sends heartbeats to the control lane's leader and publishes the registry updates that it returns.
+#[derive(Debug)]
+pub struct RegistryFollower {
+    tracker: LeaderTracker,
+    next_heartbeat: Instant,
+    has_caught_up: bool,
+}
+
+impl RegistryFollower {
+    pub fn new(seed: u64) -> Self {
+        Self {
+            tracker: LeaderTracker::new(LaneId::CONTROL, seed),
+            next_heartbeat: 0,
+            has_caught_up: false,
+        }
+    }
+
+    pub fn handle_packet<C>(&mut self, context: &mut Context<C>, from: Address, packet: Packet) {
+        let Ok(replica) = from.peer.require_role(&context.registry, NodeRole::Storage) else {
+            return;
+        };
+        match packet {
+            Packet::Status(status) => {
+                self.has_caught_up |= status.leader == Some(replica)
+                    && status.registry_version <= context.registry.version();
+                if let Some(leader) = self.tracker.handle_hint(replica, status.leader) {
+                    send_heartbeat(context, leader);
+                }
+            }
+            Packet::Registry(update) => match context.registry.apply_update(&update) {
+                Ok(registry) => context.publish_registry(Arc::new(registry)),
+                Err(error) => tracing::debug!(%replica, %error, "registry update was not applied"),
+            },
+            _ => {}
+        }
+    }
+
+    pub fn handle_disconnect(&mut self, peer: Peer) {
+        self.tracker.handle_disconnect(peer);
+    }
+
+    pub fn flush<C>(&mut self, context: &mut Context<C>) {
+        if context.now >= self.next_heartbeat {
+            self.next_heartbeat = context.now + CONTROL_HEARTBEAT_INTERVAL;
+            for target in self.tracker.select_targets(&context.registry, context.now) {
+                send_heartbeat(context, target);
+            }
+        }
+    }
+
+    pub fn get_deadline(&self) -> Option<Instant> {
+        Some(self.next_heartbeat)
+    }
+
+    pub fn get_status(&self) -> MachineStatus {
+        let unready_reason =
+            (!self.has_caught_up).then(|| "waiting for the current registry".to_owned());
+        MachineStatus { unready_reason, gauges: Vec::new() }
+    }
+}
+
+fn send_heartbeat<C>(context: &mut Context<C>, target: Address) {
+    let registry_version = context.registry.version();
+    context.send(target, Packet::Heartbeat { registry_version, epochs: Vec::new() });
+}

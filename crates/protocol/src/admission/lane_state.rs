@@ -1,0 +1,234 @@
+//! The admission rules that depend on a lane's log: block order, grants and fencing.
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use super::{Head, ShardSnapshot, ShardState};
+use crate::{
+    Block, BlockMetadata, Error, Grant, Hash, LaneId, Parameters, Proposal, Record, Registry,
+    Result, ShardId, ensure,
+};
+
+/// A grant that no later grant overlaps.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct ActiveGrant {
+    pub grant: Grant,
+    pub next_sequence: u64,
+}
+
+type Grants = BTreeMap<Hash, ActiveGrant>;
+
+#[derive(Debug)]
+enum RecordUndo {
+    /// The head that each entry of a proposal replaced.
+    Heads(Vec<Head>),
+    Grants(Grants),
+    Nothing,
+}
+
+/// What [`LaneState::revert_block`] needs to undo one block.
+#[derive(Debug)]
+pub struct BlockUndo {
+    previous: BlockMetadata,
+    records: Vec<RecordUndo>,
+}
+
+/// A [`LaneState`] in storable form.
+#[derive(Debug, BorshSerialize, BorshDeserialize)]
+pub struct LaneSnapshot {
+    metadata: BlockMetadata,
+    grants: Grants,
+    shards: Vec<Vec<ShardSnapshot>>,
+}
+
+/// What admission needs to know about one lane's log. It checks no signatures.
+#[derive(Clone, Debug)]
+pub struct LaneState {
+    parameters: Parameters,
+    metadata: BlockMetadata,
+    grants: Grants,
+    shards: Vec<ShardState>,
+}
+
+impl LaneState {
+    pub fn new(registry: &Registry, lane: LaneId) -> Self {
+        let parameters = *registry.parameters();
+        let metadata =
+            BlockMetadata { lane, height: 0, term: 0, time: 0, registry_version: 0, membership: 0 };
+        let shards = parameters.get_shards(lane).map(|_| ShardState::new(registry.network_id()));
+        Self { parameters, metadata, grants: Grants::new(), shards: shards.collect() }
+    }
+
+    /// The metadata of the last block, at height 0 for an empty lane.
+    pub fn metadata(&self) -> &BlockMetadata {
+        &self.metadata
+    }
+
+    /// The active grants by hash.
+    pub fn grants(&self) -> &BTreeMap<Hash, ActiveGrant> {
+        &self.grants
+    }
+
+    /// The shards in the order of [`Parameters::get_shards`].
+    pub fn shards(&self) -> &[ShardState] {
+        &self.shards
+    }
+
+    pub fn get_shard(&self, shard: ShardId) -> Result<&ShardState> {
+        let lane = self.metadata.lane;
+        let state = self.shards.get(self.parameters.get_shard_index(shard));
+        let state = state.filter(|_| self.parameters.get_lane(shard) == lane);
+        state.ok_or_else(|| Error::Malformed(format!("shard {shard} is not in lane {lane}")))
+    }
+
+    /// Checks and applies the next block. An error leaves the state unchanged.
+    pub fn apply_block(&mut self, block: &Block) -> Result<BlockUndo> {
+        let mut undo = self.begin_block(block.metadata)?;
+        match block.records.iter().try_for_each(|record| self.admit_record(record, &mut undo)) {
+            Ok(()) => Ok(undo),
+            Err(error) => {
+                self.revert_block(block, undo);
+                Err(error)
+            }
+        }
+    }
+
+    /// Starts the next block, to which [`LaneState::admit_record`] adds records.
+    pub fn begin_block(&mut self, metadata: BlockMetadata) -> Result<BlockUndo> {
+        let previous = self.metadata;
+        ensure!(
+            metadata.lane == previous.lane
+                && metadata.height == previous.height + 1
+                && metadata.time >= previous.time
+                && metadata.registry_version >= previous.registry_version,
+            Inadmissible,
+            "block {metadata:?} does not follow {previous:?}"
+        );
+        self.metadata = metadata;
+        Ok(BlockUndo { previous, records: Vec::new() })
+    }
+
+    /// Checks and applies `record`, whole or not at all.
+    pub fn admit_record(&mut self, record: &Record, undo: &mut BlockUndo) -> Result<()> {
+        undo.records.push(match record {
+            Record::Proposal(proposal) => RecordUndo::Heads(self.admit_proposal(proposal)?),
+            Record::Grant(grant) => RecordUndo::Grants(self.admit_grant(grant)?),
+            _ => RecordUndo::Nothing,
+        });
+        Ok(())
+    }
+
+    /// Undoes the last block.
+    pub fn revert_block(&mut self, block: &Block, undo: BlockUndo) {
+        for (record, record_undo) in block.records.iter().zip(undo.records).rev() {
+            match (record, record_undo) {
+                (Record::Proposal(proposal), RecordUndo::Heads(heads)) => {
+                    self.revert_proposal(proposal, heads)
+                }
+                (_, RecordUndo::Grants(grants)) => self.grants = grants,
+                _ => {}
+            }
+        }
+        self.metadata = undo.previous;
+    }
+
+    /// See [`ShardState::remove_expired`].
+    pub fn remove_expired(&mut self, certified_time: u64) {
+        self.shards.iter_mut().for_each(|shard| shard.remove_expired(certified_time));
+    }
+
+    pub fn export_snapshot(&self) -> LaneSnapshot {
+        let shards = self.shards.iter().map(ShardState::export_snapshot).collect();
+        LaneSnapshot { metadata: self.metadata, grants: self.grants.clone(), shards }
+    }
+
+    pub fn from_snapshot(registry: &Registry, snapshot: LaneSnapshot) -> Self {
+        let LaneSnapshot { metadata, grants, shards } = snapshot;
+        let mut state = Self { metadata, grants, ..Self::new(registry, metadata.lane) };
+        for (shard, parts) in state.shards.iter_mut().zip(shards) {
+            parts.into_iter().for_each(|part| shard.import_snapshot(part));
+        }
+        state
+    }
+
+    /// Ends every grant that overlaps `grant`, and returns the previous grants.
+    fn admit_grant(&mut self, grant: &Grant) -> Result<Grants> {
+        let BlockMetadata { lane, height, .. } = self.metadata;
+        ensure!(
+            grant.lane == lane
+                && grant.epoch == height
+                && grant.shards.is_sorted_by(|left, right| left < right),
+            Inadmissible,
+            "grant with epoch {} does not fit block {height} of lane {lane}",
+            grant.epoch
+        );
+        grant.shards.iter().try_for_each(|shard| self.get_shard(*shard).map(drop))?;
+        let previous = self.grants.clone();
+        self.grants.retain(|_, active| {
+            !active.grant.shards.iter().any(|shard| grant.shards.contains(shard))
+        });
+        self.grants
+            .insert(grant.compute_hash(), ActiveGrant { grant: grant.clone(), next_sequence: 0 });
+        Ok(previous)
+    }
+
+    fn admit_proposal(&mut self, proposal: &Proposal) -> Result<Vec<Head>> {
+        let (header, metadata) = (&proposal.header, self.metadata);
+        let active = self
+            .grants
+            .get_mut(&header.grant)
+            .filter(|active| active.grant.scheduler == header.scheduler);
+        let ActiveGrant { grant, next_sequence } = active.ok_or_else(|| {
+            Error::Unauthorized(format!(
+                "scheduler {} does not hold grant {}",
+                header.scheduler, header.grant
+            ))
+        })?;
+        ensure!(
+            header.sequence == *next_sequence,
+            Inadmissible,
+            "proposal sequence is {}, expected {next_sequence}",
+            header.sequence
+        );
+        ensure!(
+            header.registry_version >= metadata.registry_version,
+            Inadmissible,
+            "proposal registry version {} is below the lane's, {}",
+            header.registry_version,
+            metadata.registry_version
+        );
+        *next_sequence += 1;
+        let mut heads = Vec::with_capacity(proposal.entries.len());
+        let admission = proposal.entries.iter().try_for_each(|entry| {
+            let shard = entry.process().shard();
+            ensure!(
+                grant.shards.contains(&shard),
+                Unauthorized,
+                "grant does not cover shard {shard}"
+            );
+            heads.push(
+                self.shards[self.parameters.get_shard_index(shard)]
+                    .admit_entry(entry, metadata.time)?,
+            );
+            Ok(())
+        });
+        match admission {
+            Ok(()) => Ok(heads),
+            Err(error) => {
+                self.revert_proposal(proposal, heads);
+                Err(error)
+            }
+        }
+    }
+
+    fn revert_proposal(&mut self, proposal: &Proposal, heads: Vec<Head>) {
+        for (entry, head) in proposal.entries.iter().zip(heads).rev() {
+            self.shards[self.parameters.get_shard_index(entry.process().shard())]
+                .revert_entry(entry, head);
+        }
+        if let Some(active) = self.grants.get_mut(&proposal.header.grant) {
+            active.next_sequence = proposal.header.sequence;
+        }
+    }
+}

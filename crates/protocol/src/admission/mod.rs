@@ -1,0 +1,12 @@
+//! Admission rules. The scheduler, the lane's replicas and the auditor run this one implementation.
+//!
+//! [`verify_proposal`] holds the rules that need only the registry, and [`LaneState`] those that
+//! need the log.
+
+mod authorization;
+mod lane_state;
+mod shard_state;
+
+pub use authorization::*;
+pub use lane_state::*;
+pub use shard_state::*;

@@ -1,0 +1,230 @@
+//! The admission rules that depend on a shard's log: continuity, time and deduplication.
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use foldhash::HashMap;
+
+use crate::{
+    Error, Hash, HashedEntry, Message, MessageId, NetworkId, ProcessId, Result, SECOND, Slot,
+    Timestamp, compute_initial_log_hash, ensure,
+    limits::{MAX_TIMESTAMP_SKEW, MAX_TTL, check_limit},
+};
+
+/// Items in one [`ShardSnapshot`], which keeps its encoding near 2 MiB.
+const SNAPSHOT_PART_ITEMS: usize = 25_000;
+
+/// The end of one process's log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Head {
+    pub slot: Slot,
+    pub log_hash: Hash,
+    pub timestamp: Timestamp,
+    /// The `source_slot` of the last admitted timer.
+    pub timer_slot: Slot,
+    pub is_spawned: bool,
+}
+
+/// Part of a [`ShardState`] in transferable form.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum ShardSnapshot {
+    Heads(Vec<(ProcessId, Head)>),
+    Channels(Vec<(ProcessId, u64)>),
+    /// Each client message's slot and expiry time.
+    ClientMessages(Vec<(MessageId, (Slot, Timestamp))>),
+}
+
+/// What admission needs to know about one shard's log.
+#[derive(Clone, Debug)]
+pub struct ShardState {
+    network_id: NetworkId,
+    heads: HashMap<ProcessId, Head>,
+    /// The last admitted sequence number from each source process.
+    channels: HashMap<ProcessId, u64>,
+    /// Slot and expiry time of the client messages that have not expired.
+    client_messages: HashMap<MessageId, (Slot, Timestamp)>,
+    /// The keys of `client_messages` by expiry second.
+    expiry_queue: BTreeMap<u64, Vec<MessageId>>,
+}
+
+impl ShardState {
+    pub fn new(network_id: NetworkId) -> Self {
+        let (heads, channels, client_messages, expiry_queue) = Default::default();
+        Self { network_id, heads, channels, client_messages, expiry_queue }
+    }
+
+    /// Returns the head of `process`, at slot 0 if its log is empty.
+    pub fn get_head(&self, process: ProcessId) -> Head {
+        self.heads.get(&process).copied().unwrap_or_else(|| Head {
+            slot: 0,
+            log_hash: compute_initial_log_hash(self.network_id, process),
+            timestamp: 0,
+            timer_slot: 0,
+            is_spawned: false,
+        })
+    }
+
+    /// The processes with entries, in unspecified order.
+    pub fn heads(&self) -> impl ExactSizeIterator<Item = (&ProcessId, &Head)> {
+        self.heads.iter()
+    }
+
+    /// The number of heads, channels and client messages held.
+    pub fn item_count(&self) -> usize {
+        self.heads.len() + self.channels.len() + self.client_messages.len()
+    }
+
+    /// Returns the last admitted sequence number from `source`, or 0.
+    pub fn get_sequence(&self, source: ProcessId) -> u64 {
+        self.channels.get(&source).copied().unwrap_or(0)
+    }
+
+    /// Checks that `message` may take its target's next slot in every block whose time is within
+    /// `margin` of `time`, and returns the target's head.
+    pub fn check_message(
+        &self,
+        message: &Message,
+        message_id: MessageId,
+        time: Timestamp,
+        margin: u64,
+    ) -> Result<Head> {
+        let target = message.target();
+        let head = self.get_head(target);
+        match message {
+            Message::Client(message) => {
+                if let Some((slot, _)) = self.client_messages.get(&message_id) {
+                    return Err(Error::DuplicateMessage { slot: *slot });
+                }
+                let (expires_at, minimum) = (message.expires_at, time.saturating_add(margin));
+                if expires_at < minimum {
+                    return Err(Error::Expired { expires_at, minimum });
+                }
+                check_limit("time to expiry in microseconds", expires_at - time, MAX_TTL - margin)?;
+                match (message.body.spawn.is_some(), head.is_spawned) {
+                    (true, true) => return Err(Error::ProcessExists(target)),
+                    (false, false) => return Err(Error::UnknownProcess(target)),
+                    _ => {}
+                }
+            }
+            Message::Delivery(delivery) => {
+                let (source, sequence) = (delivery.source, delivery.sequence);
+                let expected = self.get_sequence(source) + 1;
+                ensure!(
+                    sequence == expected,
+                    Inadmissible,
+                    "delivery from {source} has sequence {sequence}, expected {expected}"
+                );
+            }
+            Message::Timer(timer) => ensure!(
+                timer.source_slot > head.timer_slot && timer.source_slot <= head.slot,
+                Inadmissible,
+                "timer of process {target} from slot {} is repeated or beyond the head",
+                timer.source_slot
+            ),
+        }
+        Ok(head)
+    }
+
+    /// Checks `entry` for a block with `block_time`, appends it, and returns the head that it replaced.
+    pub fn admit_entry(&mut self, entry: &HashedEntry, block_time: Timestamp) -> Result<Head> {
+        let head = self.check_message(&entry.message, entry.message_id(), block_time, 0)?;
+        let (process, slot, timestamp) = (entry.process(), entry.slot, entry.timestamp);
+        ensure!(
+            slot == head.slot + 1,
+            Inadmissible,
+            "process {process} has slot {slot} after slot {}",
+            head.slot
+        );
+        ensure!(
+            entry.previous == head.log_hash,
+            Inadmissible,
+            "hash chain of process {process} breaks before slot {slot}"
+        );
+        let minimum = match &entry.message {
+            Message::Timer(timer) => head.timestamp.max(timer.wake_time),
+            _ => head.timestamp,
+        };
+        ensure!(
+            timestamp >= minimum && timestamp.abs_diff(block_time) <= MAX_TIMESTAMP_SKEW,
+            Inadmissible,
+            "timestamp {timestamp} of process {process} slot {slot} is below {minimum} or too far from block time {block_time}"
+        );
+        self.append_entry(entry, head);
+        Ok(head)
+    }
+
+    /// Appends an `entry` built on `head`, which [`ShardState::check_message`] returned for its message.
+    pub fn append_entry(&mut self, entry: &HashedEntry, mut head: Head) {
+        match &entry.message {
+            Message::Client(message) => {
+                self.insert_client_message(entry.message_id(), (entry.slot, message.expires_at))
+            }
+            Message::Delivery(delivery) => {
+                _ = self.channels.insert(delivery.source, delivery.sequence)
+            }
+            Message::Timer(timer) => head.timer_slot = timer.source_slot,
+        }
+        head.is_spawned |= entry.message.spawn().is_some() && !entry.is_module_missing;
+        (head.slot, head.log_hash, head.timestamp) =
+            (entry.slot, entry.log_hash(), entry.timestamp);
+        self.heads.insert(entry.process(), head);
+    }
+
+    /// Undoes the admission of `entry`, the last one, which replaced `previous_head`.
+    pub fn revert_entry(&mut self, entry: &HashedEntry, previous_head: Head) {
+        match &entry.message {
+            Message::Client(_) => _ = self.client_messages.remove(&entry.message_id()),
+            Message::Delivery(delivery) => {
+                _ = self.channels.insert(delivery.source, delivery.sequence - 1)
+            }
+            Message::Timer(_) => {}
+        }
+        match previous_head.slot {
+            0 => self.heads.remove(&entry.process()),
+            _ => self.heads.insert(entry.process(), previous_head),
+        };
+    }
+
+    /// Forgets the client messages that no block after one with `certified_time` can admit.
+    pub fn remove_expired(&mut self, certified_time: Timestamp) {
+        while let Some(bucket) = self.expiry_queue.first_entry()
+            && *bucket.key() < certified_time / SECOND
+        {
+            for message_id in bucket.remove() {
+                self.client_messages.remove(&message_id);
+            }
+        }
+    }
+
+    /// Returns parts from which [`ShardState::import_snapshot`] rebuilds this state.
+    pub fn export_snapshot(&self) -> Vec<ShardSnapshot> {
+        fn split_map<K: Copy, V: Copy>(map: &HashMap<K, V>) -> impl Iterator<Item = Vec<(K, V)>> {
+            let mut items = map.iter().map(|(key, value)| (*key, *value));
+            let part_count = map.len().div_ceil(SNAPSHOT_PART_ITEMS);
+            (0..part_count).map(move |_| items.by_ref().take(SNAPSHOT_PART_ITEMS).collect())
+        }
+        (split_map(&self.heads).map(ShardSnapshot::Heads))
+            .chain(split_map(&self.channels).map(ShardSnapshot::Channels))
+            .chain(split_map(&self.client_messages).map(ShardSnapshot::ClientMessages))
+            .collect()
+    }
+
+    pub fn import_snapshot(&mut self, part: ShardSnapshot) {
+        match part {
+            ShardSnapshot::Heads(heads) => self.heads.extend(heads),
+            ShardSnapshot::Channels(channels) => self.channels.extend(channels),
+            ShardSnapshot::ClientMessages(messages) => {
+                messages.into_iter().for_each(|(id, value)| self.insert_client_message(id, value));
+            }
+        }
+    }
+
+    fn insert_client_message(
+        &mut self,
+        message_id: MessageId,
+        (slot, expires_at): (Slot, Timestamp),
+    ) {
+        self.client_messages.insert(message_id, (slot, expires_at));
+        self.expiry_queue.entry(expires_at / SECOND).or_default().push(message_id);
+    }
+}

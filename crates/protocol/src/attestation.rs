@@ -1,0 +1,75 @@
+//! Batches of outbox messages or results under one compute unit's signature.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{
+    Domain, Hash, Identity, Message, NodeId, NodeRole, Registry, Result, Signature, hash_value,
+    merkle::{self, Pruned},
+};
+
+/// A value that can be a leaf of an attested batch.
+pub trait Attestable {
+    fn compute_leaf(&self) -> Hash;
+}
+
+impl Attestable for Message {
+    fn compute_leaf(&self) -> Hash {
+        self.compute_id().into()
+    }
+}
+
+/// All or part of a batch that a compute unit signed.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Attested<T> {
+    pub signer: NodeId,
+    pub signature: Signature,
+    pub batch: Pruned<T>,
+}
+
+/// An attestation as the log stores it: each item is an index into a list of entries.
+pub type Evidence = Attested<u16>;
+
+/// Returns the digest that an attestation's signature covers.
+pub fn compute_attestation_digest(leaf_count: u16, root: Hash) -> Hash {
+    hash_value(Domain::Attestation, &(leaf_count, root))
+}
+
+impl<T> Attested<T> {
+    /// Signs 1 to `MAX_BATCH_ITEMS` `values`, whose leaf hashes are `leaves`.
+    pub fn sign_leaves(identity: &Identity, values: Vec<T>, leaves: &[Hash]) -> Self {
+        let batch = Pruned::from_values(values);
+        let digest = compute_attestation_digest(batch.leaf_count, merkle::compute_root(leaves));
+        Self { signer: identity.node_id, signature: identity.sign(digest), batch }
+    }
+
+    /// Checks that the signer is a compute unit that signed `root`. Committees are not checked.
+    pub fn verify_root(&self, registry: &Registry, root: Hash) -> Result<()> {
+        let digest = compute_attestation_digest(self.batch.leaf_count, root);
+        let key = registry.get_key(self.signer, NodeRole::Compute)?;
+        key.verify(registry.network_id(), digest, &self.signature)
+    }
+
+    /// See [`Pruned::filter_map`].
+    pub fn filter_map<U>(
+        &self,
+        get_leaf: impl Fn(&T) -> Hash,
+        convert: impl FnMut(&T) -> Option<U>,
+    ) -> Option<Attested<U>> {
+        let batch = self.batch.filter_map(get_leaf, convert)?;
+        Some(Attested { signer: self.signer, signature: self.signature, batch })
+    }
+}
+
+impl<T: Attestable> Attested<T> {
+    pub fn sign(identity: &Identity, values: Vec<T>) -> Self {
+        let leaves: Vec<_> = values.iter().map(T::compute_leaf).collect();
+        Self::sign_leaves(identity, values, &leaves)
+    }
+
+    /// Checks the signature and returns each item's leaf hash. Committees are not checked.
+    pub fn verify(&self, registry: &Registry) -> Result<Vec<Hash>> {
+        let leaves: Vec<_> = self.batch.values().map(T::compute_leaf).collect();
+        self.verify_root(registry, self.batch.compute_root(&leaves)?)?;
+        Ok(leaves)
+    }
+}

@@ -1,0 +1,163 @@
+//! Blocks: the unit of replication in a lane.
+
+use std::{collections::BTreeMap, ops::Deref};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+
+use crate::{
+    Assignment, Domain, Hash, HashedEntry, Height, LaneId, LaneProof, Proposal, Record,
+    RecordProof, RegistryVersion, Result, ShardId, Timestamp, decode, encode, hash_value,
+    limits::{MAX_BATCH_ITEMS, check_limit},
+    merkle::Tree,
+};
+
+/// The fields that a block and its header share.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct BlockMetadata {
+    pub lane: LaneId,
+    pub height: Height,
+    pub term: u64,
+    /// Never decreases within a lane.
+    pub time: Timestamp,
+    /// The lowest registry version that a proposal in this block may name. Never decreases.
+    pub registry_version: RegistryVersion,
+    /// Index of the lane's replica set in the registry.
+    pub membership: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Block {
+    pub metadata: BlockMetadata,
+    pub records: Vec<Record>,
+}
+
+impl Block {
+    /// The proposals, each with its record index.
+    pub fn proposals(&self) -> impl Iterator<Item = (u16, &Proposal)> {
+        (0..=u16::MAX).zip(&self.records).filter_map(|(index, record)| match record {
+            Record::Proposal(proposal) => Some((index, proposal)),
+            _ => None,
+        })
+    }
+
+    pub fn entries(&self) -> impl Iterator<Item = &HashedEntry> {
+        self.proposals().flat_map(|(_, proposal)| &proposal.entries)
+    }
+}
+
+/// Commits to a block. Its hash is leaf `height - 1` of the lane's tree.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct BlockHeader {
+    pub metadata: BlockMetadata,
+    pub records_root: Hash,
+    /// One digest for each shard with entries, so that a subscriber detects an omission.
+    pub shard_digests: Vec<(ShardId, Hash)>,
+}
+
+impl BlockHeader {
+    pub fn compute_hash(&self) -> Hash {
+        hash_value(Domain::Block, self)
+    }
+}
+
+/// Returns, in ascending shard order, the hash of each shard's list of log hashes.
+pub(crate) fn compute_shard_digests<'a>(
+    entries: impl IntoIterator<Item = &'a HashedEntry>,
+) -> Vec<(ShardId, Hash)> {
+    let mut shards = BTreeMap::<ShardId, Vec<Hash>>::new();
+    for entry in entries {
+        shards.entry(entry.process().shard()).or_default().push(entry.log_hash());
+    }
+    shards
+        .into_iter()
+        .map(|(shard, hashes)| (shard, hash_value(Domain::ShardDigest, &hashes)))
+        .collect()
+}
+
+/// A block with its encoding, header and hash.
+#[derive(Debug)]
+pub struct HashedBlock {
+    block: Block,
+    bytes: Bytes,
+    header: BlockHeader,
+    hash: Hash,
+    record_tree: Tree,
+}
+
+impl HashedBlock {
+    pub fn new(block: Block) -> Self {
+        let bytes = encode(&block).into();
+        Self::from_parts(block, bytes)
+    }
+
+    pub fn decode(bytes: Bytes) -> Result<Self> {
+        let block: Block = decode(&bytes)?;
+        check_limit("record count", block.records.len(), MAX_BATCH_ITEMS)?;
+        Ok(Self::from_parts(block, bytes))
+    }
+
+    fn from_parts(block: Block, bytes: Bytes) -> Self {
+        let record_tree = Tree::new(block.records.iter().map(Record::compute_hash).collect());
+        let header = BlockHeader {
+            metadata: block.metadata,
+            records_root: record_tree.root(),
+            shard_digests: compute_shard_digests(block.entries()),
+        };
+        Self { hash: header.compute_hash(), block, bytes, header, record_tree }
+    }
+
+    pub fn bytes(&self) -> &Bytes {
+        &self.bytes
+    }
+
+    pub fn header(&self) -> &BlockHeader {
+        &self.header
+    }
+
+    pub fn hash(&self) -> Hash {
+        self.hash
+    }
+
+    pub fn height(&self) -> Height {
+        self.block.metadata.height
+    }
+
+    /// Returns the assignment of the first entry that matches; `lane_proof` proves this block alone.
+    pub fn prove_entry(
+        &self,
+        is_match: impl Fn(&HashedEntry) -> bool,
+        lane_proof: LaneProof,
+    ) -> Option<Assignment> {
+        let (record_index, proposal, entry_index) =
+            self.proposals().find_map(|(index, proposal)| {
+                Some((index, proposal, proposal.entries.iter().position(&is_match)? as u16))
+            })?;
+        let slice = proposal.build_slice(
+            &proposal.build_tree(),
+            proposal.compute_evidence_hash(),
+            &[entry_index],
+        );
+        Some(Assignment { slice, proof: self.prove_record(record_index, lane_proof) })
+    }
+
+    /// Extends `lane_proof`, which proves this block alone, to the record at `record_index`.
+    pub fn prove_record(&self, record_index: u16, lane_proof: LaneProof) -> RecordProof {
+        let record = self.record_tree.prune(vec![(record_index, ())]);
+        RecordProof {
+            record_count: record.leaf_count,
+            record_index,
+            record_path: record.proof,
+            header: self.header.clone(),
+            lane_proof,
+        }
+    }
+}
+
+impl Deref for HashedBlock {
+    type Target = Block;
+
+    fn deref(&self) -> &Block {
+        &self.block
+    }
+}

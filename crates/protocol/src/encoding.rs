@@ -1,0 +1,74 @@
+//! The canonical encoding (Borsh) and the hexadecimal text form of fixed-size values.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{Error, Result};
+
+/// Returns the canonical encoding of `value`.
+pub fn encode<T: BorshSerialize + ?Sized>(value: &T) -> Vec<u8> {
+    let mut bytes = Vec::with_capacity(get_encoded_size(value));
+    value.serialize(&mut bytes).expect("writing to a vector cannot fail");
+    bytes
+}
+
+/// Returns the length of the canonical encoding of `value`.
+pub fn get_encoded_size<T: BorshSerialize + ?Sized>(value: &T) -> usize {
+    borsh::object_length(value).expect("collection lengths fit in 32 bits")
+}
+
+/// Decodes exactly one value; trailing bytes are an error.
+pub fn decode<T: BorshDeserialize>(bytes: &[u8]) -> Result<T> {
+    borsh::from_slice(bytes).map_err(|error| Error::Malformed(error.to_string()))
+}
+
+/// Defines a byte array type whose text and serde form is lowercase hexadecimal.
+macro_rules! define_byte_array {
+    ($(#[$attribute:meta])* $name:ident, $length:literal, $description:literal) => {
+        $(#[$attribute])*
+        #[derive(
+            Clone, Copy, PartialEq, Eq, PartialOrd, Ord, std::hash::Hash,
+            borsh::BorshSerialize, borsh::BorshDeserialize,
+        )]
+        pub struct $name(pub [u8; $length]);
+
+        impl std::fmt::Display for $name {
+            fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+                formatter.pad(&hex::encode(self.0))
+            }
+        }
+
+        impl std::fmt::Debug for $name {
+            fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+                std::fmt::Display::fmt(self, formatter)
+            }
+        }
+
+        impl std::str::FromStr for $name {
+            type Err = crate::Error;
+
+            fn from_str(text: &str) -> crate::Result<Self> {
+                let mut bytes = [0; $length];
+                hex::decode_to_slice(text.trim(), &mut bytes).map_err(|error| {
+                    crate::Error::Malformed(format!(
+                        "{} must be {} hexadecimal digits: {error}", $description, 2 * $length
+                    ))
+                })?;
+                Ok(Self(bytes))
+            }
+        }
+
+        impl serde::Serialize for $name {
+            fn serialize<S: serde::Serializer>(&self, serializer: S) -> std::result::Result<S::Ok, S::Error> {
+                serializer.collect_str(self)
+            }
+        }
+
+        impl<'de> serde::Deserialize<'de> for $name {
+            fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> std::result::Result<Self, D::Error> {
+                let text = <String as serde::Deserialize>::deserialize(deserializer)?;
+                text.parse().map_err(serde::de::Error::custom)
+            }
+        }
+    };
+}
+pub(crate) use define_byte_array;

@@ -1,0 +1,86 @@
+//! Log entries and the per-process hash chain.
+
+use std::{io, ops::Deref};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{Domain, Hash, Message, MessageId, NetworkId, ProcessId, Slot, Timestamp, hash_value};
+
+/// Returns the log hash of `process` at slot 0.
+pub fn compute_initial_log_hash(network_id: NetworkId, process: ProcessId) -> Hash {
+    hash_value(Domain::LogStart, &(network_id, process))
+}
+
+/// A message bound to a slot of its target.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Entry {
+    /// The log hash at `slot - 1`.
+    pub previous: Hash,
+    pub slot: Slot,
+    pub timestamp: Timestamp,
+    /// Set on a guest's spawn of a module that the proposal's registry version lacks. That spawn
+    /// fails on every replay, even after the module is uploaded.
+    pub is_module_missing: bool,
+    pub message: Message,
+}
+
+impl Entry {
+    pub fn process(&self) -> ProcessId {
+        self.message.target()
+    }
+}
+
+/// An entry with its hashes. It is encoded as the entry alone; decoding recomputes the hashes.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct HashedEntry {
+    entry: Entry,
+    message_id: MessageId,
+    log_hash: Hash,
+}
+
+impl HashedEntry {
+    pub fn new(entry: Entry) -> Self {
+        let message_id = entry.message.compute_id();
+        Self::with_message_id(entry, message_id)
+    }
+
+    /// Like [`HashedEntry::new`], for a caller that has computed `message_id` itself.
+    pub fn with_message_id(entry: Entry, message_id: MessageId) -> Self {
+        let link =
+            (&entry.previous, entry.slot, entry.timestamp, entry.is_module_missing, message_id);
+        Self { log_hash: hash_value(Domain::LogLink, &link), message_id, entry }
+    }
+
+    pub fn message_id(&self) -> MessageId {
+        self.message_id
+    }
+
+    /// The log hash at this slot. It is also the entry's leaf in its proposal.
+    pub fn log_hash(&self) -> Hash {
+        self.log_hash
+    }
+
+    pub fn into_entry(self) -> Entry {
+        self.entry
+    }
+}
+
+impl Deref for HashedEntry {
+    type Target = Entry;
+
+    fn deref(&self) -> &Entry {
+        &self.entry
+    }
+}
+
+impl BorshSerialize for HashedEntry {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        self.entry.serialize(writer)
+    }
+}
+
+impl BorshDeserialize for HashedEntry {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        Entry::deserialize_reader(reader).map(Self::new)
+    }
+}

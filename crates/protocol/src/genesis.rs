@@ -1,0 +1,159 @@
+//! The genesis file: the root of trust of one network.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Domain, LaneId, NetworkId, PublicKey, Result, ShardId, ensure, hash_value, limits::check_limit,
+};
+
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+)]
+#[serde(rename_all = "snake_case")]
+pub enum NodeRole {
+    Scheduler,
+    Compute,
+    Storage,
+}
+
+impl std::fmt::Display for NodeRole {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self::Serialize::serialize(self, formatter)
+    }
+}
+
+/// A node as its operator registers it.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NodeDescriptor {
+    pub name: String,
+    pub role: NodeRole,
+    pub public_key: PublicKey,
+    /// `host:port` of the TLS listener.
+    pub address: String,
+    pub http_url: String,
+}
+
+impl NodeDescriptor {
+    pub(crate) fn validate(&self) -> Result<()> {
+        for (field, text) in
+            [("name", &self.name), ("address", &self.address), ("http_url", &self.http_url)]
+        {
+            check_limit(&format!("length of node {field}"), text.len(), 300)?;
+            ensure!(
+                !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_graphic()),
+                Malformed,
+                "node {field} {text:?} must be printable ASCII without spaces"
+            );
+        }
+        self.public_key.validate()
+    }
+}
+
+/// Settings that are fixed for the life of a network.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+#[serde(deny_unknown_fields, default)]
+pub struct Parameters {
+    pub lane_count: u16,
+    /// A multiple of `lane_count`.
+    pub shard_count: u16,
+    /// Replicas per lane. `None` replicates every lane on every storage node.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub replication_factor: Option<u16>,
+    pub committee_size: u8,
+    pub committee_threshold: u8,
+    /// A checkpoint falls when a process has used this many slots since its last one.
+    pub checkpoint_slots: u64,
+    /// A checkpoint also falls when a process has used this much fuel since its last one.
+    pub checkpoint_fuel: u64,
+}
+
+impl Default for Parameters {
+    fn default() -> Self {
+        Self {
+            lane_count: 4,
+            shard_count: 20,
+            replication_factor: None,
+            committee_size: 3,
+            committee_threshold: 2,
+            checkpoint_slots: 20_000,
+            checkpoint_fuel: 2_000_000_000,
+        }
+    }
+}
+
+impl Parameters {
+    pub fn get_lane(&self, shard: ShardId) -> LaneId {
+        LaneId(shard.0 % self.lane_count)
+    }
+
+    /// Returns the position of `shard` in [`Parameters::get_shards`] of its lane.
+    pub fn get_shard_index(&self, shard: ShardId) -> usize {
+        usize::from(shard.0 / self.lane_count)
+    }
+
+    /// Returns the shards of `lane` in ascending order; none for the control lane.
+    pub fn get_shards(&self, lane: LaneId) -> impl Iterator<Item = ShardId> + use<> {
+        (lane.0..self.shard_count).step_by(self.lane_count.into()).map(ShardId)
+    }
+
+    /// The lanes that hold processes.
+    pub fn lanes(&self) -> impl Iterator<Item = LaneId> + use<> {
+        (0..self.lane_count).map(LaneId)
+    }
+
+    pub(crate) fn validate(&self) -> Result<()> {
+        let Self { lane_count, shard_count, committee_size, committee_threshold, .. } = *self;
+        check_limit("lane_count", lane_count, 1_024)?;
+        check_limit("committee_size", committee_size, 7)?;
+        ensure!(
+            lane_count > 0 && shard_count > 0 && shard_count.is_multiple_of(lane_count),
+            Malformed,
+            "shard_count {shard_count} must be a positive multiple of lane_count {lane_count}"
+        );
+        ensure!(
+            committee_threshold > committee_size / 2 && committee_threshold <= committee_size,
+            Malformed,
+            "committee_threshold {committee_threshold} must be a majority of committee_size {committee_size}"
+        );
+        ensure!(
+            self.checkpoint_slots > 0
+                && self.checkpoint_fuel > 0
+                && self.replication_factor != Some(0),
+            Malformed,
+            "checkpoint_slots, checkpoint_fuel and replication_factor must be positive"
+        );
+        Ok(())
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Genesis {
+    /// Equals [`crate::PROTOCOL_VERSION`].
+    pub version: u8,
+    pub administrator: PublicKey,
+    pub parameters: Parameters,
+    /// A node's index in this list is its id.
+    pub nodes: Vec<NodeDescriptor>,
+}
+
+impl Genesis {
+    pub fn compute_network_id(&self) -> NetworkId {
+        NetworkId(hash_value(Domain::Genesis, self).0)
+    }
+}

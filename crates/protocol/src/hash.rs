@@ -1,0 +1,73 @@
+//! Domain-separated SHA-256.
+
+use std::io;
+
+use borsh::BorshSerialize;
+use sha2::{Digest, Sha256};
+
+use crate::encoding::define_byte_array;
+
+define_byte_array!(
+    /// A SHA-256 digest.
+    Hash, 32, "a hash"
+);
+
+impl Hash {
+    /// The root of an empty tree. No known input hashes to it.
+    pub const ZERO: Self = Self([0; 32]);
+}
+
+/// The first byte of every hashed input. A digest of one kind is never accepted as another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[repr(u8)]
+pub enum Domain {
+    Genesis = 0,
+    MerkleNode = 1,
+    Object = 2,
+    ProcessId = 3,
+    ClientMessage = 4,
+    Delivery = 5,
+    Timer = 6,
+    LogStart = 7,
+    LogLink = 8,
+    Proposal = 9,
+    ProposalRecord = 10,
+    Evidence = 11,
+    Record = 12,
+    ShardDigest = 13,
+    Block = 14,
+    Vote = 15,
+    Attestation = 16,
+    ExecutionResult = 17,
+    StateAnswer = 18,
+    DryRun = 19,
+    Checkpoint = 20,
+    Cursor = 21,
+    AdministratorCommand = 22,
+}
+
+struct HashWriter(Sha256);
+
+impl io::Write for HashWriter {
+    #[inline]
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.0.update(bytes);
+        Ok(bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+/// Returns `SHA-256(domain || encode(value))`.
+pub fn hash_value<T: BorshSerialize + ?Sized>(domain: Domain, value: &T) -> Hash {
+    let mut writer = HashWriter(Sha256::new_with_prefix([domain as u8]));
+    value.serialize(&mut writer).expect("writing to a hasher cannot fail");
+    Hash(writer.0.finalize().into())
+}
+
+/// Returns the content address of a module, fraud proof, query or state object.
+pub fn hash_object(bytes: &[u8]) -> Hash {
+    Hash(Sha256::new_with_prefix([Domain::Object as u8]).chain_update(bytes).finalize().into())
+}

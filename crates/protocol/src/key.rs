@@ -1,0 +1,141 @@
+//! Ed25519 keys and signatures under the ZIP-215 rules.
+
+use std::sync::LazyLock;
+
+use curve25519_dalek::constants::EIGHT_TORSION;
+use ed25519_zebra::{SigningKey, batch};
+
+use crate::{
+    Error, Hash, NetworkId, NodeId, PROTOCOL_VERSION, Result, encoding::define_byte_array, ensure,
+};
+
+define_byte_array!(
+    /// An Ed25519 public key.
+    PublicKey, 32, "a public key"
+);
+define_byte_array!(
+    /// An Ed25519 signature.
+    Signature, 64, "a signature"
+);
+
+impl PublicKey {
+    /// Refuses a key of small order, for which anyone can sign, and a non-canonical encoding.
+    pub fn validate(&self) -> Result<()> {
+        fn get_y_coordinate(mut point: [u8; 32]) -> [u8; 32] {
+            point[31] &= 0x7f;
+            point
+        }
+        static SMALL_ORDER: LazyLock<[[u8; 32]; 8]> =
+            LazyLock::new(|| EIGHT_TORSION.map(|point| get_y_coordinate(point.compress().0)));
+
+        let y = get_y_coordinate(self.0);
+        let is_reduced = y[0] < 0xed || y[1..31] != [0xff; 30] || y[31] != 0x7f;
+        ensure!(
+            is_reduced && !SMALL_ORDER.contains(&y),
+            InvalidSignature,
+            "public key {self} has small order or a non-canonical encoding"
+        );
+        Ok(())
+    }
+
+    /// Verifies one signature over a domain-tagged `digest`.
+    pub fn verify(&self, network_id: NetworkId, digest: Hash, signature: &Signature) -> Result<()> {
+        let mut batch = SignatureBatch::new(network_id);
+        batch.push(*self, digest, *signature);
+        batch.verify()
+    }
+}
+
+/// An Ed25519 private key. Its `Debug` form shows only the public key.
+#[derive(Clone)]
+pub struct SecretKey(SigningKey);
+
+impl SecretKey {
+    pub fn generate() -> Self {
+        Self::from_seed(rand::random())
+    }
+
+    pub fn from_seed(seed: [u8; 32]) -> Self {
+        Self(SigningKey::from_bytes(&seed))
+    }
+
+    pub fn to_seed(&self) -> [u8; 32] {
+        self.0.to_bytes()
+    }
+
+    pub fn public_key(&self) -> PublicKey {
+        PublicKey(self.0.verification_key().into())
+    }
+
+    /// Signs a domain-tagged `digest` for one network.
+    pub fn sign(&self, network_id: NetworkId, digest: Hash) -> Signature {
+        Signature(self.0.sign(&build_signed_bytes(network_id, digest)).to_bytes())
+    }
+}
+
+impl std::fmt::Debug for SecretKey {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "SecretKey(public key {})", self.public_key())
+    }
+}
+
+/// Returns the bytes that Ed25519 signs: `"veract" || version || network id || digest`.
+pub fn build_signed_bytes(network_id: NetworkId, digest: Hash) -> Vec<u8> {
+    [b"veract".as_slice(), &[PROTOCOL_VERSION], &network_id.0, &digest.0].concat()
+}
+
+/// A node's registry index and key.
+#[derive(Clone, Debug)]
+pub struct Identity {
+    pub network_id: NetworkId,
+    pub node_id: NodeId,
+    pub secret_key: SecretKey,
+}
+
+impl Identity {
+    pub fn sign(&self, digest: Hash) -> Signature {
+        self.secret_key.sign(self.network_id, digest)
+    }
+}
+
+/// Signatures to verify together. Nothing is checked before [`SignatureBatch::verify`].
+#[must_use]
+pub struct SignatureBatch {
+    network_id: NetworkId,
+    items: Vec<(PublicKey, Hash, Signature)>,
+}
+
+impl SignatureBatch {
+    pub fn new(network_id: NetworkId) -> Self {
+        Self { network_id, items: Vec::new() }
+    }
+
+    pub fn push(&mut self, key: PublicKey, digest: Hash, signature: Signature) {
+        self.items.push((key, digest, signature));
+    }
+
+    /// Succeeds if every signature is valid; otherwise names the key of an invalid one.
+    pub fn verify(mut self) -> Result<()> {
+        self.items.sort_unstable();
+        self.items.dedup();
+        self.items.iter().try_for_each(|(key, ..)| key.validate())?;
+        let build_item = |(key, digest, signature): &(PublicKey, Hash, Signature)| {
+            let signed_bytes = build_signed_bytes(self.network_id, *digest);
+            batch::Item::from((key.0.into(), signature.0.into(), &signed_bytes))
+        };
+        if self.items.len() > 1 {
+            let mut verifier = batch::Verifier::new();
+            self.items.iter().for_each(|item| verifier.queue(build_item(item)));
+            if verifier.verify(rand::rng()).is_ok() {
+                return Ok(());
+            }
+        }
+        match self.items.iter().find(|item| build_item(item).verify_single().is_err()) {
+            None => Ok(()),
+            Some((key, ..)) => Err(Error::InvalidSignature(format!(
+                "key {key} did not sign this content for network {}",
+                self.network_id
+            ))),
+        }
+    }
+}

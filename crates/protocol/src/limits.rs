@@ -1,0 +1,37 @@
+//! Limits that are part of the protocol.
+
+use crate::{Error, Result, SECOND};
+
+pub const MAX_PAYLOAD_BYTES: usize = 1 << 20;
+pub const MAX_OUTPUT_BYTES: usize = 1 << 20;
+pub const MAX_MODULE_BYTES: usize = 8 << 20;
+/// 1 GiB in WebAssembly pages of 64 KiB.
+pub const MAX_MEMORY_PAGES: u32 = 16_384;
+pub const MAX_FUEL_PER_MESSAGE: u64 = 20_000_000_000;
+/// Sends and spawns in one call of a guest's handler.
+pub const MAX_SENDS_PER_MESSAGE: usize = 4_096;
+/// Total payload bytes sent in one call of a guest's handler.
+pub const MAX_OUTBOX_BYTES: usize = 16 << 20;
+/// Leaves under one signature, records in one block, or items in one request.
+pub const MAX_BATCH_ITEMS: usize = 4_096;
+/// Size at which senders close a batch. The last item may exceed it.
+pub const TARGET_BATCH_BYTES: usize = 2 << 20;
+pub const MAX_PROPOSAL_BYTES: usize = 12 << 20;
+/// A module or published fraud proof.
+pub const MAX_BLOB_BYTES: usize = 24 << 20;
+pub const MAX_FRAME_BYTES: usize = 32 << 20;
+/// Largest distance between an entry's timestamp and the time of its block.
+pub const MAX_TIMESTAMP_SKEW: u64 = 2 * SECOND;
+/// Longest time from a block to the expiry of a client message in it.
+pub const MAX_TTL: u64 = 600 * SECOND;
+/// The validity period that clients give a message unless told otherwise.
+pub const DEFAULT_TTL: u64 = 60 * SECOND;
+
+/// Refuses `value` if it is above `limit`; `name` describes the quantity in the error.
+pub fn check_limit<T: PartialOrd + TryInto<u64>>(name: &str, value: T, limit: T) -> Result<()> {
+    if value <= limit {
+        return Ok(());
+    }
+    let [value, limit] = [value, limit].map(|number| number.try_into().unwrap_or(u64::MAX));
+    Err(Error::LimitExceeded { name: name.to_owned(), value, limit })
+}

@@ -1,0 +1,227 @@
+//! Merkle trees with the shape of RFC 9162, and proofs for any set of leaves.
+//!
+//! Leaves are domain-tagged digests, so they are not hashed again. A proof lists, from left to
+//! right, the roots of the largest subtrees that contain no proven leaf.
+
+use std::{convert::Infallible, ops::Range};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{Domain, Error, Hash, Result, ensure, hash_value};
+
+pub fn hash_node(left: &Hash, right: &Hash) -> Hash {
+    hash_value(Domain::MerkleNode, &(left, right))
+}
+
+/// Returns the first leaf of the right subtree. `range` has at least two leaves.
+fn find_split(range: &Range<u64>) -> u64 {
+    range.start + (1 << (range.end - range.start - 1).ilog2())
+}
+
+pub fn compute_root(leaves: &[Hash]) -> Hash {
+    match leaves {
+        [] => Hash::ZERO,
+        [leaf] => *leaf,
+        _ => {
+            let (left, right) = leaves.split_at(find_split(&(0..leaves.len() as u64)) as usize);
+            hash_node(&compute_root(left), &compute_root(right))
+        }
+    }
+}
+
+/// A stored append-only tree, from which roots and proofs of any earlier size are computed.
+pub trait NodeSource {
+    type Error;
+
+    /// Returns the root of the complete subtree over leaves `index << level .. (index + 1) << level`.
+    fn get_node(&self, level: u32, index: u64) -> Result<Hash, Self::Error>;
+
+    /// Returns the root over `range`, which is a prefix of the leaves or a subtree of one.
+    fn get_range_root(&self, range: Range<u64>) -> Result<Hash, Self::Error> {
+        let length = range.end - range.start;
+        if length == 0 {
+            return Ok(Hash::ZERO);
+        }
+        if length.is_power_of_two() {
+            return self.get_node(length.ilog2(), range.start / length);
+        }
+        let split = find_split(&range);
+        let left = self.get_range_root(range.start..split)?;
+        Ok(hash_node(&left, &self.get_range_root(split..range.end)?))
+    }
+
+    /// Proves the ascending leaf `indexes` in the tree over the first `leaf_count` leaves.
+    fn prove_leaves(&self, leaf_count: u64, indexes: &[u64]) -> Result<Vec<Hash>, Self::Error> {
+        let mut proof = Vec::new();
+        let mut stack = vec![(0..leaf_count, indexes)];
+        while let Some((range, indexes)) = stack.pop() {
+            if indexes.is_empty() {
+                proof.push(self.get_range_root(range)?);
+            } else if (indexes.len() as u64) < range.end - range.start {
+                let split = find_split(&range);
+                let (left, right) =
+                    indexes.split_at(indexes.partition_point(|index| *index < split));
+                stack.extend([(split..range.end, right), (range.start..split, left)]);
+            }
+        }
+        Ok(proof)
+    }
+}
+
+/// Returns the root that `proof` and `leaves`, in ascending index order, imply.
+pub fn compute_proven_root(
+    leaf_count: u64,
+    leaves: &[(u64, Hash)],
+    proof: &[Hash],
+) -> Result<Hash> {
+    fn fold_range(range: Range<u64>, leaves: &[(u64, Hash)], proof: &mut &[Hash]) -> Option<Hash> {
+        match leaves {
+            [] => proof.split_off_first().copied(),
+            [(_, leaf)] if range.end - range.start == 1 => Some(*leaf),
+            _ => {
+                let split = find_split(&range);
+                let (left, right) = leaves.split_at(leaves.partition_point(|leaf| leaf.0 < split));
+                let left = fold_range(range.start..split, left, proof)?;
+                Some(hash_node(&left, &fold_range(split..range.end, right, proof)?))
+            }
+        }
+    }
+
+    ensure!(
+        leaves.is_sorted_by(|left, right| left.0 < right.0)
+            && leaves.last().is_some_and(|leaf| leaf.0 < leaf_count),
+        InvalidProof,
+        "leaf indexes must be present, ascending and below the leaf count {leaf_count}"
+    );
+    let mut remaining = proof;
+    fold_range(0..leaf_count, leaves, &mut remaining).filter(|_| remaining.is_empty()).ok_or_else(
+        || Error::InvalidProof(format!("Merkle proof has the wrong length, {}", proof.len())),
+    )
+}
+
+/// Some leaves of a batch, with the proof that links them to its root.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Pruned<T> {
+    pub leaf_count: u16,
+    /// Leaf index and value, in ascending index order.
+    pub items: Vec<(u16, T)>,
+    pub proof: Vec<Hash>,
+}
+
+impl<T> Pruned<T> {
+    /// Returns the batch with every leaf present.
+    pub fn from_values(values: Vec<T>) -> Self {
+        let leaf_count = u16::try_from(values.len()).expect("batches respect MAX_BATCH_ITEMS");
+        Self { leaf_count, items: (0..leaf_count).zip(values).collect(), proof: Vec::new() }
+    }
+
+    pub fn values(&self) -> impl ExactSizeIterator<Item = &T> {
+        self.items.iter().map(|(_, value)| value)
+    }
+
+    /// Returns the implied root. `leaves` holds the leaf hash of each item, in order.
+    pub fn compute_root(&self, leaves: &[Hash]) -> Result<Hash> {
+        assert_eq!(leaves.len(), self.items.len(), "one leaf hash per item");
+        let indexes = self.items.iter().map(|(index, _)| u64::from(*index));
+        let leaves: Vec<_> = indexes.zip(leaves.iter().copied()).collect();
+        compute_proven_root(self.leaf_count.into(), &leaves, &self.proof)
+    }
+
+    /// Keeps the items that `convert` maps to a value and moves the others into the proof.
+    ///
+    /// Returns `None` if no item remains. `self` has passed [`Pruned::compute_root`].
+    pub fn filter_map<U>(
+        &self,
+        get_leaf: impl Fn(&T) -> Hash,
+        mut convert: impl FnMut(&T) -> Option<U>,
+    ) -> Option<Pruned<U>> {
+        let items: Vec<_> = self
+            .items
+            .iter()
+            .filter_map(|(index, value)| Some((*index, convert(value)?)))
+            .collect();
+        items.first()?;
+        let mut kept = items.iter().peekable();
+        let leaves: Vec<_> = (self.items.iter())
+            .map(|(index, value)| {
+                let is_dropped = kept.next_if(|item| item.0 == *index).is_none();
+                (u64::from(*index), is_dropped.then(|| get_leaf(value)))
+            })
+            .collect();
+        let mut proof = Vec::new();
+        narrow_proof(0..self.leaf_count.into(), &leaves, &mut self.proof.as_slice(), &mut proof)?;
+        Some(Pruned { leaf_count: self.leaf_count, items, proof })
+    }
+}
+
+/// Appends to `output` the proof for the leaves of `range` that have no hash, and returns whether
+/// there is one. If there is none, the proof is the single root of `range`.
+fn narrow_proof(
+    range: Range<u64>,
+    leaves: &[(u64, Option<Hash>)],
+    input: &mut &[Hash],
+    output: &mut Vec<Hash>,
+) -> Option<bool> {
+    match leaves {
+        [] => output.push(*input.split_off_first()?),
+        [(_, leaf), ..] if range.end - range.start <= 1 => match leaf {
+            Some(hash) => output.push(*hash),
+            None => return Some(true),
+        },
+        _ => {
+            let split = find_split(&range);
+            let (left, right) = leaves.split_at(leaves.partition_point(|leaf| leaf.0 < split));
+            let has_left = narrow_proof(range.start..split, left, input, output)?;
+            if narrow_proof(split..range.end, right, input, output)? || has_left {
+                return Some(true);
+            }
+            let (right, left) = (output.pop()?, output.pop()?);
+            output.push(hash_node(&left, &right));
+        }
+    }
+    Some(false)
+}
+
+/// A tree in memory.
+#[derive(Clone, Debug)]
+pub struct Tree {
+    /// `levels[k]` holds the roots of the complete subtrees of `2^k` leaves.
+    levels: Vec<Vec<Hash>>,
+}
+
+impl Tree {
+    pub fn new(leaves: Vec<Hash>) -> Self {
+        let build_parents = |level: &Vec<Hash>| {
+            let pairs = level.as_chunks().0;
+            (!pairs.is_empty())
+                .then(|| pairs.iter().map(|[left, right]| hash_node(left, right)).collect())
+        };
+        Self { levels: std::iter::successors(Some(leaves), build_parents).collect() }
+    }
+
+    pub fn leaves(&self) -> &[Hash] {
+        &self.levels[0]
+    }
+
+    pub fn root(&self) -> Hash {
+        let Ok(root) = self.get_range_root(0..self.leaves().len() as u64);
+        root
+    }
+
+    /// Adds the proof to `items`, which are in ascending leaf order.
+    pub fn prune<T>(&self, items: Vec<(u16, T)>) -> Pruned<T> {
+        let leaf_count =
+            u16::try_from(self.leaves().len()).expect("batches respect MAX_BATCH_ITEMS");
+        let indexes: Vec<_> = items.iter().map(|(index, _)| u64::from(*index)).collect();
+        let Ok(proof) = self.prove_leaves(leaf_count.into(), &indexes);
+        Pruned { leaf_count, items, proof }
+    }
+}
+
+impl NodeSource for Tree {
+    type Error = Infallible;
+
+    fn get_node(&self, level: u32, index: u64) -> Result<Hash, Infallible> {
+        Ok(self.levels[level as usize][index as usize])
+    }
+}

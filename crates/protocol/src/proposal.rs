@@ -1,0 +1,123 @@
+//! Grants, and the batches of entries that a scheduler signs under them.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{
+    Domain, Evidence, Hash, HashedEntry, Height, Identity, LaneId, NodeId, NodeRole, Record,
+    Registry, RegistryVersion, Result, ShardId, Signature, hash_value,
+    merkle::{self, Pruned, Tree},
+};
+
+/// Gives one scheduler the exclusive right to extend the logs of `shards`, until a later grant.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Grant {
+    pub lane: LaneId,
+    /// The height of the block that holds this grant.
+    pub epoch: Height,
+    pub scheduler: NodeId,
+    /// Copied from the scheduler's request, so that a restarted scheduler never adopts an old grant.
+    pub nonce: u128,
+    pub shards: Vec<ShardId>,
+}
+
+impl Grant {
+    /// Returns the hash by which proposals name this grant: that of its record.
+    pub fn compute_hash(&self) -> Hash {
+        Record::Grant(self.clone()).compute_hash()
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ProposalHeader {
+    pub scheduler: NodeId,
+    pub grant: Hash,
+    /// Position among the proposals of `grant`, from 0.
+    pub sequence: u64,
+    /// Decides committees and the presence of modules for these entries.
+    pub registry_version: RegistryVersion,
+}
+
+impl ProposalHeader {
+    /// Returns the digest that the scheduler signs; `root` is over the entries' log hashes.
+    pub fn compute_digest(&self, entry_count: usize, root: Hash) -> Hash {
+        hash_value(Domain::Proposal, &(self, entry_count as u32, root))
+    }
+}
+
+/// Entries under one scheduler signature, with the attestations of their process messages.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Proposal {
+    pub header: ProposalHeader,
+    pub signature: Signature,
+    pub entries: Vec<HashedEntry>,
+    pub evidence: Vec<Evidence>,
+}
+
+pub(crate) fn collect_log_hashes<'a>(
+    entries: impl IntoIterator<Item = &'a HashedEntry>,
+) -> Vec<Hash> {
+    entries.into_iter().map(HashedEntry::log_hash).collect()
+}
+
+fn compute_record_hash(digest: Hash, signature: &Signature, evidence_hash: Hash) -> Hash {
+    hash_value(Domain::ProposalRecord, &(digest, signature, evidence_hash))
+}
+
+impl Proposal {
+    /// Signs `entries` and also returns their tree, for [`Proposal::build_slice`].
+    pub fn sign(
+        identity: &Identity,
+        header: ProposalHeader,
+        entries: Vec<HashedEntry>,
+        evidence: Vec<Evidence>,
+    ) -> (Self, Tree) {
+        let tree = Tree::new(collect_log_hashes(&entries));
+        let signature = identity.sign(header.compute_digest(entries.len(), tree.root()));
+        (Self { header, signature, entries, evidence }, tree)
+    }
+
+    pub fn build_tree(&self) -> Tree {
+        Tree::new(collect_log_hashes(&self.entries))
+    }
+
+    /// Computes the signed digest from exactly the entries present, so no leaf can be hidden.
+    pub fn compute_digest(&self) -> Hash {
+        let root = merkle::compute_root(&collect_log_hashes(&self.entries));
+        self.header.compute_digest(self.entries.len(), root)
+    }
+
+    pub fn compute_evidence_hash(&self) -> Hash {
+        hash_value(Domain::Evidence, &self.evidence)
+    }
+
+    pub fn compute_record_hash(&self) -> Hash {
+        compute_record_hash(self.compute_digest(), &self.signature, self.compute_evidence_hash())
+    }
+
+    /// Returns the entries at the ascending `indexes`, with their proof.
+    pub fn build_slice(&self, tree: &Tree, evidence_hash: Hash, indexes: &[u16]) -> ProposalSlice {
+        let items = indexes.iter().map(|index| (*index, self.entries[usize::from(*index)].clone()));
+        let entries = tree.prune(items.collect());
+        ProposalSlice { header: self.header, signature: self.signature, evidence_hash, entries }
+    }
+}
+
+/// Some entries of a proposal, with the proof that its scheduler signed them.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ProposalSlice {
+    pub header: ProposalHeader,
+    pub signature: Signature,
+    pub evidence_hash: Hash,
+    pub entries: Pruned<HashedEntry>,
+}
+
+impl ProposalSlice {
+    /// Checks the scheduler's signature and returns the hash of the proposal's record.
+    pub fn verify(&self, registry: &Registry) -> Result<Hash> {
+        let root = self.entries.compute_root(&collect_log_hashes(self.entries.values()))?;
+        let digest = self.header.compute_digest(self.entries.leaf_count.into(), root);
+        let key = registry.get_key(self.header.scheduler, NodeRole::Scheduler)?;
+        key.verify(registry.network_id(), digest, &self.signature)?;
+        Ok(compute_record_hash(digest, &self.signature, self.evidence_hash))
+    }
+}

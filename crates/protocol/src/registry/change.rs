@@ -1,0 +1,81 @@
+//! The records that change the registry.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{
+    Domain, Hash, NetworkId, NodeDescriptor, NodeId, ProcessId, RecordProof, SecretKey, Signature,
+    Slot, hash_value,
+};
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum MembershipChange {
+    Add(NodeDescriptor),
+    /// Moves the node's work to other nodes. It can still connect.
+    Drain(NodeId),
+    /// Drains the node and refuses its connections.
+    Remove(NodeId),
+}
+
+/// A membership change signed by the administrator key.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct AdministratorCommand {
+    /// The number of earlier commands. It prevents replay.
+    pub sequence: u64,
+    pub change: MembershipChange,
+    pub signature: Signature,
+}
+
+impl AdministratorCommand {
+    pub fn sign(
+        network_id: NetworkId,
+        key: &SecretKey,
+        sequence: u64,
+        change: MembershipChange,
+    ) -> Self {
+        let signature = key.sign(network_id, Self::compute_digest(sequence, &change));
+        Self { sequence, change, signature }
+    }
+
+    pub(super) fn compute_digest(sequence: u64, change: &MembershipChange) -> Hash {
+        hash_value(Domain::AdministratorCommand, &(sequence, change))
+    }
+}
+
+/// The effect of a verified fraud proof.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Conviction {
+    /// The object hash of the proof, which is a blob in the control lane.
+    pub proof: Hash,
+    pub culprits: Vec<NodeId>,
+    /// The process and slot of a refuted checkpoint.
+    pub revoked_checkpoint: Option<(ProcessId, Slot)>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum RegistryChange {
+    Membership(AdministratorCommand),
+    /// Compute units whose heartbeats stopped or resumed.
+    Liveness {
+        suspended: Vec<NodeId>,
+        resumed: Vec<NodeId>,
+    },
+    /// The hash of a valid module, which is a blob in the control lane.
+    Module(Hash),
+    Conviction(Conviction),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct RegistryRecord {
+    /// The record hash of the previous registry record; the network id for the first.
+    pub previous: Hash,
+    pub change: RegistryChange,
+}
+
+/// Consecutive registry records, with the proof of the last.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct RegistryUpdate {
+    /// The registry version before the first record.
+    pub base_version: u64,
+    pub records: Vec<RegistryRecord>,
+    pub proof: RecordProof,
+}

@@ -1,0 +1,250 @@
+//! The registry: nodes, their work, modules and convictions, derived from genesis and the control lane.
+
+mod change;
+mod placement;
+mod update;
+
+use std::sync::Arc;
+
+pub use change::*;
+pub use placement::Committee;
+use placement::Placement;
+
+use crate::{
+    CountedCheckpoint, Error, Genesis, Hash, LaneId, NetworkId, NodeDescriptor, NodeId, NodeRole,
+    Parameters, ProcessId, PublicKey, RegistryVersion, Result, ShardId, SignatureBatch, ensure,
+};
+
+/// Number of storage nodes that hold the checkpoint objects of one process.
+const OBJECT_REPLICA_COUNT: usize = 3;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum NodeStatus {
+    Active,
+    /// Replaced in its committees until its heartbeats resume.
+    Suspended,
+    Draining,
+    Removed,
+    Convicted,
+}
+
+#[derive(Clone, Debug, serde::Serialize)]
+pub struct Node {
+    pub id: NodeId,
+    #[serde(flatten)]
+    pub descriptor: NodeDescriptor,
+    pub status: NodeStatus,
+}
+
+impl Node {
+    /// Whether other nodes accept this node's connections.
+    pub fn can_connect(&self) -> bool {
+        self.status <= NodeStatus::Draining
+    }
+}
+
+impl std::ops::Deref for Node {
+    type Target = NodeDescriptor;
+
+    fn deref(&self) -> &NodeDescriptor {
+        &self.descriptor
+    }
+}
+
+/// One version of the registry. It keeps the history that old signatures need. Clones are cheap.
+#[derive(Clone, Debug)]
+pub struct Registry {
+    genesis: Arc<Genesis>,
+    network_id: NetworkId,
+    version: RegistryVersion,
+    last_record_hash: Hash,
+    command_count: u64,
+    nodes: Arc<Vec<Node>>,
+    placement: Arc<Placement>,
+    /// The version that added each module.
+    modules: imbl::OrdMap<Hash, RegistryVersion>,
+    convictions: Arc<Vec<(RegistryVersion, Conviction)>>,
+    verified_quorums: Arc<quick_cache::sync::Cache<Hash, ()>>,
+}
+
+impl Registry {
+    pub fn genesis(&self) -> &Genesis {
+        &self.genesis
+    }
+
+    pub fn parameters(&self) -> &Parameters {
+        &self.genesis.parameters
+    }
+
+    pub fn network_id(&self) -> NetworkId {
+        self.network_id
+    }
+
+    pub fn version(&self) -> RegistryVersion {
+        self.version
+    }
+
+    /// The `sequence` of the next administrator command.
+    pub fn command_count(&self) -> u64 {
+        self.command_count
+    }
+
+    /// The number of matching attestations that a statement needs.
+    pub fn threshold(&self) -> usize {
+        self.parameters().committee_threshold.into()
+    }
+
+    /// Every node ever registered, in id order.
+    pub fn nodes(&self) -> &[Node] {
+        &self.nodes
+    }
+
+    /// Every conviction, with the version that recorded it.
+    pub fn convictions(&self) -> &[(RegistryVersion, Conviction)] {
+        &self.convictions
+    }
+
+    pub fn get_node(&self, id: NodeId) -> Result<&Node> {
+        let node = self.nodes.get(usize::from(id.0));
+        node.ok_or_else(|| Error::StaleRegistry(format!("node {id} is not registered")))
+    }
+
+    pub fn find_node_by_key(&self, key: &PublicKey) -> Option<&Node> {
+        self.nodes.iter().find(|node| node.public_key == *key)
+    }
+
+    pub fn find_node_by_name(&self, name: &str) -> Option<&Node> {
+        self.nodes.iter().find(|node| node.name.eq_ignore_ascii_case(name))
+    }
+
+    /// Returns the key of a node of `role` in any status, since old signatures stay valid.
+    pub fn get_key(&self, id: NodeId, role: NodeRole) -> Result<PublicKey> {
+        let node = self.get_node(id)?;
+        ensure!(
+            node.role == role,
+            Unauthorized,
+            "node {} has role {}, expected {role}",
+            node.name,
+            node.role
+        );
+        Ok(node.public_key)
+    }
+
+    pub fn get_lane(&self, shard: ShardId) -> LaneId {
+        self.parameters().get_lane(shard)
+    }
+
+    /// Returns every replica set of `lane`, oldest first. Consecutive sets differ by one node.
+    pub fn get_replica_sets(&self, lane: LaneId) -> &[Vec<NodeId>] {
+        self.placement.replica_sets.get(&lane).map_or(&[], Vec::as_slice)
+    }
+
+    /// Returns the latest replica set of `lane`, in ascending order.
+    pub fn get_replicas(&self, lane: LaneId) -> &[NodeId] {
+        self.get_replica_sets(lane).last().map_or(&[], Vec::as_slice)
+    }
+
+    /// Returns the scheduler that serves `shard` while it is healthy.
+    pub fn get_home(&self, shard: ShardId) -> Option<NodeId> {
+        self.placement.homes.get(&shard.0)?.first().copied()
+    }
+
+    /// Returns the shards whose home is `scheduler`.
+    pub fn get_home_shards(&self, scheduler: NodeId) -> Vec<ShardId> {
+        let homes = self.placement.homes.iter();
+        homes
+            .filter(|(_, home)| home.contains(&scheduler))
+            .map(|(shard, _)| ShardId(*shard))
+            .collect()
+    }
+
+    /// Returns the active schedulers in the order in which `shard` is offered to them, home first.
+    pub fn rank_schedulers(&self, shard: ShardId) -> Vec<NodeId> {
+        let mut ranking = self.placement.rank_substitutes(
+            &self.nodes,
+            NodeRole::Scheduler,
+            self.get_lane(shard),
+            shard,
+        );
+        let home = self.get_home(shard);
+        ranking.sort_by_key(|scheduler| Some(*scheduler) != home);
+        ranking
+    }
+
+    /// Returns every committee that `shard` has had, oldest first.
+    pub fn get_committees(&self, shard: ShardId) -> &[Committee] {
+        self.placement
+            .committees
+            .get(usize::from(shard.0))
+            .map_or(&[], |history| history.as_slice())
+    }
+
+    /// Returns the members of the current committee of `shard`; none for an unknown shard.
+    pub fn get_committee(&self, shard: ShardId) -> &[NodeId] {
+        self.get_committees(shard).last().map_or(&[], |committee| &committee.members)
+    }
+
+    pub fn get_committee_at(&self, shard: ShardId, version: RegistryVersion) -> Result<&Committee> {
+        self.check_version(version)?;
+        let committee =
+            self.get_committees(shard).iter().rfind(|committee| committee.version <= version);
+        committee.ok_or_else(|| Error::Malformed(format!("shard {shard} does not exist")))
+    }
+
+    /// Refuses a `version` that this registry has not reached.
+    pub fn check_version(&self, version: RegistryVersion) -> Result<()> {
+        ensure!(
+            version <= self.version,
+            StaleRegistry,
+            "version is {}, required {version}",
+            self.version
+        );
+        Ok(())
+    }
+
+    /// Returns the storage nodes that hold the checkpoint objects of `process`.
+    pub fn get_object_holders(&self, process: ProcessId) -> Vec<NodeId> {
+        let shard = process.shard();
+        let mut holders = self.placement.rank_substitutes(
+            &self.nodes,
+            NodeRole::Storage,
+            self.get_lane(shard),
+            shard,
+        );
+        holders.truncate(OBJECT_REPLICA_COUNT);
+        holders
+    }
+
+    pub fn has_module(&self, module: Hash) -> bool {
+        self.modules.contains_key(&module)
+    }
+
+    pub fn has_module_at(&self, module: Hash, version: RegistryVersion) -> bool {
+        self.modules.get(&module).is_some_and(|added| *added <= version)
+    }
+
+    /// Whether `counted` is, or may descend from, a refuted checkpoint.
+    pub fn is_revoked(&self, counted: &CountedCheckpoint) -> bool {
+        self.convictions.iter().any(|(version, conviction)| {
+            conviction.revoked_checkpoint.is_some_and(|(process, slot)| {
+                process == counted.checkpoint.process
+                    && slot <= counted.checkpoint.slot
+                    && counted.registry_version < *version
+            })
+        })
+    }
+
+    /// Verifies the signatures that `queue` adds, unless a check with `cache_key` has succeeded.
+    pub(crate) fn verify_once(
+        &self,
+        cache_key: Hash,
+        queue: impl FnOnce(&mut SignatureBatch) -> Result<()>,
+    ) -> Result<()> {
+        self.verified_quorums.get_or_insert_with(&cache_key, || {
+            let mut batch = SignatureBatch::new(self.network_id);
+            queue(&mut batch)?;
+            batch.verify()
+        })
+    }
+}

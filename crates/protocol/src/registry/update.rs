@@ -1,0 +1,183 @@
+//! Builds the registry from genesis and applies records to it.
+
+use std::sync::Arc;
+
+use super::{
+    AdministratorCommand, MembershipChange, Node, NodeStatus, Placement, Registry, RegistryChange,
+    RegistryRecord, RegistryUpdate,
+};
+use crate::{
+    Genesis, Hash, LaneId, NodeDescriptor, NodeId, NodeRole, PROTOCOL_VERSION, Record, Result,
+    ensure, limits::check_limit,
+};
+
+const MAX_NODE_COUNT: usize = 20_000;
+const VERIFIED_QUORUM_CAPACITY: usize = 4_096;
+
+impl Registry {
+    /// Validates `genesis` and returns version 0.
+    pub fn new(genesis: Genesis) -> Result<Self> {
+        ensure!(
+            genesis.version == PROTOCOL_VERSION,
+            Malformed,
+            "genesis version is {}, expected {PROTOCOL_VERSION}",
+            genesis.version
+        );
+        genesis.parameters.validate()?;
+        genesis.administrator.validate()?;
+        check_limit("node count", genesis.nodes.len(), MAX_NODE_COUNT)?;
+        let network_id = genesis.compute_network_id();
+        let genesis = Arc::new(genesis);
+        let mut registry = Self {
+            genesis: genesis.clone(),
+            network_id,
+            version: 0,
+            last_record_hash: Hash(network_id.0),
+            command_count: 0,
+            nodes: Arc::default(),
+            placement: Arc::default(),
+            modules: imbl::OrdMap::new(),
+            convictions: Arc::default(),
+            verified_quorums: Arc::new(quick_cache::sync::Cache::new(VERIFIED_QUORUM_CAPACITY)),
+        };
+        genesis.nodes.iter().try_for_each(|descriptor| registry.add_node(descriptor))?;
+        for role in [NodeRole::Scheduler, NodeRole::Compute, NodeRole::Storage] {
+            registry.check_member_count(role)?;
+        }
+        registry.update_placement();
+        Ok(registry)
+    }
+
+    /// Returns the record that applies `change` to this version.
+    pub fn build_record(&self, change: RegistryChange) -> RegistryRecord {
+        RegistryRecord { previous: self.last_record_hash, change }
+    }
+
+    /// Returns the next version. The caller knows that `record` is, or is about to be, in the control lane.
+    pub fn apply_record(&self, record: &RegistryRecord) -> Result<Self> {
+        ensure!(
+            record.previous == self.last_record_hash,
+            InvalidProof,
+            "registry record does not follow version {}",
+            self.version
+        );
+        let mut next = self.clone();
+        next.version += 1;
+        next.last_record_hash = Record::Registry(record.clone()).compute_hash();
+        match &record.change {
+            RegistryChange::Module(hash) => {
+                next.modules.entry(*hash).or_insert(next.version);
+                return Ok(next);
+            }
+            RegistryChange::Membership(command) => next.apply_command(command)?,
+            RegistryChange::Liveness { suspended, resumed } => {
+                next.set_status(suspended, NodeStatus::Suspended)?;
+                next.set_status(resumed, NodeStatus::Active)?;
+            }
+            RegistryChange::Conviction(conviction) => {
+                next.set_status(&conviction.culprits, NodeStatus::Convicted)?;
+                Arc::make_mut(&mut next.convictions).push((next.version, conviction.clone()));
+            }
+        }
+        next.update_placement();
+        // `apply_update` checks a certificate under the replica sets that the records produce.
+        ensure!(
+            matches!(record.change, RegistryChange::Membership(_))
+                || next.placement.replica_sets == self.placement.replica_sets,
+            Unauthorized,
+            "only the administrator changes replica sets"
+        );
+        Ok(next)
+    }
+
+    /// Verifies `update`, which may overlap this version, and returns the resulting registry.
+    pub fn apply_update(&self, update: &RegistryUpdate) -> Result<Self> {
+        self.check_version(update.base_version)?;
+        let mut records = update.records.iter().skip((self.version - update.base_version) as usize);
+        let next =
+            records.try_fold(self.clone(), |registry, record| registry.apply_record(record))?;
+        if next.version > self.version {
+            update.proof.verify(&next, LaneId::CONTROL, next.last_record_hash)?;
+        }
+        Ok(next)
+    }
+
+    fn apply_command(&mut self, command: &AdministratorCommand) -> Result<()> {
+        let digest = AdministratorCommand::compute_digest(command.sequence, &command.change);
+        let administrator = self.genesis.administrator;
+        ensure!(
+            administrator.verify(self.network_id, digest, &command.signature).is_ok(),
+            Unauthorized,
+            "command is not signed by the administrator key {administrator}"
+        );
+        ensure!(
+            command.sequence == self.command_count,
+            Malformed,
+            "command sequence is {}, expected {}",
+            command.sequence,
+            self.command_count
+        );
+        self.command_count += 1;
+        let (id, status) = match &command.change {
+            MembershipChange::Add(descriptor) => return self.add_node(descriptor),
+            MembershipChange::Drain(id) => (*id, NodeStatus::Draining),
+            MembershipChange::Remove(id) => (*id, NodeStatus::Removed),
+        };
+        self.set_status(&[id], status)?;
+        self.check_member_count(self.get_node(id)?.role)
+    }
+
+    fn add_node(&mut self, descriptor: &NodeDescriptor) -> Result<()> {
+        descriptor.validate()?;
+        check_limit("node count", self.nodes.len() + 1, MAX_NODE_COUNT)?;
+        let NodeDescriptor { name, public_key, .. } = descriptor;
+        ensure!(
+            self.find_node_by_name(name).is_none(),
+            Malformed,
+            "node name {name} is already registered"
+        );
+        ensure!(
+            self.find_node_by_key(public_key).is_none(),
+            Malformed,
+            "public key {public_key} is already registered"
+        );
+        let id = NodeId(self.nodes.len() as u16);
+        let node = Node { id, descriptor: descriptor.clone(), status: NodeStatus::Active };
+        Arc::make_mut(&mut self.nodes).push(node);
+        Ok(())
+    }
+
+    /// Sets the status of `ids`. Only suspension is reversible.
+    fn set_status(&mut self, ids: &[NodeId], status: NodeStatus) -> Result<()> {
+        for id in ids {
+            let current = self.get_node(*id)?.status;
+            if current < status || current == NodeStatus::Suspended {
+                Arc::make_mut(&mut self.nodes)[usize::from(id.0)].status = status;
+            }
+        }
+        Ok(())
+    }
+
+    fn check_member_count(&self, role: NodeRole) -> Result<()> {
+        let minimum = match role {
+            NodeRole::Scheduler => 1,
+            NodeRole::Compute => self.parameters().committee_size.into(),
+            NodeRole::Storage => self.parameters().replication_factor.unwrap_or(1).into(),
+        };
+        let count = Placement::list_members(&self.nodes, role).len();
+        ensure!(
+            count >= minimum,
+            Malformed,
+            "network would have {count} {role} nodes and needs at least {minimum}"
+        );
+        Ok(())
+    }
+
+    fn update_placement(&mut self) {
+        Arc::make_mut(&mut self.placement).update(
+            &self.genesis.parameters,
+            &self.nodes,
+            self.version,
+        );
+    }
+}

@@ -1,0 +1,231 @@
+//! What nodes and clients send each other. Any packet may be lost, so senders retry.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+
+use crate::{
+    AdministratorCommand, Assignment, Attested, BlockRange, CascadeId, CertifiedGrant, Checkpoint,
+    ClientMessage, CountedCheckpoint, Cursor, DryRunAnswer, Error, ExecutionResult, Feed, Hash,
+    Height, LaneId, LogPage, Message, MessageId, NodeId, ProcessId, Proposal, PublicKey,
+    RecordProof, RegistryUpdate, RegistryVersion, ShardId, Signed, Slot, StateAnswer, Timestamp,
+    admission::{Head, ShardSnapshot},
+};
+
+/// One frame: a packet from the sender's machine for `source_lane` to the receiver's for `target_lane`.
+///
+/// A packet about a process, shard or cascade goes to that shard's lane, at nodes of every role.
+/// Clients set `source_lane` to `target_lane`.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Envelope {
+    pub source_lane: LaneId,
+    pub target_lane: LaneId,
+    pub packet: Packet,
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum Packet {
+    Request {
+        id: u64,
+        request: Box<Request>,
+    },
+    Response {
+        id: u64,
+        response: Box<Result<Response, Error>>,
+    },
+
+    /// Client to scheduler; `watch` also applies [`Packet::Watch`] to each message's cascade.
+    /// Sent to the lane leader, it escalates messages that the scheduler ignores, and has no reply.
+    Submit {
+        messages: Vec<ClientMessage>,
+        watch: bool,
+    },
+    /// Scheduler to client.
+    Assigned(Box<Assignment>),
+    /// Scheduler to client. After `DuplicateMessage` or `Expired`, storage has any assignment.
+    Rejected(Vec<(MessageId, Error)>),
+    /// Client to scheduler: relay the results of these cascades until `Unwatch` or disconnection.
+    Watch(Vec<CascadeId>),
+    Unwatch(Vec<CascadeId>),
+    /// Compute unit to the scheduler of each cascade's shard, and from there to watching clients.
+    /// Best effort: a client fetches missing results with [`Request::GetResults`].
+    Results(Attested<ExecutionResult>),
+    /// Compute unit to the targets' scheduler: a whole batch of deliveries and due timers for one
+    /// lane. Sent to the lane leader, it escalates them.
+    Deliver(Attested<Message>),
+
+    /// Scheduler to lane leader, or any node to the control lane's leader, with the epochs of the
+    /// grants under which it works. The reply is `Status`, and `Registry` if the sender is behind.
+    Heartbeat {
+        registry_version: RegistryVersion,
+        epochs: Vec<Height>,
+    },
+    /// From a replica in reply to a packet for the leader, and from the leader when holders change.
+    Status(LaneStatus),
+    Registry(Box<RegistryUpdate>),
+    /// Lane leader to scheduler: request a grant for these shards.
+    Offer(Vec<ShardId>),
+    GrantRequest {
+        nonce: u128,
+        shards: Vec<ShardId>,
+    },
+    /// Lane leader to scheduler. `part_count` packets of `Snapshot` hold the state as of the grant.
+    Granted {
+        grant: Box<CertifiedGrant>,
+        part_count: u32,
+    },
+    Snapshot {
+        nonce: u128,
+        part_index: u32,
+        shard: ShardId,
+        part: ShardSnapshot,
+    },
+    /// Scheduler to lane leader. Resending is harmless.
+    Propose(Arc<Proposal>),
+    /// Lane leader to scheduler: the proposal is certified.
+    Receipt {
+        grant: Hash,
+        sequence: u64,
+        proof: Box<RecordProof>,
+    },
+    /// Lane leader to scheduler: abandon this grant.
+    Refused {
+        grant: Hash,
+        error: Error,
+    },
+
+    /// Compute unit to lane leader: push `Feed` packets for the ascending `shards` (none
+    /// unsubscribes) for [`SUBSCRIPTION_LEASE`]. A new subscription, or one with other shards, starts
+    /// after `after_height` if that is recent and else at the certified height; the subscriber fills
+    /// gaps with [`Request::ReadFeed`]. Blocks without entries for `shards` are held back until the
+    /// next feed or renewal. The reply is `Status`.
+    Subscribe {
+        shards: Vec<ShardId>,
+        after_height: Height,
+    },
+    Feed(Box<Feed>),
+
+    /// Between the replicas of a lane.
+    Replication(Bytes),
+    /// From the node's own operator: leave the restart gate without the missing members.
+    AcceptDataLoss,
+}
+
+/// Time after which a subscription that is not renewed ends.
+pub const SUBSCRIPTION_LEASE: u64 = 2 * crate::SECOND;
+
+/// The current grant of a shard.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, serde::Serialize)]
+pub struct Holder {
+    pub scheduler: NodeId,
+    pub epoch: Height,
+}
+
+/// A replica's unsigned view of its lane. It guides routing, and safety does not depend on it.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, serde::Serialize)]
+pub struct LaneStatus {
+    pub leader: Option<NodeId>,
+    /// The certified height.
+    pub height: Height,
+    /// The time of the block at `height`.
+    pub certified_time: Timestamp,
+    /// From the leader, the time that a block would get now.
+    pub time: Timestamp,
+    /// The version of the replica's registry.
+    pub registry_version: RegistryVersion,
+    /// Indexed by `Parameters::get_shard_index`.
+    pub holders: Vec<Option<Holder>>,
+}
+
+/// A request. Its comment names the [`Response`] variant. Lists hold at most `MAX_BATCH_ITEMS` items.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum Request {
+    // To any replica of a lane. Answers reflect certified blocks only; the leader's are the freshest.
+    /// `Status`.
+    GetStatus,
+    /// `Heads`, at slot 0 for an empty log.
+    GetHeads(Vec<ProcessId>),
+    /// `Processes`: the `count` processes of the lane with the latest entries.
+    ListProcesses { count: u16 },
+    /// `Channels`: the last scheduled sequence number from each source to each shard.
+    GetChannels(Vec<(ProcessId, ShardId)>),
+    /// `Log`: a prefix of the range; empty if `first_slot` is beyond the head.
+    ReadLog { process: ProcessId, first_slot: Slot, last_slot: Slot, with_provenance: bool },
+    /// `Feed`: a prefix of the range; `None` if `first_height` is beyond the certified height.
+    ReadFeed { shards: Vec<ShardId>, first_height: Height, last_height: Height },
+    /// `Blocks`, in the same way as `ReadFeed`.
+    ReadBlocks { first_height: Height, last_height: Height },
+    /// `Assignment`, or the error `NotFound`. The search is faster with `process`.
+    FindMessage { message_id: MessageId, process: Option<ProcessId> },
+    /// `Slots`, without proofs.
+    FindSlots(Vec<(ProcessId, MessageId)>),
+    /// `Grant`.
+    GetGrant(Hash),
+    /// `Checkpoints` in ascending slot order, revoked ones included: a prefix of the range.
+    ListCheckpoints { process: ProcessId, first_slot: Slot, last_slot: Slot },
+    /// `Checkpoints`: the last one at or before `slot` that is not revoked, if any.
+    FindCheckpoint { process: ProcessId, slot: Slot },
+    /// `Cursors`: the unit's last full cursor and its later ones, in order, if above `after_height`.
+    /// The answer is a prefix; repeat from its last height until it is empty.
+    GetCursors { unit: NodeId, after_height: Height },
+
+    // To the control lane of any storage node.
+    /// `Registry`; `None` if the responder has nothing later.
+    GetRegistry { after_version: RegistryVersion },
+    /// `Blob`: a module or fraud proof.
+    GetBlob(Hash),
+    /// `Objects`: a prefix of the list. See `Registry::get_object_holders`.
+    GetObjects(Vec<Hash>),
+    /// `Done`. Only from compute units.
+    PutObjects(Vec<Bytes>),
+
+    // To a lane's leader. The answer follows certification.
+    /// `Done`.
+    AppendCursor(Signed<Cursor>),
+    /// `IsCounted`. A unit repeats it until the threshold of signatures is reached.
+    SubmitCheckpoint(Signed<Checkpoint>),
+    /// `Registered`, from the control lane.
+    UploadModule(Bytes),
+    /// `Registered`, from the control lane. The bytes are a fraud proof file.
+    SubmitFraudProof(Bytes),
+    /// `Registered`, from the control lane.
+    ChangeMembership(AdministratorCommand),
+
+    // To any compute unit.
+    /// `State`: the state root, or the answer to `query`.
+    ReadState { process: ProcessId, slot: Slot, query: Option<Bytes> },
+    /// `DryRun`.
+    DryRun { process: ProcessId, slot: Slot, sender: PublicKey, payload: Bytes },
+    /// `Results`: at least one of the requested results. The caller asks again for the others.
+    GetResults(Vec<(ProcessId, Slot)>),
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum Response {
+    Done,
+    Status(LaneStatus),
+    Heads(Vec<Head>),
+    Processes(Vec<(ProcessId, Head)>),
+    Channels {
+        sequences: Vec<u64>,
+        status: LaneStatus,
+    },
+    Log(Box<LogPage>),
+    Feed(Option<Feed>),
+    Blocks(Option<BlockRange>),
+    Assignment(Box<Assignment>),
+    Slots(Vec<Option<Slot>>),
+    Grant(Box<CertifiedGrant>),
+    Checkpoints(Vec<CountedCheckpoint>),
+    Cursors(Vec<(Height, Signed<Cursor>)>),
+    Registry(Option<RegistryUpdate>),
+    Blob(Bytes),
+    Objects(Vec<Option<Bytes>>),
+    IsCounted(bool),
+    /// The change is in the registry at this version.
+    Registered(RegistryVersion),
+    State(Signed<StateAnswer>),
+    DryRun(Signed<DryRunAnswer>),
+    Results(Attested<ExecutionResult>),
+}
