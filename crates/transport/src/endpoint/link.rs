@@ -1,0 +1,216 @@
+//! The single connection between this node and one other, whichever of them dialed it.
+//!
+//! One task dials, accepts, reads and reports disconnects in sequence, so frames of an old
+//! connection never follow its disconnect. When both nodes dial at once, the connection dialed by
+//! the lower node id is kept.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tokio::sync::{Notify, mpsc};
+use tokio::time::{Instant, sleep};
+use veract_protocol::NodeId;
+
+use super::{Endpoint, Peer};
+use crate::budget::Reservation;
+use crate::error::{Refusal, TransportError};
+use crate::handshake::{Connection, Request};
+use crate::sender::FrameSender;
+
+const MIN_BACKOFF: Duration = Duration::from_millis(10);
+/// Bounds the delay until a node that is back, or a healed partition, is noticed.
+const MAX_BACKOFF: Duration = Duration::from_millis(500);
+/// How long a node whose dial lost the tie-break waits for the peer's dial.
+const DUPLICATE_TIMEOUT: Duration = Duration::from_secs(2);
+const MAX_PENDING_REQUESTS: usize = 4;
+
+pub(super) struct Link {
+    state: Mutex<State>,
+    /// Signalled when a frame is queued without a connection.
+    demand: Notify,
+    requests: mpsc::Sender<Box<Request>>,
+}
+
+struct State {
+    /// Replaced just before each disconnect is reported.
+    sender: FrameSender,
+    is_connected: bool,
+}
+
+impl State {
+    fn new(endpoint: &Endpoint) -> Self {
+        let sender = FrameSender::new(endpoint.limits.node_queue_bytes, Reservation::default());
+        Self { sender, is_connected: false }
+    }
+}
+
+impl Link {
+    pub fn start(endpoint: Arc<Endpoint>, peer: NodeId) -> Arc<Self> {
+        let (request_sender, requests) = mpsc::channel(MAX_PENDING_REQUESTS);
+        let state = Mutex::new(State::new(&endpoint));
+        let link = Arc::new(Self { state, demand: Notify::new(), requests: request_sender });
+        let runtime = endpoint.node_runtime.clone();
+        let task =
+            LinkTask { endpoint, peer, link: link.clone(), nonce: 0, backoff: Duration::ZERO };
+        runtime.spawn(task.run(requests));
+        link
+    }
+
+    /// Queues `frame`, and returns the sender to flush if the link is connected. The lock is held
+    /// throughout, so that a discarded frame always precedes a disconnect report.
+    pub fn enqueue(&self, frame: Bytes) -> Option<FrameSender> {
+        let state = self.state.lock();
+        let is_queued = state.sender.enqueue(frame).is_ok();
+        if !state.is_connected {
+            self.demand.notify_one();
+        }
+        (is_queued && state.is_connected).then(|| state.sender.clone())
+    }
+
+    pub fn find_connected_sender(&self) -> Option<FrameSender> {
+        let state = self.state.lock();
+        state.is_connected.then(|| state.sender.clone())
+    }
+
+    /// Passes an inbound connection from the peer to the link's task, or drops it if several wait.
+    pub fn offer_request(&self, request: Request) {
+        let _ = self.requests.try_send(Box::new(request));
+    }
+
+    async fn wait_for_demand(&self) -> Result<(), TransportError> {
+        let sender = self.state.lock().sender.clone();
+        while sender.get_queued_bytes() == 0 {
+            sender.check_open()?;
+            self.demand.notified().await;
+        }
+        Ok(())
+    }
+}
+
+type Requests = mpsc::Receiver<Box<Request>>;
+
+struct LinkTask {
+    endpoint: Arc<Endpoint>,
+    peer: NodeId,
+    link: Arc<Link>,
+    /// Identifies this side's attempts since the last disconnect.
+    nonce: u64,
+    /// Delay before the next dial. Inbound connections are accepted meanwhile.
+    backoff: Duration,
+}
+
+impl LinkTask {
+    async fn run(mut self, mut requests: Requests) {
+        let mut replacement: Option<Box<Request>> = None;
+        loop {
+            self.nonce = rand::random();
+            let connection = match replacement.take() {
+                Some(request) => request.accept(self.nonce).await,
+                None => self.establish_connection(&mut requests).await,
+            };
+            self.backoff = (self.backoff * 2).clamp(MIN_BACKOFF, MAX_BACKOFF);
+            match connection {
+                Ok(connection) => {
+                    replacement = self.serve_connection(connection, &mut requests).await
+                }
+                Err(error) => self.log_dial_failure(&error),
+            }
+            *self.link.state.lock() = State::new(&self.endpoint);
+            self.endpoint.handler.handle_disconnect(Peer::Node(self.peer));
+        }
+    }
+
+    /// Warns once per outage, when it has lasted longer than nodes take to start together.
+    fn log_dial_failure(&self, error: &TransportError) {
+        if (MAX_BACKOFF / 2..MAX_BACKOFF).contains(&self.backoff) {
+            tracing::warn!(peer = self.peer.0, %error, "cannot connect to node");
+        } else {
+            tracing::debug!(peer = self.peer.0, %error, "cannot connect to node");
+        }
+    }
+
+    /// Waits for an inbound connection, and dials once a frame is queued and the backoff is over.
+    async fn establish_connection(
+        &self,
+        requests: &mut Requests,
+    ) -> Result<Connection, TransportError> {
+        let dial_time = Instant::now() + self.backoff.mul_f32(rand::random_range(0.5..1.0));
+        let dial_due = async {
+            tokio::time::sleep_until(dial_time).await;
+            self.link.wait_for_demand().await
+        };
+        tokio::select! {
+            biased;
+            Some(request) = requests.recv() => return request.accept(self.nonce).await,
+            result = dial_due => result?,
+        }
+        let mut dial = Box::pin(self.dial_peer());
+        loop {
+            tokio::select! {
+                result = &mut dial => return result,
+                Some(request) = requests.recv() => {
+                    if self.peer < self.endpoint.node {
+                        return request.accept(self.nonce).await;
+                    }
+                    request.refuse(Refusal::DuplicateConnection).await;
+                }
+            }
+        }
+    }
+
+    async fn dial_peer(&self) -> Result<Connection, TransportError> {
+        let contact = self.endpoint.handler.find_contact(self.peer);
+        let contact = contact.ok_or(TransportError::UnregisteredNode(self.peer))?;
+        let result = self.endpoint.connector.dial(&contact.address, contact.key, self.nonce).await;
+        if let Err(TransportError::Refused(Refusal::DuplicateConnection)) = result {
+            sleep(DUPLICATE_TIMEOUT).await;
+        }
+        result
+    }
+
+    /// Uses `connection` until it fails, or until the peer replaces it with the returned request.
+    async fn serve_connection(
+        &mut self,
+        connection: Connection,
+        requests: &mut Requests,
+    ) -> Option<Box<Request>> {
+        let Connection { mut receiver, peer_link_nonce } = connection;
+        let start_time = Instant::now();
+        let sender = {
+            let mut state = self.link.state.lock();
+            state.is_connected = true;
+            state.sender.clone()
+        };
+        sender.attach_session(receiver.session.clone());
+        let (error, replacement) = tokio::select! {
+            Err(error) = self.endpoint.read_frames(Peer::Node(self.peer), &mut receiver) => {
+                (error, None)
+            }
+            request = wait_for_replacement(requests, peer_link_nonce) => {
+                (TransportError::Closed, request)
+            }
+        };
+        tracing::info!(peer = self.peer.0, %error, "node disconnected");
+        sender.close_with(error);
+        self.endpoint.counters.node_disconnects.fetch_add(1, Ordering::Relaxed);
+        if start_time.elapsed() > MAX_BACKOFF {
+            self.backoff = Duration::ZERO;
+        }
+        replacement
+    }
+}
+
+/// Returns the first request made after the peer gave up the current connection. One with the same
+/// nonce is the late half of a simultaneous dial.
+async fn wait_for_replacement(requests: &mut Requests, current_nonce: u64) -> Option<Box<Request>> {
+    loop {
+        let request = requests.recv().await?;
+        if request.connection.peer_link_nonce != current_nonce {
+            return Some(request);
+        }
+        request.refuse(Refusal::DuplicateConnection).await;
+    }
+}

@@ -1,0 +1,209 @@
+//! Opening a connection: TCP, TLS, then one hello frame from the dialer and one in reply.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use rustls::pki_types::ServerName;
+use rustls::sign::CertifiedKey;
+use tokio::net::TcpStream;
+use tokio::runtime::Handle;
+use tokio_rustls::{TlsAcceptor, TlsConnector};
+use veract_protocol::limits::MAX_FRAME_BYTES;
+use veract_protocol::{NetworkId, PublicKey, SecretKey};
+
+use crate::budget::Reservation;
+use crate::error::{Refusal, TransportError, run_with_timeout};
+use crate::frame::FrameQueue;
+use crate::receiver::FrameReceiver;
+use crate::sender::FrameSender;
+use crate::socket::{CLIENT_STALL_TIMEOUT, NODE_STALL_TIMEOUT, configure_socket};
+use crate::tls;
+
+/// The version of the hello and of everything inside frames. Peers must agree on it.
+pub const WIRE_VERSION: u16 = 1;
+
+/// Covers two SYN packets, a second apart. Dialing again is quicker than TCP's next retransmission.
+const CONNECT_TIMEOUT: Duration = Duration::from_millis(1500);
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+const MAX_HELLO_BYTES: usize = 1024;
+
+/// Every version of the hello starts with `version`, so that a mismatch can be named.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Hello {
+    version: u16,
+    network_id: NetworkId,
+    /// Equal in the hellos that a node sends to one peer between two disconnects.
+    link_nonce: u64,
+    refusal: Option<Refusal>,
+}
+
+impl Hello {
+    fn new(network_id: NetworkId, link_nonce: u64) -> Self {
+        Self { version: WIRE_VERSION, network_id, link_nonce, refusal: None }
+    }
+
+    /// Checks the peer's hello, and returns its link nonce.
+    fn parse(frame: &[u8], network_id: NetworkId) -> Result<u64, TransportError> {
+        let describe = |error| TransportError::MalformedFrame(format!("invalid hello: {error}"));
+        let version = u16::deserialize(&mut &*frame).map_err(describe)?;
+        if version != WIRE_VERSION {
+            return Err(TransportError::VersionMismatch {
+                expected: WIRE_VERSION,
+                actual: version,
+            });
+        }
+        let hello: Self = borsh::from_slice(frame).map_err(describe)?;
+        if hello.network_id != network_id {
+            let (expected, actual) = (network_id, hello.network_id);
+            return Err(TransportError::NetworkMismatch { expected, actual });
+        }
+        hello.refusal.map_or(Ok(hello.link_nonce), |refusal| Err(TransportError::Refused(refusal)))
+    }
+
+    /// Writes the hello. The connection must not have a sender yet.
+    async fn send(&self, connection: &FrameReceiver) -> Result<(), TransportError> {
+        let mut queue = FrameQueue::new(MAX_HELLO_BYTES, Reservation::default());
+        queue.push(borsh::to_vec(self)?.into())?;
+        let ciphertext = connection.session.encrypt(&queue.take_bytes(MAX_HELLO_BYTES))?;
+        Ok(connection.session.write_all(ciphertext).await?)
+    }
+}
+
+/// A connection on which the peer's hello has been checked.
+pub(crate) struct Connection {
+    pub receiver: FrameReceiver,
+    pub peer_link_nonce: u64,
+}
+
+/// Opens connections to the nodes of one network.
+#[derive(Clone)]
+pub struct Connector {
+    network_id: NetworkId,
+    key: Option<Arc<CertifiedKey>>,
+}
+
+impl Connector {
+    /// Creates a connector for a client, which presents no key.
+    pub fn anonymous(network_id: NetworkId) -> Self {
+        Self { network_id, key: None }
+    }
+
+    /// Creates a connector that authenticates as the node that registered `key`.
+    pub fn authenticated(network_id: NetworkId, key: &SecretKey) -> Self {
+        Self { network_id, key: Some(tls::convert_secret_key(key)) }
+    }
+
+    /// Connects to `address` (`host:port`), where the holder of `node_key` must answer.
+    /// The sender's queue holds [`MAX_FRAME_BYTES`].
+    pub async fn connect(
+        &self,
+        address: &str,
+        node_key: PublicKey,
+    ) -> Result<(FrameSender, FrameReceiver), TransportError> {
+        let Connection { receiver, .. } = self.dial(address, node_key, rand::random()).await?;
+        Ok((receiver.create_sender(MAX_FRAME_BYTES, Reservation::default()), receiver))
+    }
+
+    pub(crate) async fn dial(
+        &self,
+        address: &str,
+        node_key: PublicKey,
+        link_nonce: u64,
+    ) -> Result<Connection, TransportError> {
+        let connect = async { Ok(TcpStream::connect(address).await?) };
+        let stream = run_with_timeout("TCP connect", CONNECT_TIMEOUT, connect).await?;
+        let is_node = self.key.is_some();
+        configure_socket(&stream, if is_node { NODE_STALL_TIMEOUT } else { CLIENT_STALL_TIMEOUT })?;
+        let handshake = async {
+            let connector =
+                TlsConnector::from(tls::build_client_config(self.key.as_ref(), node_key));
+            // The key identifies the node. The name is neither sent nor checked.
+            let server_name = ServerName::from(stream.peer_addr()?.ip());
+            let (stream, tls) = connector.connect(server_name, stream).await?.into_inner();
+            let mut receiver = FrameReceiver::new(stream, tls.into(), MAX_FRAME_BYTES)?;
+            Hello::new(self.network_id, link_nonce).send(&receiver).await?;
+            let peer_link_nonce = Hello::parse(&receiver.receive().await?, self.network_id)?;
+            Ok(Connection { receiver, peer_link_nonce })
+        };
+        // Boxed, so that the handshake's state does not enlarge every idle link's task.
+        run_with_timeout("handshake", HANDSHAKE_TIMEOUT, Box::pin(handshake)).await
+    }
+}
+
+/// Runs the listening side of handshakes.
+pub(crate) struct Acceptor {
+    network_id: NetworkId,
+    tls: TlsAcceptor,
+    /// Polls the sockets of peers that present a key.
+    node_runtime: Handle,
+}
+
+impl Acceptor {
+    pub fn new(network_id: NetworkId, key: &SecretKey, node_runtime: Handle) -> Self {
+        let tls = tls::build_server_config(tls::convert_secret_key(key)).into();
+        Self { network_id, tls, node_runtime }
+    }
+
+    /// Runs the handshake up to the reply, which the caller chooses.
+    pub async fn read_request(&self, stream: TcpStream) -> Result<Request, TransportError> {
+        let handshake = async {
+            let (mut stream, tls) = self.tls.accept(stream).await?.into_inner();
+            let presented_key = tls.peer_certificates().and_then(<[_]>::first);
+            let peer_key = presented_key.map(|der| tls::parse_public_key(der)).transpose()?;
+            if peer_key.is_some() {
+                configure_socket(&stream, NODE_STALL_TIMEOUT)?;
+                let _runtime_guard = self.node_runtime.enter();
+                stream = TcpStream::from_std(stream.into_std()?)?;
+            }
+            let receiver = FrameReceiver::new(stream, tls.into(), MAX_HELLO_BYTES)?;
+            let connection = self.read_hello(receiver).await?;
+            Ok(Request { connection, peer_key, network_id: self.network_id })
+        };
+        run_with_timeout("handshake", HANDSHAKE_TIMEOUT, Box::pin(handshake)).await
+    }
+
+    async fn read_hello(&self, mut receiver: FrameReceiver) -> Result<Connection, TransportError> {
+        match Hello::parse(&receiver.receive().await?, self.network_id) {
+            Ok(peer_link_nonce) => Ok(Connection { receiver, peer_link_nonce }),
+            Err(error) => {
+                // The reply lets the dialer name the mismatch too.
+                Hello::new(self.network_id, 0).send(&receiver).await?;
+                Err(error)
+            }
+        }
+    }
+}
+
+/// An inbound connection that waits for the reply to its hello.
+pub(crate) struct Request {
+    pub connection: Connection,
+    /// The key whose possession the peer proved; `None` for a client.
+    pub peer_key: Option<PublicKey>,
+    network_id: NetworkId,
+}
+
+impl Request {
+    pub async fn accept(mut self, link_nonce: u64) -> Result<Connection, TransportError> {
+        self.connection.receiver.decoder.limit = MAX_FRAME_BYTES;
+        Hello::new(self.network_id, link_nonce).send(&self.connection.receiver).await?;
+        Ok(self.connection)
+    }
+
+    pub async fn refuse(self, refusal: Refusal) {
+        let hello = Hello { refusal: Some(refusal), ..Hello::new(self.network_id, 0) };
+        // The connection closes whether or not the reason arrives.
+        let _ = hello.send(&self.connection.receiver).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn hello_of_another_version_names_both_versions() {
+        let error = Hello::parse(&[9, 0, 1, 2, 3], NetworkId::default()).unwrap_err();
+        assert_eq!(error.to_string(), "the peer uses wire version 9, expected 1");
+    }
+}

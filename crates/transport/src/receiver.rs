@@ -1,0 +1,109 @@
+//! The receiving half of a connection.
+
+use std::cell::RefCell;
+use std::collections::VecDeque;
+use std::future::poll_fn;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+
+use bytes::Bytes;
+use tokio::io::{AsyncRead, ReadBuf};
+use tokio::net::TcpStream;
+use tokio::net::tcp::OwnedReadHalf;
+
+use crate::budget::Reservation;
+use crate::error::TransportError;
+use crate::frame::FrameDecoder;
+use crate::sender::FrameSender;
+use crate::session::Session;
+
+const READ_BYTES: usize = 128 << 10;
+
+thread_local! {
+    /// One read buffer per thread instead of one per connection: a node may have 1,000 peers.
+    static READ_BUFFER: RefCell<Vec<u8>> = RefCell::new(vec![0; READ_BYTES]);
+}
+
+/// Receives frames in order. Dropping it closes the connection.
+pub struct FrameReceiver {
+    pub(crate) session: Arc<Session>,
+    pub(crate) decoder: FrameDecoder,
+    socket: OwnedReadHalf,
+    frames: VecDeque<Bytes>,
+}
+
+impl FrameReceiver {
+    /// Wraps `stream`, on which `tls` has completed its handshake.
+    pub(crate) fn new(
+        stream: TcpStream,
+        tls: rustls::Connection,
+        frame_limit: usize,
+    ) -> Result<Self, TransportError> {
+        let (session, socket) = Session::new(stream, tls);
+        let decoder = FrameDecoder::new(frame_limit);
+        let mut receiver = Self { session, decoder, socket, frames: VecDeque::new() };
+        // The handshake's last read may have included frames.
+        receiver.decode_ciphertext(&[])?;
+        Ok(receiver)
+    }
+
+    pub(crate) fn create_sender(
+        &self,
+        queue_limit: usize,
+        reservation: Reservation,
+    ) -> FrameSender {
+        let sender = FrameSender::new(queue_limit, reservation);
+        sender.attach_session(self.session.clone());
+        sender
+    }
+
+    /// Waits for the next frame. Cancelling the future loses nothing.
+    pub async fn receive(&mut self) -> Result<Bytes, TransportError> {
+        poll_fn(|context| self.poll_frames(context)).await?;
+        Ok(self.frames.pop_front().expect("poll_frames left a frame"))
+    }
+
+    /// Waits for a frame, and returns all that arrived with it. Cancelling loses nothing.
+    pub async fn receive_batch(&mut self) -> Result<Vec<Bytes>, TransportError> {
+        poll_fn(|context| self.poll_frames(context)).await?;
+        Ok(std::mem::take(&mut self.frames).into())
+    }
+
+    fn poll_frames(&mut self, context: &mut Context<'_>) -> Poll<Result<(), TransportError>> {
+        while self.frames.is_empty() {
+            if let Some(reason) = self.session.get_close_reason() {
+                return Poll::Ready(Err(reason.clone()));
+            }
+            let read = READ_BUFFER.with_borrow_mut(|buffer| self.poll_socket(context, buffer));
+            if let Err(error) = ready!(read) {
+                self.session.close(error);
+            }
+        }
+        Poll::Ready(Ok(()))
+    }
+
+    fn poll_socket(
+        &mut self,
+        context: &mut Context<'_>,
+        buffer: &mut [u8],
+    ) -> Poll<Result<(), TransportError>> {
+        let mut buffer = ReadBuf::new(buffer);
+        // After a short read, `poll_read` waits for readiness instead of reading until EAGAIN.
+        ready!(Pin::new(&mut self.socket).poll_read(context, &mut buffer))?;
+        Poll::Ready(match buffer.filled() {
+            [] => Err(TransportError::Closed),
+            ciphertext => self.decode_ciphertext(ciphertext),
+        })
+    }
+
+    fn decode_ciphertext(&mut self, ciphertext: &[u8]) -> Result<(), TransportError> {
+        self.session.decrypt(ciphertext, |bytes| self.decoder.decode(bytes, &mut self.frames))
+    }
+}
+
+impl Drop for FrameReceiver {
+    fn drop(&mut self) {
+        self.session.close(TransportError::Closed);
+    }
+}

@@ -1,0 +1,61 @@
+//! TCP options. The kernel detects dead connections, so an idle one costs no timer or wake-up.
+
+use std::io;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use socket2::{SockRef, TcpKeepalive};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+
+/// How long data to a node may stay unacknowledged. TCP doubles its retransmission delay, so after
+/// a longer partition a new connection recovers sooner than the old one.
+pub(crate) const NODE_STALL_TIMEOUT: Duration = Duration::from_secs(3);
+/// The same for client connections, where backpressure keeps the receive window closed for longer.
+pub(crate) const CLIENT_STALL_TIMEOUT: Duration = Duration::from_secs(15);
+
+/// Idle time before the first keepalive probe.
+const KEEPALIVE_IDLE_TIME: Duration = Duration::from_secs(5);
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
+
+const LISTEN_BACKLOG: u32 = 4096;
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+
+/// Listens on `address`, even while connections of a previous run are in TIME_WAIT.
+/// Requires a runtime context.
+pub fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(LISTEN_BACKLOG)
+}
+
+/// Returns the next connection, configured for a client. Failures are retried.
+pub async fn accept_stream(listener: &TcpListener) -> (TcpStream, SocketAddr) {
+    loop {
+        match listener.accept().await {
+            Ok((stream, address)) => {
+                if configure_socket(&stream, CLIENT_STALL_TIMEOUT).is_ok() {
+                    return (stream, address);
+                }
+            }
+            Err(error) if error.kind() == io::ErrorKind::ConnectionAborted => {}
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept a connection");
+                tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+            }
+        }
+    }
+}
+
+/// Disables Nagle's algorithm, and makes the connection fail once it stalls for `stall_timeout`.
+pub(crate) fn configure_socket(stream: &TcpStream, stall_timeout: Duration) -> io::Result<()> {
+    let socket = SockRef::from(stream);
+    socket.set_tcp_nodelay(true)?;
+    let keepalive = TcpKeepalive::new()
+        .with_time(KEEPALIVE_IDLE_TIME)
+        .with_interval(KEEPALIVE_INTERVAL)
+        .with_retries(stall_timeout.div_duration_f32(KEEPALIVE_INTERVAL) as u32);
+    #[cfg(target_os = "linux")]
+    socket.set_tcp_user_timeout(Some(stall_timeout))?;
+    socket.set_tcp_keepalive(&keepalive)
+}
