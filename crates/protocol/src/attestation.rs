@@ -49,6 +49,14 @@ impl<T> Attested<T> {
         key.verify(registry.network_id(), digest, &self.signature)
     }
 
+    /// Replaces each value by its index in `batch.items`.
+    pub fn to_item_indexes(&self) -> Attested<usize> {
+        let items = self.batch.items.iter().map(|(leaf_index, _)| *leaf_index).zip(0..).collect();
+        let batch =
+            Pruned { leaf_count: self.batch.leaf_count, items, proof: self.batch.proof.clone() };
+        Attested { signer: self.signer, signature: self.signature, batch }
+    }
+
     /// See [`Pruned::filter_map`].
     pub fn filter_map<U>(
         &self,

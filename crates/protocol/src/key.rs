@@ -4,10 +4,14 @@ use std::sync::LazyLock;
 
 use curve25519_dalek::constants::EIGHT_TORSION;
 use ed25519_zebra::{SigningKey, batch};
+use rayon::prelude::*;
 
 use crate::{
     Error, Hash, NetworkId, NodeId, PROTOCOL_VERSION, Result, encoding::define_byte_array, ensure,
 };
+
+/// Signatures per thread in a large batch. Larger chunks barely lower the cost per signature.
+const PARALLEL_CHUNK_SIZE: usize = 128;
 
 define_byte_array!(
     /// An Ed25519 public key.
@@ -118,19 +122,27 @@ impl SignatureBatch {
     pub fn verify(mut self) -> Result<()> {
         self.items.sort_unstable();
         self.items.dedup();
-        self.items.iter().try_for_each(|(key, ..)| key.validate())?;
+        if self.items.len() < 2 * PARALLEL_CHUNK_SIZE {
+            return self.verify_chunk(&self.items);
+        }
+        let chunks = self.items.par_chunks(PARALLEL_CHUNK_SIZE);
+        chunks.find_map_first(|chunk| self.verify_chunk(chunk).err()).map_or(Ok(()), Err)
+    }
+
+    fn verify_chunk(&self, items: &[(PublicKey, Hash, Signature)]) -> Result<()> {
+        items.iter().try_for_each(|(key, ..)| key.validate())?;
         let build_item = |(key, digest, signature): &(PublicKey, Hash, Signature)| {
             let signed_bytes = build_signed_bytes(self.network_id, *digest);
             batch::Item::from((key.0.into(), signature.0.into(), &signed_bytes))
         };
-        if self.items.len() > 1 {
+        if items.len() > 1 {
             let mut verifier = batch::Verifier::new();
-            self.items.iter().for_each(|item| verifier.queue(build_item(item)));
+            items.iter().for_each(|item| verifier.queue(build_item(item)));
             if verifier.verify(rand::rng()).is_ok() {
                 return Ok(());
             }
         }
-        match self.items.iter().find(|item| build_item(item).verify_single().is_err()) {
+        match items.iter().find(|item| build_item(item).verify_single().is_err()) {
             None => Ok(()),
             Some((key, ..)) => Err(Error::InvalidSignature(format!(
                 "key {key} did not sign this content for network {}",

@@ -137,6 +137,16 @@ pub struct Timer {
     pub wake_time: Timestamp,
 }
 
+/// A position that the log of `target_shard` fills at most once.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, std::hash::Hash)]
+pub struct ChannelPosition {
+    pub source: ProcessId,
+    pub target_shard: ShardId,
+    pub is_timer: bool,
+    /// A delivery's `sequence` or a timer's `source_slot`.
+    pub sequence: u64,
+}
+
 /// Anything that takes a slot.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Message {
@@ -160,6 +170,29 @@ impl Message {
             Self::Client(_) => None,
             Self::Delivery(delivery) => Some(delivery.source),
             Self::Timer(timer) => Some(timer.process),
+        }
+    }
+
+    /// Returns `None` for a client message.
+    pub fn get_channel_position(&self) -> Option<ChannelPosition> {
+        let (is_timer, sequence) = match self {
+            Self::Client(_) => return None,
+            Self::Delivery(delivery) => (false, delivery.sequence),
+            Self::Timer(timer) => (true, timer.source_slot),
+        };
+        Some(ChannelPosition {
+            source: self.source()?,
+            target_shard: self.target().shard(),
+            is_timer,
+            sequence,
+        })
+    }
+
+    /// The lowest timestamp that this message's entry may have: a timer's wake time, otherwise 0.
+    pub fn minimum_timestamp(&self) -> Timestamp {
+        match self {
+            Self::Timer(timer) => timer.wake_time,
+            _ => 0,
         }
     }
 

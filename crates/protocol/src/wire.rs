@@ -76,7 +76,7 @@ pub enum Packet {
         part_count: u32,
     },
     Snapshot {
-        nonce: u128,
+        grant: Hash,
         part_index: u32,
         shard: ShardId,
         part: ShardSnapshot,
@@ -111,6 +111,9 @@ pub enum Packet {
     /// From the node's own operator: leave the restart gate without the missing members.
     AcceptDataLoss,
 }
+
+/// Time between the heartbeats of a scheduler to a lane leader.
+pub const SCHEDULER_HEARTBEAT_INTERVAL: u64 = 50 * crate::MILLISECOND;
 
 /// Time after which a subscription that is not renewed ends.
 pub const SUBSCRIPTION_LEASE: u64 = 2 * crate::SECOND;

@@ -6,7 +6,9 @@
 mod authorization;
 mod lane_state;
 mod shard_state;
+mod submission;
 
 pub use authorization::*;
 pub use lane_state::*;
 pub use shard_state::*;
+pub use submission::*;

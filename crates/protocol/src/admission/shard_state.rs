@@ -6,8 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashMap;
 
 use crate::{
-    Error, Hash, HashedEntry, Message, MessageId, NetworkId, ProcessId, Result, SECOND, Slot,
-    Timestamp, compute_initial_log_hash, ensure,
+    ChannelPosition, Error, Hash, HashedEntry, Message, MessageId, NetworkId, ProcessId, Result,
+    SECOND, Slot, Timestamp, compute_initial_log_hash, ensure,
     limits::{MAX_TIMESTAMP_SKEW, MAX_TTL, check_limit},
 };
 
@@ -79,6 +79,14 @@ impl ShardState {
         self.channels.get(&source).copied().unwrap_or(0)
     }
 
+    /// Whether the log has filled or passed `position`.
+    pub fn has_passed(&self, position: &ChannelPosition) -> bool {
+        match position.is_timer {
+            true => position.sequence <= self.get_head(position.source).timer_slot,
+            false => position.sequence <= self.get_sequence(position.source),
+        }
+    }
+
     /// Checks that `message` may take its target's next slot in every block whose time is within
     /// `margin` of `time`, and returns the target's head.
     pub fn check_message(
@@ -140,10 +148,7 @@ impl ShardState {
             Inadmissible,
             "hash chain of process {process} breaks before slot {slot}"
         );
-        let minimum = match &entry.message {
-            Message::Timer(timer) => head.timestamp.max(timer.wake_time),
-            _ => head.timestamp,
-        };
+        let minimum = head.timestamp.max(entry.message.minimum_timestamp());
         ensure!(
             timestamp >= minimum && timestamp.abs_diff(block_time) <= MAX_TIMESTAMP_SKEW,
             Inadmissible,

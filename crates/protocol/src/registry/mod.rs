@@ -145,6 +145,11 @@ impl Registry {
         self.get_replica_sets(lane).last().map_or(&[], Vec::as_slice)
     }
 
+    /// Returns the lanes to which a scheduler (one lane) or compute unit belongs.
+    pub fn get_node_lanes(&self, id: NodeId) -> &[LaneId] {
+        self.placement.node_lanes.get(&id).map_or(&[], Vec::as_slice)
+    }
+
     /// Returns the scheduler that serves `shard` while it is healthy.
     pub fn get_home(&self, shard: ShardId) -> Option<NodeId> {
         self.placement.homes.get(&shard.0)?.first().copied()

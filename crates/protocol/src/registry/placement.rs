@@ -22,7 +22,7 @@ type Groups = BTreeMap<u16, Vec<NodeId>>;
 #[derive(Clone, Debug, Default)]
 pub(super) struct Placement {
     /// The lanes that each scheduler and compute unit received when it joined.
-    node_lanes: BTreeMap<NodeId, Vec<LaneId>>,
+    pub node_lanes: BTreeMap<NodeId, Vec<LaneId>>,
     pub homes: Groups,
     /// Each shard's committee while no unit is suspended.
     base_committees: Groups,

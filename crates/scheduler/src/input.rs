@@ -1,0 +1,57 @@
+//! The checks on incoming packets that need no scheduler state.
+
+use veract_machine::Address;
+use veract_protocol::{
+    Attested, CascadeId, Error, ExecutionResult, Hash, Message, MessageId, NodeId, NodeRole,
+    Registry, Result,
+    admission::{verify_client_messages, verify_deliveries},
+    ensure,
+    wire::Packet,
+};
+
+/// A packet whose sender's role and signatures are verified.
+pub enum Input {
+    Submit {
+        messages: Vec<(MessageId, Result<Message, Error>)>,
+        watch: bool,
+    },
+    Watch(Vec<CascadeId>),
+    Unwatch(Vec<CascadeId>),
+    /// Relayed unverified: the clients verify results.
+    Results(Attested<ExecutionResult>),
+    /// A batch with the id of each message.
+    Deliver(Attested<Message>, Vec<Hash>),
+    /// Any packet from a storage node.
+    Storage(NodeId, Packet),
+}
+
+impl Input {
+    pub(crate) fn from_packet(registry: &Registry, from: Address, packet: Packet) -> Result<Self> {
+        let require_signer = |signer: NodeId| -> Result<()> {
+            let sender = from.peer.require_role(registry, NodeRole::Compute)?;
+            ensure!(
+                sender == signer,
+                Unauthorized,
+                "node {sender} sent an attestation of node {signer}"
+            );
+            Ok(())
+        };
+        Ok(match packet {
+            Packet::Submit { messages, watch } => {
+                Self::Submit { messages: verify_client_messages(registry, messages)?, watch }
+            }
+            Packet::Watch(cascades) => Self::Watch(cascades),
+            Packet::Unwatch(cascades) => Self::Unwatch(cascades),
+            Packet::Results(results) => {
+                require_signer(results.signer)?;
+                Self::Results(results)
+            }
+            Packet::Deliver(deliveries) => {
+                require_signer(deliveries.signer)?;
+                let message_ids = verify_deliveries(registry, &deliveries)?;
+                Self::Deliver(deliveries, message_ids)
+            }
+            packet => Self::Storage(from.peer.require_role(registry, NodeRole::Storage)?, packet),
+        })
+    }
+}

@@ -1,0 +1,303 @@
+//! A scheduler's work in one lane: routes inputs to its sequencers and talks to the lane's leader.
+
+use rand::{RngExt, SeedableRng, rngs::StdRng};
+use veract_machine::{Address, Instant, LeaderTracker, MachineStatus, Peer};
+use veract_protocol::{
+    Attested, CertifiedGrant, Error, Hash, Identity, LaneId, Message, MessageId, NodeId, Result,
+    SECOND, ShardId,
+    limits::MAX_BATCH_ITEMS,
+    wire::{LaneStatus, Packet, SCHEDULER_HEARTBEAT_INTERVAL},
+};
+
+use crate::{
+    Context, Input,
+    client_queue::Submission,
+    relay::Relay,
+    sequencer::{LaneView, Rejections, Sequencer},
+};
+
+/// A sequencer that is not active this long after its request is abandoned.
+const ACTIVATION_TIMEOUT: u64 = 4 * SECOND;
+const CLEANUP_INTERVAL: u64 = SECOND;
+
+pub struct LaneScheduler {
+    identity: Identity,
+    lane: LaneId,
+    random: StdRng,
+    tracker: LeaderTracker,
+    /// The leader's last status and when it arrived.
+    status: Option<(LaneStatus, Instant)>,
+    /// No two share a shard.
+    sequencers: Vec<Sequencer>,
+    relay: Relay,
+    rejections: Rejections,
+    /// The shards of this lane whose home this scheduler is.
+    home_shards: Vec<ShardId>,
+    next_heartbeat: Instant,
+    next_cleanup: Instant,
+}
+
+impl LaneScheduler {
+    pub fn new(identity: Identity, lane: LaneId, seed: u64) -> Self {
+        Self {
+            identity,
+            lane,
+            random: StdRng::seed_from_u64(seed),
+            tracker: LeaderTracker::new(lane, seed),
+            status: None,
+            sequencers: Vec::new(),
+            relay: Relay::default(),
+            rejections: Rejections::new(),
+            home_shards: Vec::new(),
+            next_heartbeat: 0,
+            next_cleanup: 0,
+        }
+    }
+
+    pub fn handle_input(&mut self, context: &mut Context, from: Address, input: Input) {
+        match input {
+            Input::Submit { messages, watch } => {
+                for (message_id, message) in messages {
+                    if let Err(error) = message
+                        .and_then(|message| self.queue_message(from, message_id, message, watch))
+                    {
+                        self.rejections.entry(from).or_default().push((message_id, error));
+                    }
+                }
+            }
+            Input::Watch(cascades) => {
+                cascades.into_iter().for_each(|cascade| self.relay.add_watch(from.peer, cascade))
+            }
+            Input::Unwatch(cascades) => {
+                cascades.into_iter().for_each(|cascade| self.relay.remove_watch(from.peer, cascade))
+            }
+            Input::Results(results) => {
+                for (peer, results) in self.relay.split_results(results) {
+                    context.send(Address { peer, lane: self.lane }, Packet::Results(results));
+                }
+            }
+            Input::Deliver(attested, message_ids) => {
+                self.route_deliveries(context, attested, message_ids)
+            }
+            Input::Storage(replica, packet) => self.handle_storage_packet(context, replica, packet),
+        }
+    }
+
+    pub fn handle_disconnect(&mut self, peer: Peer) {
+        self.tracker.handle_disconnect(peer);
+        self.relay.remove_client(peer);
+    }
+
+    pub fn flush(&mut self, context: &mut Context) {
+        if let Some(view) = self.get_lane_view(context) {
+            for sequencer in &mut self.sequencers {
+                sequencer.propose_entries(context, &self.identity, view, &mut self.rejections);
+            }
+        }
+        if context.now >= self.next_heartbeat {
+            self.next_heartbeat = context.now + SCHEDULER_HEARTBEAT_INTERVAL;
+            self.run_timers(context);
+        }
+        for (client, rejections) in std::mem::take(&mut self.rejections) {
+            context.count("scheduler_rejected_messages", rejections.len() as u64);
+            for chunk in rejections.chunks(MAX_BATCH_ITEMS) {
+                context.send(client, Packet::Rejected(chunk.to_vec()));
+            }
+        }
+    }
+
+    pub fn get_deadline(&self) -> Option<Instant> {
+        let proposals = self.sequencers.iter().filter_map(Sequencer::get_deadline);
+        proposals.filter(|_| self.tracker.get_leader().is_some()).chain([self.next_heartbeat]).min()
+    }
+
+    pub fn get_status(&self) -> MachineStatus {
+        let active = || self.sequencers.iter().filter(|sequencer| sequencer.is_active());
+        let missing = self
+            .home_shards
+            .iter()
+            .find(|shard| !active().any(|sequencer| sequencer.has_shard(**shard)));
+        let sum = |measure: fn(&Sequencer) -> usize| active().map(measure).sum::<usize>() as u64;
+        MachineStatus {
+            unready_reason: missing.map(|shard| format!("waiting for the grant of shard {shard}")),
+            gauges: vec![
+                ("scheduler_held_shards", sum(|sequencer| sequencer.shards().count())),
+                (
+                    "scheduler_queued_client_bytes",
+                    sum(|sequencer| sequencer.client_queue.byte_count()),
+                ),
+                ("scheduler_waiting_deliveries", sum(|sequencer| sequencer.pool.position_count())),
+                (
+                    "scheduler_proposals_in_flight",
+                    sum(|sequencer| sequencer.pipeline.pending().len()),
+                ),
+                ("scheduler_watched_cascades", self.relay.cascade_count() as u64),
+            ],
+        }
+    }
+
+    fn get_lane_view(&self, context: &Context) -> Option<LaneView> {
+        let (status, received_at) = self.status.as_ref()?;
+        Some(LaneView {
+            leader: self.tracker.get_leader()?,
+            time: status.time.saturating_add(context.now - received_at),
+            registry_version: status.registry_version.min(context.registry.version()),
+        })
+    }
+
+    fn queue_message(
+        &mut self,
+        client: Address,
+        message_id: MessageId,
+        message: Message,
+        watch: bool,
+    ) -> Result<()> {
+        let (shard, cascade) = (message.target().shard(), message.get_cascade(message_id));
+        let sequencer = self.sequencers.iter_mut().find(|sequencer| sequencer.has_shard(shard));
+        sequencer.ok_or(Error::NotHolder(shard))?.client_queue.push(Submission {
+            client,
+            message_id,
+            message,
+        })?;
+        if watch {
+            self.relay.add_watch(client.peer, cascade);
+        }
+        Ok(())
+    }
+
+    fn route_deliveries(
+        &mut self,
+        context: &mut Context,
+        attested: Attested<Message>,
+        message_ids: Vec<Hash>,
+    ) {
+        let mut receivers: Vec<_> = (self.sequencers.iter_mut())
+            .filter(|sequencer| {
+                attested.batch.values().any(|message| sequencer.has_shard(message.target().shard()))
+            })
+            .collect();
+        let Some(last) = receivers.pop() else { return };
+        for sequencer in receivers {
+            sequencer.add_deliveries(context, attested.clone(), message_ids.clone());
+        }
+        last.add_deliveries(context, attested, message_ids);
+    }
+
+    fn handle_storage_packet(&mut self, context: &mut Context, replica: NodeId, packet: Packet) {
+        match packet {
+            Packet::Status(status) => self.handle_status(context, replica, status),
+            Packet::Offer(shards) => {
+                self.abandon_sequencers(|sequencer| {
+                    shards.iter().any(|shard| sequencer.has_shard(*shard))
+                });
+                let nonce = self.random.random();
+                self.sequencers.push(Sequencer::new(
+                    self.identity.network_id,
+                    nonce,
+                    &shards,
+                    context.now,
+                ));
+                let leader = Address::for_node(replica, self.lane);
+                context.send(leader, Packet::GrantRequest { nonce, shards });
+                self.send_heartbeat(context, leader);
+            }
+            Packet::Granted { grant, part_count } => self.handle_grant(context, &grant, part_count),
+            Packet::Snapshot { grant, part_index, shard, part } => {
+                if let Some(sequencer) = self.find_sequencer(grant) {
+                    sequencer.load_snapshot(part_index, shard, part);
+                }
+            }
+            Packet::Receipt { grant, sequence, proof } => {
+                if let Some(sequencer) = self.find_sequencer(grant) {
+                    sequencer.pipeline.handle_receipt(context, sequence, &proof);
+                }
+            }
+            Packet::Refused { grant, error } if self.find_sequencer(grant).is_some() => {
+                tracing::warn!(lane = %self.lane, %error, "abandoning a grant after a refusal");
+                context.count("scheduler_grants_refused", 1);
+                self.abandon_sequencers(|sequencer| sequencer.has_grant(grant));
+            }
+            _ => {}
+        }
+    }
+
+    fn handle_grant(&mut self, context: &mut Context, certified: &CertifiedGrant, part_count: u32) {
+        let grant = &certified.grant;
+        let is_requester = |sequencer: &&mut Sequencer| {
+            sequencer.nonce == grant.nonce && sequencer.shards().eq(grant.shards.iter().copied())
+        };
+        let Some(sequencer) = self.sequencers.iter_mut().find(is_requester) else { return };
+        match certified.verify(&context.registry) {
+            Ok(hash) if grant.scheduler == self.identity.node_id => {
+                sequencer.adopt_grant(hash, grant.epoch, part_count)
+            }
+            result => {
+                tracing::warn!(lane = %self.lane, ?result, "ignoring an invalid or foreign grant")
+            }
+        }
+    }
+
+    fn handle_status(&mut self, context: &mut Context, replica: NodeId, status: LaneStatus) {
+        let previous_leader = self.tracker.get_leader();
+        if let Some(hinted_leader) = self.tracker.handle_hint(replica, status.leader) {
+            self.send_heartbeat(context, hinted_leader);
+        }
+        if status.leader != Some(replica) {
+            return;
+        }
+        let parameters = *context.registry.parameters();
+        let get_epoch =
+            |shard| Some(status.holders.get(parameters.get_shard_index(shard)).copied()??.epoch);
+        self.abandon_sequencers(|sequencer| {
+            sequencer.grant().is_some_and(|grant| {
+                status.height >= grant.epoch
+                    && sequencer.shards().any(|shard| get_epoch(shard) != Some(grant.epoch))
+            })
+        });
+        let leader = Address::for_node(replica, self.lane);
+        for sequencer in &mut self.sequencers {
+            sequencer.pipeline.resend_proposals(context, leader, previous_leader != Some(leader));
+        }
+        self.status = Some((status, context.now));
+    }
+
+    fn run_timers(&mut self, context: &mut Context) {
+        let now = context.now;
+        let shards = context.registry.parameters().get_shards(self.lane);
+        self.home_shards = shards
+            .filter(|shard| context.registry.get_home(*shard) == Some(self.identity.node_id))
+            .collect();
+        self.abandon_sequencers(|sequencer| {
+            !sequencer.is_active() && now >= sequencer.requested_at + ACTIVATION_TIMEOUT
+        });
+        self.sequencers.iter_mut().for_each(Sequencer::retry_early_timers);
+        if let Some((status, _)) = self.status.as_ref().filter(|_| now >= self.next_cleanup) {
+            self.next_cleanup = now + CLEANUP_INTERVAL;
+            self.sequencers
+                .iter_mut()
+                .for_each(|sequencer| sequencer.remove_expired(now, status.certified_time));
+        }
+        if !self.home_shards.is_empty() || !self.sequencers.is_empty() {
+            for target in self.tracker.select_targets(&context.registry, now) {
+                self.send_heartbeat(context, target);
+            }
+        }
+    }
+
+    fn send_heartbeat(&self, context: &mut Context, target: Address) {
+        let epochs =
+            self.sequencers.iter().filter_map(|sequencer| Some(sequencer.grant()?.epoch)).collect();
+        let registry_version = context.registry.version();
+        context.send(target, Packet::Heartbeat { registry_version, epochs });
+    }
+
+    fn find_sequencer(&mut self, grant: Hash) -> Option<&mut Sequencer> {
+        self.sequencers.iter_mut().find(|sequencer| sequencer.has_grant(grant))
+    }
+
+    fn abandon_sequencers(&mut self, is_abandoned: impl Fn(&Sequencer) -> bool) {
+        for sequencer in self.sequencers.extract_if(.., |sequencer| is_abandoned(sequencer)) {
+            sequencer.abandon(&mut self.rejections);
+        }
+    }
+}

@@ -1,0 +1,18 @@
+//! The scheduler role: orders the messages of granted shards and signs their slots.
+//!
+//! A scheduler keeps nothing on disk. All that it knows about a shard comes with the grant.
+
+mod client_queue;
+mod delivery_pool;
+mod input;
+mod lane;
+mod pipeline;
+mod relay;
+mod role;
+mod sequencer;
+
+pub use input::Input;
+pub use role::{SchedulerMachine, SchedulerRole};
+
+/// A scheduler spawns no tasks.
+type Context = veract_machine::Context<std::convert::Infallible>;

@@ -1,0 +1,122 @@
+//! The proposals of one grant that are signed and not yet certified.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+};
+
+use veract_machine::{Address, Instant};
+use veract_protocol::{
+    Assignment, MILLISECOND, Proposal, RecordProof,
+    limits::{MAX_PROPOSALS_IN_FLIGHT, TARGET_BATCH_BYTES},
+    merkle::Tree,
+    wire::Packet,
+};
+
+use crate::Context;
+
+/// With fewer proposals in flight, the next one goes out at once.
+const UNPACED_PROPOSAL_COUNT: usize = 2;
+/// The least time between further proposals. It bounds the signatures per second under load.
+const PROPOSAL_INTERVAL: u64 = MILLISECOND;
+const MAX_BYTES_IN_FLIGHT: usize = 4 * TARGET_BATCH_BYTES;
+/// Time without a receipt after which everything in flight is sent again.
+const RESEND_TIMEOUT: u64 = 400 * MILLISECOND;
+
+/// A signed proposal, with what its assignments need.
+pub struct PendingProposal {
+    pub proposal: Arc<Proposal>,
+    pub tree: Tree,
+    /// The indexes of each client's entries.
+    pub clients: BTreeMap<Address, Vec<u16>>,
+    pub byte_count: usize,
+}
+
+#[derive(Default)]
+pub struct Pipeline {
+    /// In sequence order.
+    pending: VecDeque<PendingProposal>,
+    next_sequence: u64,
+    last_proposed_at: Instant,
+    resend_at: Instant,
+}
+
+impl Pipeline {
+    pub fn next_sequence(&self) -> u64 {
+        self.next_sequence
+    }
+
+    pub fn pending(&self) -> &VecDeque<PendingProposal> {
+        &self.pending
+    }
+
+    /// Returns when the next proposal may be signed; `None` while the window is full.
+    pub fn get_next_proposal_time(&self) -> Option<Instant> {
+        let window = self
+            .pending
+            .front()
+            .map_or(0, |first| self.next_sequence - first.proposal.header.sequence);
+        let byte_count: usize = self.pending.iter().map(|pending| pending.byte_count).sum();
+        if window >= MAX_PROPOSALS_IN_FLIGHT || byte_count >= MAX_BYTES_IN_FLIGHT {
+            return None;
+        }
+        Some(if self.pending.len() < UNPACED_PROPOSAL_COUNT {
+            0
+        } else {
+            self.last_proposed_at + PROPOSAL_INTERVAL
+        })
+    }
+
+    pub fn send_proposal(
+        &mut self,
+        context: &mut Context,
+        leader: Address,
+        pending: PendingProposal,
+    ) {
+        if self.pending.is_empty() {
+            self.resend_at = context.now + RESEND_TIMEOUT;
+        }
+        context.send(leader, Packet::Propose(pending.proposal.clone()));
+        self.last_proposed_at = context.now;
+        self.next_sequence += 1;
+        self.pending.push_back(pending);
+    }
+
+    /// Sends every pending proposal again, unchanged, if the leader is new or has been silent.
+    pub fn resend_proposals(
+        &mut self,
+        context: &mut Context,
+        leader: Address,
+        is_leader_new: bool,
+    ) {
+        if is_leader_new || context.now >= self.resend_at {
+            self.resend_at = context.now + RESEND_TIMEOUT;
+            for pending in &self.pending {
+                context.count("scheduler_proposals_resent", 1);
+                context.send(leader, Packet::Propose(pending.proposal.clone()));
+            }
+        }
+    }
+
+    /// Sends the assignments of the certified proposal `sequence`.
+    pub fn handle_receipt(&mut self, context: &mut Context, sequence: u64, proof: &RecordProof) {
+        let index =
+            self.pending.iter().position(|pending| pending.proposal.header.sequence == sequence);
+        let Some(pending) = index.and_then(|index| self.pending.remove(index)) else { return };
+        if index == Some(0) {
+            self.resend_at = context.now + RESEND_TIMEOUT;
+        }
+        context.count("scheduler_assigned_messages", pending.proposal.entries.len() as u64);
+        if pending.clients.is_empty() {
+            return;
+        }
+        let evidence_hash = pending.proposal.compute_evidence_hash();
+        for (client, indexes) in pending.clients {
+            let slice = pending.proposal.build_slice(&pending.tree, evidence_hash, &indexes);
+            context.send(
+                client,
+                Packet::Assigned(Box::new(Assignment { slice, proof: proof.clone() })),
+            );
+        }
+    }
+}

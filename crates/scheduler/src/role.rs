@@ -1,0 +1,96 @@
+//! Connects the scheduler's logic to its host.
+
+use std::convert::Infallible;
+
+use veract_machine::{Address, Instant, Machine, MachineStatus, Peer, RegistryFollower, Role};
+use veract_protocol::{Identity, LaneId, Registry, Result, wire::Packet};
+
+use crate::{Context, Input, lane::LaneScheduler};
+
+pub struct SchedulerRole {
+    identity: Identity,
+}
+
+impl SchedulerRole {
+    pub fn new(identity: Identity) -> Self {
+        Self { identity }
+    }
+}
+
+impl Role for SchedulerRole {
+    type Machine = SchedulerMachine;
+
+    fn list_lanes(&self, registry: &Registry) -> Vec<LaneId> {
+        [LaneId::CONTROL]
+            .into_iter()
+            .chain(registry.get_node_lanes(self.identity.node_id).iter().copied())
+            .collect()
+    }
+
+    fn create_machine(&self, lane: LaneId, _: &Registry, seed: u64) -> Result<SchedulerMachine> {
+        Ok(match lane {
+            LaneId::CONTROL => SchedulerMachine::Control(RegistryFollower::new(seed)),
+            _ => SchedulerMachine::Lane(Box::new(LaneScheduler::new(
+                self.identity.clone(),
+                lane,
+                seed,
+            ))),
+        })
+    }
+}
+
+pub enum SchedulerMachine {
+    Control(RegistryFollower),
+    Lane(Box<LaneScheduler>),
+}
+
+impl Machine for SchedulerMachine {
+    type Input = Input;
+    type Completion = Infallible;
+
+    fn prepare(registry: &Registry, _: LaneId, from: Address, packet: Packet) -> Result<Input> {
+        Input::from_packet(registry, from, packet)
+    }
+
+    fn handle_input(&mut self, context: &mut Context, from: Address, input: Input) {
+        match (self, input) {
+            (Self::Lane(scheduler), input) => scheduler.handle_input(context, from, input),
+            (Self::Control(follower), Input::Storage(_, packet)) => {
+                follower.handle_packet(context, from, packet)
+            }
+            (Self::Control(_), _) => {}
+        }
+    }
+
+    fn handle_completion(&mut self, _: &mut Context, completion: Infallible) {
+        match completion {}
+    }
+
+    fn handle_disconnect(&mut self, _: &mut Context, peer: Peer) {
+        match self {
+            Self::Control(follower) => follower.handle_disconnect(peer),
+            Self::Lane(scheduler) => scheduler.handle_disconnect(peer),
+        }
+    }
+
+    fn flush(&mut self, context: &mut Context) {
+        match self {
+            Self::Control(follower) => follower.flush(context),
+            Self::Lane(scheduler) => scheduler.flush(context),
+        }
+    }
+
+    fn get_deadline(&self) -> Option<Instant> {
+        match self {
+            Self::Control(follower) => follower.get_deadline(),
+            Self::Lane(scheduler) => scheduler.get_deadline(),
+        }
+    }
+
+    fn get_status(&self) -> MachineStatus {
+        match self {
+            Self::Control(follower) => follower.get_status(),
+            Self::Lane(scheduler) => scheduler.get_status(),
+        }
+    }
+}

@@ -1,0 +1,147 @@
+//! Chooses the messages of one proposal and gives them their slots.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use veract_machine::Address;
+use veract_protocol::{
+    ChannelPosition, Entry, Error, HashedEntry, Identity, Message, MessageId, Proposal,
+    ProposalHeader, Registry, Result,
+    admission::{EXPIRY_MARGIN, check_module},
+    limits::{MAX_BATCH_ITEMS, TARGET_BATCH_BYTES},
+};
+
+use super::{LaneView, Rejections, Sequencer};
+use crate::{client_queue::Submission, delivery_pool::EvidenceBuilder, pipeline::PendingProposal};
+
+/// Clients are guaranteed one part in this many of a full proposal. Deliveries have priority in the
+/// remainder, so that cascades in progress finish under overload.
+const CLIENT_SHARE_DIVISOR: usize = 16;
+
+#[derive(Default)]
+struct Draft {
+    entries: Vec<HashedEntry>,
+    evidence: EvidenceBuilder,
+    clients: BTreeMap<Address, Vec<u16>>,
+    byte_count: usize,
+}
+
+impl Draft {
+    /// Whether the draft is below one `divisor`th of a full proposal.
+    fn has_capacity(&self, divisor: usize) -> bool {
+        self.entries.len() < MAX_BATCH_ITEMS / divisor
+            && self.byte_count < TARGET_BATCH_BYTES / divisor
+    }
+}
+
+impl Sequencer {
+    /// Signs the waiting messages that fit one proposal; `None` if none is admissible.
+    pub(super) fn build_proposal(
+        &mut self,
+        registry: &Registry,
+        identity: &Identity,
+        view: LaneView,
+        rejections: &mut Rejections,
+    ) -> Option<PendingProposal> {
+        let header = ProposalHeader {
+            scheduler: identity.node_id,
+            grant: self.grant()?.hash,
+            sequence: self.pipeline.next_sequence(),
+            registry_version: view.registry_version,
+        };
+        let mut draft = Draft::default();
+        self.append_client_messages(registry, view, &mut draft, CLIENT_SHARE_DIVISOR, rejections);
+        while draft.has_capacity(1)
+            && let Some(position) = self.pool.pop_candidate()
+        {
+            self.append_delivery(registry, view, &mut draft, position);
+        }
+        self.append_client_messages(registry, view, &mut draft, 1, rejections);
+        let Draft { entries, evidence, clients, byte_count } = draft;
+        entries.first()?;
+        let (proposal, tree) = Proposal::sign(identity, header, entries, evidence.build());
+        Some(PendingProposal { proposal: Arc::new(proposal), tree, clients, byte_count })
+    }
+
+    fn append_client_messages(
+        &mut self,
+        registry: &Registry,
+        view: LaneView,
+        draft: &mut Draft,
+        divisor: usize,
+        rejections: &mut Rejections,
+    ) {
+        while draft.has_capacity(divisor)
+            && let Some(Submission { client, message_id, message }) = self.client_queue.pop()
+        {
+            match self.append_message(registry, view, draft, message, message_id) {
+                Ok(entry_index) => draft.clients.entry(client).or_default().push(entry_index),
+                Err(error) => rejections.entry(client).or_default().push((message_id, error)),
+            }
+        }
+    }
+
+    /// Appends the message at `position` if it has a quorum and is next on its channel.
+    fn append_delivery(
+        &mut self,
+        registry: &Registry,
+        view: LaneView,
+        draft: &mut Draft,
+        position: ChannelPosition,
+    ) {
+        let Ok(committee) =
+            registry.get_committee_at(position.source.shard(), view.registry_version)
+        else {
+            return;
+        };
+        let Some(quorum) =
+            self.pool.find_quorum(&position, &committee.members, registry.threshold())
+        else {
+            return;
+        };
+        let (message, message_id) = (quorum[0].message(), quorum[0].message_id());
+        if message.minimum_timestamp() > view.time {
+            self.early_timers.insert(position);
+        } else if let Ok(entry_index) =
+            self.append_message(registry, view, draft, message.clone(), message_id)
+        {
+            draft.evidence.add_entry(entry_index, quorum);
+            self.pool.remove_position(&position);
+            self.pool
+                .push_candidate(ChannelPosition { sequence: position.sequence + 1, ..position });
+        }
+    }
+
+    /// Binds `message` to its target's next slot, and returns its index in `draft`.
+    fn append_message(
+        &mut self,
+        registry: &Registry,
+        view: LaneView,
+        draft: &mut Draft,
+        message: Message,
+        message_id: MessageId,
+    ) -> Result<u16> {
+        let shard = message.target().shard();
+        let state = self.shards.get_mut(&shard).ok_or(Error::NotHolder(shard))?;
+        let head = state.check_message(&message, message_id, view.time, EXPIRY_MARGIN)?;
+        let is_module_missing = check_module(registry, view.registry_version, &message).map_err(
+            |error| match error {
+                Error::UnknownModule(module) if registry.has_module(module) => {
+                    Error::StaleRegistry(format!(
+                        "the lane's leader does not have module {module} yet"
+                    ))
+                }
+                error => error,
+            },
+        )?;
+        draft.byte_count += message.estimate_size();
+        let (previous, slot, timestamp) =
+            (head.log_hash, head.slot + 1, view.time.max(head.timestamp));
+        let entry = HashedEntry::with_message_id(
+            Entry { previous, slot, timestamp, is_module_missing, message },
+            message_id,
+        );
+        state.append_entry(&entry, head);
+        draft.entries.push(entry);
+        Ok(draft.entries.len() as u16 - 1)
+    }
+}

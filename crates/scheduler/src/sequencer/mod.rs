@@ -1,0 +1,180 @@
+//! The life of one grant: requested, loading the shards' state, then ordering their messages.
+
+mod builder;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use veract_machine::{Address, Instant};
+use veract_protocol::{
+    Attested, ChannelPosition, Error, Hash, Height, Identity, Message, MessageId, NetworkId,
+    RegistryVersion, ShardId, Timestamp,
+    admission::{ShardSnapshot, ShardState},
+};
+
+use crate::{Context, client_queue::ClientQueue, delivery_pool::DeliveryPool, pipeline::Pipeline};
+
+/// Refusals to send at the next flush.
+pub type Rejections = BTreeMap<Address, Vec<(MessageId, Error)>>;
+
+/// What a proposal needs to know about its lane.
+#[derive(Clone, Copy)]
+pub struct LaneView {
+    pub leader: Address,
+    /// The estimated time of the next block.
+    pub time: Timestamp,
+    /// A version that both this scheduler and the leader have.
+    pub registry_version: RegistryVersion,
+}
+
+/// A grant whose certificate is verified.
+pub struct AdoptedGrant {
+    pub hash: Hash,
+    pub epoch: Height,
+    part_count: usize,
+    loaded_parts: BTreeSet<u32>,
+}
+
+/// Orders the messages of the shards of one grant.
+///
+/// A sequencer adopts one grant, which carries its random nonce, and is never recreated. So all
+/// signatures under a grant extend one state, and an honest scheduler cannot bind a slot twice.
+pub struct Sequencer {
+    pub nonce: u128,
+    pub requested_at: Instant,
+    pub client_queue: ClientQueue,
+    pub pool: DeliveryPool,
+    pub pipeline: Pipeline,
+    grant: Option<AdoptedGrant>,
+    shards: BTreeMap<ShardId, ShardState>,
+    /// Attested timers whose wake time the lane has not reached.
+    early_timers: BTreeSet<ChannelPosition>,
+}
+
+impl Sequencer {
+    pub fn new(network_id: NetworkId, nonce: u128, shards: &[ShardId], now: Instant) -> Self {
+        Self {
+            nonce,
+            requested_at: now,
+            client_queue: ClientQueue::default(),
+            pool: DeliveryPool::default(),
+            pipeline: Pipeline::default(),
+            grant: None,
+            shards: shards.iter().map(|shard| (*shard, ShardState::new(network_id))).collect(),
+            early_timers: BTreeSet::new(),
+        }
+    }
+
+    pub fn grant(&self) -> Option<&AdoptedGrant> {
+        self.grant.as_ref()
+    }
+
+    pub fn has_grant(&self, hash: Hash) -> bool {
+        self.grant().is_some_and(|grant| grant.hash == hash)
+    }
+
+    pub fn shards(&self) -> impl Iterator<Item = ShardId> {
+        self.shards.keys().copied()
+    }
+
+    pub fn has_shard(&self, shard: ShardId) -> bool {
+        self.shards.contains_key(&shard)
+    }
+
+    /// Whether the grant is certified and the state as of that grant is loaded.
+    pub fn is_active(&self) -> bool {
+        self.grant().is_some_and(|grant| grant.loaded_parts.len() == grant.part_count)
+    }
+
+    pub fn adopt_grant(&mut self, hash: Hash, epoch: Height, part_count: u32) {
+        let part_count = part_count as usize;
+        self.grant.get_or_insert(AdoptedGrant {
+            hash,
+            epoch,
+            part_count,
+            loaded_parts: BTreeSet::new(),
+        });
+    }
+
+    pub fn load_snapshot(&mut self, part_index: u32, shard: ShardId, part: ShardSnapshot) {
+        if let (Some(grant), Some(state)) = (&mut self.grant, self.shards.get_mut(&shard))
+            && (part_index as usize) < grant.part_count
+            && grant.loaded_parts.insert(part_index)
+        {
+            state.import_snapshot(part);
+        }
+    }
+
+    pub fn add_deliveries(
+        &mut self,
+        context: &mut Context,
+        attested: Attested<Message>,
+        message_ids: Vec<Hash>,
+    ) {
+        let is_needed = |position: &ChannelPosition| {
+            self.shards.get(&position.target_shard).is_some_and(|state| !state.has_passed(position))
+        };
+        if !self.pool.insert_batch(
+            context.now,
+            context.registry.threshold(),
+            attested,
+            message_ids,
+            is_needed,
+        ) {
+            context.count("scheduler_batches_over_quota", 1);
+        }
+    }
+
+    /// Returns when a proposal is next due.
+    pub fn get_deadline(&self) -> Option<Instant> {
+        let has_work = self.pool.has_candidates() || !self.client_queue.is_empty();
+        (has_work && self.is_active()).then(|| self.pipeline.get_next_proposal_time())?
+    }
+
+    /// Signs and sends the proposals that are due.
+    pub fn propose_entries(
+        &mut self,
+        context: &mut Context,
+        identity: &Identity,
+        view: LaneView,
+        rejections: &mut Rejections,
+    ) {
+        while self.get_deadline().is_some_and(|deadline| deadline <= context.now) {
+            if let Some(pending) =
+                self.build_proposal(&context.registry, identity, view, rejections)
+            {
+                self.pipeline.send_proposal(context, view.leader, pending);
+            }
+        }
+    }
+
+    pub fn retry_early_timers(&mut self) {
+        std::mem::take(&mut self.early_timers)
+            .into_iter()
+            .for_each(|timer| self.pool.push_candidate(timer));
+    }
+
+    pub fn remove_expired(&mut self, now: Instant, certified_time: Timestamp) {
+        self.pool.remove_expired(now);
+        self.shards.values_mut().for_each(|state| state.remove_expired(certified_time));
+    }
+
+    /// Gives up the grant, and tells waiting clients to retry at the next holder.
+    pub fn abandon(mut self, rejections: &mut Rejections) {
+        let mut reject = |client: Address, message_id: MessageId, message: &Message| {
+            rejections
+                .entry(client)
+                .or_default()
+                .push((message_id, Error::NotHolder(message.target().shard())));
+        };
+        for pending in self.pipeline.pending() {
+            for (client, indexes) in &pending.clients {
+                let entries =
+                    indexes.iter().map(|index| &pending.proposal.entries[usize::from(*index)]);
+                entries.for_each(|entry| reject(*client, entry.message_id(), &entry.message));
+            }
+        }
+        while let Some(submission) = self.client_queue.pop() {
+            reject(submission.client, submission.message_id, &submission.message);
+        }
+    }
+}
