@@ -1,0 +1,53 @@
+//! The size of a new cluster.
+
+use std::iter::repeat_n;
+use std::path::Path;
+
+use veract_config::{Inventory, NodeGroup, ParameterOverrides};
+use veract_protocol::NodeRole;
+
+use crate::Result;
+use crate::ports::reserve_port_pairs;
+
+/// Node counts and genesis parameters. The default is the standard cluster.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Layout {
+    pub scheduler_count: usize,
+    pub compute_count: usize,
+    pub storage_count: usize,
+    /// `None` replicates every lane on every storage node.
+    pub replication_factor: Option<u16>,
+}
+
+impl Default for Layout {
+    fn default() -> Self {
+        Self { scheduler_count: 4, compute_count: 5, storage_count: 5, replication_factor: None }
+    }
+}
+
+impl Layout {
+    /// Reserves ports for the cluster in `directory`, and returns its inventory.
+    pub(crate) fn build_inventory(&self, directory: &Path) -> Result<Inventory> {
+        let roles: Vec<_> = repeat_n(NodeRole::Storage, self.storage_count)
+            .chain(repeat_n(NodeRole::Scheduler, self.scheduler_count))
+            .chain(repeat_n(NodeRole::Compute, self.compute_count))
+            .collect();
+        let parameters = ParameterOverrides {
+            replication_factor: self.replication_factor,
+            ..Default::default()
+        };
+        let nodes = build_loopback_groups(directory, &roles)?;
+        Ok(Inventory { nodes, parameters, ..Inventory::default() })
+    }
+}
+
+/// Returns one group of one node per entry of `roles`, on newly reserved loopback ports.
+pub(crate) fn build_loopback_groups(
+    directory: &Path,
+    roles: &[NodeRole],
+) -> Result<Vec<NodeGroup>> {
+    let ports = reserve_port_pairs(directory, roles.len())?;
+    let build_group =
+        |(&role, port)| NodeGroup { port: Some(port), ..NodeGroup::new(role, "127.0.0.1") };
+    Ok(roles.iter().zip(ports).map(build_group).collect())
+}

@@ -1,0 +1,40 @@
+//! Reads nodes' status reports over HTTP.
+
+use std::sync::LazyLock;
+use std::time::Duration;
+
+use veract_config::NodeReport;
+use veract_protocol::NetworkId;
+
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
+const MAX_PARALLEL_REQUESTS: usize = 64;
+
+static AGENT: LazyLock<ureq::Agent> = LazyLock::new(|| {
+    // A node's operator must not be able to redirect the probe elsewhere.
+    let config = ureq::Agent::config_builder().proxy(None).max_redirects(0);
+    config.max_idle_connections(0).timeout_global(Some(REQUEST_TIMEOUT)).build().into()
+});
+
+/// Returns the report of the node of network `network_id` at `http_url`, or why there is none.
+pub fn fetch_report(http_url: &str, network_id: NetworkId) -> Result<NodeReport, String> {
+    let response = AGENT.get(format!("{}/status", http_url.trim_end_matches('/'))).call();
+    let body = response.and_then(|mut response| response.body_mut().read_to_vec());
+    let body = body.map_err(|error| format!("no answer from {http_url}: {error}"))?;
+    let report: NodeReport = serde_json::from_slice(&body)
+        .map_err(|error| format!("invalid status from {http_url}: {error}"))?;
+    if report.network_id != network_id {
+        return Err(format!("{http_url} serves network {}", report.network_id));
+    }
+    Ok(report)
+}
+
+/// Runs [`fetch_report`] for all `http_urls` in parallel, and returns the results in order.
+pub fn fetch_reports(http_urls: &[&str], network_id: NetworkId) -> Vec<Result<NodeReport, String>> {
+    let fetch_chunk =
+        |urls: &[&str]| Vec::from_iter(urls.iter().map(|url| fetch_report(url, network_id)));
+    std::thread::scope(|scope| {
+        let chunks = http_urls.chunks(http_urls.len().div_ceil(MAX_PARALLEL_REQUESTS).max(1));
+        let threads: Vec<_> = chunks.map(|urls| scope.spawn(|| fetch_chunk(urls))).collect();
+        threads.into_iter().flat_map(|thread| thread.join().expect("probes do not panic")).collect()
+    })
+}

@@ -1,0 +1,114 @@
+//! The directory layout that `network init` and local clusters share.
+//!
+//! ```text
+//! network.toml          genesis file
+//! administrator.key
+//! nodes/NAME/node.toml
+//! nodes/NAME/node.key
+//! data/NAME/            default data directory
+//! ```
+
+use std::collections::HashMap;
+use std::num::NonZeroU16;
+use std::path::{Path, PathBuf};
+
+use veract_protocol::{Error, Genesis, PROTOCOL_VERSION, Registry, SecretKey};
+
+use crate::file::{WriteMode, write_toml};
+use crate::network_file::create_genesis_file;
+use crate::node_config::NODE_CONFIG_VERSION;
+use crate::{ConfigError, Inventory, NodeConfig, PlannedNode, Result, Settings, create_key_file};
+
+const NETWORK_FILE_NAME: &str = "network.toml";
+const NODE_KEY_FILE_NAME: &str = "node.key";
+
+/// A directory of one network's files. They refer to each other by relative paths.
+#[derive(Clone, Debug)]
+pub struct NetworkDirectory(pub PathBuf);
+
+impl NetworkDirectory {
+    pub fn network_file(&self) -> PathBuf {
+        self.0.join(NETWORK_FILE_NAME)
+    }
+
+    pub fn administrator_key_file(&self) -> PathBuf {
+        self.0.join("administrator.key")
+    }
+
+    pub fn nodes_directory(&self) -> PathBuf {
+        self.0.join("nodes")
+    }
+
+    pub fn node_config_file(&self, name: &str) -> PathBuf {
+        self.nodes_directory().join(name).join("node.toml")
+    }
+
+    /// Validates `inventory`, then writes keys, configurations and, last, the genesis file.
+    pub fn initialize_network(&self, inventory: &Inventory) -> Result<Registry> {
+        let nodes = inventory.plan_nodes()?;
+        let administrator_key = SecretKey::generate();
+        let descriptors: Vec<_> = nodes.iter().map(|node| node.descriptor.clone()).collect();
+        let genesis = Genesis {
+            version: PROTOCOL_VERSION,
+            administrator: inventory.administrator.unwrap_or(administrator_key.public_key()),
+            parameters: inventory.parameters.size_parameters(&descriptors),
+            nodes: descriptors,
+        };
+        let registry = Registry::new(genesis).map_err(|error| match error {
+            Error::Malformed(reason) => ConfigError::InvalidLayout(reason),
+            error => ConfigError::InvalidLayout(error.to_string()),
+        })?;
+        let outputs = [self.network_file(), self.administrator_key_file(), self.nodes_directory()];
+        if let Some(path) = outputs.into_iter().find(|path| path.exists()) {
+            return Err(ConfigError::AlreadyExists(path));
+        }
+        if inventory.administrator.is_none() {
+            create_key_file(&self.administrator_key_file(), &administrator_key)?;
+        }
+        self.create_all_node_files(&nodes, inventory)?;
+        create_genesis_file(&self.network_file(), registry.genesis())?;
+        Ok(registry)
+    }
+
+    fn create_all_node_files(&self, nodes: &[PlannedNode], inventory: &Inventory) -> Result<()> {
+        let mut counts_by_host = HashMap::<&str, u16>::new();
+        nodes.iter().for_each(|node| *counts_by_host.entry(&node.host).or_default() += 1);
+        for node in nodes {
+            let mut settings = inventory.settings.clone();
+            let host_count = NonZeroU16::new(counts_by_host[node.host.as_str()]);
+            settings.colocated_node_count = settings.colocated_node_count.or(host_count);
+            self.create_node_files(node, inventory.data_directory.as_deref(), settings)?;
+        }
+        Ok(())
+    }
+
+    /// Writes the configuration of `node`, and its key unless the operator keeps that. Its data
+    /// directory is under `data_root`. Returns the configuration's path.
+    pub fn create_node_files(
+        &self,
+        node: &PlannedNode,
+        data_root: Option<&Path>,
+        settings: Settings,
+    ) -> Result<PathBuf> {
+        let name = &node.descriptor.name;
+        let path = self.node_config_file(name);
+        if let Some(key) = &node.secret_key {
+            create_key_file(&path.with_file_name(NODE_KEY_FILE_NAME), key)?;
+        }
+        let relative_root = Path::new("../..");
+        let data_root = relative_root.join(data_root.unwrap_or(Path::new("data")));
+        let config = NodeConfig {
+            version: NODE_CONFIG_VERSION,
+            network_file: relative_root.join(NETWORK_FILE_NAME),
+            key_file: NODE_KEY_FILE_NAME.into(),
+            data_directory: data_root.join(name),
+            added_volumes: Vec::new(),
+            pid_file: Some(data_root.join(format!("{name}.pid"))),
+            listen_address: node.listen_address,
+            http_listen_address: node.http_listen_address,
+            settings,
+        };
+        write_toml(&path, &format!("Veract node {name}."), &config, WriteMode::Create)?;
+        Ok(path)
+    }
+}

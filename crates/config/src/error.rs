@@ -1,0 +1,30 @@
+//! Errors in operator files.
+
+use std::fmt::Display;
+use std::io;
+use std::path::{Path, PathBuf};
+
+pub type Result<T> = std::result::Result<T, ConfigError>;
+
+#[derive(Debug, thiserror::Error)]
+pub enum ConfigError {
+    #[error("cannot {operation} {}: {error}", path.display())]
+    Io { operation: &'static str, path: PathBuf, error: io::Error },
+    #[error("invalid file {}: {reason}", path.display())]
+    InvalidFile { path: PathBuf, reason: String },
+    #[error("{} already exists and is never overwritten", .0.display())]
+    AlreadyExists(PathBuf),
+    #[error("invalid network layout: {0}")]
+    InvalidLayout(String),
+}
+
+impl ConfigError {
+    /// Returns a function for `map_err` that names the failed `operation` and its `path`.
+    pub fn from_io(operation: &'static str, path: &Path) -> impl FnOnce(io::Error) -> Self {
+        move |error| Self::Io { operation, path: path.to_owned(), error }
+    }
+
+    pub(crate) fn invalid_file(path: &Path, reason: impl Display) -> Self {
+        Self::InvalidFile { path: path.to_owned(), reason: reason.to_string() }
+    }
+}

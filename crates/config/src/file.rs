@@ -1,0 +1,91 @@
+//! Reading TOML as editors save it, and writing files atomically.
+
+use std::fs::{self, File, Permissions};
+use std::io::{self, Read, Write};
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::{ConfigError, Result};
+
+/// A genesis file with the largest permitted node count is about 5 MiB.
+const MAX_TEXT_BYTES: u64 = 32 << 20;
+
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum WriteMode {
+    /// Only the owner may read the file, and it must not exist yet.
+    CreatePrivate,
+    Create,
+    Replace,
+}
+
+/// Parses a TOML file. An error names the line and the cause, and never quotes the file, which may
+/// hold a secret key.
+pub(crate) fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T> {
+    let text = read_text(path)?;
+    toml::from_str(&text).map_err(|error| {
+        let offset = error.span().map_or(0, |span| span.start);
+        let line_number = text.bytes().take(offset).filter(|&byte| byte == b'\n').count() + 1;
+        ConfigError::invalid_file(path, format_args!("line {line_number}: {}", error.message()))
+    })
+}
+
+pub(crate) fn check_version(path: &Path, actual: u32, expected: u32) -> Result<()> {
+    if actual == expected {
+        return Ok(());
+    }
+    Err(ConfigError::invalid_file(path, format_args!("version is {actual}, expected {expected}")))
+}
+
+/// Reads UTF-8 with or without a byte order mark, or UTF-16 with one.
+fn read_text(path: &Path) -> Result<String> {
+    let mut bytes = Vec::new();
+    File::open(path)
+        .and_then(|file| file.take(MAX_TEXT_BYTES + 1).read_to_end(&mut bytes))
+        .map_err(ConfigError::from_io("read", path))?;
+    if bytes.len() as u64 > MAX_TEXT_BYTES {
+        return Err(ConfigError::invalid_file(path, format!("larger than {MAX_TEXT_BYTES} bytes")));
+    }
+    let decode_utf16 = |bytes: &[u8], decode_unit: fn([u8; 2]) -> u16| {
+        let units: Vec<u16> = bytes.as_chunks().0.iter().copied().map(decode_unit).collect();
+        String::from_utf16(&units).ok()
+    };
+    let text = match bytes.as_slice() {
+        [0xff, 0xfe, rest @ ..] => decode_utf16(rest, u16::from_le_bytes),
+        [0xfe, 0xff, rest @ ..] => decode_utf16(rest, u16::from_be_bytes),
+        [0xef, 0xbb, 0xbf, rest @ ..] | rest => str::from_utf8(rest).ok().map(str::to_owned),
+    };
+    text.ok_or_else(|| ConfigError::invalid_file(path, "not UTF-8 or UTF-16 text"))
+}
+
+pub(crate) fn write_toml(
+    path: &Path,
+    comment: &str,
+    value: &impl Serialize,
+    mode: WriteMode,
+) -> Result<()> {
+    let text = toml::to_string(value).map_err(|error| ConfigError::invalid_file(path, error))?;
+    write_file(path, format!("# {comment}\n{text}").as_bytes(), mode)
+}
+
+/// Makes `path` hold `bytes` durably, or leaves it unchanged. Creates missing parent directories.
+pub(crate) fn write_file(path: &Path, bytes: &[u8], mode: WriteMode) -> Result<()> {
+    let directory = path.parent().filter(|parent| *parent != "").unwrap_or(Path::new("."));
+    fs::create_dir_all(directory).map_err(ConfigError::from_io("create", directory))?;
+    let write = || -> io::Result<()> {
+        let permissions = if mode == WriteMode::CreatePrivate { 0o600 } else { 0o644 };
+        let mut file = tempfile::Builder::new()
+            .permissions(Permissions::from_mode(permissions))
+            .tempfile_in(directory)?;
+        file.write_all(bytes)?;
+        file.as_file().sync_all()?;
+        if mode == WriteMode::Replace { file.persist(path) } else { file.persist_noclobber(path) }?;
+        File::open(directory)?.sync_all()
+    };
+    write().map_err(|error| match error.kind() {
+        io::ErrorKind::AlreadyExists => ConfigError::AlreadyExists(path.to_owned()),
+        _ => ConfigError::from_io("write", path)(error),
+    })
+}

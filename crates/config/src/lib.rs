@@ -1,0 +1,21 @@
+//! The formats that operators handle: key files, the genesis file, node configurations, the
+//! inventory from which all three are generated, and the status that a node reports.
+
+mod directory;
+mod error;
+mod file;
+mod inventory;
+mod key_file;
+mod network_file;
+mod node_config;
+mod report;
+mod sizing;
+
+pub use directory::NetworkDirectory;
+pub use error::{ConfigError, Result};
+pub use inventory::{Inventory, NodeGroup, PlannedNode};
+pub use key_file::{create_key_file, read_key_file, read_or_create_key_file};
+pub use network_file::{read_genesis_registry, read_registry, write_registry_updates};
+pub use node_config::{LogFormat, NodeConfig, Settings};
+pub use report::{LaneReport, NodeReport};
+pub use sizing::ParameterOverrides;

@@ -1,0 +1,59 @@
+//! The genesis file, and the optional registry file beside it.
+//!
+//! `network.registry` beside `network.toml` holds certified registry updates. It is verified against
+//! the genesis file on every read, so it needs no trusted channel. It lets a node that joined after
+//! genesis start while the storage tier is down, and lets anyone find the network after all of the
+//! original storage nodes have been replaced.
+
+use std::io;
+use std::path::{Path, PathBuf};
+
+use veract_protocol::{Genesis, Registry, RegistryUpdate, decode, encode};
+
+use crate::file::{WriteMode, check_version, read_toml, write_file, write_toml};
+use crate::{ConfigError, Result};
+
+const REGISTRY_FILE_VERSION: u8 = 1;
+
+/// Reads and validates the genesis file alone.
+pub fn read_genesis_registry(network_file: &Path) -> Result<Registry> {
+    Registry::new(read_toml(network_file)?)
+        .map_err(|error| ConfigError::invalid_file(network_file, error))
+}
+
+/// Reads the genesis file, and applies the registry file beside it if there is one.
+pub fn read_registry(network_file: &Path) -> Result<Registry> {
+    let registry = read_genesis_registry(network_file)?;
+    let path = get_registry_path(network_file);
+    let bytes = match std::fs::read(&path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(registry),
+        result => result.map_err(ConfigError::from_io("read", &path))?,
+    };
+    let (&version, body) = bytes.split_first().unwrap_or((&0, &[]));
+    check_version(&path, version.into(), REGISTRY_FILE_VERSION.into())?;
+    let apply_updates = |updates: Vec<RegistryUpdate>| {
+        updates.iter().try_fold(registry, |registry, update| registry.apply_update(update))
+    };
+    decode(body).and_then(apply_updates).map_err(|error| {
+        ConfigError::invalid_file(&path, format_args!("{error}; the file can be deleted"))
+    })
+}
+
+/// Replaces the registry file beside `network_file` with `updates`, which start at version 0.
+pub fn write_registry_updates(network_file: &Path, updates: &[RegistryUpdate]) -> Result<PathBuf> {
+    let path = get_registry_path(network_file);
+    write_file(&path, &encode(&(REGISTRY_FILE_VERSION, updates)), WriteMode::Replace)?;
+    Ok(path)
+}
+
+pub(crate) fn create_genesis_file(path: &Path, genesis: &Genesis) -> Result<()> {
+    let comment = format!(
+        "Genesis file of Veract network {}. Any edit makes it another network.",
+        genesis.compute_network_id()
+    );
+    write_toml(path, &comment, genesis, WriteMode::Create)
+}
+
+fn get_registry_path(network_file: &Path) -> PathBuf {
+    network_file.with_extension("registry")
+}

@@ -1,0 +1,71 @@
+//! `node.toml`. A node's name and role come from the registry entry of its key.
+
+use std::net::SocketAddr;
+use std::num::{NonZeroU16, NonZeroU32};
+use std::path::{Path, PathBuf};
+
+use serde::{Deserialize, Serialize};
+
+use crate::Result;
+use crate::file::{check_version, read_toml};
+
+pub(crate) const NODE_CONFIG_VERSION: u32 = 1;
+
+/// One node's configuration. In the file, relative paths start at the file's directory.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NodeConfig {
+    pub version: u32,
+    pub network_file: PathBuf,
+    pub key_file: PathBuf,
+    pub data_directory: PathBuf,
+    /// More directories for a storage node's sealed segments.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub added_volumes: Vec<PathBuf>,
+    /// A file that the node locks while it runs, so that tools can find its process.
+    pub pid_file: Option<PathBuf>,
+    pub listen_address: SocketAddr,
+    pub http_listen_address: SocketAddr,
+    #[serde(default)]
+    pub settings: Settings,
+}
+
+/// Optional resource and logging settings. None of them affects safety.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Settings {
+    /// Nodes that share this machine, this one included. It scales the next two defaults.
+    pub colocated_node_count: Option<NonZeroU16>,
+    /// Threads in each of the node's CPU-bound pools.
+    pub thread_count: Option<NonZeroU16>,
+    /// A compute unit's budget for process states in memory.
+    pub state_memory_mib: Option<NonZeroU32>,
+    pub max_client_connections: Option<NonZeroU32>,
+    pub max_http_connections: Option<NonZeroU32>,
+    /// A level such as `info`, optionally followed by `,target=level` pairs.
+    pub log_filter: Option<String>,
+    /// The default is text on a terminal and JSON elsewhere.
+    pub log_format: Option<LogFormat>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum LogFormat {
+    Text,
+    Json,
+}
+
+impl NodeConfig {
+    /// Reads the file at `path` and resolves its relative paths.
+    pub fn read(path: &Path) -> Result<Self> {
+        let mut config: Self = read_toml(path)?;
+        check_version(path, config.version, NODE_CONFIG_VERSION)?;
+        let directory = path.parent().unwrap_or(path);
+        [&mut config.network_file, &mut config.key_file, &mut config.data_directory]
+            .into_iter()
+            .chain(&mut config.added_volumes)
+            .chain(&mut config.pid_file)
+            .for_each(|path| *path = directory.join(&*path));
+        Ok(config)
+    }
+}

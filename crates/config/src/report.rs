@@ -1,0 +1,44 @@
+//! The JSON body of a node's `GET /status`. It is unsigned, and meant for monitoring only.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use veract_protocol::{LaneId, NetworkId, NodeId, NodeRole, RegistryVersion};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NodeReport {
+    pub name: String,
+    pub role: NodeRole,
+    pub node_id: NodeId,
+    pub network_id: NetworkId,
+    pub software_version: String,
+    pub uptime_ms: u64,
+    pub registry_version: RegistryVersion,
+    /// Whether no lane has an `unready_reason`.
+    pub ready: bool,
+    pub lanes: Vec<LaneReport>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LaneReport {
+    pub lane: LaneId,
+    pub unready_reason: Option<String>,
+    pub gauges: BTreeMap<String, u64>,
+    pub counters: BTreeMap<String, u64>,
+}
+
+impl NodeReport {
+    /// Returns why the first unready lane is not ready.
+    pub fn get_unready_reason(&self) -> Option<String> {
+        self.lanes.iter().find_map(|lane| {
+            Some(format!("lane {}: {}", lane.format_lane(), lane.unready_reason.as_ref()?))
+        })
+    }
+}
+
+impl LaneReport {
+    /// Returns the lane's number, or `control`.
+    pub fn format_lane(&self) -> String {
+        if self.lane == LaneId::CONTROL { "control".to_owned() } else { self.lane.to_string() }
+    }
+}
