@@ -1,0 +1,50 @@
+//! The modules in `examples/modules`, embedded by name.
+
+use std::sync::OnceLock;
+
+use veract_protocol::{Hash, hash_object};
+
+/// A built example.
+pub struct ExampleModule {
+    /// The `NAME` of `veract spawn example:NAME`.
+    pub name: &'static str,
+    pub bytes: &'static [u8],
+    hash: OnceLock<Hash>,
+}
+
+impl ExampleModule {
+    /// The content hash that spawns refer to.
+    pub fn hash(&self) -> Hash {
+        *self.hash.get_or_init(|| hash_object(self.bytes))
+    }
+}
+
+macro_rules! embed_modules {
+    ($($constant:ident = $name:literal,)*) => {
+        $(
+            #[doc = concat!("The module built from `examples/", $name, "`.")]
+            pub static $constant: ExampleModule = ExampleModule {
+                name: $name,
+                bytes: include_bytes!(concat!("../../../examples/modules/", $name, ".wasm")),
+                hash: OnceLock::new(),
+            };
+        )*
+
+        /// Every example.
+        pub static EXAMPLE_MODULES: &[&ExampleModule] = &[$(&$constant),*];
+    };
+}
+
+embed_modules! {
+    AUCTION = "auction",
+    CHAIN = "chain",
+    COUNTER = "counter",
+    ESCROW = "escrow",
+    PRICE_BOT = "price-bot",
+    STRESS = "stress",
+}
+
+/// Returns the example called `name`.
+pub fn find_module(name: &str) -> Option<&'static ExampleModule> {
+    EXAMPLE_MODULES.iter().copied().find(|module| module.name == name)
+}

@@ -1,0 +1,25 @@
+//! Counts its messages, whatever their payloads. Messages and queries output the count in decimal.
+
+use veract_guest::{Context, Process, Result, export_process};
+
+struct Counter {
+    message_count: u64,
+}
+
+impl Process for Counter {
+    fn init(_context: &Context, _payload: &[u8]) -> Result<Self> {
+        Ok(Self { message_count: 0 })
+    }
+
+    fn handle_message(&mut self, context: &Context, payload: &[u8]) -> Result {
+        self.message_count += 1;
+        self.handle_query(context, payload)
+    }
+
+    fn handle_query(&self, context: &Context, _payload: &[u8]) -> Result {
+        context.write_output(self.message_count.to_string());
+        Ok(())
+    }
+}
+
+export_process!(Counter);

@@ -1,0 +1,46 @@
+//! The raw guest ABI, version 1.
+
+pub const KIND_INIT: u32 = 0;
+pub const KIND_MESSAGE: u32 = 1;
+pub const KIND_TIMER: u32 = 2;
+pub const KIND_QUERY: u32 = 3;
+
+pub const SENDER_KEY: u8 = 1;
+pub const SENDER_PROCESS: u8 = 2;
+
+/// The `shard` argument of `spawn` that selects the parent's shard.
+pub const INHERIT_SHARD: i32 = -1;
+
+/// The 80 bytes that `read_context` writes.
+#[derive(Default)]
+#[repr(C)]
+pub struct RawContext {
+    pub slot: u64,
+    pub timestamp_us: u64,
+    pub process: [u8; 24],
+    pub sender_kind: u8,
+    pub padding: [u8; 7],
+    pub sender: [u8; 32],
+}
+
+const _: () = assert!(size_of::<RawContext>() == 80);
+
+#[link(wasm_import_module = "veract")]
+unsafe extern "C" {
+    pub fn read_context(context: *mut RawContext);
+    pub fn read_payload(pointer: *mut u8);
+    // `send` and `abort` are also libc symbols, which a native build must not bind to.
+    #[cfg_attr(target_arch = "wasm32", link_name = "send")]
+    pub fn send_message(target: *const [u8; 24], pointer: *const u8, length: usize);
+    #[cfg_attr(target_arch = "wasm32", link_name = "abort")]
+    pub fn abort_call(pointer: *const u8, length: usize) -> !;
+    pub fn spawn(
+        module: *const [u8; 32],
+        shard: i32,
+        pointer: *const u8,
+        length: usize,
+        child: *mut [u8; 24],
+    );
+    pub safe fn set_timer(wake_time_us: u64);
+    pub fn write_output(pointer: *const u8, length: usize);
+}
