@@ -1,0 +1,132 @@
+//! Engine configuration and compiled modules.
+
+use std::collections::HashMap;
+
+use veract_protocol::Spawn;
+use wasmtime::{Config, Engine, InstancePre, Linker, Module};
+
+use super::imports::{StoreData, define_imports};
+use super::stack::MAX_GUEST_STACK_BYTES;
+use crate::error::{HostError, LoadError};
+use crate::memory::{CHUNK_BYTES, Chunk};
+use crate::process::{Globals, GuestState};
+use crate::rewrite::{Target, analyze_module, encode_module};
+
+/// A module's memory right after instantiation: its data segments, and zeros elsewhere.
+#[derive(Default)]
+pub struct MemoryImage {
+    chunks: HashMap<usize, Box<Chunk>, foldhash::fast::RandomState>,
+}
+
+impl MemoryImage {
+    fn from_segments(segments: &[(usize, &[u8])]) -> Self {
+        let mut image = Self::default();
+        for &(mut address, mut bytes) in segments {
+            while !bytes.is_empty() {
+                let chunk = image.chunks.entry(address / CHUNK_BYTES);
+                let chunk = chunk.or_insert_with(|| Box::new([0; CHUNK_BYTES]));
+                let destination = &mut chunk[address % CHUNK_BYTES..];
+                let length = destination.len().min(bytes.len());
+                destination[..length].copy_from_slice(&bytes[..length]);
+                (address, bytes) = (address + length, &bytes[length..]);
+            }
+        }
+        image
+    }
+
+    pub fn get_chunk(&self, chunk_index: usize) -> &Chunk {
+        self.chunks.get(&chunk_index).map_or(&[0; CHUNK_BYTES], |chunk| chunk)
+    }
+
+    pub fn get_byte_count(&self) -> usize {
+        self.chunks.len() * CHUNK_BYTES
+    }
+
+    /// Writes the image into zeroed `memory` of at least the module's initial size.
+    pub fn write_to(&self, memory: &mut [Chunk]) {
+        for (chunk_index, chunk) in &self.chunks {
+            memory[*chunk_index] = **chunk;
+        }
+    }
+}
+
+/// A validated, rewritten and compiled module.
+pub struct CompiledModule {
+    pub instance_template: InstancePre<StoreData>,
+    pub image: MemoryImage,
+    initial_globals: Globals,
+    pub initial_page_count: u32,
+    max_page_count: u32,
+}
+
+impl CompiledModule {
+    /// Returns the page count that a process with the parameters `spawn` may reach.
+    pub fn get_page_limit(&self, spawn: &Spawn) -> u32 {
+        self.max_page_count.min(spawn.limits.memory_pages)
+    }
+
+    /// Returns the state in which the init transaction starts.
+    pub fn create_state(&self, spawn: Spawn) -> GuestState {
+        GuestState {
+            spawn,
+            page_count: self.initial_page_count,
+            globals: self.initial_globals.clone(),
+            timer: None,
+            channels: Default::default(),
+            memory: Default::default(),
+            residence: None,
+        }
+    }
+
+    /// Checks the properties of a restored state that depend on its module.
+    pub fn check_state(&self, guest: &GuestState) -> Result<(), HostError> {
+        let page_range = self.initial_page_count..=self.get_page_limit(&guest.spawn);
+        let (global_count, expected_count) = (guest.globals.len(), self.initial_globals.len());
+        let reason = if !page_range.contains(&guest.page_count) {
+            format!("page_count is {}, expected {page_range:?}", guest.page_count)
+        } else if global_count != expected_count {
+            format!("global count is {global_count}, expected {expected_count}")
+        } else {
+            return Ok(());
+        };
+        Err(HostError::InconsistentState { module: guest.spawn.module, reason })
+    }
+}
+
+/// Compiles modules for one Wasmtime engine.
+pub struct Compiler {
+    linker: Linker<StoreData>,
+}
+
+impl Compiler {
+    pub fn new() -> Result<Self, HostError> {
+        let mut config = Config::new();
+        // A memory never moves and its whole 32-bit address range is reserved, so the engine checks
+        // accesses by page protection alone. `GuestMemory` depends on this.
+        config.memory_reservation(1 << 32).memory_may_move(false).signals_based_traps(true);
+        config.max_wasm_stack(MAX_GUEST_STACK_BYTES).async_stack_size(MAX_GUEST_STACK_BYTES);
+        // Backtraces are not part of a result, and capturing them makes traps slow.
+        config.wasm_backtrace_max_frames(None).generate_address_map(false);
+        let mut linker = Linker::new(&Engine::new(&config)?);
+        define_imports(&mut linker)?;
+        Ok(Self { linker })
+    }
+
+    pub fn compile_module(&self, bytes: &[u8]) -> Result<CompiledModule, LoadError> {
+        let info = analyze_module(bytes)?;
+        let rewritten = encode_module(&info, Target::NodeLocal)?;
+        let module =
+            Module::from_binary(self.linker.engine(), &rewritten).map_err(HostError::from)?;
+        Ok(CompiledModule {
+            instance_template: self.linker.instantiate_pre(&module).map_err(HostError::from)?,
+            image: MemoryImage::from_segments(&info.data_segments),
+            initial_globals: info
+                .mutable_globals
+                .iter()
+                .map(|global| global.initial_bits)
+                .collect(),
+            initial_page_count: info.initial_page_count,
+            max_page_count: info.max_page_count,
+        })
+    }
+}

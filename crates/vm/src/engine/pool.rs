@@ -1,0 +1,169 @@
+//! Decides which instance runs a transaction.
+//!
+//! An instance is only a cache of a state, so every choice gives the same result. A small process
+//! borrows one from its thread's pool. A process whose reloads have cost more than a new instance
+//! keeps one in its [`Residence`], which its forks share.
+
+use std::collections::VecDeque;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, Weak};
+
+use parking_lot::Mutex;
+
+use super::instance::Instance;
+use crate::memory::{CHUNK_BYTES, CHUNKS_PER_LEAF};
+use crate::process::GuestState;
+
+/// A process with at most this many chunks is always loaded into a pooled instance.
+pub const MAX_SMALL_CHUNK_COUNT: usize = 32;
+/// Copying this many chunks costs about as much as creating an instance.
+const PROMOTION_CHUNK_COUNT: usize = 2_048;
+/// One instance for the live process and one for a fork that runs concurrently.
+const MAX_INSTANCES_PER_RESIDENCE: usize = 2;
+const POOL_COUNT: usize = 64;
+const MAX_INSTANCES_PER_POOL: usize = 64;
+/// Limit of the physical memory of one pool's instances.
+const MAX_POOL_BYTES: usize = 64 << 20;
+/// A pool resizes an instance rather than keep more sizes than this for one module.
+const MAX_SIZES_PER_MODULE: usize = 8;
+
+/// Instances are boxed so that taking and returning one moves a pointer.
+type InstanceList = Vec<Box<Instance>>;
+
+/// The instances reserved for one process and its forks.
+#[derive(Default)]
+pub struct Residence(Mutex<ResidenceState>);
+
+#[derive(Default)]
+struct ResidenceState {
+    instances: InstanceList,
+    /// Chunks copied into pooled instances since the last eviction.
+    reloaded_chunk_count: usize,
+    /// Whether this residence is in the eviction queue, and so may hold instances.
+    is_promoted: bool,
+    /// Whether it was used since the eviction scan last passed it.
+    is_referenced: bool,
+}
+
+/// Idle instances, least recently used first. The alignment keeps pools on separate cache lines.
+#[derive(Default)]
+#[repr(align(128))]
+struct ThreadPool {
+    instances: InstanceList,
+    byte_count: usize,
+}
+
+impl ThreadPool {
+    fn take_instance(&mut self, guest: &GuestState) -> Option<Box<Instance>> {
+        let candidates = self.instances.iter().enumerate();
+        let candidates = candidates
+            .filter(|(_, instance)| instance.module_hash == guest.spawn.module)
+            .map(|(index, instance)| (index, instance.get_page_count()));
+        let exact_match = candidates.clone().rfind(|(_, size)| *size == guest.page_count);
+        // Resizing costs a system call, so it is only for an instance that the pool can spare.
+        let (index, _) = exact_match.or_else(|| {
+            let is_full = candidates.clone().count() >= MAX_SIZES_PER_MODULE;
+            let is_duplicate =
+                |size| candidates.clone().filter(|other| other.1 == size).count() > 1;
+            candidates.clone().find(|(_, size)| is_full || is_duplicate(*size))
+        })?;
+        Some(self.remove_instance(index))
+    }
+
+    fn remove_instance(&mut self, index: usize) -> Box<Instance> {
+        let instance = self.instances.remove(index);
+        self.byte_count -= instance.get_physical_bytes();
+        instance
+    }
+
+    fn insert_instance(&mut self, instance: Box<Instance>) {
+        self.byte_count += instance.get_physical_bytes();
+        self.instances.push(instance);
+        while self.instances.len() > MAX_INSTANCES_PER_POOL || self.byte_count > MAX_POOL_BYTES {
+            self.remove_instance(0);
+        }
+    }
+}
+
+/// All idle instances of one VM.
+pub struct InstanceCache {
+    pools: Vec<Mutex<ThreadPool>>,
+    /// Promoted residences, in second-chance eviction order.
+    residences: Mutex<VecDeque<Weak<Residence>>>,
+    max_resident_count: usize,
+}
+
+impl InstanceCache {
+    pub fn new(max_resident_count: usize) -> Self {
+        let pools = (0..POOL_COUNT).map(|_| Mutex::default()).collect();
+        Self { pools, residences: Mutex::default(), max_resident_count }
+    }
+
+    /// Takes an instance reserved for `guest`, preferably one that holds exactly its state.
+    pub fn take_resident_instance(guest: &GuestState) -> Option<Box<Instance>> {
+        let instances = &mut guest.residence.as_ref()?.0.lock().instances;
+        match instances.iter().position(|instance| instance.is_loaded_with(guest)) {
+            Some(index) => Some(instances.remove(index)),
+            None => instances.pop(),
+        }
+    }
+
+    pub fn take_pooled_instance(&self, guest: &GuestState) -> Option<Box<Instance>> {
+        self.get_thread_pool().lock().take_instance(guest)
+    }
+
+    /// Caches `instance`, which has just run a transaction of `guest`.
+    pub fn release_instance(&self, guest: &GuestState, instance: Box<Instance>) {
+        // Rolled-back writes also occupy physical memory, which only dropping the instance frees.
+        let max_state_bytes = guest.memory.get_chunk_count() * CHUNKS_PER_LEAF * CHUNK_BYTES;
+        if instance.get_physical_bytes() > max_state_bytes + MAX_POOL_BYTES / 2 {
+            return;
+        }
+        let Some(residence) = &guest.residence else {
+            return self.get_thread_pool().lock().insert_instance(instance);
+        };
+        let mut state = residence.0.lock();
+        if !state.is_promoted {
+            state.reloaded_chunk_count += guest.memory.get_chunk_count();
+            if state.reloaded_chunk_count < PROMOTION_CHUNK_COUNT {
+                drop(state);
+                return self.get_thread_pool().lock().insert_instance(instance);
+            }
+        }
+        if state.instances.len() < MAX_INSTANCES_PER_RESIDENCE {
+            state.instances.push(instance);
+        }
+        state.is_referenced = true;
+        if !std::mem::replace(&mut state.is_promoted, true) {
+            drop(state);
+            self.register_residence(residence);
+        }
+    }
+
+    /// Adds `residence` to the eviction queue and evicts others beyond `max_resident_count`.
+    fn register_residence(&self, residence: &Arc<Residence>) {
+        // Declared before the guard, so the instances are unmapped after the lock is released.
+        let mut evicted = Vec::new();
+        let mut queue = self.residences.lock();
+        queue.push_back(Arc::downgrade(residence));
+        let mut second_chance_count = queue.len();
+        while queue.len() > self.max_resident_count {
+            let Some(candidate) = queue.pop_front().and_then(|weak| weak.upgrade()) else {
+                continue;
+            };
+            let mut state = candidate.0.lock();
+            if std::mem::take(&mut state.is_referenced) && second_chance_count > 0 {
+                second_chance_count -= 1;
+                queue.push_back(Arc::downgrade(&candidate));
+            } else {
+                evicted.push(std::mem::take(&mut *state));
+            }
+        }
+    }
+
+    fn get_thread_pool(&self) -> &Mutex<ThreadPool> {
+        static THREAD_COUNT: AtomicUsize = AtomicUsize::new(0);
+        thread_local!(static THREAD_INDEX: usize = THREAD_COUNT.fetch_add(1, Ordering::Relaxed));
+        &self.pools[THREAD_INDEX.with(|index| index % POOL_COUNT)]
+    }
+}

@@ -1,0 +1,25 @@
+//! Deterministic execution of WebAssembly processes. `docs/spec/vm.md` specifies every result.
+//!
+//! A [`Process`] is a plain value: the state after some slot of a log. A [`Vm`] holds compiled
+//! modules and idle instances, and advances processes with [`Vm::apply`] from any number of
+//! threads. This crate performs no I/O and reads no clock.
+
+mod engine;
+mod error;
+mod host;
+mod memory;
+mod process;
+mod rewrite;
+mod slot;
+mod state;
+mod vm;
+
+pub use error::{HostError, LoadError};
+pub use process::Process;
+pub use rewrite::{ModuleError, exports, limits, rewrite_module, validate_module};
+pub use slot::{Applied, DryRun};
+pub use state::{
+    FieldDifference, MAX_STATE_OBJECT_BYTES, MemoryDifference, RestoreError, StateDiff,
+    StateManifest, StateRestore, restore_process,
+};
+pub use vm::Vm;

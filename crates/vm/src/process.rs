@@ -1,0 +1,168 @@
+//! The state of a process after some slot.
+
+use std::fmt;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use smallvec::SmallVec;
+use veract_protocol::{
+    Hash, NetworkId, ProcessId, PublicKey, ShardId, Slot, Spawn, Timer, Timestamp,
+    compute_initial_log_hash,
+};
+
+use crate::engine::{MAX_SMALL_CHUNK_COUNT, Residence};
+use crate::limits::PAGE_BYTES;
+use crate::memory::{CHUNK_BYTES, SparseMemory};
+
+/// The bits of a guest's mutable globals, in index order.
+pub(crate) type Globals = SmallVec<[u64; 2]>;
+
+/// The part of the state that every slot advances, whatever its outcome.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(crate) struct HostRecord {
+    pub process: ProcessId,
+    pub shard_count: u16,
+    pub slot: Slot,
+    pub log_hash: Hash,
+    pub timestamp: Timestamp,
+    /// The latest checkpoint slot, or 0.
+    pub checkpoint_slot: Slot,
+    pub fuel_since_checkpoint: u64,
+}
+
+/// The last sequence number of each outgoing channel, in ascending order of target shard.
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Channels(pub Vec<(ShardId, u64)>);
+
+impl Channels {
+    pub fn allocate_sequence(&mut self, shard: ShardId) -> u64 {
+        let index =
+            self.0.binary_search_by_key(&shard, |channel| channel.0).unwrap_or_else(|index| {
+                self.0.insert(index, (shard, 0));
+                index
+            });
+        let sequence = &mut self.0[index].1;
+        *sequence = sequence.saturating_add(1);
+        *sequence
+    }
+}
+
+/// The part of the state that exists once a spawn has succeeded.
+#[derive(Clone)]
+pub(crate) struct GuestState {
+    pub spawn: Spawn,
+    pub page_count: u32,
+    pub globals: Globals,
+    pub timer: Option<Timer>,
+    pub channels: Channels,
+    /// Holds no chunk beyond `page_count`.
+    pub memory: SparseMemory,
+    /// A cache, and not part of the state.
+    pub residence: Option<Arc<Residence>>,
+}
+
+impl GuestState {
+    /// Makes a process that is no longer small eligible for an instance of its own.
+    pub fn update_residence(&mut self) {
+        if self.memory.get_chunk_count() > MAX_SMALL_CHUNK_COUNT {
+            self.residence.get_or_insert_default();
+        }
+    }
+}
+
+/// The complete state of a process after [`Process::slot`]. Cloning is [`Process::fork`].
+#[derive(Clone)]
+pub struct Process {
+    pub(crate) record: HostRecord,
+    pub(crate) guest: Option<GuestState>,
+}
+
+impl Process {
+    /// Returns the empty state at slot 0.
+    pub fn new(network_id: NetworkId, shard_count: u16, id: ProcessId) -> Self {
+        let record = HostRecord {
+            process: id,
+            shard_count,
+            slot: 0,
+            log_hash: compute_initial_log_hash(network_id, id),
+            timestamp: 0,
+            checkpoint_slot: 0,
+            fuel_since_checkpoint: 0,
+        };
+        Self { record, guest: None }
+    }
+
+    /// Returns an independent copy-on-write snapshot, at the cost of one reference count per MiB of
+    /// state. Hashes that either copy computes for shared memory also serve the other.
+    pub fn fork(&self) -> Self {
+        self.clone()
+    }
+
+    pub fn id(&self) -> ProcessId {
+        self.record.process
+    }
+
+    /// The last applied slot.
+    pub fn slot(&self) -> Slot {
+        self.record.slot
+    }
+
+    /// The log hash at [`Process::slot`].
+    pub fn log_hash(&self) -> Hash {
+        self.record.log_hash
+    }
+
+    /// The timestamp of the last applied entry, or 0.
+    pub fn timestamp(&self) -> Timestamp {
+        self.record.timestamp
+    }
+
+    /// The latest checkpoint slot at or before [`Process::slot`], or 0.
+    pub fn checkpoint_slot(&self) -> Slot {
+        self.record.checkpoint_slot
+    }
+
+    /// The spawn parameters; `None` until a spawn has succeeded.
+    pub fn spawn(&self) -> Option<&Spawn> {
+        self.guest.as_ref().map(|guest| &guest.spawn)
+    }
+
+    /// The module hash; `None` until a spawn has succeeded.
+    pub fn module(&self) -> Option<Hash> {
+        self.spawn().map(|spawn| spawn.module)
+    }
+
+    /// The owner key; `None` until a spawn has succeeded.
+    pub fn owner(&self) -> Option<PublicKey> {
+        self.spawn().map(|spawn| spawn.owner)
+    }
+
+    /// The pending timer.
+    pub fn timer(&self) -> Option<Timer> {
+        self.guest.as_ref()?.timer
+    }
+
+    /// The size of the linear memory as the guest observes it.
+    pub fn memory_bytes(&self) -> usize {
+        self.guest.as_ref().map_or(0, |guest| guest.page_count as usize * PAGE_BYTES)
+    }
+
+    /// Estimates, in constant time, the bytes that dropping this process and its forks frees.
+    pub fn resident_bytes(&self) -> usize {
+        const CHUNK_OVERHEAD_BYTES: usize = CHUNK_BYTES / 8;
+        let guest_bytes = self.guest.as_ref().map_or(0, |guest| {
+            let copy_count = 1 + usize::from(guest.residence.is_some());
+            guest.memory.get_chunk_count() * (copy_count * CHUNK_BYTES + CHUNK_OVERHEAD_BYTES)
+                + size_of_val(guest.channels.0.as_slice())
+                + size_of_val(guest.globals.as_slice())
+        });
+        size_of::<Self>() + guest_bytes
+    }
+}
+
+impl fmt::Debug for Process {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let mut fields = formatter.debug_struct("Process");
+        fields.field("id", &self.id()).field("slot", &self.slot()).finish_non_exhaustive()
+    }
+}

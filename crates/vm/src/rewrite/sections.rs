@@ -1,0 +1,132 @@
+//! Assembles the sections of the rewritten module.
+
+use wasm_encoder::{
+    CodeSection, ConstExpr, Encode, ExportKind, ExportSection, GlobalType, MemoryType, Module,
+    RawSection, RefType, SectionId, TableType, ValType,
+};
+use wasmparser::BinaryReader;
+
+use super::body::instrument_function;
+use super::helpers::{Helper, Layout};
+use super::{ModuleError, ModuleInfo, Target, exports, node_local};
+
+const FUNCTION_TYPE_TAG: u8 = 0x60;
+
+const RESIZE_TABLE: TableType = TableType {
+    element_type: RefType::FUNCREF,
+    table64: false,
+    minimum: 1,
+    maximum: None,
+    shared: false,
+};
+
+const CONTROL_MEMORY: MemoryType = MemoryType {
+    minimum: node_local::CONTROL_PAGE_COUNT as u64,
+    maximum: Some(node_local::CONTROL_PAGE_COUNT as u64),
+    memory64: false,
+    shared: false,
+    page_size_log2: None,
+};
+
+/// Returns the rewritten module. Custom, start and data count sections are dropped. So is the data
+/// section for [`Target::NodeLocal`], whose host writes the memory image.
+pub(crate) fn encode_module(info: &ModuleInfo, target: Target) -> Result<Vec<u8>, ModuleError> {
+    let layout = Layout::new(info, target);
+    let helpers = Helper::list_for_target(target);
+    let mut writer = SectionWriter { info, module: Module::new() };
+    writer.extend_section(SectionId::Type, helpers, encode_helper_type)?;
+    writer.extend_section(SectionId::Function, helpers, |helper, sink| {
+        layout.get_type_index(*helper).encode(sink);
+    })?;
+    if target == Target::NodeLocal {
+        writer.extend_section(SectionId::Table, &[RESIZE_TABLE], Encode::encode)?;
+        writer.extend_section(SectionId::Memory, &[CONTROL_MEMORY], Encode::encode)?;
+    } else {
+        writer.copy_section(SectionId::Table);
+        writer.copy_section(SectionId::Memory);
+    }
+    writer.extend_section(SectionId::Global, layout.get_global_types(), encode_zero_global)?;
+    writer.module.section(&build_exports(info, &layout));
+    writer.copy_section(SectionId::Element);
+
+    let mut code = CodeSection::new();
+    for (function_index, profile) in (info.import_count..).zip(&info.functions) {
+        code.function(&instrument_function(info, &layout, function_index, profile)?);
+    }
+    for helper in helpers {
+        code.function(&layout.build_helper(info, *helper));
+    }
+    writer.module.section(&code);
+    if target == Target::Portable {
+        writer.copy_section(SectionId::Data);
+    }
+    Ok(writer.module.finish())
+}
+
+struct SectionWriter<'a> {
+    info: &'a ModuleInfo<'a>,
+    module: Module,
+}
+
+impl SectionWriter<'_> {
+    fn copy_section(&mut self, id: SectionId) {
+        if let Some(data) = self.info.sections[id as usize] {
+            self.module.section(&RawSection { id: id as u8, data });
+        }
+    }
+
+    /// Writes the original items of section `id`, if it exists, followed by `items`.
+    fn extend_section<T>(
+        &mut self,
+        id: SectionId,
+        items: &[T],
+        encode_item: impl Fn(&T, &mut Vec<u8>),
+    ) -> Result<(), ModuleError> {
+        let original = self.info.sections[id as usize].unwrap_or(&[0]);
+        let mut reader = BinaryReader::new(original, 0);
+        let mut data = Vec::new();
+        (reader.read_var_u32()? + items.len() as u32).encode(&mut data);
+        data.extend_from_slice(&original[reader.current_position()..]);
+        items.iter().for_each(|item| encode_item(item, &mut data));
+        self.module.section(&RawSection { id: id as u8, data: &data });
+        Ok(())
+    }
+}
+
+fn encode_helper_type(helper: &Helper, sink: &mut Vec<u8>) {
+    let (parameters, results) = helper.get_signature();
+    sink.push(FUNCTION_TYPE_TAG);
+    parameters.encode(sink);
+    results.encode(sink);
+}
+
+fn encode_zero_global(value_type: &ValType, sink: &mut Vec<u8>) {
+    GlobalType { val_type: *value_type, mutable: true, shared: false }.encode(sink);
+    match value_type {
+        ValType::I64 => ConstExpr::i64_const(0).encode(sink),
+        _ => ConstExpr::i32_const(0).encode(sink),
+    }
+}
+
+fn build_exports(info: &ModuleInfo, layout: &Layout) -> ExportSection {
+    use ExportKind::{Func, Global, Memory, Table};
+    let mut section = ExportSection::new();
+    section.export(exports::MEMORY, Memory, 0);
+    section.export(exports::FUEL, Global, layout.fuel_global);
+    section.export(exports::STACK, Global, layout.stack_global);
+    if layout.target == Target::NodeLocal {
+        let resize_table = node_local::get_resize_table_index(info);
+        section.export(node_local::ENTER_EXPORT, Func, layout.get_function_index(Helper::Enter));
+        section.export(node_local::CONTROL_MEMORY_EXPORT, Memory, node_local::CONTROL_MEMORY_INDEX);
+        section.export(node_local::RESIZE_TABLE_EXPORT, Table, resize_table);
+        return section;
+    }
+    section.export(exports::PAGE_LIMIT, Global, layout.page_limit_global);
+    section.export(exports::GET_GLOBAL, Func, layout.get_function_index(Helper::GetGlobal));
+    section.export(exports::SET_GLOBAL, Func, layout.get_function_index(Helper::SetGlobal));
+    section.export(exports::HANDLE, Func, info.handle_function);
+    if let Some(start_function) = info.start_function {
+        section.export(exports::START, Func, start_function);
+    }
+    section
+}

@@ -1,0 +1,317 @@
+//! The rules of one slot: which transactions run, and what each does to the state.
+
+use bytes::Bytes;
+use veract_protocol::limits::MAX_PAYLOAD_BYTES;
+use veract_protocol::{
+    Body, CascadeId, Delivery, Domain, ExecutionResult, HashedEntry, Message, MessageId, Outcome,
+    Parameters, ProcessId, PublicKey, Spawn, Status, Timer, Timestamp, VM_VERSION, hash_value,
+};
+
+use crate::engine::Instance;
+use crate::host::{Call, CallKind, Failure, Sender, SlotContext, Transaction};
+use crate::process::{Channels, GuestState, HostRecord};
+use crate::{HostError, Process, Vm};
+
+/// The effects of one slot.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Applied {
+    pub result: ExecutionResult,
+    /// The outbox, in the order of `result.outbox`.
+    pub deliveries: Vec<(MessageId, Delivery)>,
+    /// Whether the state after this slot is a checkpoint. It depends only on the log and genesis.
+    pub is_checkpoint_slot: bool,
+}
+
+/// What a message would do.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct DryRun {
+    pub outcome: Outcome,
+    pub outbox: Vec<(ProcessId, Body)>,
+}
+
+pub(crate) fn apply_entry(
+    vm: &Vm,
+    process: &mut Process,
+    entry: &HashedEntry,
+    fuel_budget: u64,
+) -> Result<Applied, HostError> {
+    check_continuity(&process.record, entry)?;
+    let mut executor = Executor::new(vm, &process.record, entry.slot, entry.timestamp, fuel_budget);
+    executor.is_module_missing = entry.is_module_missing;
+    let input = match &entry.message {
+        Message::Client(message) => Some((Sender::Key(message.sender), &message.body)),
+        Message::Delivery(delivery) => Some((Sender::Process(delivery.source), &delivery.body)),
+        Message::Timer(_) => None,
+    };
+    let outcome = executor.run_slot(&mut process.guest, input)?;
+    let is_checkpoint_slot =
+        advance_record(&mut process.record, entry, executor.total_fuel, &vm.parameters);
+    let cascade = entry.message.get_cascade(entry.message_id());
+    let deliveries = match &mut process.guest {
+        Some(guest) => executor.into_deliveries(&mut guest.channels, cascade),
+        None => Vec::new(),
+    };
+    let result = ExecutionResult {
+        process: process.id(),
+        slot: entry.slot,
+        log_hash: entry.log_hash(),
+        message_id: entry.message_id(),
+        cascade,
+        outcome,
+        outbox: deliveries.iter().map(|(id, delivery)| (delivery.target, *id)).collect(),
+    };
+    Ok(Applied { result, deliveries, is_checkpoint_slot })
+}
+
+pub(crate) fn run_query(
+    vm: &Vm,
+    process: &Process,
+    payload: Bytes,
+    fuel_budget: u64,
+) -> Result<Outcome, HostError> {
+    let Some(guest) = &process.guest else {
+        return Ok(build_outcome(Status::NotSpawned.into(), 0));
+    };
+    let executor =
+        Executor::new(vm, &process.record, process.slot(), process.timestamp(), fuel_budget);
+    let call = Call { kind: CallKind::Query, sender: Sender::None, payload };
+    let (outcome, uncommitted) = executor.run_call(guest, call)?;
+    if let Some((instance, _)) = uncommitted {
+        executor.roll_back_instance(guest, instance)?;
+    }
+    Ok(outcome)
+}
+
+pub(crate) fn run_dry_run(
+    vm: &Vm,
+    process: &Process,
+    sender: PublicKey,
+    payload: Bytes,
+) -> Result<DryRun, HostError> {
+    let slot = process.slot().saturating_add(1);
+    let mut executor = Executor::new(vm, &process.record, slot, process.timestamp(), u64::MAX);
+    let input = (Sender::Key(sender), &Body::from_payload(payload));
+    let outcome = executor.run_slot(&mut process.guest.clone(), Some(input))?;
+    Ok(DryRun { outcome, outbox: executor.outbox })
+}
+
+fn check_continuity(record: &HostRecord, entry: &HashedEntry) -> Result<(), HostError> {
+    if entry.process() != record.process {
+        Err(HostError::WrongProcess { expected: record.process, actual: entry.process() })
+    } else if entry.slot.checked_sub(1) != Some(record.slot) {
+        Err(HostError::WrongSlot { expected: record.slot.saturating_add(1), actual: entry.slot })
+    } else if entry.previous != record.log_hash {
+        Err(HostError::WrongPreviousHash {
+            slot: entry.slot,
+            expected: record.log_hash,
+            actual: entry.previous,
+        })
+    } else {
+        Ok(())
+    }
+}
+
+/// Moves `record` to `entry`, and returns whether that is a checkpoint slot.
+fn advance_record(
+    record: &mut HostRecord,
+    entry: &HashedEntry,
+    fuel_used: u64,
+    parameters: &Parameters,
+) -> bool {
+    (record.slot, record.log_hash, record.timestamp) =
+        (entry.slot, entry.log_hash(), entry.timestamp);
+    record.fuel_since_checkpoint = record.fuel_since_checkpoint.saturating_add(fuel_used);
+    let is_checkpoint_slot = record.slot - record.checkpoint_slot >= parameters.checkpoint_slots
+        || record.fuel_since_checkpoint >= parameters.checkpoint_fuel;
+    if is_checkpoint_slot {
+        (record.checkpoint_slot, record.fuel_since_checkpoint) = (record.slot, 0);
+    }
+    is_checkpoint_slot
+}
+
+fn build_outcome(Failure { status, output }: Failure, fuel_used: u64) -> Outcome {
+    Outcome { status, fuel_used, output }
+}
+
+/// A successful call whose writes are still only in the instance.
+type Uncommitted = (Box<Instance>, Transaction);
+
+/// Runs the transactions of one slot and collects their messages.
+struct Executor<'a> {
+    vm: &'a Vm,
+    context: SlotContext,
+    fuel_budget: u64,
+    /// The flag of the slot's entry.
+    is_module_missing: bool,
+    outbox: Vec<(ProcessId, Body)>,
+    total_fuel: u64,
+}
+
+impl<'a> Executor<'a> {
+    fn new(
+        vm: &'a Vm,
+        record: &HostRecord,
+        slot: u64,
+        timestamp: Timestamp,
+        fuel_budget: u64,
+    ) -> Self {
+        let context = SlotContext {
+            process: record.process,
+            shard_count: record.shard_count,
+            slot,
+            timestamp,
+        };
+        Self {
+            vm,
+            context,
+            fuel_budget,
+            is_module_missing: false,
+            outbox: Vec::new(),
+            total_fuel: 0,
+        }
+    }
+
+    /// Fires a due timer, then handles `input`, which is `None` for a timer entry.
+    fn run_slot(
+        &mut self,
+        state: &mut Option<GuestState>,
+        input: Option<(Sender, &Body)>,
+    ) -> Result<Outcome, HostError> {
+        let is_due = |timer: Timer| timer.wake_time <= self.context.timestamp;
+        let Some(guest) = state.as_ref().filter(|guest| guest.timer.is_some_and(is_due)) else {
+            return match input {
+                Some((sender, body)) => self.handle_message(state, sender, body),
+                None => Ok(build_outcome(Status::Success.into(), 0)),
+            };
+        };
+        // Both transactions run on a fork, so that a host error in the second undoes the first.
+        let mut guest = GuestState { timer: None, ..guest.clone() };
+        let call = Call { kind: CallKind::Timer, sender: Sender::None, payload: Bytes::new() };
+        let mut outcome = self.run_and_commit(&mut guest, call)?;
+        let mut next_state = Some(guest);
+        if let Some((sender, body)) = input {
+            outcome = self.handle_message(&mut next_state, sender, body)?;
+        }
+        *state = next_state;
+        Ok(outcome)
+    }
+
+    fn handle_message(
+        &mut self,
+        state: &mut Option<GuestState>,
+        sender: Sender,
+        body: &Body,
+    ) -> Result<Outcome, HostError> {
+        let build_call = |kind| Call { kind, sender, payload: body.payload.clone() };
+        let status = match (state.as_mut(), &body.spawn) {
+            (Some(guest), None) => {
+                return self.run_and_commit(guest, build_call(CallKind::Message));
+            }
+            (Some(_), Some(_)) => Status::AlreadySpawned,
+            (None, None) => Status::NotSpawned,
+            (None, Some(_)) if self.is_module_missing => Status::ModuleMissing,
+            (None, Some(spawn)) => {
+                return self.spawn_guest(state, spawn, build_call(CallKind::Init));
+            }
+        };
+        Ok(build_outcome(status.into(), 0))
+    }
+
+    fn spawn_guest(
+        &mut self,
+        state: &mut Option<GuestState>,
+        spawn: &Spawn,
+        call: Call,
+    ) -> Result<Outcome, HostError> {
+        if spawn.vm_version != VM_VERSION {
+            return Err(HostError::UnsupportedVersion(spawn.vm_version));
+        }
+        let mut guest = self.vm.get_module(spawn.module)?.create_state(spawn.clone());
+        if guest.page_count > spawn.limits.memory_pages {
+            return Ok(build_outcome(Failure::from_limit("initial memory too large"), 0));
+        }
+        let outcome = self.run_and_commit(&mut guest, call)?;
+        if outcome.status == Status::Success {
+            *state = Some(guest);
+        }
+        Ok(outcome)
+    }
+
+    fn run_and_commit(&mut self, guest: &mut GuestState, call: Call) -> Result<Outcome, HostError> {
+        let (outcome, uncommitted) = self.run_call(guest, call)?;
+        self.total_fuel = self.total_fuel.saturating_add(outcome.fuel_used);
+        let Some((mut instance, mut transaction)) = uncommitted else { return Ok(outcome) };
+        instance.commit_writes(guest);
+        self.vm.instances.release_instance(guest, instance);
+        if let Some(wake_time) = transaction.wake_time {
+            let SlotContext { process, slot: source_slot, .. } = self.context;
+            guest.timer = (wake_time != 0).then_some(Timer { process, source_slot, wake_time });
+        }
+        if self.outbox.is_empty() {
+            self.outbox = transaction.outbox;
+        } else {
+            self.outbox.append(&mut transaction.outbox);
+        }
+        Ok(outcome)
+    }
+
+    /// Runs `call`. A call that fails is rolled back here, and returns no [`Uncommitted`].
+    fn run_call(
+        &self,
+        guest: &GuestState,
+        call: Call,
+    ) -> Result<(Outcome, Option<Uncommitted>), HostError> {
+        if call.payload.len() > MAX_PAYLOAD_BYTES {
+            return Err(HostError::PayloadTooLarge {
+                length: call.payload.len(),
+                limit: MAX_PAYLOAD_BYTES,
+            });
+        }
+        let fuel_limit = guest.spawn.limits.fuel_per_message;
+        let available_fuel = fuel_limit.min(self.fuel_budget);
+        let mut instance = self.vm.acquire_instance(guest, self.fuel_budget)?;
+        let transaction =
+            Transaction::new(self.context, call, guest.spawn.clone(), self.outbox.len());
+        let (mut transaction, fuel_used) =
+            instance.run_transaction(guest, transaction, available_fuel)?;
+        let result = match transaction.failure.take() {
+            _ if fuel_used > fuel_limit => Ok(build_outcome(Status::OutOfFuel.into(), fuel_limit)),
+            _ if fuel_used > available_fuel => Err(HostError::BudgetExceeded),
+            Some(failure) => Ok(build_outcome(failure, fuel_used)),
+            None => {
+                let output = std::mem::take(&mut transaction.output).into();
+                let outcome = Outcome { status: Status::Success, fuel_used, output };
+                return Ok((outcome, Some((instance, transaction))));
+            }
+        };
+        self.roll_back_instance(guest, instance)?;
+        Ok((result?, None))
+    }
+
+    /// Numbers the slot's messages on their `channels`.
+    fn into_deliveries(
+        self,
+        channels: &mut Channels,
+        cascade: CascadeId,
+    ) -> Vec<(MessageId, Delivery)> {
+        let SlotContext { process: source, slot: source_slot, .. } = self.context;
+        let build_delivery = |(index, (target, body)): (usize, (ProcessId, Body))| {
+            let (outbox_index, sequence) =
+                (index as u16, channels.allocate_sequence(target.shard()));
+            let delivery =
+                Delivery { source, source_slot, outbox_index, target, sequence, cascade, body };
+            (MessageId(hash_value(Domain::Delivery, &delivery).0), delivery)
+        };
+        self.outbox.into_iter().enumerate().map(build_delivery).collect()
+    }
+
+    fn roll_back_instance(
+        &self,
+        guest: &GuestState,
+        mut instance: Box<Instance>,
+    ) -> Result<(), HostError> {
+        instance.roll_back_writes(guest)?;
+        self.vm.instances.release_instance(guest, instance);
+        Ok(())
+    }
+}

@@ -1,0 +1,78 @@
+//! State roots, and the objects that a checkpoint must store.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use veract_protocol::{Hash, hash_object};
+
+use super::objects::{encode_group, encode_leaf, get_group_hashes};
+use super::root::RootObject;
+use crate::Process;
+use crate::memory::{Group, GroupHashes, iterate_bits, locate_child};
+
+/// The hashes of one state's objects without their contents, at most 2 KiB per MiB of state. Keep
+/// the manifest of the last stored checkpoint to export only what is new. The default is empty.
+#[derive(Clone, Default)]
+pub struct StateManifest {
+    /// In ascending order of group index.
+    groups: Vec<(usize, Arc<GroupHashes>)>,
+}
+
+impl StateManifest {
+    fn get_group(&self, group_index: usize) -> Option<&GroupHashes> {
+        let position = self.groups.binary_search_by_key(&group_index, |group| group.0).ok()?;
+        Some(&self.groups[position].1)
+    }
+}
+
+impl Process {
+    /// Returns the state root. It hashes only the leaves written since a root was last computed on
+    /// this process or on a fork that shares them.
+    pub fn get_state_root(&self) -> Hash {
+        hash_object(&RootObject::from_process(self).to_bytes())
+    }
+
+    /// Returns the manifest of this state, at the cost of [`Process::get_state_root`].
+    pub fn get_manifest(&self) -> StateManifest {
+        let groups =
+            self.iterate_groups().map(|(index, group)| (index, get_group_hashes(group).clone()));
+        StateManifest { groups: groups.collect() }
+    }
+
+    /// Lazily encodes the objects of this state that `stored` lacks at the same position, or all of
+    /// them for `None`. Children precede their parents, and the last item is the root object.
+    pub fn export_objects<'a>(
+        &'a self,
+        stored: Option<&'a StateManifest>,
+    ) -> impl Iterator<Item = (Hash, Bytes)> + 'a {
+        let descendants = self.iterate_groups().flat_map(move |(index, group)| {
+            export_group(group, stored.and_then(|manifest| manifest.get_group(index)))
+        });
+        descendants.chain(std::iter::once_with(|| {
+            let bytes = RootObject::from_process(self).to_bytes();
+            (hash_object(&bytes), bytes.into())
+        }))
+    }
+
+    fn iterate_groups(&self) -> impl Iterator<Item = (usize, &Group)> {
+        self.guest.iter().flat_map(|guest| guest.memory.iterate_groups())
+    }
+}
+
+fn export_group<'a>(
+    group: &'a Group,
+    stored: Option<&'a GroupHashes>,
+) -> impl Iterator<Item = (Hash, Bytes)> + 'a {
+    let hashes = get_group_hashes(group);
+    let get_stored_leaf_hash = move |position| {
+        stored
+            .and_then(|stored| Some(stored.leaf_hashes[locate_child(stored.mask, position).ok()?]))
+    };
+    let leaves = iterate_bits(group.mask)
+        .zip(hashes.leaf_hashes.iter().zip(&group.leaves))
+        .filter(move |(position, (hash, _))| get_stored_leaf_hash(*position) != Some(**hash))
+        .map(|(_, (hash, leaf))| (*hash, encode_leaf(&leaf.node).into()));
+    let is_new = stored.is_none_or(|stored| stored.hash != hashes.hash);
+    leaves
+        .chain(is_new.then(|| (hashes.hash, encode_group(hashes.mask, &hashes.leaf_hashes).into())))
+}

@@ -1,0 +1,12 @@
+//! A process state as a Merkle DAG of content-addressed objects: one root, a group for each MiB of
+//! changed memory, and a leaf for each 16 KiB.
+
+mod export;
+mod inspect;
+mod objects;
+mod restore;
+mod root;
+
+pub use export::StateManifest;
+pub use inspect::{FieldDifference, MemoryDifference, StateDiff};
+pub use restore::{MAX_STATE_OBJECT_BYTES, RestoreError, StateRestore, restore_process};

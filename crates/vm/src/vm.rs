@@ -1,0 +1,145 @@
+//! The virtual machine: the module cache and the public execution API.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, OnceLock};
+
+use bytes::Bytes;
+use parking_lot::RwLock;
+use veract_protocol::{Hash, HashedEntry, Outcome, Parameters, PublicKey, hash_object};
+
+use crate::engine::{CompiledModule, Compiler, Instance, InstanceCache, MAX_SMALL_CHUNK_COUNT};
+use crate::process::GuestState;
+use crate::{Applied, DryRun, HostError, LoadError, Process, slot};
+
+/// Processes that may keep an instance of their own. An instance takes about five memory mappings,
+/// and Linux allows 65,530 by default.
+const MAX_RESIDENT_PROCESS_COUNT: usize = 2_048;
+/// What copying a chunk into an instance counts against a node-local budget.
+const LOAD_FUEL_PER_CHUNK: u64 = 500;
+
+/// Set by the first caller that loads a module; concurrent callers wait for it.
+type ModuleCell = OnceLock<Result<Arc<CompiledModule>, LoadError>>;
+
+/// Executes the processes of one network. Calls for different processes share no lock.
+pub struct Vm {
+    pub(crate) parameters: Parameters,
+    compiler: Compiler,
+    modules: RwLock<BTreeMap<Hash, Arc<ModuleCell>>>,
+    pub(crate) instances: InstanceCache,
+}
+
+impl Vm {
+    /// Creates a VM that takes its checkpoint intervals from the genesis `parameters`.
+    pub fn new(parameters: &Parameters) -> Result<Self, HostError> {
+        Ok(Self {
+            parameters: *parameters,
+            compiler: Compiler::new()?,
+            modules: RwLock::default(),
+            instances: InstanceCache::new(MAX_RESIDENT_PROCESS_COUNT),
+        })
+    }
+
+    /// Validates, rewrites and compiles the module `bytes` unless it is cached, and returns its
+    /// object hash. Compilation blocks for milliseconds to seconds.
+    pub fn load_module(&self, bytes: &[u8]) -> Result<Hash, LoadError> {
+        let hash = hash_object(bytes);
+        let cell = self.modules.write().entry(hash).or_default().clone();
+        match cell.get_or_init(|| self.compiler.compile_module(bytes).map(Arc::new)) {
+            Ok(_) => Ok(hash),
+            Err(error) => {
+                self.unload_module(hash);
+                Err(error.clone())
+            }
+        }
+    }
+
+    /// Whether the module with object hash `hash` is compiled and cached.
+    pub fn has_module(&self, hash: Hash) -> bool {
+        self.get_module(hash).is_ok()
+    }
+
+    /// Removes a module from the cache. Its code is freed with its last idle instance.
+    pub fn unload_module(&self, hash: Hash) {
+        self.modules.write().remove(&hash);
+    }
+
+    /// Executes `entry`, which must be the next slot of `process`, after firing a due timer.
+    ///
+    /// A failure of the guest is a result and takes the slot. An error leaves `process` unchanged.
+    /// Signatures and admission rules are the caller's to check.
+    pub fn apply(&self, process: &mut Process, entry: &HashedEntry) -> Result<Applied, HostError> {
+        self.apply_with_budget(process, entry, u64::MAX)
+    }
+
+    /// Like [`Vm::apply`], but fails with [`HostError::BudgetExceeded`] if a transaction, or loading
+    /// a large state for it, needs more than `fuel_budget`. The budget never changes a result.
+    /// 1,000,000 fuel is typically 0.1 to 0.3 ms.
+    pub fn apply_with_budget(
+        &self,
+        process: &mut Process,
+        entry: &HashedEntry,
+        fuel_budget: u64,
+    ) -> Result<Applied, HostError> {
+        slot::apply_entry(self, process, entry, fuel_budget)
+    }
+
+    /// Runs the guest's query handler on the state of `process`, and discards all its effects.
+    pub fn query(&self, process: &Process, payload: &[u8]) -> Result<Outcome, HostError> {
+        self.query_with_budget(process, payload, u64::MAX)
+    }
+
+    /// Like [`Vm::query`], with the budget of [`Vm::apply_with_budget`].
+    pub fn query_with_budget(
+        &self,
+        process: &Process,
+        payload: &[u8],
+        fuel_budget: u64,
+    ) -> Result<Outcome, HostError> {
+        slot::run_query(self, process, Bytes::copy_from_slice(payload), fuel_budget)
+    }
+
+    /// Returns what a message from `sender` would do in the next slot, at the current timestamp.
+    pub fn dry_run(
+        &self,
+        process: &Process,
+        sender: PublicKey,
+        payload: &[u8],
+    ) -> Result<DryRun, HostError> {
+        slot::run_dry_run(self, process, sender, Bytes::copy_from_slice(payload))
+    }
+
+    pub(crate) fn get_module(&self, hash: Hash) -> Result<Arc<CompiledModule>, HostError> {
+        let module = self.modules.read().get(&hash).and_then(|cell| cell.get()?.clone().ok());
+        module.ok_or(HostError::ModuleNotLoaded(hash))
+    }
+
+    /// Returns an instance that holds the state `guest`.
+    pub(crate) fn acquire_instance(
+        &self,
+        guest: &GuestState,
+        fuel_budget: u64,
+    ) -> Result<Box<Instance>, HostError> {
+        let mut instance = match InstanceCache::take_resident_instance(guest) {
+            Some(instance) => instance,
+            None => self.acquire_shared_instance(guest, fuel_budget)?,
+        };
+        instance.load_state(guest)?;
+        Ok(instance)
+    }
+
+    fn acquire_shared_instance(
+        &self,
+        guest: &GuestState,
+        fuel_budget: u64,
+    ) -> Result<Box<Instance>, HostError> {
+        let chunk_count = guest.memory.get_chunk_count().saturating_sub(MAX_SMALL_CHUNK_COUNT);
+        if chunk_count as u64 * LOAD_FUEL_PER_CHUNK > fuel_budget {
+            return Err(HostError::BudgetExceeded);
+        }
+        let hash = guest.spawn.module;
+        match self.instances.take_pooled_instance(guest) {
+            Some(instance) => Ok(instance),
+            None => Instance::new(hash, self.get_module(hash)?).map(Box::new),
+        }
+    }
+}
