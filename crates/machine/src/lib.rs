@@ -5,10 +5,12 @@
 //! simulator host the same machines.
 
 mod context;
+mod fair_queue;
 mod leader_tracker;
 mod registry_follower;
 
 pub use context::*;
+pub use fair_queue::FairQueue;
 pub use leader_tracker::LeaderTracker;
 pub use registry_follower::{CONTROL_HEARTBEAT_INTERVAL, RegistryFollower};
 use veract_protocol::{LaneId, Registry, wire::Packet};

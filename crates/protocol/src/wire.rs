@@ -110,6 +110,12 @@ pub enum Packet {
     Replication(Bytes),
     /// From the node's own operator: leave the restart gate without the missing members.
     AcceptDataLoss,
+    /// Compute unit to the control lane's leader, repeated every few seconds: `unit` makes no progress
+    /// in `shard`. The reports of all its peers in that committee suspend it.
+    ReportPeer {
+        shard: ShardId,
+        unit: NodeId,
+    },
 }
 
 /// Time between the heartbeats of a scheduler to a lane leader.

@@ -19,7 +19,16 @@ use veract_protocol::{
 const RETENTION: u64 = 5 * SECOND;
 const MAX_BYTES_PER_SIGNER: usize = 64 << 20;
 
-/// A verified batch. It counts against its signer's quota while any of its messages waits.
+/// One unit's batch, with a valid signature.
+#[derive(Clone)]
+pub struct VerifiedDeliveries {
+    pub attested: Attested<Message>,
+    pub message_ids: Vec<Hash>,
+    /// The lane leader forwarded it and waits for it, so it bypasses the quota and the queue.
+    pub is_escalated: bool,
+}
+
+/// A batch in the pool. It counts against its signer's quota while any of its messages waits.
 struct Batch {
     number: u64,
     attested: Attested<Message>,
@@ -82,10 +91,10 @@ impl DeliveryPool {
         &mut self,
         now: Instant,
         threshold: usize,
-        attested: Attested<Message>,
-        message_ids: Vec<Hash>,
+        deliveries: VerifiedDeliveries,
         is_needed: impl Fn(&ChannelPosition) -> bool,
     ) -> bool {
+        let VerifiedDeliveries { attested, message_ids, is_escalated } = deliveries;
         let signer = attested.signer;
         let signer_usage = self.signer_usage.entry(signer).or_default().clone();
         let byte_count = attested.batch.values().map(Message::estimate_size).sum();
@@ -100,7 +109,7 @@ impl DeliveryPool {
             byte_count,
             signer_usage,
         });
-        if !is_within_quota {
+        if !is_within_quota && !is_escalated {
             return false;
         }
         for (item_index, message) in batch.attested.batch.values().enumerate() {
@@ -110,7 +119,9 @@ impl DeliveryPool {
             let attestations = self.positions.entry(position).or_default();
             attestations.retain(|attestation| attestation.signer() != signer);
             attestations.push(Attestation { batch: batch.clone(), item_index });
-            if attestations.len() >= threshold {
+            if is_escalated {
+                self.candidates.push_front(position);
+            } else if attestations.len() >= threshold {
                 self.candidates.push_back(position);
             }
         }

@@ -2,12 +2,14 @@
 
 use veract_machine::Address;
 use veract_protocol::{
-    Attested, CascadeId, Error, ExecutionResult, Hash, Message, MessageId, NodeId, NodeRole,
-    Registry, Result,
+    Attested, CascadeId, Error, ExecutionResult, Message, MessageId, NodeId, NodeRole, Registry,
+    Result,
     admission::{verify_client_messages, verify_deliveries},
     ensure,
     wire::Packet,
 };
+
+use crate::delivery_pool::VerifiedDeliveries;
 
 /// A packet whose sender's role and signatures are verified.
 pub enum Input {
@@ -19,8 +21,7 @@ pub enum Input {
     Unwatch(Vec<CascadeId>),
     /// Relayed unverified: the clients verify results.
     Results(Attested<ExecutionResult>),
-    /// A batch with the id of each message.
-    Deliver(Attested<Message>, Vec<Hash>),
+    Deliver(VerifiedDeliveries),
     /// Any packet from a storage node.
     Storage(NodeId, Packet),
 }
@@ -47,9 +48,18 @@ impl Input {
                 Self::Results(results)
             }
             Packet::Deliver(deliveries) => {
-                require_signer(deliveries.signer)?;
+                let is_escalated = from.peer.require_role(registry, NodeRole::Compute).is_err();
+                if is_escalated {
+                    from.peer.require_role(registry, NodeRole::Storage)?;
+                } else {
+                    require_signer(deliveries.signer)?;
+                }
                 let message_ids = verify_deliveries(registry, &deliveries)?;
-                Self::Deliver(deliveries, message_ids)
+                Self::Deliver(VerifiedDeliveries {
+                    attested: deliveries,
+                    message_ids,
+                    is_escalated,
+                })
             }
             packet => Self::Storage(from.peer.require_role(registry, NodeRole::Storage)?, packet),
         })

@@ -3,21 +3,24 @@
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use veract_machine::{Address, Instant, LeaderTracker, MachineStatus, Peer};
 use veract_protocol::{
-    Attested, CertifiedGrant, Error, Hash, Identity, LaneId, Message, MessageId, NodeId, Result,
-    SECOND, ShardId,
+    CertifiedGrant, Error, Hash, Identity, LaneId, Message, MessageId, NodeId, Result, SECOND,
+    ShardId,
     limits::MAX_BATCH_ITEMS,
     wire::{LaneStatus, Packet, SCHEDULER_HEARTBEAT_INTERVAL},
 };
 
 use crate::{
     Context, Input,
-    client_queue::Submission,
+    delivery_pool::VerifiedDeliveries,
     relay::Relay,
-    sequencer::{LaneView, Rejections, Sequencer},
+    sequencer::{LaneView, Rejections, Sequencer, Submission},
 };
 
 /// A sequencer that is not active this long after its request is abandoned.
 const ACTIVATION_TIMEOUT: u64 = 4 * SECOND;
+/// A scheduler that hears nothing for this long stops confirming its grants, so that a one-way
+/// partition also causes a failover.
+const STATUS_TIMEOUT: u64 = SECOND;
 const CLEANUP_INTERVAL: u64 = SECOND;
 
 pub struct LaneScheduler {
@@ -76,9 +79,7 @@ impl LaneScheduler {
                     context.send(Address { peer, lane: self.lane }, Packet::Results(results));
                 }
             }
-            Input::Deliver(attested, message_ids) => {
-                self.route_deliveries(context, attested, message_ids)
-            }
+            Input::Deliver(deliveries) => self.route_deliveries(context, deliveries),
             Input::Storage(replica, packet) => self.handle_storage_packet(context, replica, packet),
         }
     }
@@ -154,33 +155,32 @@ impl LaneScheduler {
     ) -> Result<()> {
         let (shard, cascade) = (message.target().shard(), message.get_cascade(message_id));
         let sequencer = self.sequencers.iter_mut().find(|sequencer| sequencer.has_shard(shard));
-        sequencer.ok_or(Error::NotHolder(shard))?.client_queue.push(Submission {
-            client,
-            message_id,
-            message,
-        })?;
+        sequencer.ok_or(Error::NotHolder(shard))?.client_queue.push(
+            client.peer,
+            message.estimate_size(),
+            Submission { client, message_id, message },
+        )?;
         if watch {
             self.relay.add_watch(client.peer, cascade);
         }
         Ok(())
     }
 
-    fn route_deliveries(
-        &mut self,
-        context: &mut Context,
-        attested: Attested<Message>,
-        message_ids: Vec<Hash>,
-    ) {
+    fn route_deliveries(&mut self, context: &mut Context, deliveries: VerifiedDeliveries) {
         let mut receivers: Vec<_> = (self.sequencers.iter_mut())
             .filter(|sequencer| {
-                attested.batch.values().any(|message| sequencer.has_shard(message.target().shard()))
+                deliveries
+                    .attested
+                    .batch
+                    .values()
+                    .any(|message| sequencer.has_shard(message.target().shard()))
             })
             .collect();
         let Some(last) = receivers.pop() else { return };
         for sequencer in receivers {
-            sequencer.add_deliveries(context, attested.clone(), message_ids.clone());
+            sequencer.add_deliveries(context, deliveries.clone());
         }
-        last.add_deliveries(context, attested, message_ids);
+        last.add_deliveries(context, deliveries);
     }
 
     fn handle_storage_packet(&mut self, context: &mut Context, replica: NodeId, packet: Packet) {
@@ -285,8 +285,16 @@ impl LaneScheduler {
     }
 
     fn send_heartbeat(&self, context: &mut Context, target: Address) {
-        let epochs =
-            self.sequencers.iter().filter_map(|sequencer| Some(sequencer.grant()?.epoch)).collect();
+        let is_leader_heard = self
+            .status
+            .as_ref()
+            .is_some_and(|(_, received_at)| context.now < received_at + STATUS_TIMEOUT);
+        let epochs = self
+            .sequencers
+            .iter()
+            .filter(|_| is_leader_heard)
+            .filter_map(|sequencer| Some(sequencer.grant()?.epoch))
+            .collect();
         let registry_version = context.registry.version();
         context.send(target, Packet::Heartbeat { registry_version, epochs });
     }

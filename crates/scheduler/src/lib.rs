@@ -2,7 +2,6 @@
 //!
 //! A scheduler keeps nothing on disk. All that it knows about a shard comes with the grant.
 
-mod client_queue;
 mod delivery_pool;
 mod input;
 mod lane;

@@ -10,8 +10,8 @@ use veract_protocol::{
     limits::{MAX_BATCH_ITEMS, TARGET_BATCH_BYTES},
 };
 
-use super::{LaneView, Rejections, Sequencer};
-use crate::{client_queue::Submission, delivery_pool::EvidenceBuilder, pipeline::PendingProposal};
+use super::{LaneView, Rejections, Sequencer, Submission};
+use crate::{delivery_pool::EvidenceBuilder, pipeline::PendingProposal};
 
 /// Clients are guaranteed one part in this many of a full proposal. Deliveries have priority in the
 /// remainder, so that cascades in progress finish under overload.

@@ -4,14 +4,27 @@ mod builder;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use veract_machine::{Address, Instant};
+use veract_machine::{Address, FairQueue, Instant};
 use veract_protocol::{
-    Attested, ChannelPosition, Error, Hash, Height, Identity, Message, MessageId, NetworkId,
-    RegistryVersion, ShardId, Timestamp,
+    ChannelPosition, Error, Hash, Height, Identity, Message, MessageId, NetworkId, RegistryVersion,
+    ShardId, Timestamp,
     admission::{ShardSnapshot, ShardState},
 };
 
-use crate::{Context, client_queue::ClientQueue, delivery_pool::DeliveryPool, pipeline::Pipeline};
+use crate::{
+    Context,
+    delivery_pool::{DeliveryPool, VerifiedDeliveries},
+    pipeline::Pipeline,
+};
+
+const MAX_QUEUED_BYTES_PER_CLIENT: usize = 4 << 20;
+
+/// A verified client message that waits for its slot.
+pub struct Submission {
+    pub client: Address,
+    pub message_id: MessageId,
+    pub message: Message,
+}
 
 /// Refusals to send at the next flush.
 pub type Rejections = BTreeMap<Address, Vec<(MessageId, Error)>>;
@@ -41,7 +54,7 @@ pub struct AdoptedGrant {
 pub struct Sequencer {
     pub nonce: u128,
     pub requested_at: Instant,
-    pub client_queue: ClientQueue,
+    pub client_queue: FairQueue<Submission>,
     pub pool: DeliveryPool,
     pub pipeline: Pipeline,
     grant: Option<AdoptedGrant>,
@@ -55,7 +68,7 @@ impl Sequencer {
         Self {
             nonce,
             requested_at: now,
-            client_queue: ClientQueue::default(),
+            client_queue: FairQueue::new(MAX_QUEUED_BYTES_PER_CLIENT),
             pool: DeliveryPool::default(),
             pipeline: Pipeline::default(),
             grant: None,
@@ -104,22 +117,12 @@ impl Sequencer {
         }
     }
 
-    pub fn add_deliveries(
-        &mut self,
-        context: &mut Context,
-        attested: Attested<Message>,
-        message_ids: Vec<Hash>,
-    ) {
+    pub fn add_deliveries(&mut self, context: &mut Context, deliveries: VerifiedDeliveries) {
         let is_needed = |position: &ChannelPosition| {
             self.shards.get(&position.target_shard).is_some_and(|state| !state.has_passed(position))
         };
-        if !self.pool.insert_batch(
-            context.now,
-            context.registry.threshold(),
-            attested,
-            message_ids,
-            is_needed,
-        ) {
+        if !self.pool.insert_batch(context.now, context.registry.threshold(), deliveries, is_needed)
+        {
             context.count("scheduler_batches_over_quota", 1);
         }
     }

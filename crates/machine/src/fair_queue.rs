@@ -1,0 +1,78 @@
+//! A bounded queue that serves its peers round-robin.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use veract_protocol::{Result, ensure};
+
+use crate::Peer;
+
+/// The total, in peer limits, above which only clients with an empty queue are admitted.
+const SHARED_LIMIT_FACTOR: usize = 8;
+
+struct PeerQueue<T> {
+    items: VecDeque<(T, usize)>,
+    byte_count: usize,
+}
+
+/// Each peer has its own limit. Clients also share a total limit, from which nodes are exempt, so
+/// no number of clients can displace a node's items.
+pub struct FairQueue<T> {
+    peer_byte_limit: usize,
+    /// No queue is empty.
+    queues: BTreeMap<Peer, PeerQueue<T>>,
+    /// The keys of `queues` in service order.
+    rotation: VecDeque<Peer>,
+    byte_count: usize,
+}
+
+impl<T> FairQueue<T> {
+    pub fn new(peer_byte_limit: usize) -> Self {
+        Self { peer_byte_limit, queues: BTreeMap::new(), rotation: VecDeque::new(), byte_count: 0 }
+    }
+
+    pub fn byte_count(&self) -> usize {
+        self.byte_count
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.rotation.is_empty()
+    }
+
+    /// Adds an item of `size` bytes, or refuses it with `Overloaded`.
+    pub fn push(&mut self, peer: Peer, size: usize, item: T) -> Result<()> {
+        let peer_bytes = self.queues.get(&peer).map_or(0, |queue| queue.byte_count);
+        let total_limit = match peer {
+            Peer::Client(_) if peer_bytes > 0 => SHARED_LIMIT_FACTOR * self.peer_byte_limit,
+            Peer::Client(_) => 2 * SHARED_LIMIT_FACTOR * self.peer_byte_limit,
+            _ => usize::MAX,
+        };
+        ensure!(
+            peer_bytes < self.peer_byte_limit && self.byte_count < total_limit,
+            Overloaded,
+            "{} bytes are queued, {peer_bytes} of them from this connection",
+            self.byte_count
+        );
+        let queue = self.queues.entry(peer).or_insert_with(|| {
+            self.rotation.push_back(peer);
+            PeerQueue { items: VecDeque::new(), byte_count: 0 }
+        });
+        queue.items.push_back((item, size));
+        queue.byte_count += size;
+        self.byte_count += size;
+        Ok(())
+    }
+
+    pub fn pop(&mut self) -> Option<T> {
+        let peer = self.rotation.pop_front()?;
+        let queue = self.queues.get_mut(&peer)?;
+        let (item, size) = queue.items.pop_front()?;
+        queue.byte_count -= size;
+        self.byte_count -= size;
+        if queue.items.is_empty() {
+            self.queues.remove(&peer);
+        } else {
+            self.rotation.push_back(peer);
+        }
+        Some(item)
+    }
+}
