@@ -1,0 +1,68 @@
+//! The file operations that the store needs, on a real directory or in seeded memory.
+
+mod directory;
+mod memory;
+
+use std::io;
+use std::sync::Arc;
+
+pub use directory::DirectoryDisk;
+pub use memory::{DiskSnapshot, MemoryDisk};
+
+/// The volumes on which a new file may be created.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Placement {
+    /// The data directory.
+    Primary,
+    /// Whichever volume has the most free space, the data directory included.
+    AnyVolume,
+}
+
+/// A namespace of files. Names are relative paths with `/` separators, unique across volumes.
+pub trait Disk: Send + Sync {
+    /// Opens an existing file for reading and writing.
+    fn open_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>>;
+
+    /// Creates an empty file, replacing any other of that name. The name is not durable until the
+    /// file is renamed.
+    fn create_file(&self, name: &str, placement: Placement) -> io::Result<Arc<dyn DiskFile>>;
+
+    /// Renames a file within its directory, replacing `new_name`. Durable on return.
+    fn rename_file(&self, old_name: &str, new_name: &str) -> io::Result<()>;
+
+    /// Removes a file if it exists. Durable on return. Open handles stay readable.
+    fn remove_file(&self, name: &str) -> io::Result<()>;
+
+    /// Returns the sorted base names of the files directly in `directory`, which need not exist.
+    fn list_files(&self, directory: &str) -> io::Result<Vec<String>>;
+
+    /// Returns the free space of the volume that `placement` selects.
+    fn get_available_bytes(&self, placement: Placement) -> io::Result<u64>;
+}
+
+/// An open file. Calls are positional, so threads can share one handle.
+pub trait DiskFile: Send + Sync {
+    /// Fills `buffer` from `offset`, or fails with [`io::ErrorKind::UnexpectedEof`].
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
+
+    /// Writes all of `bytes` at `offset`. A power loss may keep any part of an unsynced write.
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
+
+    /// Makes all earlier writes and the file length durable.
+    fn sync_data(&self) -> io::Result<()>;
+
+    /// Returns the length in bytes.
+    fn get_length(&self) -> io::Result<u64>;
+
+    /// Reads `length` bytes from `offset`.
+    fn read_range(&self, offset: u64, length: usize) -> io::Result<Vec<u8>> {
+        let mut bytes = vec![0; length];
+        self.read_at(offset, &mut bytes)?;
+        Ok(bytes)
+    }
+
+    /// Reads the whole file.
+    fn read_all(&self) -> io::Result<Vec<u8>> {
+        self.read_range(0, self.get_length()? as usize)
+    }
+}

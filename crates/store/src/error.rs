@@ -1,0 +1,72 @@
+//! The store's error type, shaped by what the caller does next.
+
+use std::io::{self, ErrorKind};
+use std::ops::RangeInclusive;
+
+use veract_protocol::{Height, LaneId};
+
+/// The result of a store call.
+pub type Result<T, E = StoreError> = std::result::Result<T, E>;
+
+/// Why a store call failed.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum StoreError {
+    /// Fetch the lane's damaged ranges from a peer, and pass them to `repair`.
+    #[error("lane {lane} is damaged at heights {heights:?}")]
+    Corrupt { lane: LaneId, heights: RangeInclusive<Height> },
+    /// Retry after maintenance has run.
+    #[error("the index of lane {lane} is damaged and is being rebuilt")]
+    IndexRebuilding { lane: LaneId },
+    /// The request names a block that the log does not hold.
+    #[error("height {height} is outside 1..={last_height} in lane {lane}")]
+    HeightOutOfRange { lane: LaneId, height: Height, last_height: Height },
+    /// Blocks passed to `repair` are not the ones that were sealed. Ask another peer.
+    #[error("blocks for heights {heights:?} do not match the Merkle tree of lane {lane}")]
+    RepairMismatch { lane: LaneId, heights: RangeInclusive<Height> },
+    /// Nothing was lost. Retry when space has been freed.
+    #[error("the disk is full")]
+    Full,
+    /// Durability is unknown, so the node must stop.
+    #[error("the store stopped after a failed write or fsync of its write-ahead log: {cause}")]
+    Poisoned { cause: String },
+    /// The data directory was written under another genesis file.
+    #[error("file {file_name} belongs to network {found}, not to {expected}")]
+    WrongNetwork { file_name: String, found: String, expected: String },
+    /// The data directory was written by another release.
+    #[error("file {file_name} has format version {found}; this release reads version {expected}")]
+    UnsupportedVersion { file_name: String, found: u32, expected: u32 },
+    /// A size in [`StoreOptions`](crate::StoreOptions) is out of range.
+    #[error("store option {name} is {value}, but must be between 1 KiB and 1 GiB")]
+    InvalidOption { name: &'static str, value: usize },
+    /// Any other failure of the disk.
+    #[error("disk operation failed: {cause}")]
+    Io { cause: String },
+}
+
+impl From<io::Error> for StoreError {
+    fn from(error: io::Error) -> Self {
+        match error.kind() {
+            ErrorKind::StorageFull | ErrorKind::QuotaExceeded => Self::Full,
+            _ => Self::Io { cause: error.to_string() },
+        }
+    }
+}
+
+/// Whether a failed read means that stored bytes are wrong or gone, rather than, for example, that
+/// the process has no free file descriptors.
+pub(crate) fn is_damage(error: &io::Error) -> bool {
+    matches!(error.kind(), ErrorKind::NotFound | ErrorKind::UnexpectedEof | ErrorKind::InvalidData)
+        || error.raw_os_error() == Some(rustix::io::Errno::IO.raw_os_error())
+}
+
+/// Maps damage to `None` and keeps other errors.
+pub(crate) fn ignore_damage<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if is_damage(&error) => Ok(None),
+        result => result.map(Some),
+    }
+}
+
+pub(crate) fn create_damage_error(cause: impl ToString) -> io::Error {
+    io::Error::new(ErrorKind::InvalidData, cause.to_string())
+}

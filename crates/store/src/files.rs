@@ -1,0 +1,196 @@
+//! What all file formats share: the versioned envelope, and atomic, gradual file creation.
+
+use std::io;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::checksum::{append_record, parse_record};
+use crate::disk::{Disk, DiskFile, Placement};
+use crate::error::{Result, StoreError, create_damage_error, ignore_damage};
+
+/// A new file is synced each time this much is buffered, so that the write-ahead log's fsync never
+/// queues behind a large writeback. See journal/write-ahead-log.md.
+const WRITEBACK_BYTES: usize = 1 << 20;
+
+const TEMPORARY_SUFFIX: &str = ".tmp";
+
+/// A file format and its version.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Format {
+    pub magic: [u8; 8],
+    pub version: u32,
+}
+
+/// A disk, and the network whose files it holds.
+#[derive(Clone)]
+pub(crate) struct Files {
+    pub disk: Arc<dyn Disk>,
+    pub network_id: [u8; 32],
+}
+
+impl Files {
+    /// Appends an envelope: one record with the format, the network id and `body`.
+    pub fn append_envelope(&self, output: &mut Vec<u8>, format: Format, body: impl BorshSerialize) {
+        append_record(output, 0, |output| (format, self.network_id, body).serialize(output))
+            .expect("writing to a Vec cannot fail");
+    }
+
+    /// Returns the body of the envelope at the start of `bytes`, or `None` if it is damaged. An
+    /// intact envelope of another network or version is an error, so that it is never overwritten.
+    pub fn parse_envelope<T: BorshDeserialize>(
+        &self,
+        file_name: &str,
+        format: Format,
+        bytes: &[u8],
+    ) -> Result<Option<T>> {
+        let Ok(mut payload) = parse_record(bytes, 0) else { return Ok(None) };
+        match <(Format, [u8; 32])>::deserialize(&mut payload) {
+            Ok((found, _)) if found.magic != format.magic => Ok(None),
+            Ok((found, _)) if found.version != format.version => {
+                Err(StoreError::UnsupportedVersion {
+                    file_name: file_name.to_owned(),
+                    found: found.version,
+                    expected: format.version,
+                })
+            }
+            Ok((_, network_id)) if network_id != self.network_id => Err(StoreError::WrongNetwork {
+                file_name: file_name.to_owned(),
+                found: hex::encode(network_id),
+                expected: hex::encode(self.network_id),
+            }),
+            Ok(_) => Ok(borsh::from_slice(payload).ok()),
+            Err(_) => Ok(None),
+        }
+    }
+
+    /// Atomically and durably replaces file `name` with one envelope.
+    pub fn write_value(&self, name: &str, format: Format, body: impl BorshSerialize) -> Result<()> {
+        let mut writer = self.create_writer(name, Placement::Primary)?;
+        writer.append_with(|output| {
+            self.append_envelope(output, format, body);
+            Ok(())
+        })?;
+        Ok(writer.commit()?)
+    }
+
+    /// Reads a file of [`Self::write_value`]. Returns `None` if it is missing or damaged.
+    pub fn read_value<T: BorshDeserialize>(&self, name: &str, format: Format) -> Result<Option<T>> {
+        let bytes = ignore_damage(self.disk.open_file(name).and_then(|file| file.read_all()))?;
+        self.parse_envelope(name, format, &bytes.unwrap_or_default())
+    }
+
+    /// Opens a file of [`FileWriter::commit_with_footer`]. Such files can be rebuilt or fetched,
+    /// so a foreign one counts as damage.
+    pub fn open_with_footer<T: BorshDeserialize>(
+        &self,
+        name: &str,
+        format: Format,
+    ) -> io::Result<(Arc<dyn DiskFile>, T)> {
+        let create_error = || create_damage_error(format!("file {name} has no valid footer"));
+        let file = self.disk.open_file(name)?;
+        let footer_end = file.get_length()?.checked_sub(4).ok_or_else(create_error)?;
+        let footer_length: u32 = borsh::from_slice(&file.read_range(footer_end, 4)?)?;
+        let footer_start = footer_end.checked_sub(footer_length.into()).ok_or_else(create_error)?;
+        let bytes = file.read_range(footer_start, footer_length as usize)?;
+        let footer = self.parse_envelope(name, format, &bytes).map_err(create_damage_error)?;
+        Ok((file, footer.ok_or_else(create_error)?))
+    }
+
+    /// Starts a file that replaces `name` when it is committed.
+    pub fn create_writer(&self, name: &str, placement: Placement) -> io::Result<FileWriter> {
+        let temporary_name = format!("{name}{TEMPORARY_SUFFIX}");
+        Ok(FileWriter {
+            file: self.disk.create_file(&temporary_name, placement)?,
+            files: self.clone(),
+            name: name.to_owned(),
+            temporary_name,
+            buffer: Vec::new(),
+            written_bytes: 0,
+            is_committed: false,
+        })
+    }
+
+    /// Returns the stems of the files in `directory` that end in `suffix`, and removes the
+    /// temporary files that a crash left there. Only for recovery, when no writer is active.
+    pub fn recover_directory(&self, directory: &str, suffix: &str) -> io::Result<Vec<String>> {
+        let mut stems = Vec::new();
+        for name in self.disk.list_files(directory)? {
+            if name.ends_with(TEMPORARY_SUFFIX) {
+                self.disk.remove_file(&format!("{directory}/{name}"))?;
+            }
+            stems.extend(name.strip_suffix(suffix).map(str::to_owned));
+        }
+        Ok(stems)
+    }
+}
+
+/// Writes a new file under a temporary name. Dropping it uncommitted removes the file.
+pub(crate) struct FileWriter {
+    files: Files,
+    file: Arc<dyn DiskFile>,
+    name: String,
+    temporary_name: String,
+    buffer: Vec<u8>,
+    written_bytes: u64,
+    is_committed: bool,
+}
+
+impl FileWriter {
+    /// Returns the file offset of the next appended byte.
+    pub fn get_offset(&self) -> u64 {
+        self.written_bytes + self.buffer.len() as u64
+    }
+
+    /// Appends whatever `write_bytes` appends to its argument.
+    pub fn append_with(
+        &mut self,
+        write_bytes: impl FnOnce(&mut Vec<u8>) -> io::Result<()>,
+    ) -> io::Result<()> {
+        if self.buffer.len() >= WRITEBACK_BYTES {
+            self.write_back()?;
+        }
+        write_bytes(&mut self.buffer)
+    }
+
+    /// Makes the file durable under its final name.
+    pub fn commit(mut self) -> io::Result<()> {
+        self.write_back()?;
+        self.files.disk.rename_file(&self.temporary_name, &self.name)?;
+        self.is_committed = true;
+        Ok(())
+    }
+
+    /// Appends an envelope and its length, then commits. Returns the file length.
+    pub fn commit_with_footer(
+        mut self,
+        format: Format,
+        footer: impl BorshSerialize,
+    ) -> io::Result<u64> {
+        let start = self.buffer.len();
+        self.files.append_envelope(&mut self.buffer, format, footer);
+        let footer_length = (self.buffer.len() - start) as u32;
+        self.buffer.extend_from_slice(&footer_length.to_le_bytes());
+        let file_length = self.get_offset();
+        self.commit().map(|()| file_length)
+    }
+
+    fn write_back(&mut self) -> io::Result<()> {
+        for chunk in self.buffer.chunks(2 * WRITEBACK_BYTES) {
+            self.file.write_at(self.written_bytes, chunk)?;
+            self.file.sync_data()?;
+            self.written_bytes += chunk.len() as u64;
+        }
+        self.buffer.clear();
+        Ok(())
+    }
+}
+
+impl Drop for FileWriter {
+    fn drop(&mut self) {
+        if !self.is_committed {
+            // Best effort: the next writer of the same name replaces a leftover file.
+            let _ = self.files.disk.remove_file(&self.temporary_name);
+        }
+    }
+}

@@ -1,0 +1,213 @@
+//! A rebuildable index over numbered source files: a lane's segments, or the object packs.
+//!
+//! Each source gets one sorted run when it is sealed. Eight adjacent runs of equal span merge into
+//! one, so a lookup searches a number of runs that is logarithmic in the history, and an append
+//! does no index I/O.
+
+mod merge;
+mod run;
+mod writer;
+
+use std::cmp::Reverse;
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+
+use parking_lot::{Mutex, RwLock};
+
+use self::merge::Merge;
+pub(crate) use self::run::{PageCache, Run};
+pub(crate) use self::writer::RunWriter;
+use crate::disk::Placement;
+use crate::error::ignore_damage;
+use crate::files::Files;
+
+const RUN_SUFFIX: &str = ".index";
+const MERGE_FAN_IN: usize = 8;
+const MERGE_STEP_ROW_COUNT: usize = 1 << 20;
+
+/// A table of `N`-byte rows, identified by its position in each run.
+#[derive(Clone, Copy)]
+pub(crate) struct Table<const N: usize>(pub usize);
+
+/// Concatenates `fields` into a row. Integers that take part in the order must be big-endian.
+pub(crate) fn join_fields<const N: usize>(fields: &[&[u8]]) -> [u8; N] {
+    let mut row = [0; N];
+    let mut offset = 0;
+    for field in fields {
+        row[offset..offset + field.len()].copy_from_slice(field);
+        offset += field.len();
+    }
+    row
+}
+
+/// The runs in one directory. Two threads must not add the same source at once.
+pub(crate) struct Index {
+    files: Files,
+    cache: Arc<PageCache>,
+    directory: String,
+    /// Disjoint, in source order. A gap is a source that has to be indexed again.
+    runs: RwLock<Arc<[Arc<Run>]>>,
+    merge: Mutex<Option<Merge>>,
+    /// The next page to scrub, counted over all runs and tables.
+    scrub_page: Mutex<u64>,
+}
+
+impl Index {
+    /// Returns an index without runs.
+    pub fn new(files: &Files, cache: &Arc<PageCache>, directory: String) -> Self {
+        Self {
+            files: files.clone(),
+            cache: cache.clone(),
+            directory,
+            runs: RwLock::default(),
+            merge: Mutex::default(),
+            scrub_page: Mutex::default(),
+        }
+    }
+
+    /// Opens the runs of sources `0..source_count`, and removes all other files.
+    pub fn load_runs(&self, source_count: u32) -> io::Result<()> {
+        let Self { files, cache, directory, .. } = self;
+        let mut candidates = Vec::new();
+        for stem in files.recover_directory(directory, RUN_SUFFIX)? {
+            let name = format!("{directory}/{stem}{RUN_SUFFIX}");
+            match ignore_damage(Run::open(files, cache, &name))? {
+                Some(run) if run.sources.end <= source_count => candidates.push((run, name)),
+                _ => files.disk.remove_file(&name)?,
+            }
+        }
+        candidates.sort_by_key(|(run, _)| (run.sources.start, Reverse(run.sources.end)));
+        let mut runs: Vec<Arc<Run>> = Vec::new();
+        for (run, name) in candidates {
+            match runs.last() {
+                Some(last) if run.sources.start < last.sources.end => {
+                    files.disk.remove_file(&name)?;
+                }
+                _ => runs.push(Arc::new(run)),
+            }
+        }
+        *self.runs.write() = runs.into();
+        Ok(())
+    }
+
+    pub fn get_runs(&self) -> Arc<[Arc<Run>]> {
+        self.runs.read().clone()
+    }
+
+    /// Returns the runs if they cover at least sources `0..source_count`.
+    pub fn get_complete_runs(&self, source_count: u32) -> Option<Arc<[Arc<Run>]>> {
+        Some(self.get_runs()).filter(|runs| count_covered_sources(runs) >= source_count)
+    }
+
+    pub fn get_stored_bytes(&self) -> u64 {
+        self.get_runs().iter().map(|run| run.file_bytes).sum()
+    }
+
+    /// Adds or replaces the run of one source, whose tables `write_tables` supplies.
+    pub fn add_source(
+        &self,
+        source: u32,
+        write_tables: impl FnOnce(&mut RunWriter) -> io::Result<()>,
+    ) -> io::Result<()> {
+        let mut writer = self.create_writer(source..source + 1)?;
+        write_tables(&mut writer)?;
+        self.install_run(writer)
+    }
+
+    /// Returns the first source below `source_count` that no intact run covers.
+    pub fn find_unindexed_source(&self, source_count: u32) -> Option<u32> {
+        Some(count_covered_sources(&self.runs.read())).filter(|&source| source < source_count)
+    }
+
+    pub fn needs_merge(&self, source_count: u32) -> bool {
+        find_merge_inputs(&self.runs.read(), source_count).is_some()
+    }
+
+    /// Starts or continues a merge. Damage to an input ends it, and that input is rebuilt.
+    pub fn run_merge_step(&self, source_count: u32) -> io::Result<()> {
+        let mut pending_merge = self.merge.lock();
+        let runs = self.get_runs();
+        let mut merge = match (pending_merge.take(), find_merge_inputs(&runs, source_count)) {
+            (Some(merge), _) => merge,
+            (None, Some(inputs)) => {
+                let sources = inputs[0].sources.start..inputs[MERGE_FAN_IN - 1].sources.end;
+                Merge::new(inputs.to_vec(), self.create_writer(sources)?)
+            }
+            (None, None) => return Ok(()),
+        };
+        match ignore_damage(merge.advance(MERGE_STEP_ROW_COUNT))? {
+            Some(true) => self.install_run(merge.writer)?,
+            Some(false) => *pending_merge = Some(merge),
+            None => {}
+        }
+        Ok(())
+    }
+
+    /// Verifies about `max_bytes` of pages, continuing after the last call. A damaged run is then
+    /// reported by [`Self::find_unindexed_source`].
+    pub fn scrub(&self, max_bytes: usize) -> io::Result<()> {
+        let mut scrub_page = self.scrub_page.lock();
+        let (mut skipped_count, mut read_bytes) = (*scrub_page, 0);
+        for run in self.get_runs().iter() {
+            for &extent in &run.tables {
+                for page_index in skipped_count..extent.get_page_count() {
+                    *scrub_page += 1;
+                    let page = ignore_damage(run.read_page(extent, page_index))?;
+                    read_bytes += page.map_or(max_bytes, |page| page.len());
+                    if read_bytes >= max_bytes {
+                        return Ok(());
+                    }
+                }
+                skipped_count = skipped_count.saturating_sub(extent.get_page_count());
+            }
+        }
+        *scrub_page = 0;
+        Ok(())
+    }
+
+    fn create_writer(&self, sources: Range<u32>) -> io::Result<RunWriter> {
+        let file = self.files.create_writer(&self.get_run_name(&sources), Placement::AnyVolume)?;
+        Ok(RunWriter::new(file, sources))
+    }
+
+    /// Commits a run, and removes those that it overlaps: merge inputs, or a damaged run.
+    fn install_run(&self, writer: RunWriter) -> io::Result<()> {
+        let sources = writer.sources.clone();
+        writer.commit()?;
+        let new_run = Arc::new(Run::open(&self.files, &self.cache, &self.get_run_name(&sources))?);
+        let mut runs = self.runs.write();
+        let (replaced_runs, mut kept_runs): (Vec<_>, Vec<_>) = (runs.iter().cloned())
+            .partition(|run| run.sources.start < sources.end && sources.start < run.sources.end);
+        kept_runs.push(new_run);
+        kept_runs.sort_by_key(|run| run.sources.start);
+        *runs = kept_runs.into();
+        drop(runs);
+        (replaced_runs.iter().filter(|run| run.sources != sources))
+            .try_for_each(|run| self.files.disk.remove_file(&self.get_run_name(&run.sources)))
+    }
+
+    fn get_run_name(&self, sources: &Range<u32>) -> String {
+        format!("{}/{:010}-{:010}{RUN_SUFFIX}", self.directory, sources.start, sources.end)
+    }
+}
+
+/// Returns how many sources, from the first, intact runs cover without a gap.
+fn count_covered_sources(runs: &[Arc<Run>]) -> u32 {
+    runs.iter().fold(0, |count, run| {
+        if run.sources.start == count && !run.is_damaged() { run.sources.end } else { count }
+    })
+}
+
+/// Finds adjacent, intact runs of equal span whose union is aligned to its own span.
+fn find_merge_inputs(runs: &[Arc<Run>], source_count: u32) -> Option<&[Arc<Run>]> {
+    runs.windows(MERGE_FAN_IN).rev().find(|inputs| {
+        let (start, span) = (inputs[0].sources.start, inputs[0].sources.len() as u32);
+        start.is_multiple_of(span * MERGE_FAN_IN as u32)
+            && inputs.iter().zip(0..).all(|(run, index)| {
+                run.sources == (start + index * span..start + (index + 1) * span)
+                    && run.sources.end <= source_count
+                    && !run.is_damaged()
+            })
+    })
+}

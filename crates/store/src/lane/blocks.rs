@@ -1,0 +1,75 @@
+//! Reading blocks by height, and access to sealed segments.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use bytes::Bytes;
+use veract_protocol::{HashedBlock, Height};
+
+use super::LaneLog;
+use super::manifest::get_lane_path;
+use super::state::get_cache_weight;
+use crate::error::{Result, create_damage_error, is_damage};
+use crate::segment::Segment;
+
+impl LaneLog {
+    /// Returns the encoded block at `height`. Blocking.
+    pub fn read_block_bytes(&self, height: Height) -> Result<Bytes> {
+        let state = self.0.state.read();
+        state.check_height(height)?;
+        if let Some(index) = height.checked_sub(state.manifest.get_last_height() + 1) {
+            return Ok(state.tail.get_block(index as usize).bytes.clone());
+        }
+        let segment_number = state.manifest.find_segment(height);
+        drop(state);
+        self.read_segment(segment_number, |segment| segment.create_cursor().read_block(height))
+    }
+
+    /// Returns the block at `height`. Blocking.
+    pub fn read_block(&self, height: Height) -> Result<Arc<HashedBlock>> {
+        if let Some(block) = self.get_cached_block(height) {
+            return Ok(block);
+        }
+        let load_block = || -> Result<_> {
+            let block = HashedBlock::decode(self.read_block_bytes(height)?);
+            let block = block.map_err(create_damage_error)?;
+            let weight = get_cache_weight(&block);
+            Ok((Arc::new(block), weight))
+        };
+        if height > self.get_committed_height() {
+            return Ok(load_block()?.0);
+        }
+        self.0.shared.decoded_blocks.get_or_load((self.0.id, height), load_block)
+    }
+
+    /// Runs `read` on a sealed segment. Damage is recorded and becomes [`StoreError::Corrupt`].
+    ///
+    /// [`StoreError::Corrupt`]: crate::StoreError::Corrupt
+    pub(super) fn read_segment<T>(
+        &self,
+        segment_number: u32,
+        read: impl FnOnce(&Segment) -> io::Result<T>,
+    ) -> Result<T> {
+        match self.get_segment(segment_number).and_then(|segment| read(&segment)) {
+            Err(error) if is_damage(&error) => Err(self.report_damage(segment_number, &error)),
+            result => Ok(result?),
+        }
+    }
+
+    pub(super) fn get_segment(&self, segment_number: u32) -> io::Result<Arc<Segment>> {
+        let key = (self.0.id, segment_number, self.0.segment_generation.load(Ordering::Acquire));
+        let open_segment = || Ok((Arc::new(self.open_segment(segment_number)?), 1));
+        self.0.shared.open_segments.get_or_load(key, open_segment)
+    }
+
+    /// Opens a segment's file anew, so that a deleted or replaced file is noticed.
+    pub(super) fn open_segment(&self, segment_number: u32) -> io::Result<Segment> {
+        let root = self.get_manifest().segments[segment_number as usize].root;
+        Segment::open(&self.0.shared.files, &self.get_segment_name(segment_number), root)
+    }
+
+    pub(super) fn get_segment_name(&self, segment_number: u32) -> String {
+        get_lane_path(self.0.id, &format!("segments/{segment_number:010}.segment"))
+    }
+}

@@ -1,0 +1,152 @@
+//! Reading one process's entries, without decoding those of other processes.
+
+use std::io;
+use std::ops::RangeInclusive;
+
+use borsh::BorshDeserialize;
+use veract_protocol::{Entry, Height, ProcessId, Slot, get_encoded_size};
+
+use super::LaneLog;
+use crate::error::{Result, create_damage_error};
+use crate::index::join_fields;
+use crate::segment::tables::{PROCESS_TABLE, SlotRangeRow};
+use crate::segment::{IndexedBlock, POSTING_BYTES, Segment, SegmentCursor};
+
+/// Where an entry's encoding starts.
+enum EntryLocation<'a, 'b> {
+    Sealed { segment: &'a Segment, cursor: &'b mut SegmentCursor<'a>, stream_offset: u32 },
+    Unsealed { block: &'a IndexedBlock, offset: u32 },
+}
+
+impl EntryLocation<'_, '_> {
+    fn get_height(&self) -> Height {
+        match self {
+            Self::Sealed { segment, stream_offset, .. } => segment.get_height_at(*stream_offset),
+            Self::Unsealed { block, .. } => block.height,
+        }
+    }
+
+    fn read_entry(self) -> io::Result<Entry> {
+        match self {
+            Self::Sealed { cursor, stream_offset, .. } => cursor.read_value(stream_offset),
+            Self::Unsealed { block, offset } => {
+                Entry::deserialize(&mut &block.bytes[offset as usize..])
+            }
+        }
+    }
+}
+
+impl LaneLog {
+    /// Returns the stored entries of `process` in `first_slot..=last_slot`, in slot order. Stops
+    /// after the entry with which their encoded size reaches `max_bytes`. Blocking.
+    pub fn read_entries(
+        &self,
+        process: ProcessId,
+        first_slot: Slot,
+        last_slot: Slot,
+        max_bytes: usize,
+    ) -> Result<Vec<Entry>> {
+        let (mut entries, mut total_bytes) = (Vec::new(), 0);
+        self.visit_entries(process, first_slot..=last_slot, |slot, location| {
+            let entry = location.read_entry()?;
+            if entry.slot != slot || entry.process() != process {
+                let cause = format!("index maps slot {slot} of process {process} to another entry");
+                return Err(create_damage_error(cause));
+            }
+            total_bytes += get_encoded_size(&entry);
+            entries.push(entry);
+            Ok(total_bytes < max_bytes)
+        })?;
+        Ok(entries)
+    }
+
+    /// Returns, in rising order, the first `max_count` heights of blocks with entries of `process`
+    /// in `first_slot..=last_slot`. Blocking.
+    pub fn find_heights(
+        &self,
+        process: ProcessId,
+        first_slot: Slot,
+        last_slot: Slot,
+        max_count: usize,
+    ) -> Result<Vec<Height>> {
+        let mut heights = Vec::new();
+        self.visit_entries(process, first_slot..=last_slot, |_, location| {
+            let height = location.get_height();
+            if heights.last() != Some(&height) && max_count > 0 {
+                heights.push(height);
+            }
+            Ok(heights.len() < max_count)
+        })?;
+        Ok(heights)
+    }
+
+    /// Calls `visit` for each entry in slot order, while it returns `true`.
+    fn visit_entries(
+        &self,
+        process: ProcessId,
+        slots: RangeInclusive<Slot>,
+        mut visit: impl FnMut(Slot, EntryLocation) -> io::Result<bool>,
+    ) -> Result<()> {
+        let state = self.0.state.read();
+        let segment_count = state.manifest.get_segment_count();
+        let (tail_blocks, starts_in_tail) = state.tail.find_process_blocks(process, &slots);
+        drop(state);
+        if !starts_in_tail && !self.visit_sealed(segment_count, process, &slots, &mut visit)? {
+            return Ok(());
+        }
+        for block in &tail_blocks {
+            for entry in &block.entries {
+                if entry.process == process
+                    && slots.contains(&entry.slot)
+                    && !visit(entry.slot, EntryLocation::Unsealed { block, offset: entry.offset })?
+                {
+                    return Ok(());
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Visits the entries in the first `segment_count` segments. Returns whether to continue.
+    fn visit_sealed(
+        &self,
+        segment_count: u32,
+        process: ProcessId,
+        slots: &RangeInclusive<Slot>,
+        visit: &mut impl FnMut(Slot, EntryLocation) -> io::Result<bool>,
+    ) -> Result<bool> {
+        let key: [u8; 32] = join_fields(&[&process.0, &slots.start().to_be_bytes()]);
+        for run in self.get_index_runs(segment_count)?.iter() {
+            for row in self.check_index(run.scan_prefix(PROCESS_TABLE, &key, &process.0))? {
+                let row = SlotRangeRow::decode(&self.check_index(row)?);
+                if row.segment_number >= segment_count {
+                    return Ok(true);
+                }
+                let visit_row = |segment: &Segment| visit_slot_range(segment, &row, slots, visit);
+                if !self.read_segment(row.segment_number, visit_row)? {
+                    return Ok(false);
+                }
+            }
+        }
+        Ok(true)
+    }
+}
+
+/// Visits the entries of `row` that are in `slots`. Returns whether to continue.
+fn visit_slot_range(
+    segment: &Segment,
+    row: &SlotRangeRow,
+    slots: &RangeInclusive<Slot>,
+    visit: &mut impl FnMut(Slot, EntryLocation) -> io::Result<bool>,
+) -> io::Result<bool> {
+    let (mut postings, cursor) = (segment.create_cursor(), &mut segment.create_cursor());
+    let first_slot = row.get_first_slot();
+    for slot in first_slot.max(*slots.start())..=row.last_slot.min(*slots.end()) {
+        let posting_offset = row.postings_offset + (slot - first_slot) as u32 * POSTING_BYTES;
+        let stream_offset = postings.read_value(posting_offset)?;
+        if !visit(slot, EntryLocation::Sealed { segment, cursor, stream_offset })? {
+            return Ok(false);
+        }
+    }
+    Ok(row.last_slot < *slots.end())
+}

@@ -1,0 +1,125 @@
+//! Finding the blocks that hold a message or a record.
+
+use std::io;
+use std::ops::{Bound, RangeBounds};
+use std::sync::Arc;
+
+use veract_protocol::{HashedEntry, Height, MessageId, ProcessId, RecordKey};
+
+use super::LaneLog;
+use crate::error::{Result, StoreError, ignore_damage};
+use crate::index::Run;
+use crate::segment::tables::{
+    MESSAGE_PREFIX_BYTES, MESSAGE_TABLE, RECORD_TABLE, decode_message_height, decode_record_row,
+    encode_record_row,
+};
+
+type RecordRow = (RecordKey, Height);
+
+impl LaneLog {
+    /// Returns the height of the block that holds `message_id`, if its target is `process` or
+    /// `process` is `None`. Blocking.
+    pub fn find_message(
+        &self,
+        message_id: MessageId,
+        process: Option<ProcessId>,
+    ) -> Result<Option<Height>> {
+        let state = self.0.state.read();
+        let segment_count = state.manifest.get_segment_count();
+        let tail_heights = state.tail.find_message_heights(message_id);
+        drop(state);
+        let is_match = |entry: &HashedEntry| {
+            entry.message_id() == message_id && process.is_none_or(|id| id == entry.process())
+        };
+        for height in tail_heights {
+            // The read fails only if the block was truncated in the meantime.
+            if self.read_block(height).is_ok_and(|block| block.entries().any(is_match)) {
+                return Ok(Some(height));
+            }
+        }
+        let prefix = &message_id.0[..MESSAGE_PREFIX_BYTES];
+        for run in self.get_index_runs(segment_count)?.iter().rev() {
+            for row in self.check_index(run.scan_prefix(MESSAGE_TABLE, prefix, prefix))? {
+                let height = decode_message_height(&self.check_index(row)?);
+                if self.read_block(height)?.entries().any(is_match) {
+                    return Ok(Some(height));
+                }
+            }
+        }
+        Ok(None)
+    }
+
+    /// Returns the first `max_count` records in `keys`, ordered by key and height. Blocking.
+    pub fn find_records(
+        &self,
+        keys: impl RangeBounds<RecordKey>,
+        max_count: usize,
+    ) -> Result<Vec<(RecordKey, Height)>> {
+        let (start, end) = convert_bounds(&keys);
+        let state = self.0.state.read();
+        let segment_count = state.manifest.get_segment_count();
+        let mut rows: Vec<_> =
+            state.tail.records.range(start..end).take(max_count).copied().collect();
+        drop(state);
+        let start_key = encode_record_row(&start.0, start.1);
+        for run in self.get_index_runs(segment_count)?.iter() {
+            for row in self.check_index(run.scan_from(RECORD_TABLE, &start_key))?.take(max_count) {
+                match decode_record_row(self.check_index(row)?) {
+                    row if row < end => rows.push(row),
+                    _ => break,
+                }
+            }
+        }
+        rows.sort_unstable();
+        // A block that was sealed during this call appears in both the tail and a run.
+        rows.dedup();
+        rows.truncate(max_count);
+        Ok(rows)
+    }
+
+    /// Returns the record in `keys` with the greatest key and height. Blocking.
+    pub fn find_last_record(
+        &self,
+        keys: impl RangeBounds<RecordKey>,
+    ) -> Result<Option<(RecordKey, Height)>> {
+        let (start, end) = convert_bounds(&keys);
+        let state = self.0.state.read();
+        let segment_count = state.manifest.get_segment_count();
+        let mut last_row = state.tail.records.range(start..end).next_back().copied();
+        drop(state);
+        let end_key = encode_record_row(&end.0, end.1);
+        for run in self.get_index_runs(segment_count)?.iter() {
+            let row = self.check_index(run.scan_before(RECORD_TABLE, &end_key))?.next();
+            last_row = last_row.max(self.check_index(row.transpose())?.map(decode_record_row));
+        }
+        Ok(last_row.filter(|row| *row >= start))
+    }
+
+    /// Returns runs that cover the first `segment_count` segments. A lookup in fewer would report
+    /// stored data as absent.
+    pub(super) fn get_index_runs(&self, segment_count: u32) -> Result<Arc<[Arc<Run>]>> {
+        let runs = self.0.index.get_complete_runs(segment_count);
+        runs.ok_or(StoreError::IndexRebuilding { lane: self.0.id })
+    }
+
+    /// Converts the result of an index read. A damaged run has marked itself for rebuilding.
+    pub(super) fn check_index<T>(&self, result: io::Result<T>) -> Result<T> {
+        ignore_damage(result)?.ok_or(StoreError::IndexRebuilding { lane: self.0.id })
+    }
+}
+
+/// Returns an inclusive start and an exclusive end, not below the start. No block has height 0 or
+/// `Height::MAX`, so those lie before and after all rows of a key.
+fn convert_bounds(keys: &impl RangeBounds<RecordKey>) -> (RecordRow, RecordRow) {
+    let start = match keys.start_bound() {
+        Bound::Included(key) => (*key, 0),
+        Bound::Excluded(key) => (*key, Height::MAX),
+        Bound::Unbounded => (RecordKey([0; _]), 0),
+    };
+    let end = match keys.end_bound() {
+        Bound::Included(key) => (*key, Height::MAX),
+        Bound::Excluded(key) => (*key, 0),
+        Bound::Unbounded => (RecordKey([u8::MAX; _]), Height::MAX),
+    };
+    (start, end.max(start))
+}

@@ -1,0 +1,191 @@
+//! One lane's log of blocks: sealed segments, then a tail in memory and in the write-ahead log.
+
+mod blocks;
+mod entries;
+mod lookup;
+mod manifest;
+mod operation;
+mod proofs;
+mod repair;
+mod scrub;
+mod sealing;
+mod snapshot;
+mod state;
+mod tail;
+mod tree;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+
+use bytes::Bytes;
+use parking_lot::{Mutex, RwLock};
+use veract_protocol::{Certificate, HashedBlock, Height, LaneId};
+
+pub(crate) use self::manifest::list_sealed_lanes;
+use self::manifest::{Manifest, get_lane_path};
+pub(crate) use self::operation::Operation;
+use self::repair::SegmentDamage;
+use self::scrub::ScrubCursor;
+pub(crate) use self::state::LaneState;
+use crate::cache::Cache;
+use crate::error::Result;
+use crate::files::Files;
+use crate::index::{Index, PageCache};
+use crate::segment::{IndexedBlock, Segment};
+use crate::wal::Wal;
+use crate::{StoreOptions, StoreStatistics};
+
+const MAX_OPEN_SEGMENT_COUNT: usize = 128;
+const TYPICAL_BLOCK_BYTES: usize = 16 << 10;
+
+/// What the lanes of one store share.
+pub(crate) struct SharedResources {
+    pub files: Files,
+    pub options: StoreOptions,
+    pub wal: Wal,
+    pub page_cache: Arc<PageCache>,
+    /// By lane, segment number and the lane's segment generation.
+    open_segments: Cache<(LaneId, u32, u64), Arc<Segment>>,
+    /// Committed blocks that were read after they had left their lane's cache.
+    decoded_blocks: Cache<(LaneId, Height), Arc<HashedBlock>>,
+}
+
+impl SharedResources {
+    pub fn new(files: Files, options: StoreOptions, wal: Wal) -> Self {
+        Self {
+            page_cache: Arc::new(PageCache::new(options.read_cache_bytes)),
+            open_segments: Cache::new(MAX_OPEN_SEGMENT_COUNT, 1),
+            decoded_blocks: Cache::new(options.read_cache_bytes, TYPICAL_BLOCK_BYTES),
+            files,
+            options,
+            wal,
+        }
+    }
+}
+
+/// A handle to one lane's log. Clones share the log.
+///
+/// Changes are visible at once and durable after the next [`Store::sync`](crate::Store::sync).
+/// Reads cover uncommitted blocks too, so callers bound them by their certified height.
+#[derive(Clone)]
+pub struct LaneLog(Arc<Lane>);
+
+struct Lane {
+    id: LaneId,
+    shared: Arc<SharedResources>,
+    /// Never held during I/O.
+    state: RwLock<LaneState>,
+    index: Index,
+    damaged_segments: Mutex<BTreeMap<u32, SegmentDamage>>,
+    /// Rises when a segment file is replaced, which invalidates the lane's open segments.
+    segment_generation: AtomicU64,
+    /// Held by whoever writes the lane's segments, index or manifest.
+    maintenance: Mutex<ScrubCursor>,
+    snapshot_lock: Mutex<()>,
+}
+
+impl LaneLog {
+    /// Returns a log whose index has no runs yet; see [`Self::load_index`].
+    pub(crate) fn new(shared: Arc<SharedResources>, state: LaneState) -> Self {
+        let index_directory = get_lane_path(state.lane, "index");
+        Self(Arc::new(Lane {
+            id: state.lane,
+            index: Index::new(&shared.files, &shared.page_cache, index_directory),
+            shared,
+            state: RwLock::new(state),
+            damaged_segments: Mutex::default(),
+            segment_generation: AtomicU64::new(0),
+            maintenance: Mutex::default(),
+            snapshot_lock: Mutex::default(),
+        }))
+    }
+
+    /// Opens the index runs of the sealed segments and removes all other runs.
+    pub(crate) fn load_index(&self) -> Result<()> {
+        Ok(self.0.index.load_runs(self.get_manifest().get_segment_count())?)
+    }
+
+    /// Appends `block`.
+    ///
+    /// # Panics
+    /// If its height is not `get_last_height() + 1`.
+    pub fn append(&self, block: Arc<HashedBlock>) {
+        let indexed = IndexedBlock::new(&block);
+        let mut state = self.0.state.write();
+        state.append(&self.0.shared.wal, indexed, block);
+        let _evicted_blocks = state.evict_cached_blocks(self.0.shared.options.block_cache_bytes);
+        drop(state);
+    }
+
+    /// Removes the blocks above `height`.
+    ///
+    /// # Panics
+    /// If one of them is committed.
+    pub fn truncate_after(&self, height: Height) {
+        self.0.state.write().truncate_after(&self.0.shared.wal, height);
+    }
+
+    /// Replaces the lane's opaque metadata.
+    pub fn set_metadata(&self, metadata: Bytes) {
+        self.0.state.write().set_metadata(&self.0.shared.wal, metadata);
+    }
+
+    /// Returns the last metadata. After damage to the write-ahead log it may be absent, or older
+    /// or newer than the blocks.
+    pub fn get_metadata(&self) -> Option<Bytes> {
+        self.0.state.read().metadata.as_ref().map(|(metadata, _)| metadata.clone())
+    }
+
+    /// Stores a certificate, whose signatures the caller has verified, and marks its blocks
+    /// committed. It is ignored if it is below the stored one or its root is not in this log.
+    pub fn set_certificate(&self, certificate: Certificate) {
+        self.0.state.write().set_certificate(&self.0.shared.wal, certificate);
+    }
+
+    /// Returns the highest stored certificate. The log holds all of its blocks.
+    pub fn get_certificate(&self) -> Option<Certificate> {
+        self.0.state.read().certificate.as_ref().map(|(certificate, _)| certificate.clone())
+    }
+
+    /// Marks the present blocks up to `height` committed, so that they can be sealed before a
+    /// certificate covers them. The mark itself is not stored.
+    pub fn set_committed_height(&self, height: Height) {
+        self.0.state.write().set_committed_height(height);
+    }
+
+    /// Returns the height below which [`Self::truncate_after`] must not go.
+    pub fn get_committed_height(&self) -> Height {
+        self.0.state.read().committed_height
+    }
+
+    /// Returns the height of the last block, or 0.
+    pub fn get_last_height(&self) -> Height {
+        self.0.state.read().get_last_height()
+    }
+
+    /// Returns the term of a block, 0 for height 0, and `None` above the last height.
+    pub fn get_term(&self, height: Height) -> Option<u64> {
+        self.0.state.read().get_term(height)
+    }
+
+    /// Returns a recent block without I/O or decoding.
+    pub fn get_cached_block(&self, height: Height) -> Option<Arc<HashedBlock>> {
+        self.0.state.read().get_cached_block(height)
+    }
+
+    pub(crate) fn add_statistics(&self, statistics: &mut StoreStatistics) {
+        statistics.index_bytes += self.0.index.get_stored_bytes();
+        statistics.damaged_segment_count += self.0.damaged_segments.lock().len() as u64;
+        let LaneState { manifest, tail, .. } = &*self.0.state.read();
+        statistics.segment_count += u64::from(manifest.get_segment_count());
+        statistics.segment_bytes += manifest.stored_bytes;
+        statistics.unsealed_bytes += tail.count_bytes(tail.get_block_count());
+        statistics.entry_count +=
+            manifest.entry_count + tail.count_entries(tail.get_block_count()) as u64;
+    }
+
+    fn get_manifest(&self) -> Arc<Manifest> {
+        self.0.state.read().manifest.clone()
+    }
+}

@@ -1,0 +1,184 @@
+//! Recording damage to sealed segments, and rewriting them with blocks from peers.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use veract_protocol::merkle::NodeSource;
+use veract_protocol::{Hash, HashedBlock, Height};
+
+use super::LaneLog;
+use super::proofs::StoredTree;
+use super::sealing::compute_nodes;
+use super::tree::{count_nodes, get_peaks};
+use crate::error::{Result, StoreError, create_damage_error, ignore_damage};
+use crate::segment::{IndexedBlock, SegmentBuilder};
+
+/// A segment that has to be rewritten. Damage is not stored: after a restart it is found again.
+#[derive(Default)]
+pub(super) struct SegmentDamage {
+    /// Unreadable blocks without a replacement. Empty if only derived data is damaged.
+    missing_heights: HeightSet,
+    replacements: BTreeMap<Height, Arc<IndexedBlock>>,
+}
+
+type HeightSet = rangemap::RangeInclusiveSet<Height>;
+
+impl LaneLog {
+    /// Returns, in rising order, the heights to fetch from peers for [`Self::repair`]. Fetch them
+    /// in that order: a segment is rewritten when it is complete and earlier ones are readable.
+    pub fn get_damaged_ranges(&self) -> Vec<RangeInclusive<Height>> {
+        let segments = self.0.damaged_segments.lock();
+        segments.values().flat_map(|damage| damage.missing_heights.iter().cloned()).collect()
+    }
+
+    /// Takes untrusted replacements for damaged blocks, in any number of calls, and ignores other
+    /// blocks. Nothing is served from a segment until its root has been reproduced. Blocking.
+    pub fn repair(&self, blocks: impl AsRef<[Arc<HashedBlock>]>) -> Result<()> {
+        let _maintenance_guard = self.0.maintenance.lock();
+        blocks.as_ref().iter().try_for_each(|block| self.add_replacement(block))?;
+        while let Some(segment_number) = self.find_rewritable_segment() {
+            match self.rewrite_segment(segment_number) {
+                // The rewrite found further damage, which `get_damaged_ranges` now lists.
+                Err(StoreError::Corrupt { .. }) => break,
+                result => result?,
+            }
+        }
+        Ok(())
+    }
+
+    /// Checks every frame of a segment after a read of it failed with `cause`, records the damage
+    /// and returns the error for that read.
+    pub(super) fn report_damage(&self, segment_number: u32, cause: &io::Error) -> StoreError {
+        let lane = self.0.id;
+        let generation = self.0.segment_generation.load(Ordering::Acquire);
+        let heights = self.get_manifest().get_heights(segment_number);
+        let damage = match self.find_unreadable_heights(segment_number, &heights) {
+            Ok(damage) => damage,
+            Err(error) => return error.into(),
+        };
+        let mut segments = self.0.damaged_segments.lock();
+        let is_current = generation == self.0.segment_generation.load(Ordering::Acquire);
+        let Some(unreadable_heights) = damage.filter(|_| is_current) else {
+            // The failed read used a file that has been replaced since.
+            self.0.segment_generation.fetch_add(u64::from(is_current), Ordering::Release);
+            return StoreError::Corrupt { lane, heights };
+        };
+        let damage = segments.entry(segment_number).or_insert_with(|| {
+            tracing::warn!(%lane, segment_number, %cause, "segment is damaged");
+            SegmentDamage::default()
+        });
+        let unreplaced_heights =
+            (unreadable_heights.iter()).filter(|height| !damage.replacements.contains_key(height));
+        damage.missing_heights.extend(unreplaced_heights.map(|&height| height..=height));
+        let bounds = unreadable_heights.first().zip(unreadable_heights.last());
+        StoreError::Corrupt {
+            lane,
+            heights: bounds.map_or(heights, |(first, last)| *first..=*last),
+        }
+    }
+
+    /// Returns the first damaged segment if no block of it is missing.
+    pub(super) fn find_rewritable_segment(&self) -> Option<u32> {
+        let segments = self.0.damaged_segments.lock();
+        let (segment_number, damage) = segments.first_key_value()?;
+        damage.missing_heights.is_empty().then_some(*segment_number)
+    }
+
+    /// Writes a damaged segment anew from its readable blocks and replacements.
+    pub(super) fn rewrite_segment(&self, segment_number: u32) -> Result<()> {
+        let (lane, manifest) = (self.0.id, self.get_manifest());
+        let heights = manifest.get_heights(segment_number);
+        let peaks = get_peaks(&StoredTree(self), heights.start() - 1)?;
+        let blocks = self.load_segment_blocks(segment_number)?;
+        let (root, nodes) = compute_nodes(peaks, &blocks);
+        if root != manifest.segments[segment_number as usize].root {
+            // Without leaf hashes the false block is unknown, so all are fetched again.
+            let missing_heights = HeightSet::from_iter([heights.clone()]);
+            let damage = SegmentDamage { missing_heights, replacements: BTreeMap::new() };
+            self.0.damaged_segments.lock().insert(segment_number, damage);
+            return Err(StoreError::RepairMismatch { lane, heights });
+        }
+        let builder = SegmentBuilder::new(segment_number, &blocks);
+        self.write_segment(segment_number, &builder, &nodes, root)?;
+        let mut segments = self.0.damaged_segments.lock();
+        self.0.segment_generation.fetch_add(1, Ordering::Release);
+        segments.remove(&segment_number);
+        tracing::info!(%lane, segment_number, "segment was repaired");
+        Ok(())
+    }
+
+    /// Returns all blocks of a segment, with replacements in place of damaged ones.
+    pub(super) fn load_segment_blocks(
+        &self,
+        segment_number: u32,
+    ) -> Result<Vec<Arc<IndexedBlock>>> {
+        let mut blocks = (self.0.damaged_segments.lock().get(&segment_number))
+            .map_or_else(BTreeMap::new, |damage| damage.replacements.clone());
+        let heights = self.get_manifest().get_heights(segment_number);
+        let stored_heights: Vec<_> =
+            heights.filter(|height| !blocks.contains_key(height)).collect();
+        if !stored_heights.is_empty() {
+            self.read_segment(segment_number, |segment| {
+                let mut cursor = segment.create_cursor();
+                stored_heights.into_iter().try_for_each(|height| {
+                    let block = HashedBlock::decode(cursor.read_block(height)?);
+                    let block = IndexedBlock::new(&block.map_err(create_damage_error)?);
+                    blocks.insert(height, Arc::new(block));
+                    Ok(())
+                })
+            })?;
+        }
+        Ok(blocks.into_values().collect())
+    }
+
+    fn add_replacement(&self, block: &HashedBlock) -> Result<()> {
+        let height = block.height();
+        let segment_number = self.get_manifest().find_segment(height);
+        let is_missing = (self.0.damaged_segments.lock().get(&segment_number))
+            .is_some_and(|damage| damage.missing_heights.contains(&height));
+        if !is_missing {
+            return Ok(());
+        }
+        if self.try_read_block_hash(segment_number, height).is_some_and(|hash| hash != block.hash())
+        {
+            return Err(StoreError::RepairMismatch { lane: self.0.id, heights: height..=height });
+        }
+        let replacement = Arc::new(IndexedBlock::new(block));
+        let mut segments = self.0.damaged_segments.lock();
+        let damage = segments.entry(segment_number).or_default();
+        damage.missing_heights.remove(height..=height);
+        damage.replacements.insert(height, replacement);
+        Ok(())
+    }
+
+    /// Returns a block's leaf in the lane's tree, unless that is damaged too.
+    fn try_read_block_hash(&self, segment_number: u32, height: Height) -> Option<Hash> {
+        let resident_leaf = self.0.state.read().tree.get_node(0, height - 1);
+        resident_leaf.ok().or_else(|| {
+            let first_height = *self.get_manifest().get_heights(segment_number).start();
+            let node_index = count_nodes(height - 1) - count_nodes(first_height - 1);
+            self.get_segment(segment_number).ok()?.create_cursor().read_node(node_index).ok()
+        })
+    }
+
+    /// Returns the blocks in damaged frames, or `None` if the segment is intact.
+    fn find_unreadable_heights(
+        &self,
+        segment_number: u32,
+        heights: &RangeInclusive<Height>,
+    ) -> io::Result<Option<BTreeSet<Height>>> {
+        let Some(segment) = ignore_damage(self.open_segment(segment_number))? else {
+            return Ok(Some(heights.clone().collect()));
+        };
+        let (mut unreadable_heights, mut buffer) = (None::<BTreeSet<_>>, Vec::new());
+        for index in 0..segment.get_frame_count() {
+            if ignore_damage(segment.read_frame(index, &mut buffer))?.is_none() {
+                unreadable_heights.get_or_insert_default().extend(segment.get_frame_heights(index));
+            }
+        }
+        Ok(unreadable_heights)
+    }
+}

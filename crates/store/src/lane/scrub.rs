@@ -1,0 +1,55 @@
+//! Reads a lane's files in a cycle, to find damage before a majority of replicas has it.
+
+use std::io;
+
+use super::LaneLog;
+use crate::error::{Result, is_damage};
+
+/// The next frame to check.
+#[derive(Default)]
+pub(super) struct ScrubCursor {
+    segment_number: u32,
+    frame_index: usize,
+}
+
+impl LaneLog {
+    /// Checks about `max_bytes` of segments, an eighth as much of the index, and once per cycle the
+    /// manifest. Does nothing while another thread is maintaining this lane.
+    pub(crate) fn scrub(&self, max_bytes: usize) -> Result<()> {
+        let Some(mut cursor) = self.0.maintenance.try_lock() else { return Ok(()) };
+        let (manifest, mut remaining_bytes) = (self.get_manifest(), max_bytes);
+        self.0.index.scrub(max_bytes / 8)?;
+        while cursor.segment_number < manifest.get_segment_count() {
+            let is_known = self.0.damaged_segments.lock().contains_key(&cursor.segment_number);
+            if !is_known {
+                match self.scrub_frames(&mut cursor, &mut remaining_bytes) {
+                    Ok(true) => {}
+                    Ok(false) => return Ok(()),
+                    Err(error) if !is_damage(&error) => return Err(error.into()),
+                    Err(error) => drop(self.report_damage(cursor.segment_number, &error)),
+                }
+            }
+            *cursor = ScrubCursor { segment_number: cursor.segment_number + 1, frame_index: 0 };
+        }
+        *cursor = ScrubCursor::default();
+        manifest.scrub(&self.0.shared.files, self.0.id)
+    }
+
+    /// Returns whether it reached the end of the cursor's segment.
+    fn scrub_frames(
+        &self,
+        cursor: &mut ScrubCursor,
+        remaining_bytes: &mut usize,
+    ) -> io::Result<bool> {
+        let (segment, mut buffer) = (self.open_segment(cursor.segment_number)?, Vec::new());
+        while cursor.frame_index < segment.get_frame_count() {
+            if *remaining_bytes == 0 {
+                return Ok(false);
+            }
+            let frame = segment.read_frame(cursor.frame_index, &mut buffer)?;
+            *remaining_bytes = remaining_bytes.saturating_sub(frame.len());
+            cursor.frame_index += 1;
+        }
+        Ok(true)
+    }
+}

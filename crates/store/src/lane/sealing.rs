@@ -1,0 +1,151 @@
+//! A lane's maintenance: sealing committed blocks and keeping the index complete.
+
+use std::sync::Arc;
+
+use veract_protocol::Hash;
+
+use super::LaneLog;
+use super::manifest::{Manifest, SegmentDescriptor};
+use super::tree::{ResidentTree, get_peaks};
+use crate::disk::Placement;
+use crate::error::{Result, StoreError};
+use crate::segment::{IndexedBlock, SegmentBuilder};
+use crate::wal::WalPosition;
+
+/// A lane that has to leave an old log file seals its tail if that fills this fraction of a
+/// segment. A smaller tail is logged again, so that a quiet lane does not write tiny segments.
+const MIN_SEGMENT_DIVISOR: u64 = 8;
+
+/// A bounded unit of a lane's maintenance, in order of priority.
+enum LaneTask {
+    Seal,
+    RewriteSegment(u32),
+    IndexSegment(u32),
+    MergeRuns,
+}
+
+impl LaneLog {
+    pub(crate) fn needs_maintenance(&self) -> bool {
+        !self.0.maintenance.is_locked() && self.find_task().is_some()
+    }
+
+    /// Runs one task, unless another thread is maintaining this lane. Returns whether it ran one.
+    pub(crate) fn run_maintenance(&self) -> Result<bool> {
+        let Some(_maintenance_guard) = self.0.maintenance.try_lock() else { return Ok(false) };
+        let result = match self.find_task() {
+            None => return Ok(false),
+            Some(LaneTask::Seal) => self.seal_segment(),
+            Some(LaneTask::RewriteSegment(number)) => self.rewrite_segment(number),
+            Some(LaneTask::IndexSegment(number)) => self.index_segment(number),
+            Some(LaneTask::MergeRuns) => {
+                Ok(self.0.index.run_merge_step(self.get_manifest().get_segment_count())?)
+            }
+        };
+        match result {
+            // The damage is recorded, and the task resumes after the repair.
+            Ok(()) | Err(StoreError::Corrupt { .. } | StoreError::RepairMismatch { .. }) => {
+                Ok(true)
+            }
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Returns the position of the oldest write-ahead log record that this lane needs.
+    pub(crate) fn get_required_position(&self) -> WalPosition {
+        self.0.state.read().get_required_position()
+    }
+
+    /// Ends this lane's need for the write-ahead log records before `position`.
+    pub(crate) fn release_records_before(&self, position: WalPosition) -> Result<()> {
+        let min_segment_bytes = self.0.shared.options.segment_bytes as u64 / MIN_SEGMENT_DIVISOR;
+        while self.get_required_position() < position {
+            let _maintenance_guard = self.0.maintenance.lock();
+            let tail_position = self.0.state.read().tail.get_first_position();
+            if tail_position < Some(position) && self.count_sealable_bytes() > min_segment_bytes {
+                self.seal_segment()?;
+            } else {
+                self.0.state.write().rewrite_records(&self.0.shared.wal, position);
+            }
+        }
+        Ok(())
+    }
+
+    fn find_task(&self) -> Option<LaneTask> {
+        if self.count_sealable_bytes() >= self.0.shared.options.segment_bytes as u64 {
+            return Some(LaneTask::Seal);
+        }
+        let (index, segment_count) = (&self.0.index, self.get_manifest().get_segment_count());
+        let is_intact = |number: &u32| !self.0.damaged_segments.lock().contains_key(number);
+        let unindexed_segment = index.find_unindexed_source(segment_count).filter(is_intact);
+        (self.find_rewritable_segment().map(LaneTask::RewriteSegment))
+            .or(unindexed_segment.map(LaneTask::IndexSegment))
+            .or_else(|| index.needs_merge(segment_count).then_some(LaneTask::MergeRuns))
+    }
+
+    fn count_sealable_bytes(&self) -> u64 {
+        let state = self.0.state.read();
+        state.tail.count_bytes(state.count_sealable_blocks())
+    }
+
+    /// Moves up to one segment of committed blocks, of which there is at least one, out of the tail.
+    fn seal_segment(&self) -> Result<()> {
+        let shared = &self.0.shared;
+        let state = self.0.state.read();
+        let segment_bytes = shared.options.segment_bytes as u64;
+        let blocks = state.tail.get_prefix(segment_bytes, state.count_sealable_blocks());
+        let last_height = blocks[blocks.len() - 1].height;
+        let peaks = get_peaks(&state.tree, last_height).expect("unsealed nodes are resident");
+        let term_starts = state.get_term_starts(last_height).to_vec();
+        drop(state);
+
+        let mut manifest = Manifest::clone(&self.get_manifest());
+        let segment_number = manifest.get_segment_count();
+        if segment_number == 0 {
+            // An added volume may hold runs from before the data directory was lost.
+            self.load_index()?;
+        }
+        let (root, nodes) = compute_nodes(std::mem::replace(&mut manifest.peaks, peaks), &blocks);
+        let builder = SegmentBuilder::new(segment_number, &blocks);
+        manifest.stored_bytes += self.write_segment(segment_number, &builder, &nodes, root)?;
+        self.0.index.add_source(segment_number, |writer| builder.write_tables(writer))?;
+        manifest.segments.push(SegmentDescriptor { last_height, root });
+        manifest.term_starts = term_starts;
+        manifest.entry_count += blocks.iter().map(|block| block.entries.len() as u64).sum::<u64>();
+        // Metadata that was set before these blocks must be durable no later than they are.
+        shared.wal.sync()?;
+        manifest.write(&shared.files, self.0.id)?;
+
+        let mut state = self.0.state.write();
+        state.manifest = Arc::new(manifest);
+        state.tail.remove_sealed(blocks.len());
+        state.tree.advance_base(last_height.saturating_sub(shared.options.resident_tree_blocks));
+        state.rewrite_records(&shared.wal, 0);
+        Ok(())
+    }
+
+    /// Creates or replaces a segment's file, and returns its length.
+    pub(super) fn write_segment(
+        &self,
+        segment_number: u32,
+        builder: &SegmentBuilder,
+        nodes: &[Hash],
+        root: Hash,
+    ) -> Result<u64> {
+        let name = self.get_segment_name(segment_number);
+        let file = self.0.shared.files.create_writer(&name, Placement::AnyVolume)?;
+        Ok(builder.write_segment(file, &self.0.shared.options, nodes, root)?)
+    }
+
+    fn index_segment(&self, segment_number: u32) -> Result<()> {
+        let blocks = self.load_segment_blocks(segment_number)?;
+        let builder = SegmentBuilder::new(segment_number, &blocks);
+        Ok(self.0.index.add_source(segment_number, |writer| builder.write_tables(writer))?)
+    }
+}
+
+/// Returns the root after `blocks` and the nodes that they complete, given the peaks before them.
+pub(super) fn compute_nodes(peaks: Vec<Hash>, blocks: &[Arc<IndexedBlock>]) -> (Hash, Vec<Hash>) {
+    let mut tree = ResidentTree::new(blocks[0].height - 1, peaks);
+    blocks.iter().for_each(|block| tree.append(block.hash));
+    tree.into_root_and_nodes()
+}

@@ -1,0 +1,35 @@
+//! One opaque snapshot per lane of state that was derived from its blocks.
+
+use bytes::Bytes;
+use veract_protocol::{Hash, Height};
+
+use super::LaneLog;
+use super::manifest::get_lane_path;
+use crate::error::Result;
+use crate::files::Format;
+
+const SNAPSHOT_FORMAT: Format = Format { magic: *b"VRCT-SNP", version: 1 };
+const SNAPSHOT_NAME: &str = "snapshot";
+
+impl LaneLog {
+    /// Durably replaces the snapshot with `bytes`, the state after the block at `height`. Blocking.
+    pub fn write_snapshot(&self, height: Height, bytes: &[u8]) -> Result<()> {
+        let _snapshot_guard = self.0.snapshot_lock.lock();
+        let body = (height, self.get_root(height)?, bytes);
+        // A crash must not leave a snapshot of blocks that were lost in place of a usable one.
+        self.0.shared.wal.sync()?;
+        let name = get_lane_path(self.0.id, SNAPSHOT_NAME);
+        self.0.shared.files.write_value(&name, SNAPSHOT_FORMAT, body)
+    }
+
+    /// Returns the snapshot and its height, or `None` if it is absent, damaged, or of blocks that
+    /// this log does not hold. Blocking.
+    pub fn read_snapshot(&self) -> Result<Option<(Height, Bytes)>> {
+        let name = get_lane_path(self.0.id, SNAPSHOT_NAME);
+        let snapshot: Option<(Height, Hash, Vec<u8>)> =
+            self.0.shared.files.read_value(&name, SNAPSHOT_FORMAT)?;
+        let Some((height, root, bytes)) = snapshot else { return Ok(None) };
+        let is_current = height <= self.get_last_height() && self.get_root(height)? == root;
+        Ok(is_current.then(|| (height, bytes.into())))
+    }
+}

@@ -1,0 +1,185 @@
+//! A lane's unsealed blocks, in memory.
+//!
+//! Lookups scan dense arrays of 32-bit fingerprints, one per entry. That takes tens of microseconds
+//! for a full tail, and spares every append two hash table updates.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use veract_protocol::{Height, MessageId, ProcessId, RecordKey, Slot};
+
+use crate::segment::{IndexedBlock, get_message_prefix};
+use crate::wal::WalPosition;
+
+/// Counted for each block on top of its encoding, so that many small blocks are sealed too.
+const BLOCK_OVERHEAD_BYTES: u64 = 256;
+
+/// Fingerprints are compared in chunks without an early exit, which the compiler vectorizes.
+const SCAN_CHUNK_LENGTH: usize = 64;
+
+#[derive(Default)]
+pub(super) struct Tail {
+    pub records: BTreeSet<(RecordKey, Height)>,
+    blocks: VecDeque<TailBlock>,
+    process_fingerprints: Vec<u32>,
+    message_fingerprints: Vec<u32>,
+    /// Totals of the blocks that sealing has removed.
+    removed: Totals,
+}
+
+struct TailBlock {
+    block: Arc<IndexedBlock>,
+    position: WalPosition,
+    /// Running totals up to and including this block.
+    totals: Totals,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Totals {
+    entry_count: usize,
+    bytes: u64,
+}
+
+impl Tail {
+    pub fn push(&mut self, block: IndexedBlock, position: WalPosition) {
+        let entries = &block.entries;
+        self.process_fingerprints
+            .extend(entries.iter().map(|entry| get_fingerprint(entry.process)));
+        self.message_fingerprints.extend(entries.iter().map(|entry| entry.message_prefix as u32));
+        self.records.extend(block.record_keys.iter().map(|key| (*key, block.height)));
+        let mut totals = self.get_totals(self.blocks.len());
+        totals.entry_count += entries.len();
+        totals.bytes += block.bytes.len() as u64 + BLOCK_OVERHEAD_BYTES;
+        self.blocks.push_back(TailBlock { block: Arc::new(block), position, totals });
+    }
+
+    /// Keeps the first `block_count` blocks.
+    pub fn truncate(&mut self, block_count: usize) {
+        let entry_count = self.count_entries(block_count);
+        self.process_fingerprints.truncate(entry_count);
+        self.message_fingerprints.truncate(entry_count);
+        remove_records(&mut self.records, self.blocks.drain(block_count..));
+    }
+
+    /// Removes the first `block_count` blocks.
+    pub fn remove_sealed(&mut self, block_count: usize) {
+        let entry_count = self.count_entries(block_count);
+        self.process_fingerprints.drain(..entry_count);
+        self.message_fingerprints.drain(..entry_count);
+        self.removed = self.get_totals(block_count);
+        remove_records(&mut self.records, self.blocks.drain(..block_count));
+    }
+
+    pub fn get_block_count(&self) -> usize {
+        self.blocks.len()
+    }
+
+    pub fn get_block(&self, index: usize) -> &Arc<IndexedBlock> {
+        &self.blocks[index].block
+    }
+
+    /// Returns the write-ahead log position of the first block.
+    pub fn get_first_position(&self) -> Option<WalPosition> {
+        self.blocks.front().map(|block| block.position)
+    }
+
+    pub fn set_position(&mut self, index: usize, position: WalPosition) {
+        self.blocks[index].position = position;
+    }
+
+    /// Returns the size of the first `block_count` blocks.
+    pub fn count_bytes(&self, block_count: usize) -> u64 {
+        self.get_totals(block_count).bytes - self.removed.bytes
+    }
+
+    /// Returns the number of entries in the first `block_count` blocks.
+    pub fn count_entries(&self, block_count: usize) -> usize {
+        self.get_totals(block_count).entry_count - self.removed.entry_count
+    }
+
+    /// Returns the shortest prefix of at least `bytes`, but at most `max_block_count` blocks.
+    pub fn get_prefix(&self, bytes: u64, max_block_count: usize) -> Vec<Arc<IndexedBlock>> {
+        let end_bytes = self.removed.bytes + bytes;
+        let count = self.blocks.partition_point(|block| block.totals.bytes < end_bytes) + 1;
+        self.blocks.iter().take(count.min(max_block_count)).map(|item| item.block.clone()).collect()
+    }
+
+    /// Returns, in height order, blocks that include all those with entries of `process` in
+    /// `slots`, and whether the range starts in the tail.
+    pub fn find_process_blocks(
+        &self,
+        process: ProcessId,
+        slots: &RangeInclusive<Slot>,
+    ) -> (Vec<Arc<IndexedBlock>>, bool) {
+        let (mut blocks, mut has_first_slot) = (Vec::<Arc<IndexedBlock>>::new(), false);
+        let mut end = self.process_fingerprints.len();
+        while !has_first_slot
+            && let Some(index) =
+                find_last(&self.process_fingerprints[..end], get_fingerprint(process))
+        {
+            let (block, entry_index) = self.locate_entry(index);
+            let entry = &block.entries[entry_index];
+            end = index;
+            if entry.process == process {
+                // This is the block's last entry of the process, so the scan skips the others.
+                end -= entry_index;
+                has_first_slot = entry.slot <= *slots.start();
+                let min_slot = entry.slot.saturating_sub(entry_index as u64);
+                if entry.slot >= *slots.start() && min_slot <= *slots.end() {
+                    blocks.push(block.clone());
+                }
+            }
+        }
+        blocks.reverse();
+        (blocks, has_first_slot)
+    }
+
+    /// Returns the heights of the blocks with a message whose id starts like `message_id`.
+    pub fn find_message_heights(&self, message_id: MessageId) -> Vec<Height> {
+        let prefix = get_message_prefix(message_id);
+        let find_before = |end: usize| find_last(&self.message_fingerprints[..end], prefix as u32);
+        std::iter::successors(find_before(self.message_fingerprints.len()), |end| find_before(*end))
+            .map(|index| self.locate_entry(index))
+            .filter(|(block, entry_index)| block.entries[*entry_index].message_prefix == prefix)
+            .map(|(block, _)| block.height)
+            .collect()
+    }
+
+    /// Maps a fingerprint's index to its block and its index in that block.
+    fn locate_entry(&self, index: usize) -> (&Arc<IndexedBlock>, usize) {
+        let ordinal = self.removed.entry_count + index;
+        let block_index = self.blocks.partition_point(|block| block.totals.entry_count <= ordinal);
+        (self.get_block(block_index), index - self.count_entries(block_index))
+    }
+
+    fn get_totals(&self, block_count: usize) -> Totals {
+        block_count.checked_sub(1).map_or(self.removed, |index| self.blocks[index].totals)
+    }
+}
+
+fn get_fingerprint(process: ProcessId) -> u32 {
+    // The first bytes hold the shard, which many processes share.
+    u32::from_le_bytes(process.0.as_chunks().0[1])
+}
+
+fn find_last(fingerprints: &[u32], expected: u32) -> Option<usize> {
+    let (remainder, chunks) = fingerprints.as_rchunks::<SCAN_CHUNK_LENGTH>();
+    let has_match = |chunk: &[u32; SCAN_CHUNK_LENGTH]| {
+        chunk.iter().fold(false, |found, fingerprint| found | (*fingerprint == expected))
+    };
+    let chunk_count = chunks.iter().rposition(has_match).map_or(0, |index| index + 1);
+    let candidates = &fingerprints[..remainder.len() + chunk_count * SCAN_CHUNK_LENGTH];
+    candidates.iter().rposition(|fingerprint| *fingerprint == expected)
+}
+
+fn remove_records(
+    records: &mut BTreeSet<(RecordKey, Height)>,
+    blocks: impl Iterator<Item = TailBlock>,
+) {
+    for TailBlock { block, .. } in blocks {
+        for key in &block.record_keys {
+            records.remove(&(*key, block.height));
+        }
+    }
+}

@@ -1,0 +1,26 @@
+//! A storage node's disk engine. See docs/storage.md.
+//!
+//! Blocks of all lanes go to one write-ahead log and stay in memory until maintenance seals them
+//! into compressed, indexed segments. The crate starts no threads and reads no clock: callers run
+//! its blocking calls on their own workers.
+
+mod cache;
+mod checksum;
+mod compression;
+mod disk;
+mod error;
+mod files;
+mod index;
+mod lane;
+mod objects;
+mod options;
+mod segment;
+mod store;
+mod wal;
+
+pub use compression::Compression;
+pub use disk::{DirectoryDisk, Disk, DiskFile, DiskSnapshot, MemoryDisk, Placement};
+pub use error::{Result, StoreError};
+pub use lane::LaneLog;
+pub use options::StoreOptions;
+pub use store::{Store, StoreStatistics};

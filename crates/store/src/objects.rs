@@ -1,0 +1,240 @@
+//! Content-addressed objects (checkpoint chunks), appended to pack files.
+//!
+//! Objects can be recomputed, so a damaged one reads as missing and the next put stores it again.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parking_lot::{Mutex, RwLock};
+use veract_protocol::{Hash, hash_object};
+
+use crate::checksum::{RECORD_HEADER_BYTES, append_record, parse_record, scan_records};
+use crate::compression::{Compression, compress_into, decompress_into};
+use crate::disk::{DiskFile, Placement};
+use crate::error::{Result, create_damage_error, ignore_damage};
+use crate::files::{Files, Format};
+use crate::index::{Index, PageCache, Table, join_fields};
+
+const PACK_FORMAT: Format = Format { magic: *b"VRCT-OBJ", version: 1 };
+const PACK_DIRECTORY: &str = "objects/packs";
+const PACK_SUFFIX: &str = ".pack";
+
+/// Rows of hash prefix (8), pack (4), offset (4) and length (4).
+const OBJECT_TABLE: Table<20> = Table(0);
+const HASH_PREFIX_BYTES: usize = 8;
+
+/// A large put is written and synced in parts of this size, to keep writeback gradual.
+const BATCH_BYTES: usize = 1 << 20;
+
+/// Where an object's record is: pack number, offset and length.
+type Location = (u32, u32, u32);
+
+/// The last pack that a call opened. Objects that are read together were mostly put together.
+type OpenPack = Option<(u32, Arc<dyn DiskFile>)>;
+
+pub(crate) struct ObjectStore {
+    pub index: Index,
+    files: Files,
+    max_pack_bytes: u64,
+    active_pack: RwLock<PackContents>,
+    write_lock: Mutex<()>,
+}
+
+/// The durable objects of one pack.
+#[derive(Default)]
+struct PackContents {
+    number: u32,
+    /// The end of the valid records; zero if the file has yet to be created.
+    length: u64,
+    locations: BTreeMap<Hash, Location>,
+}
+
+impl ObjectStore {
+    pub fn open(files: &Files, cache: &Arc<PageCache>, max_pack_bytes: usize) -> Result<Self> {
+        let stems = files.recover_directory(PACK_DIRECTORY, PACK_SUFFIX)?;
+        let number = stems.iter().filter_map(|stem| stem.parse().ok()).max().unwrap_or(0);
+        let active_pack = RwLock::new(scan_pack(files, number)?);
+        let index = Index::new(files, cache, "objects/index".to_owned());
+        index.load_runs(number)?;
+        Ok(Self {
+            active_pack,
+            index,
+            files: files.clone(),
+            max_pack_bytes: max_pack_bytes as u64,
+            write_lock: Mutex::default(),
+        })
+    }
+
+    /// Durably stores those of `objects` that have no intact copy yet.
+    pub fn put_objects(&self, objects: &[Bytes]) -> io::Result<()> {
+        let (mut seen_hashes, mut open_pack, mut batch) = (BTreeSet::new(), None, Vec::new());
+        for object in objects {
+            let hash = hash_object(object);
+            if !seen_hashes.insert(hash) || self.read_compressed(&hash, &mut open_pack)?.is_some() {
+                continue;
+            }
+            append_record(&mut batch, 0, |output| {
+                output.extend_from_slice(&hash.0);
+                compress_into(Compression::Zstd, object, output)
+            })?;
+            if batch.len() >= BATCH_BYTES {
+                self.write_batch(&std::mem::take(&mut batch))?;
+            }
+        }
+        if batch.is_empty() { Ok(()) } else { self.write_batch(&batch) }
+    }
+
+    pub fn get_objects(&self, hashes: &[Hash]) -> io::Result<Vec<Option<Bytes>>> {
+        let mut open_pack = None;
+        let get_object = |hash| {
+            let Some(data) = self.read_compressed(hash, &mut open_pack)? else { return Ok(None) };
+            let mut object = Vec::new();
+            Ok(ignore_damage(decompress_into(&data, &mut object))?.map(|()| object.into()))
+        };
+        hashes.iter().map(get_object).collect()
+    }
+
+    pub fn get_sealed_pack_count(&self) -> u32 {
+        self.active_pack.read().number
+    }
+
+    pub fn needs_maintenance(&self) -> bool {
+        let pack_count = self.get_sealed_pack_count();
+        self.index.find_unindexed_source(pack_count).is_some() || self.index.needs_merge(pack_count)
+    }
+
+    /// Rebuilds one pack's run or advances a merge. One thread at a time.
+    pub fn run_maintenance(&self) -> Result<()> {
+        let pack_count = self.get_sealed_pack_count();
+        match self.index.find_unindexed_source(pack_count) {
+            Some(number) => Ok(self.index_pack(&scan_pack(&self.files, number)?)?),
+            None => Ok(self.index.run_merge_step(pack_count)?),
+        }
+    }
+
+    fn write_batch(&self, batch: &[u8]) -> io::Result<()> {
+        let _write_guard = self.write_lock.lock();
+        let (mut number, mut offset) = {
+            let pack = self.active_pack.read();
+            (pack.number, pack.length)
+        };
+        if offset >= self.max_pack_bytes {
+            self.index_pack(&self.active_pack.read())?;
+            (number, offset) = (number + 1, 0);
+            *self.active_pack.write() = PackContents { number, ..PackContents::default() };
+        }
+        if offset == 0 {
+            offset = self.create_pack(number)?;
+        }
+        let file = self.files.disk.open_file(&get_pack_name(number)).inspect_err(|error| {
+            if error.kind() == io::ErrorKind::NotFound {
+                // The file was deleted under the running node; the next put creates it again.
+                *self.active_pack.write() = PackContents { number, ..PackContents::default() };
+            }
+        })?;
+        file.write_at(offset, batch)?;
+        file.sync_data()?;
+        self.active_pack.write().add_records(batch, offset);
+        Ok(())
+    }
+
+    /// Returns the offset of the first record.
+    fn create_pack(&self, number: u32) -> io::Result<u64> {
+        let mut writer = self.files.create_writer(&get_pack_name(number), Placement::AnyVolume)?;
+        writer.append_with(|output| {
+            self.files.append_envelope(output, PACK_FORMAT, ());
+            Ok(())
+        })?;
+        let offset = writer.get_offset();
+        writer.commit().map(|()| offset)
+    }
+
+    fn index_pack(&self, pack: &PackContents) -> io::Result<()> {
+        let rows = pack.locations.iter().map(|(hash, (number, offset, length))| {
+            let prefix = &hash.0[..HASH_PREFIX_BYTES];
+            join_fields(&[
+                prefix,
+                &number.to_le_bytes(),
+                &offset.to_le_bytes(),
+                &length.to_le_bytes(),
+            ])
+        });
+        self.index.add_source(pack.number, |writer| writer.write_table(OBJECT_TABLE, rows))
+    }
+
+    /// Returns the first intact copy of an object.
+    fn read_compressed(
+        &self,
+        hash: &Hash,
+        open_pack: &mut OpenPack,
+    ) -> io::Result<Option<Vec<u8>>> {
+        // The active pack comes first: sealing adds its run before it clears its locations.
+        let mut locations = Vec::from_iter(self.active_pack.read().locations.get(hash).copied());
+        let prefix = &hash.0[..HASH_PREFIX_BYTES];
+        let runs = self.index.get_runs();
+        let mut remaining_runs = runs.iter().rev();
+        loop {
+            for location in locations {
+                if let Some(data) = ignore_damage(self.read_record(hash, location, open_pack))? {
+                    return Ok(Some(data));
+                }
+            }
+            let Some(run) = remaining_runs.next() else { return Ok(None) };
+            let found_locations = run.scan_prefix(OBJECT_TABLE, prefix, prefix).and_then(|rows| {
+                rows.map(|row| borsh::from_slice(&row?[HASH_PREFIX_BYTES..])).collect()
+            });
+            locations = ignore_damage(found_locations)?.unwrap_or_default();
+        }
+    }
+
+    fn read_record(
+        &self,
+        hash: &Hash,
+        (number, offset, length): Location,
+        open_pack: &mut OpenPack,
+    ) -> io::Result<Vec<u8>> {
+        let (_, file) = match open_pack {
+            Some(pack) if pack.0 == number => pack,
+            _ => open_pack.insert((number, self.files.disk.open_file(&get_pack_name(number))?)),
+        };
+        let record = file.read_range(offset.into(), length as usize)?;
+        let data = parse_record(&record, 0)?.strip_prefix(&hash.0);
+        Ok(data.ok_or_else(|| create_damage_error("record holds another object"))?.to_vec())
+    }
+}
+
+impl PackContents {
+    /// Adds the valid records at the start of `bytes`, which lie at `offset` in the pack.
+    fn add_records(&mut self, bytes: &[u8], offset: u64) {
+        self.length = offset;
+        for (payload, end) in scan_records(bytes, 0, 0) {
+            let Some(hash) = payload.first_chunk() else { break };
+            let length = (RECORD_HEADER_BYTES + payload.len()) as u32;
+            self.locations.insert(Hash(*hash), (self.number, self.length as u32, length));
+            self.length = offset + end as u64;
+        }
+    }
+}
+
+/// Lists a pack's objects up to its first damaged record, and makes them durable.
+fn scan_pack(files: &Files, number: u32) -> Result<PackContents> {
+    let name = get_pack_name(number);
+    let read_pack = || {
+        let file = files.disk.open_file(&name)?;
+        file.sync_data()?;
+        file.read_all()
+    };
+    let bytes = ignore_damage(read_pack())?.unwrap_or_default();
+    let mut pack = PackContents { number, ..PackContents::default() };
+    if files.parse_envelope::<()>(&name, PACK_FORMAT, &bytes)?.is_some() {
+        let offset = RECORD_HEADER_BYTES + parse_record(&bytes, 0)?.len();
+        pack.add_records(&bytes[offset..], offset as u64);
+    }
+    Ok(pack)
+}
+
+fn get_pack_name(number: u32) -> String {
+    format!("{PACK_DIRECTORY}/{number:010}{PACK_SUFFIX}")
+}

@@ -1,0 +1,81 @@
+//! Tuning parameters. Any of them may change between restarts.
+
+use crate::compression::Compression;
+use crate::error::{Result, StoreError};
+
+const KIB: usize = 1 << 10;
+const MIB: usize = 1 << 20;
+
+/// Sizes and limits of a [`Store`](crate::Store).
+#[derive(Clone, Debug)]
+pub struct StoreOptions {
+    /// A lane is sealed when its committed, unsealed blocks reach this size. Unsealed blocks stay
+    /// in memory and are replayed on restart. Also the size of an object pack. At most 1 GiB.
+    pub segment_bytes: usize,
+    /// The unit of compression in a segment. Reading one entry decompresses one frame.
+    pub frame_bytes: usize,
+    /// The codec for new segments.
+    pub compression: Compression,
+    /// The size that write-ahead log files grow to under load. The first is a sixteenth of it.
+    pub wal_file_bytes: usize,
+    /// Past this size, lanes that keep the oldest write-ahead log file in use are moved off it.
+    pub max_wal_bytes: usize,
+    /// The encoded size of the decoded blocks that each lane keeps for `get_cached_block`.
+    pub block_cache_bytes: usize,
+    /// The size of each of two shared caches: index pages, and older decoded blocks.
+    pub read_cache_bytes: usize,
+    /// Each lane keeps the Merkle nodes of at least this many recent blocks in memory.
+    pub resident_tree_blocks: u64,
+    /// The store reports itself full when the data directory has less free space than this.
+    pub reserve_bytes: u64,
+    /// How much a maintenance call with no other work reads to look for damage.
+    pub scrub_bytes: usize,
+}
+
+impl Default for StoreOptions {
+    fn default() -> Self {
+        Self {
+            segment_bytes: 32 * MIB,
+            frame_bytes: 16 * KIB,
+            compression: Compression::Lz4,
+            wal_file_bytes: 16 * MIB,
+            max_wal_bytes: 256 * MIB,
+            block_cache_bytes: 8 * MIB,
+            read_cache_bytes: 32 * MIB,
+            resident_tree_blocks: 32_768,
+            reserve_bytes: 128 * MIB as u64,
+            scrub_bytes: 8 * MIB,
+        }
+    }
+}
+
+impl StoreOptions {
+    /// Offsets in segments and packs have 32 bits.
+    pub(crate) fn validate(&self) -> Result<()> {
+        let sizes = [
+            ("segment_bytes", self.segment_bytes),
+            ("frame_bytes", self.frame_bytes),
+            ("wal_file_bytes", self.wal_file_bytes),
+        ];
+        match sizes.into_iter().find(|(_, value)| !(KIB..=1024 * MIB).contains(value)) {
+            Some((name, value)) => Err(StoreError::InvalidOption { name, value }),
+            None => Ok(()),
+        }
+    }
+
+    /// Sizes so small that a few hundred messages exercise sealing, recycling and index merges.
+    pub fn for_simulation() -> Self {
+        Self {
+            segment_bytes: 16 * KIB,
+            frame_bytes: 2 * KIB,
+            compression: Compression::Lz4,
+            wal_file_bytes: 16 * KIB,
+            max_wal_bytes: 128 * KIB,
+            block_cache_bytes: 16 * KIB,
+            read_cache_bytes: 64 * KIB,
+            resident_tree_blocks: 16,
+            reserve_bytes: 64 * KIB as u64,
+            scrub_bytes: 64 * KIB,
+        }
+    }
+}

@@ -1,0 +1,42 @@
+//! A sealed, immutable range of one lane's blocks. See journal/storage-layout.md.
+//!
+//! The file holds one logical stream, cut into frames that are compressed and checksummed
+//! separately. The stream has the encoded blocks in height order, then the postings (the stream
+//! offset of each entry, grouped by process), then the Merkle nodes that those blocks complete.
+//! Stream offsets depend only on the blocks, so index runs stay valid when a segment is rewritten.
+
+mod indexed_block;
+mod reader;
+pub(crate) mod tables;
+mod writer;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use veract_protocol::{Hash, Height};
+
+pub(crate) use self::indexed_block::{IndexedBlock, get_message_prefix};
+pub(crate) use self::reader::{Segment, SegmentCursor};
+pub(crate) use self::writer::SegmentBuilder;
+use crate::files::Format;
+
+const SEGMENT_FORMAT: Format = Format { magic: *b"VRCT-SEG", version: 1 };
+pub(crate) const POSTING_BYTES: u32 = 4;
+const NODE_BYTES: u32 = 32;
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct SegmentFooter {
+    first_height: Height,
+    /// The lane's Merkle root at the segment's last block. It identifies the contents.
+    root: Hash,
+    frame_bytes: u32,
+    /// The file offset of each frame, and of the end of the last.
+    frame_offsets: Vec<u32>,
+    /// The stream offset of each block, and of the end of the last.
+    block_offsets: Vec<u32>,
+    /// The stream offset of the Merkle nodes.
+    nodes_offset: u32,
+}
+
+/// Ties a frame's checksum to its segment and position.
+fn compute_frame_salt(root: &Hash, frame_index: usize) -> u64 {
+    u64::from_le_bytes(root.0.as_chunks().0[0]) ^ frame_index as u64
+}

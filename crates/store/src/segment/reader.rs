@@ -1,0 +1,123 @@
+//! Random access to a segment's stream. Every byte returned has passed its frame's checksum.
+
+use std::io::{self, Read};
+use std::ops::Range;
+use std::sync::Arc;
+
+use borsh::BorshDeserialize;
+use bytes::Bytes;
+use veract_protocol::{Hash, Height};
+
+use super::{NODE_BYTES, SEGMENT_FORMAT, SegmentFooter, compute_frame_salt};
+use crate::checksum::parse_record;
+use crate::compression::decompress_into;
+use crate::disk::DiskFile;
+use crate::error::create_damage_error;
+use crate::files::Files;
+
+/// An open segment file.
+pub(crate) struct Segment {
+    file: Arc<dyn DiskFile>,
+    footer: SegmentFooter,
+}
+
+impl Segment {
+    /// Opens file `name`, which must end at the block whose lane root is `expected_root`.
+    pub fn open(files: &Files, name: &str, expected_root: Hash) -> io::Result<Self> {
+        let (file, footer) = files.open_with_footer::<SegmentFooter>(name, SEGMENT_FORMAT)?;
+        if footer.root != expected_root {
+            return Err(create_damage_error(format!("file {name} holds other blocks")));
+        }
+        Ok(Self { file, footer })
+    }
+
+    pub fn create_cursor(&self) -> SegmentCursor<'_> {
+        let (record, frame) = (Vec::new(), Vec::new());
+        SegmentCursor { segment: self, record, frame, frame_start: 0, position: 0 }
+    }
+
+    /// Returns the height of the block at `stream_offset`; after the blocks, the next height.
+    pub fn get_height_at(&self, stream_offset: u32) -> Height {
+        let block_ends = &self.footer.block_offsets[1..];
+        self.footer.first_height + block_ends.partition_point(|&end| end <= stream_offset) as u64
+    }
+
+    pub fn get_frame_count(&self) -> usize {
+        self.footer.frame_offsets.len() - 1
+    }
+
+    /// Returns the heights of the blocks with bytes in a frame.
+    pub fn get_frame_heights(&self, frame_index: usize) -> Range<Height> {
+        let start = frame_index as u32 * self.footer.frame_bytes;
+        let end_height = self.get_height_at(start + self.footer.frame_bytes - 1) + 1;
+        self.get_height_at(start)..end_height.min(self.get_height_at(u32::MAX))
+    }
+
+    /// Reads a frame into `buffer` and returns its verified, still compressed contents.
+    pub fn read_frame<'a>(
+        &self,
+        frame_index: usize,
+        buffer: &'a mut Vec<u8>,
+    ) -> io::Result<&'a [u8]> {
+        let Some(&[start, end]) = self.footer.frame_offsets.get(frame_index..frame_index + 2)
+        else {
+            return Err(create_damage_error(format!("segment has no frame {frame_index}")));
+        };
+        buffer.resize((end - start) as usize, 0);
+        self.file.read_at(start.into(), buffer)?;
+        parse_record(buffer, compute_frame_salt(&self.footer.root, frame_index))
+    }
+}
+
+/// A position in a segment's stream. It keeps the last frame that it decompressed.
+pub(crate) struct SegmentCursor<'a> {
+    segment: &'a Segment,
+    record: Vec<u8>,
+    frame: Vec<u8>,
+    frame_start: usize,
+    position: usize,
+}
+
+impl SegmentCursor<'_> {
+    /// Decodes the value at `stream_offset`.
+    pub fn read_value<T: BorshDeserialize>(&mut self, stream_offset: u32) -> io::Result<T> {
+        self.position = stream_offset as usize;
+        // Decoding from a slice is faster, and fails only if the value continues in the next frame.
+        T::deserialize(&mut self.fill_buffer()?).or_else(|_| T::deserialize_reader(self))
+    }
+
+    /// Reads a block of this segment.
+    pub fn read_block(&mut self, height: Height) -> io::Result<Bytes> {
+        let footer = &self.segment.footer;
+        let offsets = &footer.block_offsets[(height - footer.first_height) as usize..];
+        let mut bytes = vec![0; (offsets[1] - offsets[0]) as usize];
+        self.position = offsets[0] as usize;
+        self.read_exact(&mut bytes)?;
+        Ok(bytes.into())
+    }
+
+    /// Reads the Merkle node at `node_index`, counted from this segment's first.
+    pub fn read_node(&mut self, node_index: u64) -> io::Result<Hash> {
+        self.read_value(self.segment.footer.nodes_offset + node_index as u32 * NODE_BYTES)
+    }
+
+    /// Returns the stream from the current position to the end of its frame.
+    fn fill_buffer(&mut self) -> io::Result<&[u8]> {
+        if !(self.frame_start..self.frame_start + self.frame.len()).contains(&self.position) {
+            let frame_bytes = self.segment.footer.frame_bytes as usize;
+            let frame_index = self.position / frame_bytes;
+            let mut frame = std::mem::take(&mut self.frame);
+            decompress_into(self.segment.read_frame(frame_index, &mut self.record)?, &mut frame)?;
+            (self.frame, self.frame_start) = (frame, frame_index * frame_bytes);
+        }
+        Ok(self.frame.get(self.position - self.frame_start..).unwrap_or_default())
+    }
+}
+
+impl Read for SegmentCursor<'_> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let length = self.fill_buffer()?.read(buffer)?;
+        self.position += length;
+        Ok(length)
+    }
+}

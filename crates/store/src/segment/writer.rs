@@ -1,0 +1,155 @@
+//! Builds a segment file and its index run from blocks.
+
+use std::io;
+use std::sync::Arc;
+
+use veract_protocol::Hash;
+
+use super::indexed_block::IndexedEntry;
+use super::tables::{
+    MESSAGE_TABLE, PROCESS_TABLE, RECORD_TABLE, SlotRangeRow, encode_message_row,
+    encode_record_row, pack_message_row,
+};
+use super::{IndexedBlock, POSTING_BYTES, SEGMENT_FORMAT, SegmentFooter, compute_frame_salt};
+use crate::StoreOptions;
+use crate::checksum::append_record;
+use crate::compression::compress_into;
+use crate::files::FileWriter;
+use crate::index::RunWriter;
+
+/// The layout of one segment's stream.
+pub(crate) struct SegmentBuilder<'a> {
+    blocks: &'a [Arc<IndexedBlock>],
+    block_offsets: Vec<u32>,
+    postings: Vec<u8>,
+    slot_ranges: Vec<SlotRangeRow>,
+}
+
+impl<'a> SegmentBuilder<'a> {
+    /// `blocks` is not empty and has consecutive heights.
+    pub fn new(segment_number: u32, blocks: &'a [Arc<IndexedBlock>]) -> Self {
+        let (mut block_offsets, mut blocks_end) = (vec![0], 0);
+        for block in blocks {
+            blocks_end += block.bytes.len() as u32;
+            block_offsets.push(blocks_end);
+        }
+        let mut postings = Vec::new();
+        let mut slot_ranges: Vec<SlotRangeRow> = Vec::new();
+        for (_, stream_offset, entry) in sort_entries(blocks, &block_offsets) {
+            match slot_ranges.last_mut() {
+                Some(row)
+                    if row.process == entry.process
+                        && row.last_slot.checked_add(1) == Some(entry.slot) =>
+                {
+                    row.last_slot += 1;
+                    row.slot_count += 1;
+                }
+                _ => slot_ranges.push(SlotRangeRow {
+                    process: entry.process,
+                    last_slot: entry.slot,
+                    slot_count: 1,
+                    segment_number,
+                    postings_offset: blocks_end + postings.len() as u32,
+                }),
+            }
+            postings.extend_from_slice(&stream_offset.to_le_bytes());
+        }
+        Self { blocks, block_offsets, postings, slot_ranges }
+    }
+
+    /// Commits the segment and returns its length. `nodes` and `root` are from the lane's tree.
+    pub fn write_segment(
+        &self,
+        file: FileWriter,
+        options: &StoreOptions,
+        nodes: &[Hash],
+        root: Hash,
+    ) -> io::Result<u64> {
+        let mut stream = FrameWriter { file, options, root, frame: Vec::new(), offsets: vec![0] };
+        self.blocks.iter().try_for_each(|block| stream.append(&block.bytes))?;
+        stream.append(&self.postings)?;
+        nodes.iter().try_for_each(|node| stream.append(&node.0))?;
+        stream.flush_frame()?;
+        let footer = SegmentFooter {
+            first_height: self.blocks[0].height,
+            root,
+            frame_bytes: options.frame_bytes as u32,
+            frame_offsets: stream.offsets,
+            block_offsets: self.block_offsets.clone(),
+            nodes_offset: self.block_offsets[self.blocks.len()] + self.postings.len() as u32,
+        };
+        stream.file.commit_with_footer(SEGMENT_FORMAT, footer)
+    }
+
+    /// Writes the segment's rows of the three index tables.
+    pub fn write_tables(&self, writer: &mut RunWriter) -> io::Result<()> {
+        let mut message_rows = Vec::with_capacity(self.postings.len() / POSTING_BYTES as usize);
+        let mut record_rows = Vec::new();
+        for block in self.blocks {
+            let prefixes = block.entries.iter().map(|entry| entry.message_prefix);
+            message_rows.extend(prefixes.map(|prefix| pack_message_row(prefix, block.height)));
+            let keys = block.record_keys.iter();
+            record_rows.extend(keys.map(|key| encode_record_row(key, block.height)));
+        }
+        message_rows.sort_unstable();
+        record_rows.sort_unstable();
+        record_rows.dedup();
+        writer.write_table(PROCESS_TABLE, self.slot_ranges.iter().map(SlotRangeRow::encode))?;
+        writer.write_table(MESSAGE_TABLE, message_rows.into_iter().map(encode_message_row))?;
+        writer.write_table(RECORD_TABLE, record_rows)
+    }
+}
+
+/// Returns each entry with its process id prefix and stream offset, ordered by process and offset.
+fn sort_entries<'a>(
+    blocks: &'a [Arc<IndexedBlock>],
+    block_offsets: &[u32],
+) -> Vec<(u64, u32, &'a IndexedEntry)> {
+    let mut entries = Vec::with_capacity(blocks.iter().map(|block| block.entries.len()).sum());
+    for (block, block_offset) in blocks.iter().zip(block_offsets) {
+        entries.extend(block.entries.iter().map(|entry| {
+            let prefix = u64::from_be_bytes(entry.process.0.as_chunks().0[0]);
+            (prefix, block_offset + entry.offset, entry)
+        }));
+    }
+    entries.sort_by_key(|(prefix, ..)| *prefix);
+    for group in entries.chunk_by_mut(|left, right| left.0 == right.0) {
+        if group.iter().any(|(_, _, entry)| entry.process != group[0].2.process) {
+            group.sort_by_key(|(_, _, entry)| entry.process);
+        }
+    }
+    entries
+}
+
+struct FrameWriter<'a> {
+    file: FileWriter,
+    options: &'a StoreOptions,
+    root: Hash,
+    frame: Vec<u8>,
+    offsets: Vec<u32>,
+}
+
+impl FrameWriter<'_> {
+    fn append(&mut self, mut bytes: &[u8]) -> io::Result<()> {
+        while !bytes.is_empty() {
+            if self.frame.len() == self.options.frame_bytes {
+                self.flush_frame()?;
+            }
+            let length = bytes.len().min(self.options.frame_bytes - self.frame.len());
+            self.frame.extend_from_slice(&bytes[..length]);
+            bytes = &bytes[length..];
+        }
+        Ok(())
+    }
+
+    fn flush_frame(&mut self) -> io::Result<()> {
+        let salt = compute_frame_salt(&self.root, self.offsets.len() - 1);
+        let compression = self.options.compression;
+        self.file.append_with(|output| {
+            append_record(output, salt, |output| compress_into(compression, &self.frame, output))
+        })?;
+        self.frame.clear();
+        self.offsets.push(self.file.get_offset() as u32);
+        Ok(())
+    }
+}

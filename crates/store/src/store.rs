@@ -1,0 +1,235 @@
+//! The store of one storage node: its lanes, its objects, and their shared maintenance.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+
+use bytes::Bytes;
+use parking_lot::{Mutex, RwLock};
+use veract_protocol::{Hash, LaneId, NetworkId};
+
+use crate::disk::{Disk, Placement};
+use crate::error::{Result, StoreError};
+use crate::files::Files;
+use crate::lane::{LaneLog, LaneState, Operation, SharedResources, list_sealed_lanes};
+use crate::objects::ObjectStore;
+use crate::options::StoreOptions;
+use crate::wal::Wal;
+
+/// Free space is measured again each time the log has grown by this fraction of the reserve.
+const SPACE_CHECK_DIVISOR: u64 = 16;
+
+/// The disk engine of one storage node.
+pub struct Store {
+    shared: Arc<SharedResources>,
+    lanes: RwLock<BTreeMap<LaneId, LaneLog>>,
+    objects: ObjectStore,
+    wal_maintenance: Mutex<()>,
+    object_maintenance: Mutex<()>,
+    /// The result of the last free space check.
+    was_full: AtomicBool,
+    /// The write-ahead log's byte count at the last free space check.
+    checked_wal_bytes: AtomicU64,
+}
+
+/// Sizes and counters for status pages and metrics.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize)]
+pub struct StoreStatistics {
+    /// Entries in all lanes, sealed or not.
+    pub entry_count: u64,
+    /// Sealed segments in all lanes.
+    pub segment_count: u64,
+    /// The length of the segment files.
+    pub segment_bytes: u64,
+    /// The length of the index files.
+    pub index_bytes: u64,
+    /// The size of the blocks that are only in memory and in the write-ahead log.
+    pub unsealed_bytes: u64,
+    /// Segments that await repair.
+    pub damaged_segment_count: u64,
+    /// Write-ahead log fsyncs since the store was opened.
+    pub sync_count: u64,
+    /// Bytes written to the write-ahead log since the store was opened.
+    pub wal_written_bytes: u64,
+}
+
+impl Store {
+    /// Opens or creates the store on `disk`. Everything that it recovers is durable. Blocking.
+    pub fn open(
+        disk: Arc<dyn Disk>,
+        network_id: NetworkId,
+        options: StoreOptions,
+    ) -> Result<Arc<Self>> {
+        options.validate()?;
+        let files = Files { disk, network_id: network_id.0 };
+        let mut states = BTreeMap::new();
+        for lane in list_sealed_lanes(&files)? {
+            states.insert(lane, LaneState::load(&files, lane)?);
+        }
+        let wal = Wal::open(&files, &options, |position, payload| {
+            let (lane, operation, body) = Operation::parse_record(payload)?;
+            let state = states.entry(lane).or_insert_with(|| LaneState::new(lane));
+            state.replay(position, operation, body)
+        })?;
+        states.values().for_each(|state| state.finish_replay(&wal));
+        let shared = Arc::new(SharedResources::new(files, options, wal));
+        let lanes: BTreeMap<_, _> = (states.into_iter())
+            .map(|(lane, state)| (lane, LaneLog::new(shared.clone(), state)))
+            .collect();
+        lanes.values().try_for_each(LaneLog::load_index)?;
+        let pack_bytes = shared.options.segment_bytes;
+        let store = Self {
+            objects: ObjectStore::open(&shared.files, &shared.page_cache, pack_bytes)?,
+            shared,
+            lanes: RwLock::new(lanes),
+            wal_maintenance: Mutex::default(),
+            object_maintenance: Mutex::default(),
+            was_full: AtomicBool::new(false),
+            checked_wal_bytes: AtomicU64::new(0),
+        };
+        store.measure_fullness();
+        Ok(Arc::new(store))
+    }
+
+    /// Returns the log of `lane`, which is empty if the lane is new. Does no I/O.
+    pub fn open_lane(&self, lane: LaneId) -> LaneLog {
+        let create_log = || LaneLog::new(self.shared.clone(), LaneState::new(lane));
+        self.lanes.write().entry(lane).or_insert_with(create_log).clone()
+    }
+
+    /// Makes every earlier change of every lane durable. Concurrent calls share one fsync. Blocking.
+    ///
+    /// After [`StoreError::Full`] the changes stay queued and the call can be repeated. After
+    /// [`StoreError::Poisoned`] every later call fails too.
+    pub fn sync(&self) -> Result<()> {
+        let result = self.shared.wal.sync();
+        let written_bytes = self.shared.wal.get_counters().written_bytes;
+        let next_check = self.checked_wal_bytes.load(Ordering::Relaxed)
+            + self.shared.options.reserve_bytes / SPACE_CHECK_DIVISOR;
+        if result.is_err() || written_bytes >= next_check {
+            self.checked_wal_bytes.store(written_bytes, Ordering::Relaxed);
+            self.measure_fullness();
+        }
+        result
+    }
+
+    /// Whether free space is below the reserve, so that new blocks should be refused. The reserve
+    /// leaves room for blocks in flight, elections and sealing. One atomic load unless it is full.
+    pub fn is_full(&self) -> bool {
+        self.was_full.load(Ordering::Relaxed) && self.measure_fullness()
+    }
+
+    /// Durably stores `objects` under their content addresses. Blocking.
+    pub fn put_objects(&self, objects: &[Bytes]) -> Result<()> {
+        let total_bytes: u64 = objects.iter().map(|object| object.len() as u64).sum();
+        let available_bytes = self.shared.files.disk.get_available_bytes(Placement::AnyVolume)?;
+        if available_bytes.saturating_sub(total_bytes) < self.shared.options.reserve_bytes {
+            return Err(StoreError::Full);
+        }
+        Ok(self.objects.put_objects(objects)?)
+    }
+
+    /// Returns each object, or `None` if it is absent or damaged. Blocking.
+    pub fn get_objects(&self, hashes: &[Hash]) -> Result<Vec<Option<Bytes>>> {
+        Ok(self.objects.get_objects(hashes)?)
+    }
+
+    /// Whether [`Self::run_maintenance`] has work, other than scrubbing, that no thread is doing.
+    /// It is `false` on a full disk, where the periodic call retries instead.
+    pub fn needs_maintenance(&self) -> bool {
+        let has_work = (!self.wal_maintenance.is_locked() && self.needs_wal_maintenance())
+            || self.lanes.read().values().any(LaneLog::needs_maintenance)
+            || (!self.object_maintenance.is_locked() && self.objects.needs_maintenance());
+        has_work && !self.is_full() && self.shared.wal.check_poison().is_ok()
+    }
+
+    /// Does a bounded amount of sealing, index merging and log file recycling, or, if there is none,
+    /// of scrubbing. Call it when [`Self::needs_maintenance`] and about once a second. Concurrent
+    /// calls work on different lanes. Blocking.
+    pub fn run_maintenance(&self) -> Result<()> {
+        self.shared.wal.check_poison()?;
+        let lanes = self.list_lanes();
+        // One failing task, as on a full disk, must not keep the others from freeing space.
+        let mut results = vec![self.maintain_wal()];
+        for lane in &lanes {
+            results.extend([lane.run_maintenance(), self.maintain_wal()]);
+        }
+        results.push(self.maintain_objects());
+        self.measure_fullness();
+        if results.into_iter().collect::<Result<Vec<_>>>()?.contains(&true) {
+            return Ok(());
+        }
+        let scrub_bytes = self.shared.options.scrub_bytes / lanes.len().max(1);
+        lanes.iter().try_for_each(|lane| lane.scrub(scrub_bytes))
+    }
+
+    /// Returns current sizes and counters. Does no I/O.
+    pub fn get_statistics(&self) -> StoreStatistics {
+        let counters = self.shared.wal.get_counters();
+        let mut statistics = StoreStatistics {
+            sync_count: counters.sync_count,
+            wal_written_bytes: counters.written_bytes,
+            index_bytes: self.objects.index.get_stored_bytes(),
+            ..StoreStatistics::default()
+        };
+        self.lanes.read().values().for_each(|lane| lane.add_statistics(&mut statistics));
+        statistics
+    }
+
+    fn list_lanes(&self) -> Vec<LaneLog> {
+        self.lanes.read().values().cloned().collect()
+    }
+
+    fn measure_fullness(&self) -> bool {
+        let available_bytes = self.shared.files.disk.get_available_bytes(Placement::Primary);
+        let is_full = available_bytes.unwrap_or(0) < self.shared.options.reserve_bytes;
+        self.was_full.store(is_full, Ordering::Relaxed);
+        is_full
+    }
+
+    fn needs_wal_maintenance(&self) -> bool {
+        self.shared.wal.pool.needs_spare_file()
+            || self.is_oldest_wal_file_unused()
+            || self.is_wal_over_limit()
+    }
+
+    fn is_oldest_wal_file_unused(&self) -> bool {
+        self.shared.wal.pool.get_oldest_file_end().is_some_and(|end_position| {
+            self.lanes.read().values().all(|lane| lane.get_required_position() >= end_position)
+        })
+    }
+
+    fn is_wal_over_limit(&self) -> bool {
+        self.shared.wal.pool.is_over_limit(|| self.get_statistics().unsealed_bytes)
+    }
+
+    /// Returns whether there was work.
+    fn maintain_wal(&self) -> Result<bool> {
+        let guard = self.wal_maintenance.try_lock();
+        if guard.is_none() || !self.needs_wal_maintenance() {
+            return Ok(false);
+        }
+        let wal = &self.shared.wal;
+        if self.is_wal_over_limit()
+            && let Some(position) = wal.pool.get_oldest_file_end()
+        {
+            self.list_lanes().iter().try_for_each(|lane| lane.release_records_before(position))?;
+        }
+        while self.is_oldest_wal_file_unused() {
+            // The records that supersede the file's may still be queued.
+            wal.sync()?;
+            wal.pool.release_oldest_file()?;
+        }
+        wal.pool.prepare_spare_file(self.shared.options.reserve_bytes)?;
+        Ok(true)
+    }
+
+    /// Returns whether there was work.
+    fn maintain_objects(&self) -> Result<bool> {
+        let guard = self.object_maintenance.try_lock();
+        if guard.is_none() || !self.objects.needs_maintenance() {
+            return Ok(false);
+        }
+        self.objects.run_maintenance().map(|()| true)
+    }
+}

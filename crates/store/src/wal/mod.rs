@@ -1,0 +1,134 @@
+//! The write-ahead log that all lanes share: an in-memory queue and a group commit.
+//!
+//! The log is read only at startup. Every start opens a new file, so bytes after a torn record are
+//! never mistaken for new records.
+
+mod file;
+mod pool;
+mod recovery;
+mod writer;
+
+use bytes::Bytes;
+use parking_lot::{Condvar, Mutex, MutexGuard};
+
+use self::file::WalFile;
+use self::pool::FilePool;
+use self::writer::WalWriter;
+use crate::StoreOptions;
+use crate::error::{Result, StoreError};
+use crate::files::Files;
+
+/// The ordinal of a record, counted from the oldest record that the last start recovered.
+pub(crate) type WalPosition = u64;
+
+/// A record's payload in two parts, so that a block is not copied before it is written.
+struct QueuedRecord {
+    prefix: Vec<u8>,
+    body: Bytes,
+}
+
+pub(crate) struct Wal {
+    pub pool: FilePool,
+    state: Mutex<WalState>,
+    commit_finished: Condvar,
+}
+
+struct WalState {
+    queue: Vec<QueuedRecord>,
+    next_position: WalPosition,
+    /// Records before this position are durable.
+    durable_position: WalPosition,
+    /// `None` while a thread is committing a batch.
+    writer: Option<WalWriter>,
+    poison: Option<StoreError>,
+    counters: WalCounters,
+}
+
+/// Totals since the log was opened.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct WalCounters {
+    pub sync_count: u64,
+    pub written_bytes: u64,
+}
+
+impl Wal {
+    /// Recovers the log, passing each record to `apply_record`, and starts a new file.
+    pub fn open(
+        files: &Files,
+        options: &StoreOptions,
+        apply_record: impl FnMut(WalPosition, &[u8]) -> Result<()>,
+    ) -> Result<Self> {
+        let log = recovery::recover_log(files, apply_record)?;
+        let sequence = log.next_sequence;
+        // A node with a full disk still starts, to serve reads.
+        let file = WalFile::preallocate(files, sequence, options.wal_file_bytes as u64 / 16)
+            .or_else(|_| WalFile::preallocate(files, sequence, 0))?;
+        Ok(Self {
+            pool: FilePool::new(files.clone(), options, log.retired_files, sequence + 1),
+            state: Mutex::new(WalState {
+                queue: Vec::new(),
+                next_position: log.next_position,
+                durable_position: log.next_position,
+                writer: Some(WalWriter::new(files.clone(), file, log.end)),
+                poison: None,
+                counters: WalCounters::default(),
+            }),
+            commit_finished: Condvar::new(),
+        })
+    }
+
+    /// Queues a record whose payload is `prefix` followed by `body`.
+    pub fn append(&self, prefix: Vec<u8>, body: Bytes) -> WalPosition {
+        let mut state = self.state.lock();
+        state.queue.push(QueuedRecord { prefix, body });
+        state.next_position += 1;
+        state.next_position - 1
+    }
+
+    /// Blocks until every record queued before the call is durable. One of the waiting threads
+    /// commits the whole queue for all of them.
+    pub fn sync(&self) -> Result<()> {
+        let mut state = self.state.lock();
+        let target_position = state.next_position;
+        loop {
+            if let Some(error) = &state.poison {
+                return Err(error.clone());
+            }
+            if state.durable_position >= target_position {
+                return Ok(());
+            }
+            match state.writer.take() {
+                Some(writer) => return self.commit_queue(&mut state, writer),
+                None => self.commit_finished.wait(&mut state),
+            }
+        }
+    }
+
+    pub fn check_poison(&self) -> Result<()> {
+        self.state.lock().poison.clone().map_or(Ok(()), Err)
+    }
+
+    pub fn get_counters(&self) -> WalCounters {
+        self.state.lock().counters
+    }
+
+    fn commit_queue(&self, state: &mut MutexGuard<WalState>, mut writer: WalWriter) -> Result<()> {
+        let records = std::mem::take(&mut state.queue);
+        let first_position = state.durable_position;
+        let result = MutexGuard::unlocked(state, || {
+            writer.commit_batch(&self.pool, first_position, &records)
+        });
+        match &result {
+            Ok(written_bytes) => {
+                state.durable_position += records.len() as u64;
+                state.counters.sync_count += 1;
+                state.counters.written_bytes += written_bytes;
+            }
+            Err(StoreError::Full) => drop(state.queue.splice(..0, records)),
+            Err(error) => state.poison = Some(error.clone()),
+        }
+        state.writer = Some(writer);
+        self.commit_finished.notify_all();
+        result.map(drop)
+    }
+}

@@ -1,0 +1,86 @@
+//! Writes and syncs one batch of records at the end of the write-ahead log.
+
+use super::file::{FileEnd, WAL_FORMAT, WalFile, WalHeader};
+use super::pool::{FilePool, RetiredFile};
+use super::{QueuedRecord, WalPosition};
+use crate::checksum::{RECORD_HEADER_BYTES, append_record};
+use crate::error::{Result, StoreError};
+use crate::files::Files;
+
+/// A batch is written in parts of about this size, which stay in the CPU cache.
+const WRITE_BYTES: usize = 256 << 10;
+
+pub(super) struct WalWriter {
+    files: Files,
+    file: WalFile,
+    previous_end: FileEnd,
+    /// The end of the durable records in `file`; zero until its header is written.
+    offset: u64,
+    buffer: Vec<u8>,
+}
+
+impl WalWriter {
+    pub fn new(files: Files, file: WalFile, previous_end: FileEnd) -> Self {
+        Self { files, file, previous_end, offset: 0, buffer: Vec::new() }
+    }
+
+    /// Makes `records` durable and returns their size. After [`StoreError::Full`] the call can be
+    /// repeated; every other failure is [`StoreError::Poisoned`].
+    pub fn commit_batch(
+        &mut self,
+        pool: &FilePool,
+        first_position: WalPosition,
+        records: &[QueuedRecord],
+    ) -> Result<u64> {
+        let batch_bytes = (records.iter())
+            .map(|record| (RECORD_HEADER_BYTES + record.prefix.len() + record.body.len()) as u64)
+            .sum();
+        if self.offset > 0 && self.offset + batch_bytes > self.file.length {
+            self.try_rotate(pool, first_position);
+        }
+        let end_offset = self.write_records(records).map_err(|error| match error.into() {
+            StoreError::Io { cause } => StoreError::Poisoned { cause },
+            error => error,
+        })?;
+        let synced = self.file.handle.sync_data();
+        synced.map_err(|error| StoreError::Poisoned { cause: error.to_string() })?;
+        self.offset = end_offset;
+        self.file.length = self.file.length.max(end_offset);
+        if self.offset > self.file.length / 4 {
+            pool.request_spare_file(self.file.length);
+        }
+        Ok(batch_bytes)
+    }
+
+    /// Without a spare file the active one grows, so a commit never waits for maintenance.
+    fn try_rotate(&mut self, pool: &FilePool, end_position: WalPosition) {
+        let WalFile { sequence, length, .. } = self.file;
+        if let Some(file) = pool.rotate_file(RetiredFile { sequence, length, end_position }) {
+            self.previous_end = FileEnd { sequence, offset: self.offset };
+            self.file = file;
+            self.offset = 0;
+        }
+    }
+
+    /// Returns the offset after the last record.
+    fn write_records(&mut self, records: &[QueuedRecord]) -> std::io::Result<u64> {
+        let (sequence, mut offset) = (self.file.sequence, self.offset);
+        self.buffer.clear();
+        if offset == 0 {
+            let header = WalHeader { sequence, previous_end: self.previous_end };
+            self.files.append_envelope(&mut self.buffer, WAL_FORMAT, header);
+        }
+        for (index, record) in records.iter().enumerate() {
+            append_record(&mut self.buffer, sequence, |output| {
+                output.extend_from_slice(&record.prefix);
+                output.extend_from_slice(&record.body);
+            });
+            if self.buffer.len() >= WRITE_BYTES || index + 1 == records.len() {
+                self.file.handle.write_at(offset, &self.buffer)?;
+                offset += self.buffer.len() as u64;
+                self.buffer.clear();
+            }
+        }
+        Ok(offset)
+    }
+}
