@@ -93,7 +93,12 @@ impl ProcessId {
 impl CascadeId {
     /// Returns the id of the cascade that starts with `message_id`, sent to `target`.
     pub fn new(target: ProcessId, message_id: MessageId) -> Self {
-        Self(prefix_with_shard(target.shard(), &message_id.0))
+        Self::from_shard(target.shard(), message_id)
+    }
+
+    /// Like [`CascadeId::new`], for any target in `shard`.
+    pub fn from_shard(shard: ShardId, message_id: MessageId) -> Self {
+        Self(prefix_with_shard(shard, &message_id.0))
     }
 
     /// The shard whose scheduler relays this cascade's results.

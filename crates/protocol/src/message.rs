@@ -112,6 +112,12 @@ impl ClientMessage {
         let content = (&self.sender, &self.target, self.nonce, self.expires_at, &self.body);
         MessageId(hash_value(Domain::ClientMessage, &content).0)
     }
+
+    /// Checks the rules that need neither a signature nor any state.
+    pub fn validate(&self, shard_count: u16) -> Result<()> {
+        check_shard(self.target, shard_count)?;
+        self.body.validate(self.target, Creator::Key { key: self.sender, nonce: self.nonce })
+    }
 }
 
 /// A message from a process's outbox.
@@ -236,15 +242,10 @@ impl Message {
     /// Checks the rules that need neither a signature nor any state.
     pub fn validate(&self, shard_count: u16) -> Result<()> {
         for process in [Some(self.target()), self.source()].into_iter().flatten() {
-            if process.shard().0 >= shard_count {
-                return Err(crate::Error::UnknownProcess(process));
-            }
+            check_shard(process, shard_count)?;
         }
         match self {
-            Self::Client(message) => {
-                let creator = Creator::Key { key: message.sender, nonce: message.nonce };
-                message.body.validate(message.target, creator)
-            }
+            Self::Client(message) => message.validate(shard_count),
             Self::Delivery(Delivery {
                 source, source_slot, outbox_index, target, body, ..
             }) => {
@@ -253,6 +254,14 @@ impl Message {
             }
             Self::Timer(_) => Ok(()),
         }
+    }
+}
+
+fn check_shard(process: ProcessId, shard_count: u16) -> Result<()> {
+    if process.shard().0 < shard_count {
+        Ok(())
+    } else {
+        Err(crate::Error::UnknownProcess(process))
     }
 }
 

@@ -1,0 +1,158 @@
+//! Signature checks on execution results, and the rule for counting their signers.
+
+use std::ops::Deref;
+use std::sync::Arc;
+
+use smallvec::SmallVec;
+use tokio::sync::OwnedSemaphorePermit;
+use veract_protocol::{
+    Attestable, Attested, ExecutionResult, Hash, NodeId, NodeRole, NodeStatus, PublicKey, Registry,
+    RegistryVersion, Result, ShardId, Signature, SignatureBatch, compute_attestation_digest,
+};
+
+/// A unit signs one batch for the cascades of all lanes, so each lane receives the same signature.
+const SIGNATURE_CACHE_CAPACITY: usize = 4_096;
+
+type SignedDigest = (PublicKey, Hash, Signature);
+
+/// Results under one verified signature.
+#[derive(Debug)]
+pub(crate) struct ResultBatch {
+    attested: Attested<ExecutionResult>,
+    /// Counts this batch against a memory budget until its last result is dropped.
+    _reservation: Option<OwnedSemaphorePermit>,
+}
+
+impl ResultBatch {
+    /// Wraps `attested`, whose signature the caller has verified.
+    pub fn new(
+        attested: Attested<ExecutionResult>,
+        reservation: Option<OwnedSemaphorePermit>,
+    ) -> Arc<Self> {
+        Arc::new(Self { attested, _reservation: reservation })
+    }
+
+    pub fn results(self: &Arc<Self>) -> impl Iterator<Item = AttestedResult> {
+        (0..self.attested.batch.items.len())
+            .map(|index| AttestedResult { batch: self.clone(), index })
+    }
+}
+
+/// A result with one compute unit's verified signature. It keeps its whole batch in memory.
+#[derive(Clone)]
+pub struct AttestedResult {
+    batch: Arc<ResultBatch>,
+    index: usize,
+}
+
+impl AttestedResult {
+    pub fn signer(&self) -> NodeId {
+        self.batch.attested.signer
+    }
+
+    /// Returns the signed batches of `results`, each pruned to the items among `results`.
+    pub fn build_proofs<'a>(
+        results: impl IntoIterator<Item = &'a Self>,
+    ) -> Vec<Attested<ExecutionResult>> {
+        let mut results: Vec<_> = results.into_iter().collect();
+        results.sort_by_key(|result| (Arc::as_ptr(&result.batch), result.index));
+        let prune_batch = |kept: &[&Self]| {
+            kept[0].batch.attested.filter_map(Attestable::compute_leaf, |item| {
+                let search = kept
+                    .binary_search_by_key(&std::ptr::from_ref(item), |result| &raw const ***result);
+                search.is_ok().then(|| item.clone())
+            })
+        };
+        results
+            .chunk_by(|left, right| Arc::ptr_eq(&left.batch, &right.batch))
+            .filter_map(prune_batch)
+            .collect()
+    }
+}
+
+impl Deref for AttestedResult {
+    type Target = ExecutionResult;
+
+    fn deref(&self) -> &ExecutionResult {
+        &self.batch.attested.batch.items[self.index].1
+    }
+}
+
+impl std::fmt::Debug for AttestedResult {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "{:?} signed by node {}", **self, self.signer())
+    }
+}
+
+/// Verifies the signatures of result batches together, and each distinct signature once.
+pub(crate) struct ResultVerifier {
+    verified: quick_cache::sync::Cache<SignedDigest, ()>,
+}
+
+impl ResultVerifier {
+    pub fn new() -> Self {
+        Self { verified: quick_cache::sync::Cache::new(SIGNATURE_CACHE_CAPACITY) }
+    }
+
+    /// Returns one verdict per item of `batches`.
+    pub fn verify_batches<'a>(
+        &self,
+        registry: &Registry,
+        batches: impl Iterator<Item = &'a Attested<ExecutionResult>>,
+    ) -> Vec<Result<()>> {
+        let mut signatures = SignatureBatch::new(registry.network_id());
+        let queue_signature = |attested| {
+            let signed = Some(compute_signed_digest(registry, attested)?);
+            let unverified = signed.filter(|signed| !self.verified.contains_key(signed));
+            Ok(unverified
+                .inspect(|&(key, digest, signature)| signatures.push(key, digest, signature)))
+        };
+        let queued: Vec<Result<Option<SignedDigest>>> = batches.map(queue_signature).collect();
+        let are_all_valid = signatures.verify().is_ok();
+        let get_verdict = |queued: Result<Option<SignedDigest>>| {
+            let Some(signed @ (key, digest, signature)) = queued? else { return Ok(()) };
+            if !are_all_valid {
+                key.verify(registry.network_id(), digest, &signature)?;
+            }
+            self.verified.insert(signed, ());
+            Ok(())
+        };
+        queued.into_iter().map(get_verdict).collect()
+    }
+}
+
+fn compute_signed_digest(
+    registry: &Registry,
+    attested: &Attested<ExecutionResult>,
+) -> Result<SignedDigest> {
+    let leaves: Vec<_> = attested.batch.values().map(Attestable::compute_leaf).collect();
+    let digest = compute_attestation_digest(
+        attested.batch.leaf_count,
+        attested.batch.compute_root(&leaves)?,
+    );
+    Ok((registry.get_key(attested.signer, NodeRole::Compute)?, digest, attested.signature))
+}
+
+/// Returns threshold or more members of one committee of `shard` for which `has_signed` holds.
+///
+/// Only committees that were current at `since_version` or later count, so that liars from
+/// different committees never add up. Convicted units never count.
+pub(crate) fn find_quorum(
+    registry: &Registry,
+    shard: ShardId,
+    since_version: RegistryVersion,
+    has_signed: impl Fn(NodeId) -> bool,
+) -> Option<SmallVec<[NodeId; 8]>> {
+    let committees = registry.get_committees(shard);
+    let first_index =
+        committees.iter().rposition(|committee| committee.version <= since_version)?;
+    let is_counted = |member: &NodeId| {
+        has_signed(*member)
+            && registry.get_node(*member).is_ok_and(|node| node.status != NodeStatus::Convicted)
+    };
+    (committees[first_index..].iter().rev())
+        .map(|committee| {
+            committee.members.iter().copied().filter(is_counted).collect::<SmallVec<_>>()
+        })
+        .find(|signers| signers.len() >= registry.threshold())
+}

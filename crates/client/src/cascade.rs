@@ -1,0 +1,284 @@
+//! The settlement rule: a message and all its descendants have threshold matching results.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use foldhash::{HashMap, HashMapExt};
+use smallvec::SmallVec;
+use veract_protocol::limits::check_limit;
+use veract_protocol::{
+    Attested, ExecutionResult, HashedEntry, LaneId, MessageId, NodeId, ProcessId, Registry,
+    RegistryVersion, Result, ensure,
+};
+
+use crate::attestation::{AttestedResult, find_quorum};
+
+/// The client stops following a cascade that grows beyond this many messages.
+pub const MAX_CASCADE_MESSAGES: usize = 100_000;
+/// Messages for which a new cascade allocates room.
+const INITIAL_CAPACITY: usize = 14;
+
+type Attestations = SmallVec<[AttestedResult; 3]>;
+
+/// One message of a cascade.
+#[derive(Clone, Debug)]
+pub struct CascadeMessage {
+    pub message_id: MessageId,
+    pub process: ProcessId,
+    /// The index of the message whose execution sent this one.
+    pub parent: Option<usize>,
+    /// The indexes of the messages that this one sent, in outbox order.
+    pub children: Range<usize>,
+    /// The length of the causal chain up to this message; 1 for the root.
+    pub depth: usize,
+    /// At most one per signer. Once `is_attested`, only those of the quorum.
+    attestations: Attestations,
+    is_attested: bool,
+}
+
+impl CascadeMessage {
+    /// The result, if the committee's threshold has attested it.
+    pub fn result(&self) -> Option<&ExecutionResult> {
+        self.attestations().first().map(|attestation| &**attestation)
+    }
+
+    /// The matching attestations behind [`Self::result`].
+    pub fn attestations(&self) -> &[AttestedResult] {
+        if self.is_attested { &self.attestations } else { &[] }
+    }
+
+    /// Returns the current committee members that have sent no result, each with the lane to ask.
+    pub(crate) fn list_missing_signers(
+        &self,
+        registry: &Registry,
+    ) -> impl Iterator<Item = (NodeId, LaneId)> {
+        let shard = self.process.shard();
+        let is_missing = |member: &&NodeId| {
+            self.attestations.iter().all(|attestation| attestation.signer() != **member)
+        };
+        registry
+            .get_committee(shard)
+            .iter()
+            .filter(is_missing)
+            .map(move |member| (*member, registry.get_lane(shard)))
+    }
+
+    /// Accepts the result that has a quorum, if there is one.
+    fn count_attestations(
+        &mut self,
+        registry: &Registry,
+        since_version: RegistryVersion,
+    ) -> Option<AttestedResult> {
+        if self.is_attested || self.attestations.len() < registry.threshold() {
+            return None;
+        }
+        let mut candidates =
+            self.attestations.iter().filter(|candidate| candidate.process == self.process);
+        let signers = candidates.find_map(|candidate| {
+            find_quorum(registry, self.process.shard(), since_version, |member| {
+                self.attestations
+                    .iter()
+                    .any(|other| other.signer() == member && **other == **candidate)
+            })
+        })?;
+        self.attestations.retain(|attestation| signers.contains(&attestation.signer()));
+        self.is_attested = true;
+        self.attestations.first().cloned()
+    }
+}
+
+/// A message and its known descendants. Children come from attested outboxes, so none can be omitted.
+#[derive(Clone, Debug)]
+pub struct Cascade {
+    messages: Vec<CascadeMessage>,
+    attested_count: usize,
+}
+
+impl Cascade {
+    /// The root is first, and every parent precedes its children.
+    pub fn messages(&self) -> &[CascadeMessage] {
+        &self.messages
+    }
+
+    pub fn root(&self) -> &CascadeMessage {
+        &self.messages[0]
+    }
+
+    /// The attested results, in the order of [`Self::messages`].
+    pub fn results(&self) -> impl Iterator<Item = &ExecutionResult> {
+        self.messages.iter().filter_map(CascadeMessage::result)
+    }
+
+    pub fn is_settled(&self) -> bool {
+        self.attested_count == self.messages.len()
+    }
+
+    /// Returns the number of messages on the longest causal chain.
+    pub fn get_depth(&self) -> usize {
+        self.messages.iter().map(|message| message.depth).max().unwrap_or(0)
+    }
+
+    /// Returns the messages in depth-first order, which does not depend on the arrival of results.
+    pub fn list_depth_first(&self) -> Vec<&CascadeMessage> {
+        let (mut ordered, mut stack) = (Vec::with_capacity(self.messages.len()), vec![0]);
+        while let Some(index) = stack.pop() {
+            ordered.push(&self.messages[index]);
+            stack.extend(self.messages[index].children.clone().rev());
+        }
+        ordered
+    }
+
+    /// Returns the signed results from which another client can verify this cascade.
+    pub fn build_proof(&self) -> Vec<Attested<ExecutionResult>> {
+        AttestedResult::build_proofs(self.messages.iter().flat_map(CascadeMessage::attestations))
+    }
+
+    /// Checks that the root's result, if it has one, is for the certified `entry`.
+    pub(crate) fn check_root(&self, entry: &HashedEntry) -> Result<()> {
+        ensure!(
+            self.root().result().is_none_or(
+                |result| (result.slot, result.log_hash) == (entry.slot, entry.log_hash())
+            ),
+            InvalidProof,
+            "attested result of message {} contradicts its assignment to slot {}",
+            entry.message_id(),
+            entry.slot
+        );
+        Ok(())
+    }
+
+    pub(crate) fn check_size(&self) -> Result<()> {
+        check_limit("cascade message count", self.messages.len(), MAX_CASCADE_MESSAGES)
+    }
+
+    /// Says why the cascade is not settled after `elapsed`.
+    pub(crate) fn describe_pending(&self, elapsed: Duration) -> String {
+        match self.check_size() {
+            Ok(()) => format!(
+                "{} of {} known messages are attested after {elapsed:?}",
+                self.attested_count,
+                self.messages.len()
+            ),
+            Err(error) => error.to_string(),
+        }
+    }
+}
+
+/// Builds a [`Cascade`] from results that arrive in any order.
+pub(crate) struct CascadeTracker {
+    cascade: Cascade,
+    indexes: HashMap<MessageId, usize>,
+    /// Results that no attested outbox names yet.
+    orphans: HashMap<MessageId, Attestations>,
+    since_version: RegistryVersion,
+}
+
+impl CascadeTracker {
+    /// Tracks the cascade of `message_id` under the committees from `since_version` on.
+    pub fn new(process: ProcessId, message_id: MessageId, since_version: RegistryVersion) -> Self {
+        let cascade = Cascade { messages: Vec::with_capacity(INITIAL_CAPACITY), attested_count: 0 };
+        let indexes = HashMap::with_capacity(INITIAL_CAPACITY);
+        let mut tracker = Self { cascade, indexes, orphans: HashMap::new(), since_version };
+        tracker.add_message(process, message_id, None);
+        tracker
+    }
+
+    pub fn cascade(&self) -> &Cascade {
+        &self.cascade
+    }
+
+    pub fn attested_count(&self) -> usize {
+        self.cascade.attested_count
+    }
+
+    pub fn into_cascade(self) -> Cascade {
+        self.cascade
+    }
+
+    /// Returns the known messages that have no attested result.
+    pub fn list_pending(&self) -> impl Iterator<Item = &CascadeMessage> {
+        let pending_count = self.cascade.messages.len() - self.cascade.attested_count;
+        self.cascade
+            .messages
+            .iter()
+            .rev()
+            .filter(|message| !message.is_attested)
+            .take(pending_count)
+    }
+
+    pub fn find_pending(&self, message_id: MessageId) -> Option<&CascadeMessage> {
+        self.find_message(message_id).filter(|message| !message.is_attested)
+    }
+
+    /// Whether `result` is already attested, so that another signature on it adds nothing.
+    pub fn has_result(&self, result: &ExecutionResult) -> bool {
+        self.find_message(result.message_id).and_then(CascadeMessage::result) == Some(result)
+    }
+
+    /// Counts `result`, and returns an earlier result for the same message that contradicts it.
+    pub fn add_result(
+        &mut self,
+        registry: &Registry,
+        result: &AttestedResult,
+    ) -> Option<AttestedResult> {
+        let index = self.indexes.get(&result.message_id).copied();
+        let (attestations, is_attested) = match index.map(|index| &mut self.cascade.messages[index])
+        {
+            Some(message) => (&mut message.attestations, message.is_attested),
+            None => (self.orphans.entry(result.message_id).or_default(), false),
+        };
+        let conflict = attestations.iter().find(|earlier| ***earlier != **result).cloned();
+        if !is_attested && attestations.iter().all(|earlier| earlier.signer() != result.signer()) {
+            attestations.push(result.clone());
+            if let Some(index) = index {
+                let first_child = self.cascade.messages.len();
+                self.count_message(registry, index);
+                self.count_messages_from(registry, first_child);
+            }
+        }
+        conflict
+    }
+
+    /// Counts the stored results again. A later `registry` may put their signers in a committee.
+    pub fn apply_registry(&mut self, registry: &Registry) {
+        self.count_messages_from(registry, 0);
+    }
+
+    fn find_message(&self, message_id: MessageId) -> Option<&CascadeMessage> {
+        self.indexes.get(&message_id).map(|index| &self.cascade.messages[*index])
+    }
+
+    fn count_messages_from(&mut self, registry: &Registry, mut index: usize) {
+        while index < self.cascade.messages.len() {
+            self.count_message(registry, index);
+            index += 1;
+        }
+    }
+
+    fn count_message(&mut self, registry: &Registry, index: usize) {
+        let first_child = self.cascade.messages.len();
+        let message = &mut self.cascade.messages[index];
+        let Some(result) = message.count_attestations(registry, self.since_version) else { return };
+        message.children = first_child..first_child + result.outbox.len();
+        self.cascade.attested_count += 1;
+        for (process, message_id) in &result.outbox {
+            self.add_message(*process, *message_id, Some(index));
+        }
+    }
+
+    fn add_message(&mut self, process: ProcessId, message_id: MessageId, parent: Option<usize>) {
+        let messages = &mut self.cascade.messages;
+        let depth = parent.map_or(1, |parent| messages[parent].depth + 1);
+        let attestations = self.orphans.remove(&message_id).unwrap_or_default();
+        self.indexes.insert(message_id, messages.len());
+        messages.push(CascadeMessage {
+            message_id,
+            process,
+            parent,
+            children: 0..0,
+            depth,
+            attestations,
+            is_attested: false,
+        });
+    }
+}

@@ -1,0 +1,199 @@
+//! The client handle: signing, and single-message calls on top of streams.
+
+use std::ops::Deref;
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, SystemTime};
+
+use bytes::Bytes;
+use rand::seq::IndexedRandom;
+use veract_protocol::limits::DEFAULT_TTL;
+use veract_protocol::{
+    Body, ClientMessage, Creator, Error, Genesis, Hash, MessageId, NodeRole, ProcessId, Registry,
+    SecretKey, ShardId, Spawn, Timestamp,
+};
+
+use crate::dispatcher::DispatcherHandle;
+use crate::stream::Subscriber;
+use crate::{
+    AssignedMessage, Cascade, ClientError, Completion, EventKind, Requester, Result, StreamOptions,
+};
+
+/// Time that [`Client::connect`] waits for a storage node.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Returns this machine's wall clock in microseconds since the Unix epoch.
+pub fn get_wall_time() -> Timestamp {
+    SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_micros() as Timestamp)
+}
+
+/// A verifying client of one network. Clones are cheap and share connections.
+#[derive(Clone)]
+pub struct Client {
+    requester: Requester,
+    /// Indexed by lane. A dispatcher starts with its lane's first message.
+    dispatchers: Arc<[OnceLock<DispatcherHandle>]>,
+}
+
+impl Client {
+    /// Validates `genesis` and loads the current registry.
+    pub async fn connect(genesis: Genesis) -> Result<Self> {
+        let client = Self::new(Registry::new(genesis).map_err(ClientError::Rejected)?);
+        client.with_timeout(CONNECT_TIMEOUT).refresh_registry().await?;
+        Ok(client)
+    }
+
+    /// Creates a client from a trusted `registry` without any I/O. It connects on first use.
+    pub fn new(registry: impl Into<Arc<Registry>>) -> Self {
+        let registry = registry.into();
+        let dispatchers = registry.parameters().lanes().map(|_| OnceLock::new()).collect();
+        Self { requester: Requester::new(registry), dispatchers }
+    }
+
+    /// Returns a clone whose calls fail after `timeout` instead of [`crate::DEFAULT_TIMEOUT`].
+    pub fn with_timeout(&self, timeout: Duration) -> Self {
+        Self {
+            requester: self.requester.with_timeout(timeout),
+            dispatchers: self.dispatchers.clone(),
+        }
+    }
+
+    /// Signs a message with a random nonce and the default validity period.
+    pub fn sign_message(
+        &self,
+        key: &SecretKey,
+        target: ProcessId,
+        payload: impl Into<Bytes>,
+    ) -> ClientMessage {
+        self.sign_body(key, target, rand::random(), Body::from_payload(payload))
+    }
+
+    /// Signs the message that spawns a process in `shard`. Its `target` is the process id.
+    pub fn sign_spawn(
+        &self,
+        key: &SecretKey,
+        shard: ShardId,
+        spawn: Spawn,
+        payload: impl Into<Bytes>,
+    ) -> ClientMessage {
+        let (nonce, payload) = (rand::random(), payload.into());
+        let target =
+            spawn.derive_process_id(shard, Creator::Key { key: key.public_key(), nonce }, &payload);
+        self.sign_body(key, target, nonce, Body { spawn: Some(Box::new(spawn)), payload })
+    }
+
+    /// Returns a random home shard of the scheduler named `scheduler`, or of any scheduler.
+    pub fn choose_shard(&self, scheduler: Option<&str>) -> Result<ShardId> {
+        let registry = self.registry();
+        let Some(name) = scheduler else {
+            return Ok(ShardId(rand::random_range(0..registry.parameters().shard_count)));
+        };
+        let reject = |reason: String| ClientError::Rejected(Error::Malformed(reason));
+        let node = registry.find_node_by_name(name).filter(|node| node.role == NodeRole::Scheduler);
+        let node = node.ok_or_else(|| reject(format!("no scheduler is named {name:?}")))?;
+        let shard = registry.get_home_shards(node.id).choose(&mut rand::rng()).copied();
+        shard.ok_or_else(|| reject(format!("scheduler {name:?} is not the home of any shard")))
+    }
+
+    /// Spawns a process of the uploaded `module`, and returns its id once the spawn has a slot.
+    pub async fn spawn(
+        &self,
+        key: &SecretKey,
+        module: Hash,
+        scheduler: Option<&str>,
+        payload: impl Into<Bytes>,
+    ) -> Result<ProcessId> {
+        let message = self.sign_spawn(
+            key,
+            self.choose_shard(scheduler)?,
+            Spawn::new(module, key.public_key()),
+            payload,
+        );
+        Ok(self.submit(message).await?.entry().process())
+    }
+
+    /// Signs and submits one message.
+    pub async fn send(
+        &self,
+        key: &SecretKey,
+        target: ProcessId,
+        payload: impl Into<Bytes>,
+    ) -> Result<AssignedMessage> {
+        self.submit(self.sign_message(key, target, payload)).await
+    }
+
+    /// Submits `message` and returns its verified assignment. Repeating the call is safe.
+    pub async fn submit(&self, message: ClientMessage) -> Result<AssignedMessage> {
+        Ok(self.complete_message(message, Completion::Assigned).await?.0)
+    }
+
+    /// Submits `message` and waits until it is settled. Repeating the call is safe.
+    pub async fn settle(&self, message: ClientMessage) -> Result<(AssignedMessage, Cascade)> {
+        let (assigned, cascade) = self.complete_message(message, Completion::Settled).await?;
+        let message_id = assigned.entry().message_id();
+        Ok((assigned, cascade.ok_or_else(|| build_shutdown_error(message_id))?))
+    }
+
+    pub(crate) fn dispatch_message(&self, message: ClientMessage, subscriber: Subscriber) {
+        let parameters = *self.registry().parameters();
+        if let Err(error) = message.validate(parameters.shard_count) {
+            return subscriber.send_last_event(EventKind::Failed(ClientError::Rejected(error)));
+        }
+        let lane = parameters.get_lane(message.target.shard());
+        let start_dispatcher = || DispatcherHandle::start(&self.requester, lane);
+        self.dispatchers[usize::from(lane.0)]
+            .get_or_init(start_dispatcher)
+            .submit(message, subscriber);
+    }
+
+    fn sign_body(
+        &self,
+        key: &SecretKey,
+        target: ProcessId,
+        nonce: u64,
+        body: Body,
+    ) -> ClientMessage {
+        ClientMessage::sign(
+            self.registry().network_id(),
+            key,
+            target,
+            nonce,
+            get_wall_time() + DEFAULT_TTL,
+            body,
+        )
+    }
+
+    async fn complete_message(
+        &self,
+        message: ClientMessage,
+        completion: Completion,
+    ) -> Result<(AssignedMessage, Option<Cascade>)> {
+        let (submitter, mut events) =
+            self.open_stream(StreamOptions { completion, capacity: 1, timeout: self.timeout() });
+        let message_id = submitter.submit(message, 0).await;
+        drop(submitter);
+        let (mut assigned, mut cascade) = (None, None);
+        while let Some(event) = events.receive().await {
+            match event.kind {
+                EventKind::Assigned(message) => assigned = Some(message),
+                EventKind::Settled(settled) => cascade = Some(settled),
+                EventKind::Failed(error) => return Err(error),
+            }
+        }
+        Ok((assigned.ok_or_else(|| build_shutdown_error(message_id))?, cascade))
+    }
+}
+
+impl Deref for Client {
+    type Target = Requester;
+
+    fn deref(&self) -> &Requester {
+        &self.requester
+    }
+}
+
+fn build_shutdown_error(message_id: MessageId) -> ClientError {
+    ClientError::OutcomeUnknown {
+        message_id,
+        cause: "the client's async runtime has shut down".to_owned(),
+    }
+}

@@ -1,0 +1,251 @@
+//! Applies new messages, assignments, results and rejections to the submissions.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use veract_protocol::{CascadeId, ClientMessage, Error, MessageId, Slot};
+
+use super::resolution::{Resolution, resolve_message};
+use super::routing::{FAST_POLL_INTERVAL, SLOW_POLL_INTERVAL};
+use super::submission::{ResolutionState, Submission};
+use super::{Dispatcher, Input};
+use crate::attestation::ResultBatch;
+use crate::request::Conflict;
+use crate::stream::Subscriber;
+use crate::{AssignedMessage, ClientError, EventKind};
+
+/// Messages of one lane about which the client questions storage at a time.
+pub(super) const MAX_RESOLUTIONS: usize = 64;
+
+impl Dispatcher {
+    pub(super) fn add_submission(
+        &mut self,
+        message: ClientMessage,
+        subscriber: Subscriber,
+        now: Instant,
+    ) {
+        self.poll_status(SLOW_POLL_INTERVAL, now);
+        let cascade = CascadeId::new(message.target, subscriber.message_id);
+        if self.submissions.contains_key(&cascade) {
+            return self.join_submission(cascade, message, subscriber, now);
+        }
+        let mut submission = Box::new(Submission::new(message, &subscriber, now));
+        submission.add_subscriber(subscriber, self.registry.version());
+        self.submissions.insert(cascade, submission);
+        self.queue_message(cascade);
+    }
+
+    /// Adds a subscriber to a message that is already in flight.
+    fn join_submission(
+        &mut self,
+        cascade: CascadeId,
+        message: ClientMessage,
+        subscriber: Subscriber,
+        now: Instant,
+    ) {
+        let Some(submission) = self.submissions.get_mut(&cascade) else { return };
+        if submission.message != message {
+            // A message id does not cover the signature, so either copy may be the invalid one.
+            let check = message.sender.verify(
+                self.registry.network_id(),
+                subscriber.message_id.into(),
+                &message.signature,
+            );
+            let collision =
+                || Error::Malformed(format!("another message in flight has cascade id {cascade}"));
+            if let Some(error) = check
+                .err()
+                .or_else(|| (submission.message_id != subscriber.message_id).then(collision))
+            {
+                return subscriber.send_last_event(EventKind::Failed(ClientError::Rejected(error)));
+            }
+            submission.message = message;
+        }
+        let was_watched = submission.tracker.is_some();
+        submission.add_subscriber(subscriber, self.registry.version());
+        if !was_watched && submission.tracker.is_some() {
+            submission.record_loss(now);
+            self.start_watch(cascade);
+        }
+    }
+
+    pub(super) fn update_registry(&mut self) {
+        let registry = self.requester.registry();
+        if registry.version() == self.registry.version() {
+            return;
+        }
+        // The next scan completes the cascades that this settles.
+        let trackers =
+            self.submissions.values_mut().filter_map(|submission| submission.tracker.as_mut());
+        trackers.for_each(|tracker| tracker.apply_registry(&registry));
+        self.registry = registry;
+    }
+
+    pub(super) fn apply_assignment(&mut self, assigned: AssignedMessage, now: Instant) {
+        let message_id = assigned.entry().message_id();
+        let cascade = CascadeId::new(assigned.entry().process(), message_id);
+        if let Some(submission) = self.find_unassigned(cascade, message_id) {
+            submission.set_assigned(assigned, now);
+            if submission.is_complete() {
+                self.complete_submission(cascade);
+            }
+        }
+    }
+
+    pub(super) fn apply_results(&mut self, batch: &Arc<ResultBatch>, now: Instant) {
+        for result in batch.results() {
+            let Some(submission) = self.submissions.get_mut(&result.cascade) else { continue };
+            let Some(tracker) = &mut submission.tracker else { continue };
+            let attested_count = tracker.attested_count();
+            if let Some(earlier) = tracker.add_result(&self.registry, &result) {
+                self.requester.report_conflict(Conflict::Results([earlier, result.clone()]));
+            }
+            // Only a quorum is progress: one unit must not be able to postpone the pull.
+            if tracker.attested_count() > attested_count {
+                submission.record_progress(now);
+                if submission.is_complete() {
+                    self.complete_submission(result.cascade);
+                }
+            }
+        }
+    }
+
+    /// Applies `batch`, and at once looks for the children that it reveals.
+    pub(super) fn apply_pulled_results(&mut self, batch: &Arc<ResultBatch>, now: Instant) {
+        let count_messages = |cascade| {
+            Some((
+                cascade,
+                self.submissions.get(&cascade)?.tracker.as_ref()?.cascade().messages().len(),
+            ))
+        };
+        let mut cascades: Vec<_> =
+            batch.results().filter_map(|result| count_messages(result.cascade)).collect();
+        cascades.sort_unstable();
+        cascades.dedup();
+        self.apply_results(batch, now);
+        for (cascade, known_count) in cascades {
+            let Some(tracker) =
+                self.submissions.get(&cascade).and_then(|submission| submission.tracker.as_ref())
+            else {
+                continue;
+            };
+            for child in tracker.cascade().messages()[known_count..]
+                .iter()
+                .filter(|child| child.result().is_none())
+            {
+                self.puller.locate_message(cascade, child.process, child.message_id);
+            }
+            if tracker.cascade().messages().len() > known_count {
+                self.submissions
+                    .entry(cascade)
+                    .and_modify(|submission| submission.record_loss(now));
+            }
+        }
+    }
+
+    pub(super) fn handle_rejection(&mut self, message_id: MessageId, error: Error, now: Instant) {
+        let shards = self.registry.parameters().get_shards(self.lane);
+        let mut candidates = shards.map(|shard| CascadeId::from_shard(shard, message_id));
+        let Some(cascade) = candidates.find(|cascade| self.submissions.contains_key(cascade))
+        else {
+            return;
+        };
+        let Some(submission) = self.find_unassigned(cascade, message_id) else { return };
+        let is_retryable = error.is_retryable();
+        submission.rejection = Some(error);
+        if is_retryable {
+            submission.schedule_retry(now);
+            self.poll_status(FAST_POLL_INTERVAL, now);
+        } else {
+            self.start_resolution(cascade);
+        }
+    }
+
+    /// Fetches what is missing for a message that storage reports at `slot`.
+    pub(super) fn handle_slot(&mut self, cascade: CascadeId, message_id: MessageId, slot: Slot) {
+        if self.find_unassigned(cascade, message_id).is_some() {
+            return self.start_resolution(cascade);
+        }
+        let tracker =
+            self.submissions.get(&cascade).and_then(|submission| submission.tracker.as_ref());
+        if let Some(message) = tracker.and_then(|tracker| tracker.find_pending(message_id)) {
+            for (unit, lane) in message.list_missing_signers(&self.registry) {
+                self.puller.fetch_result(unit, lane, message.process, slot);
+            }
+        }
+    }
+
+    pub(super) fn start_resolution(&mut self, cascade: CascadeId) {
+        let Some(submission) = self.submissions.get_mut(&cascade) else { return };
+        if submission.resolution == ResolutionState::Running {
+            return;
+        }
+        if self.resolution_count >= MAX_RESOLUTIONS {
+            submission.resolution = ResolutionState::Due;
+            return;
+        }
+        submission.resolution = ResolutionState::Running;
+        self.resolution_count += 1;
+        let (requester, message) = (self.requester.clone(), submission.message.clone());
+        let (claim, age) = (submission.rejection.clone(), submission.submitted_at.elapsed());
+        self.requests.spawn(async move {
+            Some(Input::Resolved(cascade, resolve_message(&requester, &message, claim, age).await))
+        });
+    }
+
+    pub(super) fn handle_resolution(
+        &mut self,
+        cascade: CascadeId,
+        resolution: Resolution,
+        now: Instant,
+    ) {
+        self.resolution_count -= 1;
+        let Some(submission) =
+            self.submissions.get_mut(&cascade).filter(|submission| submission.assigned.is_none())
+        else {
+            return;
+        };
+        submission.resolution = ResolutionState::Idle;
+        match resolution {
+            Resolution::Assigned(assigned) => {
+                submission.record_loss(now);
+                self.apply_assignment(assigned, now);
+                if let Some(submission) = self.submissions.get(&cascade) {
+                    self.puller.locate_pending(cascade, submission);
+                    self.start_watch(cascade);
+                }
+            }
+            Resolution::Failed { signature, error }
+                if signature == submission.message.signature =>
+            {
+                self.remove_submission(cascade)
+                    .into_iter()
+                    .for_each(|submission| submission.fail(error.clone()));
+            }
+            Resolution::Failed { .. } | Resolution::Unknown => submission.schedule_retry(now),
+        }
+    }
+
+    pub(super) fn complete_submission(&mut self, cascade: CascadeId) {
+        if let Some(submission) = self.remove_submission(cascade) {
+            submission.complete();
+        }
+    }
+
+    fn remove_submission(&mut self, cascade: CascadeId) -> Option<Box<Submission>> {
+        let submission = self.submissions.remove(&cascade)?;
+        if submission.tracker.is_some() {
+            self.end_watch(cascade);
+        }
+        Some(submission)
+    }
+
+    fn find_unassigned(
+        &mut self,
+        cascade: CascadeId,
+        message_id: MessageId,
+    ) -> Option<&mut Submission> {
+        let submission = self.submissions.get_mut(&cascade)?;
+        (submission.message_id == message_id && submission.assigned.is_none()).then_some(submission)
+    }
+}

@@ -1,0 +1,158 @@
+//! A dispatcher's connection to one scheduler.
+
+use std::collections::VecDeque;
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use foldhash::HashMap;
+use tokio::sync::{Semaphore, mpsc};
+use tokio::task::AbortHandle;
+use veract_protocol::limits::{MAX_BATCH_ITEMS, TARGET_BATCH_BYTES};
+use veract_protocol::wire::{Envelope, Packet};
+use veract_protocol::{CascadeId, Error, LaneId, NodeId, Registry, decode};
+use veract_transport::FrameSender;
+
+use super::Input;
+use super::submission::Submission;
+use super::verification::{Content, Unverified};
+use crate::request::{dial_node, encode_frame};
+
+/// Shortest time between two attempts to connect to one scheduler.
+const RECONNECT_INTERVAL: Duration = Duration::from_millis(25);
+/// Messages stay in the link's queue while the connection holds this much.
+const MAX_QUEUED_BYTES: usize = 8 << 20;
+/// The scheduler checks a packet's signatures before it assigns any of them, so packets stay small.
+const MAX_MESSAGES_PER_PACKET: usize = 256;
+
+type Submissions = HashMap<CascadeId, Box<Submission>>;
+
+pub(super) struct Link {
+    lane: LaneId,
+    /// `None` while connecting.
+    pub sender: Option<FrameSender>,
+    /// Messages to submit, oldest first.
+    pub queue: VecDeque<CascadeId>,
+    pub new_watches: Vec<CascadeId>,
+    pub finished_watches: Vec<CascadeId>,
+    task: AbortHandle,
+}
+
+impl Link {
+    /// Starts connecting. `inputs` gets `Connected` and pushed packets, and at last `Disconnected`.
+    pub fn open(
+        registry: Arc<Registry>,
+        lane: LaneId,
+        scheduler: NodeId,
+        inputs: mpsc::Sender<Input>,
+        budget: Arc<Semaphore>,
+    ) -> Self {
+        let task = tokio::spawn(async move {
+            let reconnect_delay = tokio::time::sleep(RECONNECT_INTERVAL);
+            let Err(error) = read_packets(&registry, scheduler, &inputs, &budget).await;
+            reconnect_delay.await;
+            // This fails only if the dispatcher has ended.
+            let _ = inputs.send(Input::Disconnected(scheduler, error)).await;
+        });
+        let (queue, new_watches, finished_watches) = Default::default();
+        Self { lane, sender: None, queue, new_watches, finished_watches, task: task.abort_handle() }
+    }
+
+    pub fn has_backlog(&self) -> bool {
+        self.sender.is_some() && !self.queue.is_empty()
+    }
+
+    pub fn has_finished_watches(&self) -> bool {
+        !self.finished_watches.is_empty()
+    }
+
+    /// Sends the new watches, and as many queued messages as the connection accepts.
+    pub fn flush(&mut self, submissions: &mut Submissions) {
+        let Some(sender) = self.sender.clone() else { return };
+        for cascades in std::mem::take(&mut self.new_watches).chunks(MAX_BATCH_ITEMS) {
+            self.enqueue_packet(Packet::Watch(cascades.to_vec()));
+        }
+        while sender.get_queued_bytes() < MAX_QUEUED_BYTES
+            && let Some(packet) = self.build_submit_packet(submissions)
+        {
+            self.enqueue_packet(packet);
+        }
+        sender.flush();
+    }
+
+    /// Ends the finished watches, except those of messages that were submitted again.
+    pub fn end_watches(&mut self, submissions: &Submissions) {
+        let mut finished = std::mem::take(&mut self.finished_watches);
+        finished.retain(|cascade| {
+            submissions.get(cascade).is_none_or(|submission| submission.tracker.is_none())
+        });
+        finished
+            .chunks(MAX_BATCH_ITEMS)
+            .for_each(|cascades| self.enqueue_packet(Packet::Unwatch(cascades.to_vec())));
+    }
+
+    /// Takes the next run of unassigned messages that agree on `watch`.
+    fn build_submit_packet(&mut self, submissions: &mut Submissions) -> Option<Packet> {
+        let (mut messages, mut byte_count, mut watch) = (Vec::new(), 0, None);
+        while messages.len() < MAX_MESSAGES_PER_PACKET
+            && byte_count < TARGET_BATCH_BYTES
+            && let Some(cascade) = self.queue.front()
+        {
+            if let Some(submission) =
+                submissions.get_mut(cascade).filter(|submission| submission.assigned.is_none())
+            {
+                let is_watched = submission.tracker.is_some();
+                if *watch.get_or_insert(is_watched) != is_watched {
+                    break;
+                }
+                submission.is_queued = false;
+                byte_count += submission.message.body.payload.len();
+                messages.push(submission.message.clone());
+            }
+            self.queue.pop_front();
+        }
+        Some(Packet::Submit { messages, watch: watch? })
+    }
+
+    fn enqueue_packet(&self, packet: Packet) {
+        if let Some(sender) = &self.sender {
+            // A failure closes the connection, which the reading task reports.
+            let _ = sender.enqueue(encode_frame(self.lane, packet));
+        }
+    }
+}
+
+impl Drop for Link {
+    fn drop(&mut self) {
+        self.task.abort();
+    }
+}
+
+async fn read_packets(
+    registry: &Registry,
+    scheduler: NodeId,
+    inputs: &mpsc::Sender<Input>,
+    budget: &Arc<Semaphore>,
+) -> Result<Infallible, Error> {
+    let (sender, mut receiver) = dial_node(registry, scheduler).await?;
+    let mut input = Some(Input::Connected(scheduler, sender));
+    loop {
+        if let Some(input) = input {
+            inputs.send(input).await.map_err(|error| Error::Unavailable(error.to_string()))?;
+        }
+        let frame =
+            receiver.receive().await.map_err(|error| Error::Unavailable(error.to_string()))?;
+        let reserve_memory = |content| {
+            let reservation = budget.clone().try_acquire_many_owned(frame.len() as u32).ok()?;
+            Some(Input::Pushed(Unverified { content, reservation }))
+        };
+        input = match decode::<Envelope>(&frame)?.packet {
+            Packet::Assigned(assignment) => reserve_memory(Content::Assignment(assignment)),
+            Packet::Results(results) => reserve_memory(Content::Results(results)),
+            Packet::Rejected(rejections) if frame.len() <= TARGET_BATCH_BYTES => {
+                Some(Input::Rejected(rejections))
+            }
+            _ => None,
+        };
+    }
+}

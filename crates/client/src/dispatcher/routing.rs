@@ -1,0 +1,144 @@
+//! Which scheduler holds each shard, and what is sent again when that changes.
+
+use std::time::{Duration, Instant};
+
+use veract_protocol::wire::LaneStatus;
+use veract_protocol::{CascadeId, Error, NodeId, ShardId};
+use veract_transport::FrameSender;
+
+use super::link::Link;
+use super::{Dispatcher, Input};
+use crate::Result;
+
+/// Time between status polls while messages are in flight and none is overdue.
+pub(super) const SLOW_POLL_INTERVAL: Duration = Duration::from_millis(500);
+/// The age at which a message is overdue, and the time between status polls while one is.
+pub(super) const FAST_POLL_INTERVAL: Duration = Duration::from_millis(20);
+
+impl Dispatcher {
+    /// Asks the lane leader for the holders, unless the last poll started within `interval`.
+    pub(super) fn poll_status(&mut self, interval: Duration, now: Instant) {
+        if self.is_polling || self.polled_at.is_some_and(|polled_at| now - polled_at < interval) {
+            return;
+        }
+        (self.is_polling, self.polled_at) = (true, Some(now));
+        let (requester, lane) = (self.requester.clone(), self.lane);
+        self.requests
+            .spawn(async move { Some(Input::Status(requester.get_lane_status(lane).await)) });
+    }
+
+    pub(super) fn handle_status(&mut self, status: Result<LaneStatus>, now: Instant) {
+        self.is_polling = false;
+        self.routing_error = status
+            .as_ref()
+            .err()
+            .map(|error| format!("lane {} has no reachable leader: {error}", self.lane));
+        let Ok(status) = status else { return };
+        let mut changed = Vec::new();
+        let shards = self.registry.parameters().get_shards(self.lane);
+        for ((shard, known), reported) in shards.zip(&mut self.holders).zip(status.holders) {
+            if reported.is_some() && std::mem::replace(known, reported) != reported {
+                changed.push(shard);
+            }
+        }
+        self.resend_shards(&changed, now);
+    }
+
+    pub(super) fn handle_connected(
+        &mut self,
+        scheduler: NodeId,
+        sender: FrameSender,
+        now: Instant,
+    ) {
+        let Some(link) = self.links.get_mut(&scheduler) else { return };
+        link.sender = Some(sender);
+        let shards = self.registry.parameters().get_shards(self.lane);
+        let held: Vec<_> =
+            shards.filter(|shard| self.get_holder(*shard) == Some(scheduler)).collect();
+        self.resend_shards(&held, now);
+    }
+
+    pub(super) fn handle_disconnected(&mut self, scheduler: NodeId, error: &Error) {
+        tracing::debug!(%scheduler, %error, "scheduler connection ended");
+        self.links.remove(&scheduler);
+        let mut shards = self.submissions.keys().map(CascadeId::shard);
+        if let Some(shard) = shards.find(|shard| self.get_holder(*shard) == Some(scheduler)) {
+            self.routing_error = Some(format!("scheduler {scheduler} is {error}"));
+            self.connect_holder(shard);
+        }
+    }
+
+    /// Queues a message for its scheduler. Without a connection, it is sent when one opens.
+    pub(super) fn queue_message(&mut self, cascade: CascadeId) {
+        if self.submissions.get(&cascade).is_some_and(|submission| !submission.is_queued)
+            && let Some(link) = self.connect_holder(cascade.shard())
+        {
+            link.queue.push_back(cascade);
+            self.submissions.entry(cascade).and_modify(|submission| submission.is_queued = true);
+        }
+    }
+
+    pub(super) fn start_watch(&mut self, cascade: CascadeId) {
+        if let Some(link) = self.connect_holder(cascade.shard()) {
+            link.new_watches.push(cascade);
+        }
+    }
+
+    pub(super) fn end_watch(&mut self, cascade: CascadeId) {
+        if let Some(link) =
+            self.get_holder(cascade.shard()).and_then(|holder| self.links.get_mut(&holder))
+        {
+            link.finished_watches.push(cascade);
+        }
+    }
+
+    pub(super) fn flush_links(&mut self) {
+        self.links.values_mut().for_each(|link| link.flush(&mut self.submissions));
+    }
+
+    fn get_holder(&self, shard: ShardId) -> Option<NodeId> {
+        self.holders[self.registry.parameters().get_shard_index(shard)]
+            .map(|holder| holder.scheduler)
+    }
+
+    /// Returns the open link to the holder of `shard`, and starts connecting if there is none.
+    fn connect_holder(&mut self, shard: ShardId) -> Option<&mut Link> {
+        let scheduler = self.get_holder(shard)?;
+        let link = self.links.entry(scheduler).or_insert_with(|| {
+            Link::open(
+                self.registry.clone(),
+                self.lane,
+                scheduler,
+                self.inputs.clone(),
+                self.push_budget.clone(),
+            )
+        });
+        link.sender.is_some().then_some(link)
+    }
+
+    /// Submits and watches the messages of `shards` again, oldest first, under a new grant or connection.
+    fn resend_shards(&mut self, shards: &[ShardId], now: Instant) {
+        if shards.is_empty() {
+            return;
+        }
+        let is_affected = |cascade: &CascadeId| shards.contains(&cascade.shard());
+        self.links.values_mut().for_each(|link| link.queue.retain(|cascade| !is_affected(cascade)));
+        let (mut unassigned, mut watched) = (Vec::new(), Vec::new());
+        for (cascade, submission) in
+            self.submissions.iter_mut().filter(|(cascade, _)| is_affected(cascade))
+        {
+            (submission.is_queued, submission.retry_at) = (false, None);
+            if submission.assigned.is_some() {
+                submission.record_loss(now);
+                self.puller.locate_pending(*cascade, submission);
+                watched.push(*cascade);
+            } else {
+                submission.record_progress(now);
+                unassigned.push((submission.submitted_at, *cascade));
+            }
+        }
+        unassigned.sort_unstable();
+        unassigned.into_iter().for_each(|(_, cascade)| self.queue_message(cascade));
+        watched.into_iter().for_each(|cascade| self.start_watch(cascade));
+    }
+}

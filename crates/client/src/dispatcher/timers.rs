@@ -1,0 +1,93 @@
+//! The periodic scan for timeouts, retries, escalations and overdue results.
+
+use std::time::{Duration, Instant};
+
+use veract_protocol::CascadeId;
+use veract_protocol::limits::TARGET_BATCH_BYTES;
+
+use super::Dispatcher;
+use super::events::MAX_RESOLUTIONS;
+use super::routing::FAST_POLL_INTERVAL;
+use super::submission::{ESCALATION_DELAY, ResolutionState};
+
+const MIN_SCAN_INTERVAL: Duration = Duration::from_millis(5);
+/// Lengthens the interval with the backlog, so that scans take a constant share of the time.
+const SCAN_INTERVAL_PER_SUBMISSION: Duration = Duration::from_micros(2);
+/// One ignored message suffices to replace a scheduler, so a lane escalates few, and seldom.
+const MAX_ESCALATED_MESSAGES: usize = 16;
+const ESCALATION_INTERVAL: Duration = Duration::from_millis(100);
+/// The submission table keeps at least this capacity after a burst.
+const RETAINED_CAPACITY: usize = 1_024;
+
+impl Dispatcher {
+    pub(super) fn scan_submissions(&mut self, now: Instant) {
+        let [mut completed, mut retried, mut unresolved] = [const { Vec::new() }; 3];
+        let (mut ignored, mut has_overdue) = (Vec::new(), false);
+        for (cascade, submission) in &mut self.submissions {
+            let item = (submission.submitted_at, *cascade);
+            submission.expire_subscribers(now, self.routing_error.as_deref());
+            if submission.is_complete() {
+                completed.push(item);
+                continue;
+            }
+            has_overdue |= now - submission.submitted_at >= FAST_POLL_INTERVAL;
+            // A refused message is looked up only once its escalation may have stored it.
+            if now >= submission.pull_at
+                && (submission.retry_at.is_none()
+                    || now - submission.submitted_at >= ESCALATION_DELAY)
+            {
+                submission.schedule_pull(now);
+                self.puller.locate_pending(*cascade, submission);
+            }
+            if submission.assigned.is_none() {
+                retried
+                    .extend(submission.retry_at.take_if(|retry_at| now >= *retry_at).map(|_| item));
+                unresolved.extend((submission.resolution == ResolutionState::Due).then_some(item));
+                let is_ignored = now >= submission.escalate_at.max(self.next_escalation_at);
+                ignored.extend(is_ignored.then_some((submission.escalate_at, *cascade)));
+            }
+        }
+        completed.into_iter().for_each(|(_, cascade)| self.complete_submission(cascade));
+        sort_by_time(retried).for_each(|cascade| self.queue_message(cascade));
+        sort_by_time(unresolved)
+            .take(MAX_RESOLUTIONS)
+            .for_each(|cascade| self.start_resolution(cascade));
+        self.escalate_messages(sort_by_time(ignored), now);
+        if has_overdue {
+            self.poll_status(FAST_POLL_INTERVAL, now);
+        }
+        self.links.values_mut().for_each(|link| link.end_watches(&self.submissions));
+        self.submissions.shrink_to(RETAINED_CAPACITY.max(4 * self.submissions.len()));
+        self.next_scan_at = now
+            + MIN_SCAN_INTERVAL.max(SCAN_INTERVAL_PER_SUBMISSION * self.submissions.len() as u32);
+    }
+
+    /// Sends the first of `cascades` to the lane leader, and again to their scheduler.
+    fn escalate_messages(&mut self, cascades: impl Iterator<Item = CascadeId>, now: Instant) {
+        let (mut messages, mut byte_count) = (Vec::new(), 0);
+        for cascade in cascades.take(MAX_ESCALATED_MESSAGES) {
+            let Some(submission) =
+                self.submissions.get_mut(&cascade).filter(|_| byte_count < TARGET_BATCH_BYTES)
+            else {
+                break;
+            };
+            submission.escalate_at = now + ESCALATION_DELAY;
+            byte_count += submission.message.body.payload.len();
+            messages.push(submission.message.clone());
+            self.queue_message(cascade);
+        }
+        if !messages.is_empty() {
+            self.next_escalation_at = now + ESCALATION_INTERVAL;
+            let (requester, lane) = (self.requester.clone(), self.lane);
+            self.requests.spawn(async move {
+                requester.escalate_messages(lane, messages).await;
+                None
+            });
+        }
+    }
+}
+
+fn sort_by_time(mut items: Vec<(Instant, CascadeId)>) -> impl Iterator<Item = CascadeId> {
+    items.sort_unstable();
+    items.into_iter().map(|(_, cascade)| cascade)
+}

@@ -1,0 +1,51 @@
+//! Client errors, shaped by what the caller can conclude.
+
+use std::time::Duration;
+
+use veract_protocol::{Error, MessageId, Slot};
+
+pub type Result<T, E = ClientError> = std::result::Result<T, E>;
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ClientError {
+    /// The input is invalid. This never rests on the word of one scheduler or compute unit.
+    #[error(transparent)]
+    Rejected(Error),
+    /// Every node that answered sent data that fails verification.
+    #[error("verification failed: {0}")]
+    InvalidAnswer(Error),
+    /// The nodes asked do not have the item. It may exist nevertheless.
+    #[error("not found on the storage nodes asked, which does not prove absence: {0}")]
+    NotFound(String),
+    #[error("no verified answer within {timeout:?}: {cause}")]
+    Timeout { timeout: Duration, cause: String },
+    /// The message may have a slot. Submitting the same bytes again is safe; signing again is not.
+    #[error("outcome of message {message_id} is unknown: {cause}")]
+    OutcomeUnknown { message_id: MessageId, cause: String },
+    /// The message has a slot, and its cascade continues without the client.
+    #[error("message {message_id} has slot {slot}, but its settlement is not verified: {cause}")]
+    Unsettled { message_id: MessageId, slot: Slot, cause: String },
+}
+
+/// What the caller should conclude from a [`ClientError`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ErrorKind {
+    CheckFailed,
+    /// A retry fails in the same way.
+    InvalidInput,
+    /// The outcome is unknown, and a retry may succeed.
+    Unavailable,
+}
+
+impl ClientError {
+    pub fn kind(&self) -> ErrorKind {
+        match self {
+            Self::Rejected(_) => ErrorKind::InvalidInput,
+            Self::InvalidAnswer(_) => ErrorKind::CheckFailed,
+            Self::NotFound(_)
+            | Self::Timeout { .. }
+            | Self::OutcomeUnknown { .. }
+            | Self::Unsettled { .. } => ErrorKind::Unavailable,
+        }
+    }
+}

@@ -1,0 +1,37 @@
+//! The verifying client. It trusts the genesis file and checks every proof and signature against it.
+//!
+//! - [`Client`] submits messages, one at a time or through [`Client::open_stream`].
+//! - [`Requester`], to which a client dereferences, reads logs, states and cascades, and writes to
+//!   the control lane.
+//!
+//! ```no_run
+//! # use veract_protocol::{Genesis, SecretKey};
+//! # async fn run(genesis: Genesis, module: Vec<u8>) -> veract_client::Result<()> {
+//! let client = veract_client::Client::connect(genesis).await?;
+//! let key = SecretKey::generate();
+//! let module = client.upload_module(module).await?;
+//! let process = client.spawn(&key, module, None, "").await?;
+//! let (assigned, cascade) = client.settle(client.sign_message(&key, process, "hello")).await?;
+//! println!("slot {} caused {} messages", assigned.slot(), cascade.messages().len());
+//! let answer = client.query(process, None, "count").await?;
+//! println!("{:?}", answer.value.output);
+//! # Ok(())
+//! # }
+//! ```
+
+mod attestation;
+mod cascade;
+mod client;
+mod dispatcher;
+mod error;
+mod request;
+mod stream;
+
+pub use attestation::AttestedResult;
+pub use cascade::{Cascade, CascadeMessage, MAX_CASCADE_MESSAGES};
+pub use client::{Client, get_wall_time};
+pub use error::{ClientError, ErrorKind, Result};
+pub use request::{Answer, DEFAULT_TIMEOUT, DryRun, LogEntries, LogReader, Requester};
+pub use stream::{
+    AssignedMessage, Completion, Event, EventKind, EventReceiver, StreamOptions, Submitter,
+};

@@ -1,0 +1,289 @@
+//! State roots, queries and dry runs: threshold matching answers at a pinned slot.
+
+use bytes::Bytes;
+use veract_protocol::limits::{MAX_PAYLOAD_BYTES, check_limit};
+use veract_protocol::wire::{Request, Response};
+use veract_protocol::{
+    Body, DryRunAnswer, Error, Hash, NodeId, Outcome, ProcessId, PublicKey, Registry, Signed, Slot,
+    StateAnswer, StateValue, Statement, ensure, hash_object,
+};
+
+use super::failover::Failover;
+use super::{Conflict, Requester, expect_response};
+use crate::attestation::find_quorum;
+use crate::{ClientError, Result};
+
+/// A value that the threshold of one committee signed for the log up to `slot`.
+#[derive(Clone, Debug)]
+pub struct Answer<T, S = StateAnswer> {
+    pub slot: Slot,
+    pub log_hash: Hash,
+    pub value: T,
+    /// The matching statements, from which another client can verify `value`.
+    pub statements: Vec<Signed<S>>,
+}
+
+/// What a message would do.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct DryRun {
+    pub outcome: Outcome,
+    pub outbox: Vec<(ProcessId, Body)>,
+}
+
+/// A statement with which a compute unit answers a read.
+trait ReadStatement: Statement + Sized {
+    fn from_response(response: Response) -> Result<Signed<Self>, Error>;
+
+    /// Returns the process, slot and log hash that the statement is about.
+    fn get_position(&self) -> (ProcessId, Slot, Hash);
+
+    /// Returns the conflict between two different answers to one request, if a replay can decide it.
+    fn build_conflict(
+        first: &Signed<Self>,
+        second: &Signed<Self>,
+        request: &Request,
+    ) -> Option<Conflict>;
+}
+
+impl ReadStatement for StateAnswer {
+    fn from_response(response: Response) -> Result<Signed<Self>, Error> {
+        expect_response!(response, State)
+    }
+
+    fn get_position(&self) -> (ProcessId, Slot, Hash) {
+        (self.process, self.slot, self.log_hash)
+    }
+
+    fn build_conflict(
+        first: &Signed<Self>,
+        second: &Signed<Self>,
+        request: &Request,
+    ) -> Option<Conflict> {
+        let Request::ReadState { query, .. } = request else { return None };
+        Some(Conflict::States {
+            answers: Box::new([first.clone(), second.clone()]),
+            query: query.clone(),
+        })
+    }
+}
+
+impl ReadStatement for DryRunAnswer {
+    fn from_response(response: Response) -> Result<Signed<Self>, Error> {
+        expect_response!(response, DryRun)
+    }
+
+    fn get_position(&self) -> (ProcessId, Slot, Hash) {
+        (self.process, self.slot, self.log_hash)
+    }
+
+    fn build_conflict(_: &Signed<Self>, _: &Signed<Self>, _: &Request) -> Option<Conflict> {
+        None
+    }
+}
+
+/// One member's verified statement and the value that it states.
+type Reply<T, S> = (Signed<S>, T);
+
+impl Requester {
+    /// Returns the state root of `process` after `slot`, by default its last certified slot.
+    pub async fn read_state(&self, process: ProcessId, slot: Option<Slot>) -> Result<Answer<Hash>> {
+        let slot = self.pin_slot(process, slot).await?;
+        let get_root = |answer: &StateAnswer| match answer.value {
+            StateValue::Root(root) => Some(root),
+            StateValue::Query { .. } => None,
+        };
+        self.request_committee(
+            process,
+            slot,
+            Request::ReadState { process, slot, query: None },
+            get_root,
+        )
+        .await
+    }
+
+    /// Runs the guest's query handler on the state after `slot`, by default the last certified slot.
+    pub async fn query(
+        &self,
+        process: ProcessId,
+        slot: Option<Slot>,
+        payload: impl Into<Bytes>,
+    ) -> Result<Answer<Outcome>> {
+        let (payload, payload_hash) = check_payload(payload.into())?;
+        let slot = self.pin_slot(process, slot).await?;
+        let get_outcome = |answer: &StateAnswer| match &answer.value {
+            StateValue::Query { query, outcome } if *query == payload_hash => Some(outcome.clone()),
+            _ => None,
+        };
+        self.request_committee(
+            process,
+            slot,
+            Request::ReadState { process, slot, query: Some(payload) },
+            get_outcome,
+        )
+        .await
+    }
+
+    /// Returns what a message from `sender` would do directly after `slot`. It leaves no trace.
+    pub async fn dry_run(
+        &self,
+        process: ProcessId,
+        slot: Option<Slot>,
+        sender: PublicKey,
+        payload: impl Into<Bytes>,
+    ) -> Result<Answer<DryRun, DryRunAnswer>> {
+        let (payload, payload_hash) = check_payload(payload.into())?;
+        let slot = self.pin_slot(process, slot).await?;
+        let get_effects = |answer: &DryRunAnswer| {
+            let is_expected = answer.sender == sender && answer.payload == payload_hash;
+            is_expected
+                .then(|| DryRun { outcome: answer.outcome.clone(), outbox: answer.outbox.clone() })
+        };
+        self.request_committee(
+            process,
+            slot,
+            Request::DryRun { process, slot, sender, payload },
+            get_effects,
+        )
+        .await
+    }
+
+    /// Returns `slot`, by default the last certified one, and refuses a slot beyond the head.
+    pub async fn pin_slot(&self, process: ProcessId, slot: Option<Slot>) -> Result<Slot> {
+        let last_slot = self.get_head(process).await?.slot;
+        match slot.unwrap_or(last_slot) {
+            slot if slot > last_slot => {
+                Err(ClientError::Rejected(Error::SlotBeyondHead { slot, last_slot }))
+            }
+            slot => Ok(slot),
+        }
+    }
+
+    /// Asks threshold members, and further ones when a member is slow, fails or disagrees.
+    /// `get_value` returns `None` for a statement that answers another request.
+    async fn request_committee<T: PartialEq, S: ReadStatement>(
+        &self,
+        process: ProcessId,
+        slot: Slot,
+        request: Request,
+        get_value: impl Fn(&S) -> Option<T>,
+    ) -> Result<Answer<T, S>> {
+        let (initial, shard) = (self.get_recent_registry().await, process.shard());
+        // A process's reads prefer the same members, so that only those replay it.
+        let list_members = || {
+            self.refresh_old_registry();
+            self.shared
+                .slow_nodes
+                .order_nodes(self.registry().get_committee(shard), process.0[2].into())
+        };
+        let mut failover = Failover::new(
+            self,
+            initial.get_lane(shard),
+            request.clone(),
+            initial.threshold(),
+            list_members,
+        );
+        let (mut replies, mut refusals) =
+            (Vec::<Reply<T, S>>::new(), Vec::<(NodeId, Error)>::new());
+        loop {
+            let (member, response) = failover.receive_response().await?;
+            let registry = self.registry();
+            let error = match response.map(|response| {
+                verify_reply(&registry, member, (process, slot), response, &get_value)
+            }) {
+                Ok(Ok(reply)) => {
+                    failover.exclude_node(member);
+                    let conflicting = replies.iter().find(|earlier| !is_match(earlier, &reply));
+                    let has_conflict = conflicting.is_some();
+                    if let Some(conflict) = conflicting
+                        .and_then(|earlier| S::build_conflict(&earlier.0, &reply.0, &request))
+                    {
+                        self.report_conflict(conflict);
+                    }
+                    let has_signed = |unit| {
+                        unit == member
+                            || replies
+                                .iter()
+                                .any(|other| other.0.signer == unit && is_match(other, &reply))
+                    };
+                    if let Some(signers) =
+                        find_quorum(&registry, shard, initial.version(), has_signed)
+                    {
+                        return Ok(build_answer(replies, reply, &signers));
+                    }
+                    replies.push(reply);
+                    if !has_conflict {
+                        continue;
+                    }
+                    Error::InvalidProof("committee members signed different answers".to_owned())
+                }
+                Err(error) if is_refusal(&error) => {
+                    refusals.retain(|(unit, _)| *unit != member);
+                    refusals.push((member, error.clone()));
+                    if find_quorum(&registry, shard, initial.version(), |unit| {
+                        refusals.contains(&(unit, error.clone()))
+                    })
+                    .is_some()
+                    {
+                        return Err(ClientError::Rejected(error));
+                    }
+                    error
+                }
+                Ok(Err(error)) | Err(error) => error,
+            };
+            failover.record_failure(member, error);
+        }
+    }
+}
+
+fn check_payload(payload: Bytes) -> Result<(Bytes, Hash)> {
+    check_limit("payload size in bytes", payload.len(), MAX_PAYLOAD_BYTES)
+        .map_err(ClientError::Rejected)?;
+    let hash = hash_object(&payload);
+    Ok((payload, hash))
+}
+
+/// Whether `error` blames the request. The slot is certified, so a unit that lacks it only lags.
+fn is_refusal(error: &Error) -> bool {
+    matches!(error, Error::Malformed(_) | Error::LimitExceeded { .. })
+}
+
+fn verify_reply<T, S: ReadStatement>(
+    registry: &Registry,
+    member: NodeId,
+    expected: (ProcessId, Slot),
+    response: Response,
+    get_value: impl Fn(&S) -> Option<T>,
+) -> Result<Reply<T, S>, Error> {
+    let signed = S::from_response(response)?;
+    ensure!(
+        signed.signer == member,
+        InvalidProof,
+        "answer is signed by node {}, expected {member}",
+        signed.signer
+    );
+    let (process, slot, _) = signed.statement.get_position();
+    let value = get_value(&signed.statement).filter(|_| (process, slot) == expected);
+    let value =
+        value.ok_or_else(|| Error::InvalidProof("answer is for another request".to_owned()))?;
+    signed.verify(registry)?;
+    Ok((signed, value))
+}
+
+fn is_match<T: PartialEq, S: ReadStatement>(left: &Reply<T, S>, right: &Reply<T, S>) -> bool {
+    left.0.statement.get_position() == right.0.statement.get_position() && left.1 == right.1
+}
+
+fn build_answer<T, S: ReadStatement>(
+    earlier: Vec<Reply<T, S>>,
+    (last, value): Reply<T, S>,
+    signers: &[NodeId],
+) -> Answer<T, S> {
+    let (_, slot, log_hash) = last.statement.get_position();
+    let statements = earlier.into_iter().map(|(signed, _)| signed).chain([last]);
+    Answer {
+        slot,
+        log_hash,
+        value,
+        statements: statements.filter(|signed| signers.contains(&signed.signer)).collect(),
+    }
+}

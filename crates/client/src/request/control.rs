@@ -1,0 +1,220 @@
+//! The control lane: the registry, modules, fraud proofs and checkpoint objects.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use parking_lot::{Mutex, RwLock};
+use veract_protocol::limits::{MAX_BATCH_ITEMS, MAX_BLOB_BYTES, MAX_MODULE_BYTES, check_limit};
+use veract_protocol::wire::{Request, Response};
+use veract_protocol::{
+    AdministratorCommand, Error, Hash, LaneId, ProcessId, Registry, RegistryUpdate,
+    RegistryVersion, ensure, hash_object,
+};
+
+use super::{Requester, expect_response};
+use crate::{ClientError, Result};
+
+/// A call that depends on the current committees refreshes an older registry in the background.
+const BACKGROUND_REFRESH_AGE: Duration = Duration::from_secs(1);
+/// Such a call waits for the refresh of an older registry.
+const MAX_REGISTRY_AGE: Duration = Duration::from_secs(10);
+const REFRESH_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// The latest verified registry.
+pub(super) struct RegistryCache {
+    current: RwLock<Arc<Registry>>,
+    /// The end of the last attempt to refresh.
+    refreshed_at: Mutex<Option<Instant>>,
+    is_refreshing: AtomicBool,
+}
+
+impl RegistryCache {
+    pub fn new(registry: Arc<Registry>) -> Self {
+        Self {
+            current: RwLock::new(registry),
+            refreshed_at: Mutex::new(None),
+            is_refreshing: AtomicBool::new(false),
+        }
+    }
+
+    fn get_age(&self) -> Duration {
+        self.refreshed_at.lock().map_or(Duration::MAX, |time| time.elapsed())
+    }
+}
+
+impl Requester {
+    /// The latest registry that this client has verified.
+    pub fn registry(&self) -> Arc<Registry> {
+        self.shared.registry.current.read().clone()
+    }
+
+    /// Adopts `registry`, which the caller has verified, if it is a later version for this network.
+    pub fn adopt_registry(&self, registry: Arc<Registry>) {
+        let mut current = self.shared.registry.current.write();
+        if registry.network_id() == current.network_id() && registry.version() > current.version() {
+            *current = registry;
+        }
+    }
+
+    /// Loads and verifies every later registry version.
+    pub async fn refresh_registry(&self) -> Result<Arc<Registry>> {
+        while self.get_registry_update(self.registry().version()).await?.is_some() {}
+        *self.shared.registry.refreshed_at.lock() = Some(Instant::now());
+        Ok(self.registry())
+    }
+
+    /// Returns a registry that is at most a few seconds old, unless storage is unreachable.
+    pub async fn get_recent_registry(&self) -> Arc<Registry> {
+        if self.shared.registry.get_age() > MAX_REGISTRY_AGE {
+            self.try_refresh_registry().await;
+        }
+        self.refresh_old_registry();
+        self.registry()
+    }
+
+    /// Returns records that follow `after_version`, which this client's registry must have reached.
+    /// The records that are new to this client are verified and applied.
+    pub async fn get_registry_update(
+        &self,
+        after_version: RegistryVersion,
+    ) -> Result<Option<RegistryUpdate>> {
+        let verify = |registry: &Registry, response| {
+            let Some(update) = expect_response!(response, Registry)? else { return Ok(None) };
+            ensure!(
+                update.base_version <= after_version
+                    && update.records.len() as u64 > after_version - update.base_version,
+                Malformed,
+                "registry update does not follow version {after_version}"
+            );
+            self.adopt_registry(Arc::new(registry.apply_update(&update)?));
+            Ok(Some(update))
+        };
+        self.request_leader_first(LaneId::CONTROL, Request::GetRegistry { after_version }, verify)
+            .await
+    }
+
+    /// Stores `module`, unless the registry has it, and returns its hash.
+    pub async fn upload_module(&self, module: impl Into<Bytes>) -> Result<Hash> {
+        let module = module.into();
+        check_limit("module size in bytes", module.len(), MAX_MODULE_BYTES)
+            .map_err(ClientError::Rejected)?;
+        let hash = hash_object(&module);
+        if !self.registry().has_module(hash) {
+            self.change_registry(Request::UploadModule(module)).await?;
+        }
+        Ok(hash)
+    }
+
+    /// Publishes a fraud proof file, and returns the registry version that convicts its culprits.
+    pub async fn submit_fraud_proof(&self, file: impl Into<Bytes>) -> Result<RegistryVersion> {
+        let file = file.into();
+        check_limit("fraud proof size in bytes", file.len(), MAX_BLOB_BYTES)
+            .map_err(ClientError::Rejected)?;
+        self.change_registry(Request::SubmitFraudProof(file)).await
+    }
+
+    /// Applies `command`, and returns the registry version that includes it.
+    pub async fn change_membership(
+        &self,
+        command: AdministratorCommand,
+    ) -> Result<RegistryVersion> {
+        self.change_registry(Request::ChangeMembership(command)).await
+    }
+
+    /// Returns the module or published fraud proof whose object hash is `hash`.
+    pub async fn get_blob(&self, hash: Hash) -> Result<Bytes> {
+        let verify = |_: &Registry, response| check_object(hash, expect_response!(response, Blob)?);
+        self.request_leader_first(LaneId::CONTROL, Request::GetBlob(hash), verify).await
+    }
+
+    /// Returns the checkpoint objects of `process` with `hashes`, in the same order.
+    pub async fn get_objects(&self, process: ProcessId, hashes: &[Hash]) -> Result<Vec<Bytes>> {
+        let holders = self.registry().get_object_holders(process);
+        let list_holders =
+            || self.shared.slow_nodes.order_nodes(&holders, rand::random::<u16>().into());
+        let mut objects = Vec::with_capacity(hashes.len());
+        while let Some(missing) = hashes[objects.len()..].chunks(MAX_BATCH_ITEMS).next() {
+            let verify = |_: &Registry, response| check_object_prefix(missing, response);
+            let request = Request::GetObjects(missing.to_vec());
+            objects.extend(
+                self.request_storage(LaneId::CONTROL, request, list_holders, verify).await?.1,
+            );
+        }
+        Ok(objects)
+    }
+
+    /// Starts a background refresh unless the last one was recent.
+    pub(crate) fn refresh_old_registry(&self) {
+        if self.shared.registry.get_age() > BACKGROUND_REFRESH_AGE {
+            self.start_registry_refresh();
+        }
+    }
+
+    pub(super) fn observe_registry_version(&self, version: RegistryVersion) {
+        if version > self.registry().version() {
+            self.start_registry_refresh();
+        }
+    }
+
+    /// Refreshes the registry in the background, unless a refresh is running.
+    pub(crate) fn start_registry_refresh(&self) {
+        if !self.shared.registry.is_refreshing.swap(true, Ordering::AcqRel) {
+            let requester = self.clone();
+            tokio::spawn(async move {
+                requester.try_refresh_registry().await;
+                requester.shared.registry.is_refreshing.store(false, Ordering::Release);
+            });
+        }
+    }
+
+    /// The future is boxed because a refresh makes requests that can start a refresh.
+    fn try_refresh_registry(&self) -> BoxFuture<'_, ()> {
+        Box::pin(async {
+            if let Err(error) =
+                self.with_timeout(REFRESH_TIMEOUT.min(self.timeout)).refresh_registry().await
+            {
+                tracing::debug!(%error, "registry refresh failed");
+                // Later calls continue with the old registry, and retry in the background.
+                *self.shared.registry.refreshed_at.lock() = Some(Instant::now());
+            }
+        })
+    }
+
+    async fn change_registry(&self, request: Request) -> Result<RegistryVersion> {
+        let verify = |_: &Registry, response| expect_response!(response, Registered);
+        let version = self.request_leader_first(LaneId::CONTROL, request, verify).await?;
+        let wait_for_version = async {
+            while self.refresh_registry().await?.version() < version {
+                tokio::time::sleep(super::POLL_INTERVAL).await;
+            }
+            Ok(version)
+        };
+        tokio::time::timeout(self.timeout, wait_for_version).await.unwrap_or_else(|_| {
+            Err(ClientError::Timeout {
+                timeout: self.timeout,
+                cause: format!("no storage node proved registry version {version}"),
+            })
+        })
+    }
+}
+
+fn check_object(expected: Hash, object: Bytes) -> Result<Bytes, Error> {
+    let actual = hash_object(&object);
+    ensure!(actual == expected, InvalidProof, "object has hash {actual}, expected {expected}");
+    Ok(object)
+}
+
+/// Returns the objects of `response` up to the first that is absent, and fails if there are none.
+fn check_object_prefix(hashes: &[Hash], response: Response) -> Result<Vec<Bytes>, Error> {
+    let present = expect_response!(response, Objects)?.into_iter().map_while(|object| object);
+    let objects: Vec<_> = hashes
+        .iter()
+        .zip(present)
+        .map(|(hash, object)| check_object(*hash, object))
+        .collect::<Result<_, _>>()?;
+    ensure!(!objects.is_empty(), NotFound, "checkpoint object {}", hashes[0]);
+    Ok(objects)
+}

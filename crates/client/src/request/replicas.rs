@@ -1,0 +1,170 @@
+//! Leader discovery, and requests to the storage nodes of a lane.
+
+use std::time::Duration;
+
+use veract_protocol::wire::{LaneStatus, Packet, Request, Response};
+use veract_protocol::{ClientMessage, Error, LaneId, NodeId, ProcessId, Registry};
+
+use super::failover::Failover;
+use super::{Requester, expect_response};
+use crate::{ClientError, Result};
+
+/// Time that a read waits for a leader before it accepts a possibly stale replica.
+const LEADER_DISCOVERY_TIMEOUT: Duration = Duration::from_millis(1_500);
+/// Nodes that must lack an item, or send an invalid answer, before a request fails.
+const MAX_FAILED_NODES: usize = 3;
+
+/// Checks a response under a registry and extracts its content.
+pub(super) trait Verify<T>: Fn(&Registry, Response) -> Result<T, Error> {}
+
+impl<T, F: Fn(&Registry, Response) -> Result<T, Error>> Verify<T> for F {}
+
+impl Requester {
+    /// Returns the status of `lane` from the replica that leads it. A status is not signed.
+    pub async fn get_lane_status(&self, lane: LaneId) -> Result<LaneStatus> {
+        Ok(self.find_leader(lane).await?.1)
+    }
+
+    pub(crate) async fn find_leader(&self, lane: LaneId) -> Result<(NodeId, LaneStatus)> {
+        self.check_lane(lane)?;
+        let mut failover =
+            Failover::new(self, lane, Request::GetStatus, 1, || self.list_leader_first(lane));
+        loop {
+            let (node, response) = failover.receive_response().await?;
+            match response.and_then(|response| expect_response!(response, Status)) {
+                Ok(status) if status.leader == Some(node) => {
+                    self.shared.leaders.lock().insert(lane, node);
+                    self.observe_registry_version(status.registry_version);
+                    return Ok((node, status));
+                }
+                Ok(status) => {
+                    failover.record_failure(node, Error::NotLeader { leader: status.leader })
+                }
+                Err(error) => failover.record_failure(node, error),
+            }
+        }
+    }
+
+    /// Gives the leader of `lane` the `messages` that their scheduler has not assigned.
+    pub(crate) async fn escalate_messages(&self, lane: LaneId, messages: Vec<ClientMessage>) {
+        let Ok((leader, _)) = self.find_leader(lane).await else { return };
+        let (registry, packet) = (self.registry(), Packet::Submit { messages, watch: false });
+        let sent = tokio::time::timeout(
+            self.timeout,
+            self.shared.connections.send_packet(&registry, leader, lane, packet),
+        );
+        let outcome = sent.await;
+        tracing::debug!(%lane, %leader, ?outcome, "escalated messages");
+    }
+
+    /// Returns the lane of `process`, and refuses an id outside the shard space.
+    pub(super) fn get_process_lane(&self, process: ProcessId) -> Result<LaneId> {
+        let parameters = *self.registry().parameters();
+        if process.shard().0 >= parameters.shard_count {
+            return Err(ClientError::Rejected(Error::UnknownProcess(process)));
+        }
+        Ok(parameters.get_lane(process.shard()))
+    }
+
+    /// Asks the leader of `lane`, whose answers are the freshest, and other replicas if it fails.
+    pub(super) async fn request_leader_first<T>(
+        &self,
+        lane: LaneId,
+        request: Request,
+        verify: impl Verify<T>,
+    ) -> Result<T> {
+        self.check_lane(lane)?;
+        if self.get_cached_leader(lane).is_none() {
+            // Without a leader, any replica still serves what it has.
+            let _ = self
+                .with_timeout(LEADER_DISCOVERY_TIMEOUT.min(self.timeout))
+                .find_leader(lane)
+                .await;
+        }
+        let leader = self.get_cached_leader(lane);
+        let (responder, answer) =
+            self.request_storage(lane, request, || self.list_leader_first(lane), verify).await?;
+        if leader != Some(responder) && leader == self.get_cached_leader(lane) {
+            self.shared.leaders.lock().remove(&lane);
+        }
+        Ok(answer)
+    }
+
+    /// Asks a random replica, which spreads large reads, and the leader if the answer `is_empty`.
+    pub(super) async fn request_any_replica<T>(
+        &self,
+        lane: LaneId,
+        request: Request,
+        verify: impl Verify<T>,
+        is_empty: impl Fn(&T) -> bool,
+    ) -> Result<T> {
+        self.check_lane(lane)?;
+        let (responder, answer) = self
+            .request_storage(lane, request.clone(), || self.list_replicas(lane), &verify)
+            .await?;
+        if is_empty(&answer) && self.get_cached_leader(lane) != Some(responder) {
+            return self.request_leader_first(lane, request, verify).await;
+        }
+        Ok(answer)
+    }
+
+    /// Returns the first answer of `list_nodes` that passes `verify`, with its sender.
+    pub(super) async fn request_storage<T>(
+        &self,
+        lane: LaneId,
+        request: Request,
+        list_nodes: impl Fn() -> Vec<NodeId>,
+        verify: impl Verify<T>,
+    ) -> Result<(NodeId, T)> {
+        let mut failover = Failover::new(self, lane, request, 1, &list_nodes);
+        loop {
+            let (node, response) = failover.receive_response().await?;
+            let (verdict, error) = match response.map(|response| verify(&self.registry(), response))
+            {
+                Ok(Ok(answer)) => return Ok((node, answer)),
+                Ok(Err(error @ Error::StaleRegistry(_))) => {
+                    self.start_registry_refresh();
+                    (None, error)
+                }
+                Ok(Err(Error::NotFound(item))) | Err(Error::NotFound(item)) => {
+                    (Some(ClientError::NotFound(item.clone())), Error::NotFound(item))
+                }
+                Ok(Err(error)) => (Some(ClientError::InvalidAnswer(error.clone())), error),
+                Err(error) if error.is_retryable() => (None, error),
+                Err(error) => return Err(ClientError::Rejected(error)),
+            };
+            if let Some(verdict) = verdict
+                && failover.exclude_node(node)
+                    >= MAX_FAILED_NODES.min(self.registry().get_replicas(lane).len() / 2 + 1)
+            {
+                return Err(verdict);
+            }
+            failover.record_failure(node, error);
+        }
+    }
+
+    pub(super) fn list_replicas(&self, lane: LaneId) -> Vec<NodeId> {
+        self.shared
+            .slow_nodes
+            .order_nodes(self.registry().get_replicas(lane), rand::random::<u16>().into())
+    }
+
+    fn list_leader_first(&self, lane: LaneId) -> Vec<NodeId> {
+        let (mut replicas, leader) = (self.list_replicas(lane), self.get_cached_leader(lane));
+        replicas.sort_by_key(|replica| Some(*replica) != leader);
+        replicas
+    }
+
+    fn get_cached_leader(&self, lane: LaneId) -> Option<NodeId> {
+        self.shared.leaders.lock().get(&lane).copied()
+    }
+
+    fn check_lane(&self, lane: LaneId) -> Result<()> {
+        match self.registry().get_replicas(lane) {
+            [] => {
+                Err(ClientError::Rejected(Error::Malformed(format!("lane {lane} does not exist"))))
+            }
+            _ => Ok(()),
+        }
+    }
+}
