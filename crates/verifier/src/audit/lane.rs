@@ -1,0 +1,198 @@
+//! The checks on a lane's blocks: certificates, signatures and the admission rules.
+
+use std::{
+    collections::{BTreeSet, VecDeque},
+    ops::Range,
+    thread::Scope,
+};
+
+use veract_protocol::{
+    self as protocol, Block, Hash, HashedBlock, Height, LaneId, Record, Registry, SignatureBatch,
+    admission::{LaneState, check_proposal},
+    ensure,
+    merkle::hash_node,
+};
+
+use super::{Promise, Violation};
+use crate::{
+    Error, Result, Verifier,
+    parallel::{Pages, stream_pages},
+};
+
+/// The encoded size of the blocks in one round.
+const ROUND_BYTES: usize = 32 << 20;
+
+/// A block whose certificate and signatures are valid.
+pub(super) struct CheckedBlock {
+    pub block: HashedBlock,
+    /// The height and root of the certificate that proved this block.
+    certified_root: (Height, Hash),
+}
+
+fn read_checked_blocks(
+    verifier: &Verifier,
+    lane: LaneId,
+    heights: Range<Height>,
+) -> Result<Vec<CheckedBlock>> {
+    verifier.with_registry(|registry| {
+        let range = verifier
+            .source
+            .read_blocks(lane, heights.start, heights.end - 1)
+            .map_err(Error::Source)?;
+        let vote = range.proof.certificate.vote;
+        let blocks = range.verify(registry, lane, heights.start)?;
+        let mut batch = SignatureBatch::new(registry.network_id());
+        blocks.iter().try_for_each(|block| check_records(registry, block, &mut batch))?;
+        batch.verify()?;
+        Ok(blocks
+            .into_iter()
+            .map(|block| CheckedBlock { block, certified_root: (vote.height, vote.root) })
+            .collect())
+    })
+}
+
+fn check_records(
+    registry: &Registry,
+    block: &Block,
+    batch: &mut SignatureBatch,
+) -> protocol::Result<()> {
+    let (lane, height) = (block.metadata.lane, block.metadata.height);
+    for record in &block.records {
+        let is_control_record = matches!(record, Record::Registry(_) | Record::Blob(_));
+        ensure!(
+            is_control_record == (lane == LaneId::CONTROL),
+            Inadmissible,
+            "block {height} holds a record of another lane"
+        );
+        match record {
+            Record::Proposal(proposal) => check_proposal(registry, proposal, batch)?,
+            Record::Checkpoint(counted) => counted.verify(registry)?,
+            Record::Cursor(cursor) => cursor.verify(registry)?,
+            Record::Grant(_) | Record::Registry(_) | Record::Blob(_) => {}
+        }
+    }
+    Ok(())
+}
+
+struct LaneReader<'scope> {
+    lane: LaneId,
+    pages: Pages<'scope, CheckedBlock>,
+    buffer: VecDeque<CheckedBlock>,
+    /// The height of the first block after `buffer`.
+    next_height: Height,
+}
+
+/// Reads all lanes concurrently, and yields their blocks in order of block time.
+pub(super) struct BlockMerger<'scope>(Vec<LaneReader<'scope>>);
+
+impl<'scope> BlockMerger<'scope> {
+    pub fn start(
+        scope: &'scope Scope<'scope, '_>,
+        verifier: &'scope Verifier,
+        heights: &[(LaneId, Height)],
+    ) -> Self {
+        // Lanes are uneven, so each gets more than an equal share of the threads.
+        let thread_count =
+            (4 * verifier.thread_count).div_ceil(heights.len()).max(2).min(verifier.thread_count);
+        let start_reader = |&(lane, height): &(LaneId, Height)| {
+            let read_page = move |heights| read_checked_blocks(verifier, lane, heights);
+            let pages = stream_pages(scope, thread_count, 1..height.saturating_add(1), read_page);
+            LaneReader { lane, pages, buffer: VecDeque::new(), next_height: 1 }
+        };
+        Self(heights.iter().map(start_reader).collect())
+    }
+
+    /// Returns the next blocks of each lane. All lists are empty at the end.
+    pub fn read_round(&mut self) -> Result<Result<Vec<Vec<CheckedBlock>>, Violation>> {
+        let mut round: Vec<_> = self.0.iter().map(|_| Vec::new()).collect();
+        let mut round_bytes = 0;
+        while round_bytes < ROUND_BYTES {
+            for reader in self.0.iter_mut().filter(|reader| reader.buffer.is_empty()) {
+                reader.buffer = match reader.pages.next().transpose() {
+                    Err(Error::Invalid(error)) => {
+                        return Ok(Err(Violation::at_block(
+                            Promise::P1,
+                            reader.lane,
+                            reader.next_height,
+                            error,
+                        )));
+                    }
+                    page => page?.unwrap_or_default().into(),
+                };
+                reader.next_height += reader.buffer.len() as Height;
+            }
+            let heads = self.0.iter().enumerate();
+            let earliest = heads
+                .filter_map(|(index, reader)| {
+                    Some((reader.buffer.front()?.block.metadata.time, index))
+                })
+                .min();
+            let Some((_, index)) = earliest else { break };
+            round_bytes += self.0[index].buffer[0].block.bytes().len() + size_of::<CheckedBlock>();
+            round[index].extend(self.0[index].buffer.pop_front());
+        }
+        Ok(Ok(round))
+    }
+}
+
+/// The sequential checks on one lane.
+pub(super) struct LaneAudit {
+    state: LaneState,
+    /// The roots of the complete subtrees over the admitted blocks, largest first.
+    peaks: Vec<Hash>,
+    /// The certificates beyond the admitted blocks. Pages from two forks fail against one of them.
+    certified_roots: BTreeSet<(Height, Hash)>,
+}
+
+impl LaneAudit {
+    pub fn new(registry: &Registry, lane: LaneId) -> Self {
+        Self {
+            state: LaneState::new(registry, lane),
+            peaks: Vec::new(),
+            certified_roots: BTreeSet::new(),
+        }
+    }
+
+    pub fn admit_blocks(&mut self, blocks: &[CheckedBlock]) -> Result<(), Violation> {
+        for CheckedBlock { block, certified_root } in blocks {
+            let (lane, height) = (self.state.metadata().lane, block.height());
+            self.certified_roots.insert(*certified_root);
+            self.append_leaf(height, block.hash());
+            while let Some((_, root)) =
+                self.certified_roots.first().filter(|first| first.0 == height)
+            {
+                if self.peaks.iter().rev().copied().reduce(|right, left| hash_node(&left, &right))
+                    != Some(*root)
+                {
+                    return Err(Violation::at_block(
+                        Promise::P1,
+                        lane,
+                        height,
+                        "certificates cover two different histories",
+                    ));
+                }
+                self.certified_roots.pop_first();
+            }
+            self.state.apply_block(block).map_err(|error| {
+                Violation::at_block(classify_refusal(&error), lane, height, error)
+            })?;
+            self.state.remove_expired(block.metadata.time);
+        }
+        Ok(())
+    }
+
+    fn append_leaf(&mut self, height: Height, leaf: Hash) {
+        let first_merged = self.peaks.len() - height.trailing_zeros() as usize;
+        let peak = self
+            .peaks
+            .drain(first_merged..)
+            .rev()
+            .fold(leaf, |right, left| hash_node(&left, &right));
+        self.peaks.push(peak);
+    }
+}
+
+/// A proposal outside its grant breaks the exclusive right to bind slots.
+fn classify_refusal(error: &protocol::Error) -> Promise {
+    if matches!(error, protocol::Error::Unauthorized(_)) { Promise::P1 } else { Promise::P2 }
+}

@@ -1,0 +1,204 @@
+//! The audit of P1 to P4 over every process, from the blocks of every lane.
+//!
+//! Reader threads check certificates and signatures. The lanes are then merged by block time, so a
+//! message and its delivery meet soon and only the undelivered backlog stays in memory. Each round
+//! of merged blocks goes to the lanes' admission checks, then to the partitions that replay it.
+
+mod lane;
+mod partition;
+mod report;
+mod settlement;
+
+use std::thread;
+
+use veract_protocol::{
+    Hash, HashedBlock, Height, LaneId, Outcome, ProcessId, SECOND, Slot, Timestamp,
+};
+use veract_vm::Process;
+
+pub use self::report::{AuditReport, Promise, Violation};
+use self::{
+    lane::{BlockMerger, LaneAudit},
+    partition::{Partition, distribute_work},
+};
+use crate::{Error, ProgressCallback, Result, Verifier, parallel::map_parallel};
+
+/// More partitions than threads even out skewed processes.
+const PARTITIONS_PER_THREAD: usize = 4;
+
+#[derive(Clone, Copy)]
+pub struct AuditOptions<'a> {
+    /// The current time.
+    pub now: Timestamp,
+    /// The age in microseconds at which an unscheduled message or due timer counts as missing
+    /// instead of in flight.
+    pub delivery_timeout: u64,
+    /// The number of processes whose committees are asked for their state roots.
+    pub sample_count: usize,
+    pub on_progress: Option<ProgressCallback<'a>>,
+}
+
+impl AuditOptions<'_> {
+    pub fn new(now: Timestamp) -> Self {
+        Self { now, delivery_timeout: 30 * SECOND, sample_count: 64, on_progress: None }
+    }
+}
+
+/// The replayed state of a process after its last audited slot.
+pub struct FinalState<'a> {
+    verifier: &'a Verifier<'a>,
+    state: &'a Process,
+}
+
+impl FinalState<'_> {
+    pub fn process(&self) -> ProcessId {
+        self.state.id()
+    }
+
+    pub fn slot(&self) -> Slot {
+        self.state.slot()
+    }
+
+    /// `None` if no spawn has succeeded.
+    pub fn module(&self) -> Option<Hash> {
+        self.state.module()
+    }
+
+    pub fn get_state_root(&self) -> Hash {
+        self.state.get_state_root()
+    }
+
+    pub fn query(&self, payload: &[u8]) -> Result<Outcome> {
+        self.verifier.run_query(self.state, payload)
+    }
+}
+
+impl Verifier<'_> {
+    /// Audits every lane up to its current height. `visit_state` receives each final state, on any
+    /// thread. A broken promise is a violation in the report; an error means that no audit took place.
+    pub fn audit(
+        &self,
+        options: &AuditOptions,
+        visit_state: &(dyn Fn(&mut FinalState) -> Result<()> + Sync),
+    ) -> Result<AuditReport> {
+        let lanes = self.get_registry().parameters().lanes().chain([LaneId::CONTROL]);
+        let get_height = |lane| Ok((lane, self.source.get_height(lane).map_err(Error::Source)?));
+        let heights: Vec<_> = lanes.map(get_height).collect::<Result<_>>()?;
+        let registry = self.refresh_registry()?;
+        let mut partitions: Vec<_> = (0..self.thread_count * PARTITIONS_PER_THREAD)
+            .map(|_| Partition::new(self, registry.clone()))
+            .collect();
+        let mut report = AuditReport::default();
+        report.is_complete = self.audit_lanes(&heights, &mut partitions, options, &mut report)?;
+        if report.is_complete {
+            let finish_partition = |partition: &mut Partition| {
+                partition.check_settlement(options)?;
+                partition
+                    .list_states()
+                    .try_for_each(|state| visit_state(&mut FinalState { verifier: self, state }))
+            };
+            map_parallel(self.thread_count, partitions.iter_mut(), finish_partition)
+                .into_iter()
+                .collect::<Result<()>>()?;
+            self.sample_committees(&partitions, options.sample_count, &mut report);
+        }
+        partitions.into_iter().for_each(|partition| report.merge(partition.report));
+        Ok(report)
+    }
+
+    /// Returns whether the audit reached `heights`. It stops at a log that cannot be replayed.
+    fn audit_lanes(
+        &self,
+        heights: &[(LaneId, Height)],
+        partitions: &mut [Partition],
+        options: &AuditOptions,
+        report: &mut AuditReport,
+    ) -> Result<bool> {
+        let registry = self.get_registry();
+        let mut lanes: Vec<_> =
+            heights.iter().map(|(lane, _)| LaneAudit::new(&registry, *lane)).collect();
+        let total_count =
+            heights.iter().fold(0, |sum: u64, (_, height)| sum.saturating_add(*height));
+        thread::scope(|scope| {
+            let mut merger = BlockMerger::start(scope, self, heights);
+            loop {
+                let round = match merger.read_round()? {
+                    Ok(round) if round.iter().all(Vec::is_empty) => return Ok(true),
+                    Ok(round) => round,
+                    Err(violation) => {
+                        report.add_violation(violation);
+                        return Ok(false);
+                    }
+                };
+                let admissions = map_parallel(
+                    self.thread_count,
+                    lanes.iter_mut().zip(&round),
+                    |(lane, blocks)| lane.admit_blocks(blocks),
+                );
+                admissions
+                    .into_iter()
+                    .filter_map(Result::err)
+                    .for_each(|violation| report.add_violation(violation));
+                if report.violation_count > 0 {
+                    return Ok(false);
+                }
+                let blocks: Vec<_> =
+                    round.into_iter().flatten().map(|checked| checked.block).collect();
+                report.block_count += blocks.len() as u64;
+                self.replay_blocks(blocks, partitions)?;
+                if let Some(on_progress) = options.on_progress {
+                    on_progress(report.block_count, total_count);
+                }
+            }
+        })
+    }
+
+    fn replay_blocks(&self, blocks: Vec<HashedBlock>, partitions: &mut [Partition]) -> Result<()> {
+        let work = distribute_work(&blocks, partitions.len());
+        let mut tasks: Vec<_> = partitions.iter_mut().zip(work).collect();
+        tasks.sort_by_key(|(_, items)| std::cmp::Reverse(items.len()));
+        map_parallel(self.thread_count, tasks.into_iter(), |(partition, items)| {
+            partition.apply_work(items)
+        })
+        .into_iter()
+        .collect()
+    }
+
+    /// Compares committee answers with the final states of the longest logs and of evenly spaced others.
+    fn sample_committees(
+        &self,
+        partitions: &[Partition],
+        sample_count: usize,
+        report: &mut AuditReport,
+    ) {
+        let registry = self.get_registry();
+        let mut states: Vec<_> = partitions.iter().flat_map(Partition::list_states).collect();
+        states.sort_unstable_by_key(|state| (std::cmp::Reverse(state.slot()), state.log_hash()));
+        let (longest, others) = states.split_at(states.len().min(sample_count.div_ceil(2)));
+        let other_count = sample_count - longest.len();
+        let samples = longest.iter().chain(
+            others.iter().step_by((others.len() / other_count.max(1)).max(1)).take(other_count),
+        );
+        let requests: Vec<_> = samples
+            .flat_map(|state| {
+                registry.get_committee(state.id().shard()).iter().map(move |unit| (*unit, *state))
+            })
+            .collect();
+        let answers = map_parallel(self.thread_count, requests.iter(), |(unit, state)| {
+            self.find_false_answer(*unit, state)
+        });
+        // A unit that is down or sends an invalid answer has signed nothing false.
+        for ((unit, state), false_answer) in requests.into_iter().zip(answers) {
+            report.answer_count += u64::from(false_answer.is_ok());
+            if let Ok(Some(_)) = false_answer {
+                let cause = format!("compute unit {unit} signs a state that differs from replay");
+                report.add_violation(Violation::at_slot(
+                    Promise::P3,
+                    state.id(),
+                    state.slot(),
+                    cause,
+                ));
+            }
+        }
+    }
+}

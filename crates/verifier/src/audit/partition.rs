@@ -1,0 +1,214 @@
+//! The replay of a fixed subset of the processes.
+
+use std::collections::{BTreeMap, hash_map};
+
+use foldhash::HashMap;
+use veract_protocol::{
+    CountedCheckpoint, HashedBlock, HashedEntry, Message, MessageId, ProcessId, Record, Registry,
+    Slot, Timer, Timestamp,
+};
+use veract_vm::Process;
+
+use super::{AuditReport, Promise, Violation};
+use crate::{
+    Error, FalseCheckpoint, Level, Result, Verifier, execution::create_empty_state,
+    process::CheckpointRoots,
+};
+
+pub(super) enum WorkItem<'a> {
+    /// An entry of one of the partition's processes.
+    Execute(&'a HashedEntry),
+    /// A delivery whose source is one of the partition's processes.
+    MatchDelivery(&'a HashedEntry),
+    Compare(&'a CountedCheckpoint),
+}
+
+/// Returns the work that `blocks` give each partition, in log order.
+pub(super) fn distribute_work(
+    blocks: &[HashedBlock],
+    partition_count: usize,
+) -> Vec<Vec<WorkItem<'_>>> {
+    let mut work: Vec<_> = (0..partition_count).map(|_| Vec::new()).collect();
+    let mut add_item = |ProcessId([.., low, high]), item| {
+        work[usize::from(u16::from_le_bytes([low, high])) % partition_count].push(item);
+    };
+    for record in blocks.iter().flat_map(|block| &block.records) {
+        match record {
+            Record::Proposal(proposal) => {
+                for entry in &proposal.entries {
+                    add_item(entry.process(), WorkItem::Execute(entry));
+                    if let Message::Delivery(delivery) = &entry.message {
+                        add_item(delivery.source, WorkItem::MatchDelivery(entry));
+                    }
+                }
+            }
+            Record::Checkpoint(counted) => {
+                add_item(counted.checkpoint.process, WorkItem::Compare(counted))
+            }
+            _ => {}
+        }
+    }
+    work
+}
+
+/// A process message that has been seen on one side only.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Unmatched {
+    pub source: ProcessId,
+    pub source_slot: Slot,
+    pub target: ProcessId,
+    pub side: Side,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Side {
+    Sent { timestamp: Timestamp },
+    Scheduled { slot: Slot },
+}
+
+pub(super) struct AuditedProcess {
+    pub state: Process,
+    /// The timer that the process set last, even if it has fired, and the time at which it did so.
+    pub last_timer: Option<(Timer, Timestamp)>,
+    checkpoint_roots: CheckpointRoots,
+}
+
+pub(super) struct Partition<'a> {
+    pub verifier: &'a Verifier<'a>,
+    pub registry: Registry,
+    pub processes: BTreeMap<ProcessId, Box<AuditedProcess>>,
+    pub unmatched: HashMap<MessageId, Unmatched>,
+    pub report: AuditReport,
+}
+
+impl<'a> Partition<'a> {
+    pub fn new(verifier: &'a Verifier<'a>, registry: Registry) -> Self {
+        let (processes, unmatched, report) = Default::default();
+        Self { verifier, registry, processes, unmatched, report }
+    }
+
+    pub fn list_states(&self) -> impl Iterator<Item = &Process> {
+        self.processes.values().map(|audited| &audited.state)
+    }
+
+    pub fn apply_work(&mut self, items: Vec<WorkItem>) -> Result<()> {
+        for item in items {
+            match item {
+                WorkItem::Execute(entry) => self.execute_entry(entry)?,
+                WorkItem::MatchDelivery(entry) => self.match_delivery(entry),
+                WorkItem::Compare(counted) => self.compare_checkpoint(counted)?,
+            }
+        }
+        self.report.process_count = self.processes.len() as u64;
+        Ok(())
+    }
+
+    fn execute_entry(&mut self, entry: &HashedEntry) -> Result<()> {
+        let (source, source_slot) = (entry.process(), entry.slot);
+        let audited = self.processes.entry(source).or_insert_with(|| {
+            let state = create_empty_state(&self.registry, source);
+            Box::new(AuditedProcess {
+                state,
+                last_timer: None,
+                checkpoint_roots: CheckpointRoots::new(),
+            })
+        });
+        // A timer that a later one replaced may still be delivered. It changes nothing.
+        if let Message::Timer(timer) = &entry.message
+            && !audited
+                .last_timer
+                .is_some_and(|(set, _)| set == *timer || set.source_slot > timer.source_slot)
+        {
+            let cause = format!("replay of slot {} does not set this timer", timer.source_slot);
+            self.report.add_violation(Violation::at_slot(Promise::P4, source, source_slot, cause));
+        }
+        let applied = self.verifier.apply_entry(&mut audited.state, entry)?;
+        if let Some(timer) = audited.state.timer().filter(|timer| timer.source_slot == source_slot)
+        {
+            audited.last_timer = Some((timer, entry.timestamp));
+        }
+        if applied.is_checkpoint_slot {
+            audited
+                .checkpoint_roots
+                .insert(source_slot, (entry.log_hash(), audited.state.get_state_root()));
+        }
+        self.report.slot_count += 1;
+        for (target, message_id) in applied.result.outbox {
+            self.match_message(
+                message_id,
+                Unmatched {
+                    source,
+                    source_slot,
+                    target,
+                    side: Side::Sent { timestamp: entry.timestamp },
+                },
+            );
+        }
+        Ok(())
+    }
+
+    fn match_delivery(&mut self, entry: &HashedEntry) {
+        if let Message::Delivery(delivery) = &entry.message {
+            let (source, source_slot, target) =
+                (delivery.source, delivery.source_slot, delivery.target);
+            self.match_message(
+                entry.message_id(),
+                Unmatched {
+                    source,
+                    source_slot,
+                    target,
+                    side: Side::Scheduled { slot: entry.slot },
+                },
+            );
+        }
+    }
+
+    /// An id occurs at most once on each side: it covers the channel sequence number, which replay
+    /// allocates once and admission accepts once. So a second occurrence is the other side.
+    fn match_message(&mut self, message_id: MessageId, unmatched: Unmatched) {
+        match self.unmatched.entry(message_id) {
+            hash_map::Entry::Vacant(vacant) => _ = vacant.insert(unmatched),
+            hash_map::Entry::Occupied(occupied) => {
+                occupied.remove();
+                self.report.delivery_count += 1;
+            }
+        }
+    }
+
+    fn compare_checkpoint(&mut self, counted: &CountedCheckpoint) -> Result<()> {
+        if self.registry.is_revoked(counted) {
+            return Ok(());
+        }
+        self.report.checkpoint_count += 1;
+        let (process, slot) = (counted.checkpoint.process, counted.checkpoint.slot);
+        let Some(audited) =
+            self.processes.get(&process).filter(|audited| slot <= audited.state.slot())
+        else {
+            self.report.add_violation(Violation::at_slot(
+                Promise::P3,
+                process,
+                slot,
+                "a checkpoint precedes its slot".into(),
+            ));
+            return Ok(());
+        };
+        let replay_unscheduled_slot = || {
+            let (state, _) = self.verifier.load_state(process, slot, Level::Full)?;
+            Ok::<_, Error>((state.log_hash(), state.get_state_root()))
+        };
+        let (log_hash, state_root) = audited
+            .checkpoint_roots
+            .get(&slot)
+            .copied()
+            .map_or_else(replay_unscheduled_slot, Ok)?;
+        if let Some(FalseCheckpoint { signed_state_root, .. }) =
+            FalseCheckpoint::detect(counted, log_hash, state_root)
+        {
+            let cause = format!(
+                "checkpoint with state root {signed_state_root} differs from replay, which gives {state_root}"
+            );
+            self.report.add_violation(Violation::at_slot(Promise::P3, process, slot, cause));
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,126 @@
+//! The verdict on the messages and timers that are unmatched after the last audited block.
+//!
+//! The lanes of a live network are not read at one instant, so the other side of an unmatched
+//! message may lie just beyond the audited heights. It is looked up there before it counts.
+
+use std::collections::BTreeSet;
+
+use veract_protocol::{MessageId, Timestamp};
+
+use super::{
+    AuditOptions, Promise, Violation,
+    partition::{Partition, Side, Unmatched},
+};
+use crate::{Result, execution::create_empty_state};
+
+impl AuditOptions<'_> {
+    fn is_overdue(&self, timestamp: Timestamp) -> bool {
+        timestamp.saturating_add(self.delivery_timeout) <= self.now
+    }
+}
+
+impl Partition<'_> {
+    pub fn check_settlement(&mut self, options: &AuditOptions) -> Result<()> {
+        let mut unmatched: Vec<_> =
+            self.unmatched.drain().map(|(message_id, message)| (message, message_id)).collect();
+        unmatched.sort_unstable();
+        for messages in unmatched.chunk_by(|left, right| left.0.source == right.0.source) {
+            let later_outbox = self.replay_later_outboxes(messages)?;
+            for (message, message_id) in messages {
+                self.check_unmatched(message, *message_id, &later_outbox, options)?;
+            }
+        }
+        self.check_timers(options)
+    }
+
+    /// Returns what the common source of `messages` sends after its last audited slot, as far as
+    /// `messages` name such slots.
+    fn replay_later_outboxes(
+        &self,
+        messages: &[(Unmatched, MessageId)],
+    ) -> Result<BTreeSet<MessageId>> {
+        let Unmatched { source, source_slot, .. } = messages[messages.len() - 1].0;
+        let audited = self.processes.get(&source);
+        let mut state = audited.map_or_else(
+            || create_empty_state(&self.registry, source),
+            |audited| audited.state.fork(),
+        );
+        let mut outbox = BTreeSet::new();
+        if source_slot > state.slot() {
+            let last_slot = source_slot.min(self.verifier.get_last_slot(source)?);
+            self.verifier.read_until(&mut state, last_slot, 1, |state, entries| {
+                for entry in entries {
+                    outbox.extend(
+                        self.verifier
+                            .apply_entry(state, entry)?
+                            .result
+                            .outbox
+                            .iter()
+                            .map(|(_, message_id)| *message_id),
+                    );
+                }
+                Ok(())
+            })?;
+        }
+        Ok(outbox)
+    }
+
+    fn check_unmatched(
+        &mut self,
+        message: &Unmatched,
+        message_id: MessageId,
+        later_outbox: &BTreeSet<MessageId>,
+        options: &AuditOptions,
+    ) -> Result<()> {
+        let Unmatched { source, source_slot, target, side } = *message;
+        match side {
+            Side::Scheduled { .. } if later_outbox.contains(&message_id) => {
+                self.report.delivery_count += 1
+            }
+            Side::Scheduled { slot } => {
+                let cause = format!(
+                    "false delivery: replay of process {source} slot {source_slot} does not send message {message_id}"
+                );
+                self.report.add_violation(Violation::at_slot(Promise::P4, target, slot, cause));
+            }
+            Side::Sent { timestamp }
+                if options.is_overdue(timestamp)
+                    && self.verifier.find_message(message_id, Some(target))?.is_none() =>
+            {
+                let cause = format!(
+                    "missing delivery: message {message_id} has no slot at process {target}"
+                );
+                self.report.add_violation(Violation::at_slot(
+                    Promise::P4,
+                    source,
+                    source_slot,
+                    cause,
+                ));
+            }
+            Side::Sent { .. } => self.report.in_flight_count += 1,
+        }
+        Ok(())
+    }
+
+    fn check_timers(&mut self, options: &AuditOptions) -> Result<()> {
+        for (process, audited) in &self.processes {
+            if let Some((timer, set_time)) =
+                audited.last_timer.filter(|_| audited.state.timer().is_some())
+                && options.is_overdue(timer.wake_time.max(set_time))
+                && self.verifier.get_last_slot(*process)? <= audited.state.slot()
+            {
+                let cause = format!(
+                    "missing delivery: the timer for time {} has not fired",
+                    timer.wake_time
+                );
+                self.report.add_violation(Violation::at_slot(
+                    Promise::P4,
+                    *process,
+                    timer.source_slot,
+                    cause,
+                ));
+            }
+        }
+        Ok(())
+    }
+}

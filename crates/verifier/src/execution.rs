@@ -1,0 +1,131 @@
+//! Execution on data from a source: modules, restored states and streamed entries.
+
+use veract_protocol::{
+    CountedCheckpoint, Hash, HashedEntry, Outcome, Parent, ProcessId, Registry, Slot, ensure,
+};
+use veract_vm::{Applied, HostError, Process, StateRestore, Vm};
+
+use crate::{
+    Error, Result, Verifier,
+    parallel::{map_parallel, stream_pages},
+};
+
+/// Objects in one request: about 1 MiB of memory leaves.
+const OBJECTS_PER_REQUEST: usize = 64;
+/// Concurrent requests for the objects of one state.
+const OBJECT_REQUEST_COUNT: usize = 8;
+
+pub(crate) fn create_empty_state(registry: &Registry, process: ProcessId) -> Process {
+    Process::new(registry.network_id(), registry.parameters().shard_count, process)
+}
+
+/// Checks that a restored `state` belongs to the process and slot for which it was requested.
+pub(crate) fn check_position(state: Process, process: ProcessId, slot: Slot) -> Result<Process> {
+    ensure!(
+        (state.id(), state.slot()) == (process, slot),
+        InvalidProof,
+        "the state is of process {} at slot {}, expected process {process} at slot {slot}",
+        state.id(),
+        state.slot()
+    );
+    Ok(state)
+}
+
+pub(crate) fn get_checkpoint_state(counted: &CountedCheckpoint) -> Parent {
+    Parent { slot: counted.checkpoint.slot, state_root: counted.checkpoint.state_root }
+}
+
+impl Verifier<'_> {
+    /// Returns the linear memory of `state`.
+    pub fn export_memory(&self, state: &Process) -> Result<Vec<u8>> {
+        self.with_modules(|vm| vm.export_memory(state))
+    }
+
+    /// Runs the guest's query handler on `state`.
+    pub fn run_query(&self, state: &Process, payload: &[u8]) -> Result<Outcome> {
+        self.with_modules(|vm| vm.query(state, payload))
+    }
+
+    pub(crate) fn apply_entry(&self, state: &mut Process, entry: &HashedEntry) -> Result<Applied> {
+        self.with_modules(|vm| vm.apply(state, entry))
+    }
+
+    /// Runs `operation`, and fetches the modules that it turns out to need.
+    pub(crate) fn with_modules<T>(
+        &self,
+        mut operation: impl FnMut(&Vm) -> Result<T, HostError>,
+    ) -> Result<T> {
+        loop {
+            match operation(self.vm) {
+                Err(HostError::ModuleNotLoaded(hash)) => {
+                    self.vm.load_module(&self.fetch_blob(hash)?)?
+                }
+                result => return Ok(result?),
+            };
+        }
+    }
+
+    /// Passes the checked entries after `state`, up to `last_slot`, to `apply`, which executes them.
+    pub(crate) fn read_until(
+        &self,
+        state: &mut Process,
+        last_slot: Slot,
+        thread_count: usize,
+        mut apply: impl FnMut(&mut Process, &[HashedEntry]) -> Result<()>,
+    ) -> Result<()> {
+        let (process, slots) = (state.id(), state.slot() + 1..last_slot + 1);
+        std::thread::scope(|scope| {
+            stream_pages(scope, thread_count, slots, move |slots| self.read_entries(process, slots))
+                .try_for_each(|page| apply(state, &page?))
+        })
+    }
+
+    pub(crate) fn advance_state(&self, state: &mut Process, last_slot: Slot) -> Result<()> {
+        self.read_until(state, last_slot, self.thread_count, |state, entries| {
+            entries.iter().try_for_each(|entry| self.apply_entry(state, entry).map(drop))
+        })
+    }
+
+    /// Restores the last of `checkpoints` whose objects are intact, or else the empty state.
+    pub(crate) fn restore_latest<'c>(
+        &self,
+        process: ProcessId,
+        checkpoints: &'c [CountedCheckpoint],
+    ) -> Result<(Process, Option<&'c CountedCheckpoint>)> {
+        for counted in checkpoints.iter().rev() {
+            self.verify_checkpoint(counted)?;
+            if let Ok(state) = self.restore_state(process, get_checkpoint_state(counted)) {
+                return Ok((state, Some(counted)));
+            }
+        }
+        Ok((create_empty_state(&self.get_registry(), process), None))
+    }
+
+    /// Fetches a stored state. A failure costs only time, since replay can recompute any state.
+    pub(crate) fn restore_state(
+        &self,
+        process: ProcessId,
+        Parent { slot, state_root }: Parent,
+    ) -> Result<Process> {
+        let fetch_objects =
+            |hashes: &[Hash]| self.source.get_objects(process, hashes).map_err(Error::Source);
+        let mut restore = StateRestore::new(state_root);
+        let mut has_progress = true;
+        while std::mem::take(&mut has_progress) {
+            for hashes in
+                restore.list_missing_hashes().chunks(OBJECTS_PER_REQUEST * OBJECT_REQUEST_COUNT)
+            {
+                for objects in map_parallel(
+                    self.thread_count,
+                    hashes.chunks(OBJECTS_PER_REQUEST),
+                    fetch_objects,
+                ) {
+                    for object in objects? {
+                        has_progress |= restore.insert_object(&object)?;
+                    }
+                }
+            }
+        }
+        check_position(restore.finish()?, process, slot)
+    }
+}

@@ -1,0 +1,32 @@
+//! Verification from public data and the genesis file alone.
+//!
+//! A [`Verifier`] reads from an untrusted [`DataSource`]. It replays a process or a cascade, audits
+//! the whole network, and writes proof files, which [`verify_file`] checks offline.
+
+mod audit;
+mod cascade;
+mod dispute;
+mod error;
+mod execution;
+mod parallel;
+mod parallel_replay;
+mod process;
+mod proof;
+mod refute;
+mod source;
+#[cfg(feature = "testing")]
+pub mod testing;
+mod verifier;
+mod watcher;
+
+pub use audit::{AuditOptions, AuditReport, FinalState, Promise, Violation};
+pub use cascade::{CascadeReport, MAX_CASCADE_MESSAGES, VerifiedMessage};
+pub use dispute::{Divergence, Investigation, MessageSummary};
+pub use error::{Error, Result};
+pub use process::{FalseCheckpoint, Level, ProcessReport, ReplayOptions};
+pub use proof::*;
+pub use refute::Refutation;
+pub use source::DataSource;
+pub use veract_vm::Vm;
+pub use verifier::{ProgressCallback, Verifier};
+pub use watcher::{Watcher, WatcherUpdate};

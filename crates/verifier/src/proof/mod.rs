@@ -1,0 +1,191 @@
+//! Proof files: assignments, dispute bundles and fraud proofs that verify from genesis alone.
+
+mod bundle;
+mod compressed;
+mod fraud;
+mod segment;
+mod statement;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::Serialize;
+use veract_protocol::{
+    self as protocol, Assignment, Conviction, Genesis, Hash, MessageId, NetworkId, ProcessId,
+    Registry, RegistryUpdate, Slot, encode, ensure, hash_object,
+    limits::{MAX_BLOB_BYTES, check_limit},
+};
+use veract_vm::Vm;
+
+pub use self::{
+    bundle::{Bundle, BundleVerdict},
+    compressed::{Compressed, MAX_EXPANDED_BYTES},
+    fraud::{FraudProof, FraudVerdict},
+    segment::Segment,
+    statement::{ComputeStatement, Cosigned},
+};
+pub(crate) use self::{
+    fraud::check_start,
+    statement::{Basis, Subject, compare_results, list_checkpoint_signers},
+};
+use crate::{Result, Verifier};
+
+/// The first bytes of every proof file.
+pub const FILE_MAGIC: [u8; 8] = *b"VERACTPF";
+pub const FILE_VERSION: u8 = 1;
+/// The largest proof file: room for 1 GiB of process memory and its log segment.
+pub const MAX_FILE_BYTES: u64 = 2_000_000_000;
+/// The fuel after which the offline replay of a file is abandoned, unless the caller allows more.
+pub const DEFAULT_MAX_FUEL: u64 = 100_000_000_000;
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Proof {
+    Assignment(Box<Assignment>),
+    Bundle(Box<Bundle>),
+    Fraud(Box<FraudProof>),
+}
+
+/// What follows [`FILE_MAGIC`] and [`FILE_VERSION`].
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ProofFile {
+    pub network_id: NetworkId,
+    /// Leads from genesis to the registry under which `proof` verifies.
+    pub registry_update: Option<RegistryUpdate>,
+    pub proof: Proof,
+}
+
+/// What a valid proof file establishes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[serde(tag = "kind", rename_all = "snake_case")]
+pub enum Verdict {
+    Assignment { entries: Vec<AssignedEntry> },
+    Bundle(BundleVerdict),
+    FraudProof(FraudVerdict),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct AssignedEntry {
+    pub process: ProcessId,
+    pub slot: Slot,
+    pub message_id: MessageId,
+    pub log_hash: Hash,
+}
+
+/// What the check of a proof depends on.
+#[derive(Clone, Copy)]
+pub(crate) struct Context<'a> {
+    pub registry: &'a Registry,
+    pub vm: &'a Vm,
+    /// No slot starts after the replay has used more fuel than this.
+    pub max_fuel: u64,
+    pub max_expanded_bytes: u64,
+}
+
+impl ProofFile {
+    pub fn encode(&self) -> Vec<u8> {
+        encode(&(FILE_MAGIC, FILE_VERSION, self))
+    }
+
+    /// Decodes a file of the network `network_id`, without checking its proof.
+    pub fn decode(bytes: &[u8], network_id: NetworkId) -> Result<Self> {
+        check_limit("proof file size in bytes", bytes.len() as u64, MAX_FILE_BYTES)?;
+        let Some([version, body @ ..]) = bytes.strip_prefix(&FILE_MAGIC) else {
+            return Err(protocol::Error::Malformed(
+                "not a proof file: the VERACTPF header is missing".into(),
+            )
+            .into());
+        };
+        ensure!(
+            *version == FILE_VERSION,
+            Malformed,
+            "proof file version is {version}, expected {FILE_VERSION}"
+        );
+        if let Some(found) = body.first_chunk().copied().map(NetworkId) {
+            ensure!(
+                found == network_id,
+                InvalidProof,
+                "the file is for network {found}, expected network {network_id}"
+            );
+        }
+        Ok(borsh::from_slice(body).map_err(|error| {
+            protocol::Error::Malformed(format!("proof file is truncated or damaged: {error}"))
+        })?)
+    }
+
+    fn build_registry(&self, genesis: &Genesis) -> Result<Registry> {
+        let registry = Registry::new(genesis.clone())?;
+        Ok(match &self.registry_update {
+            Some(update) => registry.apply_update(update)?,
+            None => registry,
+        })
+    }
+}
+
+/// Verifies a proof file offline. A replay that needs more than `max_fuel` is refused.
+pub fn verify_file(genesis: &Genesis, vm: &Vm, bytes: &[u8], max_fuel: u64) -> Result<Verdict> {
+    let file = ProofFile::decode(bytes, genesis.compute_network_id())?;
+    let registry = &file.build_registry(genesis)?;
+    let context = Context { registry, vm, max_fuel, max_expanded_bytes: MAX_EXPANDED_BYTES };
+    match &file.proof {
+        Proof::Assignment(assignment) => verify_assignment(registry, assignment),
+        Proof::Bundle(bundle) => bundle.verify(context).map(Verdict::Bundle),
+        Proof::Fraud(proof) => proof.verify(context).map(Verdict::FraudProof),
+    }
+}
+
+fn verify_assignment(registry: &Registry, assignment: &Assignment) -> Result<Verdict> {
+    assignment.verify(registry)?;
+    let entries = assignment.entries().map(|entry| AssignedEntry {
+        process: entry.process(),
+        slot: entry.slot,
+        message_id: entry.message_id(),
+        log_hash: entry.log_hash(),
+    });
+    Ok(Verdict::Assignment { entries: entries.collect() })
+}
+
+/// Verifies an anonymous fraud proof file for publication under the network's current `registry`.
+///
+/// Signatures are checked before anything is decompressed, and the replay is limited to two
+/// checkpoint intervals of fuel. A file that passes also passes [`verify_file`].
+pub fn verify_fraud_proof(
+    registry: &Registry,
+    vm: &Vm,
+    bytes: &[u8],
+) -> protocol::Result<Conviction> {
+    const MAX_SUBMITTED_EXPANDED_BYTES: u64 = 512 << 20;
+
+    check_limit("fraud proof size in bytes", bytes.len(), MAX_BLOB_BYTES)?;
+    let file = ProofFile::decode(bytes, registry.network_id())?;
+    let Proof::Fraud(proof) = &file.proof else {
+        return Err(protocol::Error::Malformed("the file is not a fraud proof".into()));
+    };
+    registry.check_version(
+        file.registry_update.as_ref().map_or(0, |update| update.records.len() as u64),
+    )?;
+    let max_fuel = registry.parameters().checkpoint_fuel.saturating_mul(2);
+    let context =
+        Context { registry, vm, max_fuel, max_expanded_bytes: MAX_SUBMITTED_EXPANDED_BYTES };
+    let verdict = proof.verify(context)?;
+    // Rebuilding a registry is costly, so only a valid proof gets this far.
+    let file_registry = &file.build_registry(registry.genesis())?;
+    if file_registry.version() < registry.version() {
+        proof.verify(Context { registry: file_registry, ..context }).map_err(|error| {
+            protocol::Error::InvalidProof(format!(
+                "the file's registry update does not support it: {error}"
+            ))
+        })?;
+    }
+    let revoked_checkpoint = verdict.revokes_checkpoint.then_some((verdict.process, verdict.slot));
+    Ok(Conviction { proof: hash_object(bytes), culprits: verdict.culprits, revoked_checkpoint })
+}
+
+impl Verifier<'_> {
+    /// Returns the file for `proof`, with the network's current registry.
+    pub fn encode_proof(&self, proof: Proof) -> Result<Vec<u8>> {
+        let network_id = self.refresh_registry()?.network_id();
+        let bytes =
+            ProofFile { network_id, registry_update: self.get_registry_update(), proof }.encode();
+        check_limit("proof file size in bytes", bytes.len() as u64, MAX_FILE_BYTES)
+            .map_err(crate::Error::Source)?;
+        Ok(bytes)
+    }
+}

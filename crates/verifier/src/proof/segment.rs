@@ -1,0 +1,141 @@
+//! A start state and a run of the log: the input of an offline replay.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use foldhash::HashMap;
+use veract_protocol::{
+    Bytes, Entry, ExecutionResult, Hash, LogPage, Parent, ProcessId, Slot, ensure,
+    get_encoded_size, hash_object, limits::check_limit,
+};
+use veract_vm::{Process, restore_process};
+
+use super::{Compressed, Context, MAX_EXPANDED_BYTES};
+use crate::{
+    Error, Result, Verifier,
+    error::build_invalid_proof,
+    execution::{check_position, create_empty_state},
+};
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Segment {
+    /// The objects of the start state, and the process's module as it was uploaded.
+    pub objects: Vec<Bytes>,
+    /// Every entry after the start state.
+    pub log: LogPage,
+}
+
+/// The end of a segment's replay.
+pub(crate) struct SegmentEnd {
+    pub state: Process,
+    /// The result of the last slot, unless the segment is empty.
+    pub last_result: Option<ExecutionResult>,
+}
+
+/// The slots that a proof needs from its segment.
+pub(super) struct SegmentBounds {
+    pub process: ProcessId,
+    pub start: Option<Parent>,
+    pub last_slot: Slot,
+}
+
+impl Segment {
+    /// Checks the log against its certificate and replays it.
+    pub(super) fn replay(
+        self,
+        context: Context,
+        SegmentBounds { process, start, last_slot }: SegmentBounds,
+        check_provenance: bool,
+    ) -> Result<SegmentEnd> {
+        let (registry, start_slot) = (context.registry, start.map_or(0, |start| start.slot));
+        let entry_count = self.log.entries.len() as u64;
+        ensure!(
+            last_slot.checked_sub(start_slot) == Some(entry_count),
+            InvalidProof,
+            "{entry_count} entries do not lead from slot {start_slot} to slot {last_slot}"
+        );
+        let entries =
+            self.log.verify(registry, process, start_slot.saturating_add(1), check_provenance)?;
+        let objects: HashMap<Hash, Bytes> =
+            self.objects.into_iter().map(|bytes| (hash_object(&bytes), bytes)).collect();
+        let mut state = match start {
+            None => create_empty_state(registry, process),
+            Some(Parent { slot, state_root }) => check_position(
+                restore_process(state_root, |hash| objects.get(&hash))?,
+                process,
+                slot,
+            )?,
+        };
+        if let Some(hash) = find_module(&state, entries.iter().map(|entry| &**entry)) {
+            ensure!(
+                registry.has_module(hash),
+                InvalidProof,
+                "module {hash} is not in the registry"
+            );
+            let module = objects.get(&hash).ok_or_else(|| {
+                build_invalid_proof(format!("module {hash} is missing or altered"))
+            })?;
+            context.vm.load_module(module)?;
+        }
+        let (mut fuel_used, mut last_result) = (0_u64, None);
+        for entry in &entries {
+            check_limit("fuel used by the replay", fuel_used, context.max_fuel)?;
+            let applied = context.vm.apply(&mut state, entry)?;
+            fuel_used = fuel_used.saturating_add(applied.result.outcome.fuel_used);
+            last_result = Some(applied.result);
+        }
+        Ok(SegmentEnd { state, last_result })
+    }
+}
+
+/// Returns the module that the replay needs. A process id commits to its module, so there is at most one.
+fn find_module<'a>(start: &Process, entries: impl Iterator<Item = &'a Entry>) -> Option<Hash> {
+    let mut spawns =
+        entries.filter(|entry| !entry.is_module_missing).filter_map(|entry| entry.message.spawn());
+    start.module().or_else(|| Some(spawns.next()?.module))
+}
+
+impl Verifier<'_> {
+    /// Collects the segment from `start` to `last_slot`. The caller verifies the finished proof.
+    pub(crate) fn build_segment(
+        &self,
+        start: &Process,
+        last_slot: Slot,
+        with_provenance: bool,
+    ) -> Result<Compressed> {
+        let (mut log, mut size) = (LogPage::new(last_slot), 0);
+        let mut slots = start.slot() + 1..last_slot + 1;
+        while !slots.is_empty() {
+            let page = self.fetch_page(start.id(), &slots)?;
+            ensure!(
+                !page.entries.is_empty(),
+                InvalidProof,
+                "the log ends before slot {}",
+                slots.start
+            );
+            slots.start += page.entries.len() as u64;
+            size += get_encoded_size(&page) as u64;
+            check_limit("expanded segment size in bytes", size, MAX_EXPANDED_BYTES)
+                .map_err(Error::Source)?;
+            log.entries.extend(page.entries);
+            log.provenance.extend(page.provenance.into_iter().filter(|_| with_provenance));
+            log.anchor = page.anchor;
+        }
+        let module = find_module(start, log.entries.iter());
+        let mut objects: Vec<_> = start.export_objects(None).map(|(_, bytes)| bytes).collect();
+        objects.extend(module.map(|hash| self.fetch_blob(hash)).transpose()?);
+        Compressed::new(&Segment { objects, log }).map_err(Error::Source)
+    }
+
+    /// Runs `check` on a proof that this verifier has built, with no limit on fuel.
+    pub(crate) fn with_proof_context<T>(
+        &self,
+        check: impl FnOnce(Context) -> Result<T>,
+    ) -> Result<T> {
+        let registry = &self.refresh_registry()?;
+        check(Context {
+            registry,
+            vm: self.vm,
+            max_fuel: u64::MAX,
+            max_expanded_bytes: MAX_EXPANDED_BYTES,
+        })
+    }
+}

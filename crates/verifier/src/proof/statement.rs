@@ -1,0 +1,250 @@
+//! The signed statements of compute units that a fraud proof can refute.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use veract_protocol::{
+    Attestable, Attested, Bytes, CountedCheckpoint, ExecutionResult, Hash, Message, NodeId,
+    NodeRole, Outcome, Parent, ProcessId, Registry, Signed, Slot, StateAnswer, StateValue,
+    Statement, ensure, hash_object, limits::check_limit,
+};
+use veract_vm::Vm;
+
+use super::segment::SegmentEnd;
+use crate::{Result, error::build_invalid_proof};
+
+/// More than a committee can have. It bounds the signature checks on anonymous input.
+const MAX_SIGNER_COUNT: usize = 16;
+
+/// One value, and the attestations of batches that contain it.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Cosigned<T> {
+    pub value: T,
+    /// In ascending signer order. Each has one item: the position of `value` in its batch.
+    pub attestations: Vec<Attested<()>>,
+}
+
+impl<T: Attestable + Clone> Cosigned<T> {
+    /// Extracts the first item of the verified `batch` that matches.
+    pub fn from_batch(batch: &Attested<T>, is_match: impl Fn(&T) -> bool) -> Option<Self> {
+        let value = batch.batch.values().find(|value| is_match(value))?;
+        let attestation =
+            batch.filter_map(T::compute_leaf, |item| std::ptr::eq(item, value).then_some(()))?;
+        Some(Self { value: value.clone(), attestations: vec![attestation] })
+    }
+
+    fn list_signers(&self) -> Vec<NodeId> {
+        self.attestations.iter().map(|attestation| attestation.signer).collect()
+    }
+
+    fn verify(&self, registry: &Registry) -> Result<()> {
+        let leaf = self.value.compute_leaf();
+        for attestation in &self.attestations {
+            ensure!(
+                attestation.batch.items.len() == 1,
+                InvalidProof,
+                "an attestation must prove exactly one item"
+            );
+            attestation.verify_root(registry, attestation.batch.compute_root(&[leaf])?)?;
+        }
+        Ok(())
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum ComputeStatement {
+    Result(Cosigned<ExecutionResult>),
+    /// A delivery or timer: its source sent or set it in `source_slot`.
+    Message(Cosigned<Message>),
+    /// `query` is the payload of the query that `answer` answers; empty for a state root.
+    State {
+        answer: Signed<StateAnswer>,
+        query: Bytes,
+    },
+    /// It may have fewer signatures than the threshold.
+    Checkpoint(CountedCheckpoint),
+}
+
+/// What a statement commits its signers to, besides its content.
+pub(crate) struct Subject {
+    pub process: ProcessId,
+    pub slot: Slot,
+    pub log_hash: Option<Hash>,
+    pub basis: Basis,
+}
+
+/// The state on which a statement says that it builds.
+#[derive(Clone, Copy)]
+pub(crate) enum Basis {
+    /// `None` is the empty state.
+    Bound(Option<Parent>),
+    Unbound,
+}
+
+impl ComputeStatement {
+    pub fn list_signers(&self) -> Vec<NodeId> {
+        match self {
+            Self::Result(cosigned) => cosigned.list_signers(),
+            Self::Message(cosigned) => cosigned.list_signers(),
+            Self::State { answer, .. } => vec![answer.signer],
+            Self::Checkpoint(counted) => list_checkpoint_signers(counted),
+        }
+    }
+
+    /// Checks every signature. Any compute unit answers for its own, in a committee or not.
+    pub(crate) fn verify_signatures(&self, registry: &Registry) -> Result<()> {
+        check_signers(&self.list_signers())?;
+        match self {
+            Self::Result(cosigned) => cosigned.verify(registry),
+            Self::Message(cosigned) => cosigned.verify(registry),
+            Self::State { answer, .. } => Ok(answer.verify(registry)?),
+            Self::Checkpoint(counted) => verify_checkpoint_signatures(registry, counted),
+        }
+    }
+
+    pub(crate) fn get_subject(&self) -> Result<Subject> {
+        let (process, slot, log_hash, basis) = match self {
+            Self::Result(Cosigned { value, .. }) => {
+                (value.process, value.slot, Some(value.log_hash), Basis::Unbound)
+            }
+            Self::Message(Cosigned { value, .. }) => match value {
+                Message::Delivery(delivery) => {
+                    (delivery.source, delivery.source_slot, None, Basis::Unbound)
+                }
+                Message::Timer(timer) => (timer.process, timer.source_slot, None, Basis::Unbound),
+                Message::Client(_) => {
+                    return Err(build_invalid_proof("a client message is not a compute statement"));
+                }
+            },
+            Self::State { answer: Signed { statement, .. }, .. } => (
+                statement.process,
+                statement.slot,
+                Some(statement.log_hash),
+                Basis::Bound(statement.parent),
+            ),
+            Self::Checkpoint(CountedCheckpoint { checkpoint, .. }) => (
+                checkpoint.process,
+                checkpoint.slot,
+                Some(checkpoint.log_hash),
+                Basis::Bound(checkpoint.parent),
+            ),
+        };
+        Ok(Subject { process, slot, log_hash, basis })
+    }
+
+    /// Describes how this statement differs from the replay up to its slot, if it does.
+    pub(crate) fn find_contradiction(&self, vm: &Vm, end: &SegmentEnd) -> Result<Option<String>> {
+        let log_hash = end.state.log_hash();
+        if let Some(cause) = self
+            .get_subject()?
+            .log_hash
+            .and_then(|signed| compare_values("log hash", signed, log_hash))
+        {
+            return Ok(Some(cause));
+        }
+        let result = end
+            .last_result
+            .as_ref()
+            .ok_or_else(|| build_invalid_proof("the segment lacks the statement's slot"));
+        let compare_root =
+            |signed| compare_values("state root", signed, end.state.get_state_root());
+        Ok(match self {
+            Self::Result(Cosigned { value, .. }) => compare_results(value, result?),
+            Self::Message(Cosigned { value: Message::Timer(timer), .. }) => {
+                compare_values("timer", Some(*timer), end.state.timer())
+            }
+            Self::Message(Cosigned { value, .. }) => {
+                let message_id = value.compute_id();
+                let is_sent = result?.outbox.iter().any(|(_, sent)| *sent == message_id);
+                (!is_sent).then(|| {
+                    format!("signed message {message_id} is not in the outbox that replay gives")
+                })
+            }
+            Self::State { answer, query: payload } => match &answer.statement.value {
+                StateValue::Root(root) => compare_root(*root),
+                StateValue::Query { query, outcome } => {
+                    ensure!(
+                        hash_object(payload) == *query,
+                        InvalidProof,
+                        "the query payload does not have hash {query}"
+                    );
+                    compare_outcomes(outcome, &vm.query(&end.state, payload)?)
+                }
+            },
+            Self::Checkpoint(counted) => compare_root(counted.checkpoint.state_root),
+        })
+    }
+}
+
+pub(crate) fn list_checkpoint_signers(counted: &CountedCheckpoint) -> Vec<NodeId> {
+    counted.signatures.iter().map(|(signer, _)| *signer).collect()
+}
+
+/// Checks each signature of `counted`, but neither the committee nor the threshold.
+pub(super) fn verify_checkpoint_signatures(
+    registry: &Registry,
+    counted: &CountedCheckpoint,
+) -> Result<()> {
+    check_signers(&list_checkpoint_signers(counted))?;
+    let digest = counted.checkpoint.compute_digest();
+    for (signer, signature) in &counted.signatures {
+        registry.get_key(*signer, NodeRole::Compute)?.verify(
+            registry.network_id(),
+            digest,
+            signature,
+        )?;
+    }
+    Ok(())
+}
+
+fn check_signers(signers: &[NodeId]) -> Result<()> {
+    check_limit("signer count", signers.len(), MAX_SIGNER_COUNT)?;
+    let is_valid = !signers.is_empty() && signers.is_sorted_by(|left, right| left < right);
+    ensure!(is_valid, InvalidProof, "signers are missing, repeated or not in ascending order");
+    Ok(())
+}
+
+pub(crate) fn compare_results(
+    signed: &ExecutionResult,
+    replayed: &ExecutionResult,
+) -> Option<String> {
+    let mut outbox_pairs = signed.outbox.iter().zip(&replayed.outbox);
+    compare_outcomes(&signed.outcome, &replayed.outcome)
+        .or_else(|| compare_values("outbox length", signed.outbox.len(), replayed.outbox.len()))
+        .or_else(|| {
+            outbox_pairs
+                .find_map(|(signed, replayed)| compare_values("outbox message", signed, replayed))
+        })
+        .or_else(|| compare_values("message id", signed.message_id, replayed.message_id))
+        .or_else(|| compare_values("cascade", signed.cascade, replayed.cascade))
+}
+
+fn compare_outcomes(signed: &Outcome, replayed: &Outcome) -> Option<String> {
+    const EXCERPT_BYTES: usize = 128;
+
+    let common_length = signed
+        .output
+        .iter()
+        .zip(&replayed.output)
+        .take_while(|(left, right)| left == right)
+        .count();
+    let offset = common_length / EXCERPT_BYTES * EXCERPT_BYTES;
+    let get_excerpt =
+        |output: &Bytes| output.slice(offset..output.len().min(offset + EXCERPT_BYTES));
+    compare_values("status", signed.status, replayed.status)
+        .or_else(|| {
+            compare_values(
+                &format!("output from byte {offset}"),
+                get_excerpt(&signed.output),
+                get_excerpt(&replayed.output),
+            )
+        })
+        .or_else(|| compare_values("fuel", signed.fuel_used, replayed.fuel_used))
+}
+
+fn compare_values<T: PartialEq + std::fmt::Debug>(
+    name: &str,
+    signed: T,
+    replayed: T,
+) -> Option<String> {
+    (signed != replayed)
+        .then(|| format!("signed {name} is {signed:?}, and replay gives {replayed:?}"))
+}

@@ -1,0 +1,156 @@
+//! Construction of fraud proofs against compute units.
+
+use serde::Serialize;
+use veract_protocol::{
+    self as protocol, CountedCheckpoint, ExecutionResult, Hash, MessageId, NodeId, Parent,
+    ProcessId, Signed, Slot, StateAnswer, StateValue,
+};
+use veract_vm::Process;
+
+use crate::{
+    Basis, ComputeStatement, Cosigned, Error, FraudProof, FraudVerdict, Level, Proof, Result,
+    Subject, Verifier, check_start, error::build_invalid_proof, execution::create_empty_state,
+};
+
+/// A fraud proof that has been verified.
+#[derive(Clone, Debug, Serialize)]
+pub struct Refutation {
+    #[serde(flatten)]
+    pub verdict: FraudVerdict,
+    /// The proof file.
+    #[serde(skip)]
+    pub file: Vec<u8>,
+}
+
+impl Verifier<'_> {
+    /// Builds the fraud proof against `statement`. It fails if the statement is true.
+    pub fn refute_statement(&self, statement: ComputeStatement) -> Result<Refutation> {
+        let Subject { process, slot, log_hash, basis } = statement.get_subject()?;
+        self.resolve_slot(process, Some(slot))?;
+        let entry = self.read_entry(process, slot)?;
+        let proof = if log_hash.is_some_and(|signed| signed != entry.log_hash()) {
+            let assignment = self.require_message(entry.message_id(), Some(process))?;
+            FraudProof::FalseLogHash { statement, assignment }
+        } else {
+            let (start, checkpoint) = match basis {
+                Basis::Bound(parent) => (self.load_parent(process, parent)?, None),
+                Basis::Unbound => self.choose_start(&statement, process, slot)?,
+            };
+            FraudProof::FalseExecution {
+                statement,
+                checkpoint,
+                segment: self.build_segment(&start, slot, false)?,
+            }
+        };
+        let verdict = self.with_proof_context(|context| proof.verify(context))?;
+        Ok(Refutation { verdict, file: self.encode_proof(Proof::Fraud(Box::new(proof)))? })
+    }
+
+    /// Builds the fraud proof against the units that attested the scheduled delivery or timer
+    /// `message_id`. It fails if the source process did send that message.
+    pub fn refute_message(&self, message_id: MessageId) -> Result<Refutation> {
+        let assignment = self.require_message(message_id, None)?;
+        let entry = &assignment.slice.entries.items[0].1;
+        let page = self.fetch_page(entry.process(), &(entry.slot..entry.slot.saturating_add(1)))?;
+        self.with_registry(|registry| {
+            Ok(page.clone().verify(registry, entry.process(), entry.slot, true)?)
+        })?;
+        let get_leaf = |index: &u16| page.entries[usize::from(*index)].message.compute_id().into();
+        let evidence = page.provenance.iter().take(1).flat_map(|provenance| &provenance.evidence);
+        let mut attestations: Vec<_> = evidence
+            .filter_map(|evidence| {
+                evidence.filter_map(get_leaf, |index| (*index == 0).then_some(()))
+            })
+            .collect();
+        attestations.sort_by_key(|attestation| attestation.signer);
+        self.refute_statement(ComputeStatement::Message(Cosigned {
+            value: entry.message.clone(),
+            attestations,
+        }))
+    }
+
+    /// Returns the signed answer of `unit` about the slot of `state`, if it differs from `state`.
+    pub(crate) fn find_false_answer(
+        &self,
+        unit: NodeId,
+        state: &Process,
+    ) -> Result<Option<Signed<StateAnswer>>> {
+        let answer =
+            self.source.read_state_root(unit, state.id(), state.slot()).map_err(Error::Source)?;
+        self.with_registry(|registry| Ok(answer.verify(registry)?))?;
+        let StateAnswer { process, slot, log_hash, .. } = answer.statement;
+        let root = get_answered_root(&answer)
+            .filter(|_| (answer.signer, process, slot) == (unit, state.id(), state.slot()));
+        let root = root.ok_or_else(|| {
+            build_invalid_proof(format!("compute unit {unit} answered another request"))
+        })?;
+        Ok(((log_hash, root) != (state.log_hash(), state.get_state_root())).then_some(answer))
+    }
+
+    /// Returns the result that `unit` attests for `slot` of `process`.
+    pub(crate) fn read_result(
+        &self,
+        unit: NodeId,
+        process: ProcessId,
+        slot: Slot,
+    ) -> Result<Cosigned<ExecutionResult>> {
+        let batch = self.source.read_result(unit, process, slot).map_err(Error::Source)?;
+        self.with_registry(|registry| Ok(batch.verify(registry)?))?;
+        Cosigned::from_batch(&batch, |result| {
+            (batch.signer, result.process, result.slot) == (unit, process, slot)
+        })
+        .ok_or_else(|| build_invalid_proof(format!("compute unit {unit} answered another request")))
+    }
+
+    /// Restores `parent`, or recomputes it if its objects are lost.
+    fn load_parent(&self, process: ProcessId, parent: Option<Parent>) -> Result<Process> {
+        let Some(parent @ Parent { slot, state_root }) = parent else {
+            return Ok(create_empty_state(&self.get_registry(), process));
+        };
+        self.restore_state(process, parent).or_else(|_| {
+            let (state, _) =
+                self.load_state(process, self.resolve_slot(process, Some(slot))?, Level::Full)?;
+            let cause = format!("state {state_root} at slot {slot}, the statement's parent");
+            (state.get_state_root() == state_root)
+                .then_some(state)
+                .ok_or(Error::Source(protocol::Error::NotFound(cause)))
+        })
+    }
+
+    /// Chooses the start for a statement that binds no parent: the latest checkpoint that may
+    /// serve, or the one before it if only that spares the verdict any trust.
+    fn choose_start(
+        &self,
+        statement: &ComputeStatement,
+        process: ProcessId,
+        slot: Slot,
+    ) -> Result<(Process, Option<CountedCheckpoint>)> {
+        let registry = self.refresh_registry()?;
+        let mut checkpoints = self.list_checkpoints(process, 1..slot)?;
+        checkpoints.retain(|counted| check_start(&registry, statement, counted).is_ok());
+        let needs_trust =
+            |counted: &CountedCheckpoint| check_start(&registry, statement, counted) != Ok(None);
+        if let Some((latest, earlier)) = checkpoints.split_last()
+            && needs_trust(latest)
+            && !earlier.last().is_some_and(needs_trust)
+        {
+            checkpoints.pop();
+        }
+        let (state, checkpoint) = self.restore_latest(process, &checkpoints)?;
+        Ok((state, checkpoint.cloned()))
+    }
+}
+
+fn get_answered_root(answer: &Signed<StateAnswer>) -> Option<Hash> {
+    match answer.statement.value {
+        StateValue::Root(root) => Some(root),
+        StateValue::Query { .. } => None,
+    }
+}
+
+impl From<Signed<StateAnswer>> for ComputeStatement {
+    /// Wraps an answer that holds a state root.
+    fn from(answer: Signed<StateAnswer>) -> Self {
+        Self::State { answer, query: protocol::Bytes::new() }
+    }
+}

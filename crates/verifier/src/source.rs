@@ -1,0 +1,69 @@
+//! The untrusted origin of the data that a verifier checks.
+
+use veract_protocol::{
+    Assignment, Attested, BlockRange, Bytes, CountedCheckpoint, ExecutionResult, Hash, Height,
+    LaneId, LogPage, MessageId, NodeId, ProcessId, RegistryUpdate, RegistryVersion, Result, Signed,
+    Slot, StateAnswer,
+};
+
+/// Blocking reads of public data, called from many threads. The verifier checks every answer, so a
+/// source can withhold data or serve a stale prefix, but cannot change a result.
+pub trait DataSource: Sync {
+    /// Returns some of the registry records after `after_version`, if there are any.
+    fn get_registry_update(&self, after_version: RegistryVersion)
+    -> Result<Option<RegistryUpdate>>;
+
+    /// Returns a module or a published fraud proof.
+    fn get_blob(&self, hash: Hash) -> Result<Bytes>;
+
+    /// Returns the checkpoint objects of `process` for a non-empty prefix of `hashes`.
+    fn get_objects(&self, process: ProcessId, hashes: &[Hash]) -> Result<Vec<Bytes>>;
+
+    /// Returns the certified height of `lane`.
+    fn get_height(&self, lane: LaneId) -> Result<Height>;
+
+    /// Returns a non-empty prefix of the blocks from `first_height` to `last_height`.
+    fn read_blocks(
+        &self,
+        lane: LaneId,
+        first_height: Height,
+        last_height: Height,
+    ) -> Result<BlockRange>;
+
+    /// Returns the last certified slot of `process`; 0 for an empty log.
+    fn get_last_slot(&self, process: ProcessId) -> Result<Slot>;
+
+    /// Returns a non-empty prefix of the entries from `first_slot` to `last_slot`, with provenance.
+    fn read_log(&self, process: ProcessId, first_slot: Slot, last_slot: Slot) -> Result<LogPage>;
+
+    /// Returns the assignment of a message, whose `target` speeds up the search.
+    fn find_message(
+        &self,
+        message_id: MessageId,
+        target: Option<ProcessId>,
+    ) -> Result<Option<Assignment>>;
+
+    /// Returns a prefix of the checkpoints from `first_slot` to `last_slot`, revoked ones included.
+    fn list_checkpoints(
+        &self,
+        process: ProcessId,
+        first_slot: Slot,
+        last_slot: Slot,
+    ) -> Result<Vec<CountedCheckpoint>>;
+
+    /// Asks the compute unit `unit` for the state root after `slot`.
+    fn read_state_root(
+        &self,
+        unit: NodeId,
+        process: ProcessId,
+        slot: Slot,
+    ) -> Result<Signed<StateAnswer>>;
+
+    /// Asks the compute unit `unit` for the result of `slot`.
+    fn read_result(
+        &self,
+        unit: NodeId,
+        process: ProcessId,
+        slot: Slot,
+    ) -> Result<Attested<ExecutionResult>>;
+}

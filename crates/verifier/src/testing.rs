@@ -1,0 +1,212 @@
+//! A data source over blocks in memory, for tests and simulations.
+
+use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc};
+
+use veract_protocol::{
+    merkle::{NodeSource, Tree},
+    *,
+};
+
+use crate::DataSource;
+
+/// Small pages, so that short logs exercise pagination.
+const PAGE_LENGTH: usize = 100;
+
+struct Lane {
+    blocks: Vec<Arc<HashedBlock>>,
+    tree: Tree,
+    certificate: Arc<Certificate>,
+}
+
+impl Lane {
+    fn prove_blocks(&self, heights: RangeInclusive<Height>) -> LaneProof {
+        let indexes: Vec<_> = heights.map(|height| height - 1).collect();
+        let Ok(path) = self.tree.prove_leaves(self.blocks.len() as u64, &indexes);
+        LaneProof { path, certificate: self.certificate.clone() }
+    }
+}
+
+/// Serves whatever blocks it is given, without checking them.
+#[derive(Default)]
+pub struct MemorySource {
+    lanes: BTreeMap<LaneId, Lane>,
+    /// The blocks that hold entries of each process.
+    process_blocks: BTreeMap<ProcessId, Vec<Arc<HashedBlock>>>,
+    /// Checkpoint objects by hash.
+    pub objects: BTreeMap<Hash, Bytes>,
+    /// The signed answers of compute units, by unit, process and slot.
+    pub answers: BTreeMap<(NodeId, ProcessId, Slot), Signed<StateAnswer>>,
+    pub results: BTreeMap<(NodeId, ProcessId, Slot), Attested<ExecutionResult>>,
+}
+
+impl MemorySource {
+    /// Adds a lane: its `blocks` from height 1, of which `certificate` covers a prefix.
+    pub fn add_lane(&mut self, mut blocks: Vec<Arc<HashedBlock>>, certificate: Arc<Certificate>) {
+        blocks.truncate(certificate.vote.height as usize);
+        for block in &blocks {
+            for entry in block.entries() {
+                let process_blocks = self.process_blocks.entry(entry.process()).or_default();
+                if process_blocks.last().is_none_or(|last| !Arc::ptr_eq(last, block)) {
+                    process_blocks.push(block.clone());
+                }
+            }
+        }
+        let tree = Tree::new(blocks.iter().map(|block| block.hash()).collect());
+        self.lanes.insert(certificate.vote.lane, Lane { blocks, tree, certificate });
+    }
+
+    fn prove_block(&self, block: &HashedBlock) -> LaneProof {
+        self.lanes[&block.metadata.lane].prove_blocks(block.height()..=block.height())
+    }
+
+    fn list_blocks(&self) -> impl Iterator<Item = &Arc<HashedBlock>> {
+        self.lanes.values().flat_map(|lane| &lane.blocks)
+    }
+
+    fn list_records(&self) -> impl Iterator<Item = &Record> {
+        self.list_blocks().flat_map(|block| &block.records)
+    }
+
+    fn get_process_blocks(&self, process: ProcessId) -> &[Arc<HashedBlock>] {
+        self.process_blocks.get(&process).map_or(&[], Vec::as_slice)
+    }
+}
+
+impl DataSource for MemorySource {
+    fn get_registry_update(
+        &self,
+        after_version: RegistryVersion,
+    ) -> Result<Option<RegistryUpdate>> {
+        let (mut records, mut last_position) = (Vec::new(), None);
+        for block in self.lanes.get(&LaneId::CONTROL).iter().flat_map(|lane| &lane.blocks) {
+            for (index, record) in (0..).zip(&block.records) {
+                if let Record::Registry(record) = record {
+                    records.push(record.clone());
+                    last_position = Some((block, index));
+                }
+            }
+        }
+        Ok(last_position.filter(|_| records.len() as u64 > after_version).map(|(block, index)| {
+            RegistryUpdate {
+                base_version: after_version,
+                records: records.split_off(after_version as usize),
+                proof: block.prove_record(index, self.prove_block(block)),
+            }
+        }))
+    }
+
+    fn get_blob(&self, hash: Hash) -> Result<Bytes> {
+        let blob = self.list_records().find_map(|record| match record {
+            Record::Blob(bytes) if hash_object(bytes) == hash => Some(bytes.clone()),
+            _ => None,
+        });
+        blob.ok_or_else(|| Error::NotFound(format!("blob {hash}")))
+    }
+
+    fn get_objects(&self, _: ProcessId, hashes: &[Hash]) -> Result<Vec<Bytes>> {
+        let get_object = |hash| {
+            self.objects.get(hash).cloned().ok_or_else(|| Error::NotFound(format!("object {hash}")))
+        };
+        hashes.iter().map(get_object).collect()
+    }
+
+    fn get_height(&self, lane: LaneId) -> Result<Height> {
+        Ok(self.lanes.get(&lane).map_or(0, |lane| lane.blocks.len() as Height))
+    }
+
+    fn read_blocks(
+        &self,
+        lane: LaneId,
+        first_height: Height,
+        last_height: Height,
+    ) -> Result<BlockRange> {
+        let last_height =
+            last_height.min(first_height + PAGE_LENGTH as u64 - 1).min(self.get_height(lane)?);
+        ensure!(
+            (1..=last_height).contains(&first_height),
+            NotFound,
+            "block {first_height} of lane {lane}"
+        );
+        let lane = &self.lanes[&lane];
+        let blocks = lane.blocks[first_height as usize - 1..last_height as usize].iter();
+        Ok(BlockRange {
+            blocks: blocks.map(|block| block.bytes().clone()).collect(),
+            proof: lane.prove_blocks(first_height..=last_height),
+        })
+    }
+
+    fn get_last_slot(&self, process: ProcessId) -> Result<Slot> {
+        let entries =
+            self.get_process_blocks(process).last().into_iter().flat_map(|block| block.entries());
+        Ok(entries
+            .filter(|entry| entry.process() == process)
+            .map(|entry| entry.slot)
+            .max()
+            .unwrap_or(0))
+    }
+
+    fn read_log(&self, process: ProcessId, first_slot: Slot, last_slot: Slot) -> Result<LogPage> {
+        let slots = first_slot..=last_slot.min(first_slot + PAGE_LENGTH as u64 - 1);
+        let is_selected =
+            |entry: &HashedEntry| entry.process() == process && slots.contains(&entry.slot);
+        let blocks = self
+            .get_process_blocks(process)
+            .iter()
+            .filter(|block| block.entries().any(is_selected));
+        let (mut page, mut last_block) = (LogPage::new(self.get_last_slot(process)?), None);
+        for block in blocks {
+            page.append_block(block, process, &slots);
+            last_block = Some(block);
+        }
+        page.anchor = last_block.and_then(|block| {
+            block.prove_entry(|entry| page.entries.last() == Some(entry), self.prove_block(block))
+        });
+        Ok(page)
+    }
+
+    fn find_message(
+        &self,
+        message_id: MessageId,
+        _: Option<ProcessId>,
+    ) -> Result<Option<Assignment>> {
+        let is_match = |entry: &HashedEntry| entry.message_id() == message_id;
+        let block = self.list_blocks().find(|block| block.entries().any(is_match));
+        Ok(block.and_then(|block| block.prove_entry(is_match, self.prove_block(block))))
+    }
+
+    fn list_checkpoints(
+        &self,
+        process: ProcessId,
+        first_slot: Slot,
+        last_slot: Slot,
+    ) -> Result<Vec<CountedCheckpoint>> {
+        let checkpoints = self.list_records().filter_map(|record| match record {
+            Record::Checkpoint(counted) if counted.checkpoint.process == process => Some(counted),
+            _ => None,
+        });
+        Ok(checkpoints
+            .filter(|counted| (first_slot..=last_slot).contains(&counted.checkpoint.slot))
+            .cloned()
+            .collect())
+    }
+
+    fn read_state_root(
+        &self,
+        unit: NodeId,
+        process: ProcessId,
+        slot: Slot,
+    ) -> Result<Signed<StateAnswer>> {
+        let answer = self.answers.get(&(unit, process, slot));
+        answer.cloned().ok_or_else(|| Error::Unavailable(format!("compute unit {unit}")))
+    }
+
+    fn read_result(
+        &self,
+        unit: NodeId,
+        process: ProcessId,
+        slot: Slot,
+    ) -> Result<Attested<ExecutionResult>> {
+        let result = self.results.get(&(unit, process, slot));
+        result.cloned().ok_or_else(|| Error::Unavailable(format!("compute unit {unit}")))
+    }
+}

@@ -1,0 +1,190 @@
+//! The verifier, and its checked reads from a data source.
+
+use std::ops::Range;
+
+use parking_lot::RwLock;
+use veract_protocol::{
+    self as protocol, Assignment, Bytes, CountedCheckpoint, Genesis, Hash, HashedEntry, LogPage,
+    MessageId, ProcessId, Registry, RegistryUpdate, Slot, ensure, hash_object,
+};
+use veract_vm::Vm;
+
+use crate::{DataSource, Error, Result, error::build_invalid_proof};
+
+/// Receives the completed and the total amount of work, in slots or blocks, from many threads.
+pub type ProgressCallback<'a> = &'a (dyn Fn(u64, u64) + Sync);
+
+/// Checks a network's public data against its genesis file. Every method blocks.
+pub struct Verifier<'a> {
+    pub(crate) source: &'a dyn DataSource,
+    pub(crate) vm: &'a Vm,
+    pub(crate) thread_count: usize,
+    /// The latest registry, and the update that leads to it from genesis.
+    registry: RwLock<(Registry, Option<RegistryUpdate>)>,
+}
+
+impl<'a> Verifier<'a> {
+    /// Loads the registry from `source`. The verifier uses every core.
+    pub fn new(genesis: Genesis, vm: &'a Vm, source: &'a dyn DataSource) -> Result<Self> {
+        let verifier = Self {
+            source,
+            vm,
+            thread_count: std::thread::available_parallelism().map_or(1, usize::from),
+            registry: RwLock::new((Registry::new(genesis)?, None)),
+        };
+        verifier.refresh_registry()?;
+        Ok(verifier)
+    }
+
+    /// Sets the parallelism. With 1, everything runs on the calling thread in a fixed order.
+    pub fn set_thread_count(&mut self, thread_count: usize) {
+        self.thread_count = thread_count.max(1);
+    }
+
+    /// Returns the latest registry that this verifier has checked.
+    pub fn get_registry(&self) -> Registry {
+        self.registry.read().0.clone()
+    }
+
+    /// Returns the module or published fraud proof with `hash`.
+    pub fn fetch_blob(&self, hash: Hash) -> Result<Bytes> {
+        let bytes = self.source.get_blob(hash).map_err(Error::Source)?;
+        ensure!(
+            hash_object(&bytes) == hash,
+            InvalidProof,
+            "the bytes of blob {hash} have another hash"
+        );
+        Ok(bytes)
+    }
+
+    /// Returns the checked assignment of `message_id` alone, if the source knows it.
+    pub fn find_message(
+        &self,
+        message_id: MessageId,
+        target: Option<ProcessId>,
+    ) -> Result<Option<Assignment>> {
+        let Some(found) = self.source.find_message(message_id, target).map_err(Error::Source)?
+        else {
+            return Ok(None);
+        };
+        self.with_registry(|registry| Ok(found.verify(registry)?))?;
+        let assignment = found.extract_message(message_id);
+        ensure!(
+            assignment.is_some(),
+            InvalidProof,
+            "the assignment does not hold message {message_id}"
+        );
+        Ok(assignment)
+    }
+
+    pub(crate) fn require_message(
+        &self,
+        message_id: MessageId,
+        target: Option<ProcessId>,
+    ) -> Result<Assignment> {
+        let not_found =
+            || Error::Source(protocol::Error::NotFound(format!("message {message_id}")));
+        self.find_message(message_id, target)?.ok_or_else(not_found)
+    }
+
+    pub(crate) fn get_registry_update(&self) -> Option<RegistryUpdate> {
+        self.registry.read().1.clone()
+    }
+
+    pub(crate) fn refresh_registry(&self) -> Result<Registry> {
+        let (registry, history) = &mut *self.registry.write();
+        while let Some(update) =
+            self.source.get_registry_update(registry.version()).map_err(Error::Source)?
+        {
+            let next = registry.apply_update(&update)?;
+            if next.version() == registry.version() {
+                break;
+            }
+            let mut records = history.take().map_or_else(Vec::new, |history| history.records);
+            records.truncate(update.base_version as usize);
+            records.extend(update.records);
+            (*registry, *history) =
+                (next, Some(RegistryUpdate { base_version: 0, records, proof: update.proof }));
+        }
+        Ok(registry.clone())
+    }
+
+    /// Runs `check`, and once more with a refreshed registry if the data names a later one.
+    pub(crate) fn with_registry<T>(&self, check: impl Fn(&Registry) -> Result<T>) -> Result<T> {
+        match check(&self.get_registry()) {
+            Err(Error::Invalid(protocol::Error::StaleRegistry(_))) => {
+                check(&self.refresh_registry()?)
+            }
+            result => result,
+        }
+    }
+
+    /// Returns `slot` if the log of `process` has reached it; by default, the last slot.
+    pub(crate) fn resolve_slot(&self, process: ProcessId, slot: Option<Slot>) -> Result<Slot> {
+        let error = match (self.get_last_slot(process)?, slot) {
+            (0, _) => protocol::Error::UnknownProcess(process),
+            (_, Some(0)) => protocol::Error::Malformed("slots start at 1".into()),
+            (last_slot, Some(slot)) if slot > last_slot => {
+                protocol::Error::SlotBeyondHead { slot, last_slot }
+            }
+            (last_slot, slot) => return Ok(slot.unwrap_or(last_slot)),
+        };
+        Err(Error::Source(error))
+    }
+
+    /// Returns the unproven last slot of `process`, capped so that adding 1 cannot overflow.
+    pub(crate) fn get_last_slot(&self, process: ProcessId) -> Result<Slot> {
+        Ok(self.source.get_last_slot(process).map_err(Error::Source)?.min(Slot::MAX - 1))
+    }
+
+    pub(crate) fn fetch_page(&self, process: ProcessId, slots: &Range<Slot>) -> Result<LogPage> {
+        self.source.read_log(process, slots.start, slots.end - 1).map_err(Error::Source)
+    }
+
+    /// Returns a prefix of `slots`, after checking its certificate and every signature behind it.
+    pub(crate) fn read_entries(
+        &self,
+        process: ProcessId,
+        slots: Range<Slot>,
+    ) -> Result<Vec<HashedEntry>> {
+        self.with_registry(|registry| {
+            Ok(self.fetch_page(process, &slots)?.verify(registry, process, slots.start, true)?)
+        })
+    }
+
+    pub(crate) fn read_entry(&self, process: ProcessId, slot: Slot) -> Result<HashedEntry> {
+        let entry = self.read_entries(process, slot..slot.saturating_add(1))?.into_iter().next();
+        entry.ok_or_else(|| {
+            build_invalid_proof(format!("the log of process {process} has no slot {slot}"))
+        })
+    }
+
+    /// Returns the unrevoked checkpoints of `process` in `slots`, in ascending slot order. Their
+    /// signatures are not checked yet: most serve only as hints for where to split a replay.
+    pub(crate) fn list_checkpoints(
+        &self,
+        process: ProcessId,
+        mut slots: Range<Slot>,
+    ) -> Result<Vec<CountedCheckpoint>> {
+        let mut checkpoints = Vec::new();
+        while !slots.is_empty() {
+            let mut page = self
+                .source
+                .list_checkpoints(process, slots.start, slots.end - 1)
+                .map_err(Error::Source)?;
+            page.retain(|counted| {
+                counted.checkpoint.process == process && slots.contains(&counted.checkpoint.slot)
+            });
+            page.sort_by_key(|counted| counted.checkpoint.slot);
+            slots.start = page.last().map_or(slots.end, |last| last.checkpoint.slot + 1);
+            checkpoints.extend(page);
+        }
+        let registry = self.get_registry();
+        checkpoints.retain(|counted| !registry.is_revoked(counted));
+        Ok(checkpoints)
+    }
+
+    pub(crate) fn verify_checkpoint(&self, counted: &CountedCheckpoint) -> Result<()> {
+        self.with_registry(|registry| Ok(counted.verify(registry)?))
+    }
+}
