@@ -1,0 +1,124 @@
+//! The restart gate's state and thresholds. `veract-models` checks these rules.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::RangeInclusive,
+};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use veract_protocol::NodeId;
+
+use crate::{clock::Uptime, log::Position, membership::get_active_range, sync_queue::WriteOffset};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Gate {
+    /// The member stores blocks, but signs no vote, casts no ballot and does not campaign.
+    Polling,
+    /// `floor` is the most up-to-date log that the poll reported. Every log at or above it holds
+    /// all committed blocks that an earlier incarnation voted for, so only those get a ballot.
+    CatchingUp {
+        floor: Position,
+    },
+    /// The log has caught up with a leader, and is durable once `offset` is.
+    Syncing {
+        offset: WriteOffset,
+    },
+    Ready,
+}
+
+/// A member's state, taken after it recorded the poller's incarnation.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct PollAnswer {
+    pub is_ready: bool,
+    pub term: u64,
+    pub last: Position,
+    pub certified_membership: u32,
+    pub last_membership: u32,
+}
+
+/// One round of a poll. Answers expire with their round, which bounds the interval during which
+/// at most [`get_rollback_tolerance`] disks are assumed to be rolled back.
+#[derive(Default)]
+pub(crate) struct Poll {
+    /// Also identifies the round in requests and answers.
+    pub started_at: Uptime,
+    pub retry_at: Uptime,
+    /// The members that were asked again because their own poll arrived.
+    pub prompted: BTreeSet<NodeId>,
+    /// The poller's own state, and the answers of incarnations that are not known to be superseded.
+    pub answers: BTreeMap<NodeId, PollAnswer>,
+}
+
+/// Returns how many of `member_count` disks may be rolled back and not yet caught up at once.
+pub(crate) fn get_rollback_tolerance(member_count: usize) -> usize {
+    if member_count < 5 { 1 } else { (member_count / 5).max(2) }
+}
+
+impl Poll {
+    /// Returns the indexes of the replica sets in which an earlier incarnation may have counted.
+    pub fn get_memberships(&self) -> RangeInclusive<usize> {
+        let certified = self.answers.values().map(|answer| answer.certified_membership).max();
+        let last = self.answers.values().map(|answer| answer.last_membership).max();
+        get_active_range(certified.unwrap_or(0), last.unwrap_or(0))
+    }
+
+    /// Returns whether the answers intersect every quorum that can have included `poller`.
+    pub fn is_complete(&self, poller: NodeId, replica_sets: &[Vec<NodeId>]) -> bool {
+        let sets = replica_sets.get(self.get_memberships());
+        sets.is_some_and(|sets| sets.iter().all(|members| self.covers_set(poller, members)))
+    }
+
+    fn covers_set(&self, poller: NodeId, members: &[NodeId]) -> bool {
+        let others = members.iter().filter(|member| **member != poller);
+        let answers = others.clone().filter_map(|member| self.answers.get(member));
+        let minority = members.len() - raft::majority(members.len());
+        // A member's own disk is one of those that are assumed to be rolled back.
+        let tolerance =
+            get_rollback_tolerance(members.len()) + usize::from(!members.contains(&poller));
+        answers.clone().filter(|answer| answer.is_ready).count() > minority
+            || answers.count() >= (minority + tolerance).min(others.count())
+    }
+
+    /// Returns the most up-to-date log of a voter. A learner's log could never win an election.
+    pub fn get_floor(&self, replica_sets: &[Vec<NodeId>]) -> Position {
+        let voters =
+            replica_sets.get(self.get_memberships()).unwrap_or(replica_sets).iter().flatten();
+        voters
+            .filter_map(|voter| self.answers.get(voter))
+            .map(|answer| answer.last)
+            .max()
+            .unwrap_or_default()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn count_required_answers(member_count: u16, is_ready: bool) -> usize {
+        let sets = [(0..member_count).map(NodeId).collect::<Vec<_>>()];
+        let answer = PollAnswer {
+            is_ready,
+            term: 0,
+            last: Position::default(),
+            certified_membership: 0,
+            last_membership: 0,
+        };
+        let mut poll = Poll::default();
+        let answer_count = sets[0].iter().position(|member| {
+            poll.answers.insert(*member, answer);
+            poll.is_complete(NodeId(0), &sets)
+        });
+        answer_count.expect("the answers of all members complete a poll")
+    }
+
+    #[test]
+    fn thresholds_match_the_documented_table() {
+        for (member_count, ready_count, any_count) in
+            [(1, 0, 0), (3, 2, 2), (5, 3, 4), (7, 4, 5), (100, 50, 69)]
+        {
+            assert_eq!(count_required_answers(member_count, true), ready_count);
+            assert_eq!(count_required_answers(member_count, false), any_count);
+        }
+    }
+}

@@ -1,0 +1,40 @@
+//! One lane's replica: Raft with signed votes, certificates and a restart gate, without I/O.
+//!
+//! The `raft` crate decides terms, ballots, log matching and flow control. Its commit index and
+//! its timers are unused: a block is committed only by a certificate, and timeouts come from the
+//! host's clock. `docs/replication.md` describes the protocol.
+
+mod clock;
+mod gate;
+mod incarnation;
+mod log;
+mod membership;
+mod replica;
+mod status;
+mod sync_queue;
+mod wire;
+
+use std::sync::Arc;
+
+use borsh::BorshSerialize;
+pub use replica::{Completion, Replica};
+pub use status::{GateStatus, Status};
+use veract_protocol::{HashedBlock, Height, Result, encode, hash_object};
+pub use wire::Prepared;
+
+/// The state that a replica's owner derives from the log, uncommitted blocks included.
+pub trait Application {
+    /// Checks and applies the next block, before it enters the log. It is called for every block
+    /// except those passed to [`Replica::propose`]. An error refuses the block, and must leave the
+    /// state unchanged.
+    fn apply_block(&mut self, block: &Arc<HashedBlock>) -> Result<()>;
+
+    /// Undoes the blocks above `height`, which is at least [`Replica::get_committed_height`].
+    fn revert_after(&mut self, height: Height);
+}
+
+/// Returns 64 bits of the hash of `value`, for digests, rankings and seeded jitter.
+fn compute_short_hash(value: &impl BorshSerialize) -> u64 {
+    let hash = hash_object(&encode(value)).0;
+    u64::from_le_bytes(std::array::from_fn(|index| hash[index]))
+}

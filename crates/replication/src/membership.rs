@@ -1,0 +1,104 @@
+//! Which nodes vote in a lane, which only receive its blocks, and which should lead it.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::RangeInclusive,
+};
+
+use veract_protocol::{LaneId, NodeId, Registry};
+
+use crate::compute_short_hash;
+
+/// Returns the indexes of the replica sets that must each supply a quorum.
+///
+/// A set takes effect with its first block. Until one of its blocks is certified, the previous set
+/// must agree too, so that a poll of the previous set cannot miss the change.
+pub(crate) fn get_active_range(
+    certified_membership: u32,
+    last_membership: u32,
+) -> RangeInclusive<usize> {
+    let first = certified_membership.clamp(last_membership.saturating_sub(1), last_membership);
+    first as usize..=last_membership as usize
+}
+
+/// A replica's view of the registry's replica sets, as of the end of its log.
+#[derive(Default)]
+pub(crate) struct Membership {
+    /// The active range and the registry version from which this view was derived.
+    source: Option<(RangeInclusive<usize>, u64)>,
+    /// One set, or two during a change. Empty while the registry is behind the log.
+    active_sets: Vec<Vec<NodeId>>,
+    /// The next step towards the registry's latest set.
+    pub next_set: Option<Vec<NodeId>>,
+    /// The nodes of the active sets and the next set.
+    pub replicas: BTreeSet<NodeId>,
+    /// The nodes of the active sets and all later sets.
+    pub members: BTreeSet<NodeId>,
+    /// The latest set, most preferred leader first.
+    pub ranking: Vec<NodeId>,
+}
+
+impl Membership {
+    pub fn new(registry: &Registry, lane: LaneId, active: RangeInclusive<usize>) -> Self {
+        let sets = registry.get_replica_sets(lane);
+        let active_sets = sets.get(active.clone()).unwrap_or_default().to_vec();
+        let next_set = sets.get(active.end() + 1).cloned();
+        let first_known = sets.len().saturating_sub(1).min(*active.start());
+        Self {
+            source: Some((active, registry.version())),
+            replicas: active_sets.iter().chain(&next_set).flatten().copied().collect(),
+            members: sets[first_known..].iter().flatten().copied().collect(),
+            ranking: rank_leaders(registry, lane),
+            active_sets,
+            next_set,
+        }
+    }
+
+    pub fn is_current(&self, registry: &Registry, active: RangeInclusive<usize>) -> bool {
+        self.source == Some((active, registry.version()))
+    }
+
+    /// Returns the set that the last block names.
+    pub fn get_voters(&self) -> &[NodeId] {
+        self.active_sets.last().map_or(&[], Vec::as_slice)
+    }
+
+    pub fn is_changing(&self) -> bool {
+        self.active_sets.len() != 1
+    }
+
+    pub fn is_voter(&self, node: NodeId) -> bool {
+        self.active_sets.iter().any(|set| set.contains(&node))
+    }
+
+    /// Returns whether the nodes that satisfy `is_counted` are a majority of every active set.
+    pub fn has_quorum(&self, is_counted: impl Fn(NodeId) -> bool) -> bool {
+        !self.active_sets.is_empty()
+            && self.active_sets.iter().all(|set| has_majority(set, &is_counted))
+    }
+}
+
+pub(crate) fn has_majority(set: &[NodeId], is_counted: impl Fn(NodeId) -> bool) -> bool {
+    set.iter().filter(|node| is_counted(**node)).count() >= raft::majority(set.len())
+}
+
+/// Gives each lane in turn to its replica with the fewest lanes so far. The other replicas follow
+/// in hash order, so that the lanes of a failed node spread out.
+fn rank_leaders(registry: &Registry, lane: LaneId) -> Vec<NodeId> {
+    let mut lane_counts = BTreeMap::<NodeId, usize>::new();
+    let mut preferred = None;
+    for current in registry.parameters().lanes().filter(|other| *other < lane).chain([lane]) {
+        preferred = registry
+            .get_replicas(current)
+            .iter()
+            .copied()
+            .min_by_key(|node| lane_counts.get(node).copied());
+        if let Some(node) = preferred {
+            *lane_counts.entry(node).or_default() += 1;
+        }
+    }
+    let mut ranking = registry.get_replicas(lane).to_vec();
+    ranking
+        .sort_by_cached_key(|node| (Some(*node) != preferred, compute_short_hash(&(lane, *node))));
+    ranking
+}

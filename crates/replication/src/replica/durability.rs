@@ -1,0 +1,131 @@
+//! Stored metadata, and the rule that an fsync precedes every vote, ballot and poll answer.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use veract_machine::{Context, TaskKind};
+use veract_protocol::{Height, NodeId, decode, encode};
+use veract_store::StoreError;
+
+use super::{Completion, Replica, TaskResult};
+use crate::{incarnation::IncarnationMap, log::Log, sync_queue::WriteOffset, wire::Body};
+
+const METADATA_VERSION: u8 = 1;
+
+/// The lane's metadata record. It needs no ballot: a restarted member never casts one in its
+/// stored term.
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+pub(super) struct Metadata {
+    pub term: u64,
+    pub incarnations: IncarnationMap,
+}
+
+impl Metadata {
+    /// An absent or unreadable record is a rolled-back disk, which the restart gate handles.
+    pub fn load(log: &Log) -> Self {
+        match log.lane_log.get_metadata().map(|bytes| decode(&bytes)) {
+            Some(Ok((METADATA_VERSION, metadata))) => metadata,
+            _ => Self::default(),
+        }
+    }
+}
+
+/// Blocks that match the log of `leader`, which may be this replica.
+#[derive(Clone, Copy)]
+pub(super) struct Acknowledgement {
+    pub leader: NodeId,
+    pub term: u64,
+    pub first_height: Height,
+    pub last_height: Height,
+}
+
+/// An output that waits for an fsync.
+pub(super) enum Output {
+    Acknowledgement(Acknowledgement),
+    Message(Vec<NodeId>, Body),
+}
+
+impl Replica {
+    pub(super) fn is_disk_full(&self) -> bool {
+        self.sync_queue.is_disk_full() || self.store.is_full()
+    }
+
+    /// Returns whether the disk can take more blocks. Its reserve is only for those without records.
+    pub(super) fn can_write_blocks(&self, has_records: bool) -> bool {
+        self.sync_queue.has_capacity() && !(has_records && self.store.is_full())
+    }
+
+    pub(super) fn send_after_sync(&mut self, recipients: Vec<NodeId>, body: Body) {
+        self.write_metadata();
+        self.sync_queue.push_output(Output::Message(recipients, body));
+    }
+
+    pub(super) fn acknowledge_after_sync(
+        &mut self,
+        leader: NodeId,
+        first_height: Height,
+        last_height: Height,
+    ) {
+        self.write_metadata();
+        let acknowledgement =
+            Acknowledgement { leader, term: self.raft.term, first_height, last_height };
+        self.sync_queue.push_output(Output::Acknowledgement(acknowledgement));
+    }
+
+    pub(super) fn write_metadata(&mut self) {
+        let current = (self.raft.term, self.incarnations.digest());
+        if current != self.written_metadata {
+            self.written_metadata = current;
+            let metadata =
+                Metadata { term: self.raft.term, incarnations: self.incarnations.as_map().clone() };
+            let bytes = encode(&(METADATA_VERSION, metadata));
+            self.sync_queue.record_write(bytes.len());
+            self.log().lane_log.set_metadata(bytes.into());
+        }
+    }
+
+    pub(super) fn flush_writes<C: From<Completion>>(&mut self, context: &mut Context<C>) {
+        if let Some(offset) = self.sync_queue.start_sync(self.clock.uptime) {
+            let store = self.store.clone();
+            context.spawn(TaskKind::Sync, move || {
+                Completion(TaskResult::Sync { offset, result: store.sync() }).into()
+            });
+        }
+        self.release_outputs(context);
+    }
+
+    pub(super) fn handle_sync<C: From<Completion>>(
+        &mut self,
+        context: &mut Context<C>,
+        offset: WriteOffset,
+        result: Result<(), StoreError>,
+    ) {
+        match &result {
+            Ok(()) => {}
+            Err(StoreError::Full) => context.count("replication_full_disk_syncs", 1),
+            Err(error) => {
+                return context.halt(format!("fsync of lane {} failed: {error}", self.lane));
+            }
+        }
+        self.sync_queue.finish_sync(offset, result.is_err(), self.clock.uptime);
+        self.release_outputs(context);
+    }
+
+    /// Sends the outputs whose writes are durable, with one acknowledgement for all their blocks.
+    fn release_outputs<C: From<Completion>>(&mut self, context: &mut Context<C>) {
+        let mut combined: Option<Acknowledgement> = None;
+        while let Some(output) = self.sync_queue.pop_durable_output() {
+            match output {
+                Output::Message(recipients, body) => self.send(context, recipients, body, &[]),
+                // The blocks of an earlier term's acknowledgement may have been replaced since.
+                Output::Acknowledgement(next) if next.term != self.raft.term => {}
+                Output::Acknowledgement(next) => {
+                    let combined = combined.get_or_insert(next);
+                    combined.first_height = combined.first_height.min(next.first_height);
+                    combined.last_height = combined.last_height.max(next.last_height);
+                }
+            }
+        }
+        if let Some(acknowledgement) = combined {
+            self.cast_votes(context, acknowledgement);
+        }
+    }
+}

@@ -1,0 +1,193 @@
+//! Failure detection and elections.
+
+use std::{collections::BTreeSet, mem};
+
+use raft::{
+    StateRole,
+    eraftpb::{Message, MessageType},
+};
+use veract_machine::Context;
+use veract_protocol::{MILLISECOND, NodeId};
+
+use super::Replica;
+use crate::{
+    Application, clock::Uptime, compute_short_hash, incarnation::Incarnation, log::Position,
+    wire::CampaignKind,
+};
+
+/// The silence after which the first successor campaigns.
+const ELECTION_TIMEOUT: u64 = 450 * MILLISECOND;
+/// A replica ignores candidates for this long after a message from its leader.
+const LEADER_LEASE: u64 = 350 * MILLISECOND;
+/// Lets the other replicas see the same disconnect, or finish the same poll, before a campaign.
+const SUSPICION_DELAY: u64 = 20 * MILLISECOND;
+const RETRY_TIMEOUT: u64 = 150 * MILLISECOND;
+/// Successors campaign this far apart in ranking order, which avoids split elections.
+const RANK_DELAY: u64 = 30 * MILLISECOND;
+/// Later ranks share one random window, so that a failure of many nodes adds a bounded delay.
+const ORDERED_RANK_COUNT: u64 = 6;
+const RANDOM_WINDOW: u64 = 600 * MILLISECOND;
+/// Elections that fail, for example on slow disks, double the timeout up to this many times.
+const MAX_BACKOFF_EXPONENT: u64 = 3;
+
+#[derive(Default)]
+pub(super) struct Election {
+    /// When this replica campaigns, unless a leader or a candidate postpones it.
+    pub deadline: Uptime,
+    /// The last message from a leader, or the end of a later poll.
+    pub leaderless_since: Uptime,
+    /// The ballots of the current campaign. The library cannot retract one, so it receives them
+    /// only once they are a quorum.
+    pub ballots: BTreeSet<NodeId>,
+    /// Ballots that this replica has cast since it last had a leader.
+    cast_count: u64,
+    /// A pre-election postpones each deadline only once, so that a candidate that cannot win does
+    /// not starve the others.
+    is_postponed: bool,
+}
+
+impl Replica {
+    fn schedule_campaign(&mut self, timeout: u64) {
+        let leader = self.get_leader();
+        let successors = self.membership.ranking.iter().filter(|node| Some(**node) != leader);
+        let rank = successors
+            .take(ORDERED_RANK_COUNT as usize)
+            .take_while(|node| **node != self.identity.node_id)
+            .count();
+        let window = if rank as u64 == ORDERED_RANK_COUNT { RANDOM_WINDOW } else { RANK_DELAY / 4 };
+        let jitter = compute_short_hash(&(self.seed, self.clock.uptime)) % window;
+        self.election.deadline = self.clock.uptime + timeout + rank as u64 * RANK_DELAY + jitter;
+        self.election.is_postponed = false;
+    }
+
+    /// Gives the candidate that has this replica's ballot the time to win.
+    fn await_election(&mut self) {
+        self.schedule_campaign(
+            ELECTION_TIMEOUT << self.election.cast_count.min(MAX_BACKOFF_EXPONENT),
+        );
+        self.election.cast_count += 1;
+    }
+
+    pub(super) fn renew_lease(&mut self) {
+        self.election.leaderless_since = self.clock.uptime;
+        self.election.cast_count = 0;
+        self.schedule_campaign(ELECTION_TIMEOUT);
+    }
+
+    /// Ends the lease early. A false suspicion is harmless: the pre-election needs a majority.
+    pub(super) fn suspect_leader(&mut self) {
+        self.schedule_campaign(SUSPICION_DELAY);
+        self.raft.leader_id = raft::INVALID_ID;
+    }
+
+    pub(super) fn step_down(&mut self, term: u64) {
+        self.raft.become_follower(term, raft::INVALID_ID);
+        self.end_leadership();
+    }
+
+    pub(super) fn observe_term(&mut self, term: u64) {
+        if term > self.raft.term {
+            self.step_down(term);
+        }
+    }
+
+    pub(super) fn can_campaign(&self) -> bool {
+        self.membership.is_voter(self.identity.node_id)
+            && self.can_support(self.log().get_last())
+            && self.log().get_last_metadata().is_some()
+            && self.diverged_height.is_none()
+            && !self.sync_queue.is_disk_full()
+    }
+
+    pub(super) fn run_election_timer<C>(
+        &mut self,
+        context: &mut Context<C>,
+        application: &mut impl Application,
+    ) {
+        if self.leadership.is_some() || self.clock.uptime < self.election.deadline {
+            return;
+        }
+        self.raft.leader_id = raft::INVALID_ID;
+        self.schedule_campaign(RETRY_TIMEOUT);
+        if self.can_campaign() {
+            context.count("replication_campaigns", 1);
+            self.election.ballots.clear();
+            self.raft.campaign(raft::CAMPAIGN_PRE_ELECTION);
+            self.assume_leadership(context, application);
+            self.drain_raft_messages(context);
+        }
+    }
+
+    pub(super) fn handle_timeout_now(&mut self, from: NodeId, term: u64) {
+        if term == self.raft.term && self.get_leader() == Some(from) && self.can_campaign() {
+            self.election.ballots.clear();
+            self.raft.campaign(raft::CAMPAIGN_TRANSFER);
+            self.await_election();
+        }
+    }
+
+    pub(super) fn handle_ballot_request(
+        &mut self,
+        from: NodeId,
+        term: u64,
+        kind: CampaignKind,
+        last: Position,
+    ) {
+        let has_lease = self.leadership.is_some()
+            || self.get_leader().is_some_and(|leader| leader != from)
+                && self.clock.get_elapsed(self.election.leaderless_since) < LEADER_LEASE;
+        if has_lease && kind != CampaignKind::Transfer || !self.can_support(last) {
+            return;
+        }
+        let is_pre_election = kind == CampaignKind::PreElection;
+        let message_type = if is_pre_election {
+            MessageType::MsgRequestPreVote
+        } else {
+            MessageType::MsgRequestVote
+        };
+        let request = self.build_raft_message(message_type, from, term);
+        self.step_raft(Message { index: last.height, log_term: last.term, ..request });
+        if self.raft.msgs.last().is_none_or(|response| response.reject) {
+            return;
+        }
+        if !is_pre_election {
+            self.await_election();
+        } else if !mem::replace(&mut self.election.is_postponed, true) {
+            self.election.deadline += RETRY_TIMEOUT / 2;
+        }
+    }
+
+    pub(super) fn handle_ballot(
+        &mut self,
+        from: NodeId,
+        term: u64,
+        is_pre_election: bool,
+        candidate: Incarnation,
+    ) {
+        let (role, expected_term, message_type) = if is_pre_election {
+            (StateRole::PreCandidate, self.raft.term + 1, MessageType::MsgRequestPreVoteResponse)
+        } else {
+            (StateRole::Candidate, self.raft.term, MessageType::MsgRequestVoteResponse)
+        };
+        let node_id = self.identity.node_id;
+        if self.raft.state != role
+            || term != expected_term
+            || candidate != self.incarnations.get(node_id)
+        {
+            return;
+        }
+        self.election.ballots.insert(from);
+        if !self
+            .membership
+            .has_quorum(|node| node == node_id || self.election.ballots.contains(&node))
+        {
+            return;
+        }
+        for voter in mem::take(&mut self.election.ballots) {
+            self.step_raft(self.build_raft_message(message_type, voter, term));
+        }
+        if is_pre_election {
+            self.await_election();
+        }
+    }
+}

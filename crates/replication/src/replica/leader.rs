@@ -1,0 +1,381 @@
+//! Block production, pacing and heartbeats on the leader.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use raft::{
+    StateRole,
+    eraftpb::{Message, MessageType},
+};
+use veract_machine::Context;
+use veract_protocol::{
+    Block, BlockMetadata, HashedBlock, Height, MILLISECOND, NodeId, Signature, Timestamp,
+};
+
+use super::{
+    Completion, Replica, balancing::Transfer, certification::Tally, messaging::Peer, to_raft_id,
+};
+use crate::{Application, clock::Uptime, log::Position, sync_queue::WriteOffset, wire::RaftBody};
+
+const HEARTBEAT_INTERVAL: u64 = 50 * MILLISECOND;
+/// A leader that hears no quorum for this long steps down.
+const QUORUM_TIMEOUT: u64 = 700 * MILLISECOND;
+/// Blocks in the pipeline. Beyond it, proposals wait and the next block grows.
+pub(super) const MAX_UNCERTIFIED_BLOCKS: u64 = 4;
+/// Microseconds between blocks, for each block that is still uncertified.
+const INTERVAL_PER_UNCERTIFIED_BLOCK: u64 = 250;
+/// Microseconds between blocks, for each voter beyond `UNPACED_VOTER_COUNT`. Packets, not bytes,
+/// limit a wide quorum (journal/replication-pipeline.md).
+const INTERVAL_PER_VOTER: u64 = 110;
+const UNPACED_VOTER_COUNT: usize = 9;
+/// How long a new certificate waits for an append that can carry it.
+const ANNOUNCEMENT_DELAY: u64 = MILLISECOND;
+
+/// The state of one term of leadership.
+#[derive(Default)]
+pub(super) struct Leadership {
+    pub started_at: Uptime,
+    /// Nothing is sent before this offset, which covers the term, is durable.
+    term_offset: WriteOffset,
+    pub tally: Tally,
+    pub transfer: Option<Transfer>,
+    /// The first height of each running read of old blocks.
+    pub refill_reads: BTreeSet<Height>,
+    pub refill_retry_at: Uptime,
+    last_block_at: Uptime,
+    has_unsent_blocks: bool,
+    /// When pacing admits the block that `begin_block` refused.
+    paced_block_at: Option<Uptime>,
+    heartbeat_at: Uptime,
+    /// When the latest certificate is sent by itself.
+    announcement_at: Option<Uptime>,
+    last_append_at: BTreeMap<NodeId, Uptime>,
+}
+
+impl Leadership {
+    pub fn get_deadline(&self) -> Uptime {
+        let deadlines =
+            [self.has_unsent_blocks.then_some(0), self.paced_block_at, self.announcement_at];
+        deadlines.into_iter().flatten().fold(self.heartbeat_at, Uptime::min)
+    }
+}
+
+impl Replica {
+    /// Returns the next block without records, or `None` if this replica does not lead or must
+    /// wait. A wait ends with an input or at [`Self::get_deadline`]. The block may be discarded.
+    pub fn begin_block<C>(&mut self, context: &Context<C>) -> Option<Block> {
+        self.observe_context(context);
+        let uncertified_count = self.get_uncertified_count();
+        let interval =
+            self.get_block_interval().max(uncertified_count * INTERVAL_PER_UNCERTIFIED_BLOCK);
+        let can_write = self.can_write_blocks(true);
+        let leadership = self.leadership.as_mut()?;
+        if uncertified_count >= MAX_UNCERTIFIED_BLOCKS
+            || leadership.transfer.is_some()
+            || !can_write
+        {
+            return None;
+        }
+        if self.clock.get_elapsed(leadership.last_block_at) < interval {
+            leadership.paced_block_at = Some(leadership.last_block_at + interval);
+            return None;
+        }
+        self.build_empty_block(context)
+    }
+
+    /// Appends the block that [`Self::begin_block`] just returned, with its records. The next
+    /// [`Self::flush`] sends it, in parallel with the leader's own fsync.
+    ///
+    /// # Panics
+    ///
+    /// If the block is not the next one of this replica's leading term.
+    pub fn propose(&mut self, block: Arc<HashedBlock>) {
+        let height = block.height();
+        assert_eq!(
+            (Some(block.metadata.term), height),
+            (self.get_leading_term(), self.log().get_last().height + 1)
+        );
+        self.write_block(block);
+        self.stabilize_raft_log();
+        self.acknowledge_after_sync(self.identity.node_id, height, height);
+        if let Some(leadership) = &mut self.leadership {
+            leadership.last_block_at = self.clock.uptime;
+            leadership.has_unsent_blocks = true;
+        }
+    }
+
+    /// Returns the time of a block that began now. A follower hears too few clocks for a median,
+    /// so it uses its own. The result is never below the time of the last block.
+    pub fn get_block_time<C>(&self, context: &Context<C>) -> Timestamp {
+        let estimate = if self.leadership.is_some() {
+            self.estimate_median_time(context)
+        } else {
+            Some(context.wall_time)
+        };
+        estimate.max(self.log().get_last_metadata().map(|previous| previous.time)).unwrap_or(0)
+    }
+
+    pub(super) fn get_uncertified_count(&self) -> u64 {
+        self.log().get_last().height - self.log().get_certified_height()
+    }
+
+    fn get_block_interval(&self) -> u64 {
+        self.membership.get_voters().len().saturating_sub(UNPACED_VOTER_COUNT) as u64
+            * INTERVAL_PER_VOTER
+    }
+
+    fn build_empty_block<C>(&self, context: &Context<C>) -> Option<Block> {
+        let previous = self.log().get_last_metadata()?;
+        let time = self.get_block_time(context);
+        let metadata =
+            BlockMetadata { height: previous.height + 1, term: self.raft.term, time, ..previous };
+        Some(Block { metadata, records: Vec::new() })
+    }
+
+    fn get_connected_peer(&self, node: NodeId) -> Option<&Peer> {
+        self.peers
+            .get(&node)
+            .filter(|peer| self.clock.get_elapsed(peer.received_at) < QUORUM_TIMEOUT)
+    }
+
+    /// Returns the lower median of the wall clocks of a quorum or more, so that a minority of
+    /// them can neither advance block time nor stop it.
+    fn estimate_median_time<C>(&self, context: &Context<C>) -> Option<Timestamp> {
+        let voters = self.membership.get_voters();
+        let peers = voters.iter().filter_map(|node| self.get_connected_peer(*node));
+        let mut times: Vec<i128> = peers
+            .map(|peer| peer.clock_offset + i128::from(context.now))
+            .chain([context.wall_time.into()])
+            .collect();
+        if times.len() < raft::majority(voters.len()) {
+            return None;
+        }
+        let median_index = (times.len() - 1) / 2;
+        (*times.select_nth_unstable(median_index).1).try_into().ok()
+    }
+
+    /// Appends a block without records under replica set `membership`, or steps down.
+    pub(super) fn append_empty_block<C>(
+        &mut self,
+        context: &Context<C>,
+        application: &mut impl Application,
+        membership: u32,
+    ) {
+        let Some(mut block) = self.build_empty_block(context) else {
+            return self.step_down(self.raft.term);
+        };
+        block.metadata.membership = membership;
+        let block = Arc::new(HashedBlock::new(block));
+        match application.apply_block(&block) {
+            Ok(()) => self.propose(block),
+            Err(error) => {
+                tracing::error!(lane = %self.lane, %error, "the application refused an empty block");
+                self.step_down(self.raft.term);
+            }
+        }
+    }
+
+    /// Starts the term if the library has just won an election.
+    pub(super) fn assume_leadership<C>(
+        &mut self,
+        context: &mut Context<C>,
+        application: &mut impl Application,
+    ) {
+        if self.raft.state != StateRole::Leader || self.leadership.is_some() {
+            return;
+        }
+        tracing::info!(lane = %self.lane, term = self.raft.term, "became leader");
+        context.count("replication_elections", 1);
+        // A block replaces the library's no-op entry and the appends that carry it.
+        self.raft.msgs.clear();
+        self.raft.pending_conf_index = 0;
+        self.stabilize_raft_log();
+        for node in self.list_other_replicas().collect::<Vec<_>>() {
+            self.reset_progress(node);
+        }
+        // A sole voter wins before its term is durable. Any other candidate synced before it asked.
+        self.write_metadata();
+        let is_sole_voter = self.membership.get_voters().len() == 1;
+        let term_offset = if is_sole_voter { self.sync_queue.get_written_offset() } else { 0 };
+        let started_at = self.clock.uptime;
+        self.leadership = Some(Leadership { started_at, term_offset, ..Leadership::default() });
+        self.append_empty_block(context, application, self.log().get_last_membership());
+    }
+
+    pub(super) fn end_leadership(&mut self) {
+        if self.leadership.take().is_some() {
+            tracing::info!(lane = %self.lane, term = self.raft.term, "stopped leading");
+            self.renew_lease();
+        }
+    }
+
+    /// Discards what the leader knows about the log of `node`, and probes it from the end.
+    pub(super) fn reset_progress(&mut self, node: NodeId) {
+        let next_height = self.log().get_last().height + 1;
+        if let Some(progress) = self.raft.mut_prs().get_mut(to_raft_id(node)) {
+            progress.matched = 0;
+            progress.become_probe();
+            progress.next_idx = next_height;
+        }
+    }
+
+    pub(super) fn get_peer_lag(&self, node: NodeId) -> u64 {
+        let matched_height =
+            self.raft.prs().get(to_raft_id(node)).map_or(0, |progress| progress.matched);
+        self.log().get_last().height.saturating_sub(matched_height)
+    }
+
+    /// Returns whether this replica leads `term`, after stepping down if `term` is later.
+    fn check_response_term(&mut self, term: u64) -> bool {
+        self.observe_term(term);
+        self.get_leading_term() == Some(term)
+    }
+
+    pub(super) fn handle_acknowledgement<C: From<Completion>>(
+        &mut self,
+        context: &mut Context<C>,
+        from: NodeId,
+        term: u64,
+        height: Height,
+        votes: Vec<(Height, Signature)>,
+    ) {
+        if self.check_response_term(term) && height <= self.log().get_last().height {
+            let response = self.build_raft_message(MessageType::MsgAppendResponse, from, term);
+            self.step_raft(Message { index: height, ..response });
+            self.count_votes(context, from, votes);
+        }
+    }
+
+    pub(super) fn handle_rejection(
+        &mut self,
+        from: NodeId,
+        term: u64,
+        height: Height,
+        hint: Position,
+    ) {
+        if self.check_response_term(term) && height <= self.log().get_last().height {
+            let response = self.build_raft_message(MessageType::MsgAppendResponse, from, term);
+            self.step_raft(Message {
+                index: height,
+                reject: true,
+                reject_hint: hint.height,
+                log_term: hint.term,
+                ..response
+            });
+        }
+    }
+
+    pub(super) fn handle_heartbeat_response(&mut self, from: NodeId, term: u64) {
+        if !self.check_response_term(term) {
+            return;
+        }
+        self.step_raft(self.build_raft_message(MessageType::MsgHeartbeatResponse, from, term));
+        // A follower that acknowledged from behind its gate signs when it receives an empty append.
+        let last_height = self.log().get_last().height;
+        let has_voted = self
+            .leadership
+            .as_ref()
+            .is_some_and(|leadership| leadership.tally.has_vote(last_height, from));
+        if self.get_uncertified_count() > 0 && self.get_peer_lag(from) == 0 && !has_voted {
+            self.raft.send_append(to_raft_id(from));
+        }
+    }
+
+    pub(super) fn record_append(&mut self, recipients: &[NodeId]) {
+        if let Some(leadership) = &mut self.leadership {
+            leadership
+                .last_append_at
+                .extend(recipients.iter().map(|node| (*node, self.clock.uptime)));
+        }
+    }
+
+    /// Sends the new certificate soon, unless the next block does so first.
+    pub(super) fn schedule_announcement(&mut self) {
+        let interval = self.get_block_interval();
+        if let Some(leadership) = &mut self.leadership {
+            let next_block_at = self.clock.uptime.max(leadership.last_block_at + interval);
+            leadership.announcement_at.get_or_insert(next_block_at + ANNOUNCEMENT_DELAY);
+        }
+    }
+
+    pub(super) fn announce_certificate<C>(&self, context: &mut Context<C>) {
+        let heartbeat = RaftBody::Heartbeat {
+            certificate: self.get_certificate().cloned(),
+            needs_response: false,
+        };
+        self.send_raft_message(context, self.list_other_replicas().collect(), heartbeat);
+    }
+
+    pub(super) fn run_leader<C: From<Completion>>(
+        &mut self,
+        context: &mut Context<C>,
+        application: &mut impl Application,
+    ) {
+        let now = self.clock.uptime;
+        let Some(leadership) = &mut self.leadership else { return };
+        let is_heartbeat_due = now >= leadership.heartbeat_at;
+        if is_heartbeat_due {
+            leadership.heartbeat_at = now + HEARTBEAT_INTERVAL;
+            self.check_quorum(context);
+            self.advance_membership(context, application);
+            self.balance_leadership(context);
+        }
+
+        let Some(leadership) = &mut self.leadership else { return };
+        leadership.paced_block_at.take_if(|deadline| now >= *deadline);
+        if std::mem::take(&mut leadership.has_unsent_blocks) {
+            leadership.announcement_at = None;
+        }
+        let is_announcement_due =
+            leadership.announcement_at.take_if(|deadline| now >= *deadline).is_some();
+        if !self.sync_queue.is_durable(leadership.term_offset) {
+            return;
+        }
+        self.replicate_blocks(context);
+        if is_announcement_due {
+            self.announce_certificate(context);
+        }
+        if is_heartbeat_due {
+            self.send_heartbeats(context);
+        }
+        self.advance_transfer(context);
+    }
+
+    fn check_quorum<C>(&mut self, context: &mut Context<C>) {
+        if !self.membership.has_quorum(|node| {
+            node == self.identity.node_id || self.get_connected_peer(node).is_some()
+        }) {
+            context.count("replication_quorum_losses", 1);
+            self.step_down(self.raft.term);
+        }
+    }
+
+    /// Sends a heartbeat to each replica that has no recent append or lacks an incarnation.
+    fn send_heartbeats<C>(&self, context: &mut Context<C>) {
+        let Some(leadership) = &self.leadership else { return };
+        let get_header = |node: &NodeId| self.peers.get(node).map(|peer| &peer.header);
+        let needs_heartbeat = |node: &NodeId| {
+            let last_append_at = leadership.last_append_at.get(node);
+            last_append_at
+                .is_none_or(|sent_at| self.clock.get_elapsed(*sent_at) >= HEARTBEAT_INTERVAL / 2)
+                || get_header(node)
+                    .is_some_and(|header| header.incarnations_digest != self.incarnations.digest())
+        };
+        let certified_height = self.log().get_certified_height();
+        let (outdated, current) =
+            (self.list_other_replicas().filter(needs_heartbeat)).partition(|node| {
+                get_header(node).is_some_and(|header| header.certified_height < certified_height)
+            });
+        for (recipients, certificate) in
+            [(outdated, self.get_certificate().cloned()), (current, None)]
+        {
+            self.send_raft_message(
+                context,
+                recipients,
+                RaftBody::Heartbeat { certificate, needs_response: true },
+            );
+        }
+    }
+}

@@ -1,0 +1,336 @@
+//! The replica's state and entry points. Each submodule implements one part of the protocol.
+
+mod balancing;
+mod certification;
+mod durability;
+mod election;
+mod follower;
+mod leader;
+mod messaging;
+mod polling;
+mod reconfiguration;
+mod refill;
+mod repair;
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use bytes::Bytes;
+use raft::Raft;
+use veract_machine::{Context, Instant};
+use veract_protocol::{Certificate, Height, Identity, LaneId, NodeId, NodeRole, Registry, Result};
+use veract_store::{Store, StoreError};
+
+use self::{
+    balancing::Balancer,
+    durability::{Metadata, Output},
+    election::Election,
+    leader::Leadership,
+    messaging::Peer,
+    repair::Repair,
+};
+use crate::{
+    Application, Prepared, Status,
+    clock::{Clock, Uptime},
+    gate::{Gate, Poll},
+    incarnation::Incarnations,
+    log::Log,
+    membership::Membership,
+    sync_queue::{SyncQueue, WriteOffset},
+    wire::{Body, decode_message},
+};
+
+/// Unacknowledged appends per follower.
+const MAX_INFLIGHT_APPENDS: usize = 32;
+
+/// The result of a task that a [`Replica`] spawned.
+#[derive(Debug)]
+pub struct Completion(TaskResult);
+
+#[derive(Debug)]
+enum TaskResult {
+    Sync { offset: WriteOffset, result: Result<(), StoreError> },
+    Verification { certificate: Arc<Certificate>, invalid_signers: Vec<NodeId> },
+    RefillRead { term: u64, first_height: Height, blocks: Vec<Bytes> },
+    RepairRead { requester: NodeId, blocks: Vec<Bytes> },
+    RepairWrite(Result<(), StoreError>),
+}
+
+/// One node's replica of one lane.
+///
+/// The owner passes inputs to the `handle_*` methods, adds blocks with [`Self::begin_block`] and
+/// [`Self::propose`], and then calls [`Self::flush`]. It also calls `flush` after creation, after
+/// a registry change, and when [`Self::get_deadline`] has passed.
+pub struct Replica {
+    lane: LaneId,
+    identity: Identity,
+    store: Arc<Store>,
+    seed: u64,
+    clock: Clock,
+    /// Between calls its commit index is 0 and it has no unstable entries.
+    raft: Raft<Log>,
+    membership: Membership,
+    incarnations: Incarnations,
+    peers: BTreeMap<NodeId, Peer>,
+
+    is_started: bool,
+    gate: Gate,
+    /// Present while polling, and while a replica below its floor finds no leader.
+    poll: Option<Poll>,
+    is_data_loss_accepted: bool,
+    diverged_height: Option<Height>,
+
+    sync_queue: SyncQueue<Output>,
+    /// The term and incarnations digest that were last written.
+    written_metadata: (u64, u64),
+
+    election: Election,
+    /// Present exactly while `raft` is the leader.
+    leadership: Option<Leadership>,
+    /// A certificate above the end of the log, kept until the log reaches it.
+    pending_certificate: Option<Arc<Certificate>>,
+    /// The highest height that is known to be certified.
+    announced_height: Height,
+    balancer: Balancer,
+    repair: Repair,
+}
+
+/// The `raft` crate reserves id 0.
+fn to_raft_id(node: NodeId) -> u64 {
+    u64::from(node.0) + 1
+}
+
+fn to_node_id(raft_id: u64) -> NodeId {
+    NodeId((raft_id - 1) as u16)
+}
+
+impl Replica {
+    /// Opens `lane` in `store`, which may block. `seed` must differ on every start.
+    pub fn new(
+        lane: LaneId,
+        identity: Identity,
+        store: Arc<Store>,
+        registry: &Registry,
+        seed: u64,
+    ) -> Self {
+        let raft_id = to_raft_id(identity.node_id);
+        let log = Log::open(&store, lane, raft_id);
+        let metadata = Metadata::load(&log);
+        let config = raft::Config {
+            pre_vote: true,
+            skip_bcast_commit: true,
+            max_inflight_msgs: MAX_INFLIGHT_APPENDS,
+            max_size_per_msg: raft::NO_LIMIT,
+            ..raft::Config::new(raft_id)
+        };
+        let logger = slog::Logger::root(slog::Discard, slog::o!());
+        let mut raft =
+            Raft::new(&config, log, &logger).expect("the Raft configuration is constant and valid");
+        raft.become_follower(metadata.term.max(raft.store().get_last().term), raft::INVALID_ID);
+        let mut replica = Self {
+            lane,
+            identity,
+            store,
+            seed,
+            clock: Clock::default(),
+            announced_height: raft.store().get_certified_height(),
+            raft,
+            membership: Membership::default(),
+            incarnations: Incarnations::new(metadata.incarnations),
+            peers: BTreeMap::new(),
+            is_started: false,
+            gate: Gate::Polling,
+            poll: None,
+            is_data_loss_accepted: false,
+            diverged_height: None,
+            sync_queue: SyncQueue::new(),
+            written_metadata: Default::default(),
+            election: Election::default(),
+            leadership: None,
+            pending_certificate: None,
+            balancer: Balancer::default(),
+            repair: Repair::default(),
+        };
+        replica.refresh_membership(registry);
+        replica
+    }
+
+    /// Decodes a replication packet and hashes its blocks. It needs no replica state.
+    pub fn prepare(_registry: &Registry, lane: LaneId, bytes: Bytes) -> Result<Prepared> {
+        decode_message(lane, bytes)
+    }
+
+    /// Handles a message from `from`. Only other storage nodes are accepted.
+    pub fn handle_message<C: From<Completion>>(
+        &mut self,
+        context: &mut Context<C>,
+        application: &mut impl Application,
+        from: NodeId,
+        message: Prepared,
+    ) {
+        self.observe_context(context);
+        if from == self.identity.node_id
+            || context.registry.get_key(from, NodeRole::Storage).is_err()
+        {
+            return;
+        }
+        let Prepared { header, body, blocks } = message;
+        if !self.accept_header(context, from, header) {
+            if !matches!(body, Body::Superseded) {
+                self.send(context, vec![from], Body::Superseded, &[]);
+            }
+            return;
+        }
+        match body {
+            Body::Raft { term, body } => {
+                self.handle_raft_message(context, application, from, term, body, &blocks)
+            }
+            Body::Poll { round } => self.handle_poll(context, from, round),
+            Body::PollAnswer { incarnation, round, answer } => {
+                self.handle_poll_answer(from, incarnation, round, answer)
+            }
+            Body::Superseded => {}
+            Body::RepairRequest { first_height, last_height } => {
+                self.handle_repair_request(context, from, first_height, last_height)
+            }
+            Body::RepairResponse => self.handle_repair_response(context, blocks),
+        }
+    }
+
+    /// Handles the result of a task that this replica spawned.
+    pub fn handle_completion<C: From<Completion>>(
+        &mut self,
+        context: &mut Context<C>,
+        _application: &mut impl Application,
+        completion: Completion,
+    ) {
+        self.observe_context(context);
+        match completion.0 {
+            TaskResult::Sync { offset, result } => self.handle_sync(context, offset, result),
+            TaskResult::Verification { certificate, invalid_signers } => {
+                self.handle_verification(context, certificate, &invalid_signers)
+            }
+            TaskResult::RefillRead { term, first_height, blocks } => {
+                self.handle_refill_read(context, term, first_height, blocks)
+            }
+            TaskResult::RepairRead { requester, blocks } => {
+                self.handle_repair_read(context, requester, &blocks)
+            }
+            TaskResult::RepairWrite(result) => self.handle_repair_write(context, result),
+        }
+    }
+
+    /// Handles a closed connection. The loss of the leader starts an election without a timeout.
+    pub fn handle_disconnect<C: From<Completion>>(
+        &mut self,
+        context: &mut Context<C>,
+        _application: &mut impl Application,
+        peer: NodeId,
+    ) {
+        self.observe_context(context);
+        if self.leadership.is_some() {
+            self.step_raft(self.build_raft_message(
+                raft::eraftpb::MessageType::MsgUnreachable,
+                peer,
+                0,
+            ));
+        } else if self.get_leader() == Some(peer) {
+            self.suspect_leader();
+        }
+    }
+
+    /// Sends new blocks, starts an fsync and runs the timers that are due.
+    pub fn flush<C: From<Completion>>(
+        &mut self,
+        context: &mut Context<C>,
+        application: &mut impl Application,
+    ) {
+        self.observe_context(context);
+        self.advance_poll(context);
+        self.run_election_timer(context, application);
+        self.run_leader(context, application);
+        self.run_repair(context);
+        self.flush_writes(context);
+        self.advance_gate(context);
+    }
+
+    /// Returns when [`Self::flush`] is next due, or `None` if this node has no part in the lane.
+    pub fn get_deadline(&self) -> Option<Instant> {
+        let deadline = match &self.leadership {
+            Some(leadership) => leadership.get_deadline(),
+            None if !self.is_member() => return None,
+            None if !self.is_started => 0,
+            None => self.election.deadline,
+        };
+        let poll_deadline = self.poll.as_ref().map_or(Uptime::MAX, |poll| poll.retry_at);
+        Some(self.clock.get_wake_instant(deadline.min(poll_deadline)))
+    }
+
+    /// Returns the leader of the current term, unless it is unknown or suspected.
+    pub fn get_leader(&self) -> Option<NodeId> {
+        (self.raft.leader_id != raft::INVALID_ID).then(|| to_node_id(self.raft.leader_id))
+    }
+
+    /// Returns the term in which this replica leads. The term's first block is already in the log.
+    pub fn get_leading_term(&self) -> Option<u64> {
+        self.leadership.as_ref().map(|_| self.raft.term)
+    }
+
+    /// Returns whether this replica is past its restart gate and may answer clients.
+    pub fn is_ready(&self) -> bool {
+        self.gate == Gate::Ready && self.diverged_height.is_none()
+    }
+
+    /// Returns whether this node is in the lane's current replica set or a later one.
+    pub fn is_member(&self) -> bool {
+        self.membership.members.contains(&self.identity.node_id)
+    }
+
+    /// Returns the latest certificate that this replica's log covers.
+    pub fn get_certificate(&self) -> Option<&Arc<Certificate>> {
+        self.log().get_certificate()
+    }
+
+    /// Returns the height up to which no block is ever reverted. During a refill it is above the
+    /// height of [`Self::get_certificate`].
+    pub fn get_committed_height(&self) -> Height {
+        self.log().get_committed_height()
+    }
+
+    /// Returns a snapshot for health checks and metrics.
+    pub fn get_status(&self) -> Status {
+        let last_height = self.log().get_last().height;
+        let followers = self.list_other_replicas().filter(|_| self.leadership.is_some());
+        Status {
+            gate: self.get_gate_status(),
+            term: self.raft.term,
+            leader: self.get_leader(),
+            is_leader: self.leadership.is_some(),
+            last_height,
+            certified_height: self.log().get_certified_height(),
+            lag: self.announced_height.saturating_sub(self.get_committed_height()),
+            peer_lags: followers.map(|node| (node, self.get_peer_lag(node))).collect(),
+            membership: self.log().get_last_membership(),
+            is_changing_membership: self.is_member()
+                && (self.membership.is_changing() || self.membership.next_set.is_some()),
+            damaged_range_count: self.log().lane_log.get_damaged_ranges().len(),
+            is_disk_full: self.is_disk_full(),
+        }
+    }
+
+    fn log(&self) -> &Log {
+        self.raft.store()
+    }
+
+    fn list_other_replicas(&self) -> impl Iterator<Item = NodeId> {
+        self.membership.replicas.iter().copied().filter(|node| *node != self.identity.node_id)
+    }
+
+    fn observe_context<C>(&mut self, context: &Context<C>) {
+        self.clock.advance_to(context.now);
+        self.refresh_membership(&context.registry);
+        if !self.is_started {
+            self.is_started = true;
+            self.start_incarnation(context.wall_time);
+        }
+    }
+}

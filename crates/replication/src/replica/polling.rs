@@ -1,0 +1,199 @@
+//! Drives a replica through the restart gate.
+
+use veract_machine::Context;
+use veract_protocol::{MILLISECOND, NodeId, SECOND, Timestamp};
+
+use super::Replica;
+use crate::{
+    GateStatus, compute_short_hash,
+    gate::{Gate, Poll, PollAnswer},
+    incarnation::Incarnation,
+    log::Position,
+    wire::Body,
+};
+
+const RETRY_INTERVAL: u64 = 200 * MILLISECOND;
+/// Longer than a slow disk's fsync, which precedes each answer.
+const ROUND_DURATION: u64 = 5 * SECOND;
+/// A replica below its floor polls again after this long without a leader.
+const LEADERLESS_TIMEOUT: u64 = SECOND;
+/// After an operator accepts data loss, a round still collects answers for this long.
+const OVERRIDE_DELAY: u64 = SECOND;
+
+impl Replica {
+    /// Lets the restart gate proceed with the members that answer. Blocks that only the other
+    /// members hold may be lost. An election still needs a majority.
+    pub fn accept_data_loss(&mut self) {
+        self.is_data_loss_accepted =
+            self.is_member() && matches!(self.gate, Gate::Polling | Gate::CatchingUp { .. });
+    }
+
+    /// Closes the gate under an incarnation above every one that this replica knows of itself.
+    pub(super) fn start_incarnation(&mut self, wall_time: Timestamp) {
+        let node_id = self.identity.node_id;
+        let number = self.incarnations.get(node_id).number.saturating_add(1);
+        let nonce = compute_short_hash(&(self.seed, wall_time));
+        self.incarnations.merge([(node_id, Incarnation { number, nonce })]);
+        self.step_down(self.raft.term);
+        self.sync_queue.clear_outputs();
+        self.gate = Gate::Polling;
+        self.poll = None;
+    }
+
+    /// Returns whether the gate allows a ballot for a candidate whose log ends at `last`.
+    pub(super) fn can_support(&self, last: Position) -> bool {
+        match self.gate {
+            Gate::Polling => false,
+            Gate::CatchingUp { floor } => last >= floor,
+            Gate::Syncing { .. } | Gate::Ready => true,
+        }
+    }
+
+    fn build_poll_answer(&self) -> PollAnswer {
+        PollAnswer {
+            is_ready: self.is_ready(),
+            term: self.raft.term,
+            last: self.log().get_last(),
+            certified_membership: self.log().get_certified_membership(),
+            last_membership: self.log().get_last_membership(),
+        }
+    }
+
+    pub(super) fn handle_poll<C>(&mut self, context: &mut Context<C>, from: NodeId, round: u64) {
+        let incarnation = self.incarnations.get(from);
+        self.send_after_sync(
+            vec![from],
+            Body::PollAnswer { incarnation, round, answer: self.build_poll_answer() },
+        );
+        // The sender has just started, so it missed this replica's own request.
+        if let Some(poll) = &mut self.poll
+            && !poll.answers.contains_key(&from)
+            && poll.prompted.insert(from)
+        {
+            let round = poll.started_at;
+            self.send(context, vec![from], Body::Poll { round }, &[]);
+        }
+    }
+
+    pub(super) fn handle_poll_answer(
+        &mut self,
+        from: NodeId,
+        incarnation: Incarnation,
+        round: u64,
+        answer: PollAnswer,
+    ) {
+        if let Some(poll) = &mut self.poll
+            && poll.started_at == round
+            && incarnation == self.incarnations.get(self.identity.node_id)
+        {
+            poll.answers.insert(from, answer);
+        }
+    }
+
+    fn needs_poll(&self) -> bool {
+        let is_leaderless =
+            self.clock.get_elapsed(self.election.leaderless_since) >= LEADERLESS_TIMEOUT;
+        self.is_member()
+            && (self.gate == Gate::Polling
+                || is_leaderless && !self.can_support(self.log().get_last()))
+    }
+
+    pub(super) fn advance_poll<C>(&mut self, context: &mut Context<C>) {
+        let current = self.poll.take();
+        if !self.needs_poll() {
+            return;
+        }
+        let now = self.clock.uptime;
+        let current = current.filter(|poll| now - poll.started_at < ROUND_DURATION);
+        let mut poll = current.unwrap_or_else(|| Poll { started_at: now, ..Poll::default() });
+        poll.answers.insert(self.identity.node_id, self.build_poll_answer());
+
+        if poll.is_complete(self.identity.node_id, context.registry.get_replica_sets(self.lane)) {
+            return self.complete_poll(context, &poll);
+        }
+        if self.is_data_loss_accepted && now - poll.started_at >= OVERRIDE_DELAY {
+            tracing::warn!(lane = %self.lane, answer_count = poll.answers.len() - 1, "operator overrode the restart gate");
+            context.count("replication_gate_overrides", 1);
+            return self.complete_poll(context, &poll);
+        }
+        if now >= poll.retry_at {
+            poll.retry_at = now + RETRY_INTERVAL;
+            // Once the lane has a leader, a member that answered from behind its gate may be past it.
+            let has_leader = self.get_leader().is_some();
+            let others = self
+                .membership
+                .members
+                .iter()
+                .copied()
+                .filter(|node| *node != self.identity.node_id);
+            let recipients = others.filter(|node| {
+                poll.answers.get(node).is_none_or(|answer| has_leader && !answer.is_ready)
+            });
+            self.send(context, recipients.collect(), Body::Poll { round: poll.started_at }, &[]);
+        }
+        self.poll = Some(poll);
+    }
+
+    fn complete_poll<C>(&mut self, context: &mut Context<C>, poll: &Poll) {
+        if self.gate == Gate::Polling {
+            // An earlier incarnation may have cast a ballot in the highest reported term.
+            self.observe_term(poll.answers.values().map(|answer| answer.term).max().unwrap_or(0));
+            self.raft.vote = self.raft.id;
+            context.count("replication_polls", 1);
+        } else {
+            context.count("replication_repeated_polls", 1);
+        }
+        self.gate = Gate::CatchingUp {
+            floor: poll.get_floor(context.registry.get_replica_sets(self.lane)),
+        };
+        self.is_data_loss_accepted = false;
+        if self.get_leader().is_none() {
+            self.election.leaderless_since = self.clock.uptime;
+            self.suspect_leader();
+        }
+    }
+
+    /// Opens the gate once the log durably holds its floor and a certified block of the leader's term.
+    pub(super) fn advance_gate<C>(&mut self, context: &mut Context<C>) {
+        if let Gate::CatchingUp { floor } = self.gate
+            && self.log().get_last() >= floor
+            && self.get_leader().is_some()
+            && self
+                .get_certificate()
+                .is_some_and(|certificate| certificate.vote.term == self.raft.term)
+        {
+            self.gate = Gate::Syncing { offset: self.sync_queue.get_written_offset() };
+        }
+        if let Gate::Syncing { offset } = self.gate
+            && self.sync_queue.is_durable(offset)
+        {
+            tracing::info!(lane = %self.lane, height = self.log().get_last().height, "passed the restart gate");
+            context.count("replication_gate_passes", 1);
+            self.gate = Gate::Ready;
+            self.is_data_loss_accepted = false;
+        }
+    }
+
+    pub(super) fn get_gate_status(&self) -> GateStatus {
+        if !self.is_member() {
+            GateStatus::NotMember
+        } else if let Some(height) = self.diverged_height {
+            GateStatus::Diverged { height }
+        } else if self.gate == Gate::Ready {
+            GateStatus::Ready
+        } else if self.needs_poll() {
+            let has_answered = |node: &NodeId| {
+                self.poll.as_ref().is_some_and(|poll| poll.answers.contains_key(node))
+            };
+            let others = self
+                .membership
+                .members
+                .iter()
+                .copied()
+                .filter(|node| *node != self.identity.node_id);
+            GateStatus::Polling { waiting_for: others.filter(|node| !has_answered(node)).collect() }
+        } else {
+            GateStatus::CatchingUp
+        }
+    }
+}

@@ -1,0 +1,112 @@
+//! Follows the registry's replica sets, one step at a time.
+
+use raft::{
+    Changer,
+    eraftpb::{ConfChangeSingle, ConfChangeType},
+};
+use veract_machine::Context;
+use veract_protocol::{NodeId, Registry};
+
+use super::{Replica, certification::Tally, to_node_id, to_raft_id};
+use crate::{
+    Application,
+    membership::{Membership, get_active_range, has_majority},
+};
+
+/// A follower within this many blocks of the leader counts as caught up.
+const MAX_CAUGHT_UP_LAG: u64 = 32;
+
+impl Replica {
+    /// Derives the membership again if the log or the registry has changed it.
+    pub(super) fn refresh_membership(&mut self, registry: &Registry) {
+        let active = get_active_range(
+            self.log().get_certified_membership(),
+            self.log().get_last_membership(),
+        );
+        if self.membership.is_current(registry, active.clone()) {
+            return;
+        }
+        self.membership = Membership::new(registry, self.lane, active);
+        let voters = self.membership.get_voters().to_vec();
+        if voters.is_empty() {
+            return;
+        }
+        // Voters come first, because the library refuses a configuration without one.
+        for voter in &voters {
+            if !self.raft.prs().conf().voters().contains(to_raft_id(*voter)) {
+                self.configure_node(*voter, ConfChangeType::AddNode);
+            }
+        }
+        let mut nodes = self.membership.replicas.clone();
+        nodes.extend(self.raft.prs().iter().map(|(raft_id, _)| to_node_id(*raft_id)));
+        for node in nodes.into_iter().filter(|node| !voters.contains(node)) {
+            let is_learner =
+                node == self.identity.node_id || self.membership.replicas.contains(&node);
+            self.configure_node(
+                node,
+                if is_learner {
+                    ConfChangeType::AddLearnerNode
+                } else {
+                    ConfChangeType::RemoveNode
+                },
+            );
+        }
+    }
+
+    fn configure_node(&mut self, node: NodeId, change_type: ConfChangeType) {
+        let change = ConfChangeSingle {
+            change_type,
+            node_id: to_raft_id(node),
+            ..ConfChangeSingle::default()
+        };
+        let (configuration, changes) = Changer::new(self.raft.prs())
+            .simple(&[change])
+            .expect("one change that leaves a voter is valid");
+        let next_height = self.log().get_last().height + 1;
+        self.raft.mut_prs().apply_conf(configuration, changes, next_height);
+    }
+
+    /// Returns whether the follower `node` is responsive, past its gate and near the end of the log.
+    pub(super) fn is_caught_up(&self, node: NodeId) -> bool {
+        self.get_responsive_peer(node).is_some_and(|peer| peer.header.is_ready)
+            && self.get_peer_lag(node) <= MAX_CAUGHT_UP_LAG
+    }
+
+    /// Appends the first block of the next replica set, if that set can make progress.
+    pub(super) fn advance_membership<C>(
+        &mut self,
+        context: &mut Context<C>,
+        application: &mut impl Application,
+    ) {
+        let Some(next_set) = &self.membership.next_set else { return };
+        let node_id = self.identity.node_id;
+        // A change before the term's first certificate could race with one from an earlier term.
+        let certified_term = self.get_certificate().map(|certificate| certificate.vote.term);
+        if self.leadership.is_none()
+            || certified_term != Some(self.raft.term)
+            || self.membership.is_changing()
+        {
+            return;
+        }
+        // A node that a later set removes again may never start, so nothing waits for it.
+        let is_lagging_learner = |node: &NodeId| {
+            !self.membership.is_voter(*node)
+                && self.membership.ranking.contains(node)
+                && !self.is_caught_up(*node)
+        };
+        if !next_set.contains(&node_id)
+            || next_set.iter().any(is_lagging_learner)
+            || !has_majority(next_set, |node| node == node_id || self.is_caught_up(node))
+        {
+            return;
+        }
+        let membership = self.log().get_last_membership() + 1;
+        tracing::info!(lane = %self.lane, membership, "changing the replica set");
+        context.count("replication_membership_changes", 1);
+        self.append_empty_block(context, application, membership);
+        self.refresh_membership(&context.registry);
+        if let Some(leadership) = &mut self.leadership {
+            leadership.tally = Tally::default();
+        }
+    }
+}

@@ -1,0 +1,96 @@
+//! What a replica reports to operators.
+
+use std::fmt;
+
+use veract_machine::MachineStatus;
+use veract_protocol::{Height, NodeId};
+
+/// A replica's progress through the restart gate.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum GateStatus {
+    /// The node is in no current or future replica set of the lane.
+    NotMember,
+    /// The poll needs answers from some or all of `waiting_for`.
+    Polling {
+        waiting_for: Vec<NodeId>,
+    },
+    /// The poll is complete, and the replica has not caught up with a leader.
+    CatchingUp,
+    /// The leader's log contradicts a block that this replica holds as committed. It takes more
+    /// lost disks than the gate tolerates, or an operator's acceptance of data loss.
+    Diverged {
+        height: Height,
+    },
+    Ready,
+}
+
+impl fmt::Display for GateStatus {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::NotMember => write!(formatter, "not a replica of this lane"),
+            Self::Polling { waiting_for } if waiting_for.is_empty() => {
+                write!(formatter, "restart gate is waiting for the current replica set")
+            }
+            Self::Polling { waiting_for } => {
+                let nodes: Vec<_> = waiting_for.iter().map(NodeId::to_string).collect();
+                write!(
+                    formatter,
+                    "restart gate is waiting for nodes {}, or for an operator to accept data loss",
+                    nodes.join(", ")
+                )
+            }
+            Self::CatchingUp => {
+                write!(formatter, "restart gate is waiting to catch up with a leader")
+            }
+            Self::Diverged { height } => write!(
+                formatter,
+                "log contradicts the leader's at committed height {height}; move the data directory aside to refill"
+            ),
+            Self::Ready => write!(formatter, "ready"),
+        }
+    }
+}
+
+/// A snapshot of one replica.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Status {
+    pub gate: GateStatus,
+    pub term: u64,
+    pub leader: Option<NodeId>,
+    pub is_leader: bool,
+    pub last_height: Height,
+    pub certified_height: Height,
+    /// Certified blocks that this replica knows of but does not hold.
+    pub lag: u64,
+    /// On the leader: for each other replica, the blocks that it has not acknowledged.
+    pub peer_lags: Vec<(NodeId, u64)>,
+    /// Index of the last block's replica set.
+    pub membership: u32,
+    /// Whether the lane has yet to reach and certify the registry's latest replica set.
+    pub is_changing_membership: bool,
+    pub damaged_range_count: usize,
+    pub is_disk_full: bool,
+}
+
+impl From<Status> for MachineStatus {
+    /// A lane that the node does not replicate never makes the node unready.
+    fn from(status: Status) -> Self {
+        let is_gated = !matches!(status.gate, GateStatus::Ready | GateStatus::NotMember);
+        let gauges = vec![
+            ("replication_term", status.term),
+            ("replication_is_leader", status.is_leader.into()),
+            ("replication_is_gated", is_gated.into()),
+            ("replication_last_height", status.last_height),
+            ("replication_certified_height", status.certified_height),
+            ("replication_lag_blocks", status.lag),
+            (
+                "replication_max_peer_lag_blocks",
+                status.peer_lags.iter().map(|(_, lag)| *lag).max().unwrap_or(0),
+            ),
+            ("replication_membership", status.membership.into()),
+            ("replication_is_changing_membership", status.is_changing_membership.into()),
+            ("replication_damaged_ranges", status.damaged_range_count as u64),
+        ];
+        Self { unready_reason: is_gated.then(|| status.gate.to_string()), gauges }
+    }
+}

@@ -1,0 +1,194 @@
+//! Messages between replicas. They use Borsh, so no peer bytes reach the protobuf parser.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use veract_protocol::{
+    Certificate, Error, HashedBlock, Height, LaneId, Result, Signature, Timestamp, encode, ensure,
+    limits::check_limit,
+};
+
+use crate::{
+    gate::PollAnswer,
+    incarnation::{Incarnation, IncarnationMap},
+    log::{MAX_BATCH_BLOCKS, Position},
+};
+
+const FORMAT_VERSION: u8 = 1;
+/// Bounds terms and heights, so that arithmetic on them cannot overflow.
+const MAX_COUNTER: u64 = 1 << 62;
+
+/// The sender's state, attached to every message.
+#[derive(Debug, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Header {
+    pub incarnation: Incarnation,
+    pub incarnations_digest: u64,
+    /// Empty in an append, and when the receiver's last message had the same digest.
+    pub incarnations: IncarnationMap,
+    pub wall_time: Timestamp,
+    pub certified_height: Height,
+    pub is_ready: bool,
+    pub can_lead: bool,
+    /// Recent microseconds from a write to the handling of its fsync; 0 on an idle lane.
+    pub sync_latency: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) enum CampaignKind {
+    PreElection,
+    Election,
+    /// An election that the leader asked for, so voters ignore its lease.
+    Transfer,
+}
+
+/// A message that belongs to one Raft term. A ballot elects a leader; a vote certifies a block.
+#[derive(Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) enum RaftBody {
+    /// The message's blocks follow `previous`.
+    Append {
+        previous: Position,
+        certificate: Option<Arc<Certificate>>,
+    },
+    /// The sender durably matches the leader up to `height`.
+    Acknowledgement {
+        height: Height,
+        votes: Vec<(Height, Signature)>,
+    },
+    Rejection {
+        height: Height,
+        hint: Position,
+    },
+    Heartbeat {
+        certificate: Option<Arc<Certificate>>,
+        needs_response: bool,
+    },
+    HeartbeatResponse,
+    BallotRequest {
+        kind: CampaignKind,
+        last: Position,
+    },
+    Ballot {
+        is_pre_election: bool,
+        is_granted: bool,
+        candidate: Incarnation,
+    },
+    TimeoutNow,
+}
+
+#[derive(Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Body {
+    Raft {
+        term: u64,
+        body: RaftBody,
+    },
+    /// Asks the receiver to record the header's incarnation durably and to report its state.
+    Poll {
+        round: u64,
+    },
+    PollAnswer {
+        incarnation: Incarnation,
+        round: u64,
+        answer: PollAnswer,
+    },
+    /// The receiver's incarnation is below the one in the header's map.
+    Superseded,
+    RepairRequest {
+        first_height: Height,
+        last_height: Height,
+    },
+    /// The message's blocks are a prefix of the requested range.
+    RepairResponse,
+}
+
+/// A decoded and validated message, with its blocks hashed.
+#[derive(Debug)]
+pub struct Prepared {
+    pub(crate) header: Header,
+    pub(crate) body: Body,
+    pub(crate) blocks: Vec<Arc<HashedBlock>>,
+}
+
+pub(crate) fn encode_message(header: &Header, body: &Body, blocks: &[Bytes]) -> Bytes {
+    let lengths: Vec<u32> = blocks.iter().map(|block| block.len() as u32).collect();
+    let mut bytes = encode(&(FORMAT_VERSION, header, body, lengths));
+    bytes.reserve_exact(blocks.iter().map(Bytes::len).sum());
+    blocks.iter().for_each(|block| bytes.extend_from_slice(block));
+    bytes.into()
+}
+
+pub(crate) fn decode_message(lane: LaneId, mut bytes: Bytes) -> Result<Prepared> {
+    let version = bytes.first();
+    ensure!(
+        version == Some(&FORMAT_VERSION),
+        Malformed,
+        "replication format is {version:?}, expected {FORMAT_VERSION}"
+    );
+    let mut remainder = &bytes[1..];
+    let (header, body, lengths) = <(Header, Body, Vec<u32>)>::deserialize(&mut remainder)
+        .map_err(|error| Error::Malformed(error.to_string()))?;
+    check_limit("block count", lengths.len(), MAX_BATCH_BLOCKS)?;
+    let declared_bytes: u64 = lengths.iter().copied().map(u64::from).sum();
+    let block_bytes = remainder.len();
+    ensure!(
+        declared_bytes == block_bytes as u64,
+        Malformed,
+        "blocks have {block_bytes} bytes, expected {declared_bytes}"
+    );
+
+    bytes = bytes.slice(bytes.len() - block_bytes..);
+    let blocks = lengths
+        .into_iter()
+        .map(|length| HashedBlock::decode(bytes.split_to(length as usize)).map(Arc::new));
+    let message = Prepared { header, body, blocks: blocks.collect::<Result<_>>()? };
+    message.validate(lane)?;
+    Ok(message)
+}
+
+impl Prepared {
+    /// Refuses the values on which the `raft` crate would panic or overflow.
+    fn validate(&self, lane: LaneId) -> Result<()> {
+        match &self.body {
+            Body::Raft { term, body } => {
+                ensure!(
+                    (1..=MAX_COUNTER).contains(term),
+                    Malformed,
+                    "term {term} is outside 1..={MAX_COUNTER}"
+                );
+                match body {
+                    RaftBody::Append { previous, .. } => {
+                        self.validate_append(lane, *term, *previous)
+                    }
+                    RaftBody::Rejection { height, hint } => {
+                        check_limit("rejection hint", hint.height, *height)
+                    }
+                    _ => Ok(()),
+                }
+            }
+            Body::PollAnswer { answer, .. } => {
+                check_limit("reported term", answer.term, MAX_COUNTER)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn validate_append(&self, lane: LaneId, term: u64, mut previous: Position) -> Result<()> {
+        ensure!(
+            previous.height <= MAX_COUNTER && (previous.height == 0) == (previous.term == 0),
+            Malformed,
+            "no block can have {previous:?}"
+        );
+        for block in &self.blocks {
+            let metadata = &block.metadata;
+            ensure!(
+                metadata.lane == lane
+                    && metadata.height == previous.height + 1
+                    && (previous.term.max(1)..=term).contains(&metadata.term),
+                Malformed,
+                "{metadata:?} cannot follow {previous:?} in term {term} of lane {lane}"
+            );
+            previous = Position { term: metadata.term, height: metadata.height };
+        }
+        Ok(())
+    }
+}
