@@ -18,6 +18,8 @@ pub struct Applied {
     pub result: ExecutionResult,
     /// The outbox, in the order of `result.outbox`.
     pub deliveries: Vec<(MessageId, Delivery)>,
+    /// The fuel of the outcome, plus that of a timer that fired before the entry's message.
+    pub total_fuel: u64,
     /// Whether the state after this slot is a checkpoint. It depends only on the log and genesis.
     pub is_checkpoint_slot: bool,
 }
@@ -44,8 +46,8 @@ pub(crate) fn apply_entry(
         Message::Timer(_) => None,
     };
     let outcome = executor.run_slot(&mut process.guest, input)?;
-    let is_checkpoint_slot =
-        advance_record(&mut process.record, entry, executor.total_fuel, &vm.parameters);
+    let total_fuel = executor.total_fuel;
+    let is_checkpoint_slot = advance_record(&mut process.record, entry, total_fuel, &vm.parameters);
     let cascade = entry.message.get_cascade(entry.message_id());
     let deliveries = match &mut process.guest {
         Some(guest) => executor.into_deliveries(&mut guest.channels, cascade),
@@ -60,7 +62,7 @@ pub(crate) fn apply_entry(
         outcome,
         outbox: deliveries.iter().map(|(id, delivery)| (delivery.target, *id)).collect(),
     };
-    Ok(Applied { result, deliveries, is_checkpoint_slot })
+    Ok(Applied { result, deliveries, total_fuel, is_checkpoint_slot })
 }
 
 pub(crate) fn run_query(

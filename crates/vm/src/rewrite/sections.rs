@@ -35,6 +35,7 @@ pub(crate) fn encode_module(info: &ModuleInfo, target: Target) -> Result<Vec<u8>
     let helpers = Helper::list_for_target(target);
     let mut writer = SectionWriter { info, module: Module::new() };
     writer.extend_section(SectionId::Type, helpers, encode_helper_type)?;
+    writer.copy_section(SectionId::Import);
     writer.extend_section(SectionId::Function, helpers, |helper, sink| {
         layout.get_type_index(*helper).encode(sink);
     })?;

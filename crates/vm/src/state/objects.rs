@@ -39,7 +39,7 @@ pub fn decode_group(hash: Hash, bytes: &[u8]) -> Option<GroupHashes> {
 
 /// Splits `body` into exactly `child_count` children. An object without children is malformed.
 fn split_children<const LENGTH: usize>(body: &[u8], child_count: u32) -> Option<&[[u8; LENGTH]]> {
-    (child_count > 0 && body.len() == child_count as usize * LENGTH).then(|| body.as_chunks().0)
+    (child_count > 0 && body.len() == child_count as usize * LENGTH).then_some(body.as_chunks().0)
 }
 
 /// Returns the hashes of `group`, computing only those that a write has invalidated.

@@ -1,0 +1,14 @@
+//! Tests of the VM through its public API. Most run each entry on both Wasmtime and the wasmi
+//! reference host, and compare the results and the state roots.
+
+mod determinism;
+mod generated;
+mod golden;
+mod harness;
+mod host_calls;
+mod isolation;
+mod limits;
+mod reference;
+mod script;
+mod state;
+mod validation;
