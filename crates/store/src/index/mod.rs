@@ -144,12 +144,16 @@ impl Index {
         Ok(())
     }
 
-    /// Verifies about `max_bytes` of pages, continuing after the last call. A damaged run is then
-    /// reported by [`Self::find_unindexed_source`].
+    /// Verifies footers and about `max_bytes` of pages, continuing after the last call. A damaged
+    /// run is then reported by [`Self::find_unindexed_source`].
     pub fn scrub(&self, max_bytes: usize) -> io::Result<()> {
         let mut scrub_page = self.scrub_page.lock();
         let (mut skipped_count, mut read_bytes) = (*scrub_page, 0);
         for run in self.get_runs().iter() {
+            let name = self.get_run_name(&run.sources);
+            if ignore_damage(Run::open(&self.files, &self.cache, &name))?.is_none() {
+                run.mark_damaged();
+            }
             for &extent in &run.tables {
                 for page_index in skipped_count..extent.get_page_count() {
                     *scrub_page += 1;

@@ -121,13 +121,17 @@ impl Run {
         self.is_damaged.load(Ordering::Relaxed)
     }
 
+    pub(super) fn mark_damaged(&self) {
+        self.is_damaged.store(true, Ordering::Relaxed);
+    }
+
     /// Reads a page's rows from the disk. Damage marks the run for rebuilding.
     pub(super) fn read_page(&self, extent: TableExtent, page_index: u64) -> io::Result<Arc<[u8]>> {
         let (offset, length) = extent.locate_page(page_index);
         let bytes = self.file.read_range(offset, length);
         let result = bytes.and_then(|bytes| Ok(parse_record(&bytes, offset)?.into()));
         if result.as_ref().is_err_and(is_damage) {
-            self.is_damaged.store(true, Ordering::Relaxed);
+            self.mark_damaged();
         }
         result
     }
