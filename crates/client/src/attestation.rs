@@ -10,6 +10,8 @@ use veract_protocol::{
     RegistryVersion, Result, ShardId, Signature, SignatureBatch, compute_attestation_digest,
 };
 
+use crate::pruning::prune_batches;
+
 /// A unit signs one batch for the cascades of all lanes, so each lane receives the same signature.
 const SIGNATURE_CACHE_CAPACITY: usize = 4_096;
 
@@ -54,19 +56,9 @@ impl AttestedResult {
     pub fn build_proofs<'a>(
         results: impl IntoIterator<Item = &'a Self>,
     ) -> Vec<Attested<ExecutionResult>> {
-        let mut results: Vec<_> = results.into_iter().collect();
-        results.sort_by_key(|result| (Arc::as_ptr(&result.batch), result.index));
-        let prune_batch = |kept: &[&Self]| {
-            kept[0].batch.attested.filter_map(Attestable::compute_leaf, |item| {
-                let search = kept
-                    .binary_search_by_key(&std::ptr::from_ref(item), |result| &raw const ***result);
-                search.is_ok().then(|| item.clone())
-            })
-        };
-        results
-            .chunk_by(|left, right| Arc::ptr_eq(&left.batch, &right.batch))
-            .filter_map(prune_batch)
-            .collect()
+        let items = results.into_iter().map(|result| (&result.batch.attested, result.index));
+        let pruned = prune_batches(items, |attested| &attested.batch, Attestable::compute_leaf);
+        pruned.into_iter().map(|(attested, batch)| Attested { batch, ..*attested }).collect()
     }
 }
 

@@ -128,9 +128,12 @@ impl Cascade {
         ordered
     }
 
-    /// Returns the signed results from which another client can verify this cascade.
-    pub fn build_proof(&self) -> Vec<Attested<ExecutionResult>> {
-        AttestedResult::build_proofs(self.messages.iter().flat_map(CascadeMessage::attestations))
+    /// Returns the signed results from which another client can verify `cascades`.
+    pub fn build_proofs<'a>(
+        cascades: impl IntoIterator<Item = &'a Self>,
+    ) -> Vec<Attested<ExecutionResult>> {
+        let messages = cascades.into_iter().flat_map(Self::messages);
+        AttestedResult::build_proofs(messages.flat_map(CascadeMessage::attestations))
     }
 
     /// Checks that the root's result, if it has one, is for the certified `entry`.

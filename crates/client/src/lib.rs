@@ -24,6 +24,7 @@ mod cascade;
 mod client;
 mod dispatcher;
 mod error;
+mod pruning;
 mod request;
 mod stream;
 

@@ -4,8 +4,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
-use veract_protocol::{Assignment, ClientMessage, HashedEntry, MessageId, Slot};
+use veract_protocol::{Assignment, ClientMessage, HashedEntry, MessageId, ProposalSlice, Slot};
 
+use crate::pruning::prune_batches;
 use crate::{Cascade, Client, ClientError};
 
 /// A message uses one more unit of a stream's capacity for each this many payload bytes.
@@ -58,6 +59,18 @@ impl AssignedMessage {
 
     pub fn slot(&self) -> Slot {
         self.entry().slot
+    }
+
+    /// Returns the proofs for `messages`. Those of one proposal share one, with its signatures.
+    pub fn build_proofs(messages: &[Self]) -> Vec<Assignment> {
+        let items = messages.iter().map(|message| (&*message.assignment, message.index));
+        let pruned =
+            prune_batches(items, |assignment| &assignment.slice.entries, HashedEntry::log_hash);
+        let build_assignment = |(whole, entries): (&Assignment, _)| Assignment {
+            slice: ProposalSlice { entries, ..whole.slice },
+            proof: whole.proof.clone(),
+        };
+        pruned.into_iter().map(build_assignment).collect()
     }
 
     /// Returns the proof for this message alone.

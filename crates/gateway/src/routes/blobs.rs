@@ -1,0 +1,105 @@
+//! Modules and fraud proofs. The object hash in the path proves a download.
+
+use axum::Json;
+use axum::extract::{Path, State};
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+use veract_client::Client;
+use veract_protocol::{Bytes, Conviction, Hash, NodeId, ProcessId, RegistryVersion, hash_object};
+
+use crate::encoding::Binary;
+use crate::error::{ApiError, ApiResult};
+
+#[derive(Deserialize, IntoParams)]
+pub(super) struct BlobPath {
+    /// The object hash of the bytes.
+    #[param(value_type = String)]
+    hash: Hash,
+}
+
+#[derive(Serialize, ToSchema)]
+pub(super) struct UploadResponse {
+    #[schema(value_type = String)]
+    hash: Hash,
+    /// A registry version that includes the upload.
+    registry_version: u64,
+}
+
+/// Upload a WebAssembly module
+#[utoipa::path(post, path = "/v1/modules", tag = "modules",
+    request_body(content = Binary, content_type = "application/octet-stream"),
+    responses((status = OK, body = UploadResponse), ApiError))]
+pub(super) async fn upload_module(
+    State(client): State<Client>,
+    module: Bytes,
+) -> ApiResult<Json<UploadResponse>> {
+    let hash = client.upload_module(module).await?;
+    Ok(Json(UploadResponse { hash, registry_version: client.registry().version() }))
+}
+
+/// Download a module as it was uploaded
+#[utoipa::path(get, path = "/v1/modules/{hash}", tag = "modules", params(BlobPath),
+    responses((status = OK, body = Binary, content_type = "application/octet-stream"), ApiError))]
+pub(super) async fn get_module(
+    State(client): State<Client>,
+    Path(path): Path<BlobPath>,
+) -> ApiResult<Binary> {
+    Ok(Binary(client.get_blob(path.hash).await?))
+}
+
+#[derive(Serialize, ToSchema)]
+struct RevokedCheckpointView {
+    #[schema(value_type = String)]
+    process: ProcessId,
+    slot: u64,
+}
+
+#[derive(Serialize, ToSchema)]
+pub(super) struct FraudProofView {
+    #[schema(value_type = String)]
+    hash: Hash,
+    /// The version that recorded the conviction.
+    registry_version: u64,
+    #[schema(value_type = Vec<u16>)]
+    culprits: Vec<NodeId>,
+    revoked_checkpoint: Option<RevokedCheckpointView>,
+}
+
+/// List the published fraud proofs, which the registry proves
+#[utoipa::path(get, path = "/v1/fraud-proofs", tag = "fraud proofs", responses((status = OK, body = Vec<FraudProofView>)))]
+pub(super) async fn list_fraud_proofs(State(client): State<Client>) -> Json<Vec<FraudProofView>> {
+    let convert_conviction =
+        |(version, conviction): &(RegistryVersion, Conviction)| FraudProofView {
+            hash: conviction.proof,
+            registry_version: *version,
+            culprits: conviction.culprits.clone(),
+            revoked_checkpoint: conviction
+                .revoked_checkpoint
+                .map(|(process, slot)| RevokedCheckpointView { process, slot }),
+        };
+    Json(client.get_recent_registry().await.convictions().iter().map(convert_conviction).collect())
+}
+
+/// Download a published fraud proof file
+#[utoipa::path(get, path = "/v1/fraud-proofs/{hash}", tag = "fraud proofs", params(BlobPath),
+    responses((status = OK, body = Binary, content_type = "application/octet-stream"), ApiError))]
+pub(super) async fn get_fraud_proof(
+    State(client): State<Client>,
+    Path(path): Path<BlobPath>,
+) -> ApiResult<Binary> {
+    Ok(Binary(client.get_blob(path.hash).await?))
+}
+
+/// Submit a fraud proof file
+#[utoipa::path(post, path = "/v1/fraud-proofs", tag = "fraud proofs",
+    request_body(content = Binary, content_type = "application/octet-stream"),
+    responses((status = OK, body = UploadResponse), ApiError))]
+pub(super) async fn submit_fraud_proof(
+    State(client): State<Client>,
+    file: Bytes,
+) -> ApiResult<Json<UploadResponse>> {
+    Ok(Json(UploadResponse {
+        hash: hash_object(&file),
+        registry_version: client.submit_fraud_proof(file).await?,
+    }))
+}

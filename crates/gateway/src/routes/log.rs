@@ -1,0 +1,102 @@
+//! Log pages, and subscriptions as server-sent events.
+
+use axum::Json;
+use axum::extract::{Path, Query, State};
+use axum::http::HeaderMap;
+use axum::response::IntoResponse;
+use axum::response::sse::{Event, KeepAlive, Sse};
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+use veract_client::{Client, LogEntries, LogReader};
+use veract_protocol::Slot;
+
+use super::processes::ProcessPath;
+use crate::encoding::Base64;
+use crate::error::{ApiError, ApiResult};
+use crate::view::EntryView;
+
+#[derive(Serialize, ToSchema)]
+pub(super) struct LogResponse {
+    /// The last slot that the gateway knows. It may be stale, and has no proof.
+    last_slot: u64,
+    /// Empty with `proof_only`.
+    entries: Vec<EntryView>,
+    /// `LogPage`.
+    proof: Base64,
+}
+
+impl LogResponse {
+    fn new(page: LogEntries, is_proof_only: bool) -> Self {
+        let entries = page.entries.iter().filter(|_| !is_proof_only).map(Into::into).collect();
+        Self { last_slot: page.last_slot, entries, proof: Base64::encode(&page.into_page()) }
+    }
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+pub(super) struct LogParameters {
+    /// The first slot; by default 1.
+    from: Option<u64>,
+    /// The last slot; by default the end of the log.
+    to: Option<u64>,
+    /// Include every scheduler and committee signature in the proof.
+    #[serde(default)]
+    provenance: bool,
+    /// Leave out the readable entries, which repeat the proof's content.
+    #[serde(default)]
+    proof_only: bool,
+}
+
+/// Get a prefix of a slot range, which is empty beyond the head
+#[utoipa::path(get, path = "/v1/processes/{process}/log", tag = "processes", params(ProcessPath, LogParameters),
+    responses((status = OK, body = LogResponse), ApiError))]
+pub(super) async fn get_log(
+    State(client): State<Client>,
+    Path(path): Path<ProcessPath>,
+    Query(parameters): Query<LogParameters>,
+) -> ApiResult<Json<LogResponse>> {
+    let slots = parameters.from.unwrap_or(1)..=parameters.to.unwrap_or(Slot::MAX);
+    let page = client.read_log(path.process, slots, parameters.provenance).await?;
+    if page.last_slot == 0 {
+        client.get_head(path.process).await?;
+    }
+    Ok(Json(LogResponse::new(page, parameters.proof_only)))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+pub(super) struct SubscriptionParameters {
+    /// The first slot; by default 1. A `Last-Event-ID` header overrides it.
+    from: Option<u64>,
+    /// Leave out the readable entries, which repeat the proof's content.
+    #[serde(default)]
+    proof_only: bool,
+}
+
+/// Follow a log
+///
+/// Each event's data is a log page, and its id is the page's last slot. If storage stays
+/// unreachable, the stream ends and the caller reconnects.
+#[utoipa::path(get, path = "/v1/processes/{process}/log/events", tag = "processes",
+    params(ProcessPath, SubscriptionParameters),
+    responses((status = OK, body = LogResponse, content_type = "text/event-stream"), ApiError))]
+pub(super) async fn subscribe_log(
+    State(client): State<Client>,
+    Path(path): Path<ProcessPath>,
+    Query(parameters): Query<SubscriptionParameters>,
+    headers: HeaderMap,
+) -> ApiResult<impl IntoResponse> {
+    client.get_head(path.process).await?;
+    let resumed_slot = headers
+        .get("last-event-id")
+        .and_then(|id| id.to_str().ok()?.parse::<Slot>().ok()?.checked_add(1));
+    let first_slot = resumed_slot.or(parameters.from).unwrap_or(1).max(1);
+    let read_event = move |mut reader: LogReader| async move {
+        let page = reader.wait_for_page().await.ok()??;
+        let event = Event::default().id(page.entries.last()?.slot.to_string());
+        Some((event.json_data(LogResponse::new(page, parameters.proof_only)), reader))
+    };
+    let events =
+        futures::stream::unfold(client.open_log(path.process, first_slot..=Slot::MAX), read_event);
+    Ok(Sse::new(events).keep_alive(KeepAlive::default()))
+}

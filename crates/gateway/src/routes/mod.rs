@@ -1,0 +1,53 @@
+//! The handlers, grouped into classes with separate memory budgets.
+
+mod blobs;
+mod log;
+mod messages;
+mod network;
+mod processes;
+
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+use veract_client::Client;
+use veract_protocol::limits::{MAX_BLOB_BYTES, MAX_PAYLOAD_BYTES};
+
+use crate::limits::RouteClass;
+
+const SMALL_READS: RouteClass =
+    RouteClass { max_body_bytes: MAX_PAYLOAD_BYTES, overhead_bytes: 256 << 10 };
+const LARGE_READS: RouteClass = RouteClass { max_body_bytes: 0, overhead_bytes: 8 << 20 };
+const SUBSCRIPTIONS: RouteClass = RouteClass { max_body_bytes: 0, overhead_bytes: 1 << 20 };
+const MESSAGES: RouteClass = RouteClass { max_body_bytes: 8 << 20, overhead_bytes: 64 << 10 };
+const UPLOADS: RouteClass = RouteClass { max_body_bytes: MAX_BLOB_BYTES, overhead_bytes: 8 << 20 };
+
+/// Builds the router of one class from its handlers.
+macro_rules! define_class {
+    ($class:expr, $($module:ident::$handler:ident),+) => {
+        $class.limit_routes(OpenApiRouter::new()$(.routes(routes!($module::$handler)))+)
+    };
+}
+
+pub(crate) fn create_routes() -> OpenApiRouter<Client> {
+    let classes = [
+        define_class!(
+            SMALL_READS,
+            network::get_genesis,
+            network::get_registry,
+            network::get_network,
+            processes::list_processes,
+            processes::get_process,
+            processes::get_state,
+            processes::run_query,
+            processes::run_dry_run,
+            processes::list_checkpoints,
+            messages::get_message,
+            blobs::list_fraud_proofs
+        ),
+        define_class!(LARGE_READS, log::get_log, blobs::get_module, blobs::get_fraud_proof),
+        define_class!(SUBSCRIPTIONS, log::subscribe_log),
+        define_class!(SUBSCRIPTIONS, messages::get_cascade),
+        define_class!(MESSAGES, messages::submit_message, messages::submit_batch),
+        define_class!(UPLOADS, blobs::upload_module, blobs::submit_fraud_proof),
+    ];
+    classes.into_iter().fold(OpenApiRouter::new(), OpenApiRouter::merge)
+}

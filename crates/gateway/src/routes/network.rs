@@ -1,0 +1,153 @@
+//! Genesis, the registry and the health of the network.
+
+use std::time::Duration;
+
+use axum::Json;
+use axum::extract::{Query, State};
+use futures::future::join_all;
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+use veract_client::Client;
+use veract_protocol::wire::LaneStatus;
+use veract_protocol::{Genesis, LaneId, NetworkId, Node, NodeId, Registry, ShardId};
+
+use crate::encoding::Base64;
+use crate::error::{ApiError, ApiResult};
+
+/// A lane whose leader does not answer within this time is reported without one.
+const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
+
+#[derive(Serialize, ToSchema)]
+pub(super) struct GenesisResponse {
+    #[schema(value_type = String)]
+    network_id: NetworkId,
+    #[schema(value_type = Object)]
+    genesis: Genesis,
+    /// `Genesis`. Its hash must equal a network id that you trust.
+    proof: Base64,
+}
+
+/// Get the genesis
+#[utoipa::path(get, path = "/v1/genesis", tag = "network", responses((status = OK, body = GenesisResponse)))]
+pub(super) async fn get_genesis(State(client): State<Client>) -> Json<GenesisResponse> {
+    let registry = client.registry();
+    let genesis = registry.genesis().clone();
+    Json(GenesisResponse {
+        network_id: registry.network_id(),
+        proof: Base64::encode(&genesis),
+        genesis,
+    })
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+pub(super) struct RegistryParameters {
+    /// The caller's registry version; 0 is genesis.
+    #[serde(default)]
+    after_version: u64,
+}
+
+#[derive(Serialize, ToSchema)]
+pub(super) struct RegistryResponse {
+    /// The latest version that the gateway knows.
+    version: u64,
+    /// `RegistryUpdate`, or null if there is no later version. Repeat the request until it is null.
+    proof: Option<Base64>,
+}
+
+/// Get the registry records after a version
+#[utoipa::path(get, path = "/v1/registry", tag = "network", params(RegistryParameters),
+    responses((status = OK, body = RegistryResponse), ApiError))]
+pub(super) async fn get_registry(
+    State(client): State<Client>,
+    Query(parameters): Query<RegistryParameters>,
+) -> ApiResult<Json<RegistryResponse>> {
+    let version = client.refresh_registry().await?.version();
+    let mut proof = None;
+    if parameters.after_version < version {
+        proof = client
+            .get_registry_update(parameters.after_version)
+            .await?
+            .as_ref()
+            .map(Base64::encode);
+    }
+    Ok(Json(RegistryResponse { version, proof }))
+}
+
+#[derive(Serialize, ToSchema)]
+struct ShardView {
+    shard: u16,
+    /// The scheduler that serves the shard while it is healthy.
+    home: Option<u16>,
+    /// The scheduler that holds the shard now.
+    holder: Option<u16>,
+    #[schema(value_type = Vec<u16>)]
+    committee: Vec<NodeId>,
+}
+
+#[derive(Serialize, ToSchema)]
+struct LaneView {
+    /// 65535 is the control lane.
+    lane: u16,
+    /// Null if no leader answered, like `height` and `certified_time`.
+    leader: Option<u16>,
+    height: Option<u64>,
+    certified_time: Option<u64>,
+    #[schema(value_type = Vec<u16>)]
+    replicas: Vec<NodeId>,
+    shards: Vec<ShardView>,
+}
+
+impl LaneView {
+    fn new(registry: &Registry, lane: LaneId, status: Option<&LaneStatus>) -> Self {
+        let convert_shard = |(index, shard): (usize, ShardId)| ShardView {
+            shard: shard.0,
+            home: registry.get_home(shard).map(|home| home.0),
+            holder: status
+                .and_then(|status| Some(status.holders.get(index)?.as_ref()?.scheduler.0)),
+            committee: registry.get_committee(shard).to_vec(),
+        };
+        Self {
+            lane: lane.0,
+            leader: status.and_then(|status| Some(status.leader?.0)),
+            height: status.map(|status| status.height),
+            certified_time: status.map(|status| status.certified_time),
+            replicas: registry.get_replicas(lane).to_vec(),
+            shards: registry.parameters().get_shards(lane).enumerate().map(convert_shard).collect(),
+        }
+    }
+}
+
+#[derive(Serialize, ToSchema)]
+pub(super) struct NetworkResponse {
+    #[schema(value_type = String)]
+    network_id: NetworkId,
+    registry_version: u64,
+    /// Whether every lane has a leader and every shard a holder.
+    healthy: bool,
+    /// Indexed by node id. Each has `id`, `name`, `role`, `public_key`, `address`, `http_url` and `status`.
+    #[schema(value_type = Vec<Object>)]
+    nodes: Vec<Node>,
+    lanes: Vec<LaneView>,
+}
+
+/// Get the nodes, lane leaders and shard holders, without proof
+#[utoipa::path(get, path = "/v1/network", tag = "network", responses((status = OK, body = NetworkResponse)))]
+pub(super) async fn get_network(State(client): State<Client>) -> Json<NetworkResponse> {
+    let client = client.with_timeout(STATUS_TIMEOUT);
+    let registry = client.get_recent_registry().await;
+    let describe_lane = async |lane| {
+        LaneView::new(&registry, lane, client.get_lane_status(lane).await.ok().as_ref())
+    };
+    let lanes =
+        join_all(registry.parameters().lanes().chain([LaneId::CONTROL]).map(describe_lane)).await;
+    Json(NetworkResponse {
+        network_id: registry.network_id(),
+        registry_version: registry.version(),
+        healthy: lanes.iter().all(|lane| {
+            lane.leader.is_some() && lane.shards.iter().all(|shard| shard.holder.is_some())
+        }),
+        nodes: registry.nodes().to_vec(),
+        lanes,
+    })
+}

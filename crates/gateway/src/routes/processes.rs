@@ -1,0 +1,192 @@
+//! Processes: heads, states, queries, dry runs and checkpoints.
+
+use axum::Json;
+use axum::extract::{Path, Query, State};
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+use veract_client::Client;
+use veract_protocol::admission::Head;
+use veract_protocol::limits::check_limit;
+use veract_protocol::{Bytes, CountedCheckpoint, Hash, ProcessId, PublicKey, Slot};
+
+use crate::encoding::{Base64, Binary};
+use crate::error::{ApiError, ApiResult};
+use crate::view::{DryRunView, QueryView, StateView};
+
+const DEFAULT_PROCESS_COUNT: u16 = 50;
+const MAX_PROCESS_COUNT: u16 = 1_000;
+
+#[derive(Deserialize, IntoParams)]
+pub(super) struct ProcessPath {
+    /// A process id.
+    #[param(value_type = String)]
+    pub process: ProcessId,
+}
+
+#[derive(Serialize, ToSchema)]
+pub(super) struct ProcessView {
+    #[schema(value_type = String)]
+    process: ProcessId,
+    shard: u16,
+    last_slot: u64,
+    /// The timestamp of the last entry.
+    timestamp: u64,
+    spawned: bool,
+}
+
+impl From<(ProcessId, Head)> for ProcessView {
+    fn from((process, head): (ProcessId, Head)) -> Self {
+        Self {
+            process,
+            shard: process.shard().0,
+            last_slot: head.slot,
+            timestamp: head.timestamp,
+            spawned: head.is_spawned,
+        }
+    }
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+pub(super) struct ListParameters {
+    /// At most 1,000; by default 50.
+    count: Option<u16>,
+}
+
+/// List the processes with the latest entries, without proof
+#[utoipa::path(get, path = "/v1/processes", tag = "processes", params(ListParameters),
+    responses((status = OK, body = Vec<ProcessView>), ApiError))]
+pub(super) async fn list_processes(
+    State(client): State<Client>,
+    Query(parameters): Query<ListParameters>,
+) -> ApiResult<Json<Vec<ProcessView>>> {
+    let count = parameters.count.unwrap_or(DEFAULT_PROCESS_COUNT);
+    check_limit("count", count, MAX_PROCESS_COUNT).map_err(ApiError::from_invalid_input)?;
+    Ok(Json(client.list_processes(count).await?.into_iter().map(Into::into).collect()))
+}
+
+/// Get the head of a process's log, without proof
+#[utoipa::path(get, path = "/v1/processes/{process}", tag = "processes", params(ProcessPath),
+    responses((status = OK, body = ProcessView), ApiError))]
+pub(super) async fn get_process(
+    State(client): State<Client>,
+    Path(path): Path<ProcessPath>,
+) -> ApiResult<Json<ProcessView>> {
+    Ok(Json((path.process, client.get_head(path.process).await?).into()))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+pub(super) struct SlotParameters {
+    /// By default, the last certified slot.
+    pub slot: Option<u64>,
+}
+
+#[derive(Serialize, ToSchema)]
+pub(super) struct AnswerResponse<T: ToSchema> {
+    #[serde(flatten)]
+    view: T,
+    /// `Vec<Signed<StateAnswer>>`, or `Vec<Signed<DryRunAnswer>>` for a dry run.
+    proof: Base64,
+}
+
+/// Get the state root after a slot
+#[utoipa::path(get, path = "/v1/processes/{process}/state", tag = "processes", params(ProcessPath, SlotParameters),
+    responses((status = OK, body = AnswerResponse<StateView>), ApiError))]
+pub(super) async fn get_state(
+    State(client): State<Client>,
+    Path(path): Path<ProcessPath>,
+    Query(parameters): Query<SlotParameters>,
+) -> ApiResult<Json<AnswerResponse<StateView>>> {
+    let answer = client.read_state(path.process, parameters.slot).await?;
+    Ok(Json(AnswerResponse { view: (&answer).into(), proof: Base64::encode(&answer.statements) }))
+}
+
+/// Run a query, whose payload is the request body
+#[utoipa::path(post, path = "/v1/processes/{process}/query", tag = "processes", params(ProcessPath, SlotParameters),
+    request_body(content = Binary, content_type = "application/octet-stream"),
+    responses((status = OK, body = AnswerResponse<QueryView>), ApiError))]
+pub(super) async fn run_query(
+    State(client): State<Client>,
+    Path(path): Path<ProcessPath>,
+    Query(parameters): Query<SlotParameters>,
+    payload: Bytes,
+) -> ApiResult<Json<AnswerResponse<QueryView>>> {
+    let answer = client.query(path.process, parameters.slot, payload).await?;
+    Ok(Json(AnswerResponse { view: (&answer).into(), proof: Base64::encode(&answer.statements) }))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+pub(super) struct DryRunParameters {
+    /// The public key that the guest sees as the sender.
+    #[param(value_type = String)]
+    sender: PublicKey,
+    /// By default, the last certified slot.
+    slot: Option<u64>,
+}
+
+/// Execute a message, whose payload is the request body, without storing it
+#[utoipa::path(post, path = "/v1/processes/{process}/dry-run", tag = "processes", params(ProcessPath, DryRunParameters),
+    request_body(content = Binary, content_type = "application/octet-stream"),
+    responses((status = OK, body = AnswerResponse<DryRunView>), ApiError))]
+pub(super) async fn run_dry_run(
+    State(client): State<Client>,
+    Path(path): Path<ProcessPath>,
+    Query(parameters): Query<DryRunParameters>,
+    payload: Bytes,
+) -> ApiResult<Json<AnswerResponse<DryRunView>>> {
+    let answer = client.dry_run(path.process, parameters.slot, parameters.sender, payload).await?;
+    Ok(Json(AnswerResponse { view: (&answer).into(), proof: Base64::encode(&answer.statements) }))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+pub(super) struct CheckpointParameters {
+    /// The first slot; by default 1.
+    from: Option<u64>,
+    /// The last slot; by default the end of the log.
+    to: Option<u64>,
+}
+
+#[derive(Serialize, ToSchema)]
+struct CheckpointView {
+    slot: u64,
+    #[schema(value_type = String)]
+    state_root: Hash,
+    signers: Vec<u16>,
+    /// Whether a fraud proof refuted this checkpoint or an ancestor.
+    revoked: bool,
+}
+
+#[derive(Serialize, ToSchema)]
+pub(super) struct CheckpointsResponse {
+    checkpoints: Vec<CheckpointView>,
+    /// `Vec<CountedCheckpoint>`.
+    proof: Base64,
+}
+
+/// List the checkpoints in a prefix of a slot range
+#[utoipa::path(get, path = "/v1/processes/{process}/checkpoints", tag = "processes",
+    params(ProcessPath, CheckpointParameters),
+    responses((status = OK, body = CheckpointsResponse), ApiError))]
+pub(super) async fn list_checkpoints(
+    State(client): State<Client>,
+    Path(path): Path<ProcessPath>,
+    Query(parameters): Query<CheckpointParameters>,
+) -> ApiResult<Json<CheckpointsResponse>> {
+    let slots = parameters.from.unwrap_or(1)..=parameters.to.unwrap_or(Slot::MAX);
+    let checkpoints = client.list_checkpoints(path.process, slots).await?;
+    let registry = client.registry();
+    let convert_checkpoint = |counted: &CountedCheckpoint| CheckpointView {
+        slot: counted.checkpoint.slot,
+        state_root: counted.checkpoint.state_root,
+        signers: counted.signatures.iter().map(|(signer, _)| signer.0).collect(),
+        revoked: registry.is_revoked(counted),
+    };
+    let proof = Base64::encode(&checkpoints);
+    Ok(Json(CheckpointsResponse {
+        checkpoints: checkpoints.iter().map(convert_checkpoint).collect(),
+        proof,
+    }))
+}

@@ -1,0 +1,250 @@
+//! The readable JSON forms of protocol values. The command line prints the same forms.
+
+use serde::Serialize;
+use utoipa::ToSchema;
+use veract_client::{Answer, Cascade, CascadeMessage, DryRun};
+use veract_protocol::{
+    Body, Bytes, DryRunAnswer, Hash, HashedEntry, Message, MessageId, Outcome, ProcessId, Status,
+};
+
+pub use crate::encoding::Base64;
+
+/// Returns `bytes` as text if they are UTF-8 without NUL characters.
+pub fn decode_text(bytes: &[u8]) -> Option<&str> {
+    str::from_utf8(bytes).ok().filter(|text| !text.contains('\0'))
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct BodyView {
+    /// The payload if it is text; otherwise null.
+    payload: Option<String>,
+    payload_base64: Base64,
+    /// The module of a spawn; otherwise null.
+    #[schema(value_type = Option<String>)]
+    module: Option<Hash>,
+}
+
+impl From<&Body> for BodyView {
+    fn from(Body { spawn, payload }: &Body) -> Self {
+        Self {
+            payload: decode_text(payload).map(str::to_owned),
+            payload_base64: Base64(payload.clone()),
+            module: spawn.as_ref().map(|spawn| spawn.module),
+        }
+    }
+}
+
+/// A message's position in its target's log.
+#[derive(Serialize, ToSchema)]
+pub struct AssignmentView {
+    #[schema(value_type = String)]
+    process: ProcessId,
+    slot: u64,
+    #[schema(value_type = String)]
+    message_id: MessageId,
+    timestamp: u64,
+    #[schema(value_type = String)]
+    log_hash: Hash,
+}
+
+impl From<&HashedEntry> for AssignmentView {
+    fn from(entry: &HashedEntry) -> Self {
+        let (process, message_id, log_hash) =
+            (entry.process(), entry.message_id(), entry.log_hash());
+        Self { process, slot: entry.slot, message_id, timestamp: entry.timestamp, log_hash }
+    }
+}
+
+#[derive(Serialize, ToSchema)]
+#[serde(tag = "kind", rename_all = "snake_case")]
+enum SenderView {
+    Client { sender: String },
+    Delivery { sender: String, source_slot: u64 },
+    Timer { source_slot: u64, wake_time: u64 },
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct EntryView {
+    #[serde(flatten)]
+    assignment: AssignmentView,
+    #[serde(flatten)]
+    sender: SenderView,
+    #[serde(flatten)]
+    body: BodyView,
+}
+
+impl From<&HashedEntry> for EntryView {
+    fn from(entry: &HashedEntry) -> Self {
+        let sender = match &entry.message {
+            Message::Client(message) => SenderView::Client { sender: message.sender.to_string() },
+            Message::Delivery(delivery) => SenderView::Delivery {
+                sender: delivery.source.to_string(),
+                source_slot: delivery.source_slot,
+            },
+            Message::Timer(timer) => {
+                SenderView::Timer { source_slot: timer.source_slot, wake_time: timer.wake_time }
+            }
+        };
+        let body = entry.message.body().unwrap_or(&Body::from_payload(Bytes::new())).into();
+        Self { assignment: entry.into(), sender, body }
+    }
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct OutcomeView {
+    /// `success`, or why the message had no effect.
+    #[schema(value_type = String)]
+    status: Status,
+    fuel_used: u64,
+    /// The output if it is text; otherwise null.
+    output: Option<String>,
+    output_base64: Base64,
+}
+
+impl From<&Outcome> for OutcomeView {
+    fn from(Outcome { status, fuel_used, output }: &Outcome) -> Self {
+        Self {
+            status: *status,
+            fuel_used: *fuel_used,
+            output: decode_text(output).map(str::to_owned),
+            output_base64: Base64(output.clone()),
+        }
+    }
+}
+
+#[derive(Serialize, ToSchema)]
+struct ResultView {
+    slot: u64,
+    #[serde(flatten)]
+    outcome: OutcomeView,
+    /// The node ids of the compute units that attested the result.
+    signers: Vec<u16>,
+}
+
+#[derive(Serialize, ToSchema)]
+struct CascadeMessageView {
+    #[schema(value_type = String)]
+    message_id: MessageId,
+    #[schema(value_type = String)]
+    process: ProcessId,
+    /// The message whose execution sent this one; null for the first.
+    #[schema(value_type = Option<String>)]
+    parent: Option<MessageId>,
+    depth: usize,
+    /// Null until the committee's threshold has attested it.
+    result: Option<ResultView>,
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct CascadeView {
+    settled: bool,
+    message_count: usize,
+    /// The number of messages on the longest causal chain.
+    depth: usize,
+    /// In depth-first order.
+    messages: Vec<CascadeMessageView>,
+}
+
+impl From<&Cascade> for CascadeView {
+    fn from(cascade: &Cascade) -> Self {
+        let convert_message = |message: &CascadeMessage| CascadeMessageView {
+            message_id: message.message_id,
+            process: message.process,
+            parent: message.parent.map(|index| cascade.messages()[index].message_id),
+            depth: message.depth,
+            result: message.result().map(|result| ResultView {
+                slot: result.slot,
+                outcome: (&result.outcome).into(),
+                signers: message
+                    .attestations()
+                    .iter()
+                    .map(|attestation| attestation.signer().0)
+                    .collect(),
+            }),
+        };
+        let messages: Vec<_> =
+            cascade.list_depth_first().into_iter().map(convert_message).collect();
+        Self {
+            settled: cascade.is_settled(),
+            message_count: messages.len(),
+            depth: cascade.get_depth(),
+            messages,
+        }
+    }
+}
+
+/// The point of the log that an answer is about, and who signed the answer.
+#[derive(Serialize, ToSchema)]
+struct AnswerView {
+    slot: u64,
+    #[schema(value_type = String)]
+    log_hash: Hash,
+    signers: Vec<u16>,
+}
+
+impl<T, S> From<&Answer<T, S>> for AnswerView {
+    fn from(answer: &Answer<T, S>) -> Self {
+        let signers = answer.statements.iter().map(|signed| signed.signer.0).collect();
+        Self { slot: answer.slot, log_hash: answer.log_hash, signers }
+    }
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct StateView {
+    #[serde(flatten)]
+    answer: AnswerView,
+    #[schema(value_type = String)]
+    state_root: Hash,
+}
+
+impl From<&Answer<Hash>> for StateView {
+    fn from(answer: &Answer<Hash>) -> Self {
+        Self { answer: answer.into(), state_root: answer.value }
+    }
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct QueryView {
+    #[serde(flatten)]
+    answer: AnswerView,
+    #[serde(flatten)]
+    outcome: OutcomeView,
+}
+
+impl From<&Answer<Outcome>> for QueryView {
+    fn from(answer: &Answer<Outcome>) -> Self {
+        Self { answer: answer.into(), outcome: (&answer.value).into() }
+    }
+}
+
+#[derive(Serialize, ToSchema)]
+struct SentMessageView {
+    #[schema(value_type = String)]
+    target: ProcessId,
+    #[serde(flatten)]
+    body: BodyView,
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct DryRunView {
+    #[serde(flatten)]
+    answer: AnswerView,
+    #[serde(flatten)]
+    outcome: OutcomeView,
+    outbox: Vec<SentMessageView>,
+}
+
+impl From<&Answer<DryRun, DryRunAnswer>> for DryRunView {
+    fn from(answer: &Answer<DryRun, DryRunAnswer>) -> Self {
+        let outbox = answer
+            .value
+            .outbox
+            .iter()
+            .map(|(target, body)| SentMessageView { target: *target, body: body.into() });
+        Self {
+            answer: answer.into(),
+            outcome: (&answer.value.outcome).into(),
+            outbox: outbox.collect(),
+        }
+    }
+}
