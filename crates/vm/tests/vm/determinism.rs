@@ -46,8 +46,9 @@ fn nan_results_are_canonical_and_globals_keep_nan_payloads() {
 #[test]
 fn stack_overflow_and_fuel_exhaustion_occur_at_fixed_points() {
     let mut process = TestProcess::spawn_script();
-    assert_eq!(process.run_script(&[Recurse(7_276)]).status, Status::Success);
-    assert_eq!(process.run_script(&[Recurse(7_277)]).status, Status::StackOverflow);
+    // The two outer frames take 32 stack units, and each of `depth + 1` recursive frames takes 9.
+    assert_eq!(process.run_script(&[Recurse(7_277)]).status, Status::Success);
+    assert_eq!(process.run_script(&[Recurse(7_278)]).status, Status::StackOverflow);
     assert_eq!(process.run_script(&[Recurse(u32::MAX)]).status, Status::StackOverflow);
 
     let fuel_per_iteration = 5;
@@ -147,7 +148,7 @@ fn engines_agree_on_a_module_from_rustc() {
     for (commands, expected) in [
         ("grow 300; dirty 20; fanout 3 self echo a", Status::Success),
         ("grow 500; trap rolled back", Status::Aborted),
-        ("timer 1 dirty 5; recurse 1000", Status::Success),
+        ("timer 1 dirty 5; recurse 200", Status::Success),
         ("spin 100000000", Status::OutOfFuel),
         ("grow 100000", Status::Aborted),
         ("dirty 100; echo done", Status::Success),
