@@ -32,7 +32,9 @@ pub use attestation::AttestedResult;
 pub use cascade::{Cascade, CascadeMessage, MAX_CASCADE_MESSAGES};
 pub use client::{Client, get_wall_time};
 pub use error::{ClientError, ErrorKind, Result};
-pub use request::{Answer, DEFAULT_TIMEOUT, DryRun, LogEntries, LogReader, Requester};
+pub use request::{
+    Answer, DEFAULT_TIMEOUT, DryRun, LogEntries, LogReader, NetworkSource, Requester,
+};
 pub use stream::{
     AssignedMessage, Completion, Event, EventKind, EventReceiver, StreamOptions, Submitter,
 };

@@ -8,6 +8,7 @@ mod failover;
 mod lane;
 mod log;
 mod replicas;
+mod source;
 mod trace;
 
 use std::sync::Arc;
@@ -20,6 +21,7 @@ use foldhash::HashMap;
 pub(crate) use lane::verify_assignment;
 pub use log::{LogEntries, LogReader};
 use parking_lot::Mutex;
+pub use source::NetworkSource;
 use veract_protocol::wire::{Request, Response};
 use veract_protocol::{Error, LaneId, NodeId, Registry};
 

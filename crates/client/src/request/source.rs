@@ -1,0 +1,188 @@
+//! The network as a data source for [`veract_verifier`].
+
+use bytes::Bytes;
+use tokio::runtime::Handle;
+use veract_protocol::wire::{Request, Response};
+use veract_protocol::{
+    Assignment, Attested, BlockRange, CountedCheckpoint, Error, ExecutionResult, Hash, Height,
+    LaneId, LogPage, MessageId, NodeId, ProcessId, Registry, RegistryUpdate, RegistryVersion,
+    Result, Signed, Slot, StateAnswer, ensure,
+};
+use veract_verifier::{DataSource, Verifier, Vm};
+
+use super::{POLL_INTERVAL, Requester, expect_response};
+use crate::ClientError;
+
+/// A verifier continues without a compute unit that takes longer than this.
+const UNIT_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(3);
+
+impl Requester {
+    /// Runs `operation` on a blocking thread, with a verifier that reads from this network.
+    pub async fn run_verifier<T: Send + 'static>(
+        &self,
+        operation: impl FnOnce(&Verifier) -> veract_verifier::Result<T> + Send + 'static,
+    ) -> veract_verifier::Result<T> {
+        let source = NetworkSource::new(self.clone());
+        let task = tokio::task::spawn_blocking(move || {
+            let genesis = source.requester.registry().genesis().clone();
+            let vm = Vm::new(&genesis.parameters)?;
+            operation(&Verifier::new(genesis, &vm, &source)?)
+        });
+        task.await.map_err(|error| veract_verifier::Error::Host(error.to_string()))?
+    }
+}
+
+/// Blocking reads through a [`Requester`]. It must not be called from an asynchronous task.
+pub struct NetworkSource {
+    requester: Requester,
+    runtime: Handle,
+}
+
+impl NetworkSource {
+    /// Creates a source whose requests run on the current Tokio runtime.
+    pub fn new(requester: Requester) -> Self {
+        Self { requester, runtime: Handle::current() }
+    }
+
+    fn wait_for<T>(&self, request: impl Future<Output = crate::Result<T>>) -> Result<T> {
+        self.runtime.block_on(request).map_err(|error| match error {
+            ClientError::Rejected(error) | ClientError::InvalidAnswer(error) => error,
+            ClientError::NotFound(item) => Error::NotFound(item),
+            error => Error::Unavailable(error.to_string()),
+        })
+    }
+
+    /// Spreads large reads over the replicas. `extract` fails retryably for one that lags.
+    fn read_from_replicas<T>(
+        &self,
+        lane: LaneId,
+        request: Request,
+        extract: impl Fn(Response) -> Result<T>,
+    ) -> Result<T> {
+        let extract = |_: &Registry, response| extract(response);
+        self.wait_for(self.requester.request_any_replica(lane, request, extract, |_| false))
+    }
+
+    fn request_unit(&self, unit: NodeId, process: ProcessId, request: Request) -> Result<Response> {
+        let lane = self.requester.registry().get_lane(process.shard());
+        let retry_overload = async {
+            loop {
+                match self.requester.request_node(unit, lane, request.clone()).await {
+                    Err(Error::Overloaded(_)) => tokio::time::sleep(POLL_INTERVAL).await,
+                    response => return response,
+                }
+            }
+        };
+        let response = self
+            .runtime
+            .block_on(async { tokio::time::timeout(UNIT_TIMEOUT, retry_overload).await });
+        response.unwrap_or_else(|_| {
+            Err(Error::Unavailable(format!("node {unit} did not respond within {UNIT_TIMEOUT:?}")))
+        })
+    }
+}
+
+impl DataSource for NetworkSource {
+    fn get_registry_update(
+        &self,
+        after_version: RegistryVersion,
+    ) -> Result<Option<RegistryUpdate>> {
+        self.wait_for(self.requester.get_registry_update(after_version))
+    }
+
+    fn get_blob(&self, hash: Hash) -> Result<Bytes> {
+        self.wait_for(self.requester.get_blob(hash))
+    }
+
+    fn get_objects(&self, process: ProcessId, hashes: &[Hash]) -> Result<Vec<Bytes>> {
+        self.wait_for(self.requester.get_objects(process, hashes))
+    }
+
+    fn get_height(&self, lane: LaneId) -> Result<Height> {
+        let extract = |_: &Registry, response| expect_response!(response, Status);
+        Ok(self
+            .wait_for(self.requester.request_leader_first(lane, Request::GetStatus, extract))?
+            .height)
+    }
+
+    fn read_blocks(
+        &self,
+        lane: LaneId,
+        first_height: Height,
+        last_height: Height,
+    ) -> Result<BlockRange> {
+        self.read_from_replicas(
+            lane,
+            Request::ReadBlocks { first_height, last_height },
+            |response| {
+                expect_response!(response, Blocks)?.ok_or_else(|| {
+                    Error::Unavailable(format!("replica lacks block {first_height}"))
+                })
+            },
+        )
+    }
+
+    fn get_last_slot(&self, process: ProcessId) -> Result<Slot> {
+        Ok(self.wait_for(self.requester.get_heads(&[process]))?.first().map_or(0, |head| head.slot))
+    }
+
+    fn read_log(&self, process: ProcessId, first_slot: Slot, last_slot: Slot) -> Result<LogPage> {
+        let request = Request::ReadLog { process, first_slot, last_slot, with_provenance: true };
+        self.read_from_replicas(
+            self.requester.registry().get_lane(process.shard()),
+            request,
+            |response| {
+                let page = *expect_response!(response, Log)?;
+                ensure!(!page.entries.is_empty(), Unavailable, "replica lacks slot {first_slot}");
+                Ok(page)
+            },
+        )
+    }
+
+    fn find_message(
+        &self,
+        message_id: MessageId,
+        target: Option<ProcessId>,
+    ) -> Result<Option<Assignment>> {
+        match self.wait_for(self.requester.find_message(message_id, target)) {
+            Err(Error::NotFound(_)) => Ok(None),
+            assigned => Ok(Some(assigned?.to_assignment())),
+        }
+    }
+
+    fn list_checkpoints(
+        &self,
+        process: ProcessId,
+        first_slot: Slot,
+        last_slot: Slot,
+    ) -> Result<Vec<CountedCheckpoint>> {
+        let lane = self.requester.registry().get_lane(process.shard());
+        let request = Request::ListCheckpoints { process, first_slot, last_slot };
+        let extract = |_: &Registry, response| expect_response!(response, Checkpoints);
+        self.wait_for(self.requester.request_leader_first(lane, request, extract))
+    }
+
+    fn read_state_root(
+        &self,
+        unit: NodeId,
+        process: ProcessId,
+        slot: Slot,
+    ) -> Result<Signed<StateAnswer>> {
+        expect_response!(
+            self.request_unit(unit, process, Request::ReadState { process, slot, query: None })?,
+            State
+        )
+    }
+
+    fn read_result(
+        &self,
+        unit: NodeId,
+        process: ProcessId,
+        slot: Slot,
+    ) -> Result<Attested<ExecutionResult>> {
+        expect_response!(
+            self.request_unit(unit, process, Request::GetResults(vec![(process, slot)]))?,
+            Results
+        )
+    }
+}
