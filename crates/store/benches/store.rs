@@ -5,7 +5,7 @@
 #[path = "../tests/suite/workload.rs"]
 mod workload;
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
@@ -26,6 +26,9 @@ const PAGE_SLOT_COUNT: u64 = 50_000;
 
 #[derive(Parser)]
 struct Arguments {
+    /// Where to create the temporary data directory. On tmpfs, fsync does nothing.
+    #[arg(long, default_value = ".")]
+    directory: PathBuf,
     /// Entries to write in all lanes together.
     #[arg(long, default_value_t = 6_000_000)]
     entries: u64,
@@ -53,8 +56,12 @@ fn main() {
     if !arguments.bench {
         return;
     }
-    let directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let directory = tempfile::tempdir_in(&arguments.directory).unwrap();
     let workload = measure_writes(&open_store(directory.path()), &arguments);
+    let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
+    if let Some(peak_memory) = status.lines().find_map(|line| line.strip_prefix("VmHWM:")) {
+        println!("peak memory while writing: {}", peak_memory.trim());
+    }
     let (store, restart_time) = measure_time(|| open_store(directory.path()));
     println!(
         "restart: {restart_time:.0?}, {} MB unsealed",

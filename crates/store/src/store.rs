@@ -19,6 +19,9 @@ use crate::wal::Wal;
 /// Free space is measured again each time the log has grown by this fraction of the reserve.
 const SPACE_CHECK_DIVISOR: u64 = 16;
 
+/// A maintenance call that had other work scrubs this fraction of the usual amount.
+const BUSY_SCRUB_DIVISOR: usize = 8;
+
 /// The disk engine of one storage node.
 pub struct Store {
     shared: Arc<SharedResources>,
@@ -100,7 +103,8 @@ impl Store {
     /// Makes every earlier change of every lane durable. Concurrent calls share one fsync. Blocking.
     ///
     /// After [`StoreError::Full`] the changes stay queued and the call can be repeated. After
-    /// [`StoreError::Poisoned`] every later call fails too.
+    /// [`StoreError::Poisoned`] every later call fails too. If maintenance is several segments
+    /// behind, the call also seals, which slows writers to the rate of sealing.
     pub fn sync(&self) -> Result<()> {
         let result = self.shared.wal.sync();
         let written_bytes = self.shared.wal.get_counters().written_bytes;
@@ -109,6 +113,13 @@ impl Store {
         if result.is_err() || written_bytes >= next_check {
             self.checked_wal_bytes.store(written_bytes, Ordering::Relaxed);
             self.measure_fullness();
+        }
+        if result.is_ok()
+            && !self.is_full()
+            && let Err(error) = self.list_lanes().iter().try_for_each(LaneLog::limit_backlog)
+        {
+            // The changes are durable, so the sync itself has succeeded.
+            tracing::warn!(%error, "sealing a backlog failed");
         }
         result
     }
@@ -143,9 +154,9 @@ impl Store {
         has_work && !self.is_full() && self.shared.wal.check_poison().is_ok()
     }
 
-    /// Does a bounded amount of sealing, index merging and log file recycling, or, if there is none,
-    /// of scrubbing. Call it when [`Self::needs_maintenance`] and about once a second. Concurrent
-    /// calls work on different lanes. Blocking.
+    /// Does a bounded amount of sealing, index merging, log file recycling and scrubbing. Call it
+    /// when [`Self::needs_maintenance`] and about once a second. Concurrent calls work on different
+    /// lanes. Blocking.
     pub fn run_maintenance(&self) -> Result<()> {
         self.shared.wal.check_poison()?;
         let lanes = self.list_lanes();
@@ -156,10 +167,9 @@ impl Store {
         }
         results.push(self.maintain_objects());
         self.measure_fullness();
-        if results.into_iter().collect::<Result<Vec<_>>>()?.contains(&true) {
-            return Ok(());
-        }
-        let scrub_bytes = self.shared.options.scrub_bytes / lanes.len().max(1);
+        let was_busy = results.into_iter().collect::<Result<Vec<_>>>()?.contains(&true);
+        let divisor = lanes.len().max(1) * if was_busy { BUSY_SCRUB_DIVISOR } else { 1 };
+        let scrub_bytes = self.shared.options.scrub_bytes / divisor;
         lanes.iter().try_for_each(|lane| lane.scrub(scrub_bytes))
     }
 

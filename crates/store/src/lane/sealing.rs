@@ -16,6 +16,9 @@ use crate::wal::WalPosition;
 /// segment. A smaller tail is logged again, so that a quiet lane does not write tiny segments.
 const MIN_SEGMENT_DIVISOR: u64 = 8;
 
+/// Past this many segments of committed, unsealed blocks, writers wait for sealing.
+const MAX_BACKLOG_SEGMENT_COUNT: u64 = 4;
+
 /// A bounded unit of a lane's maintenance, in order of priority.
 enum LaneTask {
     Seal,
@@ -48,6 +51,19 @@ impl LaneLog {
             }
             Err(error) => Err(error),
         }
+    }
+
+    /// Seals on the calling thread while maintenance is too far behind, which bounds the tail's
+    /// memory when blocks arrive faster than they are sealed, as in a refill.
+    pub(crate) fn limit_backlog(&self) -> Result<()> {
+        let max_bytes = self.0.shared.options.segment_bytes as u64 * MAX_BACKLOG_SEGMENT_COUNT;
+        while self.count_sealable_bytes() > max_bytes {
+            let _maintenance_guard = self.0.maintenance.lock();
+            if self.count_sealable_bytes() > max_bytes {
+                self.seal_segment()?;
+            }
+        }
+        Ok(())
     }
 
     /// Returns the position of the oldest write-ahead log record that this lane needs.
