@@ -143,14 +143,38 @@ impl HashedBlock {
 
     /// Extends `lane_proof`, which proves this block alone, to the record at `record_index`.
     pub fn prove_record(&self, record_index: u16, lane_proof: LaneProof) -> RecordProof {
+        self.locate_record(record_index).into_proof(lane_proof)
+    }
+
+    pub fn locate_record(&self, record_index: u16) -> RecordLocation {
         let record = self.record_tree.prune(vec![(record_index, ())]);
-        RecordProof {
+        RecordLocation {
             record_count: record.leaf_count,
             record_index,
             record_path: record.proof,
             header: self.header.clone(),
-            lane_proof,
         }
+    }
+}
+
+/// The part of a [`RecordProof`] that does not depend on a certificate.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct RecordLocation {
+    record_count: u16,
+    record_index: u16,
+    record_path: Vec<Hash>,
+    header: BlockHeader,
+}
+
+impl RecordLocation {
+    pub fn height(&self) -> Height {
+        self.header.metadata.height
+    }
+
+    /// Adds `lane_proof`, which proves the record's block alone.
+    pub fn into_proof(self, lane_proof: LaneProof) -> RecordProof {
+        let Self { record_count, record_index, record_path, header } = self;
+        RecordProof { record_count, record_index, record_path, header, lane_proof }
     }
 }
 

@@ -1,0 +1,121 @@
+//! The admission rules, applied to lanes that a test network builds.
+
+use veract_protocol::{
+    admission::LaneState,
+    testing::{TestNetwork, derive_key},
+    *,
+};
+
+const LANE: LaneId = LaneId(0);
+
+fn start_process() -> (TestNetwork, ProcessId) {
+    let mut network = TestNetwork::new(Parameters::default());
+    let module = network.upload_module(b"module");
+    let spawn = network.sign_spawn(&derive_key("user"), ShardId(0), module, b"");
+    let process = spawn.target;
+    network.append_messages(vec![spawn.into()]);
+    (network, process)
+}
+
+fn sign_message(network: &mut TestNetwork, process: ProcessId) -> Message {
+    network.sign_message(&derive_key("user"), process, b"payload").into()
+}
+
+fn build_delivery(process: ProcessId, sequence: u64) -> Message {
+    let (cascade, body) = (CascadeId([0; 16]), Body::from_payload("payload"));
+    Message::Delivery(Delivery {
+        source: process,
+        source_slot: 1,
+        outbox_index: 0,
+        target: process,
+        sequence,
+        cascade,
+        body,
+    })
+}
+
+/// Returns the error of the last block, after checking that it leaves the head of `process` unchanged.
+fn refuse_last_block(network: &TestNetwork, process: ProcessId) -> String {
+    let mut state = LaneState::new(&network.registry, LANE);
+    let (last, earlier) = network.lanes[&LANE].split_last().unwrap();
+    earlier.iter().for_each(|block| drop(state.apply_block(block).unwrap()));
+    let mut state = LaneState::from_snapshot(
+        &network.registry,
+        decode(&encode(&state.export_snapshot())).unwrap(),
+    );
+    let expected = (
+        *state.metadata(),
+        state.shards()[0].get_head(process),
+        state.shards()[0].get_sequence(process),
+    );
+    let error = state.apply_block(last).unwrap_err();
+    assert_eq!(
+        (
+            *state.metadata(),
+            state.shards()[0].get_head(process),
+            state.shards()[0].get_sequence(process)
+        ),
+        expected
+    );
+    error.to_string()
+}
+
+#[test]
+fn repeated_client_message_refuses_the_whole_proposal() {
+    let (mut network, process) = start_process();
+    let (first, second) =
+        (sign_message(&mut network, process), sign_message(&mut network, process));
+    network.append_messages(vec![first.clone()]);
+    network.append_messages(vec![second, first]);
+    assert_eq!(refuse_last_block(&network, process), "message already has slot 2");
+}
+
+#[test]
+fn channel_admits_only_its_next_sequence_number() {
+    for sequence in [1, 3] {
+        let (mut network, process) = start_process();
+        network
+            .append_messages(vec![build_delivery(process, 1), build_delivery(process, sequence)]);
+        assert!(refuse_last_block(&network, process).contains("expected 2"));
+    }
+}
+
+#[test]
+fn later_grant_fences_the_earlier_scheduler() {
+    let (mut network, process) = start_process();
+    let entry = network.build_entry(build_delivery(process, 1));
+    let proposal = network.build_proposal(vec![entry]);
+    network.grant_lane(LANE, NodeId(1));
+    network.append_proposal(proposal);
+    assert!(refuse_last_block(&network, process).contains("does not hold grant"));
+}
+
+#[test]
+fn timestamp_cannot_be_held_back() {
+    let (mut network, process) = start_process();
+    let entry = network.build_entry(build_delivery(process, 1));
+    let proposal = network.build_proposal(vec![entry]);
+    network.time += limits::MAX_TIMESTAMP_SKEW + 1;
+    network.append_proposal(proposal);
+    assert!(refuse_last_block(&network, process).contains("too far from block time"));
+}
+
+#[test]
+fn expired_message_is_refused() {
+    let (mut network, process) = start_process();
+    let message = sign_message(&mut network, process);
+    network.time += limits::DEFAULT_TTL + 1;
+    network.append_messages(vec![message]);
+    assert!(refuse_last_block(&network, process).contains("expired"));
+}
+
+#[test]
+fn timer_is_admitted_once_and_not_early() {
+    for (delay, count, expected) in [(1, 1, "is below"), (0, 2, "repeated")] {
+        let (mut network, process) = start_process();
+        let timer =
+            Message::Timer(Timer { process, source_slot: 1, wake_time: network.time + delay });
+        network.append_messages(vec![timer; count]);
+        assert!(refuse_last_block(&network, process).contains(expected));
+    }
+}

@@ -1,0 +1,144 @@
+//! The checks on incoming packets that need no lane state. They run off the lane's thread.
+
+use std::sync::Arc;
+
+use veract_machine::{Address, Peer};
+use veract_protocol::{
+    Attested, Error, Hash, Height, LaneId, Message, MessageId, NodeId, NodeRole, Proposal,
+    Registry, RegistryVersion, Result, ShardId,
+    admission::{verify_client_messages, verify_deliveries, verify_proposal},
+    ensure,
+    limits::{MAX_BATCH_ITEMS, MAX_BLOB_BYTES, MAX_MODULE_BYTES, MAX_PROPOSAL_BYTES, check_limit},
+    wire::{Packet, Request},
+};
+use veract_replication::{Prepared, Replica};
+
+/// A packet whose sender's role and signatures are verified.
+pub enum Input {
+    Replication(NodeId, Prepared),
+    Request(u64, Result<Box<Request>>),
+    Leader(LeaderInput),
+    AcceptDataLoss,
+}
+
+/// A packet that only the lane's leader acts on.
+pub enum LeaderInput {
+    Heartbeat { node: NodeId, registry_version: RegistryVersion, epochs: Vec<Height> },
+    GrantRequest { scheduler: NodeId, nonce: u128, shards: Vec<ShardId> },
+    Propose(Proposal),
+    Subscribe { unit: NodeId, shards: Vec<ShardId>, after_height: Height },
+    EscalateMessages(Vec<(MessageId, Result<Message>)>),
+    EscalateDeliveries(Attested<Message>, Vec<Hash>),
+    ReportPeer { reporter: NodeId, shard: ShardId, unit: NodeId },
+}
+
+impl Input {
+    pub(crate) fn from_packet(
+        registry: &Registry,
+        lane: LaneId,
+        from: Address,
+        packet: Packet,
+    ) -> Result<Self> {
+        Ok(match packet {
+            Packet::Replication(bytes) => {
+                let replica = from.peer.require_role(registry, NodeRole::Storage)?;
+                Self::Replication(replica, Replica::prepare(registry, lane, bytes)?)
+            }
+            Packet::Request { id, request } => Self::Request(
+                id,
+                check_request(registry, lane, from.peer, &request).map(|()| request),
+            ),
+            Packet::AcceptDataLoss if from.peer == Peer::Operator => Self::AcceptDataLoss,
+            packet => Self::Leader(LeaderInput::from_packet(registry, lane, from.peer, packet)?),
+        })
+    }
+}
+
+impl LeaderInput {
+    fn from_packet(registry: &Registry, lane: LaneId, peer: Peer, packet: Packet) -> Result<Self> {
+        Ok(match (packet, peer) {
+            (Packet::Heartbeat { registry_version, epochs }, Peer::Node(node)) => {
+                check_limit("epoch count", epochs.len(), MAX_BATCH_ITEMS)?;
+                Self::Heartbeat { node, registry_version, epochs }
+            }
+            (Packet::GrantRequest { nonce, shards }, _) => Self::GrantRequest {
+                scheduler: peer.require_role(registry, NodeRole::Scheduler)?,
+                nonce,
+                shards,
+            },
+            (Packet::Propose(proposal), _) => {
+                require_sender(peer, proposal.header.scheduler)?;
+                verify_proposal(registry, &proposal)?;
+                Self::Propose(Arc::unwrap_or_clone(proposal))
+            }
+            (Packet::Subscribe { shards, after_height }, _) => {
+                check_shards(registry, lane, &shards)?;
+                Self::Subscribe {
+                    unit: peer.require_role(registry, NodeRole::Compute)?,
+                    shards,
+                    after_height,
+                }
+            }
+            (Packet::Submit { messages, .. }, _) => {
+                Self::EscalateMessages(verify_client_messages(registry, messages)?)
+            }
+            (Packet::Deliver(deliveries), _) => {
+                require_sender(peer, deliveries.signer)?;
+                let message_ids = verify_deliveries(registry, &deliveries)?;
+                Self::EscalateDeliveries(deliveries, message_ids)
+            }
+            (Packet::ReportPeer { shard, unit }, _) => Self::ReportPeer {
+                reporter: peer.require_role(registry, NodeRole::Compute)?,
+                shard,
+                unit,
+            },
+            _ => return Err(Error::Malformed("packet is not for a storage node".to_owned())),
+        })
+    }
+}
+
+fn require_sender(peer: Peer, signer: NodeId) -> Result<()> {
+    ensure!(peer == Peer::Node(signer), Unauthorized, "only node {signer} may send what it signed");
+    Ok(())
+}
+
+fn check_shards(registry: &Registry, lane: LaneId, shards: &[ShardId]) -> Result<()> {
+    ensure!(
+        shards.is_sorted_by(|left, right| left < right)
+            && shards.iter().all(|shard| registry.get_lane(*shard) == lane),
+        Malformed,
+        "shards must be ascending and belong to lane {lane}"
+    );
+    Ok(())
+}
+
+fn check_request(registry: &Registry, lane: LaneId, peer: Peer, request: &Request) -> Result<()> {
+    let check_item_count = |count| check_limit("request item count", count, MAX_BATCH_ITEMS);
+    match request {
+        Request::GetHeads(items) => check_item_count(items.len()),
+        Request::GetChannels(items) => check_item_count(items.len()),
+        Request::FindSlots(items) => check_item_count(items.len()),
+        Request::GetObjects(items) => check_item_count(items.len()),
+        Request::ListProcesses { count } => check_item_count((*count).into()),
+        Request::ReadFeed { shards, .. } => check_shards(registry, lane, shards),
+        Request::PutObjects(_) => peer.require_role(registry, NodeRole::Compute).map(drop),
+        Request::AppendCursor(cursor) => {
+            require_sender(peer, cursor.signer)?;
+            ensure!(cursor.statement.lane == lane, Malformed, "cursor is not for lane {lane}");
+            check_limit("cursor size in bytes", cursor.statement.data.len(), MAX_PROPOSAL_BYTES)?;
+            cursor.verify(registry)
+        }
+        Request::SubmitCheckpoint(checkpoint) => {
+            require_sender(peer, checkpoint.signer)?;
+            check_shards(registry, lane, &[checkpoint.statement.process.shard()])?;
+            checkpoint.verify(registry)
+        }
+        Request::UploadModule(module) => {
+            check_limit("module size in bytes", module.len(), MAX_MODULE_BYTES)
+        }
+        Request::SubmitFraudProof(proof) => {
+            check_limit("fraud proof size in bytes", proof.len(), MAX_BLOB_BYTES)
+        }
+        _ => Ok(()),
+    }
+}

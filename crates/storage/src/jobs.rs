@@ -1,0 +1,90 @@
+//! Runs the slow part of requests on workers, with bounded concurrency and fairness between peers.
+
+use veract_machine::{Address, FairQueue, TaskKind};
+use veract_protocol::{Result, wire::Response};
+
+use crate::{Completion, Context, leader::Append};
+
+/// The queue size charged for a request besides its own bytes.
+const JOB_OVERHEAD_BYTES: usize = 1 << 10;
+const MAX_QUEUED_BYTES_PER_PEER: usize = 8 << 20;
+
+/// Where the response to a request goes.
+#[derive(Clone, Copy, Debug)]
+pub struct Caller {
+    pub address: Address,
+    pub request_id: u64,
+}
+
+impl Caller {
+    pub fn send_response(self, context: &mut Context, response: Result<Response>) {
+        context.send_response(self.address, self.request_id, response);
+    }
+
+    /// Responds if `result` is an error. After success, a later step responds.
+    pub fn report_error(self, context: &mut Context, result: Result<()>) {
+        if let Err(error) = result {
+            self.send_response(context, Err(error));
+        }
+    }
+}
+
+pub type Job = Box<dyn FnOnce() -> Result<Step> + Send>;
+
+/// What remains to be done for a request.
+pub enum Step {
+    Respond(Box<Response>),
+    /// Continue once every block that is now in the log is certified. The step was derived from them.
+    AfterCertification(Box<Step>),
+    /// Run with the latest certificate.
+    Read(Box<dyn FnOnce(crate::reader::Reader) -> Result<Step> + Send>),
+    /// Run a check whose cost an anonymous caller controls.
+    Validate(Job),
+    Append(Box<Append>),
+}
+
+impl From<Response> for Step {
+    fn from(response: Response) -> Self {
+        Self::Respond(Box::new(response))
+    }
+}
+
+impl From<Append> for Step {
+    fn from(append: Append) -> Self {
+        Self::Append(Box::new(append))
+    }
+}
+
+pub struct JobQueue {
+    kind: TaskKind,
+    free_worker_count: usize,
+    queue: FairQueue<(Caller, Job)>,
+}
+
+impl JobQueue {
+    pub fn new(kind: TaskKind, worker_count: usize) -> Self {
+        Self {
+            kind,
+            free_worker_count: worker_count,
+            queue: FairQueue::new(MAX_QUEUED_BYTES_PER_PEER),
+        }
+    }
+
+    pub fn push(&mut self, caller: Caller, request_size: usize, job: Job) -> Result<()> {
+        self.queue.push(caller.address.peer, JOB_OVERHEAD_BYTES + request_size, (caller, job))
+    }
+
+    pub fn start_jobs(&mut self, context: &mut Context) {
+        while self.free_worker_count > 0
+            && let Some((caller, job)) = self.queue.pop()
+        {
+            self.free_worker_count -= 1;
+            let kind = self.kind;
+            context.spawn(kind, move || Completion::Job { kind, caller, step: job() });
+        }
+    }
+
+    pub fn release_worker(&mut self) {
+        self.free_worker_count += 1;
+    }
+}

@@ -1,0 +1,249 @@
+//! Queues records and admits them to the next block.
+
+use std::{collections::VecDeque, sync::Arc};
+
+use veract_machine::{Address, FairQueue, Instant, Peer};
+use veract_protocol::{
+    Block, Bytes, Conviction, Error, Grant, Hash, HashedBlock, NodeId, NodeStatus, Record,
+    Registry, RegistryChange, RegistryVersion, Result, SECOND, ShardId,
+    admission::{BlockUndo, LaneState},
+    get_encoded_size,
+    limits::{MAX_BATCH_ITEMS, MAX_PROPOSAL_BYTES, TARGET_BATCH_BYTES},
+    wire::{Packet, Response},
+};
+
+use crate::{Context, jobs::Caller, ledger::Ledger};
+
+/// Time that schedulers have to adopt a registry version before the lane requires it.
+const REGISTRY_NOTICE: u64 = 2 * SECOND;
+
+/// The responses that are due once a block is certified.
+pub type Responses = Vec<(Caller, Response)>;
+
+pub enum Pending {
+    Record(Record, Option<(Caller, Box<Response>)>),
+    /// Its epoch is the height of the block that takes it.
+    Grant {
+        scheduler: NodeId,
+        nonce: u128,
+        shards: Vec<ShardId>,
+    },
+    Registry {
+        change: RegistryChange,
+        blob: Option<Bytes>,
+        caller: Option<Caller>,
+    },
+}
+
+pub struct BlockBuilder {
+    queue: FairQueue<Pending>,
+    /// Registry versions, each with the time from which blocks require it.
+    announcements: VecDeque<(Instant, RegistryVersion)>,
+    required_version: RegistryVersion,
+}
+
+impl Default for BlockBuilder {
+    fn default() -> Self {
+        Self {
+            queue: FairQueue::new(2 * MAX_PROPOSAL_BYTES),
+            announcements: VecDeque::new(),
+            required_version: 0,
+        }
+    }
+}
+
+impl BlockBuilder {
+    pub fn is_empty(&self) -> bool {
+        self.queue.is_empty()
+    }
+
+    pub fn queued_bytes(&self) -> usize {
+        self.queue.byte_count()
+    }
+
+    pub fn push(&mut self, peer: Peer, pending: Pending) -> Result<()> {
+        let size = match &pending {
+            Pending::Record(record, _) => get_encoded_size(record),
+            Pending::Grant { shards, .. } => get_encoded_size(shards),
+            Pending::Registry { change, blob, .. } => get_encoded_size(&(change, blob)),
+        };
+        self.queue.push(peer, size, pending)
+    }
+
+    pub fn announce_registry_version(&mut self, now: Instant, version: RegistryVersion) {
+        self.update_required_version(now);
+        self.announcements.push_back((now + REGISTRY_NOTICE, version));
+    }
+
+    pub fn refuse_queued(mut self, context: &mut Context) {
+        while let Some(pending) = self.queue.pop() {
+            if let Pending::Record(_, Some((caller, _)))
+            | Pending::Registry { caller: Some(caller), .. } = pending
+            {
+                caller.send_response(context, Err(Error::NotLeader { leader: None }));
+            }
+        }
+    }
+
+    /// Moves admissible records to `block` and applies it to `ledger`. Calls `end_grant` for the grant
+    /// of each refused proposal.
+    pub fn build_block(
+        &mut self,
+        context: &mut Context,
+        ledger: &mut Ledger,
+        mut block: Block,
+        mut end_grant: impl FnMut(Hash),
+    ) -> Option<(Arc<HashedBlock>, Responses)> {
+        self.update_required_version(context.now);
+        block.metadata.registry_version =
+            self.required_version.max(ledger.state.metadata().registry_version);
+        let undo = ledger
+            .state
+            .begin_block(block.metadata)
+            .inspect_err(|error| context.halt(error))
+            .ok()?;
+        let registry = ledger.registry_log.registry().clone();
+        let mut draft =
+            Draft { state: &mut ledger.state, registry, block, undo, responses: Vec::new() };
+        let initial_bytes = self.queue.byte_count();
+        // A registry change takes up to two records.
+        while initial_bytes - self.queue.byte_count() < TARGET_BATCH_BYTES
+            && draft.block.records.len() + 2 <= MAX_BATCH_ITEMS
+            && let Some(pending) = self.queue.pop()
+        {
+            draft.add_pending(context, pending, &mut end_grant);
+        }
+        let Draft { block, undo, responses, .. } = draft;
+        if block.records.is_empty() {
+            ledger.state.revert_block(&block, undo);
+            // These answer changes that the committed registry already has.
+            responses
+                .into_iter()
+                .for_each(|(caller, response)| caller.send_response(context, Ok(response)));
+            return None;
+        }
+        let block = Arc::new(HashedBlock::new(block));
+        ledger.push_block(block.clone(), undo);
+        Some((block, responses))
+    }
+
+    fn update_required_version(&mut self, now: Instant) {
+        while let Some((_, version)) = self.announcements.pop_front_if(|(due, _)| *due <= now) {
+            self.required_version = version;
+        }
+    }
+}
+
+/// A block under construction, whose records are applied to `state`.
+struct Draft<'a> {
+    state: &'a mut LaneState,
+    /// In the control lane, the registry after the records so far.
+    registry: Arc<Registry>,
+    block: Block,
+    undo: BlockUndo,
+    responses: Responses,
+}
+
+impl Draft<'_> {
+    fn add_pending(
+        &mut self,
+        context: &mut Context,
+        pending: Pending,
+        end_grant: &mut impl FnMut(Hash),
+    ) {
+        let (lane, epoch) = (self.block.metadata.lane, self.block.metadata.height);
+        match pending {
+            Pending::Record(Record::Proposal(proposal), _) => {
+                let header = proposal.header;
+                // A duplicate gets its receipt at certification, and the scheduler resends after a gap.
+                if self
+                    .state
+                    .grants()
+                    .get(&header.grant)
+                    .is_none_or(|active| active.next_sequence == header.sequence)
+                    && let Err(error) = self.add_record(Record::Proposal(proposal))
+                {
+                    context.count("storage_proposals_refused", 1);
+                    end_grant(header.grant);
+                    context.send(
+                        Address::for_node(header.scheduler, lane),
+                        Packet::Refused { grant: header.grant, error },
+                    );
+                }
+            }
+            Pending::Record(record, response) => {
+                let result = self.add_record(record);
+                if let Some((caller, response)) = response {
+                    self.add_response(context, caller, result.map(|()| *response));
+                }
+            }
+            Pending::Grant { scheduler, nonce, shards } => {
+                if let Err(error) =
+                    self.add_record(Record::Grant(Grant { lane, epoch, scheduler, nonce, shards }))
+                {
+                    tracing::error!(%lane, %error, "an offered grant is inadmissible");
+                }
+            }
+            Pending::Registry { change, blob, caller } => {
+                let result = self.add_registry_change(change, blob);
+                if let Some(caller) = caller {
+                    self.add_response(
+                        context,
+                        caller,
+                        result.map(|()| Response::Registered(self.registry.version())),
+                    );
+                }
+            }
+        }
+    }
+
+    fn add_record(&mut self, record: Record) -> Result<()> {
+        self.state.admit_record(&record, &mut self.undo)?;
+        self.block.records.push(record);
+        Ok(())
+    }
+
+    fn add_response(&mut self, context: &mut Context, caller: Caller, response: Result<Response>) {
+        caller.report_error(
+            context,
+            response.map(|response| self.responses.push((caller, response))),
+        );
+    }
+
+    fn add_registry_change(&mut self, change: RegistryChange, blob: Option<Bytes>) -> Result<()> {
+        if is_recorded(&self.registry, &change) {
+            return Ok(());
+        }
+        let record = self.registry.build_record(change);
+        self.registry = Arc::new(self.registry.apply_record(&record)?);
+        blob.map(Record::Blob)
+            .into_iter()
+            .chain([Record::Registry(record)])
+            .try_for_each(|record| self.add_record(record))
+    }
+}
+
+/// Whether `registry` already has the effect of `change`, so that repeating a request is harmless.
+fn is_recorded(registry: &Registry, change: &RegistryChange) -> bool {
+    let have_status = |ids: &[NodeId], status| {
+        ids.iter().all(|id| registry.get_node(*id).is_ok_and(|node| node.status == status))
+    };
+    match change {
+        RegistryChange::Membership(_) => false,
+        RegistryChange::Module(hash) => registry.has_module(*hash),
+        RegistryChange::Liveness { suspended, resumed } => {
+            have_status(suspended, NodeStatus::Suspended)
+                && have_status(resumed, NodeStatus::Active)
+        }
+        RegistryChange::Conviction(Conviction { culprits, revoked_checkpoint, .. }) => {
+            // A convicted key can sign further false checkpoints, but alone it cannot have made one count.
+            let is_new_revocation = revoked_checkpoint.is_some()
+                && culprits.len() >= registry.threshold()
+                && registry
+                    .convictions()
+                    .iter()
+                    .all(|(_, earlier)| earlier.revoked_checkpoint != *revoked_checkpoint);
+            have_status(culprits, NodeStatus::Convicted) && !is_new_revocation
+        }
+    }
+}

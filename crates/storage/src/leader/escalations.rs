@@ -1,0 +1,230 @@
+//! Messages that their senders report as ignored. The leader forwards them, and replaces a scheduler
+//! that leaves one out although it stays admissible.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use veract_machine::{Address, Peer};
+use veract_protocol::{
+    Attested, Hash, MILLISECOND, Message, MessageId, NodeId, Proposal, Registry, SECOND, Timestamp,
+    admission::{EXPIRY_MARGIN, LaneState, check_module},
+    limits::MAX_TIMESTAMP_SKEW,
+    wire::Packet,
+};
+
+use super::Uptime;
+use crate::{Context, ledger::Ledger};
+
+/// Time that a scheduler has to order an escalated message.
+const DEADLINE: u64 = 3 * SECOND;
+const FORWARD_INTERVAL: u64 = 500 * MILLISECOND;
+/// A delivery is forwarded only once the scheduler has shown that it hears the escalating units.
+/// If it shows nothing for this long, it is cut off from them, and forwarding would only hide that.
+const ISOLATION_DEADLINE: u64 = 1_500 * MILLISECOND;
+/// While a block waits this long for its certificate, the delay is not the scheduler's.
+const STALL_THRESHOLD: u64 = 250 * MILLISECOND;
+const RETENTION: u64 = 10 * SECOND;
+/// One ignored message is enough to replace a scheduler, so few are tracked.
+const MAX_ESCALATIONS_PER_PEER: usize = 4;
+const MAX_CLIENT_ESCALATIONS: usize = 64;
+
+struct Escalation {
+    sender: Peer,
+    message: Message,
+    attestations: BTreeMap<NodeId, Attested<Message>>,
+    created_at: Uptime,
+    /// The scheduler against which `elapsed` counts.
+    holder: Option<NodeId>,
+    elapsed: u64,
+    next_forward: u64,
+    /// Whether `holder` has since used an attestation of one of the escalating units.
+    is_holder_connected: bool,
+}
+
+#[derive(Default)]
+pub struct Escalations {
+    escalations: BTreeMap<MessageId, Escalation>,
+}
+
+impl Escalations {
+    pub fn add_client_messages(
+        &mut self,
+        now: Uptime,
+        sender: Peer,
+        messages: Vec<(MessageId, veract_protocol::Result<Message>)>,
+    ) {
+        for (message_id, message) in messages.into_iter().take(MAX_ESCALATIONS_PER_PEER) {
+            let client_count = self
+                .escalations
+                .values()
+                .filter(|escalation| escalation.attestations.is_empty())
+                .count();
+            if let Ok(message) = message
+                && client_count < MAX_CLIENT_ESCALATIONS
+            {
+                self.track_message(now, sender, message_id, &message);
+            }
+        }
+    }
+
+    pub fn add_deliveries(
+        &mut self,
+        now: Uptime,
+        attested: &Attested<Message>,
+        message_ids: &[Hash],
+    ) {
+        let indexed = attested.to_item_indexes();
+        for (index, message) in attested.batch.values().enumerate() {
+            if let Some(escalation) = self.track_message(
+                now,
+                Peer::Node(attested.signer),
+                MessageId(message_ids[index].0),
+                message,
+            ) {
+                let single = indexed.filter_map(
+                    |other| message_ids[*other],
+                    |other| (*other == index).then(|| message.clone()),
+                );
+                escalation.attestations.extend(single.map(|single| (attested.signer, single)));
+            }
+        }
+    }
+
+    pub fn record_attesters(&mut self, proposal: &Proposal) {
+        for escalation in self
+            .escalations
+            .values_mut()
+            .filter(|escalation| escalation.holder == Some(proposal.header.scheduler))
+        {
+            escalation.is_holder_connected |= proposal
+                .evidence
+                .iter()
+                .any(|evidence| escalation.attestations.contains_key(&evidence.signer));
+        }
+    }
+
+    /// Advances each escalation by `elapsed`, and returns the schedulers that have missed a deadline.
+    pub fn find_negligent_schedulers(
+        &mut self,
+        context: &mut Context,
+        ledger: &Ledger,
+        block_time: Timestamp,
+        now: Uptime,
+        elapsed: u64,
+    ) -> BTreeSet<NodeId> {
+        let is_stalled = ledger
+            .tail()
+            .next()
+            .is_some_and(|block| block.metadata.time + STALL_THRESHOLD < block_time);
+        let mut negligent = BTreeSet::new();
+        self.escalations.retain(|message_id, escalation| {
+            if now >= escalation.created_at + RETENTION
+                || !escalation.is_admissible(
+                    &context.registry,
+                    &ledger.state,
+                    *message_id,
+                    block_time,
+                )
+            {
+                return false;
+            }
+            if !is_stalled && escalation.is_authorized(&context.registry) {
+                negligent.extend(escalation.advance_deadline(context, &ledger.state, elapsed));
+            }
+            true
+        });
+        self.escalations.retain(|_, escalation| {
+            escalation.holder.is_none_or(|holder| !negligent.contains(&holder))
+        });
+        negligent
+    }
+
+    fn track_message(
+        &mut self,
+        now: Uptime,
+        sender: Peer,
+        message_id: MessageId,
+        message: &Message,
+    ) -> Option<&mut Escalation> {
+        let count_own =
+            || self.escalations.values().filter(|escalation| escalation.sender == sender).count();
+        if !self.escalations.contains_key(&message_id) && count_own() >= MAX_ESCALATIONS_PER_PEER {
+            return None;
+        }
+        Some(self.escalations.entry(message_id).or_insert_with(|| Escalation {
+            sender,
+            message: message.clone(),
+            attestations: BTreeMap::new(),
+            created_at: now,
+            holder: None,
+            elapsed: 0,
+            next_forward: 0,
+            is_holder_connected: false,
+        }))
+    }
+}
+
+impl Escalation {
+    /// Whether an honest scheduler would accept the message now, even with a skewed estimate of the time.
+    fn is_admissible(
+        &self,
+        registry: &Registry,
+        state: &LaneState,
+        message_id: MessageId,
+        block_time: Timestamp,
+    ) -> bool {
+        let margin = EXPIRY_MARGIN + MAX_TIMESTAMP_SKEW;
+        let shard = state.get_shard(self.message.target().shard());
+        shard
+            .and_then(|shard| shard.check_message(&self.message, message_id, block_time, margin))
+            .is_ok()
+            && self.message.minimum_timestamp() <= block_time
+            && check_module(registry, registry.version(), &self.message).is_ok()
+    }
+
+    fn is_authorized(&self, registry: &Registry) -> bool {
+        self.message.source().is_none_or(|source| {
+            let committee = registry.get_committee(source.shard()).iter();
+            committee.filter(|member| self.attestations.contains_key(member)).count()
+                >= registry.threshold()
+        })
+    }
+
+    /// Forwards the message when due, and returns the holder if it has missed the deadline.
+    fn advance_deadline(
+        &mut self,
+        context: &mut Context,
+        state: &LaneState,
+        elapsed: u64,
+    ) -> Option<NodeId> {
+        let shard = self.message.target().shard();
+        let holder = state
+            .grants()
+            .values()
+            .find(|active| active.grant.shards.contains(&shard))?
+            .grant
+            .scheduler;
+        if self.holder.replace(holder) != Some(holder) {
+            (self.elapsed, self.next_forward, self.is_holder_connected) =
+                (0, 0, self.attestations.is_empty());
+        }
+        self.elapsed += elapsed;
+        if !self.is_holder_connected {
+            return (self.elapsed >= ISOLATION_DEADLINE).then_some(holder);
+        }
+        if self.elapsed >= self.next_forward {
+            self.next_forward = self.elapsed + FORWARD_INTERVAL;
+            context.count("storage_escalations_forwarded", 1);
+            let scheduler = Address::for_node(holder, state.metadata().lane);
+            if let Message::Client(message) = &self.message {
+                context.send(
+                    scheduler,
+                    Packet::Submit { messages: vec![(**message).clone()], watch: false },
+                );
+            }
+            self.attestations
+                .values()
+                .for_each(|attested| context.send(scheduler, Packet::Deliver(attested.clone())));
+        }
+        (self.elapsed >= DEADLINE).then_some(holder)
+    }
+}

@@ -1,0 +1,363 @@
+//! The duties of a lane's leader. Their state lasts for one term, and none of it is needed for safety.
+
+mod block_builder;
+mod checkpoints;
+mod control;
+mod escalations;
+mod grants;
+mod subscriptions;
+
+use std::sync::Arc;
+
+use block_builder::{BlockBuilder, Pending, Responses};
+use checkpoints::CheckpointCollector;
+use control::ControlLeader;
+use escalations::Escalations;
+use grants::{Fault, GrantManager};
+use subscriptions::Subscriptions;
+use veract_machine::{Address, Instant, Peer};
+use veract_protocol::{
+    Block, Bytes, CertifiedGrant, Checkpoint, Cursor, Error, Grant, HashedBlock, LaneId,
+    MILLISECOND, NodeId, Proposal, ProposalHeader, Record, RegistryChange, RegistryVersion, Result,
+    Signed, Timestamp,
+    wire::{Packet, Response},
+};
+
+use crate::{Context, input::LeaderInput, jobs::Caller, ledger::Ledger, reader::Reader};
+
+const TICK_INTERVAL: u64 = 20 * MILLISECOND;
+
+/// Microseconds for which this leader has been responsive. It nearly stops while the leader itself
+/// is paused, so that the leader does not blame its peers for its own delay.
+type Uptime = u64;
+
+/// Something that a caller asks the leader to record.
+pub enum Append {
+    Cursor(Signed<Cursor>),
+    Checkpoint(Signed<Checkpoint>),
+    /// A change, with the blob that it names.
+    Registry(RegistryChange, Option<Bytes>),
+}
+
+pub struct Leader {
+    lane: LaneId,
+    term: u64,
+    builder: BlockBuilder,
+    grants: GrantManager,
+    escalations: Escalations,
+    subscriptions: Subscriptions,
+    checkpoints: CheckpointCollector,
+    control: ControlLeader,
+    uptime: Uptime,
+    last_tick: Instant,
+    /// Whether the holders or the registry version changed since the last pushed status.
+    has_new_status: bool,
+    announced_version: RegistryVersion,
+}
+
+impl Leader {
+    pub fn new(lane: LaneId, term: u64, now: Instant) -> Self {
+        Self {
+            lane,
+            term,
+            builder: BlockBuilder::default(),
+            grants: GrantManager::default(),
+            escalations: Escalations::default(),
+            subscriptions: Subscriptions::default(),
+            checkpoints: CheckpointCollector::default(),
+            control: ControlLeader::default(),
+            uptime: 0,
+            last_tick: now,
+            has_new_status: false,
+            announced_version: 0,
+        }
+    }
+
+    pub fn term(&self) -> u64 {
+        self.term
+    }
+
+    pub fn get_deadline(&self) -> Instant {
+        self.last_tick + TICK_INTERVAL
+    }
+
+    pub fn queued_bytes(&self) -> usize {
+        self.builder.queued_bytes()
+    }
+
+    pub fn handle_input(
+        &mut self,
+        context: &mut Context,
+        ledger: &Ledger,
+        reader: &Reader,
+        from: Address,
+        input: LeaderInput,
+    ) {
+        match input {
+            LeaderInput::Heartbeat { node, registry_version, .. }
+                if self.lane == LaneId::CONTROL =>
+            {
+                self.control.handle_heartbeat(self.uptime, node, registry_version);
+                control::send_registry_update(
+                    context,
+                    ledger,
+                    reader,
+                    vec![node],
+                    registry_version,
+                );
+            }
+            LeaderInput::Heartbeat { node, epochs, .. } => {
+                self.grants.handle_heartbeat(self.uptime, &ledger.state, node, &epochs)
+            }
+            LeaderInput::GrantRequest { scheduler, nonce, shards } => {
+                if self.grants.accept_request(self.uptime, scheduler, &shards) {
+                    // If the queue is full, the offer expires and is repeated.
+                    _ = self.builder.push(from.peer, Pending::Grant { scheduler, nonce, shards });
+                }
+            }
+            LeaderInput::Propose(proposal) => {
+                let grant = proposal.header.grant;
+                if let Err(error) = self.handle_proposal(context, ledger, reader, proposal) {
+                    self.grants.end_grant(grant);
+                    context.send(from, Packet::Refused { grant, error });
+                }
+            }
+            LeaderInput::Subscribe { unit, shards, after_height } => {
+                self.subscriptions.renew_subscription(context, reader, unit, shards, after_height)
+            }
+            LeaderInput::EscalateMessages(messages) => {
+                self.escalations.add_client_messages(self.uptime, from.peer, messages)
+            }
+            LeaderInput::EscalateDeliveries(attested, message_ids) => {
+                self.escalations.add_deliveries(self.uptime, &attested, &message_ids)
+            }
+            LeaderInput::ReportPeer { reporter, shard, unit } => {
+                self.control.handle_report(&context.registry, self.uptime, reporter, shard, unit)
+            }
+        }
+    }
+
+    pub fn handle_disconnect(&mut self, ledger: &Ledger, node: NodeId) {
+        self.grants.handle_disconnect(self.uptime, &ledger.state, node);
+        self.subscriptions.remove_subscription(node);
+    }
+
+    pub fn queue_append(
+        &mut self,
+        context: &mut Context,
+        caller: Caller,
+        append: Append,
+    ) -> Result<()> {
+        let pending = match append {
+            Append::Cursor(cursor) => {
+                Pending::Record(Record::Cursor(cursor), Some((caller, Response::Done.into())))
+            }
+            Append::Registry(change, blob) => {
+                Pending::Registry { change, blob, caller: Some(caller) }
+            }
+            Append::Checkpoint(signed) => {
+                match self.checkpoints.add_signature(&context.registry, signed)? {
+                    Some(counted) => Pending::Record(
+                        Record::Checkpoint(counted),
+                        Some((caller, Response::IsCounted(true).into())),
+                    ),
+                    None => {
+                        caller.send_response(context, Ok(Response::IsCounted(false)));
+                        return Ok(());
+                    }
+                }
+            }
+        };
+        self.builder.push(caller.address.peer, pending)
+    }
+
+    /// Tells the callers of queued records that this term has ended.
+    pub fn refuse_queued(self, context: &mut Context) {
+        self.builder.refuse_queued(context);
+    }
+
+    /// Whether a block is due. The control lane builds on committed state only, one block at a time.
+    pub fn has_queued_records(&self, ledger: &Ledger) -> bool {
+        !self.builder.is_empty() && (self.lane != LaneId::CONTROL || ledger.tail().len() == 0)
+    }
+
+    /// Fills the empty `block` from the queue and applies it to `ledger`; `None` if nothing is admissible.
+    pub fn build_block(
+        &mut self,
+        context: &mut Context,
+        ledger: &mut Ledger,
+        block: Block,
+    ) -> Option<(Arc<HashedBlock>, Responses)> {
+        let (block, responses) = self
+            .builder
+            .build_block(context, ledger, block, |grant| self.grants.end_grant(grant))?;
+        for record in &block.records {
+            if let Record::Grant(grant) = record {
+                self.grants.begin_grant(self.uptime, grant);
+                self.has_new_status = true;
+            }
+        }
+        Some((block, responses))
+    }
+
+    /// Sends the feeds, receipts, grants and registry updates of newly certified `blocks`.
+    pub fn announce_blocks(
+        &mut self,
+        context: &mut Context,
+        ledger: &Ledger,
+        reader: &Reader,
+        blocks: &[Arc<HashedBlock>],
+    ) {
+        self.subscriptions.send_feeds(context, reader, blocks);
+        for block in blocks {
+            for (record_index, record) in (0..=u16::MAX).zip(&block.records) {
+                let result = match record {
+                    Record::Proposal(proposal) => {
+                        send_receipt(context, reader, block, record_index, &proposal.header)
+                    }
+                    Record::Grant(grant) => {
+                        send_grant(context, ledger, reader, block, record_index, grant)
+                    }
+                    _ => Ok(()),
+                };
+                if let Err(error) = result {
+                    tracing::warn!(lane = %self.lane, %error, "a certified record cannot be announced");
+                }
+            }
+        }
+        self.control.announce_registry(context, self.uptime, ledger, reader);
+    }
+
+    pub fn run_timers(&mut self, context: &mut Context, ledger: &Ledger, block_time: Timestamp) {
+        if context.registry.version() > self.announced_version {
+            (self.announced_version, self.has_new_status) = (context.registry.version(), true);
+            self.builder.announce_registry_version(context.now, self.announced_version);
+        }
+        if context.now < self.get_deadline() {
+            return;
+        }
+        let elapsed = (context.now - self.last_tick).min(2 * TICK_INTERVAL);
+        (self.uptime, self.last_tick) = (self.uptime + elapsed, context.now);
+        if self.lane == LaneId::CONTROL {
+            if self.builder.is_empty()
+                && let Some(change) = self.control.find_liveness_change(context, self.uptime)
+            {
+                _ = self
+                    .builder
+                    .push(Peer::Operator, Pending::Registry { change, blob: None, caller: None });
+            }
+            return;
+        }
+        for scheduler in self.escalations.find_negligent_schedulers(
+            context,
+            ledger,
+            block_time,
+            self.uptime,
+            elapsed,
+        ) {
+            context.count("storage_schedulers_replaced_by_escalation", 1);
+            self.grants.penalize_scheduler(
+                self.uptime,
+                &ledger.state,
+                scheduler,
+                Fault::IgnoredMessage,
+            );
+        }
+        self.grants.send_offers(context, self.uptime, &ledger.state);
+    }
+
+    /// Returns the nodes to which a changed status is due.
+    pub fn take_status_listeners(&mut self) -> Vec<NodeId> {
+        match std::mem::take(&mut self.has_new_status) {
+            true => self
+                .subscriptions
+                .units()
+                .chain(self.grants.list_live_schedulers(self.uptime))
+                .collect(),
+            false => Vec::new(),
+        }
+    }
+
+    /// Queues a new proposal, or repeats the receipt of a certified one.
+    fn handle_proposal(
+        &mut self,
+        context: &mut Context,
+        ledger: &Ledger,
+        reader: &Reader,
+        proposal: Proposal,
+    ) -> Result<()> {
+        let header = proposal.header;
+        let active = ledger.state.grants().get(&header.grant);
+        if active.is_some_and(|active| active.grant.scheduler != header.scheduler) {
+            // A refusal would let this scheduler end another's grant.
+            return Ok(());
+        }
+        if let Some(location) = ledger.find_proposal(header.grant, header.sequence) {
+            context.count("storage_receipts_repeated", 1);
+            let block = ledger.log.get_cached_block(location.height);
+            let block = block.ok_or_else(|| {
+                Error::Unavailable(format!("block {} is too old for a receipt", location.height))
+            })?;
+            return send_receipt(context, reader, &block, location.record_index, &header);
+        }
+        self.grants.confirm_grant(self.uptime, header.grant);
+        self.escalations.record_attesters(&proposal);
+        // A scheduler that exceeds its window loses the proposal and resends it.
+        _ = self
+            .builder
+            .push(Peer::Node(header.scheduler), Pending::Record(Record::Proposal(proposal), None));
+        Ok(())
+    }
+}
+
+fn send_receipt(
+    context: &mut Context,
+    reader: &Reader,
+    block: &HashedBlock,
+    record_index: u16,
+    header: &ProposalHeader,
+) -> Result<()> {
+    let proof = Box::new(reader.prove_record(block, record_index)?);
+    let scheduler = Address::for_node(header.scheduler, block.metadata.lane);
+    context
+        .send(scheduler, Packet::Receipt { grant: header.grant, sequence: header.sequence, proof });
+    Ok(())
+}
+
+/// Sends a certified grant with the state of its shards.
+fn send_grant(
+    context: &mut Context,
+    ledger: &Ledger,
+    reader: &Reader,
+    block: &HashedBlock,
+    record_index: u16,
+    grant: &Grant,
+) -> Result<()> {
+    // Only while the grant is active and unused is the current state the state as of the grant.
+    let hash = grant.compute_hash();
+    if ledger.state.grants().get(&hash).is_none_or(|active| active.next_sequence > 0) {
+        return Ok(());
+    }
+    let mut parts = Vec::new();
+    for shard in &grant.shards {
+        parts.extend(
+            ledger
+                .state
+                .get_shard(*shard)?
+                .export_snapshot()
+                .into_iter()
+                .map(|part| (*shard, part)),
+        );
+    }
+    let scheduler = Address::for_node(grant.scheduler, grant.lane);
+    let certified =
+        CertifiedGrant { grant: grant.clone(), proof: reader.prove_record(block, record_index)? };
+    context.send(
+        scheduler,
+        Packet::Granted { grant: Box::new(certified), part_count: parts.len() as u32 },
+    );
+    for (part_index, (shard, part)) in (0..).zip(parts) {
+        context.send(scheduler, Packet::Snapshot { grant: hash, part_index, shard, part });
+    }
+    Ok(())
+}

@@ -1,0 +1,205 @@
+//! The state that a replica derives from its log, with the uncommitted tail that it can undo.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use veract_protocol::{
+    BlockMetadata, Hash, HashedBlock, Height, LaneId, Registry, Result,
+    admission::{BlockUndo, LaneSnapshot, LaneState, ShardState},
+    decode, encode,
+    limits::MAX_PROPOSALS_IN_FLIGHT,
+};
+use veract_replication::Application;
+use veract_store::LaneLog;
+
+use crate::{
+    reader::convert_store_error,
+    registry_log::{LocatedRecord, RegistryLog},
+};
+
+/// Version of [`Snapshot`]. A snapshot of another version is ignored and rebuilt from the blocks.
+const SNAPSHOT_VERSION: u8 = 1;
+/// A snapshot is due after this many block bytes, plus [`SNAPSHOT_BYTES_PER_ITEM`] per state item.
+/// So a restart replays in proportion to the state, and snapshots add under a tenth to the writes.
+const SNAPSHOT_INTERVAL_BYTES: usize = 32 << 20;
+const SNAPSHOT_BYTES_PER_ITEM: usize = 500;
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Snapshot {
+    version: u8,
+    /// The lane's Merkle root at the snapshot's height, which ties the snapshot to one log.
+    root: Hash,
+    state: LaneSnapshot,
+    registry_records: Vec<LocatedRecord>,
+}
+
+/// Where a committed proposal is.
+#[derive(Clone, Copy)]
+pub struct ProposalLocation {
+    pub sequence: u64,
+    pub height: Height,
+    pub record_index: u16,
+}
+
+pub struct Ledger {
+    pub log: LaneLog,
+    /// Includes the tail.
+    pub state: LaneState,
+    pub registry_log: RegistryLog,
+    committed: BlockMetadata,
+    tail: VecDeque<(Arc<HashedBlock>, BlockUndo)>,
+    /// The latest committed proposals of each active grant, so that any leader can repeat a receipt.
+    recent_proposals: BTreeMap<Hash, VecDeque<ProposalLocation>>,
+    /// False while a damaged block keeps `state` behind the log.
+    is_current: bool,
+    bytes_since_snapshot: usize,
+    /// A copy of `state` to write once its last block is committed.
+    pending_snapshot: Option<LaneState>,
+}
+
+impl Ledger {
+    /// Starts from the stored snapshot if it matches the log. [`Ledger::replay_log`] comes next.
+    pub fn open(log: LaneLog, registry: &Registry, lane: LaneId) -> Result<Self> {
+        let load_snapshot = || {
+            let (height, bytes) = log.read_snapshot().ok()??;
+            let Snapshot { version, root, state, registry_records } = decode(&bytes).ok()?;
+            (version == SNAPSHOT_VERSION && log.get_root(height) == Ok(root))
+                .then(|| (LaneState::from_snapshot(registry, state), registry_records))
+        };
+        let (state, registry_records) =
+            load_snapshot().unwrap_or_else(|| (LaneState::new(registry, lane), Vec::new()));
+        let initial_registry = match lane {
+            LaneId::CONTROL => Registry::new(registry.genesis().clone())?,
+            _ => registry.clone(),
+        };
+        Ok(Self {
+            registry_log: RegistryLog::new(initial_registry, registry_records)?,
+            committed: *state.metadata(),
+            log,
+            state,
+            tail: VecDeque::new(),
+            recent_proposals: BTreeMap::new(),
+            is_current: false,
+            bytes_since_snapshot: 0,
+            pending_snapshot: None,
+        })
+    }
+
+    /// Applies the stored blocks that `state` lacks. It blocks on the disk, and can be repeated
+    /// after an error once the damage is repaired.
+    pub fn replay_log(&mut self) -> Result<()> {
+        let committed_height = self.log.get_committed_height();
+        for height in self.state.metadata().height + 1..=self.log.get_last_height() {
+            let block = self.log.read_block(height).map_err(convert_store_error)?;
+            let undo = self.state.apply_block(&block)?;
+            self.push_block(block, undo);
+            self.commit_blocks(committed_height)?;
+        }
+        self.is_current = true;
+        Ok(())
+    }
+
+    pub fn is_current(&self) -> bool {
+        self.is_current
+    }
+
+    /// The metadata of the last committed block.
+    pub fn committed(&self) -> &BlockMetadata {
+        &self.committed
+    }
+
+    pub fn tail(&self) -> impl ExactSizeIterator<Item = &Arc<HashedBlock>> {
+        self.tail.iter().map(|(block, _)| block)
+    }
+
+    /// Records a block that is already applied to `state`.
+    pub fn push_block(&mut self, block: Arc<HashedBlock>, undo: BlockUndo) {
+        self.bytes_since_snapshot += block.bytes().len();
+        self.tail.push_back((block, undo));
+    }
+
+    /// Makes the blocks up to `height` irreversible, and returns those that were not.
+    pub fn commit_blocks(&mut self, height: Height) -> Result<Vec<Arc<HashedBlock>>> {
+        let mut blocks = Vec::new();
+        while let Some((block, _)) = self.tail.pop_front_if(|(block, _)| block.height() <= height) {
+            self.registry_log.apply_block(&block)?;
+            for (record_index, proposal) in block.proposals() {
+                let locations = self.recent_proposals.entry(proposal.header.grant).or_default();
+                locations.push_front(ProposalLocation {
+                    sequence: proposal.header.sequence,
+                    height: block.height(),
+                    record_index,
+                });
+                locations.truncate(MAX_PROPOSALS_IN_FLIGHT as usize);
+            }
+            self.committed = block.metadata;
+            blocks.push(block);
+        }
+        if !blocks.is_empty() {
+            self.recent_proposals.retain(|grant, _| self.state.grants().contains_key(grant));
+            self.state.remove_expired(self.committed.time);
+        }
+        Ok(blocks)
+    }
+
+    pub fn find_proposal(&self, grant: Hash, sequence: u64) -> Option<ProposalLocation> {
+        self.recent_proposals
+            .get(&grant)?
+            .iter()
+            .find(|location| location.sequence == sequence)
+            .copied()
+    }
+
+    /// Returns the task that writes a snapshot, when one is due.
+    pub fn take_snapshot_task(
+        &mut self,
+    ) -> Option<impl FnOnce() -> veract_store::Result<()> + use<>> {
+        let item_count = || self.state.shards().iter().map(ShardState::item_count).sum::<usize>();
+        if self.bytes_since_snapshot
+            > SNAPSHOT_INTERVAL_BYTES + SNAPSHOT_BYTES_PER_ITEM * item_count()
+        {
+            (self.bytes_since_snapshot, self.pending_snapshot) = (0, Some(self.state.clone()));
+        }
+        let state = self
+            .pending_snapshot
+            .take_if(|state| state.metadata().height <= self.committed.height)?;
+        let (log, registry_log) = (self.log.clone(), self.registry_log.clone());
+        Some(move || {
+            let height = state.metadata().height;
+            let records = registry_log.get_records_after(0).iter();
+            let registry_records = records
+                .take_while(|located| located.location.height() <= height)
+                .cloned()
+                .collect();
+            let snapshot = Snapshot {
+                version: SNAPSHOT_VERSION,
+                root: log.get_root(height)?,
+                state: state.export_snapshot(),
+                registry_records,
+            };
+            log.write_snapshot(height, &encode(&snapshot))
+        })
+    }
+}
+
+impl Application for Ledger {
+    fn apply_block(&mut self, block: &Arc<HashedBlock>) -> Result<()> {
+        // Otherwise `replay_log` checks the block after the repair, before this replica serves it.
+        if self.is_current {
+            let undo = self.state.apply_block(block)?;
+            self.push_block(block.clone(), undo);
+        }
+        Ok(())
+    }
+
+    fn revert_after(&mut self, height: Height) {
+        self.pending_snapshot.take_if(|state| state.metadata().height > height);
+        while let Some((block, undo)) = self.tail.pop_back_if(|(block, _)| block.height() > height)
+        {
+            self.state.revert_block(&block, undo);
+        }
+    }
+}

@@ -1,0 +1,19 @@
+//! The storage role: admits records to replicated lanes, and serves what they certify.
+//!
+//! `veract-replication` orders and certifies a lane's blocks, and `veract-store` keeps them on disk.
+
+mod input;
+mod jobs;
+mod leader;
+mod ledger;
+mod machine;
+mod reader;
+mod registry_log;
+mod requests;
+mod role;
+
+pub use input::Input;
+pub use machine::{Completion, StorageMachine};
+pub use role::StorageRole;
+
+type Context = veract_machine::Context<Completion>;

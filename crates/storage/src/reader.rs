@@ -1,0 +1,347 @@
+//! Reads certified data from the disk and attaches its proofs. Every call may block.
+
+use std::{ops::RangeInclusive, sync::Arc};
+
+use veract_protocol::{
+    Assignment, BlockRange, Bytes, Certificate, CertifiedGrant, CountedCheckpoint, Cursor, Error,
+    Feed, FeedBlock, Hash, HashedBlock, HashedEntry, Height, LaneProof, LogPage, MessageId, NodeId,
+    ProcessId, Record, RecordKey, RecordProof, Registry, RegistryUpdate, RegistryVersion, Result,
+    ShardId, Signed, Slot,
+    limits::{MAX_BATCH_ITEMS, TARGET_BATCH_BYTES},
+};
+use veract_store::{LaneLog, StoreError};
+
+use crate::registry_log::RegistryLog;
+
+/// One request decodes about this many block bytes at most.
+const MAX_SCANNED_BYTES: usize = 16 << 20;
+const MAX_LISTED_CHECKPOINTS: usize = 256;
+
+/// Every store failure is retryable at another replica.
+pub fn convert_store_error(error: StoreError) -> Error {
+    Error::Unavailable(error.to_string())
+}
+
+/// A view of one lane up to a certificate.
+#[derive(Clone)]
+pub struct Reader {
+    pub log: LaneLog,
+    pub certificate: Arc<Certificate>,
+}
+
+impl Reader {
+    pub fn height(&self) -> Height {
+        self.certificate.vote.height
+    }
+
+    pub fn prove_blocks(&self, heights: RangeInclusive<Height>) -> Result<LaneProof> {
+        let path = self.log.prove_blocks(heights, self.height()).map_err(convert_store_error)?;
+        Ok(LaneProof { path, certificate: self.certificate.clone() })
+    }
+
+    pub fn prove_record(&self, block: &HashedBlock, record_index: u16) -> Result<RecordProof> {
+        Ok(block.prove_record(record_index, self.prove_blocks(block.height()..=block.height())?))
+    }
+
+    /// Returns a prefix of `slots`, all of which are certified; `last_slot` is the head.
+    pub fn read_log(
+        &self,
+        process: ProcessId,
+        slots: RangeInclusive<Slot>,
+        last_slot: Slot,
+        with_provenance: bool,
+    ) -> Result<LogPage> {
+        let mut page = LogPage::new(last_slot);
+        if slots.is_empty() {
+            return Ok(page);
+        }
+        let find_heights = |first, last| {
+            self.log
+                .find_heights(process, first, last, MAX_BATCH_ITEMS)
+                .map_err(convert_store_error)
+        };
+        if with_provenance {
+            self.scan_blocks(find_heights(*slots.start(), *slots.end())?, |block| {
+                let first_index = page.entries.len();
+                page.append_block(block, process, &slots);
+                page.entries[first_index..].iter().map(|entry| entry.message.estimate_size()).sum()
+            })?;
+        } else {
+            let entries =
+                self.log.read_entries(process, *slots.start(), *slots.end(), TARGET_BATCH_BYTES);
+            page.entries = entries.map_err(convert_store_error)?;
+        }
+        let slot = page.entries.last().map_or(*slots.start(), |entry| entry.slot);
+        let height = find_heights(slot, slot)?.first().copied();
+        let anchor =
+            self.prove_entry(height, |entry| entry.slot == slot && entry.process() == process)?;
+        page.anchor =
+            Some(anchor.ok_or_else(|| Error::Unavailable(format!("slot {slot} is not indexed")))?);
+        Ok(page)
+    }
+
+    pub fn read_feed(
+        &self,
+        shards: Vec<ShardId>,
+        heights: RangeInclusive<Height>,
+    ) -> Result<Option<Feed>> {
+        let mut blocks = Vec::new();
+        self.scan_blocks(self.limit_heights(&heights), |block| {
+            let block = blocks.push_mut(FeedBlock::new(block, &shards));
+            block.entries.iter().map(|entry| entry.message.estimate_size()).sum()
+        })?;
+        Ok(self.prove_prefix(&heights, blocks.len())?.map(|proof| Feed { shards, blocks, proof }))
+    }
+
+    pub fn read_blocks(&self, heights: RangeInclusive<Height>) -> Result<Option<BlockRange>> {
+        let (mut blocks, mut byte_count) = (Vec::new(), 0);
+        for height in self.limit_heights(&heights) {
+            byte_count += blocks
+                .push_mut(self.log.read_block_bytes(height).map_err(convert_store_error)?)
+                .len();
+            if byte_count >= TARGET_BATCH_BYTES {
+                break;
+            }
+        }
+        Ok(self.prove_prefix(&heights, blocks.len())?.map(|proof| BlockRange { blocks, proof }))
+    }
+
+    pub fn find_assignment(
+        &self,
+        message_id: MessageId,
+        process: Option<ProcessId>,
+    ) -> Result<Assignment> {
+        let height = self.find_message_height(message_id, process)?;
+        let assignment = self.prove_entry(height, |entry| entry.message_id() == message_id)?;
+        assignment.ok_or_else(|| Error::NotFound(format!("message {message_id}")))
+    }
+
+    /// Returns the slot of each message, reading each block once.
+    pub fn find_slots(&self, messages: &[(ProcessId, MessageId)]) -> Result<Vec<Option<Slot>>> {
+        let mut locations = Vec::new();
+        for (index, (process, message_id)) in messages.iter().enumerate() {
+            locations.extend(
+                self.find_message_height(*message_id, Some(*process))?
+                    .map(|height| (height, index)),
+            );
+        }
+        locations.sort_unstable();
+        let mut slots = vec![None; messages.len()];
+        for group in locations.chunk_by(|left, right| left.0 == right.0) {
+            let block = self.read_block(group[0].0)?;
+            for (_, index) in group {
+                slots[*index] = block
+                    .entries()
+                    .find(|entry| entry.message_id() == messages[*index].1)
+                    .map(|entry| entry.slot);
+            }
+        }
+        Ok(slots)
+    }
+
+    pub fn read_grant(&self, hash: Hash) -> Result<CertifiedGrant> {
+        let key = RecordKey::for_grant(hash);
+        if let Some((block, index)) = self.read_records(key..=key, 1)?.first()
+            && let Record::Grant(grant) = &block.records[*index]
+        {
+            return Ok(CertifiedGrant {
+                grant: grant.clone(),
+                proof: self.prove_record(block, *index as u16)?,
+            });
+        }
+        Err(Error::NotFound(format!("grant {hash}")))
+    }
+
+    pub fn read_blob(&self, hash: Hash) -> Result<Bytes> {
+        let key = RecordKey::for_blob(hash);
+        match self.read_records(key..=key, 1)?.first().map(|(block, index)| &block.records[*index])
+        {
+            Some(Record::Blob(bytes)) => Ok(bytes.clone()),
+            _ => Err(Error::NotFound(format!("blob {hash}"))),
+        }
+    }
+
+    pub fn list_checkpoints(
+        &self,
+        process: ProcessId,
+        slots: RangeInclusive<Slot>,
+    ) -> Result<Vec<CountedCheckpoint>> {
+        let keys = RecordKey::for_checkpoint(process, *slots.start(), 0)
+            ..=RecordKey::for_checkpoint(process, *slots.end(), Height::MAX);
+        let mut checkpoints = Vec::new();
+        for (key, height) in self.find_records(keys, MAX_LISTED_CHECKPOINTS)? {
+            checkpoints.extend(self.read_checkpoints(key, height)?);
+        }
+        Ok(checkpoints)
+    }
+
+    /// Returns the last checkpoint at or before `slot` that is not revoked.
+    pub fn find_checkpoint(
+        &self,
+        registry: &Registry,
+        process: ProcessId,
+        slot: Slot,
+    ) -> Result<Option<CountedCheckpoint>> {
+        let first_key = RecordKey::for_checkpoint(process, 0, 0);
+        let mut last_key = RecordKey::for_checkpoint(process, slot, Height::MAX);
+        while let Some((key, height)) =
+            self.log.find_last_record(first_key..=last_key).map_err(convert_store_error)?
+        {
+            // Its signatures make a checkpoint valid, so its block need not be certified yet.
+            let Some(counted) = self.read_checkpoints(key, height)?.pop() else { break };
+            if !registry.is_revoked(&counted) {
+                return Ok(Some(counted));
+            }
+            last_key = RecordKey::for_checkpoint(process, counted.checkpoint.slot, height - 1);
+        }
+        Ok(None)
+    }
+
+    /// Returns a prefix of the cursors of `unit` above `after_height`, from its last full one on.
+    pub fn read_cursors(
+        &self,
+        unit: NodeId,
+        after_height: Height,
+    ) -> Result<Vec<(Height, Signed<Cursor>)>> {
+        if after_height >= self.height() {
+            return Ok(Vec::new());
+        }
+        let get_keys = |is_full, first| {
+            RecordKey::for_cursor(unit, is_full, first)
+                ..=RecordKey::for_cursor(unit, is_full, self.height())
+        };
+        let full = self
+            .log
+            .find_last_record(get_keys(true, after_height + 1))
+            .map_err(convert_store_error)?;
+        let changes = self.find_records(
+            get_keys(false, full.map_or(after_height + 1, |(_, height)| height)),
+            MAX_BATCH_ITEMS,
+        )?;
+        let mut heights: Vec<_> =
+            full.into_iter().chain(changes).map(|(_, height)| height).collect();
+        heights.dedup();
+        let mut cursors = Vec::new();
+        self.scan_blocks(heights, |block| {
+            let select_cursor = |record: &Record| match record {
+                Record::Cursor(cursor) if cursor.signer == unit => {
+                    cursors.push((block.height(), cursor.clone()));
+                    cursor.statement.data.len()
+                }
+                _ => 0,
+            };
+            block.records.iter().map(select_cursor).sum()
+        })?;
+        Ok(cursors)
+    }
+
+    pub fn read_registry_update(
+        &self,
+        registry_log: &RegistryLog,
+        base_version: RegistryVersion,
+    ) -> Result<Option<RegistryUpdate>> {
+        let later = registry_log.get_records_after(base_version);
+        let certified =
+            &later[..later.partition_point(|located| located.location.height() <= self.height())];
+        let Some(last) = certified.last() else { return Ok(None) };
+        let height = last.location.height();
+        let proof = last.location.clone().into_proof(self.prove_blocks(height..=height)?);
+        let records = certified.iter().map(|located| located.record.clone()).collect();
+        Ok(Some(RegistryUpdate { base_version, records, proof }))
+    }
+
+    fn read_block(&self, height: Height) -> Result<Arc<HashedBlock>> {
+        self.log.read_block(height).map_err(convert_store_error)
+    }
+
+    /// Visits blocks until the sizes that `visit` returns fill a response, or the scan limit is reached.
+    fn scan_blocks(
+        &self,
+        heights: impl IntoIterator<Item = Height>,
+        mut visit: impl FnMut(&HashedBlock) -> usize,
+    ) -> Result<()> {
+        let (mut scanned_bytes, mut response_bytes) = (0, 0);
+        for height in heights {
+            let block = self.read_block(height)?;
+            scanned_bytes += block.bytes().len();
+            response_bytes += visit(&block);
+            if scanned_bytes >= MAX_SCANNED_BYTES || response_bytes >= TARGET_BATCH_BYTES {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    fn limit_heights(
+        &self,
+        heights: &RangeInclusive<Height>,
+    ) -> impl Iterator<Item = Height> + use<> {
+        ((*heights.start()).max(1)..=self.height().min(*heights.end())).take(MAX_BATCH_ITEMS)
+    }
+
+    /// Proves the first `count` blocks of `heights`; `None` if `count` is 0.
+    fn prove_prefix(
+        &self,
+        heights: &RangeInclusive<Height>,
+        count: usize,
+    ) -> Result<Option<LaneProof>> {
+        let first = (*heights.start()).max(1);
+        (count > 0).then(|| self.prove_blocks(first..=first + count as Height - 1)).transpose()
+    }
+
+    fn prove_entry(
+        &self,
+        height: Option<Height>,
+        is_match: impl Fn(&HashedEntry) -> bool,
+    ) -> Result<Option<Assignment>> {
+        let Some(height) = height else { return Ok(None) };
+        Ok(self.read_block(height)?.prove_entry(is_match, self.prove_blocks(height..=height)?))
+    }
+
+    fn find_message_height(
+        &self,
+        message_id: MessageId,
+        process: Option<ProcessId>,
+    ) -> Result<Option<Height>> {
+        let height = self.log.find_message(message_id, process).map_err(convert_store_error)?;
+        Ok(height.filter(|height| *height <= self.height()))
+    }
+
+    fn find_records(
+        &self,
+        keys: RangeInclusive<RecordKey>,
+        max_count: usize,
+    ) -> Result<Vec<(RecordKey, Height)>> {
+        if keys.is_empty() {
+            return Ok(Vec::new());
+        }
+        let mut records = self.log.find_records(keys, max_count).map_err(convert_store_error)?;
+        records.retain(|(_, height)| *height <= self.height());
+        Ok(records)
+    }
+
+    /// Returns the block and record index of each certified record in `keys`.
+    fn read_records(
+        &self,
+        keys: RangeInclusive<RecordKey>,
+        max_count: usize,
+    ) -> Result<Vec<(Arc<HashedBlock>, usize)>> {
+        let mut records = Vec::new();
+        for (key, height) in self.find_records(keys, max_count)? {
+            let block = self.read_block(height)?;
+            let index = block.records.iter().position(|record| record.get_key(height) == Some(key));
+            records.extend(index.map(|index| (block, index)));
+        }
+        Ok(records)
+    }
+
+    fn read_checkpoints(&self, key: RecordKey, height: Height) -> Result<Vec<CountedCheckpoint>> {
+        let select_checkpoint = |record: &Record| match record {
+            Record::Checkpoint(counted) if record.get_key(height) == Some(key) => {
+                Some(counted.clone())
+            }
+            _ => None,
+        };
+        Ok(self.read_block(height)?.records.iter().filter_map(select_checkpoint).collect())
+    }
+}

@@ -1,0 +1,201 @@
+//! Translates each request into the steps that answer it.
+
+use std::{cmp::Reverse, sync::Arc};
+
+use veract_protocol::{
+    Bytes, Checkpoint, Error, Hash, LaneId, Parent, ProcessId, Registry, RegistryChange, Result,
+    Signed,
+    admission::{Head, LaneState},
+    ensure, hash_object,
+    limits::TARGET_BATCH_BYTES,
+    wire::{LaneStatus, Request, Response},
+};
+use veract_store::Store;
+
+use crate::{
+    jobs::Step,
+    leader::Append,
+    ledger::Ledger,
+    reader::{Reader, convert_store_error},
+};
+
+fn read_response(read: impl FnOnce(Reader) -> Result<Response> + Send + 'static) -> Step {
+    Step::Read(Box::new(|reader| read(reader).map(Step::from)))
+}
+
+fn defer_step(step: impl Into<Step>) -> Step {
+    Step::AfterCertification(Box::new(step.into()))
+}
+
+pub fn plan_request(
+    request: Request,
+    registry: Arc<Registry>,
+    store: Arc<Store>,
+    ledger: &Ledger,
+    get_status: impl FnOnce() -> LaneStatus,
+) -> Result<Step> {
+    let state = &ledger.state;
+    let get_head = |process: ProcessId| Ok(state.get_shard(process.shard())?.get_head(process));
+    Ok(match request {
+        Request::GetStatus => Response::Status(get_status()).into(),
+        Request::GetHeads(processes) => {
+            defer_step(Response::Heads(processes.into_iter().map(get_head).collect::<Result<_>>()?))
+        }
+        Request::ListProcesses { count } => {
+            defer_step(Response::Processes(list_processes(state, count.into())))
+        }
+        Request::GetChannels(channels) => {
+            let sequences = channels
+                .into_iter()
+                .map(|(source, shard)| Ok(state.get_shard(shard)?.get_sequence(source)));
+            defer_step(Response::Channels {
+                sequences: sequences.collect::<Result<_>>()?,
+                status: get_status(),
+            })
+        }
+        Request::ReadLog { process, first_slot, last_slot, with_provenance } => {
+            let head_slot = get_head(process)?.slot;
+            let slots = first_slot.max(1)..=last_slot.min(head_slot);
+            defer_step(read_response(move |reader| {
+                Ok(Response::Log(
+                    reader.read_log(process, slots, head_slot, with_provenance)?.into(),
+                ))
+            }))
+        }
+        Request::ReadFeed { shards, first_height, last_height } => read_response(move |reader| {
+            reader.read_feed(shards, first_height..=last_height).map(Response::Feed)
+        }),
+        Request::ReadBlocks { first_height, last_height } => read_response(move |reader| {
+            reader.read_blocks(first_height..=last_height).map(Response::Blocks)
+        }),
+        Request::FindMessage { message_id, process } => defer_step(read_response(move |reader| {
+            Ok(Response::Assignment(reader.find_assignment(message_id, process)?.into()))
+        })),
+        Request::FindSlots(messages) => {
+            read_response(move |reader| reader.find_slots(&messages).map(Response::Slots))
+        }
+        Request::GetGrant(hash) => {
+            read_response(move |reader| Ok(Response::Grant(reader.read_grant(hash)?.into())))
+        }
+        Request::ListCheckpoints { process, first_slot, last_slot } => {
+            read_response(move |reader| {
+                reader.list_checkpoints(process, first_slot..=last_slot).map(Response::Checkpoints)
+            })
+        }
+        Request::FindCheckpoint { process, slot } => read_response(move |reader| {
+            Ok(Response::Checkpoints(Vec::from_iter(
+                reader.find_checkpoint(&registry, process, slot)?,
+            )))
+        }),
+        Request::GetCursors { unit, after_height } => read_response(move |reader| {
+            reader.read_cursors(unit, after_height).map(Response::Cursors)
+        }),
+        Request::AppendCursor(cursor) => Append::Cursor(cursor).into(),
+        Request::SubmitCheckpoint(signed) => defer_step(Step::Read(Box::new(move |reader| {
+            plan_checkpoint(&reader, &registry, signed)
+        }))),
+        request => return plan_control_request(request, registry, store, ledger),
+    })
+}
+
+fn plan_control_request(
+    request: Request,
+    registry: Arc<Registry>,
+    store: Arc<Store>,
+    ledger: &Ledger,
+) -> Result<Step> {
+    let lane = ledger.committed().lane;
+    ensure!(
+        lane == LaneId::CONTROL,
+        Malformed,
+        "lane {lane} of a storage node does not serve this request"
+    );
+    Ok(match request {
+        Request::GetRegistry { after_version } => {
+            let registry_log = ledger.registry_log.clone();
+            read_response(move |reader| {
+                reader.read_registry_update(&registry_log, after_version).map(Response::Registry)
+            })
+        }
+        Request::GetBlob(hash) => {
+            defer_step(read_response(move |reader| reader.read_blob(hash).map(Response::Blob)))
+        }
+        Request::GetObjects(hashes) => {
+            read_response(move |_| read_objects(&store, &hashes).map(Response::Objects))
+        }
+        Request::PutObjects(objects) => read_response(move |_| {
+            store.put_objects(&objects).map_err(convert_store_error)?;
+            Ok(Response::Done)
+        }),
+        Request::UploadModule(module) => Step::Validate(Box::new(move || {
+            let hash = hash_object(&module);
+            if !registry.has_module(hash) {
+                veract_vm::validate_module(&module)
+                    .map_err(|error| Error::InvalidModule(error.to_string()))?;
+            }
+            Ok(Append::Registry(RegistryChange::Module(hash), Some(module)).into())
+        })),
+        Request::SubmitFraudProof(proof) => Step::Validate(Box::new(move || {
+            // A VM of its own frees the proof's module afterwards.
+            let vm = veract_vm::Vm::new(registry.parameters())
+                .map_err(|error| Error::Unavailable(error.to_string()))?;
+            let conviction = veract_verifier::verify_fraud_proof(&registry, &vm, &proof)?;
+            Ok(Append::Registry(RegistryChange::Conviction(conviction), Some(proof)).into())
+        })),
+        Request::ChangeMembership(command) => Step::Validate(Box::new(move || {
+            let change = RegistryChange::Membership(command);
+            registry.apply_record(&registry.build_record(change.clone()))?;
+            Ok(Append::Registry(change, None).into())
+        })),
+        _ => return Err(Error::Malformed("only a compute unit serves this request".to_owned())),
+    })
+}
+
+/// Accepts a checkpoint's signature only once its parent counts. The parent state of a counted
+/// checkpoint is then available to whoever wants to refute it.
+fn plan_checkpoint(
+    reader: &Reader,
+    registry: &Registry,
+    signed: Signed<Checkpoint>,
+) -> Result<Step> {
+    let checkpoint = signed.statement;
+    let is_counted = |Parent { slot, state_root }| -> Result<bool> {
+        let counted = reader.find_checkpoint(registry, checkpoint.process, slot)?;
+        Ok(counted.is_some_and(|counted| {
+            (counted.checkpoint.slot, counted.checkpoint.state_root) == (slot, state_root)
+        }))
+    };
+    if is_counted(Parent { slot: checkpoint.slot, state_root: checkpoint.state_root })? {
+        return Ok(Response::IsCounted(true).into());
+    }
+    Ok(match checkpoint.parent.map_or(Ok(true), is_counted)? {
+        true => Append::Checkpoint(signed).into(),
+        false => Response::IsCounted(false).into(),
+    })
+}
+
+/// Returns the objects for a prefix of `hashes` that fits one response.
+fn read_objects(store: &Store, hashes: &[Hash]) -> Result<Vec<Option<Bytes>>> {
+    let (mut objects, mut byte_count) = (Vec::new(), 0);
+    for chunk in hashes.chunks(256) {
+        for object in store.get_objects(chunk).map_err(convert_store_error)? {
+            byte_count += objects.push_mut(object).as_ref().map_or(0, Bytes::len);
+            if byte_count >= 2 * TARGET_BATCH_BYTES {
+                return Ok(objects);
+            }
+        }
+    }
+    Ok(objects)
+}
+
+/// Returns the `count` processes with the latest entries, latest first.
+fn list_processes(state: &LaneState, count: usize) -> Vec<(ProcessId, Head)> {
+    let mut heads: Vec<_> = state.shards().iter().flat_map(|shard| shard.heads()).collect();
+    let get_order = |(process, head): &(&ProcessId, &Head)| (Reverse(head.timestamp), **process);
+    if count < heads.len() {
+        heads.select_nth_unstable_by_key(count, get_order);
+        heads.truncate(count);
+    }
+    heads.sort_unstable_by_key(get_order);
+    heads.into_iter().map(|(process, head)| (*process, *head)).collect()
+}

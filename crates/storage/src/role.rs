@@ -1,0 +1,38 @@
+//! The state that a storage node's lanes share.
+
+use std::sync::Arc;
+
+use veract_machine::Role;
+use veract_protocol::{Identity, LaneId, Registry, Result};
+use veract_store::Store;
+
+use crate::StorageMachine;
+
+pub struct StorageRole {
+    identity: Identity,
+    store: Arc<Store>,
+}
+
+impl StorageRole {
+    pub fn new(identity: Identity, store: Arc<Store>) -> Self {
+        Self { identity, store }
+    }
+}
+
+impl Role for StorageRole {
+    type Machine = StorageMachine;
+
+    fn list_lanes(&self, registry: &Registry) -> Vec<LaneId> {
+        let lanes = [LaneId::CONTROL].into_iter().chain(registry.parameters().lanes());
+        lanes.filter(|lane| registry.get_replicas(*lane).contains(&self.identity.node_id)).collect()
+    }
+
+    fn create_machine(
+        &self,
+        lane: LaneId,
+        registry: &Registry,
+        seed: u64,
+    ) -> Result<StorageMachine> {
+        StorageMachine::new(self.identity.clone(), self.store.clone(), registry, lane, seed)
+    }
+}
