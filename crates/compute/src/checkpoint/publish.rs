@@ -1,0 +1,129 @@
+//! Hashes a state, stores its new objects and submits the signed checkpoint.
+
+use futures::{StreamExt, TryStreamExt, future::join_all, stream};
+use veract_machine::TaskKind;
+use veract_protocol::{
+    Bytes, Checkpoint, LaneId, MILLISECOND, NodeId, Parent, SECOND, Signed,
+    wire::{Request, Response},
+};
+use veract_vm::{Process, StateManifest};
+
+use super::{ChainLink, MAX_CONCURRENT_BATCHES, OBJECT_TIMEOUT, is_committee_member};
+use crate::{delivery::split_batches, execution::ExecutionEvent, storage, tasks::Io};
+
+const MIN_SUBMISSION_DELAY: u64 = 100 * MILLISECOND;
+const MAX_SUBMISSION_DELAY: u64 = 5 * SECOND;
+/// A checkpoint that no other member matches within this time is left to a later replay.
+const SUBMISSION_TIMEOUT: u64 = 300 * SECOND;
+
+/// Stores the checkpoint `state`, which follows `previous`, and starts its submission.
+pub async fn publish_checkpoint(io: &Io, state: Process, previous: ChainLink) -> ChainLink {
+    let (checkpoint, manifest) = hash_state(io, &state, previous.checkpoint).await;
+    let (current, outdated): (Vec<_>, Vec<_>) = list_available_holders(io, &state)
+        .into_iter()
+        .partition(|holder| previous.holders.contains(holder));
+    let (mut holders, refilled) = futures::join!(
+        store_objects(io, &state, Some(previous.manifest.clone()), current),
+        store_objects(io, &state, None, outdated),
+    );
+    holders.extend(refilled);
+    if holders.is_empty() {
+        io.count("compute_checkpoint_store_failures", 1);
+        return ChainLink { checkpoint: Some(to_parent(&checkpoint)), ..previous };
+    }
+    io.count("compute_checkpoints_stored", 1);
+    io.start_task(|io| submit_checkpoint(io, checkpoint));
+    ChainLink { checkpoint: Some(to_parent(&checkpoint)), manifest, holders }
+}
+
+/// Only hashes the checkpoint `state`, so that the next one names the right parent.
+pub async fn skip_checkpoint(io: &Io, state: Process, previous: ChainLink) -> ChainLink {
+    let (checkpoint, _) = hash_state(io, &state, previous.checkpoint).await;
+    io.count("compute_checkpoints_skipped", 1);
+    ChainLink { checkpoint: Some(to_parent(&checkpoint)), ..previous }
+}
+
+fn to_parent(checkpoint: &Checkpoint) -> Parent {
+    Parent { slot: checkpoint.slot, state_root: checkpoint.state_root }
+}
+
+async fn hash_state(
+    io: &Io,
+    state: &Process,
+    parent: Option<Parent>,
+) -> (Checkpoint, StateManifest) {
+    let state = state.fork();
+    let work = move |_: &Io| {
+        let (process, slot, log_hash) = (state.id(), state.slot(), state.log_hash());
+        (
+            Checkpoint { process, slot, log_hash, state_root: state.get_state_root(), parent },
+            state.get_manifest(),
+        )
+    };
+    io.run_on_worker(TaskKind::Background, work).await
+}
+
+/// Returns the object holders that have not failed recently, or all if every one has.
+fn list_available_holders(io: &Io, state: &Process) -> Vec<NodeId> {
+    let (holders, now) = (io.registry().get_object_holders(state.id()), io.now());
+    let selector = io.replicas.lock();
+    let is_available = |holder: &NodeId| selector.get_penalty(LaneId::CONTROL, *holder, now) == 0;
+    let (available, failed): (Vec<_>, _) = holders.into_iter().partition(is_available);
+    if available.is_empty() { failed } else { available }
+}
+
+/// Sends `holders` the objects of `state` that `stored` lacks, and returns those that took them all.
+async fn store_objects(
+    io: &Io,
+    state: &Process,
+    stored: Option<StateManifest>,
+    holders: Vec<NodeId>,
+) -> Vec<NodeId> {
+    if holders.is_empty() {
+        return holders;
+    }
+    let state = state.fork();
+    let export_objects = move |_: &Io| {
+        let objects = state.export_objects(stored.as_ref()).map(|(_, bytes)| bytes).collect();
+        split_batches(objects, Bytes::len)
+    };
+    let batches = &io.run_on_worker(TaskKind::Background, export_objects).await;
+    io.count(
+        "compute_checkpoint_bytes",
+        batches.iter().flatten().map(|bytes| bytes.len() as u64).sum(),
+    );
+    let uploads = holders.into_iter().map(|holder| async move {
+        let put_batch = |batch| {
+            storage::request_from_node(
+                io,
+                LaneId::CONTROL,
+                holder,
+                Request::PutObjects(batch),
+                OBJECT_TIMEOUT,
+            )
+        };
+        let responses =
+            stream::iter(batches.clone()).map(put_batch).buffered(MAX_CONCURRENT_BATCHES);
+        responses.try_collect::<Vec<_>>().await.is_ok().then_some(holder)
+    });
+    join_all(uploads).await.into_iter().flatten().collect()
+}
+
+/// Submits `checkpoint` until it is counted.
+async fn submit_checkpoint(io: Io, checkpoint: Checkpoint) {
+    let request = Request::SubmitCheckpoint(Signed::new(&io.identity, checkpoint));
+    let (deadline, mut delay) = (io.now() + SUBMISSION_TIMEOUT, MIN_SUBMISSION_DELAY);
+    while io.now() < deadline && is_committee_member(&io, checkpoint.process) {
+        if let Ok(Response::IsCounted(true)) =
+            storage::request_from_leader(&io, request.clone()).await
+        {
+            io.count("compute_checkpoints_counted", 1);
+            return io.emit_event(ExecutionEvent::CheckpointCounted(
+                checkpoint.process,
+                to_parent(&checkpoint),
+            ));
+        }
+        io.sleep(delay).await;
+        delay = MAX_SUBMISSION_DELAY.min(2 * delay);
+    }
+}

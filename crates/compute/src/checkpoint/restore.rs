@@ -1,0 +1,197 @@
+//! Finds a usable checkpoint and rebuilds its state from untrusted objects.
+
+use std::{collections::VecDeque, ops::RangeInclusive};
+
+use futures::{StreamExt, stream::FuturesUnordered};
+use veract_machine::TaskKind;
+use veract_protocol::{
+    Bytes, Checkpoint, CountedCheckpoint, Error, Hash, LaneId, NodeId, Parent, ProcessId, Result,
+    Slot, ensure,
+    wire::{Request, Response},
+};
+use veract_vm::{Process, RestoreError, StateRestore};
+
+use super::{ChainLink, MAX_CONCURRENT_BATCHES, OBJECT_TIMEOUT};
+use crate::{
+    storage::{self, unpack_response},
+    tasks::Io,
+};
+
+/// 1 MiB of full leaves.
+const OBJECTS_PER_REQUEST: usize = 64;
+
+#[derive(Default)]
+pub struct CheckpointSearch {
+    pub restored: Option<(Process, ChainLink)>,
+    /// Whether a later checkpoint than `restored` was unusable.
+    pub has_found_damage: bool,
+}
+
+/// Restores the last checkpoint of `process` in `slots`, or an earlier one if that is unusable.
+pub async fn restore_latest(
+    io: &Io,
+    kind: TaskKind,
+    process: ProcessId,
+    slots: RangeInclusive<Slot>,
+) -> Result<CheckpointSearch> {
+    let (first_slot, mut slot) = slots.into_inner();
+    let (mut search, mut skipped_slots) = (CheckpointSearch::default(), 0_u64);
+    while first_slot <= slot {
+        let response =
+            storage::request_from_replicas(io, io.lane, Request::FindCheckpoint { process, slot })
+                .await?;
+        let found = unpack_response!(response, Response::Checkpoints(found) => found)?;
+        let is_requested = |checkpoint: &Checkpoint| {
+            checkpoint.process == process && (first_slot..=slot).contains(&checkpoint.slot)
+        };
+        let Some(counted) = found.into_iter().find(|counted| is_requested(&counted.checkpoint))
+        else {
+            break;
+        };
+        let Checkpoint { slot: checkpoint_slot, state_root, .. } = counted.checkpoint;
+        let entries =
+            storage::read_entries(io, kind, process, checkpoint_slot..=checkpoint_slot).await?;
+        match restore_state(io, kind, counted, entries[0].log_hash()).await {
+            Ok((state, mut holders)) => {
+                io.count("compute_checkpoint_restores", 1);
+                if search.has_found_damage {
+                    holders.clear();
+                }
+                let checkpoint = Some(Parent { slot: checkpoint_slot, state_root });
+                let link = ChainLink { checkpoint, manifest: state.get_manifest(), holders };
+                search.restored = Some((state, link));
+                break;
+            }
+            Err(error) => {
+                tracing::warn!(%process, checkpoint_slot, %error, "checkpoint is unusable");
+                io.count("compute_checkpoint_fallbacks", 1);
+                search.has_found_damage = true;
+                // Many consecutive checkpoints can share one lost object, so the step back doubles.
+                slot = (checkpoint_slot - 1).saturating_sub(skipped_slots);
+                skipped_slots = skipped_slots
+                    .saturating_mul(2)
+                    .max(io.registry().parameters().checkpoint_slots);
+            }
+        }
+    }
+    Ok(search)
+}
+
+/// Returns the state of `counted` and the holders that were not found to lack any of its objects.
+/// `log_hash` is that of the certified log at the checkpoint's slot.
+async fn restore_state(
+    io: &Io,
+    kind: TaskKind,
+    counted: CountedCheckpoint,
+    log_hash: Hash,
+) -> Result<(Process, Vec<NodeId>)> {
+    let (registry, checkpoint) = (io.registry(), counted.checkpoint);
+    let mut holders = rank_holders(io, checkpoint.process);
+    ensure!(!registry.is_revoked(&counted), InvalidProof, "checkpoint is revoked");
+    io.run_on_worker(kind, move |_| counted.verify(&registry)).await?;
+    let mut restore = StateRestore::new(checkpoint.state_root);
+    // A holder can lack a parent and have its children, so rounds continue while any makes progress.
+    let mut candidates = VecDeque::from(holders.clone());
+    let mut exhausted = Vec::new();
+    while !restore.is_complete()
+        && let Some(holder) = candidates.pop_front()
+    {
+        let level;
+        (restore, level) = fetch_level(io, kind, holder, restore).await?;
+        if level.has_progressed {
+            candidates.extend(exhausted.drain(..));
+        }
+        if level.is_complete {
+            candidates.push_front(holder);
+        } else {
+            holders.retain(|other| *other != holder);
+            exhausted.extend(level.is_reachable.then_some(holder));
+        }
+    }
+    let state = io.run_on_worker(kind, move |_| restore.finish()).await.map_err(convert_error)?;
+    ensure!(
+        (state.id(), state.slot(), state.log_hash())
+            == (checkpoint.process, checkpoint.slot, log_hash),
+        InvalidProof,
+        "state {} does not belong to the certified log",
+        checkpoint.state_root
+    );
+    Ok((state, holders))
+}
+
+fn rank_holders(io: &Io, process: ProcessId) -> Vec<NodeId> {
+    let (holders, now) = (io.registry().get_object_holders(process), io.now());
+    let selector = io.replicas.lock();
+    let mut ranking: Vec<_> = selector.rotate_nodes(&holders).collect();
+    ranking.sort_by_key(|holder| {
+        [LaneId::CONTROL, io.lane].map(|lane| selector.get_penalty(lane, *holder, now))
+    });
+    ranking
+}
+
+/// What one holder contributed to one level of the state DAG.
+struct LevelOutcome {
+    has_progressed: bool,
+    is_complete: bool,
+    is_reachable: bool,
+}
+
+/// Asks `holder` once for each object that the current level of `restore` lacks.
+async fn fetch_level(
+    io: &Io,
+    kind: TaskKind,
+    holder: NodeId,
+    mut restore: StateRestore,
+) -> Result<(StateRestore, LevelOutcome)> {
+    let mut unrequested = restore.list_missing_hashes();
+    let (missing_count, mut inserted_count) = (unrequested.len(), 0);
+    let mut requests = FuturesUnordered::new();
+    let is_reachable = loop {
+        while requests.len() < MAX_CONCURRENT_BATCHES && !unrequested.is_empty() {
+            let hashes =
+                unrequested.split_off(unrequested.len().saturating_sub(OBJECTS_PER_REQUEST));
+            requests.push(fetch_objects(io, holder, hashes));
+        }
+        let Some(response) = requests.next().await else { break true };
+        let Ok((objects, unanswered)) = response else { break false };
+        unrequested.extend(unanswered);
+        let insert_objects = move |_: &Io| {
+            let insertions =
+                objects.iter().map(|bytes| restore.insert_object(bytes).map(usize::from));
+            let count: usize = insertions.sum::<Result<_, _>>()?;
+            Ok((restore, inserted_count + count))
+        };
+        (restore, inserted_count) =
+            io.run_on_worker(kind, insert_objects).await.map_err(convert_error)?;
+    };
+    let (has_progressed, is_complete) = (inserted_count > 0, inserted_count >= missing_count);
+    Ok((restore, LevelOutcome { has_progressed, is_complete, is_reachable }))
+}
+
+/// Returns the objects that `holder` has of a prefix of `hashes`, and the hashes after that prefix.
+async fn fetch_objects(
+    io: &Io,
+    holder: NodeId,
+    mut hashes: Vec<Hash>,
+) -> Result<(Vec<Bytes>, Vec<Hash>)> {
+    let request = Request::GetObjects(hashes.clone());
+    let response =
+        storage::request_from_node(io, LaneId::CONTROL, holder, request, OBJECT_TIMEOUT).await?;
+    let objects = unpack_response!(response, Response::Objects(objects) => objects)?;
+    ensure!(
+        (1..=hashes.len()).contains(&objects.len()),
+        Malformed,
+        "storage returned {} objects for {} hashes",
+        objects.len(),
+        hashes.len()
+    );
+    let unanswered = hashes.split_off(objects.len());
+    Ok((objects.into_iter().flatten().collect(), unanswered))
+}
+
+fn convert_error(error: RestoreError) -> Error {
+    match error {
+        RestoreError::MissingObject(_) => Error::NotFound(error.to_string()),
+        RestoreError::MalformedObject { .. } => Error::Malformed(error.to_string()),
+    }
+}

@@ -1,0 +1,125 @@
+//! The contents of `Cursor::data`.
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use veract_protocol::{
+    Bytes, Cursor, Height, LaneId, ProcessId, ShardId, Slot, Timestamp, decode, encode,
+};
+
+const FORMAT_VERSION: u8 = 1;
+const MAX_FRAGMENT_BYTES: usize = 512 << 10;
+
+/// What remains to be done for a process. A lower value demands more of a recovering unit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub enum Obligation {
+    /// Outboxes from this slot on may be unscheduled, and a timer may be pending.
+    Replay(Slot),
+    /// Every outbox is scheduled, and a timer with this wake time is pending.
+    Wake(Timestamp),
+}
+
+/// States that, apart from `obligations`, the outbox of every entry up to `height` is scheduled,
+/// and that no process whose log ends at or below `height` has a pending timer.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct ShardCursor {
+    pub height: Height,
+    pub obligations: BTreeMap<ProcessId, Obligation>,
+}
+
+/// The changes to one unit's cursors in one lane.
+#[derive(Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct CursorUpdate {
+    pub heights: BTreeMap<ShardId, Height>,
+    /// `None` removes the obligation.
+    pub changes: Vec<(ProcessId, Option<Obligation>)>,
+}
+
+/// Identifies a record in the series that starts with a full cursor.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SeriesPosition {
+    pub series: u64,
+    pub index: u32,
+}
+
+/// One record: all or part of an encoded [`CursorUpdate`].
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Fragment {
+    version: u8,
+    position: SeriesPosition,
+    is_last: bool,
+    bytes: Bytes,
+}
+
+impl CursorUpdate {
+    /// Returns the records of this update from `position` on, and advances `position` past them.
+    pub fn to_records(&self, lane: LaneId, position: &mut SeriesPosition) -> Vec<Cursor> {
+        let (mut remaining, mut records) = (Bytes::from(encode(self)), Vec::new());
+        while !remaining.is_empty() {
+            let bytes = remaining.split_to(remaining.len().min(MAX_FRAGMENT_BYTES));
+            let fragment = Fragment {
+                version: FORMAT_VERSION,
+                position: *position,
+                is_last: remaining.is_empty(),
+                bytes,
+            };
+            records.push(Cursor {
+                lane,
+                is_full: position.index == 0,
+                data: encode(&fragment).into(),
+            });
+            position.index += 1;
+        }
+        records
+    }
+}
+
+/// Folds one unit's records, in log order, into its cursors.
+///
+/// It applies only whole updates in an unbroken series, so a repeated, late or unreadable record
+/// leaves cursors that the unit did state at some time.
+#[derive(Default)]
+pub struct CursorReader {
+    pub shards: BTreeMap<ShardId, ShardCursor>,
+    expected: Option<SeriesPosition>,
+    partial_update: Vec<u8>,
+}
+
+impl CursorReader {
+    pub fn add_record(&mut self, record: &Cursor) {
+        let Ok(Fragment { version: FORMAT_VERSION, position, is_last, bytes }) =
+            decode(&record.data)
+        else {
+            return;
+        };
+        if position.index == 0
+            && self.expected.is_none_or(|expected| expected.series != position.series)
+        {
+            *self = Self::default();
+        } else if self.expected != Some(position) {
+            return;
+        }
+        self.expected =
+            position.index.checked_add(1).map(|index| SeriesPosition { index, ..position });
+        self.partial_update.extend_from_slice(&bytes);
+        if is_last {
+            match decode(&std::mem::take(&mut self.partial_update)) {
+                Ok(update) => self.apply_update(update),
+                Err(_) => self.expected = None,
+            }
+        }
+    }
+
+    fn apply_update(&mut self, update: CursorUpdate) {
+        for (shard, height) in update.heights {
+            self.shards.entry(shard).or_default().height = height;
+        }
+        for (process, obligation) in update.changes {
+            let obligations = &mut self.shards.entry(process.shard()).or_default().obligations;
+            match obligation {
+                Some(obligation) => obligations.insert(process, obligation),
+                None => obligations.remove(&process),
+            };
+        }
+    }
+}

@@ -1,0 +1,59 @@
+//! Decides from the cursors of one committee what a recovering unit still has to do.
+
+use std::{cmp::Reverse, collections::BTreeMap};
+
+use veract_protocol::{Height, ProcessId, Slot};
+
+use super::format::{Obligation, ShardCursor};
+
+/// A cursor that is further than this below the threshold height is ignored. A closer one can
+/// outvote a false obligation, at the cost of scanning the blocks in between.
+const MAX_CURSOR_LAG: Height = 4_096;
+
+/// The cursors of one committee for one shard, extended by the entries above their heights.
+pub struct CursorMerge {
+    threshold: usize,
+    /// At least `threshold`, in descending height order.
+    cursors: Vec<ShardCursor>,
+}
+
+impl CursorMerge {
+    /// `cursors` are those of distinct members; a member without one claims nothing.
+    pub fn new(mut cursors: Vec<ShardCursor>, threshold: usize) -> Self {
+        cursors.resize(cursors.len().max(threshold), ShardCursor::default());
+        cursors.sort_by_key(|cursor| Reverse(cursor.height));
+        let lowest_height = cursors[threshold - 1].height.saturating_sub(MAX_CURSOR_LAG);
+        cursors.retain(|cursor| cursor.height >= lowest_height);
+        Self { threshold, cursors }
+    }
+
+    /// [`CursorMerge::add_entry`] needs every entry of the shard above this height.
+    pub fn get_start_height(&self) -> Height {
+        self.cursors.last().map_or(0, |cursor| cursor.height)
+    }
+
+    /// The processes that any cursor lists, with repetitions.
+    pub fn processes(&self) -> impl Iterator<Item = ProcessId> {
+        self.cursors.iter().flat_map(|cursor| cursor.obligations.keys().copied())
+    }
+
+    /// Records that the cursors below `height` say nothing about `slot` of `process`.
+    pub fn add_entry(&mut self, height: Height, process: ProcessId, slot: Slot) {
+        for cursor in self.cursors.iter_mut().filter(|cursor| cursor.height < height) {
+            let obligation = cursor.obligations.entry(process).or_insert(Obligation::Replay(slot));
+            *obligation = Obligation::Replay(slot).min(*obligation);
+        }
+    }
+
+    /// Returns, for each process, the least work that `threshold` members consider sufficient. One
+    /// of them is honest, so no outbox or timer is left out.
+    pub fn decide_obligations(&self) -> BTreeMap<ProcessId, Obligation> {
+        let decide_obligation = |process| {
+            let claims = self.cursors.iter().filter_map(|cursor| cursor.obligations.get(&process));
+            let mut claims: Vec<_> = claims.collect();
+            claims.sort_unstable();
+            Some((process, **claims.get(self.cursors.len() - self.threshold)?))
+        };
+        self.processes().filter_map(decide_obligation).collect()
+    }
+}

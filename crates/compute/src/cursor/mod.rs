@@ -1,0 +1,10 @@
+//! Delivery cursors: how far a unit has finished each shard, so that others can take over.
+
+mod format;
+mod merge;
+mod recovery;
+mod writer;
+
+pub use format::Obligation;
+pub use recovery::{Recovery, recover_shards};
+pub use writer::CursorWriter;

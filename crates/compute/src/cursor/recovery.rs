@@ -1,0 +1,225 @@
+//! Finds the unfinished work of shards that this unit starts to serve.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use futures::future::try_join_all;
+use veract_machine::TaskKind;
+use veract_protocol::{
+    Committee, Height, NodeId, NodeStatus, ProcessId, Registry, Result, ShardId, Slot, ensure,
+    limits::MAX_BATCH_ITEMS,
+    wire::{Request, Response},
+};
+
+use super::{
+    format::{CursorReader, Obligation, ShardCursor},
+    merge::CursorMerge,
+};
+use crate::{
+    storage::{self, REQUEST_TIMEOUT, RETRY_DELAY, unpack_response},
+    subscription::get_last_height,
+    tasks::Io,
+};
+
+/// The number of a shard's latest committees whose cursors are considered.
+const COMMITTEE_HISTORY_LENGTH: usize = 8;
+/// The records of one unit beyond this size are not read.
+const MAX_CURSOR_BYTES: usize = 256 << 20;
+/// The cost of one record's signature check, counted against `MAX_CURSOR_BYTES`.
+const RECORD_OVERHEAD_BYTES: usize = 64 << 10;
+
+type UnitCursors = BTreeMap<ShardId, ShardCursor>;
+
+pub struct Recovery {
+    /// `obligations` cover every entry of the shards up to this height.
+    pub height: Height,
+    /// Each process with unfinished work, and its last slot as of `height`.
+    pub obligations: Vec<(ProcessId, Obligation, Slot)>,
+    /// What this unit had logged.
+    pub own_cursors: UnitCursors,
+}
+
+/// Recovers the ascending `shards`, retrying until storage answers.
+pub async fn recover_shards(io: &Io, shards: &[ShardId]) -> Recovery {
+    let (mut merges, own_cursors) = retry_until_success(io, || fetch_merges(io, shards)).await;
+    let start_heights = merges.values().map(CursorMerge::get_start_height);
+    let (mut scanned_height, required_height) =
+        (start_heights.clone().min().unwrap_or(0), start_heights.max().unwrap_or(0));
+    let listed: BTreeSet<_> = merges.values().flat_map(CursorMerge::processes).collect();
+    let listed = Vec::from_iter(listed);
+    let (mut head_slots, height) =
+        retry_until_success(io, || fetch_head_slots(io, &listed, required_height)).await;
+    io.count("compute_recovery_scanned_blocks", height - scanned_height);
+    while scanned_height < height {
+        let read_feed = || async move {
+            storage::read_feed(
+                io,
+                storage::select_replica(io, io.lane)?,
+                shards.to_vec(),
+                scanned_height + 1..=height,
+            )
+            .await
+        };
+        let feed = retry_until_success(io, read_feed).await;
+        scanned_height = get_last_height(&feed);
+        let scan_feed = move |_: &Io| {
+            for block in &feed.blocks {
+                for entry in &block.entries {
+                    head_slots.insert(entry.process(), entry.slot);
+                    if let Some(merge) = merges.get_mut(&entry.process().shard()) {
+                        merge.add_entry(block.header.metadata.height, entry.process(), entry.slot);
+                    }
+                }
+            }
+            (merges, head_slots)
+        };
+        (merges, head_slots) = io.run_on_worker(TaskKind::Compute, scan_feed).await;
+    }
+    let decide_obligations = move |_: &Io| {
+        let obligations = merges.values().flat_map(CursorMerge::decide_obligations);
+        obligations
+            .map(|(process, obligation)| (process, obligation, head_slots[&process]))
+            .collect()
+    };
+    let obligations = io.run_on_worker(TaskKind::Compute, decide_obligations).await;
+    Recovery { height: scanned_height, obligations, own_cursors }
+}
+
+async fn retry_until_success<T, F: Future<Output = Result<T>>>(
+    io: &Io,
+    start_attempt: impl Fn() -> F,
+) -> T {
+    let mut delay = RETRY_DELAY;
+    loop {
+        match start_attempt().await {
+            Ok(value) => return value,
+            Err(error) => tracing::debug!(lane = %io.lane, %error, "recovery step failed"),
+        }
+        io.sleep(delay).await;
+        delay = (delay + RETRY_DELAY / 4).min(5 * RETRY_DELAY);
+    }
+}
+
+/// Returns the cursors to merge for each of `shards`, and this unit's own.
+async fn fetch_merges(
+    io: &Io,
+    shards: &[ShardId],
+) -> Result<(BTreeMap<ShardId, CursorMerge>, UnitCursors)> {
+    let registry = io.registry();
+    let mut units = BTreeSet::from([io.identity.node_id]);
+    for shard in shards {
+        units.extend(
+            get_recent_committees(&registry, *shard)
+                .iter()
+                .flat_map(|committee| &committee.members),
+        );
+    }
+    units.retain(|unit| {
+        registry.get_node(*unit).is_ok_and(|node| node.status != NodeStatus::Convicted)
+    });
+    let fetched = try_join_all(units.iter().map(|unit| fetch_cursors(io, *unit))).await?;
+    let mut cursors: BTreeMap<_, _> = units.into_iter().zip(fetched).collect();
+    let merges =
+        shards.iter().map(|shard| (*shard, select_cursors(&registry, *shard, &cursors))).collect();
+    Ok((merges, cursors.remove(&io.identity.node_id).unwrap_or_default()))
+}
+
+fn get_recent_committees(registry: &Registry, shard: ShardId) -> &[Committee] {
+    let committees = registry.get_committees(shard);
+    &committees[committees.len().saturating_sub(COMMITTEE_HISTORY_LENGTH)..]
+}
+
+/// Chooses the committee whose threshold of cursors reaches highest. Cursors of different
+/// committees never count together, because each committee may have a dishonest member.
+fn select_cursors(
+    registry: &Registry,
+    shard: ShardId,
+    cursors: &BTreeMap<NodeId, UnitCursors>,
+) -> CursorMerge {
+    let list_cursors = |committee: &Committee| {
+        let mut found: Vec<_> =
+            committee.members.iter().filter_map(|unit| cursors.get(unit)?.get(&shard)).collect();
+        found.sort_by_key(|cursor| std::cmp::Reverse(cursor.height));
+        found
+    };
+    let candidates = get_recent_committees(registry, shard).iter().map(list_cursors);
+    let best = candidates
+        .max_by_key(|found| found.get(registry.threshold() - 1).map(|cursor| cursor.height));
+    CursorMerge::new(best.into_iter().flatten().cloned().collect(), registry.threshold())
+}
+
+async fn fetch_cursors(io: &Io, unit: NodeId) -> Result<UnitCursors> {
+    let (mut reader, mut after_height, mut byte_count) = (CursorReader::default(), 0, 0);
+    while byte_count < MAX_CURSOR_BYTES {
+        let response =
+            storage::request_from_replicas(io, io.lane, Request::GetCursors { unit, after_height })
+                .await?;
+        let records = unpack_response!(response, Response::Cursors(records) => records)?;
+        let Some((last_height, _)) = records.last() else { break };
+        after_height = *last_height;
+        byte_count += records
+            .iter()
+            .map(|(_, record)| RECORD_OVERHEAD_BYTES + record.statement.data.len())
+            .sum::<usize>();
+        let (registry, lane) = (io.registry(), io.lane);
+        let read_records = move |_: &Io| -> Result<_> {
+            for (height, record) in &records {
+                ensure!(
+                    record.signer == unit && record.statement.lane == lane,
+                    InvalidProof,
+                    "cursor at height {height} is not that of unit {unit} in lane {lane}"
+                );
+                record.verify(&registry)?;
+                reader.add_record(&record.statement);
+            }
+            Ok(reader)
+        };
+        reader = io.run_on_worker(TaskKind::Compute, read_records).await?;
+    }
+    Ok(reader.shards)
+}
+
+/// Returns the last slots of `processes`, each as of some height from `required_height` to the
+/// returned one.
+async fn fetch_head_slots(
+    io: &Io,
+    processes: &[ProcessId],
+    required_height: Height,
+) -> Result<(BTreeMap<ProcessId, Slot>, Height)> {
+    let replica = storage::select_replica(io, io.lane)?;
+    fetch_height(io, replica, required_height).await?;
+    let mut head_slots = BTreeMap::new();
+    for chunk in processes.chunks(MAX_BATCH_ITEMS) {
+        let response = storage::request_from_node(
+            io,
+            io.lane,
+            replica,
+            Request::GetHeads(chunk.to_vec()),
+            REQUEST_TIMEOUT,
+        )
+        .await?;
+        let heads = unpack_response!(response, Response::Heads(heads) => heads)?;
+        ensure!(
+            heads.len() == chunk.len(),
+            Malformed,
+            "storage returned {} heads for {} processes",
+            heads.len(),
+            chunk.len()
+        );
+        head_slots.extend(chunk.iter().zip(heads).map(|(process, head)| (*process, head.slot)));
+    }
+    Ok((head_slots, fetch_height(io, replica, required_height).await?))
+}
+
+/// Returns the certified height of `replica`, which must have reached `required_height`.
+async fn fetch_height(io: &Io, replica: NodeId, required_height: Height) -> Result<Height> {
+    let height = storage::fetch_status(io, replica).await?.height;
+    if height < required_height {
+        storage::avoid_replica(io, io.lane, replica);
+    }
+    ensure!(
+        height >= required_height,
+        Unavailable,
+        "replica {replica} is at height {height}, below {required_height}"
+    );
+    Ok(height)
+}

@@ -1,0 +1,121 @@
+//! The unconfirmed messages from one process to one shard.
+
+use std::collections::VecDeque;
+
+use veract_machine::Instant;
+use veract_protocol::{Delivery, Hash, Height, MILLISECOND, Message, MessageId, SECOND};
+
+use super::estimate_delivery_size;
+use crate::execution::ProcessKey;
+
+/// Limits of what is sent and not yet confirmed.
+const WINDOW_MESSAGES: usize = 1_024;
+const WINDOW_BYTES: usize = 2 << 20;
+const MIN_RETRY_DELAY: u64 = 300 * MILLISECOND;
+/// Below the time for which a scheduler keeps one member's attestation, so that retries meet there.
+const MAX_RETRY_DELAY: u64 = 2 * SECOND;
+/// From this retry on, the first missing message also goes to the lane leader.
+const FIRST_ESCALATING_RETRY: u32 = 2;
+
+/// Exponential backoff for a message that storage does not show.
+#[derive(Clone, Copy)]
+pub struct Backoff {
+    pub retry_at: Instant,
+    retry_count: u32,
+}
+
+impl Backoff {
+    pub fn new(now: Instant) -> Self {
+        Self { retry_at: now + MIN_RETRY_DELAY, retry_count: 0 }
+    }
+
+    /// Returns whether a retry is due, and if so schedules the next.
+    pub fn start_retry(&mut self, now: Instant) -> bool {
+        if now < self.retry_at {
+            return false;
+        }
+        self.retry_count = self.retry_count.saturating_add(1);
+        self.retry_at = now + MAX_RETRY_DELAY.min(MIN_RETRY_DELAY << self.retry_count.min(8));
+        true
+    }
+
+    pub fn should_escalate(&self) -> bool {
+        self.retry_count >= FIRST_ESCALATING_RETRY
+    }
+}
+
+pub struct PendingDelivery {
+    pub message_id: MessageId,
+    pub delivery: Delivery,
+    /// A lower bound of the height of the source slot.
+    pub height: Height,
+}
+
+impl PendingDelivery {
+    pub fn to_leaf(&self) -> (Hash, Message) {
+        (self.message_id.into(), Message::Delivery(self.delivery.clone()))
+    }
+}
+
+pub struct Channel {
+    pub source: ProcessKey,
+    pub backoff: Backoff,
+    /// In sequence order. The first `sent_count` are in flight.
+    messages: VecDeque<PendingDelivery>,
+    sent_count: usize,
+    sent_bytes: usize,
+}
+
+impl Channel {
+    pub fn new(source: ProcessKey, now: Instant) -> Self {
+        // Most channels close before they get a second message.
+        let messages = VecDeque::with_capacity(1);
+        Self { source, backoff: Backoff::new(now), messages, sent_count: 0, sent_bytes: 0 }
+    }
+
+    /// The oldest unconfirmed message.
+    pub fn first(&self) -> Option<&PendingDelivery> {
+        self.messages.front()
+    }
+
+    pub fn has_unsent(&self) -> bool {
+        self.sent_count < self.messages.len()
+    }
+
+    pub fn push_message(&mut self, message: PendingDelivery) {
+        self.messages.push_back(message);
+    }
+
+    /// Passes the unsent messages that fit in the window to `send`.
+    pub fn fill_window(&mut self, mut send: impl FnMut(&PendingDelivery)) {
+        while self.sent_count < WINDOW_MESSAGES
+            && self.sent_bytes < WINDOW_BYTES
+            && let Some(message) = self.messages.get(self.sent_count)
+        {
+            self.sent_count += 1;
+            self.sent_bytes += estimate_delivery_size(&message.delivery);
+            send(message);
+        }
+    }
+
+    /// Treats every message as unsent.
+    pub fn reset_window(&mut self) {
+        (self.sent_count, self.sent_bytes) = (0, 0);
+    }
+
+    /// Drops the messages up to `sequence`, and returns their size.
+    pub fn confirm_messages(&mut self, sequence: u64) -> usize {
+        let mut byte_count = 0;
+        while let Some(message) =
+            self.messages.pop_front_if(|message| message.delivery.sequence <= sequence)
+        {
+            let size = estimate_delivery_size(&message.delivery);
+            byte_count += size;
+            if self.sent_count > 0 {
+                self.sent_count -= 1;
+                self.sent_bytes -= size;
+            }
+        }
+        byte_count
+    }
+}

@@ -1,0 +1,43 @@
+//! Sends attested outbox messages, timers and results to schedulers.
+
+mod channel;
+mod outbox;
+mod results;
+mod route;
+mod timers;
+
+pub use outbox::Outbox;
+pub use results::ResultSender;
+pub use route::Poll;
+pub use timers::build_timer_hint;
+use veract_protocol::{
+    Delivery, ExecutionResult,
+    limits::{MAX_BATCH_ITEMS, TARGET_BATCH_BYTES},
+};
+
+/// The approximate size of a message or result without its variable parts.
+const FIXED_ITEM_BYTES: usize = 256;
+
+pub fn estimate_delivery_size(delivery: &Delivery) -> usize {
+    FIXED_ITEM_BYTES + delivery.body.payload.len()
+}
+
+pub fn estimate_result_size(result: &ExecutionResult) -> usize {
+    FIXED_ITEM_BYTES + result.outcome.output.len() + size_of_val(result.outbox.as_slice())
+}
+
+/// Splits `items` into non-empty batches that respect the protocol's count and size limits.
+pub fn split_batches<T>(items: Vec<T>, get_size: impl Fn(&T) -> usize) -> Vec<Vec<T>> {
+    let (mut batches, mut remaining) = (Vec::new(), items.into_iter());
+    while remaining.len() > 0 {
+        let mut byte_count = 0;
+        let fits = |item: &&T| {
+            let has_room = byte_count < TARGET_BATCH_BYTES;
+            byte_count += get_size(item);
+            has_room
+        };
+        let item_count = remaining.as_slice().iter().take(MAX_BATCH_ITEMS).take_while(fits).count();
+        batches.push(remaining.by_ref().take(item_count).collect());
+    }
+    batches
+}

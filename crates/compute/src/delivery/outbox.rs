@@ -1,0 +1,359 @@
+//! Sends each outbox message until storage shows it in its target's log.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use foldhash::{HashMap, fast::RandomState};
+use indexmap::IndexMap;
+use veract_machine::{Address, Instant};
+use veract_protocol::{
+    Attested, Delivery, Hash, Height, LaneId, MILLISECOND, Message, MessageId, NodeId, Parameters,
+    ProcessId, Registry, ShardId, Slot, Timestamp,
+    limits::MAX_BATCH_ITEMS,
+    wire::{LaneStatus, Packet},
+};
+
+use super::{
+    channel::{Backoff, Channel, PendingDelivery},
+    estimate_delivery_size,
+    route::{ChannelId, Poll, PollAnswer, Route, compute_poll_interval},
+    split_batches,
+    timers::Timers,
+};
+use crate::{Context, execution::ProcessKey, storage, tasks::Io};
+
+/// The shortest time between two resends that disconnections cause. A send to a dead scheduler
+/// causes another disconnection.
+const MIN_RECONNECT_INTERVAL: u64 = 150 * MILLISECOND;
+
+/// The messages of the next `Deliver` packet to each address, with their ids.
+type Batches = BTreeMap<Address, Vec<(Hash, Message)>>;
+
+struct TargetLane {
+    route: Route,
+    /// No channel is empty. Iteration follows insertion, not the hash.
+    channels: IndexMap<ChannelId, Channel, RandomState>,
+    /// Where the next poll starts if the channels do not fit in one.
+    poll_offset: usize,
+}
+
+pub struct Outbox {
+    io: Io,
+    parameters: Parameters,
+    /// Indexed by lane.
+    targets: Vec<TargetLane>,
+    pub timers: Timers,
+    batches: Batches,
+    poll_interval: u64,
+    /// The holders whose connection failed since the last resend to them.
+    disconnected: BTreeSet<NodeId>,
+    next_reconnect: Instant,
+}
+
+impl Outbox {
+    pub fn new(io: Io) -> Self {
+        let registry = io.registry();
+        let parameters = *registry.parameters();
+        let create_target = |lane| TargetLane {
+            route: Route::new(lane),
+            channels: IndexMap::default(),
+            poll_offset: 0,
+        };
+        Self {
+            io,
+            parameters,
+            targets: parameters.lanes().map(create_target).collect(),
+            timers: Timers::default(),
+            batches: Batches::new(),
+            poll_interval: compute_poll_interval(&registry),
+            disconnected: BTreeSet::new(),
+            next_reconnect: 0,
+        }
+    }
+
+    pub fn update_poll_interval(&mut self, registry: &Registry) {
+        self.poll_interval = compute_poll_interval(registry);
+    }
+
+    pub fn count_channels(&self) -> usize {
+        self.targets.iter().map(|target| target.channels.len()).sum()
+    }
+
+    /// Queues the next message of its channel, from a slot at or above `height`, and returns its size.
+    pub fn add_delivery(
+        &mut self,
+        now: Instant,
+        source: ProcessKey,
+        height: Height,
+        message_id: MessageId,
+        delivery: Delivery,
+    ) -> usize {
+        let (shard, size) = (delivery.target.shard(), estimate_delivery_size(&delivery));
+        let target = &mut self.targets[usize::from(self.parameters.get_lane(shard).0)];
+        let channel = target
+            .channels
+            .entry((delivery.source, shard))
+            .or_insert_with(|| Channel::new(source, now));
+        channel.push_message(PendingDelivery { message_id, delivery, height });
+        send_window(
+            &mut self.batches,
+            target.route.get_holder(self.parameters.get_shard_index(shard)),
+            channel,
+        );
+        target.route.schedule_poll(now, self.poll_interval, channel.has_unsent());
+        size
+    }
+
+    /// Returns the scheduler of `shard`, and makes sure that the route is refreshed.
+    pub fn find_holder(&mut self, now: Instant, shard: ShardId) -> Option<Address> {
+        let route = &mut self.targets[usize::from(self.parameters.get_lane(shard).0)].route;
+        route.schedule_poll(now, self.poll_interval, false);
+        route.get_holder(self.parameters.get_shard_index(shard))
+    }
+
+    pub fn is_route_known(&self, shard: ShardId) -> bool {
+        self.targets[usize::from(self.parameters.get_lane(shard).0)].route.is_known()
+    }
+
+    /// Returns the first source slot with an unconfirmed message of each process, and a lower
+    /// bound of its height.
+    pub fn find_first_unconfirmed(&self) -> HashMap<ProcessKey, (Slot, Height)> {
+        let mut positions = HashMap::default();
+        for channel in self.targets.iter().flat_map(|target| target.channels.values()) {
+            let Some(first) = channel.first() else { continue };
+            let position = (first.delivery.source_slot, first.height);
+            positions
+                .entry(channel.source)
+                .and_modify(|lowest| *lowest = position.min(*lowest))
+                .or_insert(position);
+        }
+        positions
+    }
+
+    pub fn remove_channels(&mut self, is_source: impl Fn(ProcessId) -> bool) {
+        for target in &mut self.targets {
+            target.channels.retain(|(source, _), _| !is_source(*source));
+        }
+    }
+
+    /// Attests the pending messages of `source_shard` again, for its new committee.
+    pub fn resend_from_shard(&mut self, source_shard: ShardId) {
+        for lane in self.parameters.lanes() {
+            self.resend_messages(lane, None, |(source, _)| source.shard() == source_shard);
+        }
+    }
+
+    /// Adopts the routes in `status`, and resends what went to a holder that was replaced.
+    pub fn handle_status(&mut self, context: &mut Context, lane: LaneId, status: &LaneStatus) {
+        let route = &mut self.targets[usize::from(lane.0)].route;
+        let (was_known, changed) = (route.is_known(), route.update_holders(context.now, status));
+        if !changed.is_empty() {
+            context.count("compute_route_changes", was_known.into());
+            self.resend_to_shards(lane, Some(Backoff::new(context.now)), &changed);
+        }
+    }
+
+    pub fn handle_disconnect(&mut self, now: Instant, node: NodeId) {
+        for target in
+            self.targets.iter_mut().filter(|target| !target.route.list_held_shards(node).is_empty())
+        {
+            self.disconnected.insert(node);
+            target.route.expect_failover(now);
+            target.route.schedule_poll(now, self.poll_interval, true);
+        }
+    }
+
+    /// Applies the answer to a poll. Returns the source and size of the messages that it confirms.
+    pub fn handle_poll(&mut self, context: &mut Context, poll: Poll) -> Vec<(ProcessKey, usize)> {
+        let Poll { lane, channels, answer } = poll;
+        let mut confirmed = Vec::new();
+        if let Ok(answer) = &answer {
+            confirmed = self.confirm_messages(context.now, lane, &channels, answer);
+            self.handle_status(context, lane, &answer.status);
+            self.retry_channels(context, lane, &channels);
+        }
+        let TargetLane { route, channels, .. } = &mut self.targets[usize::from(lane.0)];
+        if let Ok(answer) = &answer
+            && !channels.is_empty()
+            && route.detect_stall(context.now)
+        {
+            storage::avoid_replica(&self.io, lane, answer.replica);
+        }
+        let is_urgent = answer.is_err()
+            || channels.len() > MAX_BATCH_ITEMS
+            || channels.values().any(Channel::has_unsent);
+        route.finish_poll(
+            context.now,
+            answer.is_ok(),
+            (!channels.is_empty()).then_some((self.poll_interval, is_urgent)),
+        );
+        confirmed
+    }
+
+    /// Queues the timers that are due at the wall clock `time`, and returns the processes whose hint is.
+    pub fn send_due_timers(&mut self, context: &mut Context, time: Timestamp) -> Vec<ProcessId> {
+        let due = self.timers.take_due(context.now, time);
+        for (timer, should_escalate) in due.timers {
+            let holder = self.find_holder(context.now, timer.process.shard());
+            let leader = self.targets[usize::from(self.io.lane.0)]
+                .route
+                .get_leader()
+                .filter(|_| should_escalate);
+            context.count(
+                if should_escalate { "compute_timer_escalations" } else { "compute_timers_sent" },
+                1,
+            );
+            let message = Message::Timer(timer);
+            for address in holder.into_iter().chain(leader) {
+                self.batches
+                    .entry(address)
+                    .or_default()
+                    .push((message.compute_id().into(), message.clone()));
+            }
+        }
+        due.hints
+    }
+
+    /// Signs and sends the queued messages. Returns whether there were any.
+    pub fn send_batches(&mut self, context: &mut Context) -> bool {
+        if !self.disconnected.is_empty() && self.next_reconnect <= context.now {
+            self.resend_after_disconnect(context);
+        }
+        let has_batches = !self.batches.is_empty();
+        while let Some((address, messages)) = self.batches.pop_first() {
+            for batch in split_batches(messages, |(_, message)| message.estimate_size()) {
+                let (leaves, messages): (Vec<_>, _) = batch.into_iter().unzip();
+                context.send(
+                    address,
+                    Packet::Deliver(Attested::sign_leaves(&self.io.identity, messages, &leaves)),
+                );
+            }
+        }
+        has_batches
+    }
+
+    pub fn start_polls(&mut self, now: Instant) {
+        for TargetLane { route, channels, poll_offset } in &mut self.targets {
+            if route.get_poll_deadline().is_some_and(|deadline| deadline <= now) {
+                let (front, back) =
+                    channels.as_slice().split_at(*poll_offset % channels.len().max(1));
+                *poll_offset = front.len() + MAX_BATCH_ITEMS;
+                route.start_poll(
+                    &self.io,
+                    back.keys().chain(front.keys()).take(MAX_BATCH_ITEMS).copied().collect(),
+                );
+            }
+        }
+    }
+
+    pub fn get_deadline(&self) -> Option<Instant> {
+        let polls = self.targets.iter().filter_map(|target| target.route.get_poll_deadline());
+        let reconnect = (!self.disconnected.is_empty()).then_some(self.next_reconnect);
+        let unsent = (!self.batches.is_empty()).then_some(0);
+        polls.chain(reconnect).chain(unsent).chain(self.timers.get_deadline()).min()
+    }
+
+    fn confirm_messages(
+        &mut self,
+        now: Instant,
+        lane: LaneId,
+        polled: &[ChannelId],
+        answer: &PollAnswer,
+    ) -> Vec<(ProcessKey, usize)> {
+        let channels = &mut self.targets[usize::from(lane.0)].channels;
+        let mut confirmed = Vec::with_capacity(polled.len());
+        for (id, sequence) in polled.iter().zip(&answer.sequences) {
+            let Some((index, _, channel)) = channels.get_full_mut(id) else { continue };
+            let byte_count = channel.confirm_messages(*sequence);
+            if byte_count > 0 {
+                channel.backoff = Backoff::new(now);
+                confirmed.push((channel.source, byte_count));
+            }
+            if channel.first().is_none() {
+                channels.swap_remove_index(index);
+            }
+        }
+        confirmed
+    }
+
+    /// Refills the windows of the `polled` channels, and resends those that make no progress.
+    fn retry_channels(&mut self, context: &mut Context, lane: LaneId, polled: &[ChannelId]) {
+        let TargetLane { route, channels, .. } = &mut self.targets[usize::from(lane.0)];
+        let (mut retry_count, mut escalation_count) = (0, 0);
+        for id @ (_, shard) in polled {
+            let Some(channel) = channels.get_mut(id) else { continue };
+            if channel.backoff.start_retry(context.now) {
+                retry_count += 1;
+                channel.reset_window();
+                if channel.backoff.should_escalate()
+                    && let Some((leader, first)) = route.get_leader().zip(channel.first())
+                {
+                    escalation_count += 1;
+                    self.batches.entry(leader).or_default().push(first.to_leaf());
+                }
+            }
+            send_window(
+                &mut self.batches,
+                route.get_holder(self.parameters.get_shard_index(*shard)),
+                channel,
+            );
+        }
+        if retry_count > 0 {
+            context.count("compute_delivery_retries", retry_count);
+            context.count("compute_delivery_escalations", escalation_count);
+        }
+    }
+
+    fn resend_after_disconnect(&mut self, context: &mut Context) {
+        self.next_reconnect = context.now + MIN_RECONNECT_INTERVAL;
+        context.count("compute_disconnect_resends", 1);
+        for node in std::mem::take(&mut self.disconnected) {
+            for lane in self.parameters.lanes() {
+                let held = self.targets[usize::from(lane.0)].route.list_held_shards(node);
+                if !held.is_empty() {
+                    self.resend_to_shards(lane, None, &held);
+                }
+            }
+        }
+    }
+
+    /// Resends the messages for the shards of `lane` with the ascending `shard_indexes`.
+    fn resend_to_shards(
+        &mut self,
+        lane: LaneId,
+        backoff: Option<Backoff>,
+        shard_indexes: &[usize],
+    ) {
+        let parameters = self.parameters;
+        self.resend_messages(lane, backoff, |(_, shard)| {
+            shard_indexes.binary_search(&parameters.get_shard_index(shard)).is_ok()
+        });
+    }
+
+    /// Resends the matching channels and due timers of `lane`. `backoff` replaces that of the channels.
+    fn resend_messages(
+        &mut self,
+        lane: LaneId,
+        backoff: Option<Backoff>,
+        is_match: impl Fn(ChannelId) -> bool,
+    ) {
+        let TargetLane { route, channels, .. } = &mut self.targets[usize::from(lane.0)];
+        for ((_, shard), channel) in channels.iter_mut().filter(|(id, _)| is_match(**id)) {
+            channel.backoff = backoff.unwrap_or(channel.backoff);
+            channel.reset_window();
+            send_window(
+                &mut self.batches,
+                route.get_holder(self.parameters.get_shard_index(*shard)),
+                channel,
+            );
+        }
+        if lane == self.io.lane {
+            self.timers.resend_timers(|process| is_match((process, process.shard())));
+        }
+    }
+}
+
+fn send_window(batches: &mut Batches, holder: Option<Address>, channel: &mut Channel) {
+    if let Some(holder) = holder {
+        channel.fill_window(|message| batches.entry(holder).or_default().push(message.to_leaf()));
+    }
+}

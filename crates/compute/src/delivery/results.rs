@@ -1,0 +1,77 @@
+//! Sends execution results to the schedulers that relay them to clients.
+
+use veract_machine::{Address, Instant};
+use veract_protocol::{
+    Attestable, Attested, ExecutionResult, Identity, MILLISECOND, compute_attestation_digest,
+    limits::TARGET_BATCH_BYTES, merkle::Tree, wire::Packet,
+};
+
+use super::{Outbox, estimate_result_size, split_batches};
+use crate::Context;
+
+/// The shortest time between two batches. Clients verify one signature for each.
+const MIN_BATCH_INTERVAL: u64 = 2 * MILLISECOND;
+/// Time between attempts to send results whose lane has not reported its holders.
+const ROUTE_WAIT_INTERVAL: u64 = 5 * MILLISECOND;
+const MAX_ROUTE_WAIT: u64 = 1_000 * MILLISECOND;
+
+/// Results are best effort: a client asks for those that it misses.
+#[derive(Default)]
+pub struct ResultSender {
+    pending: Vec<ExecutionResult>,
+    next_batch: Instant,
+    /// When results first waited for the holders of a lane.
+    unrouted_since: Option<Instant>,
+}
+
+impl ResultSender {
+    pub fn push_result(&mut self, result: ExecutionResult) {
+        self.pending.push(result);
+    }
+
+    pub fn get_deadline(&self) -> Option<Instant> {
+        (!self.pending.is_empty()).then_some(self.next_batch)
+    }
+
+    pub fn flush(&mut self, context: &mut Context, identity: &Identity, outbox: &mut Outbox) {
+        let now = context.now;
+        if self.get_deadline().is_none_or(|deadline| now < deadline) {
+            return;
+        }
+        let may_wait = self.unrouted_since.is_none_or(|since| now < since + MAX_ROUTE_WAIT);
+        let (mut routed, mut unrouted_bytes) = (Vec::with_capacity(self.pending.len()), 0);
+        for result in std::mem::take(&mut self.pending) {
+            let shard = result.cascade.shard();
+            if let Some(holder) = outbox.find_holder(now, shard) {
+                routed.push((holder, result));
+            } else if may_wait
+                && unrouted_bytes < TARGET_BATCH_BYTES
+                && !outbox.is_route_known(shard)
+            {
+                unrouted_bytes += estimate_result_size(&result);
+                self.pending.push(result);
+            }
+        }
+        self.unrouted_since =
+            (!self.pending.is_empty()).then(|| self.unrouted_since.unwrap_or(now));
+        self.next_batch =
+            now + if routed.is_empty() { ROUTE_WAIT_INTERVAL } else { MIN_BATCH_INTERVAL };
+        routed.sort_by_cached_key(|(holder, _)| *holder);
+        for batch in split_batches(routed, |(_, result)| estimate_result_size(result)) {
+            send_batch(context, identity, batch);
+        }
+    }
+}
+
+/// Signs `batch`, which is sorted by holder, once, and sends each holder its part.
+fn send_batch(context: &mut Context, identity: &Identity, batch: Vec<(Address, ExecutionResult)>) {
+    let tree = Tree::new(batch.iter().map(|(_, result)| result.compute_leaf()).collect());
+    let signature = identity.sign(compute_attestation_digest(batch.len() as u16, tree.root()));
+    let mut items = (0..).zip(batch).peekable();
+    while let Some(&(_, (holder, _))) = items.peek() {
+        let part = std::iter::from_fn(|| items.next_if(|(_, (other, _))| *other == holder));
+        let batch = tree.prune(part.map(|(index, (_, result))| (index, result)).collect());
+        context
+            .send(holder, Packet::Results(Attested { signer: identity.node_id, signature, batch }));
+    }
+}

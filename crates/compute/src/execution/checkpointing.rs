@@ -1,0 +1,79 @@
+//! Hands the states at checkpoint slots to background tasks, one at a time for each process.
+
+use veract_protocol::{Parent, ProcessId, Slot};
+
+use super::{
+    ExecutionEvent, Executor, ProcessKey,
+    record::{Activity, CheckpointQueue},
+};
+use crate::{
+    checkpoint::{ChainLink, publish_checkpoint, skip_checkpoint},
+    cursor::Obligation,
+};
+
+/// A checkpoint with this many later ones waiting is not stored, so that slow object holders do
+/// not throttle execution.
+const MAX_PUBLICATION_LAG: usize = 32;
+
+impl Executor {
+    /// Queues the current state of a process, which is at a checkpoint slot.
+    pub(super) fn enqueue_checkpoint(&mut self, key: ProcessKey) {
+        let record = &mut self.records[key];
+        let queue =
+            record.checkpoints.get_or_insert_with(|| CheckpointQueue::new(ChainLink::default()));
+        queue.waiting.extend(record.snapshot.as_ref().map(|snapshot| snapshot.state.fork()));
+        if let Some(link) = queue.link.take() {
+            self.continue_checkpoints(key, link);
+        }
+    }
+
+    /// Publishes the waiting checkpoint that follows `link`, if there is one.
+    pub(super) fn continue_checkpoints(&mut self, key: ProcessKey, link: ChainLink) {
+        let Some(record) = self.records.get_mut(key) else { return };
+        let queue = record.checkpoints.as_mut().expect("a process that publishes is not evicted");
+        let Some(state) = queue.waiting.pop_front() else {
+            queue.link = Some(link);
+            return;
+        };
+        let is_lagging = queue.waiting.len() >= MAX_PUBLICATION_LAG;
+        self.io.start_task(async move |io| {
+            let link = match is_lagging {
+                true => skip_checkpoint(&io, state, link).await,
+                false => publish_checkpoint(&io, state, link).await,
+            };
+            io.emit_event(ExecutionEvent::CheckpointPublished(key, link));
+        });
+        if record.activity == Activity::Throttled {
+            self.schedule_process(key);
+        }
+    }
+
+    /// Makes a counted checkpoint the parent of later answers about `process`.
+    pub(super) fn set_counted_parent(&mut self, process: ProcessId, parent: Parent) {
+        if let Some(snapshot) =
+            self.keys.get(&process).and_then(|key| self.records[*key].snapshot.as_mut())
+            && parent.slot <= snapshot.slot()
+            && snapshot.parent.is_none_or(|current| current.slot < parent.slot)
+        {
+            snapshot.parent = Some(parent);
+        }
+    }
+
+    /// Discards what this unit derived from checkpoints of `process` at or after `revoked_slot`.
+    pub fn discard_revoked_state(&mut self, process: ProcessId, revoked_slot: Slot) {
+        let Some(&key) = self.keys.get(&process) else { return };
+        let record = &self.records[key];
+        if record.snapshot.is_some() && record.origin_slot < revoked_slot {
+            return;
+        }
+        let unconfirmed = self.outbox.find_first_unconfirmed().remove(&key);
+        let (first_slot, head_slot) =
+            (unconfirmed.map_or(record.next_slot, |(slot, _)| slot), record.head_slot);
+        self.outbox.remove_channels(|source| source == process);
+        self.remove_records(|record| record.id == process);
+        self.log.slots.retain(|(entry, _)| entry.process() != process);
+        self.log.forks.retain(|fork| fork.state.id() != process);
+        self.io.count("compute_revoked_states", 1);
+        self.add_obligation(process, Obligation::Replay(first_slot), head_slot);
+    }
+}

@@ -1,0 +1,66 @@
+//! Keeps process states within the memory budget, with a weighted CLOCK policy.
+
+use veract_machine::Instant;
+use veract_protocol::SECOND;
+
+use super::{Executor, ProcessKey, record::Activity};
+
+/// Limits the time that one flush spends on eviction.
+const MAX_SCANNED_PER_FLUSH: usize = 1_024;
+/// The shortest time for one scan of all states. Without it, a state that exceeds the budget by
+/// itself would be dropped between any two of its messages.
+const MIN_SCAN_PERIOD: u64 = SECOND / 2;
+/// A state gains one credit each time that the replay that restores it doubles from this length.
+const CHEAP_REPLAY_SLOTS: u64 = 32;
+
+impl Executor {
+    /// Updates the size of a process's state and protects it from the next eviction scans.
+    pub(super) fn record_state_use(&mut self, key: ProcessKey) {
+        let record = &mut self.records[key];
+        let Some(snapshot) = &record.snapshot else { return };
+        let size = snapshot.state.resident_bytes();
+        self.state_bytes = self.state_bytes - record.state_bytes + size;
+        record.state_bytes = size;
+        let replay_slots = snapshot.slot() - snapshot.state.checkpoint_slot();
+        record.eviction_credit = 1 + (1 + replay_slots / CHEAP_REPLAY_SLOTS).ilog2() as u8;
+    }
+
+    /// Drops unused states while the lane is over its budget.
+    pub fn evict_states(&mut self, now: Instant) {
+        if self.get_eviction_deadline().is_none_or(|deadline| now < deadline) {
+            return;
+        }
+        let scanned_count = self.residents.len().min(MAX_SCANNED_PER_FLUSH);
+        self.next_eviction =
+            now + MIN_SCAN_PERIOD * scanned_count as u64 / self.residents.len() as u64;
+        let mut evicted_count = 0;
+        for _ in 0..scanned_count {
+            let Some(key) = self.residents.pop_front_if(|_| self.state_bytes > self.budget.states)
+            else {
+                break;
+            };
+            let Some(record) = self.records.get(key) else { continue };
+            let is_unused = match record.activity {
+                Activity::Idle => true,
+                Activity::Ready | Activity::Throttled => self.is_throttled(record),
+                Activity::Waiting => false,
+            };
+            let record = &mut self.records[key];
+            if is_unused && record.eviction_credit == 0 && !record.is_publishing_checkpoint() {
+                (record.snapshot, record.checkpoints) = (None, None);
+                self.state_bytes -= std::mem::take(&mut record.state_bytes);
+                evicted_count += 1;
+            } else {
+                record.eviction_credit = record.eviction_credit.saturating_sub(1);
+                self.residents.push_back(key);
+            }
+        }
+        if evicted_count > 0 {
+            self.io.count("compute_evictions", evicted_count);
+        }
+    }
+
+    pub fn get_eviction_deadline(&self) -> Option<Instant> {
+        (self.state_bytes > self.budget.states).then_some(self.next_eviction)
+    }
+}

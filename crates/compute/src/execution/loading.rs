@@ -1,0 +1,177 @@
+//! Fetches what a process needs before it can run: its state, its backlog or its module.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use veract_machine::TaskKind;
+use veract_protocol::{Hash, HashedEntry, ProcessId, Result, Slot};
+
+use super::{ExecutionEvent, Executor, ProcessKey, record::CheckpointQueue};
+use crate::{
+    checkpoint::ChainLink,
+    modules::load_module,
+    replay::{Replay, Snapshot},
+    storage::{self, RETRY_DELAY},
+    tasks::Io,
+};
+
+/// One in this many loads goes to recovery while live traffic also waits.
+const RECOVERY_LOAD_PERIOD: usize = 4;
+
+pub struct Loaded {
+    /// The state before the backlog, if it was requested.
+    state: Option<(Snapshot, Option<ChainLink>)>,
+    /// The first entries of the backlog.
+    entries: VecDeque<HashedEntry>,
+}
+
+#[derive(Default)]
+pub struct Loader {
+    /// Processes with new entries, in order of arrival.
+    live: VecDeque<ProcessKey>,
+    /// Processes that only recovery needs. The other members have usually done their work.
+    recovery: BTreeSet<ProcessKey>,
+    active_count: usize,
+    started_count: usize,
+    module_waiters: BTreeMap<Hash, Vec<ProcessKey>>,
+}
+
+impl Loader {
+    pub fn count_loads(&self) -> usize {
+        self.live.len() + self.recovery.len() + self.active_count
+    }
+
+    pub fn enqueue_live_load(&mut self, key: ProcessKey) {
+        self.live.push_back(key);
+    }
+
+    pub fn enqueue_recovery_load(&mut self, key: ProcessKey) {
+        self.recovery.insert(key);
+    }
+
+    /// Turns a waiting recovery load of `key` into a live one.
+    pub fn promote_load(&mut self, key: ProcessKey) {
+        if self.recovery.remove(&key) {
+            self.enqueue_live_load(key);
+        }
+    }
+
+    fn pop_load(&mut self) -> Option<ProcessKey> {
+        let key = match self.started_count.is_multiple_of(RECOVERY_LOAD_PERIOD) {
+            true => self.recovery.pop_first().or_else(|| self.live.pop_front()),
+            false => self.live.pop_front().or_else(|| self.recovery.pop_first()),
+        };
+        key.inspect(|_| self.started_count += 1)
+    }
+}
+
+impl Executor {
+    /// Returns the number of processes that recovery has not started to load.
+    pub fn count_recovery_loads(&self) -> usize {
+        self.loader.recovery.len()
+    }
+
+    /// Starts waiting loads up to the concurrency limit.
+    pub fn start_loads(&mut self) {
+        let is_queue_full = self.queued_bytes > self.budget.queued_entries;
+        let limit = if is_queue_full { 1 } else { self.options.max_concurrent_loads.max(1) };
+        while self.loader.active_count < limit
+            && let Some(key) = self.loader.pop_load()
+        {
+            let Some(record) = self.records.get(key) else { continue };
+            let (process, needs_state, next_slot) =
+                (record.id, record.snapshot.is_none(), record.next_slot);
+            let gap_end =
+                record.get_gap_end().min(if is_queue_full { next_slot } else { Slot::MAX });
+            self.loader.active_count += 1;
+            self.io.start_task(async move |io| {
+                let loaded = load_process(&io, process, needs_state, next_slot, gap_end).await;
+                if let Err(error) = &loaded {
+                    tracing::debug!(%process, %error, "load failed");
+                    io.count("compute_load_failures", 1);
+                    io.sleep(RETRY_DELAY).await;
+                }
+                io.emit_event(ExecutionEvent::Loaded(key, loaded.ok().map(Box::new)));
+            });
+        }
+    }
+
+    /// Ends a load; `loaded` is `None` if it failed.
+    pub(super) fn finish_load(&mut self, key: ProcessKey, loaded: Option<Box<Loaded>>) {
+        self.loader.active_count -= 1;
+        if let Some((record, loaded)) = self.records.get_mut(key).zip(loaded) {
+            for entry in loaded.entries.into_iter().rev() {
+                record.queued_bytes += entry.message.estimate_size();
+                self.queued_bytes += entry.message.estimate_size();
+                record.queue.push_front(entry);
+            }
+            if let Some((snapshot, link)) = loaded.state {
+                self.install_state(key, snapshot, link);
+            }
+        }
+        self.schedule_process(key);
+    }
+
+    pub(super) fn install_state(
+        &mut self,
+        key: ProcessKey,
+        snapshot: Snapshot,
+        link: Option<ChainLink>,
+    ) {
+        let record = &mut self.records[key];
+        record.origin_slot =
+            snapshot.parent.map_or(0, |parent| parent.slot).max(record.origin_slot);
+        record.checkpoints =
+            link.filter(|link| link.checkpoint.is_some()).map(CheckpointQueue::new);
+        record.snapshot = Some(Box::new(snapshot));
+        self.residents.push_back(key);
+        self.record_state_use(key);
+    }
+
+    pub(super) fn wait_for_module(&mut self, key: ProcessKey, module: Hash) {
+        let waiters = self.loader.module_waiters.entry(module).or_default();
+        waiters.push(key);
+        if waiters.len() == 1 {
+            self.io.start_task(async move |io| {
+                if let Err(error) = load_module(&io, module).await {
+                    tracing::debug!(%module, %error, "module load failed");
+                    io.sleep(RETRY_DELAY).await;
+                }
+                io.emit_event(ExecutionEvent::ModuleLoaded(module));
+            });
+        }
+    }
+
+    pub(super) fn finish_module_load(&mut self, module: Hash) {
+        for key in self.loader.module_waiters.remove(&module).unwrap_or_default() {
+            self.schedule_process(key);
+        }
+    }
+}
+
+/// Fetches the state before `next_slot` if `needs_state`, and a prefix of `next_slot..=gap_end`.
+async fn load_process(
+    io: &Io,
+    process: ProcessId,
+    needs_state: bool,
+    next_slot: Slot,
+    gap_end: Slot,
+) -> Result<Loaded> {
+    if !needs_state {
+        io.count("compute_backlog_reads", 1);
+        let entries =
+            storage::read_entries(io, TaskKind::Compute, process, next_slot..=gap_end).await?;
+        return Ok(Loaded { state: None, entries: entries.into() });
+    }
+    let mut replay = Replay::new(Snapshot::new(&io.registry(), process), TaskKind::Compute);
+    replay.rebuilds_checkpoints = true;
+    let mut reached_slot = 0;
+    // A long replay keeps its progress across the failure of a storage node.
+    while let Err(error) = replay.advance_to(io, next_slot - 1, gap_end).await {
+        if std::mem::replace(&mut reached_slot, replay.snapshot.slot()) == reached_slot {
+            return Err(error);
+        }
+        io.sleep(RETRY_DELAY).await;
+    }
+    io.count("compute_process_loads", 1);
+    Ok(Loaded { state: Some((replay.snapshot, replay.link)), entries: replay.entries })
+}

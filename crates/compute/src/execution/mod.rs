@@ -1,0 +1,244 @@
+//! Executes the entries of the served shards and hands their effects to the outbox.
+
+mod checkpointing;
+mod eviction;
+mod loading;
+mod obligations;
+mod owners;
+mod record;
+mod running;
+mod slice;
+
+use std::collections::VecDeque;
+
+use foldhash::HashMap;
+use loading::{Loaded, Loader};
+use owners::Owners;
+pub use record::ProcessKey;
+use record::{Activity, ProcessRecord};
+use running::WorkerOutput;
+pub use slice::{SliceEnd, SliceLimits, run_slice};
+use slotmap::SlotMap;
+use veract_machine::Instant;
+use veract_protocol::{
+    ExecutionResult, Hash, HashedEntry, Height, Parent, ProcessId, ShardId, Slot,
+};
+
+use crate::{
+    ComputeOptions, Context,
+    checkpoint::ChainLink,
+    delivery::{Outbox, Poll},
+    options::LaneBudget,
+    replay::Snapshot,
+    tasks::Io,
+};
+
+/// Entries beyond this size wait in the log and not in a process's queue.
+const MAX_QUEUED_BYTES: usize = 8 << 20;
+/// The same limit while the lane uses more than half of its queue budget.
+const MAX_QUEUED_BYTES_UNDER_PRESSURE: usize = 16 << 10;
+
+/// What tasks report to the executor.
+pub enum ExecutionEvent {
+    Loaded(ProcessKey, Option<Box<Loaded>>),
+    /// An attempt to load the module has ended.
+    ModuleLoaded(Hash),
+    WorkerFinished(Box<WorkerOutput>),
+    /// The delay after a host failure has passed.
+    RetryDue(ProcessKey),
+    CheckpointPublished(ProcessKey, ChainLink),
+    CheckpointCounted(ProcessId, Parent),
+    Polled(Poll),
+}
+
+/// What execution leaves for work that is off the path of deliveries.
+#[derive(Default)]
+pub struct ExecutionLog {
+    pub slots: Vec<(HashedEntry, ExecutionResult)>,
+    /// Forks of busy processes, from which reads of recent slots start.
+    pub forks: Vec<Snapshot>,
+}
+
+pub struct Executor {
+    io: Io,
+    options: ComputeOptions,
+    budget: LaneBudget,
+    records: SlotMap<ProcessKey, ProcessRecord>,
+    keys: HashMap<ProcessId, ProcessKey>,
+    owners: Owners,
+    loader: Loader,
+    /// The processes with a state in memory, in the order in which eviction examines them.
+    residents: VecDeque<ProcessKey>,
+    next_eviction: Instant,
+    state_bytes: usize,
+    queued_bytes: usize,
+    pub outbox: Outbox,
+    pub log: ExecutionLog,
+}
+
+impl Executor {
+    pub fn new(io: Io, options: ComputeOptions) -> Self {
+        Self {
+            outbox: Outbox::new(io.clone()),
+            io,
+            options,
+            budget: LaneBudget::default(),
+            records: SlotMap::with_key(),
+            keys: HashMap::default(),
+            owners: Owners::new(),
+            loader: Loader::default(),
+            residents: VecDeque::new(),
+            next_eviction: 0,
+            state_bytes: 0,
+            queued_bytes: 0,
+            log: ExecutionLog::default(),
+        }
+    }
+
+    pub fn set_budget(&mut self, budget: LaneBudget) {
+        self.budget = budget;
+        self.owners.unconfirmed_budget = budget.unconfirmed_deliveries;
+    }
+
+    /// Returns the latest state of `process`, if it is in memory.
+    pub fn get_snapshot(&self, process: ProcessId) -> Option<&Snapshot> {
+        self.records[*self.keys.get(&process)?].snapshot.as_deref()
+    }
+
+    /// Whether `slot` of `process` is certified and will be executed without a reader's help.
+    pub fn is_execution_pending(&self, process: ProcessId, slot: Slot) -> bool {
+        self.keys.get(&process).map(|key| &self.records[*key]).is_some_and(|record| {
+            (record.next_slot..=record.head_slot).contains(&slot) && !self.is_throttled(record)
+        })
+    }
+
+    pub fn list_gauges(&self) -> Vec<(&'static str, u64)> {
+        let gauges = [
+            ("compute_processes", self.records.len()),
+            ("compute_state_bytes", self.state_bytes),
+            ("compute_backlog_bytes", self.queued_bytes),
+            ("compute_unconfirmed_bytes", self.owners.unconfirmed_bytes),
+            ("compute_open_channels", self.outbox.count_channels()),
+            ("compute_pending_timers", self.outbox.timers.count_timers()),
+            ("compute_pending_loads", self.loader.count_loads()),
+        ];
+        gauges.map(|(name, value)| (name, value as u64)).into()
+    }
+
+    /// Accepts the next `entry` of its process, which is in the block at `height`.
+    pub fn add_entry(&mut self, height: Height, entry: HashedEntry) {
+        let key = self.find_or_insert_record(entry.process(), entry.slot - 1);
+        let has_room = self.has_queue_capacity(&self.records[key]);
+        let record = &mut self.records[key];
+        if !record.has_backlog() {
+            record.backlog_height = height;
+        }
+        record.head_slot = entry.slot;
+        if has_room {
+            let size = entry.message.estimate_size();
+            record.queued_bytes += size;
+            self.queued_bytes += size;
+            record.queue.push_back(entry);
+        }
+        if record.activity == Activity::Idle {
+            self.schedule_process(key);
+        } else if record.snapshot.is_none() {
+            self.loader.promote_load(key);
+        }
+    }
+
+    pub fn handle_event(&mut self, context: &mut Context, event: ExecutionEvent) {
+        match event {
+            ExecutionEvent::Loaded(key, loaded) => self.finish_load(key, loaded),
+            ExecutionEvent::ModuleLoaded(module) => self.finish_module_load(module),
+            ExecutionEvent::WorkerFinished(output) => self.finish_worker(context.now, *output),
+            ExecutionEvent::RetryDue(key) => self.schedule_process(key),
+            ExecutionEvent::CheckpointPublished(key, link) => self.continue_checkpoints(key, link),
+            ExecutionEvent::CheckpointCounted(process, parent) => {
+                self.set_counted_parent(process, parent)
+            }
+            ExecutionEvent::Polled(poll) => {
+                for (key, byte_count) in self.outbox.handle_poll(context, poll) {
+                    self.release_deliveries(key, byte_count);
+                }
+            }
+        }
+    }
+
+    /// Drops everything about the processes of `shard`.
+    pub fn remove_shard(&mut self, shard: ShardId) {
+        self.outbox.remove_channels(|source| source.shard() == shard);
+        self.remove_records(|record| record.id.shard() == shard);
+        self.residents.retain(|key| self.records.contains_key(*key));
+    }
+
+    fn is_throttled(&self, record: &ProcessRecord) -> bool {
+        record.is_throttled() || self.owners.is_throttled(record.owner)
+    }
+
+    fn has_queue_capacity(&self, record: &ProcessRecord) -> bool {
+        if record.queued_bytes < MAX_QUEUED_BYTES_UNDER_PRESSURE {
+            return self.queued_bytes <= self.budget.queued_entries;
+        }
+        record.queued_bytes < MAX_QUEUED_BYTES
+            && self.queued_bytes <= self.budget.queued_entries / 2
+    }
+
+    fn find_or_insert_record(&mut self, process: ProcessId, head_slot: Slot) -> ProcessKey {
+        let create_record =
+            || self.records.insert(ProcessRecord::new(process, self.owners.unknown, head_slot));
+        *self.keys.entry(process).or_insert_with(create_record)
+    }
+
+    /// The caller has removed the channels of the matching processes.
+    fn remove_records(&mut self, is_match: impl Fn(&ProcessRecord) -> bool) {
+        self.records.retain(|_, record| {
+            if !is_match(record) {
+                return true;
+            }
+            self.keys.remove(&record.id);
+            self.owners.remove_process(record.owner, record.unconfirmed_bytes);
+            self.outbox.timers.replace_timer(&mut record.timer, None);
+            self.state_bytes -= record.state_bytes;
+            self.queued_bytes -= record.queued_bytes;
+            false
+        });
+    }
+
+    /// Decides the next step of a process that is in no queue and has no task.
+    fn schedule_process(&mut self, key: ProcessKey) {
+        let Some(record) = self.records.get_mut(key) else { return };
+        if record.snapshot.is_none() && record.next_slot == 1 {
+            let snapshot = Snapshot::new(&self.io.registry(), record.id);
+            self.install_state(key, snapshot, None);
+        }
+        let record = &mut self.records[key];
+        if record.owner == self.owners.unknown
+            && let Some(owner) = record.find_owner()
+        {
+            record.owner = self.owners.assign_process(owner, record.unconfirmed_bytes);
+        }
+        record.activity = if !record.has_backlog() {
+            if let Some(snapshot) = &record.snapshot {
+                self.outbox.timers.replace_timer(&mut record.timer, snapshot.state.timer());
+            }
+            record.queue = VecDeque::new();
+            Activity::Idle
+        } else if record.is_throttled() {
+            Activity::Throttled
+        } else {
+            self.owners.push_ready(record.owner, key);
+            Activity::Ready
+        };
+    }
+
+    /// Accounts for `byte_count` of deliveries that storage has confirmed.
+    fn release_deliveries(&mut self, key: ProcessKey, byte_count: usize) {
+        let record = &mut self.records[key];
+        record.unconfirmed_bytes -= byte_count;
+        self.owners.remove_unconfirmed(record.owner, byte_count);
+        if record.activity == Activity::Throttled {
+            self.schedule_process(key);
+        }
+    }
+}

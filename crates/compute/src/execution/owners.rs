@@ -1,0 +1,155 @@
+//! Shares execution time, workers and delivery buffers fairly among owners.
+
+use std::collections::VecDeque;
+
+use foldhash::HashMap;
+use slotmap::SlotMap;
+use veract_protocol::PublicKey;
+
+use super::ProcessKey;
+
+/// The processes of an owner with more unconfirmed deliveries than this are not executed.
+const MAX_UNCONFIRMED_BYTES: usize = 8 << 20;
+/// The same limit while the lane uses more than half of its delivery budget.
+const MAX_UNCONFIRMED_BYTES_UNDER_PRESSURE: usize = 64 << 10;
+
+slotmap::new_key_type! {
+    pub struct OwnerKey;
+}
+
+#[derive(Default)]
+struct Owner {
+    public_key: Option<PublicKey>,
+    process_count: usize,
+    unconfirmed_bytes: usize,
+    /// The owner is in `rotation` or `throttled` exactly while this is not empty.
+    ready: VecDeque<ProcessKey>,
+    worker_count: usize,
+    waiting_for_worker: VecDeque<ProcessKey>,
+}
+
+pub struct Owners {
+    owners: SlotMap<OwnerKey, Owner>,
+    keys: HashMap<PublicKey, OwnerKey>,
+    /// Owns the processes that are not spawned or not yet loaded.
+    pub unknown: OwnerKey,
+    /// The owners with ready processes, in round-robin order.
+    rotation: VecDeque<OwnerKey>,
+    throttled: Vec<OwnerKey>,
+    pub unconfirmed_bytes: usize,
+    pub unconfirmed_budget: usize,
+}
+
+impl Owners {
+    pub fn new() -> Self {
+        let mut owners = SlotMap::with_key();
+        let unknown = owners.insert(Owner::default());
+        let (keys, rotation, throttled) = Default::default();
+        Self {
+            owners,
+            keys,
+            unknown,
+            rotation,
+            throttled,
+            unconfirmed_bytes: 0,
+            unconfirmed_budget: 0,
+        }
+    }
+
+    /// Moves a process with `unconfirmed_bytes` from the unknown owner to `public_key`.
+    pub fn assign_process(&mut self, public_key: PublicKey, unconfirmed_bytes: usize) -> OwnerKey {
+        let create_owner =
+            || self.owners.insert(Owner { public_key: Some(public_key), ..Owner::default() });
+        let key = *self.keys.entry(public_key).or_insert_with(create_owner);
+        self.owners[self.unknown].unconfirmed_bytes -= unconfirmed_bytes;
+        self.owners[key].unconfirmed_bytes += unconfirmed_bytes;
+        self.owners[key].process_count += 1;
+        key
+    }
+
+    pub fn remove_process(&mut self, key: OwnerKey, unconfirmed_bytes: usize) {
+        self.remove_unconfirmed(key, unconfirmed_bytes);
+        let owner = &mut self.owners[key];
+        let Some(public_key) = owner.public_key else { return };
+        owner.process_count -= 1;
+        if owner.process_count == 0 {
+            self.owners.remove(key);
+            self.keys.remove(&public_key);
+        }
+    }
+
+    pub fn add_unconfirmed(&mut self, key: OwnerKey, byte_count: usize) {
+        self.owners[key].unconfirmed_bytes += byte_count;
+        self.unconfirmed_bytes += byte_count;
+    }
+
+    pub fn remove_unconfirmed(&mut self, key: OwnerKey, byte_count: usize) {
+        self.owners[key].unconfirmed_bytes -= byte_count;
+        self.unconfirmed_bytes -= byte_count;
+        self.rotation.extend(self.throttled.drain(..));
+    }
+
+    pub fn is_throttled(&self, key: OwnerKey) -> bool {
+        let limit = match self.unconfirmed_bytes > self.unconfirmed_budget / 2 {
+            true => MAX_UNCONFIRMED_BYTES_UNDER_PRESSURE,
+            false => MAX_UNCONFIRMED_BYTES,
+        };
+        self.owners[key].unconfirmed_bytes > limit || self.is_over_budget()
+    }
+
+    pub fn push_ready(&mut self, key: OwnerKey, process: ProcessKey) {
+        let ready = &mut self.owners[key].ready;
+        if ready.is_empty() {
+            self.rotation.push_back(key);
+        }
+        ready.push_back(process);
+    }
+
+    /// Whether [`Owners::pop_ready`] has anything to examine.
+    pub fn has_ready(&self) -> bool {
+        !self.rotation.is_empty() && !self.is_over_budget()
+    }
+
+    /// Returns the next ready process of the next owner that is within its limits.
+    pub fn pop_ready(&mut self) -> Option<ProcessKey> {
+        while self.has_ready() {
+            let Some(key) = self.rotation.pop_front().filter(|key| self.owners.contains_key(*key))
+            else {
+                continue;
+            };
+            if self.is_throttled(key) {
+                self.throttled.push(key);
+                continue;
+            }
+            let ready = &mut self.owners[key].ready;
+            if ready.len() > 1 {
+                self.rotation.push_back(key);
+            }
+            return ready.pop_front();
+        }
+        None
+    }
+
+    /// Reserves one of the owner's `limit` workers, or queues `process` for one and returns false.
+    pub fn acquire_worker(&mut self, key: OwnerKey, process: ProcessKey, limit: usize) -> bool {
+        let owner = &mut self.owners[key];
+        if owner.worker_count >= limit.max(1) {
+            owner.waiting_for_worker.push_back(process);
+            return false;
+        }
+        owner.worker_count += 1;
+        true
+    }
+
+    /// Passes a reserved worker to the returned process, or releases it if none waits.
+    pub fn release_worker(&mut self, key: OwnerKey) -> Option<ProcessKey> {
+        let owner = self.owners.get_mut(key)?;
+        let next = owner.waiting_for_worker.pop_front();
+        owner.worker_count -= usize::from(next.is_none());
+        next
+    }
+
+    fn is_over_budget(&self) -> bool {
+        self.unconfirmed_bytes > self.unconfirmed_budget
+    }
+}

@@ -1,0 +1,146 @@
+//! What a committee member tracks about one process.
+
+use std::collections::VecDeque;
+
+use veract_machine::Instant;
+use veract_protocol::{HashedEntry, Height, ProcessId, PublicKey, Slot, Timer};
+use veract_vm::Process;
+
+use super::owners::OwnerKey;
+use crate::{checkpoint::ChainLink, cursor::Obligation, replay::Snapshot};
+
+/// A process with this many bytes of unconfirmed deliveries is not executed.
+const MAX_UNCONFIRMED_BYTES: usize = 4 << 20;
+/// A process with this many unhashed checkpoints is not executed.
+const MAX_WAITING_CHECKPOINTS: usize = 64;
+
+slotmap::new_key_type! {
+    /// Identifies a record. Work that finishes after the record's removal finds nothing under it.
+    pub struct ProcessKey;
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Activity {
+    /// Every known entry is executed.
+    Idle,
+    /// In its owner's run queue.
+    Ready,
+    /// Over a limit of its own; see [`ProcessRecord::is_throttled`].
+    Throttled,
+    /// Waiting for storage, a module or a worker.
+    Waiting,
+}
+
+/// The checkpoints of one process, which are published in order.
+pub struct CheckpointQueue {
+    /// `None` while a task publishes a checkpoint.
+    pub link: Option<ChainLink>,
+    pub waiting: VecDeque<Process>,
+}
+
+impl CheckpointQueue {
+    pub fn new(link: ChainLink) -> Box<Self> {
+        Box::new(Self { link: Some(link), waiting: VecDeque::new() })
+    }
+}
+
+pub struct ProcessRecord {
+    pub id: ProcessId,
+    pub owner: OwnerKey,
+    pub activity: Activity,
+    /// The state at `next_slot - 1`, if it is in memory.
+    pub snapshot: Option<Box<Snapshot>>,
+    /// The slot of the checkpoint from which `snapshot` was restored, or 0.
+    pub origin_slot: Slot,
+    /// The outbox of every earlier slot is scheduled or held by a channel.
+    pub next_slot: Slot,
+    /// The last slot known to be certified.
+    pub head_slot: Slot,
+    /// A lower bound of the height of `next_slot`, while there is a backlog.
+    pub backlog_height: Height,
+    /// Some of the backlog, in ascending slot order. The rest waits in the log.
+    pub queue: VecDeque<HashedEntry>,
+    /// The size of `queue` and of the entries lent to a worker.
+    pub queued_bytes: usize,
+    pub state_bytes: usize,
+    pub unconfirmed_bytes: usize,
+    /// The timer as of the last time that the process had no backlog.
+    pub timer: Option<Timer>,
+    /// What this unit's cursor in the log says about the process.
+    pub logged_obligation: Option<Obligation>,
+    /// `None` until the first checkpoint, and while `snapshot` is `None`.
+    pub checkpoints: Option<Box<CheckpointQueue>>,
+    /// The slot and time of the last fork that was kept for readers.
+    pub last_fork: (Slot, Instant),
+    /// Whether the next entries run on a worker.
+    pub is_slow: bool,
+    /// The number of eviction scans that the state survives unused.
+    pub eviction_credit: u8,
+}
+
+impl ProcessRecord {
+    /// Returns the record of a process without a backlog, whose state is not in memory.
+    pub fn new(id: ProcessId, owner: OwnerKey, head_slot: Slot) -> Self {
+        Self {
+            id,
+            owner,
+            activity: Activity::Idle,
+            snapshot: None,
+            origin_slot: 0,
+            next_slot: head_slot + 1,
+            head_slot,
+            backlog_height: 0,
+            queue: VecDeque::new(),
+            queued_bytes: 0,
+            state_bytes: 0,
+            unconfirmed_bytes: 0,
+            timer: None,
+            logged_obligation: None,
+            checkpoints: None,
+            last_fork: (head_slot, 0),
+            is_slow: false,
+            eviction_credit: 0,
+        }
+    }
+
+    pub fn has_backlog(&self) -> bool {
+        self.next_slot <= self.head_slot
+    }
+
+    /// Returns the last slot before the queued entries; `next_slot - 1` if none is missing.
+    pub fn get_gap_end(&self) -> Slot {
+        self.queue.front().map_or(self.head_slot, |entry| entry.slot - 1)
+    }
+
+    /// Whether the state or the next entry has to come from storage.
+    pub fn needs_load(&self) -> bool {
+        self.snapshot.is_none() || self.next_slot <= self.get_gap_end()
+    }
+
+    pub fn is_throttled(&self) -> bool {
+        self.unconfirmed_bytes >= MAX_UNCONFIRMED_BYTES
+            || self
+                .checkpoints
+                .as_ref()
+                .is_some_and(|queue| queue.waiting.len() >= MAX_WAITING_CHECKPOINTS)
+    }
+
+    pub fn is_publishing_checkpoint(&self) -> bool {
+        self.checkpoints.as_ref().is_some_and(|queue| queue.link.is_none())
+    }
+
+    /// Whether the record holds nothing that the process's next entry would not reveal.
+    pub fn is_redundant(&self) -> bool {
+        self.snapshot.is_none()
+            && self.activity == Activity::Idle
+            && self.unconfirmed_bytes == 0
+            && self.timer.is_none()
+            && self.logged_obligation.is_none()
+    }
+
+    /// Returns the owner in the state or in the next entry. The process id commits to it.
+    pub fn find_owner(&self) -> Option<PublicKey> {
+        let spawned = self.snapshot.as_ref().and_then(|snapshot| snapshot.state.owner());
+        spawned.or_else(|| Some(self.queue.front()?.message.spawn()?.owner))
+    }
+}

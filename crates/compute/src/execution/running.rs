@@ -1,0 +1,206 @@
+//! Runs ready processes: inline while their messages are cheap, and otherwise on workers.
+
+use std::collections::VecDeque;
+
+use veract_machine::{Instant, TaskKind};
+use veract_protocol::{HashedEntry, Height, SECOND, Slot};
+use veract_vm::{Applied, HostError, Process};
+
+use super::{
+    ExecutionEvent, ExecutionLog, Executor, ProcessKey,
+    owners::OwnerKey,
+    record::Activity,
+    slice::{Slice, SliceEnd, SliceLimits, run_slice},
+};
+use crate::{delivery::Outbox, reads::is_fork_due, tasks::Io};
+
+/// A message that needs more fuel than this, about 0.1 ms, is executed again on a worker.
+const INLINE_ENTRY_FUEL: u64 = 500_000;
+/// One owner's turn on the lane's thread.
+const INLINE_SLICE: SliceLimits = SliceLimits {
+    first_entry_fuel: INLINE_ENTRY_FUEL,
+    entry_fuel: INLINE_ENTRY_FUEL,
+    total_fuel: 500_000,
+    output_bytes: 256 << 10,
+};
+/// A slow message after cheap ones starts a slice of its own, so that they do not wait for it.
+const WORKER_SLICE: SliceLimits = SliceLimits {
+    first_entry_fuel: u64::MAX,
+    entry_fuel: 10_000_000,
+    total_fuel: 10_000_000,
+    output_bytes: 1 << 20,
+};
+const MAX_WORKER_ENTRIES: usize = 256;
+/// Inline execution after which the machine sends its deliveries and takes new input.
+const FLUSH_FUEL: u64 = 8_000_000;
+/// The cost of a turn that executes nothing.
+const TURN_OVERHEAD_FUEL: u64 = 1_000;
+const HOST_FAILURE_RETRY_DELAY: u64 = SECOND;
+
+pub struct WorkerOutput {
+    key: ProcessKey,
+    owner: OwnerKey,
+    state: Process,
+    executed: Vec<(HashedEntry, Applied)>,
+    unexecuted: VecDeque<HashedEntry>,
+    slice: Slice,
+}
+
+/// Routes the effects of one slice, and sums their sizes.
+struct SliceEffects {
+    key: ProcessKey,
+    height: Height,
+    now: Instant,
+    entry_bytes: usize,
+    delivery_bytes: usize,
+}
+
+impl SliceEffects {
+    fn new(key: ProcessKey, height: Height, now: Instant) -> Self {
+        Self { key, height, now, entry_bytes: 0, delivery_bytes: 0 }
+    }
+
+    fn add_slot(
+        &mut self,
+        outbox: &mut Outbox,
+        log: &mut ExecutionLog,
+        entry: HashedEntry,
+        applied: Applied,
+    ) {
+        self.entry_bytes += entry.message.estimate_size();
+        for (message_id, delivery) in applied.deliveries {
+            self.delivery_bytes +=
+                outbox.add_delivery(self.now, self.key, self.height, message_id, delivery);
+        }
+        log.slots.push((entry, applied.result));
+    }
+}
+
+impl Executor {
+    pub fn has_ready_processes(&self) -> bool {
+        self.owners.has_ready()
+    }
+
+    /// Gives owners turns until none has work or the budget of one flush is used.
+    pub fn run_ready_processes(&mut self, now: Instant) {
+        let mut cost = 0;
+        while cost < FLUSH_FUEL
+            && let Some(key) = self.owners.pop_ready()
+        {
+            cost += TURN_OVERHEAD_FUEL + self.run_turn(now, key);
+        }
+    }
+
+    /// Returns the fuel that the turn used on this thread.
+    fn run_turn(&mut self, now: Instant, key: ProcessKey) -> u64 {
+        let Some(record) = self.records.get_mut(key) else { return 0 };
+        record.activity = Activity::Waiting;
+        let needs_load = record.needs_load();
+        let Some(snapshot) = record.snapshot.as_mut().filter(|_| !needs_load) else {
+            self.loader.enqueue_live_load(key);
+            return 0;
+        };
+        if record.is_slow {
+            if self.owners.acquire_worker(record.owner, key, self.options.max_workers_per_owner) {
+                self.start_worker(key);
+            }
+            return 0;
+        }
+        let mut effects = SliceEffects::new(key, record.backlog_height, now);
+        let sink =
+            |entry, applied| effects.add_slot(&mut self.outbox, &mut self.log, entry, applied);
+        let slice = run_slice(
+            self.io.vm(),
+            &mut snapshot.state,
+            &mut record.queue,
+            Slot::MAX,
+            &INLINE_SLICE,
+            sink,
+        );
+        let cost = slice.cost;
+        self.finish_slice(effects, slice);
+        cost
+    }
+
+    /// Runs the next entries of a process on a fork of its state; `None` if it was removed.
+    fn start_worker(&mut self, key: ProcessKey) -> Option<()> {
+        let record = self.records.get_mut(key)?;
+        let (owner, mut state) = (record.owner, record.snapshot.as_ref()?.state.fork());
+        let mut unexecuted =
+            record.queue.drain(..record.queue.len().min(MAX_WORKER_ENTRIES)).collect();
+        let work = move |io: &Io| {
+            let mut executed = Vec::new();
+            let sink = |entry, applied| executed.push((entry, applied));
+            let slice =
+                run_slice(io.vm(), &mut state, &mut unexecuted, Slot::MAX, &WORKER_SLICE, sink);
+            Box::new(WorkerOutput { key, owner, state, executed, unexecuted, slice })
+        };
+        self.io.count("compute_worker_slices", 1);
+        self.io.start_task(async move |io| {
+            let output = io.run_on_worker(TaskKind::Compute, work).await;
+            io.emit_event(ExecutionEvent::WorkerFinished(output));
+        });
+        Some(())
+    }
+
+    pub(super) fn finish_worker(&mut self, now: Instant, output: WorkerOutput) {
+        let WorkerOutput { key, owner, state, executed, unexecuted, slice } = output;
+        while let Some(next) = self.owners.release_worker(owner)
+            && self.start_worker(next).is_none()
+        {}
+        let Some(record) = self.records.get_mut(key) else { return };
+        record.snapshot.as_mut().expect("a waiting process is not evicted").state = state;
+        unexecuted.into_iter().rev().for_each(|entry| record.queue.push_front(entry));
+        let mut effects = SliceEffects::new(key, record.backlog_height, now);
+        for (entry, applied) in executed {
+            effects.add_slot(&mut self.outbox, &mut self.log, entry, applied);
+        }
+        self.finish_slice(effects, slice);
+    }
+
+    fn finish_slice(&mut self, effects: SliceEffects, slice: Slice) {
+        let SliceEffects { key, now, entry_bytes, delivery_bytes, .. } = effects;
+        let record = &mut self.records[key];
+        let snapshot = record.snapshot.as_deref().expect("a slice ran on this state");
+        record.next_slot = snapshot.slot() + 1;
+        record.queued_bytes -= entry_bytes;
+        self.queued_bytes -= entry_bytes;
+        record.unconfirmed_bytes += delivery_bytes;
+        self.owners.add_unconfirmed(record.owner, delivery_bytes);
+        record.is_slow = slice.peak_fuel > INLINE_ENTRY_FUEL
+            || matches!(slice.end, SliceEnd::Error(HostError::BudgetExceeded));
+        if is_fork_due(
+            snapshot.slot() - record.last_fork.0,
+            now - record.last_fork.1,
+            record.is_slow,
+        ) {
+            record.last_fork = (snapshot.slot(), now);
+            self.log.forks.push(snapshot.clone());
+        }
+        self.record_state_use(key);
+        match slice.end {
+            SliceEnd::Limit | SliceEnd::Error(HostError::BudgetExceeded) => {
+                self.schedule_process(key)
+            }
+            SliceEnd::Checkpoint => {
+                self.enqueue_checkpoint(key);
+                self.schedule_process(key);
+            }
+            SliceEnd::Error(HostError::ModuleNotLoaded(module)) => {
+                self.wait_for_module(key, module)
+            }
+            SliceEnd::Error(error) => self.retry_after_failure(key, &error),
+        }
+    }
+
+    /// A host failure is never a result: the entry stays queued, and nothing is attested.
+    fn retry_after_failure(&mut self, key: ProcessKey, error: &HostError) {
+        let record = &self.records[key];
+        tracing::warn!(process = %record.id, slot = record.next_slot, %error, "execution failed on this host");
+        self.io.count("compute_host_failures", 1);
+        self.io.start_task(async move |io| {
+            io.sleep(HOST_FAILURE_RETRY_DELAY).await;
+            io.emit_event(ExecutionEvent::RetryDue(key));
+        });
+    }
+}

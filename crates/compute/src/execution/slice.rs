@@ -1,0 +1,86 @@
+//! Executes a bounded run of one process's entries.
+
+use std::collections::VecDeque;
+
+use veract_protocol::{HashedEntry, Slot};
+use veract_vm::{Applied, HostError, Process, Vm};
+
+use crate::delivery::{estimate_delivery_size, estimate_result_size};
+
+/// The host's cost of one entry or outbox message, in fuel.
+const MESSAGE_OVERHEAD_FUEL: u64 = 5_000;
+
+/// A slice ends after the entry with which it reaches `total_fuel` or `output_bytes`.
+pub struct SliceLimits {
+    /// The node-local budget of the first entry, and that of each later one.
+    pub first_entry_fuel: u64,
+    pub entry_fuel: u64,
+    pub total_fuel: u64,
+    pub output_bytes: usize,
+}
+
+pub enum SliceEnd {
+    /// A limit was reached, or the next entry is not in the queue.
+    Limit,
+    /// The last executed slot is a checkpoint slot.
+    Checkpoint,
+    /// The next entry was not executed.
+    Error(HostError),
+}
+
+pub struct Slice {
+    pub end: SliceEnd,
+    /// The fuel used, with the host's overhead.
+    pub cost: u64,
+    /// The most fuel that one message used.
+    pub peak_fuel: u64,
+}
+
+/// Applies entries from the front of `entries` to `state`, up to `last_slot`, and passes each to `sink`.
+pub fn run_slice(
+    vm: &Vm,
+    state: &mut Process,
+    entries: &mut VecDeque<HashedEntry>,
+    last_slot: Slot,
+    limits: &SliceLimits,
+    mut sink: impl FnMut(HashedEntry, Applied),
+) -> Slice {
+    let (mut cost, mut peak_fuel, mut output_bytes) = (0, 0, 0);
+    let end = loop {
+        if cost >= limits.total_fuel
+            || output_bytes >= limits.output_bytes
+            || state.slot() >= last_slot
+        {
+            break SliceEnd::Limit;
+        }
+        let Some(entry) = entries.pop_front_if(|entry| entry.slot == state.slot() + 1) else {
+            break SliceEnd::Limit;
+        };
+        let budget = if cost == 0 { limits.first_entry_fuel } else { limits.entry_fuel };
+        let applied = match vm.apply_with_budget(state, &entry, budget) {
+            Ok(applied) => applied,
+            Err(error) => {
+                if error == HostError::BudgetExceeded {
+                    cost += budget;
+                }
+                entries.push_front(entry);
+                break SliceEnd::Error(error);
+            }
+        };
+        let (fuel_used, is_checkpoint_slot) =
+            (applied.result.outcome.fuel_used, applied.is_checkpoint_slot);
+        cost += fuel_used + MESSAGE_OVERHEAD_FUEL * (1 + applied.deliveries.len() as u64);
+        peak_fuel = fuel_used.max(peak_fuel);
+        output_bytes += estimate_result_size(&applied.result);
+        output_bytes += applied
+            .deliveries
+            .iter()
+            .map(|(_, delivery)| estimate_delivery_size(delivery))
+            .sum::<usize>();
+        sink(entry, applied);
+        if is_checkpoint_slot {
+            break SliceEnd::Checkpoint;
+        }
+    };
+    Slice { end, cost, peak_fuel }
+}

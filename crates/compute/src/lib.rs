@@ -1,0 +1,23 @@
+//! The compute role: executes certified logs, delivers their outboxes and answers reads.
+//!
+//! A unit keeps nothing on disk. `docs/compute.md` describes its behaviour and limits.
+
+mod checkpoint;
+mod cursor;
+mod delivery;
+mod execution;
+mod lane;
+mod modules;
+mod options;
+mod reads;
+mod replay;
+mod role;
+mod storage;
+mod subscription;
+mod tasks;
+
+pub use options::ComputeOptions;
+pub use role::{ComputeMachine, ComputeRole};
+pub use tasks::Completion;
+
+type Context = veract_machine::Context<Completion>;

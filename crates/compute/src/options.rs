@@ -1,0 +1,39 @@
+//! The settings of a compute unit.
+
+#[derive(Clone, Debug)]
+pub struct ComputeOptions {
+    /// Bytes for process states, queues and caches, shared equally by the unit's lanes.
+    pub memory_budget_bytes: usize,
+    /// Processes that one lane loads from storage concurrently.
+    pub max_concurrent_loads: usize,
+    /// Worker tasks that the slow messages of one owner may occupy in one lane.
+    pub max_workers_per_owner: usize,
+}
+
+impl Default for ComputeOptions {
+    fn default() -> Self {
+        Self { memory_budget_bytes: 4 << 30, max_concurrent_loads: 32, max_workers_per_owner: 2 }
+    }
+}
+
+/// The division of one lane's share of the memory budget, in bytes.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct LaneBudget {
+    pub states: usize,
+    pub queued_entries: usize,
+    pub unconfirmed_deliveries: usize,
+    pub recent_slots: usize,
+    pub snapshots: usize,
+}
+
+impl LaneBudget {
+    pub fn new(total_bytes: usize) -> Self {
+        Self {
+            states: total_bytes / 4 * 3,
+            queued_entries: total_bytes / 16,
+            unconfirmed_deliveries: total_bytes / 8,
+            recent_slots: total_bytes / 32,
+            snapshots: total_bytes / 32,
+        }
+    }
+}

@@ -1,0 +1,191 @@
+//! Reconstructs the state of a process at a slot, from a checkpoint and the log.
+
+use std::{
+    collections::{BTreeSet, VecDeque},
+    mem,
+};
+
+use veract_machine::{Instant, TaskKind};
+use veract_protocol::{
+    Error, ExecutionResult, HashedEntry, Parent, ProcessId, Registry, Result, SECOND, Slot, ensure,
+    limits::TARGET_BATCH_BYTES,
+};
+use veract_vm::{HostError, Process};
+
+use crate::{
+    checkpoint::{self, ChainLink},
+    delivery::estimate_result_size,
+    execution::{SliceEnd, SliceLimits, run_slice},
+    modules::load_module,
+    storage,
+    tasks::Io,
+};
+
+/// A replay of at most this many slots looks for a checkpoint only after it has crossed one.
+const MAX_DIRECT_REPLAY_SLOTS: u64 = 256;
+/// Time after which a replay that crosses checkpoint slots looks again for a usable checkpoint.
+const CHECKPOINT_SEARCH_INTERVAL: u64 = 5 * SECOND;
+const REPLAY_SLICE: SliceLimits = SliceLimits {
+    first_entry_fuel: u64::MAX,
+    entry_fuel: u64::MAX,
+    total_fuel: 100_000_000,
+    output_bytes: usize::MAX,
+};
+
+/// A state, with the counted checkpoint from which it follows.
+#[derive(Clone, Debug)]
+pub struct Snapshot {
+    pub state: Process,
+    pub parent: Option<Parent>,
+}
+
+impl Snapshot {
+    /// Returns the state of `process` at slot 0.
+    pub fn new(registry: &Registry, process: ProcessId) -> Self {
+        let state = Process::new(registry.network_id(), registry.parameters().shard_count, process);
+        Self { state, parent: None }
+    }
+
+    pub fn slot(&self) -> Slot {
+        self.state.slot()
+    }
+}
+
+/// The results of chosen slots, up to the size of one batch.
+#[derive(Default)]
+pub struct ResultCollector {
+    pub slots: BTreeSet<Slot>,
+    pub results: Vec<ExecutionResult>,
+    byte_count: usize,
+}
+
+impl ResultCollector {
+    pub fn is_full(&self) -> bool {
+        self.byte_count >= TARGET_BATCH_BYTES
+    }
+
+    pub fn add_result(&mut self, result: ExecutionResult) {
+        if !self.is_full() {
+            self.byte_count += estimate_result_size(&result);
+            self.results.push(result);
+        }
+    }
+}
+
+/// A replay in progress. After an error, `snapshot` is still a valid state.
+pub struct Replay {
+    pub snapshot: Snapshot,
+    /// Verified entries that continue `snapshot`.
+    pub entries: VecDeque<HashedEntry>,
+    /// The last checkpoint at or before `snapshot`; `None` if the replay started after it.
+    pub link: Option<ChainLink>,
+    /// Whether to store the checkpoints that the replay crosses. Finding a damaged one sets it.
+    pub rebuilds_checkpoints: bool,
+    pub collector: ResultCollector,
+    pub deadline: Instant,
+    kind: TaskKind,
+    next_search: Instant,
+}
+
+impl Replay {
+    /// Starts a replay from `snapshot` that runs in the worker pool for `kind`.
+    pub fn new(snapshot: Snapshot, kind: TaskKind) -> Self {
+        Self {
+            link: (snapshot.state.checkpoint_slot() == 0).then(ChainLink::default),
+            snapshot,
+            entries: VecDeque::new(),
+            rebuilds_checkpoints: false,
+            collector: ResultCollector::default(),
+            deadline: Instant::MAX,
+            kind,
+            next_search: 0,
+        }
+    }
+
+    /// Advances `snapshot` to `slot`. Later entries up to `prefetch_slot` may remain in `entries`.
+    pub async fn advance_to(&mut self, io: &Io, slot: Slot, prefetch_slot: Slot) -> Result<()> {
+        let process = self.snapshot.state.id();
+        let restore_limit = self.collector.slots.first().map_or(slot, |first| first - 1);
+        let buffered_slot = self.snapshot.slot() + self.entries.len() as u64;
+        let mut should_search = restore_limit > buffered_slot + MAX_DIRECT_REPLAY_SLOTS;
+        while self.snapshot.slot() < slot && !self.collector.is_full() {
+            let next_slot = self.snapshot.slot() + 1;
+            ensure!(
+                io.now() < self.deadline,
+                Overloaded,
+                "replay of process {process} is at slot {next_slot} of {slot}; a retry continues it"
+            );
+            if mem::take(&mut should_search)
+                && next_slot <= restore_limit
+                && self.next_search <= io.now()
+            {
+                self.restore_checkpoint(io, restore_limit).await?;
+                self.next_search = io.now() + CHECKPOINT_SEARCH_INTERVAL;
+            } else if self.entries.is_empty() {
+                self.entries =
+                    storage::read_entries(io, self.kind, process, next_slot..=prefetch_slot)
+                        .await?
+                        .into();
+            } else {
+                should_search = self.apply_entries(io, slot).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Executes some of `entries` up to `last_slot`, and returns whether it stopped at a checkpoint slot.
+    async fn apply_entries(&mut self, io: &Io, last_slot: Slot) -> Result<bool> {
+        let (first_slot, mut state) = (self.snapshot.slot(), self.snapshot.state.fork());
+        let (mut entries, mut collector) =
+            (mem::take(&mut self.entries), mem::take(&mut self.collector));
+        let work = move |io: &Io| {
+            let slice = run_slice(
+                io.vm(),
+                &mut state,
+                &mut entries,
+                last_slot,
+                &REPLAY_SLICE,
+                |entry, applied| {
+                    if collector.slots.contains(&entry.slot) {
+                        collector.add_result(applied.result);
+                    }
+                },
+            );
+            (state, entries, collector, slice.end)
+        };
+        let end;
+        (self.snapshot.state, self.entries, self.collector, end) =
+            io.run_on_worker(self.kind, work).await;
+        io.count("compute_replayed_slots", self.snapshot.slot() - first_slot);
+        match end {
+            SliceEnd::Limit => Ok(false),
+            SliceEnd::Checkpoint => {
+                if let Some(link) = self.link.take().filter(|_| self.rebuilds_checkpoints) {
+                    io.count("compute_checkpoint_rebuilds", 1);
+                    self.link = Some(
+                        checkpoint::publish_checkpoint(io, self.snapshot.state.fork(), link).await,
+                    );
+                }
+                Ok(true)
+            }
+            SliceEnd::Error(HostError::ModuleNotLoaded(module)) => {
+                load_module(io, module).await.map(|()| false)
+            }
+            SliceEnd::Error(error) => Err(Error::Unavailable(error.to_string())),
+        }
+    }
+
+    /// Moves `snapshot` forward to a usable checkpoint at or before `last_slot`, if there is one.
+    async fn restore_checkpoint(&mut self, io: &Io, last_slot: Slot) -> Result<()> {
+        let slots = self.snapshot.slot() + 1..=last_slot;
+        let search =
+            checkpoint::restore_latest(io, self.kind, self.snapshot.state.id(), slots).await?;
+        self.rebuilds_checkpoints |= search.has_found_damage;
+        if let Some((state, link)) = search.restored {
+            self.entries.retain(|entry| entry.slot > state.slot());
+            self.snapshot = Snapshot { state, parent: link.checkpoint };
+            self.link = Some(link);
+        }
+        Ok(())
+    }
+}

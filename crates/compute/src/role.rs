@@ -1,0 +1,129 @@
+//! Connects the compute unit's logic to its host.
+
+use std::sync::{Arc, OnceLock};
+
+use veract_machine::{Address, Instant, Machine, MachineStatus, Peer, RegistryFollower, Role};
+use veract_protocol::{
+    Error, Identity, LaneId, NodeId, NodeRole, Registry, Result, ShardId, wire::Packet,
+};
+use veract_vm::Vm;
+
+use crate::{Completion, ComputeOptions, Context, lane::LaneUnit, modules::ModuleCache, tasks::Io};
+
+pub struct ComputeRole {
+    identity: Identity,
+    options: ComputeOptions,
+    modules: OnceLock<Result<Arc<ModuleCache>>>,
+}
+
+impl ComputeRole {
+    pub fn new(identity: Identity, options: ComputeOptions) -> Self {
+        Self { identity, options, modules: OnceLock::new() }
+    }
+
+    /// Like [`ComputeRole::new`], with a VM of the same network that other units may share.
+    pub fn with_vm(identity: Identity, options: ComputeOptions, vm: Arc<Vm>) -> Self {
+        Self { identity, options, modules: Ok(Arc::new(ModuleCache::new(vm))).into() }
+    }
+}
+
+/// Returns the shards of `lane` whose current committee includes `unit`, in ascending order.
+pub(crate) fn list_served_shards(registry: &Registry, unit: NodeId, lane: LaneId) -> Vec<ShardId> {
+    let shards = registry.parameters().get_shards(lane);
+    shards.filter(|shard| registry.get_committee(*shard).contains(&unit)).collect()
+}
+
+/// Returns the lanes in which `unit` is a committee member.
+pub(crate) fn list_served_lanes(registry: &Registry, unit: NodeId) -> Vec<LaneId> {
+    let lanes = registry.parameters().lanes();
+    lanes.filter(|lane| !list_served_shards(registry, unit, *lane).is_empty()).collect()
+}
+
+impl Role for ComputeRole {
+    type Machine = ComputeMachine;
+
+    fn list_lanes(&self, registry: &Registry) -> Vec<LaneId> {
+        [vec![LaneId::CONTROL], list_served_lanes(registry, self.identity.node_id)].concat()
+    }
+
+    fn create_machine(
+        &self,
+        lane: LaneId,
+        registry: &Registry,
+        seed: u64,
+    ) -> Result<ComputeMachine> {
+        if lane == LaneId::CONTROL {
+            return Ok(ComputeMachine::Control(RegistryFollower::new(seed)));
+        }
+        let modules = self.modules.get_or_init(|| match Vm::new(registry.parameters()) {
+            Ok(vm) => Ok(Arc::new(ModuleCache::new(Arc::new(vm)))),
+            Err(error) => Err(Error::Unavailable(error.to_string())),
+        });
+        let io = Io::new(self.identity.clone(), lane, modules.clone()?, registry, seed);
+        Ok(ComputeMachine::Lane(Box::new(LaneUnit::new(io, self.options.clone(), seed))))
+    }
+}
+
+pub enum ComputeMachine {
+    Control(RegistryFollower),
+    Lane(Box<LaneUnit>),
+}
+
+impl Machine for ComputeMachine {
+    /// A packet whose feed, if it is one, is verified.
+    type Input = Packet;
+    type Completion = Completion;
+
+    fn prepare(registry: &Registry, lane: LaneId, from: Address, packet: Packet) -> Result<Packet> {
+        if !matches!(packet, Packet::Request { .. }) {
+            from.peer.require_role(registry, NodeRole::Storage)?;
+        }
+        if let Packet::Feed(feed) = &packet {
+            feed.verify(registry, lane)?;
+        }
+        Ok(packet)
+    }
+
+    fn handle_input(&mut self, context: &mut Context, from: Address, packet: Packet) {
+        match (self, packet) {
+            (Self::Lane(unit), packet) => unit.handle_packet(context, from, packet),
+            (Self::Control(_), Packet::Request { id, .. }) => {
+                let reason = "a compute unit serves no requests on the control lane";
+                context.send_response(from, id, Err(Error::Malformed(reason.to_owned())));
+            }
+            (Self::Control(follower), packet) => follower.handle_packet(context, from, packet),
+        }
+    }
+
+    fn handle_completion(&mut self, _: &mut Context, completion: Completion) {
+        completion.resume_task();
+    }
+
+    fn handle_disconnect(&mut self, context: &mut Context, peer: Peer) {
+        match self {
+            Self::Control(follower) => follower.handle_disconnect(peer),
+            Self::Lane(unit) => unit.handle_disconnect(context, peer),
+        }
+    }
+
+    fn flush(&mut self, context: &mut Context) {
+        match self {
+            Self::Control(follower) => follower.flush(context),
+            Self::Lane(unit) => unit.flush(context),
+        }
+    }
+
+    fn get_deadline(&self) -> Option<Instant> {
+        match self {
+            Self::Control(follower) => follower.get_deadline(),
+            Self::Lane(unit) => unit.get_deadline(),
+        }
+    }
+
+    fn get_status(&self) -> MachineStatus {
+        match self {
+            Self::Control(follower) => follower.get_status(),
+            Self::Lane(unit) => unit.get_status(),
+        }
+    }
+}

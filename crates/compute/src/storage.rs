@@ -1,0 +1,201 @@
+//! Requests to storage nodes: choice of replica, retries and verification.
+
+use std::{collections::BTreeMap, ops::RangeInclusive};
+
+use veract_machine::{Address, Instant, TaskKind};
+use veract_protocol::{
+    Error, Feed, HashedEntry, Height, LaneId, MILLISECOND, NodeId, ProcessId, Result, SECOND,
+    ShardId, Slot, ensure,
+    wire::{LaneStatus, Request, Response},
+};
+
+use crate::tasks::Io;
+
+/// The timeout of a first attempt. It doubles with each retry.
+pub const REQUEST_TIMEOUT: u64 = SECOND;
+/// Time before a failed operation is started again.
+pub const RETRY_DELAY: u64 = 100 * MILLISECOND;
+const MAX_ATTEMPT_COUNT: u32 = 4;
+/// Time for which other replicas are preferred to one that failed.
+const AVOIDANCE_PERIOD: u64 = 10 * SECOND;
+/// Limits the memory and the worker time of one log page.
+const MAX_PAGE_SLOTS: u64 = 8_192;
+
+/// Evaluates to `Ok($value)` if `$response` matches `$pattern`, and otherwise to an error.
+macro_rules! unpack_response {
+    ($response:expr, $pattern:pat => $value:expr) => {
+        match $response {
+            $pattern => Ok($value),
+            _ => Err(veract_protocol::Error::Unavailable(
+                concat!("storage did not answer with ", stringify!($pattern)).to_owned(),
+            )),
+        }
+    };
+}
+pub(crate) use unpack_response;
+
+/// Chooses the storage node for a request.
+///
+/// A unit prefers the same node in all lanes, which keeps connections few, and different units
+/// prefer different nodes, which spreads their load over the tier and not only over its leaders.
+pub struct ReplicaSelector {
+    unit: NodeId,
+    /// The last known leader of the machine's own lane.
+    pub leader: Option<NodeId>,
+    avoided_until: BTreeMap<(LaneId, NodeId), Instant>,
+}
+
+impl ReplicaSelector {
+    pub fn new(unit: NodeId) -> Self {
+        Self { unit, leader: None, avoided_until: BTreeMap::new() }
+    }
+
+    /// Returns the remaining time for which `node` is avoided in `lane`.
+    pub fn get_penalty(&self, lane: LaneId, node: NodeId, now: Instant) -> u64 {
+        self.avoided_until.get(&(lane, node)).map_or(0, |until| until.saturating_sub(now))
+    }
+
+    /// Iterates over `nodes` in this unit's order of preference, without regard to failures.
+    pub fn rotate_nodes<'a>(&self, nodes: &'a [NodeId]) -> impl Iterator<Item = NodeId> + use<'a> {
+        let (front, back) = nodes.split_at(usize::from(self.unit.0) % nodes.len().max(1));
+        back.iter().chain(front).copied()
+    }
+}
+
+/// Returns the preferred replica of `lane`; if all have failed, the one that failed first.
+pub fn select_replica(io: &Io, lane: LaneId) -> Result<NodeId> {
+    let (registry, now) = (io.registry(), io.now());
+    let selector = io.replicas.lock();
+    let replicas = selector.rotate_nodes(registry.get_replicas(lane));
+    let replica = replicas.min_by_key(|node| selector.get_penalty(lane, *node, now));
+    replica.ok_or_else(|| Error::Malformed(format!("lane {lane} does not exist")))
+}
+
+/// Returns the leader of the machine's lane if it is known, and otherwise any replica.
+pub fn select_leader(io: &Io) -> Result<NodeId> {
+    let leader = io.replicas.lock().leader;
+    leader.map_or_else(|| select_replica(io, io.lane), Ok)
+}
+
+/// Records that `node` failed or is stale in `lane`.
+pub fn avoid_replica(io: &Io, lane: LaneId, node: NodeId) {
+    let until = io.now() + AVOIDANCE_PERIOD;
+    let mut selector = io.replicas.lock();
+    selector.avoided_until.insert((lane, node), until);
+    selector.leader.take_if(|leader| lane == io.lane && *leader == node);
+}
+
+/// Sends `request` once, and avoids `node` if it fails.
+pub async fn request_from_node(
+    io: &Io,
+    lane: LaneId,
+    node: NodeId,
+    request: Request,
+    timeout: u64,
+) -> Result<Response> {
+    let response = io.send_request(Address::for_node(node, lane), request, timeout).await;
+    response.inspect_err(|_| avoid_replica(io, lane, node))
+}
+
+/// Sends `request` to replicas of `lane` until one answers or the attempts are used up.
+pub async fn request_from_replicas(io: &Io, lane: LaneId, request: Request) -> Result<Response> {
+    let mut attempt = 0;
+    loop {
+        let replica = select_replica(io, lane)?;
+        let response =
+            request_from_node(io, lane, replica, request.clone(), REQUEST_TIMEOUT << attempt).await;
+        attempt += 1;
+        if response.is_ok() || attempt == MAX_ATTEMPT_COUNT {
+            return response;
+        }
+    }
+}
+
+/// Sends `request` once to the presumed leader of the machine's lane, and notes a redirection.
+pub async fn request_from_leader(io: &Io, request: Request) -> Result<Response> {
+    let response =
+        request_from_node(io, io.lane, select_leader(io)?, request, 2 * REQUEST_TIMEOUT).await;
+    if let Err(Error::NotLeader { leader }) = response {
+        io.replicas.lock().leader = leader;
+    }
+    response
+}
+
+pub async fn fetch_status(io: &Io, replica: NodeId) -> Result<LaneStatus> {
+    let response =
+        request_from_node(io, io.lane, replica, Request::GetStatus, REQUEST_TIMEOUT).await?;
+    unpack_response!(response, Response::Status(status) => status)
+}
+
+/// Returns the replica that names itself as the leader of the machine's lane.
+async fn find_leader(io: &Io) -> Result<NodeId> {
+    for _ in 0..MAX_ATTEMPT_COUNT {
+        let replica = select_leader(io)?;
+        let leader = fetch_status(io, replica).await.ok().and_then(|status| status.leader);
+        io.replicas.lock().leader = leader;
+        match leader {
+            Some(leader) if leader == replica => return Ok(leader),
+            Some(_) => {}
+            None => avoid_replica(io, io.lane, replica),
+        }
+    }
+    Err(Error::Unavailable(format!("lane {} has no reachable leader", io.lane)))
+}
+
+/// Returns a verified, non-empty prefix of `slots`, or `SlotBeyondHead` if the leader's log ends
+/// before they do.
+pub async fn read_entries(
+    io: &Io,
+    kind: TaskKind,
+    process: ProcessId,
+    slots: RangeInclusive<Slot>,
+) -> Result<Vec<HashedEntry>> {
+    let (first_slot, end_slot) = slots.into_inner();
+    let last_slot = end_slot.min(first_slot.saturating_add(MAX_PAGE_SLOTS - 1));
+    let request = Request::ReadLog { process, first_slot, last_slot, with_provenance: false };
+    let response = request_from_replicas(io, io.lane, request.clone()).await?;
+    let mut page = unpack_response!(response, Response::Log(page) => page)?;
+    if page.last_slot < end_slot {
+        let leader = find_leader(io).await?;
+        let response = request_from_node(io, io.lane, leader, request, 4 * REQUEST_TIMEOUT).await?;
+        page = unpack_response!(response, Response::Log(page) => page)?;
+    }
+    if page.last_slot < end_slot {
+        return Err(Error::SlotBeyondHead { slot: end_slot, last_slot: page.last_slot });
+    }
+    let registry = io.registry();
+    let mut entries =
+        io.run_on_worker(kind, move |_| page.verify(&registry, process, first_slot, false)).await?;
+    entries.retain(|entry| entry.slot <= last_slot);
+    ensure!(
+        !entries.is_empty(),
+        Unavailable,
+        "storage omitted slot {first_slot} of process {process}"
+    );
+    Ok(entries)
+}
+
+/// Returns a verified, non-empty prefix of the feed of the ascending `shards` in `heights`.
+pub async fn read_feed(
+    io: &Io,
+    replica: NodeId,
+    shards: Vec<ShardId>,
+    heights: RangeInclusive<Height>,
+) -> Result<Feed> {
+    let (first_height, last_height) = heights.into_inner();
+    let request = Request::ReadFeed { shards: shards.clone(), first_height, last_height };
+    let response = request_from_node(io, io.lane, replica, request, 2 * REQUEST_TIMEOUT).await?;
+    let (registry, lane) = (io.registry(), io.lane);
+    let verify_feed = move |_: &Io| {
+        let feed = unpack_response!(response, Response::Feed(Some(feed)) => feed)?;
+        ensure!(
+            feed.shards == shards && feed.first_height() == first_height,
+            InvalidProof,
+            "feed does not cover the requested shards from height {first_height}"
+        );
+        feed.verify(&registry, lane).map(|()| feed)
+    };
+    io.run_on_worker(TaskKind::Compute, verify_feed)
+        .await
+        .inspect_err(|_| avoid_replica(io, lane, replica))
+}

@@ -1,0 +1,247 @@
+//! Follows the certified feed of the served shards, and yields each entry once, in order.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use veract_machine::{Address, Instant, LeaderTracker, Peer};
+use veract_protocol::{
+    Feed, HashedEntry, Height, MILLISECOND, NodeId, ShardId, Timestamp,
+    wire::{LaneStatus, Packet},
+};
+
+use crate::{Context, lane::Event, storage, tasks::Io};
+
+/// Renewals also detect a silent leader and a lost feed packet.
+const RENEWAL_INTERVAL: u64 = 100 * MILLISECOND;
+/// Time between renewals while the leader is unknown.
+const PROBE_INTERVAL: u64 = 25 * MILLISECOND;
+/// Limit of the pushed feeds that wait for a gap to be filled.
+const MAX_BUFFERED_BYTES: usize = 32 << 20;
+const BLOCK_OVERHEAD_BYTES: usize = 1_024;
+
+pub struct Subscription {
+    io: Io,
+    tracker: LeaderTracker,
+    /// The height up to which each served shard's entries were yielded; `None` during its recovery.
+    heights: BTreeMap<ShardId, Option<Height>>,
+    /// Feeds that some shard has not reached, reduced to those shards, with their sizes.
+    buffered: VecDeque<(Feed, usize)>,
+    buffered_bytes: usize,
+    /// A shard below this height has a gap.
+    expected_height: Height,
+    /// The height in the leader's last status. Its feed is expected by the next renewal.
+    reported_height: Height,
+    /// The leader's last reported time, and when it arrived.
+    reported_time: Option<(Timestamp, Instant)>,
+    next_renewal: Instant,
+    is_filling_gap: bool,
+}
+
+impl Subscription {
+    pub fn new(io: Io, seed: u64) -> Self {
+        Self {
+            tracker: LeaderTracker::new(io.lane, seed),
+            io,
+            heights: BTreeMap::new(),
+            buffered: VecDeque::new(),
+            buffered_bytes: 0,
+            expected_height: 0,
+            reported_height: 0,
+            reported_time: None,
+            next_renewal: 0,
+            is_filling_gap: false,
+        }
+    }
+
+    pub fn list_shards(&self) -> Vec<ShardId> {
+        self.heights.keys().copied().collect()
+    }
+
+    /// The recovered shards, each with the height up to which its entries were yielded.
+    pub fn heights(&self) -> impl Iterator<Item = (ShardId, Height)> {
+        self.heights.iter().filter_map(|(shard, height)| Some((*shard, (*height)?)))
+    }
+
+    /// Returns the later of the local wall clock and the lane leader's.
+    pub fn get_time(&self, context: &Context) -> Timestamp {
+        let extrapolate = |(time, received_at): (Timestamp, Instant)| {
+            time.saturating_add(context.now - received_at)
+        };
+        context.wall_time.max(self.reported_time.map_or(0, extrapolate))
+    }
+
+    pub fn get_unready_reason(&self) -> Option<String> {
+        if let Some((shard, _)) = self.heights.iter().find(|(_, height)| height.is_none()) {
+            return Some(format!("recovering the deliveries of shard {shard}"));
+        }
+        let is_unsubscribed = !self.heights.is_empty() && self.tracker.get_leader().is_none();
+        is_unsubscribed.then(|| format!("looking for the leader of lane {}", self.io.lane))
+    }
+
+    /// Subscribes to `shard`. Its entries are held back until [`Subscription::start_shard`].
+    pub fn add_shard(&mut self, shard: ShardId) {
+        self.heights.insert(shard, None);
+        self.next_renewal = 0;
+    }
+
+    pub fn remove_shard(&mut self, shard: ShardId) {
+        self.heights.remove(&shard);
+        self.next_renewal = 0;
+    }
+
+    /// Yields the entries of `shard` above `height` from now on.
+    pub fn start_shard(
+        &mut self,
+        shard: ShardId,
+        height: Height,
+        sink: &mut impl FnMut(Height, HashedEntry),
+    ) {
+        self.heights.insert(shard, Some(height));
+        self.drain_buffer(sink);
+    }
+
+    /// Passes the new entries of the verified `feed` to `sink`, or keeps them until a gap is filled.
+    pub fn handle_feed(&mut self, mut feed: Feed, sink: &mut impl FnMut(Height, HashedEntry)) {
+        self.expected_height = self.expected_height.max(get_last_height(&feed));
+        consume_feed(&mut self.heights, &mut feed, sink);
+        if feed.shards.is_empty() {
+            return;
+        }
+        let entries = feed.blocks.iter().flat_map(|block| &block.entries);
+        let entry_bytes: usize = entries.map(|entry| entry.message.estimate_size()).sum();
+        let size = entry_bytes + feed.blocks.len() * BLOCK_OVERHEAD_BYTES;
+        self.buffered_bytes += size;
+        self.buffered.push_back((feed, size));
+        while self.buffered_bytes > MAX_BUFFERED_BYTES
+            && let Some((_, size)) = self.buffered.pop_front()
+        {
+            self.buffered_bytes -= size;
+        }
+    }
+
+    /// Ends the read of a gap; `feed` is `None` if it failed.
+    pub fn handle_gap_read(
+        &mut self,
+        feed: Option<Feed>,
+        sink: &mut impl FnMut(Height, HashedEntry),
+    ) {
+        self.is_filling_gap = false;
+        if let Some(mut feed) = feed {
+            consume_feed(&mut self.heights, &mut feed, sink);
+        }
+        self.drain_buffer(sink);
+    }
+
+    pub fn handle_status(&mut self, context: &mut Context, replica: NodeId, status: &LaneStatus) {
+        if status.leader == Some(replica) {
+            self.io.replicas.lock().leader = status.leader;
+            self.reported_height = status.height;
+            self.reported_time = Some((status.time, context.now));
+        }
+        if let Some(leader) = self.tracker.handle_hint(replica, status.leader) {
+            self.send_renewal(context, leader);
+        }
+    }
+
+    pub fn handle_disconnect(&mut self, now: Instant, peer: Peer) {
+        self.tracker.handle_disconnect(peer);
+        if self.tracker.get_leader().is_none() {
+            self.next_renewal = self.next_renewal.min(now + PROBE_INTERVAL);
+        }
+    }
+
+    pub fn flush(&mut self, context: &mut Context) {
+        if self.get_deadline().is_some_and(|deadline| deadline <= context.now) {
+            self.expected_height = self.expected_height.max(self.reported_height);
+            let has_leader = self.tracker.get_leader().is_some();
+            self.next_renewal =
+                context.now + if has_leader { RENEWAL_INTERVAL } else { PROBE_INTERVAL };
+            for target in self.tracker.select_targets(&context.registry, context.now) {
+                self.send_renewal(context, target);
+            }
+        }
+        if !self.is_filling_gap {
+            self.start_gap_read();
+        }
+    }
+
+    pub fn get_deadline(&self) -> Option<Instant> {
+        (!self.heights.is_empty()).then_some(self.next_renewal)
+    }
+
+    fn send_renewal(&self, context: &mut Context, target: Address) {
+        let after_height =
+            self.heights().map(|(_, height)| height).fold(self.expected_height, Height::max);
+        context.send(target, Packet::Subscribe { shards: self.list_shards(), after_height });
+    }
+
+    /// Reads the missing blocks of the lagging shards that are least behind, if there are any.
+    fn start_gap_read(&mut self) {
+        let last_height = self.expected_height;
+        let heights = self.heights().map(|(_, height)| height);
+        let Some(height) = heights.filter(|height| *height < last_height).max() else { return };
+        let shards =
+            self.heights().filter(|shard| shard.1 == height).map(|shard| shard.0).collect();
+        self.is_filling_gap = true;
+        self.io.count("compute_feed_gap_reads", 1);
+        self.io.start_task(async move |io| {
+            let read = async {
+                storage::read_feed(
+                    &io,
+                    storage::select_leader(&io)?,
+                    shards,
+                    height + 1..=last_height,
+                )
+                .await
+            };
+            let feed =
+                read.await.inspect_err(|error| tracing::debug!(%error, "feed read failed")).ok();
+            if feed.is_none() {
+                io.sleep(PROBE_INTERVAL).await;
+            }
+            io.emit_event(Event::GapRead(feed));
+        });
+    }
+
+    fn drain_buffer(&mut self, sink: &mut impl FnMut(Height, HashedEntry)) {
+        self.buffered.retain_mut(|(feed, _)| {
+            consume_feed(&mut self.heights, feed, sink);
+            !feed.shards.is_empty()
+        });
+        self.buffered_bytes = self.buffered.iter().map(|(_, size)| size).sum();
+    }
+}
+
+pub fn get_last_height(feed: &Feed) -> Height {
+    feed.blocks.last().map_or(0, |block| block.header.metadata.height)
+}
+
+/// Advances each shard that `feed` continues, and leaves in `feed` only the shards that are behind it.
+fn consume_feed(
+    heights: &mut BTreeMap<ShardId, Option<Height>>,
+    feed: &mut Feed,
+    sink: &mut impl FnMut(Height, HashedEntry),
+) {
+    let (first_height, last_height) = (feed.first_height(), get_last_height(feed));
+    let is_behind = |height: &Option<Height>| height.is_none_or(|height| height + 1 < first_height);
+    if feed.shards.iter().all(|shard| heights.get(shard).is_some_and(is_behind)) {
+        return;
+    }
+    for block in &mut feed.blocks {
+        let block_height = block.header.metadata.height;
+        for entry in std::mem::take(&mut block.entries) {
+            match heights.get(&entry.process().shard()) {
+                Some(height) if is_behind(height) => block.entries.push(entry),
+                Some(Some(height)) if *height < block_height => sink(block_height, entry),
+                _ => {}
+            }
+        }
+    }
+    feed.shards.retain(|shard| {
+        let Some(height) = heights.get_mut(shard) else { return false };
+        if is_behind(height) {
+            return true;
+        }
+        *height = Some(last_height).max(*height);
+        false
+    });
+}
