@@ -100,12 +100,13 @@ impl Verifier<'_> {
             depth += 1;
             check_cascade_size(depth)?;
             let (source, slot) = (delivery.source, delivery.source_slot);
-            ensure!(
-                (1..=self.get_last_slot(source)?).contains(&slot),
-                InvalidProof,
-                "message {} names slot {slot} of process {source}, which the log does not have",
-                entry.message_id()
-            );
+            if !(1..=self.get_last_slot(source)?).contains(&slot) {
+                let item = format!(
+                    "slot {slot} of process {source}, the sender of message {}",
+                    entry.message_id()
+                );
+                return Err(Error::Source(protocol::Error::NotFound(item)));
+            }
             entry = self.read_entry(source, slot)?;
         }
         Ok(entry)

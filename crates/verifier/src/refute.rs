@@ -1,9 +1,9 @@
-//! Construction of fraud proofs against compute units.
+//! Construction of fraud proofs.
 
 use serde::Serialize;
 use veract_protocol::{
     self as protocol, CountedCheckpoint, ExecutionResult, Hash, MessageId, NodeId, Parent,
-    ProcessId, Signed, Slot, StateAnswer, StateValue,
+    ProcessId, ProposalSlice, Signed, Slot, StateAnswer, StateValue,
 };
 use veract_vm::Process;
 
@@ -42,6 +42,40 @@ impl Verifier<'_> {
                 segment: self.build_segment(&start, slot, false)?,
             }
         };
+        self.finish_proof(proof)
+    }
+
+    /// Builds the fraud proof against the scheduler of `slice`, which contradicts the certified log.
+    /// It fails if the log agrees with `slice`, or if a later grant replaced the proposal.
+    pub fn refute_slice(&self, slice: &ProposalSlice) -> Result<Refutation> {
+        self.with_registry(|registry| Ok(slice.verify(registry)?))?;
+        for signed in slice.entries.values() {
+            let process = signed.process();
+            if !(1..=self.get_last_slot(process)?).contains(&signed.slot) {
+                continue;
+            }
+            let certified = self.read_entry(process, signed.slot)?;
+            if certified.log_hash() != signed.log_hash() {
+                let (assignment, slice) =
+                    (self.require_message(certified.message_id(), Some(process))?, slice.clone());
+                return self.finish_proof(if assignment.slice.header.grant == slice.header.grant {
+                    FraudProof::Equivocation { first: assignment.slice, second: slice }
+                } else {
+                    let grant = self
+                        .source
+                        .get_grant(assignment.proof.header.metadata.lane, slice.header.grant);
+                    FraudProof::Rebinding {
+                        assignment,
+                        grant: grant.map_err(Error::Source)?,
+                        slice,
+                    }
+                });
+            }
+        }
+        Err(build_invalid_proof("no certified entry contradicts the proposal"))
+    }
+
+    fn finish_proof(&self, proof: FraudProof) -> Result<Refutation> {
         let verdict = self.with_proof_context(|context| proof.verify(context))?;
         Ok(Refutation { verdict, file: self.encode_proof(Proof::Fraud(Box::new(proof)))? })
     }

@@ -1,9 +1,9 @@
 //! The untrusted origin of the data that a verifier checks.
 
 use veract_protocol::{
-    Assignment, Attested, BlockRange, Bytes, CountedCheckpoint, ExecutionResult, Hash, Height,
-    LaneId, LogPage, MessageId, NodeId, ProcessId, RegistryUpdate, RegistryVersion, Result, Signed,
-    Slot, StateAnswer,
+    Assignment, Attested, BlockRange, Bytes, CertifiedGrant, CountedCheckpoint, ExecutionResult,
+    Hash, Height, LaneId, LogPage, MessageId, NodeId, ProcessId, RegistryUpdate, RegistryVersion,
+    Result, Signed, Slot, StateAnswer,
 };
 
 /// Blocking reads of public data, called from many threads. The verifier checks every answer, so a
@@ -42,6 +42,9 @@ pub trait DataSource: Sync {
         message_id: MessageId,
         target: Option<ProcessId>,
     ) -> Result<Option<Assignment>>;
+
+    /// Returns the grant with `hash`.
+    fn get_grant(&self, lane: LaneId, hash: Hash) -> Result<CertifiedGrant>;
 
     /// Returns a prefix of the checkpoints from `first_slot` to `last_slot`, revoked ones included.
     fn list_checkpoints(

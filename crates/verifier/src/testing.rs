@@ -174,6 +174,22 @@ impl DataSource for MemorySource {
         Ok(block.and_then(|block| block.prove_entry(is_match, self.prove_block(block))))
     }
 
+    fn get_grant(&self, _: LaneId, hash: Hash) -> Result<CertifiedGrant> {
+        for block in self.list_blocks() {
+            for (index, record) in (0..).zip(&block.records) {
+                if let Record::Grant(grant) = record
+                    && grant.compute_hash() == hash
+                {
+                    return Ok(CertifiedGrant {
+                        grant: grant.clone(),
+                        proof: block.prove_record(index, self.prove_block(block)),
+                    });
+                }
+            }
+        }
+        Err(Error::NotFound(format!("grant {hash}")))
+    }
+
     fn list_checkpoints(
         &self,
         process: ProcessId,

@@ -4,9 +4,9 @@ use bytes::Bytes;
 use tokio::runtime::Handle;
 use veract_protocol::wire::{Request, Response};
 use veract_protocol::{
-    Assignment, Attested, BlockRange, CountedCheckpoint, Error, ExecutionResult, Hash, Height,
-    LaneId, LogPage, MessageId, NodeId, ProcessId, Registry, RegistryUpdate, RegistryVersion,
-    Result, Signed, Slot, StateAnswer, ensure,
+    Assignment, Attested, BlockRange, CertifiedGrant, CountedCheckpoint, Error, ExecutionResult,
+    Hash, Height, LaneId, LogPage, MessageId, NodeId, ProcessId, Registry, RegistryUpdate,
+    RegistryVersion, Result, Signed, Slot, StateAnswer, ensure,
 };
 use veract_verifier::{DataSource, Verifier, Vm};
 
@@ -148,6 +148,10 @@ impl DataSource for NetworkSource {
             Err(Error::NotFound(_)) => Ok(None),
             assigned => Ok(Some(assigned?.to_assignment())),
         }
+    }
+
+    fn get_grant(&self, lane: LaneId, hash: Hash) -> Result<CertifiedGrant> {
+        self.wait_for(self.requester.get_grant(lane, hash))
     }
 
     fn list_checkpoints(

@@ -57,12 +57,14 @@ pub(super) struct Unmatched {
     pub source: ProcessId,
     pub source_slot: Slot,
     pub target: ProcessId,
+    /// The timestamp of the entry on `side`.
+    pub timestamp: Timestamp,
     pub side: Side,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Side {
-    Sent { timestamp: Timestamp },
+    Sent,
     Scheduled { slot: Slot },
 }
 
@@ -140,7 +142,8 @@ impl<'a> Partition<'a> {
                     source,
                     source_slot,
                     target,
-                    side: Side::Sent { timestamp: entry.timestamp },
+                    timestamp: entry.timestamp,
+                    side: Side::Sent,
                 },
             );
         }
@@ -157,6 +160,7 @@ impl<'a> Partition<'a> {
                     source,
                     source_slot,
                     target,
+                    timestamp: entry.timestamp,
                     side: Side::Scheduled { slot: entry.slot },
                 },
             );

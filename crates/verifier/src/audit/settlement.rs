@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use veract_protocol::{MessageId, Timestamp};
+use veract_protocol::{MessageId, Slot, Timestamp};
 
 use super::{
     AuditOptions, Promise, Violation,
@@ -17,6 +17,12 @@ impl AuditOptions<'_> {
     fn is_overdue(&self, timestamp: Timestamp) -> bool {
         timestamp.saturating_add(self.delivery_timeout) <= self.now
     }
+}
+
+/// What a process sends after its last audited slot, up to `replayed_slot`.
+struct LaterOutboxes {
+    replayed_slot: Slot,
+    message_ids: BTreeSet<MessageId>,
 }
 
 impl Partition<'_> {
@@ -35,10 +41,7 @@ impl Partition<'_> {
 
     /// Returns what the common source of `messages` sends after its last audited slot, as far as
     /// `messages` name such slots.
-    fn replay_later_outboxes(
-        &self,
-        messages: &[(Unmatched, MessageId)],
-    ) -> Result<BTreeSet<MessageId>> {
+    fn replay_later_outboxes(&self, messages: &[(Unmatched, MessageId)]) -> Result<LaterOutboxes> {
         let Unmatched { source, source_slot, .. } = messages[messages.len() - 1].0;
         let audited = self.processes.get(&source);
         let mut state = audited.map_or_else(
@@ -62,20 +65,26 @@ impl Partition<'_> {
                 Ok(())
             })?;
         }
-        Ok(outbox)
+        Ok(LaterOutboxes { replayed_slot: state.slot(), message_ids: outbox })
     }
 
     fn check_unmatched(
         &mut self,
         message: &Unmatched,
         message_id: MessageId,
-        later_outbox: &BTreeSet<MessageId>,
+        &LaterOutboxes { replayed_slot, ref message_ids }: &LaterOutboxes,
         options: &AuditOptions,
     ) -> Result<()> {
-        let Unmatched { source, source_slot, target, side } = *message;
+        let Unmatched { source, source_slot, target, timestamp, side } = *message;
         match side {
-            Side::Scheduled { .. } if later_outbox.contains(&message_id) => {
+            Side::Scheduled { .. } if message_ids.contains(&message_id) => {
                 self.report.delivery_count += 1
+            }
+            // The replica that answered may lag behind the one that served the target's lane.
+            Side::Scheduled { .. }
+                if source_slot > replayed_slot && !options.is_overdue(timestamp) =>
+            {
+                self.report.in_flight_count += 1
             }
             Side::Scheduled { slot } => {
                 let cause = format!(
@@ -83,7 +92,7 @@ impl Partition<'_> {
                 );
                 self.report.add_violation(Violation::at_slot(Promise::P4, target, slot, cause));
             }
-            Side::Sent { timestamp }
+            Side::Sent
                 if options.is_overdue(timestamp)
                     && self.verifier.find_message(message_id, Some(target))?.is_none() =>
             {
@@ -97,7 +106,7 @@ impl Partition<'_> {
                     cause,
                 ));
             }
-            Side::Sent { .. } => self.report.in_flight_count += 1,
+            Side::Sent => self.report.in_flight_count += 1,
         }
         Ok(())
     }
