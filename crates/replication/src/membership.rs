@@ -5,7 +5,7 @@ use std::{
     ops::RangeInclusive,
 };
 
-use veract_protocol::{LaneId, NodeId, Registry};
+use veract_protocol::{LaneId, NodeId, Registry, RegistryVersion};
 
 use crate::compute_short_hash;
 
@@ -24,28 +24,35 @@ pub(crate) fn get_active_range(
 /// A replica's view of the registry's replica sets, as of the end of its log.
 #[derive(Default)]
 pub(crate) struct Membership {
-    /// The active range and the registry version from which this view was derived.
-    source: Option<(RangeInclusive<usize>, u64)>,
+    /// The arguments from which this view was derived.
+    source: Option<(RangeInclusive<usize>, u32, RegistryVersion)>,
     /// One set, or two during a change. Empty while the registry is behind the log.
     active_sets: Vec<Vec<NodeId>>,
     /// The next step towards the registry's latest set.
     pub next_set: Option<Vec<NodeId>>,
     /// The nodes of the active sets and the next set.
     pub replicas: BTreeSet<NodeId>,
-    /// The nodes of the active sets and all later sets.
+    /// The nodes of the last certified set and all later sets.
     pub members: BTreeSet<NodeId>,
     /// The latest set, most preferred leader first.
     pub ranking: Vec<NodeId>,
 }
 
 impl Membership {
-    pub fn new(registry: &Registry, lane: LaneId, active: RangeInclusive<usize>) -> Self {
+    /// `announced` is a certified set that a peer reported. It may be ahead of the log.
+    pub fn new(
+        registry: &Registry,
+        lane: LaneId,
+        active: RangeInclusive<usize>,
+        announced: u32,
+    ) -> Self {
         let sets = registry.get_replica_sets(lane);
         let active_sets = sets.get(active.clone()).unwrap_or_default().to_vec();
         let next_set = sets.get(active.end() + 1).cloned();
-        let first_known = sets.len().saturating_sub(1).min(*active.start());
+        let first_known =
+            sets.len().saturating_sub(1).min((announced as usize).max(*active.start()));
         Self {
-            source: Some((active, registry.version())),
+            source: Some((active, announced, registry.version())),
             replicas: active_sets.iter().chain(&next_set).flatten().copied().collect(),
             members: sets[first_known..].iter().flatten().copied().collect(),
             ranking: rank_leaders(registry, lane),
@@ -54,8 +61,13 @@ impl Membership {
         }
     }
 
-    pub fn is_current(&self, registry: &Registry, active: RangeInclusive<usize>) -> bool {
-        self.source == Some((active, registry.version()))
+    pub fn is_current(
+        &self,
+        registry: &Registry,
+        active: RangeInclusive<usize>,
+        announced: u32,
+    ) -> bool {
+        self.source == Some((active, announced, registry.version()))
     }
 
     /// Returns the set that the last block names.

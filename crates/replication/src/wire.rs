@@ -64,6 +64,10 @@ pub(crate) enum RaftBody {
         needs_response: bool,
     },
     HeartbeatResponse,
+    /// A large append follows, which may delay every later message by `duration` microseconds.
+    LeaseExtension {
+        duration: u32,
+    },
     BallotRequest {
         kind: CampaignKind,
         last: Position,
@@ -93,6 +97,10 @@ pub(crate) enum Body {
     },
     /// The receiver's incarnation is below the one in the header's map.
     Superseded,
+    /// Replica set `membership` is certified, and the receiver is in neither it nor a later one.
+    Removed {
+        membership: u32,
+    },
     RepairRequest {
         first_height: Height,
         last_height: Height,

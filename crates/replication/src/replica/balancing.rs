@@ -76,7 +76,7 @@ impl Replica {
             self.balancer.demoted_until = now + DEMOTION_PERIOD;
         }
         if now >= self.balancer.transfer_retry_at
-            && self.is_ready()
+            && self.is_past_gate()
             && let Some(target) = self.select_successor(started_at, median_latency)
             && let Some(leadership) = &mut self.leadership
         {

@@ -7,7 +7,7 @@ use raft::{
     eraftpb::{Message, MessageType},
 };
 use veract_machine::Context;
-use veract_protocol::{MILLISECOND, NodeId};
+use veract_protocol::{MILLISECOND, NodeId, SECOND};
 
 use super::Replica;
 use crate::{
@@ -19,6 +19,7 @@ use crate::{
 const ELECTION_TIMEOUT: u64 = 450 * MILLISECOND;
 /// A replica ignores candidates for this long after a message from its leader.
 const LEADER_LEASE: u64 = 350 * MILLISECOND;
+const MAX_LEASE_EXTENSION: u64 = 30 * SECOND;
 /// Lets the other replicas see the same disconnect, or finish the same poll, before a campaign.
 const SUSPICION_DELAY: u64 = 20 * MILLISECOND;
 const RETRY_TIMEOUT: u64 = 150 * MILLISECOND;
@@ -36,6 +37,8 @@ pub(super) struct Election {
     pub deadline: Uptime,
     /// The last message from a leader, or the end of a later poll.
     pub leaderless_since: Uptime,
+    /// Silence between the leader and a follower counts only from this time on.
+    pub extended_until: Uptime,
     /// The ballots of the current campaign. The library cannot retract one, so it receives them
     /// only once they are a quorum.
     pub ballots: BTreeSet<NodeId>,
@@ -66,12 +69,28 @@ impl Replica {
             ELECTION_TIMEOUT << self.election.cast_count.min(MAX_BACKOFF_EXPONENT),
         );
         self.election.cast_count += 1;
+        self.election.extended_until = 0;
     }
 
     pub(super) fn renew_lease(&mut self) {
         self.election.leaderless_since = self.clock.uptime;
         self.election.cast_count = 0;
-        self.schedule_campaign(ELECTION_TIMEOUT);
+        self.schedule_campaign(
+            ELECTION_TIMEOUT + self.election.extended_until.saturating_sub(self.clock.uptime),
+        );
+    }
+
+    pub(super) fn handle_lease_extension(&mut self, from: NodeId, term: u64, duration: u32) {
+        if term == self.raft.term && self.get_leader() == Some(from) {
+            let end = self.clock.uptime + u64::from(duration).min(MAX_LEASE_EXTENSION);
+            self.election.extended_until = self.election.extended_until.max(end);
+            self.renew_lease();
+        }
+    }
+
+    /// Returns the time since a message at `received_at`, not counting a lease extension.
+    pub(super) fn get_silence(&self, received_at: Uptime) -> u64 {
+        self.clock.uptime.saturating_sub(received_at.max(self.election.extended_until))
     }
 
     /// Ends the lease early. A false suspicion is harmless: the pre-election needs a majority.
@@ -92,7 +111,8 @@ impl Replica {
     }
 
     pub(super) fn can_campaign(&self) -> bool {
-        self.membership.is_voter(self.identity.node_id)
+        self.is_member()
+            && self.membership.is_voter(self.identity.node_id)
             && self.can_support(self.log().get_last())
             && self.log().get_last_metadata().is_some()
             && self.diverged_height.is_none()
@@ -135,7 +155,7 @@ impl Replica {
     ) {
         let has_lease = self.leadership.is_some()
             || self.get_leader().is_some_and(|leader| leader != from)
-                && self.clock.get_elapsed(self.election.leaderless_since) < LEADER_LEASE;
+                && self.get_silence(self.election.leaderless_since) < LEADER_LEASE;
         if has_lease && kind != CampaignKind::Transfer || !self.can_support(last) {
             return;
         }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use raft::eraftpb::{Entry, Message, MessageType};
 use veract_machine::Context;
-use veract_protocol::{Certificate, HashedBlock, Height, NodeId, Result, ensure};
+use veract_protocol::{Certificate, HashedBlock, Height, NodeId, Result, ensure, get_encoded_size};
 
 use super::Replica;
 use crate::{Application, log::Position};
@@ -140,6 +140,11 @@ impl Replica {
         }
         let Ok(root) = self.log().lane_log.get_root(vote.height) else { return false };
         if root == vote.root && vote.lane == self.lane {
+            // Other certificates wait for the next block's fsync. Without this one, a restart
+            // would need the previous replica set.
+            if vote.membership != self.log().get_certified_membership() {
+                self.sync_queue.record_write(get_encoded_size(certificate));
+            }
             self.raft.mut_store().set_certificate(certificate.clone());
             self.announced_height = self.announced_height.max(vote.height);
             self.diverged_height = None;

@@ -1,25 +1,18 @@
-//! Block production, pacing and heartbeats on the leader.
+//! A term of leadership: block production, pacing, block time and timers.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
 };
 
-use raft::{
-    StateRole,
-    eraftpb::{Message, MessageType},
-};
+use raft::StateRole;
 use veract_machine::Context;
-use veract_protocol::{
-    Block, BlockMetadata, HashedBlock, Height, MILLISECOND, NodeId, Signature, Timestamp,
-};
+use veract_protocol::{Block, BlockMetadata, HashedBlock, Height, MILLISECOND, NodeId, Timestamp};
 
-use super::{
-    Completion, Replica, balancing::Transfer, certification::Tally, messaging::Peer, to_raft_id,
-};
-use crate::{Application, clock::Uptime, log::Position, sync_queue::WriteOffset, wire::RaftBody};
+use super::{Completion, Replica, balancing::Transfer, certification::Tally, messaging::Peer};
+use crate::{Application, clock::Uptime, sync_queue::WriteOffset, wire::RaftBody};
 
-const HEARTBEAT_INTERVAL: u64 = 50 * MILLISECOND;
+pub(super) const HEARTBEAT_INTERVAL: u64 = 50 * MILLISECOND;
 /// A leader that hears no quorum for this long steps down.
 const QUORUM_TIMEOUT: u64 = 700 * MILLISECOND;
 /// Blocks in the pipeline. Beyond it, proposals wait and the next block grows.
@@ -51,7 +44,7 @@ pub(super) struct Leadership {
     heartbeat_at: Uptime,
     /// When the latest certificate is sent by itself.
     announcement_at: Option<Uptime>,
-    last_append_at: BTreeMap<NodeId, Uptime>,
+    pub last_append_at: BTreeMap<NodeId, Uptime>,
 }
 
 impl Leadership {
@@ -135,9 +128,7 @@ impl Replica {
     }
 
     fn get_connected_peer(&self, node: NodeId) -> Option<&Peer> {
-        self.peers
-            .get(&node)
-            .filter(|peer| self.clock.get_elapsed(peer.received_at) < QUORUM_TIMEOUT)
+        self.peers.get(&node).filter(|peer| self.get_silence(peer.received_at) < QUORUM_TIMEOUT)
     }
 
     /// Returns the lower median of the wall clocks of a quorum or more, so that a minority of
@@ -211,86 +202,6 @@ impl Replica {
         }
     }
 
-    /// Discards what the leader knows about the log of `node`, and probes it from the end.
-    pub(super) fn reset_progress(&mut self, node: NodeId) {
-        let next_height = self.log().get_last().height + 1;
-        if let Some(progress) = self.raft.mut_prs().get_mut(to_raft_id(node)) {
-            progress.matched = 0;
-            progress.become_probe();
-            progress.next_idx = next_height;
-        }
-    }
-
-    pub(super) fn get_peer_lag(&self, node: NodeId) -> u64 {
-        let matched_height =
-            self.raft.prs().get(to_raft_id(node)).map_or(0, |progress| progress.matched);
-        self.log().get_last().height.saturating_sub(matched_height)
-    }
-
-    /// Returns whether this replica leads `term`, after stepping down if `term` is later.
-    fn check_response_term(&mut self, term: u64) -> bool {
-        self.observe_term(term);
-        self.get_leading_term() == Some(term)
-    }
-
-    pub(super) fn handle_acknowledgement<C: From<Completion>>(
-        &mut self,
-        context: &mut Context<C>,
-        from: NodeId,
-        term: u64,
-        height: Height,
-        votes: Vec<(Height, Signature)>,
-    ) {
-        if self.check_response_term(term) && height <= self.log().get_last().height {
-            let response = self.build_raft_message(MessageType::MsgAppendResponse, from, term);
-            self.step_raft(Message { index: height, ..response });
-            self.count_votes(context, from, votes);
-        }
-    }
-
-    pub(super) fn handle_rejection(
-        &mut self,
-        from: NodeId,
-        term: u64,
-        height: Height,
-        hint: Position,
-    ) {
-        if self.check_response_term(term) && height <= self.log().get_last().height {
-            let response = self.build_raft_message(MessageType::MsgAppendResponse, from, term);
-            self.step_raft(Message {
-                index: height,
-                reject: true,
-                reject_hint: hint.height,
-                log_term: hint.term,
-                ..response
-            });
-        }
-    }
-
-    pub(super) fn handle_heartbeat_response(&mut self, from: NodeId, term: u64) {
-        if !self.check_response_term(term) {
-            return;
-        }
-        self.step_raft(self.build_raft_message(MessageType::MsgHeartbeatResponse, from, term));
-        // A follower that acknowledged from behind its gate signs when it receives an empty append.
-        let last_height = self.log().get_last().height;
-        let has_voted = self
-            .leadership
-            .as_ref()
-            .is_some_and(|leadership| leadership.tally.has_vote(last_height, from));
-        if self.get_uncertified_count() > 0 && self.get_peer_lag(from) == 0 && !has_voted {
-            self.raft.send_append(to_raft_id(from));
-        }
-    }
-
-    pub(super) fn record_append(&mut self, recipients: &[NodeId]) {
-        if let Some(leadership) = &mut self.leadership {
-            leadership
-                .last_append_at
-                .extend(recipients.iter().map(|node| (*node, self.clock.uptime)));
-        }
-    }
-
     /// Sends the new certificate soon, unless the next block does so first.
     pub(super) fn schedule_announcement(&mut self) {
         let interval = self.get_block_interval();
@@ -349,33 +260,6 @@ impl Replica {
         }) {
             context.count("replication_quorum_losses", 1);
             self.step_down(self.raft.term);
-        }
-    }
-
-    /// Sends a heartbeat to each replica that has no recent append or lacks an incarnation.
-    fn send_heartbeats<C>(&self, context: &mut Context<C>) {
-        let Some(leadership) = &self.leadership else { return };
-        let get_header = |node: &NodeId| self.peers.get(node).map(|peer| &peer.header);
-        let needs_heartbeat = |node: &NodeId| {
-            let last_append_at = leadership.last_append_at.get(node);
-            last_append_at
-                .is_none_or(|sent_at| self.clock.get_elapsed(*sent_at) >= HEARTBEAT_INTERVAL / 2)
-                || get_header(node)
-                    .is_some_and(|header| header.incarnations_digest != self.incarnations.digest())
-        };
-        let certified_height = self.log().get_certified_height();
-        let (outdated, current) =
-            (self.list_other_replicas().filter(needs_heartbeat)).partition(|node| {
-                get_header(node).is_some_and(|header| header.certified_height < certified_height)
-            });
-        for (recipients, certificate) in
-            [(outdated, self.get_certificate().cloned()), (current, None)]
-        {
-            self.send_raft_message(
-                context,
-                recipients,
-                RaftBody::Heartbeat { certificate, needs_response: true },
-            );
         }
     }
 }

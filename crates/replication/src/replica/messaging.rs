@@ -157,11 +157,15 @@ impl Replica {
             RaftBody::Rejection { height, hint } => self.handle_rejection(from, term, height, hint),
             RaftBody::HeartbeatResponse => self.handle_heartbeat_response(from, term),
             RaftBody::BallotRequest { kind, last } => {
-                self.handle_ballot_request(from, term, kind, last)
+                self.notify_removed_node(context, from);
+                self.handle_ballot_request(from, term, kind, last);
             }
             RaftBody::Ballot { is_granted: false, .. } => self.observe_term(term),
             RaftBody::Ballot { is_pre_election, candidate, .. } => {
                 self.handle_ballot(from, term, is_pre_election, candidate)
+            }
+            RaftBody::LeaseExtension { duration } => {
+                self.handle_lease_extension(from, term, duration)
             }
             RaftBody::TimeoutNow => self.handle_timeout_now(from, term),
         }
@@ -211,7 +215,8 @@ impl Replica {
         let position = Position { term: message.log_term, height: message.index };
         let body = match message.msg_type {
             MsgAppend => {
-                self.record_append(&recipients);
+                let byte_count = message.entries.iter().map(|entry| entry.data.len()).sum();
+                self.record_append(context, &recipients, byte_count);
                 RaftBody::Append {
                     previous: position,
                     certificate: self.get_certificate().cloned(),

@@ -8,6 +8,7 @@ mod follower;
 mod leader;
 mod messaging;
 mod polling;
+mod progress;
 mod reconfiguration;
 mod refill;
 mod repair;
@@ -90,6 +91,8 @@ pub struct Replica {
     pending_certificate: Option<Arc<Certificate>>,
     /// The highest height that is known to be certified.
     announced_height: Height,
+    /// The highest certified replica set that a peer reported in order to exclude this node.
+    announced_membership: u32,
     balancer: Balancer,
     repair: Repair,
 }
@@ -147,6 +150,7 @@ impl Replica {
             election: Election::default(),
             leadership: None,
             pending_certificate: None,
+            announced_membership: 0,
             balancer: Balancer::default(),
             repair: Repair::default(),
         };
@@ -189,6 +193,9 @@ impl Replica {
                 self.handle_poll_answer(from, incarnation, round, answer)
             }
             Body::Superseded => {}
+            Body::Removed { membership } => {
+                self.announced_membership = self.announced_membership.max(membership)
+            }
             Body::RepairRequest { first_height, last_height } => {
                 self.handle_repair_request(context, from, first_height, last_height)
             }
@@ -275,9 +282,9 @@ impl Replica {
         self.leadership.as_ref().map(|_| self.raft.term)
     }
 
-    /// Returns whether this replica is past its restart gate and may answer clients.
+    /// Returns whether this replica is a member, is past its restart gate and may answer clients.
     pub fn is_ready(&self) -> bool {
-        self.gate == Gate::Ready && self.diverged_height.is_none()
+        self.is_past_gate() && self.is_member()
     }
 
     /// Returns whether this node is in the lane's current replica set or a later one.

@@ -49,9 +49,13 @@ impl Replica {
         }
     }
 
+    pub(super) fn is_past_gate(&self) -> bool {
+        self.gate == Gate::Ready && self.diverged_height.is_none()
+    }
+
     fn build_poll_answer(&self) -> PollAnswer {
         PollAnswer {
-            is_ready: self.is_ready(),
+            is_ready: self.is_past_gate(),
             term: self.raft.term,
             last: self.log().get_last(),
             certified_membership: self.log().get_certified_membership(),
@@ -60,6 +64,7 @@ impl Replica {
     }
 
     pub(super) fn handle_poll<C>(&mut self, context: &mut Context<C>, from: NodeId, round: u64) {
+        self.notify_removed_node(context, from);
         let incarnation = self.incarnations.get(from);
         self.send_after_sync(
             vec![from],

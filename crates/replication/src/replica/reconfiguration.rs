@@ -11,6 +11,7 @@ use super::{Replica, certification::Tally, to_node_id, to_raft_id};
 use crate::{
     Application,
     membership::{Membership, get_active_range, has_majority},
+    wire::Body,
 };
 
 /// A follower within this many blocks of the leader counts as caught up.
@@ -23,10 +24,10 @@ impl Replica {
             self.log().get_certified_membership(),
             self.log().get_last_membership(),
         );
-        if self.membership.is_current(registry, active.clone()) {
+        if self.membership.is_current(registry, active.clone(), self.announced_membership) {
             return;
         }
-        self.membership = Membership::new(registry, self.lane, active);
+        self.membership = Membership::new(registry, self.lane, active, self.announced_membership);
         let voters = self.membership.get_voters().to_vec();
         if voters.is_empty() {
             return;
@@ -49,6 +50,18 @@ impl Replica {
                 } else {
                     ConfChangeType::RemoveNode
                 },
+            );
+        }
+    }
+
+    /// Informs a node that missed its own removal, which would otherwise poll or campaign for ever.
+    pub(super) fn notify_removed_node<C>(&self, context: &mut Context<C>, node: NodeId) {
+        if !self.membership.members.contains(&node) {
+            self.send(
+                context,
+                vec![node],
+                Body::Removed { membership: self.log().get_certified_membership() },
+                &[],
             );
         }
     }

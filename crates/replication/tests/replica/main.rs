@@ -1,0 +1,11 @@
+//! Runs replicas of one lane on simulated links, disks and clocks.
+
+mod balancing;
+mod cluster;
+mod failover;
+mod input;
+mod membership;
+mod node;
+mod random_faults;
+mod restart_gate;
+mod storage_faults;

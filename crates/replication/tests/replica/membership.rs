@@ -1,0 +1,106 @@
+//! Changes of the replica set.
+
+use std::sync::Arc;
+
+use veract_protocol::{
+    AdministratorCommand, MembershipChange, NodeRole, RegistryChange, SECOND,
+    testing::{build_descriptor, derive_key},
+};
+use veract_replication::GateStatus;
+
+use crate::{cluster::Cluster, node::Node};
+
+fn change_registry(cluster: &mut Cluster, change: MembershipChange) {
+    let registry = &cluster.registry;
+    let command = AdministratorCommand::sign(
+        registry.network_id(),
+        &derive_key("administrator"),
+        registry.command_count(),
+        change,
+    );
+    let record = registry.build_record(RegistryChange::Membership(command));
+    cluster.registry = Arc::new(registry.apply_record(&record).unwrap());
+    cluster.flush_all();
+}
+
+/// Registers a node without starting it, and returns its index.
+pub fn add_node(cluster: &mut Cluster) -> usize {
+    let index = cluster.nodes.len();
+    change_registry(cluster, MembershipChange::Add(build_descriptor(NodeRole::Storage, index)));
+    cluster.nodes.push(Node::new(cluster.registry.nodes().last().unwrap().id, cluster.now));
+    index
+}
+
+pub fn drain_node(cluster: &mut Cluster, index: usize) {
+    change_registry(cluster, MembershipChange::Drain(cluster.nodes[index].id));
+}
+
+#[track_caller]
+pub fn wait_for_latest_set(cluster: &mut Cluster, timeout: u64) {
+    let expected = cluster.registry.get_replica_sets(cluster.lane).len() as u32 - 1;
+    cluster.wait_until(timeout, |cluster| {
+        let certificate =
+            cluster.find_leader().and_then(|leader| cluster.get_replica(leader).get_certificate());
+        certificate.is_some_and(|certificate| certificate.vote.membership == expected)
+    });
+}
+
+#[test]
+fn new_node_votes_only_after_it_has_caught_up() {
+    let mut cluster = Cluster::start(3);
+    let index = add_node(&mut cluster);
+    cluster.commit_blocks(200);
+    cluster.run_for(SECOND);
+    assert_eq!(cluster.get_replica(0).get_status().membership, 0);
+    cluster.start_node(index);
+    cluster.wait_until(SECOND, |cluster| cluster.get_replica(0).get_status().membership == 1);
+    assert!(cluster.get_replica(index).is_ready());
+    assert_eq!(cluster.get_process(index).log.get_last_height(), 201);
+}
+
+#[test]
+fn whole_replica_set_is_replaced_under_load() {
+    for node_count in [1, 3, 5] {
+        let mut cluster = Cluster::start(node_count);
+        cluster.latency = 2_000;
+        cluster.submit_blocks(u64::MAX);
+        for old_index in 0..node_count {
+            let new_index = add_node(&mut cluster);
+            cluster.start_node(new_index);
+            drain_node(&mut cluster, old_index);
+        }
+        wait_for_latest_set(&mut cluster, 3 * SECOND);
+        cluster.backlog = 0;
+        cluster.wait_until_converged(SECOND);
+        for old_index in 0..node_count {
+            assert_eq!(cluster.get_replica(old_index).get_status().gate, GateStatus::NotMember);
+            cluster.kill_node(old_index);
+        }
+        if node_count > 1 {
+            cluster.restart_with_empty_disk(node_count);
+        }
+        cluster.commit_blocks(5);
+        cluster.wait_until_converged(2 * SECOND);
+    }
+}
+
+#[test]
+fn node_that_never_started_can_be_removed_again() {
+    let mut cluster = Cluster::start(3);
+    let index = add_node(&mut cluster);
+    drain_node(&mut cluster, index);
+    wait_for_latest_set(&mut cluster, SECOND);
+}
+
+#[test]
+fn removal_waits_until_the_remaining_nodes_have_a_quorum() {
+    let mut cluster = Cluster::start(3);
+    cluster.kill_node(1);
+    cluster.run_for(SECOND);
+    drain_node(&mut cluster, 2);
+    cluster.run_for(SECOND);
+    cluster.commit_blocks(1);
+    assert_eq!(cluster.get_replica(0).get_status().membership, 0);
+    cluster.start_node(1);
+    wait_for_latest_set(&mut cluster, SECOND);
+}

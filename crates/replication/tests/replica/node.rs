@@ -1,0 +1,85 @@
+//! One simulated storage node.
+
+use std::sync::Arc;
+
+use veract_protocol::{
+    BlockMetadata, HashedBlock, Height, LaneId, NodeId, Registry, Result, testing::build_identity,
+};
+use veract_replication::{Application, Replica};
+use veract_store::{LaneLog, MemoryDisk, Store, StoreOptions};
+
+/// Asserts that the replica reports each block once, in order.
+pub struct HeightTracker(pub Height);
+
+impl Application for HeightTracker {
+    fn apply_block(&mut self, block: &Arc<HashedBlock>) -> Result<()> {
+        self.0 += 1;
+        assert_eq!(block.height(), self.0);
+        Ok(())
+    }
+
+    fn revert_after(&mut self, height: Height) {
+        assert!(height < self.0);
+        self.0 = height;
+    }
+}
+
+/// What a crash destroys.
+pub struct Process {
+    pub replica: Replica,
+    pub store: Arc<Store>,
+    pub log: LaneLog,
+    pub application: HeightTracker,
+    /// The certified height that the cluster last checked.
+    pub checked_height: Height,
+}
+
+impl Process {
+    pub fn start(node: &Node, registry: &Registry, lane: LaneId, seed: u64) -> Self {
+        let store =
+            Store::open(node.disk.clone(), registry.network_id(), StoreOptions::for_simulation())
+                .unwrap();
+        let log = store.open_lane(lane);
+        let replica =
+            Replica::new(lane, build_identity(registry, node.id), store.clone(), registry, seed);
+        Self {
+            replica,
+            store,
+            application: HeightTracker(log.get_last_height()),
+            log,
+            checked_height: 0,
+        }
+    }
+
+    pub fn get_last_metadata(&self) -> BlockMetadata {
+        self.log.read_block(self.log.get_last_height()).unwrap().metadata
+    }
+}
+
+pub struct Node {
+    pub id: NodeId,
+    pub disk: Arc<MemoryDisk>,
+    pub process: Option<Process>,
+    /// Tells the current process's tasks from those of earlier ones.
+    pub start_count: u64,
+    pub paused_until: u64,
+    pub transmitting_until: u64,
+    pub wall_clock_offset: i64,
+    pub sync_latency: u64,
+}
+
+impl Node {
+    pub fn new(id: NodeId, seed: u64) -> Self {
+        let disk = Arc::new(MemoryDisk::new(seed));
+        Self {
+            id,
+            disk,
+            process: None,
+            start_count: 0,
+            paused_until: 0,
+            transmitting_until: 0,
+            wall_clock_offset: 0,
+            sync_latency: 300,
+        }
+    }
+}
