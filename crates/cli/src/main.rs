@@ -1,9 +1,13 @@
 //! The `veract` binary. Each subcommand is one file in [`commands`].
 
 mod commands;
+mod connection;
+mod display;
 mod failure;
+mod input;
 mod options;
 mod output;
+mod submission;
 
 use std::process::ExitCode;
 

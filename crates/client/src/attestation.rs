@@ -148,3 +148,76 @@ pub(crate) fn find_quorum(
         })
         .find(|signers| signers.len() >= registry.threshold())
 }
+
+#[cfg(test)]
+mod tests {
+    use veract_protocol::testing::TestNetwork;
+    use veract_protocol::{
+        CascadeId, Conviction, MessageId, Outcome, Parameters, ProcessId, RegistryChange, Status,
+    };
+
+    use super::*;
+
+    const SHARD: ShardId = ShardId(0);
+
+    fn has_quorum(
+        network: &TestNetwork,
+        since_version: RegistryVersion,
+        signers: [NodeId; 2],
+    ) -> bool {
+        find_quorum(&network.registry, SHARD, since_version, |unit| signers.contains(&unit))
+            .is_some()
+    }
+
+    #[test]
+    fn quorum_is_within_one_committee_that_was_current_since_submission() {
+        let mut network = TestNetwork::new(Parameters::default());
+        let old = network.registry.get_committee(SHARD).to_vec();
+        network.change_registry(
+            RegistryChange::Liveness { suspended: vec![old[0]], resumed: Vec::new() },
+            None,
+        );
+        let substitute =
+            *network.registry.get_committee(SHARD).iter().find(|unit| !old.contains(unit)).unwrap();
+        assert!(!has_quorum(&network, 0, [old[0], substitute]));
+        assert!(has_quorum(&network, 0, [old[1], substitute]));
+        assert!(has_quorum(&network, 0, [old[0], old[1]]));
+        assert!(!has_quorum(&network, 1, [old[0], old[1]]));
+    }
+
+    #[test]
+    fn convicted_unit_never_counts() {
+        let mut network = TestNetwork::new(Parameters::default());
+        let old = network.registry.get_committee(SHARD).to_vec();
+        let conviction =
+            Conviction { proof: Hash::ZERO, culprits: vec![old[0]], revoked_checkpoint: None };
+        network.change_registry(RegistryChange::Conviction(conviction), None);
+        assert!(!has_quorum(&network, 0, [old[0], old[1]]));
+    }
+
+    #[test]
+    fn altered_batch_fails_alone_even_when_its_signature_is_cached() {
+        let network = TestNetwork::new(Parameters::default());
+        let result = ExecutionResult {
+            process: ProcessId([0; 24]),
+            slot: 1,
+            log_hash: Hash::ZERO,
+            message_id: MessageId([0; 32]),
+            cascade: CascadeId([0; 16]),
+            outcome: Outcome { status: Status::Success, fuel_used: 0, output: "output".into() },
+            outbox: Vec::new(),
+        };
+        let valid = Attested::sign(
+            &network.get_identity(network.registry.get_committee(SHARD)[0]),
+            vec![result],
+        );
+        let mut altered = valid.clone();
+        altered.batch.items[0].1.slot = 2;
+        let verifier = ResultVerifier::new();
+        for _ in 0..2 {
+            let verdicts =
+                verifier.verify_batches(&network.registry, [&valid, &altered].into_iter());
+            assert_eq!(verdicts.iter().map(Result::is_ok).collect::<Vec<_>>(), [true, false]);
+        }
+    }
+}

@@ -5,7 +5,6 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
-use rand::seq::IndexedRandom;
 use veract_protocol::limits::DEFAULT_TTL;
 use veract_protocol::{
     Body, ClientMessage, Creator, Error, Genesis, Hash, MessageId, NodeRole, ProcessId, Registry,
@@ -83,14 +82,20 @@ impl Client {
 
     /// Returns a random home shard of the scheduler named `scheduler`, or of any scheduler.
     pub fn choose_shard(&self, scheduler: Option<&str>) -> Result<ShardId> {
+        self.derive_shard(scheduler, rand::random())
+    }
+
+    /// Like [`Self::choose_shard`], but the same `seed` gives the same shard under the same homes.
+    pub fn derive_shard(&self, scheduler: Option<&str>, seed: u64) -> Result<ShardId> {
         let registry = self.registry();
         let Some(name) = scheduler else {
-            return Ok(ShardId(rand::random_range(0..registry.parameters().shard_count)));
+            return Ok(ShardId((seed % u64::from(registry.parameters().shard_count)) as u16));
         };
         let reject = |reason: String| ClientError::Rejected(Error::Malformed(reason));
         let node = registry.find_node_by_name(name).filter(|node| node.role == NodeRole::Scheduler);
         let node = node.ok_or_else(|| reject(format!("no scheduler is named {name:?}")))?;
-        let shard = registry.get_home_shards(node.id).choose(&mut rand::rng()).copied();
+        let shards = registry.get_home_shards(node.id);
+        let shard = seed.checked_rem(shards.len() as u64).map(|index| shards[index as usize]);
         shard.ok_or_else(|| reject(format!("scheduler {name:?} is not the home of any shard")))
     }
 

@@ -2,6 +2,14 @@
 //! `run(Arguments, &GlobalOptions) -> CommandResult`.
 
 mod completions;
+mod demo;
+mod dry_run;
+mod log;
+mod query;
+mod send;
+mod spawn;
+mod state;
+mod trace;
 
 use crate::failure::{Classify, CommandResult};
 use crate::options::GlobalOptions;
@@ -25,6 +33,14 @@ macro_rules! define_commands {
 
 // In the order of `veract --help`.
 define_commands! {
+    Demo => demo,
+    Spawn => spawn,
+    Send => send,
+    Log => log,
+    State => state,
+    Query => query,
+    DryRun => dry_run,
+    Trace => trace,
     Completions => completions,
 }
 

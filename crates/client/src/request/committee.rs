@@ -154,6 +154,7 @@ impl Requester {
             slot if slot > last_slot => {
                 Err(ClientError::Rejected(Error::SlotBeyondHead { slot, last_slot }))
             }
+            0 => Err(ClientError::Rejected(Error::Malformed("slots start at 1".to_owned()))),
             slot => Ok(slot),
         }
     }

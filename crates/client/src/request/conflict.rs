@@ -1,10 +1,21 @@
-//! Conflicting signed statements.
+//! Turns conflicting signed statements into published fraud proofs, in the background.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use veract_protocol::{ProposalSlice, Signed, StateAnswer};
+use tokio::sync::Mutex;
+use veract_protocol::{HashedEntry, NodeId, NodeStatus, ProposalSlice, Signed, StateAnswer};
+use veract_verifier::{ComputeStatement, Cosigned, FraudProof, Proof};
 
 use super::Requester;
 use crate::AttestedResult;
+
+/// Pause after an investigation, so that a dishonest node cannot keep a client replaying.
+const INVESTIGATION_INTERVAL: Duration = Duration::from_secs(5);
+/// Time in which the slots of an uncertified proposal are expected to be bound in the log.
+const CERTIFICATION_DELAY: Duration = Duration::from_secs(1);
+const MAX_COMPARED_ENTRIES: usize = 16;
 
 /// Signed statements of which at least one may be false.
 pub(crate) enum Conflict {
@@ -17,21 +28,114 @@ pub(crate) enum Conflict {
     Uncertified(Box<ProposalSlice>),
 }
 
+impl Conflict {
+    fn list_signers(&self) -> [NodeId; 2] {
+        match self {
+            Self::Results(results) => results.each_ref().map(AttestedResult::signer),
+            Self::States { answers, .. } => answers.each_ref().map(|answer| answer.signer),
+            Self::Uncertified(slice) => [slice.header.scheduler; 2],
+        }
+    }
+}
+
+/// When the last investigation ended. The lock is held while one runs.
 #[derive(Default)]
-pub(super) struct ConflictReports(std::sync::atomic::AtomicU64);
+pub(super) struct ConflictReports(Arc<Mutex<Option<Instant>>>);
 
 impl Requester {
+    /// Waits, at most for the timeout, until a fraud proof that is being built has been submitted.
+    /// A short-lived program calls this before it exits.
+    pub async fn wait_for_fraud_reports(&self) {
+        drop(tokio::time::timeout(self.timeout, self.shared.conflict_reports.0.lock()).await);
+    }
+
+    /// Starts to investigate `conflict`, unless a signer is convicted or an investigation was recent.
     pub(crate) fn report_conflict(&self, conflict: Conflict) {
-        let count =
-            self.shared.conflict_reports.0.fetch_add(1, std::sync::atomic::Ordering::Relaxed);
-        match conflict {
-            Conflict::Results(results) => tracing::warn!(count, ?results, "conflicting results"),
-            Conflict::States { answers, query } => {
-                tracing::warn!(count, ?answers, ?query, "conflicting answers")
+        let Ok(mut finished_at) = self.shared.conflict_reports.0.clone().try_lock_owned() else {
+            return;
+        };
+        let registry = self.registry();
+        let is_convicted = |signer| {
+            registry.get_node(signer).is_ok_and(|node| node.status == NodeStatus::Convicted)
+        };
+        if finished_at.is_some_and(|time| time.elapsed() < INVESTIGATION_INTERVAL)
+            || conflict.list_signers().into_iter().any(is_convicted)
+        {
+            return;
+        }
+        let requester = self.clone();
+        tokio::spawn(async move {
+            let signers = conflict.list_signers();
+            match requester.build_fraud_proof(conflict).await {
+                Some(file) => {
+                    let outcome = requester.submit_fraud_proof(file).await;
+                    tracing::warn!(?signers, ?outcome, "submitted a fraud proof");
+                }
+                None => tracing::warn!(?signers, "conflicting statements yielded no fraud proof"),
             }
-            Conflict::Uncertified(slice) => {
-                tracing::warn!(count, ?slice.header, "uncertified assignment")
+            *finished_at = Some(Instant::now());
+        });
+    }
+
+    async fn build_fraud_proof(&self, conflict: Conflict) -> Option<Vec<u8>> {
+        let statements: Vec<_> = match conflict {
+            Conflict::Uncertified(slice) => return self.refute_slice(*slice).await,
+            Conflict::States { answers, query } => answers
+                .map(|answer| ComputeStatement::State {
+                    answer,
+                    query: query.clone().unwrap_or_default(),
+                })
+                .into(),
+            Conflict::Results(results) => {
+                let batches =
+                    results.iter().flat_map(|result| AttestedResult::build_proofs([result]));
+                batches
+                    .filter_map(|batch| Cosigned::from_batch(&batch, |_| true))
+                    .map(ComputeStatement::Result)
+                    .collect()
+            }
+        };
+        let refutation = self.run_verifier(|verifier| {
+            Ok(statements
+                .into_iter()
+                .find_map(|statement| verifier.refute_statement(statement).ok()))
+        });
+        Some(refutation.await.ok()??.file)
+    }
+
+    async fn refute_slice(&self, slice: ProposalSlice) -> Option<Vec<u8>> {
+        slice.verify(&self.registry()).ok()?;
+        tokio::time::sleep(CERTIFICATION_DELAY).await;
+        for (_, entry) in slice.entries.items.iter().take(MAX_COMPARED_ENTRIES) {
+            if let Some(proof) = self.compare_with_log(&slice, entry).await {
+                return self
+                    .run_verifier(|verifier| verifier.encode_proof(Proof::Fraud(Box::new(proof))))
+                    .await
+                    .ok();
             }
         }
+        None
+    }
+
+    /// Returns the proof against `slice` if the log binds the slot of `entry` differently, and the
+    /// scheduler had to know. A proposal that a later grant replaced is not fraud.
+    async fn compare_with_log(
+        &self,
+        slice: &ProposalSlice,
+        entry: &HashedEntry,
+    ) -> Option<FraudProof> {
+        let page = self.read_log(entry.process(), entry.slot..=entry.slot, false).await.ok()?;
+        page.entries.first().filter(|certified| certified.log_hash() != entry.log_hash())?;
+        let (assignment, slice) = (page.into_page().anchor?, slice.clone());
+        if assignment.slice.header.grant == slice.header.grant {
+            return Some(FraudProof::Equivocation { first: assignment.slice, second: slice });
+        }
+        let block = assignment.proof.header.metadata;
+        let grant = self.get_grant(block.lane, slice.header.grant).await.ok()?;
+        (block.height < grant.grant.epoch).then_some(FraudProof::Rebinding {
+            assignment,
+            grant,
+            slice,
+        })
     }
 }

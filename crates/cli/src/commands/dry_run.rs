@@ -1,0 +1,58 @@
+//! `veract dry-run`.
+
+use veract_gateway::view::DryRunView;
+use veract_protocol::{ProcessId, PublicKey, Slot};
+
+use crate::connection::TimeoutArguments;
+use crate::display::{format_excerpt, format_outcome};
+use crate::failure::CommandResult;
+use crate::input::{KeyArguments, PayloadArguments};
+use crate::options::GlobalOptions;
+
+const EXAMPLES: &str = "Examples:
+  veract dry-run $PROCESS --data 'transfer bob 10'
+  veract dry-run $PROCESS --data-hex 00ff --sender $PUBLIC_KEY --slot 42";
+
+/// Show what a message would output and send, without storing it
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
+pub struct Arguments {
+    /// Id of the process
+    process: ProcessId,
+    #[command(flatten)]
+    payload: PayloadArguments,
+    /// Execute directly after this slot [default: the last]
+    #[arg(long, value_parser = clap::value_parser!(u64).range(1..))]
+    slot: Option<Slot>,
+    /// Public key that the process sees as the sender [default: that of --key]
+    #[arg(long, value_name = "PUBLIC_KEY")]
+    sender: Option<PublicKey>,
+    #[command(flatten)]
+    key: KeyArguments,
+    #[command(flatten)]
+    timeout: TimeoutArguments,
+}
+
+pub fn run(
+    Arguments { process, payload, slot, sender, key, timeout }: Arguments,
+    options: &GlobalOptions,
+) -> CommandResult {
+    let payload = payload.read_payload()?;
+    let sender = sender.map_or_else(|| key.read_key().map(|key| key.public_key()), Ok)?;
+    timeout.run_client(options, async |client| {
+        let answer = client.dry_run(process, slot, sender, payload).await?;
+        options.output.print_result(&DryRunView::from(&answer), || {
+            let mut lines = vec![format!(
+                "after slot {}: {}",
+                answer.slot,
+                format_outcome(&answer.value.outcome)
+            )];
+            lines.extend(answer.value.outbox.iter().map(|(target, body)| {
+                let action = if body.spawn.is_some() { "spawns" } else { "sends to" };
+                format!("{action} {target}: {}", format_excerpt(&body.payload))
+            }));
+            lines.join("\n")
+        });
+        Ok(())
+    })
+}

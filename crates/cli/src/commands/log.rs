@@ -1,0 +1,88 @@
+//! `veract log`.
+
+use serde::Serialize;
+use veract_client::{ErrorKind, LogEntries};
+use veract_gateway::view::EntryView;
+use veract_protocol::{HashedEntry, Message, ProcessId, Slot};
+
+use crate::connection::TimeoutArguments;
+use crate::display::format_excerpt;
+use crate::failure::CommandResult;
+use crate::options::GlobalOptions;
+use crate::output::Output;
+
+const EXAMPLES: &str = "Examples:
+  veract log $PROCESS --from 100 --to 200
+  veract log $PROCESS --follow --json";
+
+/// Print a process's certified log
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
+pub struct Arguments {
+    /// Id of the process
+    process: ProcessId,
+    /// First slot
+    #[arg(long, value_name = "SLOT", default_value_t = 1, value_parser = clap::value_parser!(u64).range(1..))]
+    from: Slot,
+    /// Last slot [default: the end of the log]
+    #[arg(long, value_name = "SLOT")]
+    to: Option<Slot>,
+    /// Wait for new entries at the end of the log
+    #[arg(long)]
+    follow: bool,
+    #[command(flatten)]
+    timeout: TimeoutArguments,
+}
+
+#[derive(Serialize)]
+struct Line {
+    #[serde(flatten)]
+    entry: EntryView,
+    last_slot: Slot,
+}
+
+pub fn run(
+    Arguments { process, from, to, follow, timeout }: Arguments,
+    options: &GlobalOptions,
+) -> CommandResult {
+    timeout.run_client(options, async |client| {
+        let head_slot = client.get_head(process).await?.slot;
+        if !follow && from > head_slot {
+            client.pin_slot(process, Some(from)).await?;
+        }
+        let mut reader = client.open_log(
+            process,
+            from..=to.unwrap_or(if follow { Slot::MAX } else { head_slot.max(from) }),
+        );
+        loop {
+            match if follow { reader.wait_for_page().await } else { reader.read_page().await } {
+                Ok(Some(page)) => print_page(options.output, &page),
+                Ok(None) => return Ok(()),
+                Err(error) if follow && error.kind() == ErrorKind::Unavailable => {
+                    options.output.print_progress(format_args!("retrying: {error}"));
+                }
+                Err(error) => return Err(error.into()),
+            }
+        }
+    })
+}
+
+fn print_page(output: Output, page: &LogEntries) {
+    for entry in &page.entries {
+        let line = Line { entry: entry.into(), last_slot: page.last_slot };
+        output.print_result(&line, || format_entry(entry, page.last_slot));
+    }
+}
+
+fn format_entry(entry: &HashedEntry, last_slot: Slot) -> String {
+    let sender = match &entry.message {
+        Message::Client(message) => format!("key {:.8}", message.sender),
+        Message::Delivery(delivery) => format!("process {:.12}", delivery.source),
+        Message::Timer(_) => "timer".to_owned(),
+    };
+    let action = if entry.message.spawn().is_some() { "spawn by" } else { "from" };
+    let payload = format_excerpt(entry.message.payload());
+    format!("{}/{last_slot}  {}  {action} {sender}  {payload}", entry.slot, entry.message_id())
+        .trim_end()
+        .to_owned()
+}

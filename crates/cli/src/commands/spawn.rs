@@ -1,0 +1,82 @@
+//! `veract spawn`.
+
+use std::path::Path;
+
+use anyhow::anyhow;
+use veract_examples::{EXAMPLE_MODULES, find_module};
+use veract_protocol::limits::{MAX_FUEL_PER_MESSAGE, MAX_MEMORY_PAGES, MAX_MODULE_BYTES};
+use veract_protocol::{Body, Bytes, Creator, ProcessLimits, Spawn, Status};
+
+use crate::connection::TimeoutArguments;
+use crate::display::format_outcome;
+use crate::failure::{CommandResult, Failure};
+use crate::input::{KeyArguments, PayloadArguments, read_limited_file};
+use crate::options::GlobalOptions;
+use crate::submission::SubmissionArguments;
+
+const EXAMPLES: &str = "Examples:
+  PROCESS=$(veract spawn example:counter)
+  veract spawn ledger.wasm --scheduler scheduler-1 --data 'supply 1000' --wait";
+
+/// Upload a module, start a process of it, and print the process id
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
+pub struct Arguments {
+    /// A .wasm file, or example:NAME
+    module: String,
+    /// Scheduler that orders the process's messages while it is healthy [default: any]
+    #[arg(long, value_name = "NAME")]
+    scheduler: Option<String>,
+    #[command(flatten)]
+    payload: PayloadArguments,
+    /// Memory limit in pages of 64 KiB
+    #[arg(long, value_name = "COUNT", default_value_t = ProcessLimits::default().memory_pages,
+        value_parser = clap::value_parser!(u32).range(1..=i64::from(MAX_MEMORY_PAGES)))]
+    memory_pages: u32,
+    /// Fuel limit of each message
+    #[arg(long, value_name = "FUEL", default_value_t = ProcessLimits::default().fuel_per_message,
+        value_parser = clap::value_parser!(u64).range(1..=MAX_FUEL_PER_MESSAGE))]
+    fuel_per_message: u64,
+    #[command(flatten)]
+    submission: SubmissionArguments,
+    #[command(flatten)]
+    key: KeyArguments,
+    #[command(flatten)]
+    timeout: TimeoutArguments,
+}
+
+pub fn run(arguments: Arguments, options: &GlobalOptions) -> CommandResult {
+    let Arguments { memory_pages, fuel_per_message, submission, .. } = arguments;
+    let (module, payload) = (read_module(&arguments.module)?, arguments.payload.read_payload()?);
+    let (key, nonce) = (arguments.key.read_key()?, submission.choose_nonce());
+    arguments.timeout.run_client(options, async |client| {
+        let shard = client.derive_shard(arguments.scheduler.as_deref(), nonce)?;
+        let limits = ProcessLimits { memory_pages, fuel_per_message };
+        let spawn =
+            Spawn { limits, ..Spawn::new(client.upload_module(module).await?, key.public_key()) };
+        let process =
+            spawn.derive_process_id(shard, Creator::Key { key: spawn.owner, nonce }, &payload);
+        let body = Body { spawn: Some(Box::new(spawn)), payload };
+        let receipt = submission.submit_message(client, &key, process, nonce, body).await?;
+        receipt.print(options.output, process.to_string());
+        match receipt.cascade.as_ref().and_then(|cascade| cascade.root().result()) {
+            Some(result) if result.outcome.status != Status::Success => Err(Failure::check_failed(
+                anyhow!("initialization failed: {}", format_outcome(&result.outcome)),
+            )),
+            _ => Ok(()),
+        }
+    })
+}
+
+fn read_module(argument: &str) -> CommandResult<Bytes> {
+    let Some(name) = argument.strip_prefix("example:") else {
+        return read_limited_file(Path::new(argument), "module", MAX_MODULE_BYTES);
+    };
+    find_module(name).map(|module| Bytes::from_static(module.bytes)).ok_or_else(|| {
+        let names: Vec<_> = EXAMPLE_MODULES.iter().map(|module| module.name).collect();
+        Failure::invalid_input(anyhow!(
+            "unknown example {name:?}; the examples are {}",
+            names.join(", ")
+        ))
+    })
+}

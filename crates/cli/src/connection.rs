@@ -1,0 +1,59 @@
+//! The client of the network that the global options name.
+
+use std::time::Duration;
+
+use anyhow::Context;
+use veract_client::{Client, ClientError, DEFAULT_TIMEOUT, ErrorKind};
+
+use crate::failure::{Classify, CommandResult, Failure};
+use crate::options::GlobalOptions;
+
+/// Time after which a network without any answering storage node is reported as unavailable.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Reads the genesis file and loads the current registry.
+pub async fn connect_client(options: &GlobalOptions) -> CommandResult<Client> {
+    let path = options.find_network_file()?;
+    let client = Client::new(veract_config::read_registry(&path).or_invalid_input()?);
+    let registry = client.with_timeout(CONNECT_TIMEOUT).refresh_registry().await;
+    registry
+        .with_context(|| format!("cannot reach the network of {}", path.display()))
+        .or_unavailable()?;
+    Ok(client)
+}
+
+#[derive(clap::Args, Clone, Copy)]
+pub struct TimeoutArguments {
+    /// Seconds to wait for each answer from the network
+    #[arg(long, value_name = "SECONDS", default_value_t = DEFAULT_TIMEOUT.as_secs() as u32,
+        value_parser = clap::value_parser!(u32).range(1..))]
+    timeout: u32,
+}
+
+impl TimeoutArguments {
+    /// Runs `command` with a connected client, and then lets it publish any fraud that it saw.
+    pub fn run_client(
+        self,
+        options: &GlobalOptions,
+        command: impl AsyncFnOnce(&Client) -> CommandResult,
+    ) -> CommandResult {
+        crate::commands::block_on(async {
+            let client = connect_client(options)
+                .await?
+                .with_timeout(Duration::from_secs(self.timeout.into()));
+            let result = command(&client).await;
+            client.wait_for_fraud_reports().await;
+            result
+        })
+    }
+}
+
+impl From<ClientError> for Failure {
+    fn from(error: ClientError) -> Self {
+        match error.kind() {
+            ErrorKind::CheckFailed => Self::check_failed(error),
+            ErrorKind::InvalidInput => Self::invalid_input(error),
+            ErrorKind::Unavailable => Self::unavailable(error),
+        }
+    }
+}

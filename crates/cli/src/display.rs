@@ -1,0 +1,97 @@
+//! Text forms of payloads, outcomes and cascades.
+
+use veract_client::{Cascade, CascadeMessage};
+use veract_gateway::view::decode_text;
+use veract_protocol::{Outcome, Status};
+
+use crate::output::escape_text;
+
+const MAX_EXCERPT_CHARACTERS: usize = 100;
+/// Deeper branches are not indented further, so that the output stays linear in the message count.
+const MAX_INDENT_BYTES: usize = 120;
+
+/// Returns all of `bytes`: as text if they are, and else in hexadecimal.
+pub fn format_bytes(bytes: &[u8]) -> String {
+    decode_text(bytes).map_or_else(|| format!("0x{}", hex::encode(bytes)), str::to_owned)
+}
+
+/// Returns the start of `bytes` on one line.
+pub fn format_excerpt(bytes: &[u8]) -> String {
+    let text = format_bytes(bytes);
+    match text.char_indices().nth(MAX_EXCERPT_CHARACTERS) {
+        Some((end, _)) => format!("{}... ({} bytes)", escape_text(&text[..end]), bytes.len()),
+        None => escape_text(&text),
+    }
+}
+
+pub fn format_status(status: Status) -> String {
+    serde_json::json!(status).as_str().unwrap_or_default().to_owned()
+}
+
+/// Returns the status and the start of the output on one line.
+pub fn format_outcome(outcome: &Outcome) -> String {
+    match &outcome.output[..] {
+        [] => format_status(outcome.status),
+        output => format!("{}: {}", format_status(outcome.status), format_excerpt(output)),
+    }
+}
+
+/// Returns `cascade` as a tree of process ids, slots and outcomes, with a summary.
+pub fn format_cascade(cascade: &Cascade) -> String {
+    let tree = format_tree(cascade, |message| match message.result() {
+        Some(result) => {
+            format!("{} slot {}  {}", message.process, result.slot, format_outcome(&result.outcome))
+        }
+        None => format!("{} pending", message.process),
+    });
+    let state = if cascade.is_settled() { "settled" } else { "not settled yet" };
+    format!(
+        "{tree}\n{state}: message count {}, depth {}",
+        cascade.messages().len(),
+        cascade.get_depth()
+    )
+}
+
+/// Returns one line per message, numbered by depth. Of a message's children, the one with the most
+/// descendants continues its column and the others branch off, so a long chain stays flat.
+pub fn format_tree(cascade: &Cascade, describe: impl Fn(&CascadeMessage) -> String) -> String {
+    let messages = cascade.messages();
+    let mut subtree_sizes = vec![1_usize; messages.len()];
+    for (index, message) in messages.iter().enumerate().rev() {
+        if let Some(parent) = message.parent {
+            subtree_sizes[parent] += subtree_sizes[index];
+        }
+    }
+    let mut lines = Vec::with_capacity(messages.len());
+    // Each item is a message's index, the prefix of its own line, and that of its descendants.
+    let mut stack = vec![(0, String::new(), String::new())];
+    while let Some((index, prefix, indent)) = stack.pop() {
+        let message = &messages[index];
+        lines.push(format!("{prefix}{:<2} {}", message.depth, describe(message)));
+        let Some(main_child) = message.children.clone().max_by_key(|child| subtree_sizes[*child])
+        else {
+            continue;
+        };
+        stack.push((main_child, indent.clone(), indent.clone()));
+        let branch_indent =
+            if indent.len() < MAX_INDENT_BYTES { format!("{indent}│  ") } else { indent.clone() };
+        let branches = message.children.clone().rev().filter(|child| *child != main_child);
+        stack.extend(branches.map(|child| (child, format!("{indent}├─ "), branch_indent.clone())));
+    }
+    lines.join("\n")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn excerpt_is_one_short_line() {
+        assert_eq!(format_excerpt(b"a\nb"), r"a\nb");
+        assert_eq!(format_excerpt(&[0, 255]), "0x00ff");
+        assert_eq!(
+            format_excerpt("é".repeat(101).as_bytes()),
+            format!("{}... (202 bytes)", "é".repeat(100))
+        );
+    }
+}

@@ -1,0 +1,82 @@
+//! Payloads and keys from the command line.
+
+use std::fs::File;
+use std::io::{self, Read};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, anyhow};
+use veract_protocol::limits::MAX_PAYLOAD_BYTES;
+use veract_protocol::{Bytes, SecretKey};
+
+use crate::failure::{Classify, CommandResult, Failure};
+
+#[derive(clap::Args)]
+#[group(multiple = false)]
+pub struct PayloadArguments {
+    /// Payload as text [default: empty]
+    #[arg(long, value_name = "TEXT", allow_negative_numbers = true)]
+    data: Option<String>,
+    /// Payload in hexadecimal
+    #[arg(long, value_name = "HEX")]
+    data_hex: Option<String>,
+    /// Payload from a file; `-` is standard input
+    #[arg(long, value_name = "FILE")]
+    data_file: Option<PathBuf>,
+}
+
+impl PayloadArguments {
+    pub fn read_payload(&self) -> CommandResult<Bytes> {
+        if let Some(path) = &self.data_file {
+            return read_limited_file(path, "payload", MAX_PAYLOAD_BYTES);
+        }
+        let Some(digits) = &self.data_hex else {
+            return Ok(self.data.clone().unwrap_or_default().into());
+        };
+        hex::decode(digits)
+            .map(Bytes::from)
+            .context("--data-hex is not hexadecimal")
+            .or_invalid_input()
+    }
+}
+
+/// Reads the `description` file at `path`, or standard input for `-`, and stops past `max_bytes`.
+pub fn read_limited_file(path: &Path, description: &str, max_bytes: usize) -> CommandResult<Bytes> {
+    let mut bytes = Vec::new();
+    let mut read_prefix =
+        |reader: &mut dyn Read| reader.take(max_bytes as u64 + 1).read_to_end(&mut bytes);
+    let result = if path == "-" {
+        read_prefix(&mut io::stdin())
+    } else {
+        File::open(path).and_then(|mut file| read_prefix(&mut file))
+    };
+    let path = path.display();
+    if result
+        .with_context(|| format!("cannot read {description} file {path}"))
+        .or_invalid_input()?
+        > max_bytes
+    {
+        return Err(Failure::invalid_input(anyhow!(
+            "{description} file {path} is above the size limit of {max_bytes} bytes"
+        )));
+    }
+    Ok(bytes.into())
+}
+
+#[derive(clap::Args)]
+pub struct KeyArguments {
+    /// Key file of the sender [default: ~/.veract/client.key, created on first use]
+    #[arg(long, env = "VERACT_KEY", value_name = "FILE")]
+    key: Option<PathBuf>,
+}
+
+impl KeyArguments {
+    pub fn read_key(&self) -> CommandResult<SecretKey> {
+        let key = match &self.key {
+            Some(path) => veract_config::read_key_file(path),
+            None => veract_config::read_or_create_key_file(
+                &std::env::home_dir().unwrap_or_default().join(".veract/client.key"),
+            ),
+        };
+        key.or_invalid_input()
+    }
+}

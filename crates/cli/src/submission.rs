@@ -1,0 +1,134 @@
+//! The options and steps that `send` and `spawn` share.
+
+use std::fs::{self, OpenOptions};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, anyhow};
+use serde::Serialize;
+use veract_client::{AssignedMessage, Cascade, Client, ClientError, get_wall_time};
+use veract_gateway::view::{AssignmentView, CascadeView, OutcomeView};
+use veract_protocol::limits::DEFAULT_TTL;
+use veract_protocol::{Body, ClientMessage, ProcessId, SecretKey, Timestamp};
+use veract_verifier::Proof;
+
+use crate::display::format_cascade;
+use crate::failure::{Classify, CommandResult, Failure};
+use crate::output::Output;
+
+#[derive(clap::Args)]
+pub struct SubmissionArguments {
+    /// Wait until the message and all its descendants are executed and attested
+    #[arg(long)]
+    wait: bool,
+    /// Save the assignment, which `veract verify --file` checks offline
+    #[arg(long, value_name = "FILE")]
+    out: Option<PathBuf>,
+    /// With --expires-at, repeats a message exactly, so that it takes one slot at most [default: random]
+    #[arg(long, value_name = "NUMBER", requires = "expires_at")]
+    nonce: Option<u64>,
+    /// Expiry time in microseconds since the Unix epoch [default: in 60 seconds]
+    #[arg(long, value_name = "TIME")]
+    expires_at: Option<Timestamp>,
+}
+
+/// A submitted message; `cascade` is present after `--wait`.
+pub struct Receipt {
+    pub assigned: AssignedMessage,
+    pub cascade: Option<Cascade>,
+}
+
+#[derive(Serialize)]
+struct ReceiptView {
+    #[serde(flatten)]
+    assignment: AssignmentView,
+    #[serde(flatten)]
+    outcome: Option<OutcomeView>,
+    #[serde(flatten)]
+    cascade: Option<CascadeView>,
+}
+
+impl Receipt {
+    /// Prints the receipt. Its text form is `heading` and the cascade.
+    pub fn print(&self, output: Output, heading: String) {
+        let cascade = self.cascade.as_ref();
+        let view = ReceiptView {
+            assignment: self.assigned.entry().into(),
+            outcome: cascade
+                .and_then(|cascade| cascade.root().result())
+                .map(|result| (&result.outcome).into()),
+            cascade: cascade.map(Into::into),
+        };
+        output.print_result(&view, || {
+            [heading].into_iter().chain(cascade.map(format_cascade)).collect::<Vec<_>>().join("\n")
+        });
+    }
+}
+
+impl SubmissionArguments {
+    pub fn choose_nonce(&self) -> u64 {
+        self.nonce.unwrap_or_else(rand::random)
+    }
+
+    /// Signs and submits a message, and saves its assignment.
+    pub async fn submit_message(
+        &self,
+        client: &Client,
+        key: &SecretKey,
+        target: ProcessId,
+        nonce: u64,
+        body: Body,
+    ) -> CommandResult<Receipt> {
+        self.out.as_deref().map(check_writable).transpose()?;
+        let expires_at = self.expires_at.unwrap_or_else(|| get_wall_time() + DEFAULT_TTL);
+        let message = ClientMessage::sign(
+            client.registry().network_id(),
+            key,
+            target,
+            nonce,
+            expires_at,
+            body,
+        );
+        let receipt = if self.wait {
+            client
+                .settle(message)
+                .await
+                .map(|(assigned, cascade)| Receipt { assigned, cascade: Some(cascade) })
+        } else {
+            client.submit(message).await.map(|assigned| Receipt { assigned, cascade: None })
+        };
+        let retry_hint = format!(
+            "to retry safely, repeat the command with --nonce {nonce} --expires-at {expires_at}"
+        );
+        let receipt = receipt.map_err(|error| match error {
+            ClientError::OutcomeUnknown { .. } | ClientError::Unsettled { .. } => {
+                Failure::unavailable(anyhow!("{error}; {retry_hint}"))
+            }
+            _ => error.into(),
+        })?;
+        if let Some(path) = &self.out {
+            let saved = save_assignment(client, &receipt.assigned, path).await;
+            let slot = receipt.assigned.slot();
+            saved.map_err(|error| anyhow!("the message has slot {slot}, but {} was not written: {error}; {retry_hint}", path.display())).or_unavailable()?;
+        }
+        Ok(receipt)
+    }
+}
+
+/// Refuses a `path` that cannot be written, before anything is sent. It leaves the file as it was.
+fn check_writable(path: &Path) -> CommandResult {
+    let check = if path.exists() {
+        OpenOptions::new().write(true).open(path).map(drop)
+    } else {
+        fs::File::create_new(path).and_then(|_| fs::remove_file(path))
+    };
+    check.with_context(|| format!("cannot write {}", path.display())).or_invalid_input()
+}
+
+async fn save_assignment(
+    client: &Client,
+    assigned: &AssignedMessage,
+    path: &Path,
+) -> anyhow::Result<()> {
+    let proof = Proof::Assignment(Box::new(assigned.to_assignment()));
+    Ok(fs::write(path, client.run_verifier(move |verifier| verifier.encode_proof(proof)).await?)?)
+}

@@ -1,0 +1,267 @@
+//! All nodes of a network as one state machine, with switches for dishonest behaviour.
+//!
+//! A message whose payload is the byte `n` sends two messages of `n - 1`, until 0.
+
+use std::collections::{HashMap, HashSet};
+
+use veract_client::get_wall_time;
+use veract_protocol::admission::Head;
+use veract_protocol::testing::TestNetwork;
+use veract_protocol::wire::{Holder, LaneStatus, Packet, Request, Response};
+use veract_protocol::*;
+use veract_transport::Peer;
+
+/// The first storage node.
+pub const INITIAL_LEADER: NodeId = NodeId(9);
+
+/// A node, its connection to a client, and a lane.
+pub type Route = (NodeId, Peer, LaneId);
+
+#[derive(Clone)]
+pub enum SchedulerBehavior {
+    Honest,
+    Ignore,
+    Reject(Error),
+    /// Stores the message, then denies it.
+    StoreAndReject(Error),
+    /// Signs the message into a slot, and certifies another message in that slot.
+    Equivocate,
+}
+
+pub struct Model {
+    pub ledger: TestNetwork,
+    pub outbox: Vec<(Route, Packet)>,
+    pub leader: NodeId,
+    pub holder: Holder,
+    pub behavior: SchedulerBehavior,
+    pub accepts_escalations: bool,
+    /// Nodes that read packets and never answer.
+    pub paused: HashSet<NodeId>,
+    /// Compute units that attest empty outboxes and a false state root.
+    pub liars: HashSet<NodeId>,
+    /// Whether a scheduler relays a result.
+    pub is_relayed: fn(&ExecutionResult) -> bool,
+    /// Whether compute units answer requests for a result.
+    pub is_served: fn(&ExecutionResult) -> bool,
+    /// Changes the responses of storage nodes and compute units.
+    pub alter_response: fn(NodeId, &mut Response),
+    /// The messages that schedulers received, in order.
+    pub submitted: Vec<ClientMessage>,
+    pub requests: Vec<Request>,
+    pub watches: HashMap<CascadeId, Route>,
+    entries: HashMap<MessageId, Assignment>,
+    results: HashMap<(ProcessId, Slot), ExecutionResult>,
+}
+
+pub fn build_process(shard: u16) -> ProcessId {
+    ProcessId::new(ShardId(shard), Hash::ZERO)
+}
+
+impl Model {
+    pub fn new(ledger: TestNetwork) -> Self {
+        Self {
+            ledger,
+            outbox: Vec::new(),
+            leader: INITIAL_LEADER,
+            holder: Holder { scheduler: NodeId(0), epoch: 1 },
+            behavior: SchedulerBehavior::Honest,
+            accepts_escalations: false,
+            paused: HashSet::new(),
+            liars: HashSet::new(),
+            is_relayed: |_| true,
+            is_served: |_| true,
+            alter_response: |_, _| {},
+            submitted: Vec::new(),
+            requests: Vec::new(),
+            watches: HashMap::new(),
+            entries: HashMap::new(),
+            results: HashMap::new(),
+        }
+    }
+
+    pub fn handle_packet(&mut self, route @ (node, _, lane): Route, packet: Packet) {
+        match packet {
+            _ if self.paused.contains(&node) => {}
+            Packet::Request { id, request } => {
+                self.requests.push(Request::clone(&request));
+                let mut response = self.answer_request(node, lane, *request);
+                response.iter_mut().for_each(|response| (self.alter_response)(node, response));
+                self.outbox.push((route, Packet::Response { id, response: Box::new(response) }));
+            }
+            Packet::Submit { messages, .. } if node == self.leader && self.accepts_escalations => {
+                messages.into_iter().for_each(|message| drop(self.store_message(message.into())));
+            }
+            Packet::Submit { messages, watch } if node == self.holder.scheduler => {
+                messages
+                    .into_iter()
+                    .for_each(|message| self.schedule_message(route, message, watch));
+            }
+            Packet::Watch(cascades) => {
+                self.watches.extend(cascades.into_iter().map(|cascade| (cascade, route)))
+            }
+            Packet::Unwatch(cascades) => {
+                cascades.iter().for_each(|cascade| _ = self.watches.remove(cascade))
+            }
+            _ => {}
+        }
+    }
+
+    /// Stores and executes `message` and its descendants. Children's results are pushed first.
+    pub fn store_message(&mut self, message: Message) -> Assignment {
+        let message_id = message.compute_id();
+        if let Some(assignment) = self.entries.get(&message_id) {
+            return assignment.clone();
+        }
+        let assignment = self.ledger.append_messages(vec![message]);
+        self.entries.insert(message_id, assignment.clone());
+        let entry = assignment.entries().next().unwrap();
+        let (process, slot, cascade) =
+            (entry.process(), entry.slot, entry.message.get_cascade(message_id));
+        let mut outbox = Vec::new();
+        if let [remaining @ (1..)] = entry.message.payload() {
+            for outbox_index in 0..2 {
+                let (target, body) = (
+                    build_process(process.shard().0 + 1 + outbox_index),
+                    Body::from_payload(vec![remaining - 1]),
+                );
+                let child = Message::Delivery(Delivery {
+                    source: process,
+                    source_slot: slot,
+                    outbox_index,
+                    target,
+                    sequence: slot,
+                    cascade,
+                    body,
+                });
+                outbox.push((target, child.compute_id()));
+                self.store_message(child);
+            }
+        }
+        let outcome = Outcome { status: Status::Success, fuel_used: 1, output: Bytes::new() };
+        let result = ExecutionResult {
+            process,
+            slot,
+            log_hash: entry.log_hash(),
+            message_id,
+            cascade,
+            outcome,
+            outbox,
+        };
+        self.push_result(&result);
+        self.results.insert((process, slot), result);
+        assignment
+    }
+
+    /// Pushes the attestations of the liars, whatever their committees, and then those of the committee.
+    fn push_result(&mut self, result: &ExecutionResult) {
+        let Some(route) = self.watches.get(&result.cascade).filter(|_| (self.is_relayed)(result))
+        else {
+            return;
+        };
+        for unit in
+            self.liars.iter().chain(self.ledger.registry.get_committee(result.process.shard()))
+        {
+            let attested = self.attest_result(*unit, result.clone());
+            self.outbox.push((*route, Packet::Results(attested)));
+        }
+    }
+
+    fn attest_result(
+        &self,
+        unit: NodeId,
+        mut result: ExecutionResult,
+    ) -> Attested<ExecutionResult> {
+        if self.liars.contains(&unit) {
+            result.outbox.clear();
+        }
+        Attested::sign(&self.ledger.get_identity(unit), vec![result])
+    }
+
+    fn schedule_message(&mut self, route: Route, message: ClientMessage, watch: bool) {
+        self.submitted.push(message.clone());
+        let message_id = message.compute_id();
+        self.watches.extend(watch.then_some((CascadeId::new(message.target, message_id), route)));
+        let reject = |error| Packet::Rejected(vec![(message_id, error)]);
+        let reply = match self.behavior.clone() {
+            SchedulerBehavior::Honest => match self.find_slot(message_id) {
+                Some(slot) => reject(Error::DuplicateMessage { slot }),
+                None => Packet::Assigned(Box::new(self.store_message(message.into()))),
+            },
+            SchedulerBehavior::Ignore => return,
+            SchedulerBehavior::Reject(error) => reject(error),
+            SchedulerBehavior::StoreAndReject(error) => {
+                self.store_message(message.into());
+                reject(error)
+            }
+            SchedulerBehavior::Equivocate => {
+                self.behavior = SchedulerBehavior::Honest;
+                let slice = self.ledger.clone().append_messages(vec![message.clone().into()]).slice;
+                let proof = self.store_message(ClientMessage { nonce: 0, ..message }.into()).proof;
+                Packet::Assigned(Box::new(Assignment { slice, proof }))
+            }
+        };
+        self.outbox.push((route, reply));
+    }
+
+    fn find_slot(&self, message_id: MessageId) -> Option<Slot> {
+        Some(self.entries.get(&message_id)?.entries().next()?.slot)
+    }
+
+    fn get_head(&self, process: ProcessId) -> Head {
+        let slot = self.results.keys().filter(|(other, _)| *other == process).count() as Slot;
+        Head { slot, log_hash: Hash::ZERO, timestamp: 0, timer_slot: 0, is_spawned: slot > 0 }
+    }
+
+    fn answer_request(&self, node: NodeId, lane: LaneId, request: Request) -> Result<Response> {
+        let not_found = || Error::NotFound("requested item".to_owned());
+        Ok(match request {
+            Request::GetStatus => Response::Status(LaneStatus {
+                leader: Some(self.leader),
+                height: self.ledger.get_height(lane),
+                certified_time: 0,
+                time: get_wall_time(),
+                registry_version: 0,
+                holders: self
+                    .ledger
+                    .registry
+                    .parameters()
+                    .get_shards(lane)
+                    .map(|_| Some(self.holder))
+                    .collect(),
+            }),
+            Request::GetRegistry { .. } => Response::Registry(None),
+            Request::GetHeads(processes) => Response::Heads(
+                processes.into_iter().map(|process| self.get_head(process)).collect(),
+            ),
+            Request::FindSlots(messages) => {
+                Response::Slots(messages.into_iter().map(|(_, id)| self.find_slot(id)).collect())
+            }
+            Request::FindMessage { message_id, .. } => Response::Assignment(Box::new(
+                self.entries.get(&message_id).ok_or_else(not_found)?.clone(),
+            )),
+            Request::ReadLog { process, first_slot, last_slot, .. } => Response::Log(Box::new(
+                self.ledger.read_log(process, first_slot..=last_slot.min(first_slot + 1)),
+            )),
+            Request::GetResults(slots) => {
+                let mut results = slots.iter().filter_map(|slot| self.results.get(slot));
+                let result =
+                    results.find(|result| (self.is_served)(result)).ok_or_else(not_found)?;
+                Response::Results(self.attest_result(node, result.clone()))
+            }
+            Request::ReadState { process, slot, .. } => {
+                let log_hash = self.results[&(process, slot)].log_hash;
+                let value = StateValue::Root(if self.liars.contains(&node) {
+                    Hash::ZERO
+                } else {
+                    log_hash
+                });
+                Response::State(Signed::new(
+                    &self.ledger.get_identity(node),
+                    StateAnswer { process, slot, log_hash, parent: None, value },
+                ))
+            }
+            Request::SubmitFraudProof(_) => Response::Registered(0),
+            _ => return Err(not_found()),
+        })
+    }
+}

@@ -1,0 +1,117 @@
+//! Reads: replica failover, altered data and committee quorums.
+
+use veract_client::{ClientError, ErrorKind};
+use veract_protocol::wire::Response;
+use veract_protocol::{Error, LaneId, MessageId, NodeId, ShardId, Slot};
+
+use crate::model::{INITIAL_LEADER, build_process};
+use crate::server::MockNetwork;
+use crate::{SHORT_TIMEOUT, sign_tree};
+
+fn alter_timestamp(response: &mut Response) {
+    if let Response::Log(page) = response {
+        page.entries[0].timestamp += 1;
+    }
+}
+
+#[tokio::test]
+async fn paused_leader_is_replaced() {
+    let (network, client) = MockNetwork::start();
+    assert_eq!(client.get_lane_status(LaneId(0)).await.unwrap().leader, Some(INITIAL_LEADER));
+    network.update(|model| (model.paused, model.leader) = ([INITIAL_LEADER].into(), NodeId(12)));
+    assert_eq!(client.get_lane_status(LaneId(0)).await.unwrap().leader, Some(NodeId(12)));
+}
+
+#[tokio::test]
+async fn altered_log_is_never_returned() {
+    let (network, client) = MockNetwork::start();
+    let assigned = client.submit(sign_tree(&client, 1)).await.unwrap();
+    network.update(|model| {
+        model.alter_response = |node, response| {
+            if node.0 < 11 {
+                alter_timestamp(response)
+            }
+        }
+    });
+    for _ in 0..10 {
+        assert_eq!(
+            client.read_log(build_process(0), 1..=1, true).await.unwrap().entries,
+            [assigned.entry().clone()]
+        );
+    }
+    network.update(|model| model.alter_response = |_, response| alter_timestamp(response));
+    assert_eq!(
+        client.read_log(build_process(0), 1..=1, false).await.unwrap_err().kind(),
+        ErrorKind::CheckFailed
+    );
+}
+
+#[tokio::test]
+async fn reader_pages_through_the_log_and_follows_it() {
+    let (_network, client) = MockNetwork::start();
+    for _ in 0..3 {
+        client.submit(sign_tree(&client, 1)).await.unwrap();
+    }
+    let (mut reader, mut slots) = (client.open_log(build_process(0), 1..=Slot::MAX), Vec::new());
+    while let Some(page) = reader.read_page().await.unwrap() {
+        slots.extend(page.entries.iter().map(|entry| (entry.slot, page.last_slot)));
+    }
+    assert_eq!(slots, [(1, 3), (2, 3), (3, 3)]);
+    let (page, assigned) =
+        tokio::join!(reader.wait_for_page(), client.submit(sign_tree(&client, 1)));
+    assert_eq!(page.unwrap().unwrap().entries, [assigned.unwrap().entry().clone()]);
+}
+
+#[tokio::test]
+async fn missing_message_is_unknown_rather_than_absent() {
+    let (_network, client) = MockNetwork::start();
+    let error = client.find_message(MessageId([1; 32]), None).await.unwrap_err();
+    assert!(
+        matches!(error, ClientError::NotFound(_)) && error.kind() == ErrorKind::Unavailable,
+        "{error}"
+    );
+}
+
+#[tokio::test]
+async fn state_needs_threshold_matching_answers() {
+    let (network, client) = MockNetwork::start();
+    let expected_root = client.submit(sign_tree(&client, 1)).await.unwrap().entry().log_hash();
+    let committee = client.registry().get_committee(ShardId(0)).to_vec();
+    for member in &committee {
+        network.update(|model| (model.liars, model.paused) = ([*member].into(), [].into()));
+        assert_eq!(client.read_state(build_process(0), None).await.unwrap().value, expected_root);
+        network.update(|model| (model.liars, model.paused) = ([].into(), [*member].into()));
+        assert_eq!(client.read_state(build_process(0), None).await.unwrap().value, expected_root);
+    }
+    network.update(|model| model.liars = [committee[0]].into());
+    let error =
+        client.with_timeout(SHORT_TIMEOUT).read_state(build_process(0), None).await.unwrap_err();
+    assert_eq!(error.kind(), ErrorKind::Unavailable);
+}
+
+#[tokio::test]
+async fn answer_to_another_request_is_refused() {
+    let (_network, client) = MockNetwork::start();
+    client.submit(sign_tree(&client, 1)).await.unwrap();
+    // The mock answers a query with a state root.
+    let error = client
+        .with_timeout(SHORT_TIMEOUT)
+        .query(build_process(0), None, "balance")
+        .await
+        .unwrap_err();
+    assert!(error.to_string().contains("another request"), "{error}");
+}
+
+#[tokio::test]
+async fn unknown_process_and_slot_beyond_the_head_are_refused() {
+    let (_network, client) = MockNetwork::start();
+    client.submit(sign_tree(&client, 1)).await.unwrap();
+    let error = client.read_state(build_process(0), Some(2)).await.unwrap_err();
+    assert_eq!(error, ClientError::Rejected(Error::SlotBeyondHead { slot: 2, last_slot: 1 }));
+    for process in [build_process(1), build_process(u16::MAX)] {
+        assert_eq!(
+            client.read_state(process, None).await.unwrap_err(),
+            ClientError::Rejected(Error::UnknownProcess(process))
+        );
+    }
+}
