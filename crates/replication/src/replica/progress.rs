@@ -77,8 +77,9 @@ impl Replica {
             return;
         }
         // The library detects lost appends by sending another, which it cannot do with old blocks.
-        let is_overdue = !self.has_append_within(from, APPEND_TIMEOUT) && self.clock.uptime >= self.election.extended_until + APPEND_TIMEOUT;
-if is_overdue && self.get_peer_lag(from) > 0 {
+        let is_overdue = !self.has_append_within(from, APPEND_TIMEOUT)
+            && self.clock.uptime >= self.election.extended_until + APPEND_TIMEOUT;
+        if is_overdue && self.get_peer_lag(from) > 0 {
             self.step_raft(self.build_raft_message(MessageType::MsgUnreachable, from, 0));
         }
         self.step_raft(self.build_raft_message(MessageType::MsgHeartbeatResponse, from, term));

@@ -85,6 +85,25 @@ fn whole_replica_set_is_replaced_under_load() {
 }
 
 #[test]
+fn poll_of_the_previous_set_cannot_miss_a_certified_change() {
+    let mut cluster = Cluster::start(4);
+    cluster.run_for(SECOND);
+    // Nodes 0 and 1 are a majority of the next set, and nodes 2 and 3 complete a poll of this one.
+    cluster.connect_only(&[&[0, 1]]);
+    drain_node(&mut cluster, 3);
+    cluster.run_for(SECOND);
+    assert_eq!(
+        (cluster.get_replica(1).get_status().membership, cluster.get_certified_height()),
+        (1, 1)
+    );
+    cluster.connect_only(&[&[1, 2, 3]]);
+    cluster.restart_with_empty_disk(1);
+    wait_for_latest_set(&mut cluster, 2 * SECOND);
+    cluster.blocked_links.clear();
+    cluster.wait_until_converged(SECOND);
+}
+
+#[test]
 fn node_that_never_started_can_be_removed_again() {
     let mut cluster = Cluster::start(3);
     let index = add_node(&mut cluster);

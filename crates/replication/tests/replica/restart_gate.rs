@@ -92,7 +92,7 @@ fn rolled_back_voter_does_not_elect_a_second_leader_in_one_term() {
     cluster.run_for(SECOND);
     // C and D both become candidates for term 2, and a slow fsync holds back their requests.
     let request_delay = 400 * MILLISECOND;
-    let [first_request_time, second_request_time] = [C, D].map(|candidate| {
+    let [first_request_time, _] = [C, D].map(|candidate| {
         cluster.connect_only(&[&[candidate, A], &[candidate, B]]);
         let latency = std::mem::replace(&mut cluster.nodes[candidate].sync_latency, request_delay);
         cluster.wait_until(SECOND, |cluster| cluster.get_replica(candidate).get_status().term == 2);
@@ -106,9 +106,14 @@ fn rolled_back_voter_does_not_elect_a_second_leader_in_one_term() {
     cluster.wait_until(MILLISECOND, |cluster| cluster.get_replica(C).get_leading_term() == Some(2));
 
     cluster.connect_only(&[&[B, A], &[B, D, E]]);
+    cluster.captured_messages = Some(Vec::new());
     cluster.restart_with_empty_disk(B);
     wait_for_poll(&mut cluster, B);
-    cluster.run_for(second_request_time - cluster.now + MILLISECOND);
+    // The fsync for its poll answer released the request of D. A duplicate arrives after the poll.
+    for (from, bytes) in cluster.captured_messages.take().unwrap() {
+        cluster.inject_message(from, B, bytes);
+    }
+    cluster.run_for(5 * MILLISECOND);
     assert_eq!(cluster.get_replica(D).get_leading_term(), None);
     cluster.blocked_links.clear();
     cluster.wait_until_converged(2 * SECOND);

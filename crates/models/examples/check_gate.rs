@@ -1,0 +1,50 @@
+//! Checks the restart gate with bounds that take too long for the test suite.
+
+use std::process::ExitCode;
+
+use stateright::Checker;
+use veract_models::check_model;
+use veract_models::gate::{CERTIFIED_BLOCKS_SURVIVE, Disk, GateModel, ONE_LEADER_PER_TERM};
+
+const DISKS: [Disk; 4] = [Disk::Empty, Disk::Intact, Disk::OldMetadata, Disk::Truncated];
+const THREAD_COUNT: usize = 4;
+
+fn main() -> ExitCode {
+    let arguments: Result<Vec<u8>, _> = std::env::args().skip(1).map(|text| text.parse()).collect();
+    let Ok(
+        &[
+            member_count @ 3..=5,
+            max_restart_count @ 0..=3,
+            max_campaign_count,
+            disk_count @ 1..=4,
+            loss @ 0..=1,
+        ],
+    ) = arguments.as_deref()
+    else {
+        eprintln!(
+            "usage: check_gate MEMBER_COUNT(3-5) RESTART_COUNT(0-3) CAMPAIGN_COUNT DISK_STATE_COUNT(1-4) LOSE_RESPONSES(0-1)"
+        );
+        return ExitCode::from(2);
+    };
+    let rollback_tolerance = if member_count == 5 { 2 } else { 1 };
+    let model = GateModel {
+        member_count: member_count.into(),
+        rollback_tolerance,
+        max_rolled_back_count: rollback_tolerance,
+        max_restart_count,
+        max_campaign_count,
+        disks: &DISKS[..disk_count.into()],
+        can_lose_responses: loss == 1,
+        mutation: None,
+    };
+    let checker = check_model(model, THREAD_COUNT);
+    println!("{model:?}: {} states", checker.unique_state_count());
+    for property in [CERTIFIED_BLOCKS_SURVIVE, ONE_LEADER_PER_TERM] {
+        if let Some(path) = checker.discovery(property) {
+            println!("counterexample to \"{property}\":");
+            path.into_actions().iter().for_each(|action| println!("  {action:?}"));
+            return ExitCode::FAILURE;
+        }
+    }
+    ExitCode::SUCCESS
+}

@@ -1,0 +1,367 @@
+//! The restart gate with elections and certificates, for one fixed replica set.
+//!
+//! Member 0 starts as the leader of term 1, with a block that nobody else holds. A request and its
+//! response are one step, in which the response may be lost; `Tally` explains why this covers
+//! delayed responses. Every write is durable at once, and a restart may roll the disk back.
+
+mod state;
+
+use stateright::{Model, Property};
+
+use state::{Gate, Log, Member, NONCE_COUNT, Role, Tally, merge_incarnations};
+pub use state::{MAX_MEMBER_COUNT, State};
+
+/// Name of the property that no later leader lacks a certified block.
+pub const CERTIFIED_BLOCKS_SURVIVE: &str = "certified blocks survive";
+/// Name of the property that a term has at most one leader.
+pub const ONE_LEADER_PER_TERM: &str = "one leader per term";
+
+/// A rule to remove from the protocol.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Mutation {
+    /// A restarted member participates at once.
+    NoGate,
+    /// Responses from superseded incarnations still count.
+    NoRetraction,
+    /// A member may vote in the term that its poll reported.
+    NoTermAdoption,
+    /// A member compares candidates only with its own log.
+    NoLogFloor,
+    /// A member reports that it is past its gate as soon as its poll is complete.
+    ReadyBeforeCatchUp,
+}
+
+/// The bounds of one check.
+#[derive(Clone, Copy, Debug)]
+pub struct GateModel {
+    /// At most [`MAX_MEMBER_COUNT`].
+    pub member_count: usize,
+    /// The `s` of the gate's thresholds.
+    pub rollback_tolerance: usize,
+    /// How many disks are rolled back and not caught up at once. Safe up to `rollback_tolerance`.
+    pub max_rolled_back_count: usize,
+    /// At most 3.
+    pub max_restart_count: u8,
+    /// Campaigns after the initial election. Terms end at 3.
+    pub max_campaign_count: u8,
+    /// The states in which a disk may return.
+    pub disks: &'static [Disk],
+    /// Whether a poll answer or a ballot can be lost. Requests and votes always can.
+    pub can_lose_responses: bool,
+    /// The removed rule, if any.
+    pub mutation: Option<Mutation>,
+}
+
+/// What a restarting member finds on its disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Disk {
+    /// Everything that it wrote.
+    Intact,
+    /// Everything but its last block.
+    Truncated,
+    /// Its log, but no later term, no vote and no incarnations.
+    OldMetadata,
+    /// Nothing.
+    Empty,
+}
+
+/// One step of the model. Members are renamed after each step, so an index is valid for one step.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Action {
+    Restart { member: usize, disk: Disk, nonce: u8 },
+    Poll { from: usize, to: usize, is_response_lost: bool },
+    RepeatPoll { member: usize },
+    Campaign { member: usize },
+    RequestVote { from: usize, to: usize, is_response_lost: bool },
+    Append { term: u8, to: usize, is_response_lost: bool },
+    PassGate { member: usize },
+}
+
+impl GateModel {
+    fn get_quorum(&self) -> usize {
+        self.member_count / 2 + 1
+    }
+
+    fn has_mutation(&self, mutation: Mutation) -> bool {
+        self.mutation == Some(mutation)
+    }
+
+    /// Adds the response of `from` to the tally of `collector`, together with the collector's own,
+    /// and returns the number of members that count.
+    fn count_response(&self, state: &mut State, collector: usize, from: usize) -> usize {
+        let should_retract = !self.has_mutation(Mutation::NoRetraction);
+        for responder in [from, collector] {
+            let reported = state.members[responder].incarnations;
+            state.members[collector].tally.add_response(responder, &reported, should_retract);
+        }
+        state.members[collector].tally.responders.count_ones() as usize
+    }
+
+    fn restart_member(&self, state: &mut State, index: usize, disk: Disk, nonce: u8) -> Option<()> {
+        let member = &mut state.members[index];
+        match disk {
+            Disk::Intact => {}
+            Disk::Truncated => member.log = member.log.remove_last_block(),
+            Disk::OldMetadata => {
+                *member = Member {
+                    log: member.log,
+                    term: member.log.get_position().0,
+                    ..Member::default()
+                }
+            }
+            Disk::Empty => *member = Member::default(),
+        }
+        member.is_rolled_back |= disk != Disk::Intact;
+        member.incarnations[index] = get_next_incarnation(member.incarnations[index], nonce);
+        member.start_poll();
+        if self.has_mutation(Mutation::NoGate) {
+            member.gate = Gate::Ready;
+        }
+        state.restart_count += 1;
+        let rolled_back_count = state.members.iter().filter(|member| member.is_rolled_back).count();
+        (rolled_back_count <= self.max_rolled_back_count).then_some(())
+    }
+
+    fn poll_member(&self, state: &mut State, from: usize, to: usize, is_response_lost: bool) {
+        let proposed = state.members[from].incarnations[from];
+        let recorded = state.members[to].incarnations[from].max(proposed);
+        state.members[to].incarnations[from] = recorded;
+        if is_response_lost {
+            return;
+        }
+        let answer_count = self.count_response(state, from, to).saturating_sub(1);
+        let responder = state.members[to];
+        let member = &mut state.members[from];
+        if recorded > proposed {
+            member.incarnations[from] = get_next_incarnation(recorded, proposed % NONCE_COUNT);
+            return member.start_poll();
+        }
+        let Gate::Polling { ready_responders, term, floor } = &mut member.gate else { return };
+        let is_ready = responder.gate == Gate::Ready
+            || self.has_mutation(Mutation::ReadyBeforeCatchUp) && !responder.is_polling();
+        *ready_responders =
+            (*ready_responders | u8::from(is_ready) << to) & member.tally.responders;
+        *term = responder.term.max(*term);
+        *floor = responder.log.get_position().max(*floor);
+
+        let minority = self.member_count - self.get_quorum();
+        if ready_responders.count_ones() as usize > minority
+            || answer_count >= minority + self.rollback_tolerance
+        {
+            let (term, floor) = (*term, *floor);
+            self.complete_poll(member, term, floor);
+        }
+    }
+
+    fn complete_poll(&self, member: &mut Member, term: u8, floor: (u8, u8)) {
+        member.observe_term(term);
+        member.has_voted |= !self.has_mutation(Mutation::NoTermAdoption);
+        merge_incarnations(&mut member.incarnations, &member.tally.incarnations);
+        member.tally = Tally::default();
+        let floor = if self.has_mutation(Mutation::NoLogFloor) { (0, 0) } else { floor };
+        member.gate = Gate::CatchingUp { floor };
+    }
+
+    fn request_vote(&self, state: &mut State, from: usize, to: usize, is_response_lost: bool) {
+        let candidate = state.members[from];
+        let voter = &mut state.members[to];
+        voter.observe_term(candidate.term);
+        if voter.term > candidate.term || voter.has_voted || !voter.can_support(candidate.log) {
+            return;
+        }
+        voter.has_voted = true;
+        if !is_response_lost && self.count_response(state, from, to) >= self.get_quorum() {
+            Self::elect_leader(state, from);
+        }
+    }
+
+    fn elect_leader(state: &mut State, index: usize) {
+        let leader = &mut state.members[index];
+        leader.role = Role::Leader;
+        leader.tally = Tally::default();
+        leader.log = leader.log.append_block(leader.term);
+        let leader_log = &mut state.leader_logs[usize::from(leader.term)];
+        state.has_duplicate_leader |= *leader_log != Log::default();
+        *leader_log = leader.log;
+    }
+
+    fn append_blocks(
+        &self,
+        state: &mut State,
+        term: u8,
+        to: usize,
+        is_response_lost: bool,
+    ) -> Option<()> {
+        let follower = &mut state.members[to];
+        follower.observe_term(term);
+        follower.log = state.leader_logs[usize::from(term)];
+        if follower.role == Role::Candidate {
+            (follower.role, follower.tally) = (Role::Follower, Tally::default());
+        }
+        if is_response_lost {
+            return Some(());
+        }
+        if follower.is_polling() || state.is_certified(term.into()) {
+            return None;
+        }
+        let leader = state
+            .members
+            .iter()
+            .position(|member| member.role == Role::Leader && member.term == term)?;
+        if self.count_response(state, leader, to) >= self.get_quorum() {
+            state.certified_terms |= 1 << term;
+            state.members[leader].tally = Tally::default();
+        }
+        Some(())
+    }
+
+    fn list_restarts(&self, state: &State, actions: &mut Vec<Action>) {
+        if state.restart_count == self.max_restart_count {
+            return;
+        }
+        for member in 0..self.member_count {
+            for &disk in self.disks {
+                // A random nonce sorts below or above those of the member's earlier starts.
+                actions.push(Action::Restart {
+                    member,
+                    disk,
+                    nonce: NONCE_COUNT / 2 - state.restart_count,
+                });
+                if state.members[member].incarnations[member] != 0 {
+                    actions.push(Action::Restart {
+                        member,
+                        disk,
+                        nonce: NONCE_COUNT / 2 + state.restart_count,
+                    });
+                }
+            }
+        }
+    }
+
+    fn list_local_actions(&self, state: &State, index: usize, actions: &mut Vec<Action>) {
+        let member = &state.members[index];
+        if let Gate::CatchingUp { floor } = member.gate {
+            if member.log.get_position() < floor {
+                actions.push(Action::RepeatPoll { member: index });
+            } else if member.log.get_position().0 == member.term
+                && state.is_certified(member.term.into())
+            {
+                actions.push(Action::PassGate { member: index });
+            }
+        }
+        if state.campaign_count < self.max_campaign_count
+            && usize::from(member.term) + 1 < state.leader_logs.len()
+            && member.role != Role::Leader
+            && member.can_support(member.log)
+        {
+            actions.push(Action::Campaign { member: index });
+        }
+    }
+
+    fn list_requests(
+        &self,
+        state: &State,
+        to: usize,
+        is_response_lost: bool,
+        actions: &mut Vec<Action>,
+    ) {
+        for (from, sender) in state.members[..self.member_count].iter().enumerate() {
+            if from == to
+                || sender.tally.contains(to)
+                || is_response_lost && !self.can_lose_responses
+            {
+                continue;
+            }
+            if sender.is_polling() {
+                actions.push(Action::Poll { from, to, is_response_lost });
+            } else if sender.role == Role::Candidate {
+                actions.push(Action::RequestVote { from, to, is_response_lost });
+            }
+        }
+        let receiver = &state.members[to];
+        let first_term = receiver.term + u8::from(receiver.role == Role::Leader);
+        for term in first_term..state.leader_logs.len() as u8 {
+            if state.leader_logs[usize::from(term)] != Log::default() {
+                actions.push(Action::Append { term, to, is_response_lost });
+            }
+        }
+    }
+}
+
+fn get_next_incarnation(known: u8, nonce: u8) -> u8 {
+    (known / NONCE_COUNT + 1) * NONCE_COUNT + nonce
+}
+
+impl Model for GateModel {
+    type State = State;
+    type Action = Action;
+
+    fn init_states(&self) -> Vec<State> {
+        let mut state = State::default();
+        for member in &mut state.members[..self.member_count] {
+            (member.term, member.has_voted) = (1, true);
+        }
+        Self::elect_leader(&mut state, 0);
+        vec![state]
+    }
+
+    fn actions(&self, state: &State, actions: &mut Vec<Action>) {
+        self.list_restarts(state, actions);
+        for member in 0..self.member_count {
+            self.list_local_actions(state, member, actions);
+            self.list_requests(state, member, false, actions);
+            self.list_requests(state, member, true, actions);
+        }
+    }
+
+    fn next_state(&self, previous: &State, action: Action) -> Option<State> {
+        let mut state = previous.clone();
+        match action {
+            Action::Restart { member, disk, nonce } => {
+                self.restart_member(&mut state, member, disk, nonce)?
+            }
+            Action::Poll { from, to, is_response_lost } => {
+                self.poll_member(&mut state, from, to, is_response_lost)
+            }
+            Action::RepeatPoll { member } => state.members[member].start_poll(),
+            Action::Campaign { member } => {
+                state.campaign_count += 1;
+                let member = &mut state.members[member];
+                member.observe_term(member.term + 1);
+                (member.role, member.has_voted) = (Role::Candidate, true);
+            }
+            Action::RequestVote { from, to, is_response_lost } => {
+                self.request_vote(&mut state, from, to, is_response_lost)
+            }
+            Action::Append { term, to, is_response_lost } => {
+                self.append_blocks(&mut state, term, to, is_response_lost)?
+            }
+            Action::PassGate { member } => {
+                let member = &mut state.members[member];
+                (member.gate, member.is_rolled_back) = (Gate::Ready, false);
+            }
+        }
+        if state == *previous {
+            return None;
+        }
+        state.sort_members(self.member_count);
+        Some(state)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::always(CERTIFIED_BLOCKS_SURVIVE, |_, state: &State| {
+                state.has_complete_leaders()
+            }),
+            Property::always(ONE_LEADER_PER_TERM, |_, state: &State| !state.has_duplicate_leader),
+            Property::sometimes(
+                "all restarted members recover under a new leader",
+                |model: &Self, state: &State| {
+                    state.restart_count == model.max_restart_count
+                        && state.is_certified(2)
+                        && state.members.iter().all(|member| member.gate == Gate::Ready)
+                },
+            ),
+        ]
+    }
+}

@@ -1,0 +1,195 @@
+//! The state of the restart gate model.
+
+use std::array::from_fn;
+
+/// The largest replica set that the model supports.
+pub const MAX_MEMBER_COUNT: usize = 5;
+
+/// A log, as the set of terms whose leader's block it holds. Each leader appends one block, and
+/// terms rise along a log, so bit `t` stands for the block of term `t`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub(super) struct Log(u8);
+
+impl Log {
+    pub fn append_block(self, term: u8) -> Self {
+        Self(self.0 | 1 << term)
+    }
+
+    pub fn remove_last_block(self) -> Self {
+        Self(self.0 & !(1 << self.get_position().0))
+    }
+
+    /// Returns `(last term, height)`, which orders logs as Raft's election restriction does.
+    pub fn get_position(self) -> (u8, u8) {
+        (self.0.checked_ilog2().unwrap_or(0) as u8, self.0.count_ones() as u8)
+    }
+
+    pub fn starts_with(self, prefix: Self) -> bool {
+        self.0 & ((2 << prefix.get_position().0) - 1) == prefix.0
+    }
+}
+
+/// The highest known incarnation of each member, encoded as `number * NONCE_COUNT + nonce`.
+pub(super) type Incarnations = [u8; MAX_MEMBER_COUNT];
+pub(super) const NONCE_COUNT: u8 = 8;
+
+pub(super) fn merge_incarnations(target: &mut Incarnations, source: &Incarnations) {
+    for (known, reported) in target.iter_mut().zip(source) {
+        *known = (*known).max(*reported);
+    }
+}
+
+/// The responses that a candidate, leader or polling member has received.
+///
+/// `incarnations` is separate from the member's own knowledge, so receiving a response early has
+/// no other effect. An immediate response therefore also models one with an arbitrary delay.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub(super) struct Tally {
+    /// Bit set of the members whose response counts.
+    pub responders: u8,
+    pub incarnations: Incarnations,
+}
+
+impl Tally {
+    pub fn contains(&self, member: usize) -> bool {
+        self.responders & 1 << member != 0
+    }
+
+    pub fn add_response(&mut self, from: usize, reported: &Incarnations, should_retract: bool) {
+        self.responders |= 1 << from;
+        if should_retract {
+            for (member, (known, reported)) in self.incarnations.iter().zip(reported).enumerate() {
+                let is_superseded =
+                    if member == from { reported < known } else { reported > known };
+                if is_superseded {
+                    self.responders &= !(1 << member);
+                }
+            }
+        }
+        merge_incarnations(&mut self.incarnations, reported);
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub(super) enum Gate {
+    Polling {
+        ready_responders: u8,
+        term: u8,
+        floor: (u8, u8),
+    },
+    /// The member votes only for logs at or above `floor`.
+    CatchingUp {
+        floor: (u8, u8),
+    },
+    #[default]
+    Ready,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub(super) enum Role {
+    #[default]
+    Follower,
+    Candidate,
+    Leader,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub(super) struct Member {
+    pub term: u8,
+    pub has_voted: bool,
+    pub log: Log,
+    pub incarnations: Incarnations,
+    pub gate: Gate,
+    pub role: Role,
+    pub tally: Tally,
+    /// History variable: the disk went back, and the member has not passed its gate since.
+    pub is_rolled_back: bool,
+}
+
+impl Member {
+    pub fn observe_term(&mut self, term: u8) {
+        if term > self.term {
+            self.term = term;
+            self.has_voted = false;
+            if self.role != Role::Follower {
+                self.role = Role::Follower;
+                self.tally = Tally::default();
+            }
+        }
+    }
+
+    pub fn start_poll(&mut self) {
+        self.gate = Gate::Polling { ready_responders: 0, term: 0, floor: (0, 0) };
+        self.role = Role::Follower;
+        self.tally = Tally::default();
+    }
+
+    pub fn is_polling(&self) -> bool {
+        matches!(self.gate, Gate::Polling { .. })
+    }
+
+    /// Returns whether the gate and the election restriction allow a vote for a holder of `log`.
+    pub fn can_support(&self, log: Log) -> bool {
+        let floor = match self.gate {
+            Gate::Polling { .. } => return false,
+            Gate::CatchingUp { floor } => floor,
+            Gate::Ready => (0, 0),
+        };
+        log.get_position() >= floor.max(self.log.get_position())
+    }
+}
+
+/// One state of a replica set, with the history variables that the properties read.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct State {
+    pub(super) members: [Member; MAX_MEMBER_COUNT],
+    /// The log of each term's leader. Its appends may arrive at any later time.
+    pub(super) leader_logs: [Log; 4],
+    /// Bit set of the terms whose block has a certificate.
+    pub(super) certified_terms: u8,
+    pub(super) restart_count: u8,
+    pub(super) campaign_count: u8,
+    pub(super) has_duplicate_leader: bool,
+}
+
+impl State {
+    /// Renames the first `member_count` members into a canonical order, so that states that differ
+    /// only in names are explored once. Any renaming is sound, since no rule reads a name.
+    pub(super) fn sort_members(&mut self, member_count: usize) {
+        let members = self.members;
+        let keys: [_; MAX_MEMBER_COUNT] = from_fn(|index| {
+            let Member { term, has_voted, log, incarnations, role, .. } = members[index];
+            let counted_by = members.each_ref().map(|collector| collector.tally.contains(index));
+            (incarnations[index], role as u8, term, has_voted, log.0, incarnations, counted_by)
+        });
+        let mut order: [usize; MAX_MEMBER_COUNT] = from_fn(|index| index);
+        order[..member_count].sort_by_key(|index| keys[*index]);
+        let rename_set =
+            |set: u8| (0..member_count).map(|index| (set >> order[index] & 1) << index).sum();
+        self.members = order.map(|source| {
+            let mut member = members[source];
+            member.incarnations = order.map(|source| member.incarnations[source]);
+            member.tally.incarnations = order.map(|source| member.tally.incarnations[source]);
+            member.tally.responders = rename_set(member.tally.responders);
+            if let Gate::Polling { ready_responders, .. } = &mut member.gate {
+                *ready_responders = rename_set(*ready_responders);
+            }
+            member
+        });
+    }
+
+    pub(super) fn is_certified(&self, term: usize) -> bool {
+        self.certified_terms & 1 << term != 0
+    }
+
+    /// Returns whether every leader's log extends every log that was certified in an earlier term.
+    pub(super) fn has_complete_leaders(&self) -> bool {
+        self.leader_logs.iter().enumerate().filter(|(term, _)| self.is_certified(*term)).all(
+            |(term, certified)| {
+                self.leader_logs[term..]
+                    .iter()
+                    .all(|log| *log == Log::default() || log.starts_with(*certified))
+            },
+        )
+    }
+}
