@@ -44,6 +44,34 @@ impl Failure {
     }
 }
 
+impl From<veract_config::ConfigError> for Failure {
+    fn from(error: veract_config::ConfigError) -> Self {
+        Self::invalid_input(error)
+    }
+}
+
+impl From<veract_cluster::ClusterError> for Failure {
+    fn from(error: veract_cluster::ClusterError) -> Self {
+        use veract_cluster::ClusterError::{Config, NotFound, UnknownNode};
+        match error {
+            Config(_) | NotFound(_) | UnknownNode(_) => Self::invalid_input(error),
+            _ => Self::unavailable(error),
+        }
+    }
+}
+
+impl From<veract_node::NodeError> for Failure {
+    fn from(error: veract_node::NodeError) -> Self {
+        use veract_node::NodeError::{Config, Excluded, InvalidLogFilter, Unregistered};
+        match error {
+            Config(_) | InvalidLogFilter { .. } | Unregistered(_) | Excluded { .. } => {
+                Self::invalid_input(error)
+            }
+            _ => Self::unavailable(error),
+        }
+    }
+}
+
 /// Attaches an exit code to the error of a `Result`.
 pub trait Classify<T> {
     /// Exit code 1 on error.

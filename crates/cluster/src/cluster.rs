@@ -145,10 +145,8 @@ impl Cluster {
 
     /// Starts every node that is down, except those removed from the registry.
     pub fn start_all_nodes(&self) -> Result<()> {
-        let can_connect = |node: &&LocalNode| {
-            self.registry.find_node_by_name(&node.name).is_none_or(|node| node.can_connect())
-        };
-        self.nodes().iter().filter(can_connect).try_for_each(|node| self.start_node(&node.name))
+        let mut nodes = self.nodes().into_iter().filter(|node| !self.is_removed(node));
+        nodes.try_for_each(|node| self.start_node(&node.name))
     }
 
     /// Sends SIGKILL, and waits until the process is gone.
@@ -209,9 +207,10 @@ impl Cluster {
         Ok(())
     }
 
-    /// Asks every node for its state.
+    /// Asks every node for its state. Removed nodes appear only while they run.
     pub fn get_node_states(&self) -> Vec<NodeState> {
-        let nodes = self.nodes();
+        let mut nodes = self.nodes();
+        nodes.retain(|node| !self.is_removed(node) || node.find_pid().is_some());
         let urls: Vec<_> = nodes.iter().map(|node| node.http_url.as_str()).collect();
         let reports = fetch_reports(&urls, self.registry.network_id());
         let states = nodes.into_iter().zip(reports).map(|(node, report)| {
@@ -223,6 +222,10 @@ impl Cluster {
             NodeState { node, pid, ready: unready_reason.is_none(), unready_reason }
         });
         states.collect()
+    }
+
+    fn is_removed(&self, node: &LocalNode) -> bool {
+        self.registry.find_node_by_name(&node.name).is_some_and(|node| !node.can_connect())
     }
 
     fn probe_unready_reason(&self, node: &LocalNode) -> Option<String> {

@@ -16,4 +16,5 @@ pub use cluster::Cluster;
 pub use error::{ClusterError, Result};
 pub use layout::Layout;
 pub use node::{LocalNode, NodeState};
+pub use ports::reserve_port_pairs;
 pub use probe::{fetch_report, fetch_reports};

@@ -22,10 +22,7 @@ const PORTS_PER_BLOCK: u16 = 8;
 
 /// Returns `pair_count` ports, each followed by a second free port. `cluster_directory` must be an
 /// existing absolute path.
-pub(crate) fn reserve_port_pairs(
-    cluster_directory: &Path,
-    pair_count: usize,
-) -> Result<Vec<NonZeroU16>> {
+pub fn reserve_port_pairs(cluster_directory: &Path, pair_count: usize) -> Result<Vec<NonZeroU16>> {
     let reservations = std::env::temp_dir().join(format!("veract-ports-{}", geteuid().as_raw()));
     let port_count = 2 * pair_count;
     let block_count = port_count.div_ceil(PORTS_PER_BLOCK.into());

@@ -43,6 +43,10 @@ impl NetworkDirectory {
         self.nodes_directory().join(name).join("node.toml")
     }
 
+    pub fn node_key_file(&self, name: &str) -> PathBuf {
+        self.node_config_file(name).with_file_name(NODE_KEY_FILE_NAME)
+    }
+
     /// Validates `inventory`, then writes keys, configurations and, last, the genesis file.
     pub fn initialize_network(&self, inventory: &Inventory) -> Result<Registry> {
         let nodes = inventory.plan_nodes()?;
@@ -93,7 +97,7 @@ impl NetworkDirectory {
         let name = &node.descriptor.name;
         let path = self.node_config_file(name);
         if let Some(key) = &node.secret_key {
-            create_key_file(&path.with_file_name(NODE_KEY_FILE_NAME), key)?;
+            create_key_file(&self.node_key_file(name), key)?;
         }
         let relative_root = Path::new("../..");
         let data_root = relative_root.join(data_root.unwrap_or(Path::new("data")));
@@ -108,7 +112,7 @@ impl NetworkDirectory {
             http_listen_address: node.http_listen_address,
             settings,
         };
-        write_toml(&path, &format!("Veract node {name}."), &config, WriteMode::Create)?;
+        write_toml(&path, &format!("Veract node {name}."), &config, WriteMode::Replace)?;
         Ok(path)
     }
 }

@@ -1,6 +1,6 @@
 //! `node.toml`. A node's name and role come from the registry entry of its key.
 
-use std::net::SocketAddr;
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::num::{NonZeroU16, NonZeroU32};
 use std::path::{Path, PathBuf};
 
@@ -38,8 +38,8 @@ pub struct Settings {
     pub colocated_node_count: Option<NonZeroU16>,
     /// Threads in each of the node's CPU-bound pools.
     pub thread_count: Option<NonZeroU16>,
-    /// A compute unit's budget for process states in memory.
-    pub state_memory_mib: Option<NonZeroU32>,
+    /// A compute unit's budget for process states, queues and caches.
+    pub compute_memory_mib: Option<NonZeroU32>,
     pub max_client_connections: Option<NonZeroU32>,
     pub max_http_connections: Option<NonZeroU32>,
     /// A level such as `info`, optionally followed by `,target=level` pairs.
@@ -67,5 +67,23 @@ impl NodeConfig {
             .chain(&mut config.pid_file)
             .for_each(|path| *path = directory.join(&*path));
         Ok(config)
+    }
+
+    /// Returns the address at which the node's own machine reaches its TLS listener.
+    pub fn get_local_address(&self) -> SocketAddr {
+        replace_wildcard(self.listen_address)
+    }
+
+    /// Returns the URL at which the node's own machine reaches its HTTP server.
+    pub fn get_local_http_url(&self) -> String {
+        format!("http://{}", replace_wildcard(self.http_listen_address))
+    }
+}
+
+fn replace_wildcard(address: SocketAddr) -> SocketAddr {
+    match address {
+        _ if !address.ip().is_unspecified() => address,
+        SocketAddr::V4(_) => (Ipv4Addr::LOCALHOST, address.port()).into(),
+        SocketAddr::V6(_) => (Ipv6Addr::LOCALHOST, address.port()).into(),
     }
 }

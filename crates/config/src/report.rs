@@ -31,14 +31,19 @@ impl NodeReport {
     /// Returns why the first unready lane is not ready.
     pub fn get_unready_reason(&self) -> Option<String> {
         self.lanes.iter().find_map(|lane| {
-            Some(format!("lane {}: {}", lane.format_lane(), lane.unready_reason.as_ref()?))
+            Some(format!("lane {}: {}", format_lane(lane.lane), lane.unready_reason.as_ref()?))
         })
     }
 }
 
 impl LaneReport {
-    /// Returns the lane's number, or `control`.
-    pub fn format_lane(&self) -> String {
-        if self.lane == LaneId::CONTROL { "control".to_owned() } else { self.lane.to_string() }
+    /// Returns the gauge `name`, or 0 if the machine does not report it.
+    pub fn get_gauge(&self, name: &str) -> u64 {
+        self.gauges.get(name).copied().unwrap_or(0)
     }
+}
+
+/// Returns the lane's number, or `control`.
+pub fn format_lane(lane: LaneId) -> String {
+    if lane == LaneId::CONTROL { "control".to_owned() } else { lane.to_string() }
 }

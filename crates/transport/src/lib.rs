@@ -20,7 +20,7 @@ mod session;
 mod socket;
 mod tls;
 
-pub use endpoint::{Contact, Endpoint, EndpointOptions, EndpointStatistics, Handler, Limits, Peer};
+pub use endpoint::{Contact, Endpoint, EndpointOptions, EndpointStatistics, Handler, Limits};
 pub use error::{Refusal, TransportError};
 pub use handshake::{Connector, WIRE_VERSION};
 pub use quota::{Quota, QuotaSlot};

@@ -12,6 +12,7 @@ use tokio::net::TcpStream;
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 use tokio::time::timeout;
+use veract_machine::Peer;
 use veract_protocol::{NetworkId, NodeId, PublicKey, SecretKey};
 use veract_transport::*;
 
@@ -284,4 +285,13 @@ async fn idle_timeout_spares_a_client_that_only_receives() {
     }
     assert_eq!(node.receive_event().await, Event::Disconnect(idle_peer));
     assert!(node.events.is_empty());
+}
+
+#[tokio::test]
+async fn holder_of_the_nodes_own_key_is_its_operator() {
+    let mut node = TestNode::start(&Registry::default(), 1, Limits::default());
+    let connector = Connector::authenticated(NETWORK_ID, &SecretKey::from_seed([1; 32]));
+    let (sender, _receiver) = node.connect(connector).await.unwrap();
+    sender.send("command".into()).unwrap();
+    assert_eq!(node.receive_event().await, Event::Frame(Peer::Operator, "command".into()));
 }

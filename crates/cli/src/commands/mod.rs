@@ -1,6 +1,7 @@
 //! Subcommands. Each module exports `Arguments`, whose doc comment is the help text, and
 //! `run(Arguments, &GlobalOptions) -> CommandResult`.
 
+mod cluster;
 mod completions;
 mod demo;
 mod dry_run;
@@ -10,6 +11,9 @@ mod send;
 mod spawn;
 mod state;
 mod trace;
+mod key;
+mod network;
+mod node;
 
 use crate::failure::{Classify, CommandResult};
 use crate::options::GlobalOptions;
@@ -41,6 +45,10 @@ define_commands! {
     Query => query,
     DryRun => dry_run,
     Trace => trace,
+    Cluster => cluster,
+    Node => node,
+    Network => network,
+    Key => key,
     Completions => completions,
 }
 

@@ -1,12 +1,12 @@
-//! Serves one anonymous connection under the endpoint's limits.
+//! Serves one connection of a client or the operator under the endpoint's limits.
 
 use std::convert::Infallible;
 use std::net::SocketAddr;
-use std::sync::atomic::Ordering;
 
 use tokio::time::{Instant, MissedTickBehavior, interval_at};
+use veract_machine::Peer;
 
-use super::{Endpoint, Peer};
+use super::Endpoint;
 use crate::error::TransportError;
 use crate::quota::QuotaSlot;
 use crate::receiver::FrameReceiver;
@@ -16,15 +16,18 @@ use crate::sender::FrameSender;
 const TIME_SLICE_BYTES: usize = 32 << 10;
 
 impl Endpoint {
-    pub(super) async fn serve_client(&self, mut receiver: FrameReceiver, address: SocketAddr) {
+    pub(super) async fn serve_client(
+        &self,
+        peer: Peer,
+        mut receiver: FrameReceiver,
+        address: SocketAddr,
+    ) {
         let slot = self.client_quota.admit_connection(address.ip());
         receiver.decoder.limit = self.limits.max_client_frame_bytes;
         receiver.decoder.reservation = self.client_budget.create_reservation();
         let reservation = self.client_budget.create_reservation();
         let sender = receiver.create_sender(self.limits.client_queue_bytes, reservation);
-        let number = self.counters.accepted_clients.fetch_add(1, Ordering::Relaxed);
-        let peer = Peer::Client(number);
-        self.clients.write().insert(number, sender.clone());
+        self.clients.write().insert(peer, sender.clone());
 
         let error = tokio::select! {
             Err(error) = self.read_client_frames(peer, &mut receiver, &sender, &slot) => error,
@@ -32,7 +35,7 @@ impl Endpoint {
         };
         tracing::debug!(%address, %error, "client disconnected");
         sender.close_with(error);
-        self.clients.write().remove(&number);
+        self.clients.write().remove(&peer);
         self.handler.handle_disconnect(peer);
     }
 
@@ -55,6 +58,8 @@ impl Endpoint {
                     is_frame_overdue = false;
                     slot.record_activity();
                     slice_bytes += frames.iter().map(|frame| frame.len() + 1).sum::<usize>();
+                    // A client that does not read its responses gets no more work done.
+                    sender.wait_until_drained(self.limits.client_queue_bytes / 8).await?;
                     self.deliver_frames(peer, frames).await?;
                     if slice_bytes >= TIME_SLICE_BYTES {
                         slice_bytes = 0;

@@ -12,9 +12,10 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc};
 use tokio::time::{Instant, sleep};
+use veract_machine::Peer;
 use veract_protocol::NodeId;
 
-use super::{Endpoint, Peer};
+use super::Endpoint;
 use crate::budget::Reservation;
 use crate::error::{Refusal, TransportError};
 use crate::handshake::{Connection, Request};

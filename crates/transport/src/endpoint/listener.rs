@@ -6,6 +6,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use tokio::net::TcpStream;
+use veract_machine::Peer;
+use veract_protocol::PublicKey;
 
 use super::Endpoint;
 use crate::error::{Refusal, TransportError};
@@ -46,17 +48,25 @@ impl Endpoint {
             () = handshake_slot.wait_for_eviction() => return Err(TransportError::Evicted),
         };
         drop(handshake_slot);
-        let Some(key) = request.peer_key else {
-            self.serve_client(request.accept(0).await?.receiver, address).await;
-            return Ok(());
-        };
-        match self.handler.find_node(&key).filter(|&node| node != self.node) {
-            Some(node) => self.get_or_create_link(node).offer_request(request),
+        match self.identify_peer(request.peer_key) {
+            Some(Peer::Node(node)) => self.get_or_create_link(node).offer_request(request),
+            Some(peer) => self.serve_client(peer, request.accept(0).await?.receiver, address).await,
             None => {
                 request.refuse(Refusal::UnregisteredKey).await;
                 return Err(TransportError::Refused(Refusal::UnregisteredKey));
             }
         }
         Ok(())
+    }
+
+    /// A peer without a key is a client, and one that holds this node's own key is its operator.
+    fn identify_peer(&self, key: Option<PublicKey>) -> Option<Peer> {
+        let Some(key) = key else {
+            return Some(Peer::Client(
+                self.counters.accepted_clients.fetch_add(1, Ordering::Relaxed),
+            ));
+        };
+        let node = self.handler.find_node(&key)?;
+        Some(if node == self.node { Peer::Operator } else { Peer::Node(node) })
     }
 }

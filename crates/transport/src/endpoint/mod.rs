@@ -13,6 +13,7 @@ use foldhash::HashMap;
 use futures::future::BoxFuture;
 use parking_lot::RwLock;
 use tokio::runtime::Handle;
+use veract_machine::Peer;
 use veract_protocol::{NetworkId, NodeId, PublicKey, SecretKey};
 
 use self::link::Link;
@@ -22,15 +23,6 @@ use crate::handshake::{Acceptor, Connector};
 use crate::quota::Quota;
 use crate::receiver::FrameReceiver;
 use crate::sender::FrameSender;
-
-/// The other end of a connection.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub enum Peer {
-    /// A node that proved possession of its registered key.
-    Node(NodeId),
-    /// An anonymous connection. Its number is never reused.
-    Client(u64),
-}
 
 /// Where a node listens, and the key that it must prove.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -86,9 +78,9 @@ impl Default for Limits {
             max_clients: 4096,
             max_handshakes: 1024,
             max_client_frame_bytes: veract_protocol::limits::MAX_FRAME_BYTES,
-            client_queue_bytes: 32 << 20,
+            client_queue_bytes: 64 << 20,
             total_client_buffer_bytes: 512 << 20,
-            node_queue_bytes: 64 << 20,
+            node_queue_bytes: 256 << 20,
             client_frame_timeout: Duration::from_secs(30),
             client_idle_timeout: Duration::from_secs(600),
         }
@@ -143,7 +135,8 @@ pub struct Endpoint {
     node_runtime: Handle,
     client_runtime: Handle,
     links: RwLock<HashMap<NodeId, Arc<Link>>>,
-    clients: RwLock<HashMap<u64, FrameSender>>,
+    /// Clients, and the latest connection of the operator.
+    clients: RwLock<HashMap<Peer, FrameSender>>,
     client_quota: Arc<Quota>,
     handshake_quota: Arc<Quota>,
     client_budget: Arc<BufferBudget>,
@@ -182,7 +175,7 @@ impl Endpoint {
             byte_count += frame.len() as u64;
             senders.extend(match peer {
                 Peer::Node(node) => self.get_or_create_link(node).enqueue(frame),
-                Peer::Client(number) => self.enqueue_for_client(number, frame),
+                _ => self.find_sender(peer).filter(|sender| sender.enqueue(frame).is_ok()),
             });
         }
         senders.iter().for_each(FrameSender::flush);
@@ -229,13 +222,8 @@ impl Endpoint {
     fn find_sender(&self, peer: Peer) -> Option<FrameSender> {
         match peer {
             Peer::Node(node) => self.links.read().get(&node)?.find_connected_sender(),
-            Peer::Client(number) => self.clients.read().get(&number).cloned(),
+            _ => self.clients.read().get(&peer).cloned(),
         }
-    }
-
-    fn enqueue_for_client(&self, number: u64, frame: Bytes) -> Option<FrameSender> {
-        let sender = self.find_sender(Peer::Client(number))?;
-        sender.enqueue(frame).is_ok().then_some(sender)
     }
 
     fn get_or_create_link(self: &Arc<Self>, node: NodeId) -> Arc<Link> {

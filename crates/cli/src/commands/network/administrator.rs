@@ -1,0 +1,91 @@
+//! Signs and applies membership changes.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::anyhow;
+use veract_client::Client;
+use veract_config::{NetworkDirectory, read_key_file, read_registry, write_registry_updates};
+use veract_protocol::{
+    AdministratorCommand, MembershipChange, RegistryChange, RegistryVersion, SecretKey,
+};
+
+use crate::failure::{Classify, CommandResult, Failure};
+use crate::options::GlobalOptions;
+use crate::output::Output;
+
+#[derive(clap::Args)]
+pub struct AdministratorArguments {
+    /// The administrator's key file [default: administrator.key beside the genesis file]
+    #[arg(long, value_name = "FILE")]
+    administrator_key: Option<PathBuf>,
+}
+
+pub struct Administrator {
+    pub client: Client,
+    /// The directory of the genesis file.
+    pub directory: NetworkDirectory,
+    network_file: PathBuf,
+    key: SecretKey,
+    output: Output,
+}
+
+impl Administrator {
+    /// Checks the key against the genesis file, and loads the current registry.
+    pub async fn connect(
+        arguments: &AdministratorArguments,
+        options: &GlobalOptions,
+    ) -> CommandResult<Self> {
+        let network_file = std::path::absolute(options.find_network_file()?).or_invalid_input()?;
+        let registry = read_registry(&network_file)?;
+        let directory =
+            NetworkDirectory(network_file.parent().unwrap_or(Path::new("/")).to_owned());
+        let key_file = arguments.administrator_key.clone();
+        let key = read_key_file(&key_file.unwrap_or(directory.administrator_key_file()))?;
+        let (actual, expected) = (key.public_key(), registry.genesis().administrator);
+        if actual != expected {
+            let error = anyhow!("key {actual} is not the administrator key {expected}");
+            return Err(Failure::invalid_input(error));
+        }
+        let client = Client::new(registry);
+        client.refresh_registry().await.or_unavailable()?;
+        Ok(Self { client, directory, network_file, key, output: options.output })
+    }
+
+    /// Signs `change`, and checks that the current registry accepts it.
+    pub fn sign_change(&self, change: MembershipChange) -> CommandResult<AdministratorCommand> {
+        let registry = self.client.registry();
+        let sequence = registry.command_count();
+        let command =
+            AdministratorCommand::sign(registry.network_id(), &self.key, sequence, change);
+        let record = registry.build_record(RegistryChange::Membership(command.clone()));
+        registry.apply_record(&record).or_invalid_input()?;
+        Ok(command)
+    }
+
+    /// Gets `command` certified, and updates the registry file beside the genesis file.
+    pub async fn apply_command(
+        &self,
+        command: AdministratorCommand,
+    ) -> CommandResult<RegistryVersion> {
+        let version = self.client.change_membership(command).await.or_unavailable()?;
+        if let Err(Failure { error, .. }) = self.save_registry(version).await {
+            self.output.print_progress(format_args!(
+                "warning: the change is applied, but the registry file is not updated: {error:#}"
+            ));
+        }
+        Ok(version)
+    }
+
+    async fn save_registry(&self, minimum_version: RegistryVersion) -> CommandResult {
+        let (mut updates, mut version) = (Vec::new(), 0);
+        while version < minimum_version {
+            let update = self.client.get_registry_update(version).await.or_unavailable()?;
+            let update =
+                update.ok_or(anyhow!("no update follows version {version}")).or_unavailable()?;
+            version = update.base_version + update.records.len() as u64;
+            updates.push(update);
+        }
+        write_registry_updates(&self.network_file, &updates)?;
+        Ok(())
+    }
+}

@@ -1,0 +1,69 @@
+//! `veract network init`.
+
+use std::path::PathBuf;
+
+use serde_json::json;
+use veract_config::{Inventory, NetworkDirectory};
+use veract_protocol::LaneId;
+
+use crate::failure::CommandResult;
+use crate::options::GlobalOptions;
+
+const RECOMMENDED_REPLICA_COUNT: usize = 5;
+
+const INVENTORY_EXAMPLE: &str = r#"Example inventory:
+  [[nodes]]
+  role = "storage"
+  hosts = ["s1.example", "s2.example", "s3.example", "s4.example", "s5.example"]
+
+  [[nodes]]
+  role = "compute"
+  hosts = ["w1.example", "w2.example", "w3.example"]
+
+  [[nodes]]
+  role = "scheduler"
+  hosts = ["w1.example", "w2.example"]
+  count = 2   # per host
+
+A group of one node may set name, port and its operator's public_key. See docs/operations.md."#;
+
+#[derive(clap::Args)]
+#[command(after_help = INVENTORY_EXAMPLE)]
+pub struct Arguments {
+    /// TOML file that lists the hosts and their roles
+    inventory: PathBuf,
+    /// Directory for the generated files
+    #[arg(long = "out", value_name = "DIRECTORY", default_value = "network")]
+    output_directory: PathBuf,
+}
+
+pub fn run(arguments: Arguments, options: &GlobalOptions) -> CommandResult {
+    let directory = NetworkDirectory(arguments.output_directory);
+    let registry = directory.initialize_network(&Inventory::read(&arguments.inventory)?)?;
+    let replica_count = registry.get_replicas(LaneId(0)).len();
+    if replica_count < RECOMMENDED_REPLICA_COUNT {
+        options.output.print_progress(format_args!(
+            "warning: each lane has {replica_count} replicas; {RECOMMENDED_REPLICA_COUNT} is the \
+             smallest recommended number"
+        ));
+    }
+    let (network_id, parameters) = (registry.network_id(), registry.parameters());
+    let network_file = directory.network_file().display().to_string();
+    let result = json!({
+        "network": network_file,
+        "network_id": network_id,
+        "parameters": parameters,
+        "nodes": registry.nodes(),
+    });
+    options.output.print_result(&result, || {
+        format!(
+            "Created network {network_id}: {} nodes, {} lanes, {} shards.\n\
+             Publish {network_file}, and give each host its own directories from {}.",
+            registry.nodes().len(),
+            parameters.lane_count,
+            parameters.shard_count,
+            directory.nodes_directory().display(),
+        )
+    });
+    Ok(())
+}

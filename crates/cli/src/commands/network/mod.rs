@@ -1,0 +1,50 @@
+//! `veract network`.
+
+mod accept_data_loss;
+mod add_node;
+mod administrator;
+mod init;
+mod remove_node;
+mod restart;
+mod status;
+
+use crate::failure::CommandResult;
+use crate::options::GlobalOptions;
+
+/// Set up, change and inspect a network of any number of hosts
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Turn an inventory into the genesis file, keys and node configurations
+    Init(init::Arguments),
+    /// Show leaders, lag, backlog and gated members
+    Status,
+    /// Register a node and write its configuration
+    AddNode(add_node::Arguments),
+    /// Move a node's work to other nodes, permanently
+    DrainNode(remove_node::Arguments),
+    /// Drain a node, then make all nodes refuse its key
+    RemoveNode(remove_node::Arguments),
+    /// Restart nodes one at a time with a shell command, waiting for each to catch up
+    Restart(restart::Arguments),
+    /// Let a storage node leave its restart gate without the members that it waits for
+    AcceptDataLoss(accept_data_loss::Arguments),
+}
+
+pub fn run(arguments: Arguments, options: &GlobalOptions) -> CommandResult {
+    use super::block_on;
+    match arguments.command {
+        Command::Init(arguments) => init::run(arguments, options),
+        Command::Status => status::run(options),
+        Command::AddNode(arguments) => block_on(add_node::run(arguments, options)),
+        Command::DrainNode(arguments) => block_on(remove_node::run_drain(arguments, options)),
+        Command::RemoveNode(arguments) => block_on(remove_node::run_remove(arguments, options)),
+        Command::Restart(arguments) => restart::run(arguments, options),
+        Command::AcceptDataLoss(arguments) => accept_data_loss::run(arguments, options),
+    }
+}

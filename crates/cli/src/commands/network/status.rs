@@ -1,0 +1,190 @@
+//! `veract network status`. It relies on nodes' unsigned reports, so it works without a quorum.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::Serialize;
+use veract_client::Client;
+use veract_cluster::fetch_reports;
+use veract_config::{LaneReport, NodeReport, format_lane, read_registry};
+use veract_protocol::{
+    Height, LaneId, NetworkId, Node, NodeId, NodeRole, NodeStatus, Registry, RegistryVersion,
+};
+
+use crate::commands::block_on;
+use crate::failure::{CommandResult, Failure};
+use crate::options::GlobalOptions;
+use crate::output::format_table;
+
+const REGISTRY_TIMEOUT: Duration = Duration::from_secs(3);
+/// A gauge whose name contains one of these counts work that waits.
+const BACKLOG_WORDS: [&str; 5] = ["backlog", "queued", "waiting", "pending", "lag"];
+
+#[derive(Serialize)]
+struct NetworkSummary {
+    network_id: NetworkId,
+    registry_version: RegistryVersion,
+    lanes: Vec<LaneSummary>,
+    nodes: Vec<NodeSummary>,
+}
+
+#[derive(Serialize)]
+struct LaneSummary {
+    lane: String,
+    leader: Option<String>,
+    term: u64,
+    height: Height,
+    replica_count: usize,
+    ready_replica_count: usize,
+    max_lag_blocks: u64,
+    backlog_bytes: u64,
+    /// Replicas that run and do not vote yet.
+    gated_members: Vec<String>,
+}
+
+#[derive(Serialize)]
+struct NodeSummary {
+    id: NodeId,
+    name: String,
+    role: NodeRole,
+    status: NodeStatus,
+    ready: bool,
+    unready_reason: Option<String>,
+    /// The nonzero backlog gauges, summed over lanes.
+    backlog: BTreeMap<String, u64>,
+}
+
+pub fn run(options: &GlobalOptions) -> CommandResult {
+    let registry = load_latest_registry(options)?;
+    let nodes: Vec<_> = registry.nodes().iter().filter(|node| node.can_connect()).collect();
+    let urls: Vec<_> = nodes.iter().map(|node| node.http_url.as_str()).collect();
+    let reports = fetch_reports(&urls, registry.network_id());
+    let answers: Vec<_> = nodes
+        .iter()
+        .zip(&reports)
+        .filter_map(|(&node, report)| Some((node, report.as_ref().ok()?)))
+        .collect();
+    let lanes = registry.parameters().lanes().chain([LaneId::CONTROL]);
+    let summary = NetworkSummary {
+        network_id: registry.network_id(),
+        registry_version: registry.version(),
+        lanes: lanes.map(|lane| summarize_lane(&registry, lane, &answers)).collect(),
+        nodes: nodes
+            .iter()
+            .zip(&reports)
+            .map(|(node, report)| summarize_node(node, report))
+            .collect(),
+    };
+    options.output.print_result(&summary, || {
+        format!("{}\n\n{}", format_nodes(&summary.nodes), format_lanes(&summary.lanes))
+    });
+    if answers.is_empty() {
+        return Err(Failure::unavailable(anyhow::anyhow!(
+            "none of {} nodes answered",
+            nodes.len()
+        )));
+    }
+    Ok(())
+}
+
+/// Returns the current registry, or that of the local files if storage does not answer.
+pub fn load_latest_registry(options: &GlobalOptions) -> CommandResult<Arc<Registry>> {
+    let registry = read_registry(&options.find_network_file()?)?;
+    block_on(async {
+        let client = Client::new(registry).with_timeout(REGISTRY_TIMEOUT);
+        if let Err(error) = client.refresh_registry().await {
+            options
+                .output
+                .print_progress(format_args!("warning: the node list may be stale: {error}"));
+        }
+        Ok(client.registry())
+    })
+}
+
+fn summarize_lane(
+    registry: &Registry,
+    lane: LaneId,
+    answers: &[(&Node, &NodeReport)],
+) -> LaneSummary {
+    let replica_ids = registry.get_replicas(lane);
+    let replicas: Vec<(&Node, &LaneReport)> = answers
+        .iter()
+        .filter(|(node, _)| node.role == NodeRole::Storage)
+        .filter_map(|(node, report)| {
+            Some((*node, report.lanes.iter().find(|report| report.lane == lane)?))
+        })
+        .collect();
+    let get_maximum =
+        |name| replicas.iter().map(|(_, report)| report.get_gauge(name)).max().unwrap_or(0);
+    let leaders = replicas.iter().filter(|(_, report)| report.get_gauge("storage_is_leader") == 1);
+    let leader = leaders.max_by_key(|(_, report)| report.get_gauge("storage_term"));
+    let members = replicas.iter().filter(|(node, _)| replica_ids.contains(&node.id));
+    let (ready, gated): (Vec<&(_, _)>, Vec<_>) =
+        members.partition(|(_, report)| report.unready_reason.is_none());
+    LaneSummary {
+        lane: format_lane(lane),
+        leader: leader.map(|(node, _)| node.name.clone()),
+        term: get_maximum("storage_term"),
+        height: get_maximum("storage_certified_height"),
+        replica_count: replica_ids.len(),
+        ready_replica_count: ready.len(),
+        max_lag_blocks: get_maximum("storage_lag_blocks"),
+        backlog_bytes: get_maximum("storage_backlog_bytes"),
+        gated_members: gated.iter().map(|(node, _)| node.name.clone()).collect(),
+    }
+}
+
+fn summarize_node(node: &Node, report: &Result<NodeReport, String>) -> NodeSummary {
+    let mut backlog = BTreeMap::<String, u64>::new();
+    for (name, &value) in
+        report.iter().flat_map(|report| &report.lanes).flat_map(|lane| &lane.gauges)
+    {
+        if value > 0 && BACKLOG_WORDS.iter().any(|word| name.contains(word)) {
+            let total = backlog.entry(name.clone()).or_default();
+            *total = total.saturating_add(value);
+        }
+    }
+    let unready_reason =
+        report.as_ref().map_or_else(|error| Some(error.clone()), NodeReport::get_unready_reason);
+    NodeSummary {
+        id: node.id,
+        name: node.name.clone(),
+        role: node.role,
+        status: node.status,
+        ready: unready_reason.is_none(),
+        unready_reason,
+        backlog,
+    }
+}
+
+fn format_lanes(lanes: &[LaneSummary]) -> String {
+    let rows = lanes.iter().map(|lane| {
+        [
+            lane.lane.clone(),
+            lane.leader.clone().unwrap_or("none".to_owned()),
+            lane.term.to_string(),
+            lane.height.to_string(),
+            format!("{}/{}", lane.ready_replica_count, lane.replica_count),
+            format!("{} blocks", lane.max_lag_blocks),
+            format!("{} bytes", lane.backlog_bytes),
+            lane.gated_members.join(" "),
+        ]
+    });
+    let header = ["LANE", "LEADER", "TERM", "HEIGHT", "READY", "MAX LAG", "BACKLOG", "GATED"];
+    format_table(header, &Vec::from_iter(rows))
+}
+
+fn format_nodes(nodes: &[NodeSummary]) -> String {
+    let rows = nodes.iter().map(|node| {
+        let state = node.unready_reason.clone().unwrap_or("ready".to_owned());
+        let backlog = node.backlog.iter().map(|(name, value)| format!("{name}={value}"));
+        [
+            node.id.to_string(),
+            node.name.clone(),
+            format!("{:?}", node.status).to_lowercase(),
+            Vec::from_iter([state].into_iter().chain(backlog)).join(", "),
+        ]
+    });
+    format_table(["ID", "NODE", "STATUS", "STATE"], &Vec::from_iter(rows))
+}

@@ -1,0 +1,33 @@
+//! Why a node did not start, or stopped.
+
+use std::io;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+use veract_config::ConfigError;
+use veract_protocol::{NodeStatus, PublicKey};
+use veract_transport::TransportError;
+
+#[derive(Debug, thiserror::Error)]
+pub enum NodeError {
+    #[error(transparent)]
+    Config(#[from] ConfigError),
+    #[error("invalid log filter {filter:?}: {reason}")]
+    InvalidLogFilter { filter: String, reason: String },
+    #[error("the node is already running: another process has locked {}", .0.display())]
+    AlreadyRunning(PathBuf),
+    #[error("public key {0} is not in the registry; see `veract network add-node`")]
+    Unregistered(PublicKey),
+    #[error("node {name} has registry status {status:?}, so other nodes refuse its key")]
+    Excluded { name: String, status: NodeStatus },
+    #[error("cannot listen on {address}: {error}")]
+    Listen { address: SocketAddr, error: io::Error },
+    #[error("cannot reach the node at {address}: {error}")]
+    Unreachable { address: SocketAddr, error: TransportError },
+    #[error("cannot start the runtime: {0}")]
+    Runtime(io::Error),
+    #[error("cannot open data directory {}: {reason}", path.display())]
+    DataDirectory { path: PathBuf, reason: String },
+    #[error("node halted: {0}")]
+    Halted(String),
+}

@@ -1,0 +1,125 @@
+//! Turns a connection's frames into machine inputs, on that connection's task.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use tokio::sync::OwnedSemaphorePermit;
+use veract_machine::{Address, Machine, Peer, Role};
+use veract_protocol::wire::{Envelope, Packet};
+use veract_protocol::{NodeId, PublicKey, decode, encode};
+use veract_transport::{Contact, Handler, TransportError};
+
+use super::Host;
+use super::inbox::Event;
+use super::lane::Lane;
+
+/// Microseconds that a prepared packet may wait while later frames of its read are prepared.
+const MAX_DISPATCH_DELAY: u64 = 200;
+
+pub(super) struct Dispatcher<R: Role>(pub Arc<Host<R>>);
+
+impl<R: Role> Handler for Dispatcher<R> {
+    fn find_node(&self, key: &PublicKey) -> Option<NodeId> {
+        let registry = self.0.get_registry();
+        registry.find_node_by_key(key).filter(|node| node.can_connect()).map(|node| node.id)
+    }
+
+    fn find_contact(&self, id: NodeId) -> Option<Contact> {
+        let registry = self.0.get_registry();
+        let node = registry.get_node(id).ok().filter(|node| node.can_connect())?;
+        Some(Contact { address: node.address.clone(), key: node.public_key })
+    }
+
+    fn handle_frames(
+        &self,
+        source: Peer,
+        frames: Vec<Bytes>,
+    ) -> BoxFuture<'_, Result<(), TransportError>> {
+        Box::pin(self.dispatch_frames(source, frames))
+    }
+
+    fn handle_disconnect(&self, peer: Peer) {
+        self.0.notify_lanes(|| Event::Disconnect(peer));
+    }
+}
+
+impl<R: Role> Dispatcher<R> {
+    async fn dispatch_frames(&self, peer: Peer, frames: Vec<Bytes>) -> Result<(), TransportError> {
+        let mut pending = PendingLanes(Vec::new());
+        let mut dispatch_time = self.0.read_clock() + MAX_DISPATCH_DELAY;
+        for frame in frames {
+            if !pending.0.is_empty() && self.0.read_clock() >= dispatch_time {
+                pending.wake_threads();
+                dispatch_time = self.0.read_clock() + MAX_DISPATCH_DELAY;
+            }
+            let Envelope { source_lane, target_lane, packet } = decode(&frame)
+                .map_err(|error| TransportError::MalformedFrame(error.to_string()))?;
+            let lane = self.0.get_or_start_lane(target_lane).ok_or_else(|| {
+                TransportError::MalformedFrame(format!("lane {target_lane} does not exist"))
+            })?;
+            let mut permit = lane.capacity.try_reserve(peer, frame.len());
+            if permit.is_none() {
+                pending.wake_threads();
+                permit = Some(lane.capacity.reserve(peer, frame.len()).await);
+            }
+            lane.accept_packet(Address { peer, lane: source_lane }, packet, permit);
+            pending.insert(lane);
+        }
+        pending.run_or_wake();
+        Ok(())
+    }
+}
+
+/// Lanes with queued events that no thread has been told about. Dropping it wakes them.
+struct PendingLanes<R: Role>(Vec<Arc<Lane<R>>>);
+
+impl<R: Role> PendingLanes<R> {
+    fn insert(&mut self, lane: Arc<Lane<R>>) {
+        if self.0.iter().all(|other| other.id != lane.id) {
+            self.0.push(lane);
+        }
+    }
+
+    fn wake_threads(&mut self) {
+        self.0.drain(..).for_each(|lane| lane.wake_thread());
+    }
+
+    /// Runs one lane on this thread, in parallel with the others on theirs.
+    fn run_or_wake(mut self) {
+        if let Some(last_lane) = self.0.pop() {
+            self.wake_threads();
+            last_lane.run_or_wake();
+        }
+    }
+}
+
+impl<R: Role> Drop for PendingLanes<R> {
+    fn drop(&mut self) {
+        self.wake_threads();
+    }
+}
+
+impl<R: Role> Lane<R> {
+    /// Prepares and queues `packet`. A request that fails preparation is answered with the error.
+    pub(super) fn accept_packet(
+        &self,
+        from: Address,
+        packet: Packet,
+        permit: Option<OwnedSemaphorePermit>,
+    ) {
+        let request_id = if let Packet::Request { id, .. } = packet { Some(id) } else { None };
+        let error = match R::Machine::prepare(&self.host.get_registry(), self.id, from, packet) {
+            Ok(input) => return self.push_event(Event::Input { from, input, permit }),
+            Err(error) => error,
+        };
+        tracing::debug!(peer = ?from.peer, lane = %self.id, %error, "packet rejected");
+        self.host.rejected_packet_count.fetch_add(1, Ordering::Relaxed);
+        if let Some(id) = request_id.filter(|_| from.peer != Peer::Node(self.host.node_id)) {
+            let packet = Packet::Response { id, response: Box::new(Err(error)) };
+            let envelope = Envelope { source_lane: self.id, target_lane: from.lane, packet };
+            self.host.endpoint().send_frames([(from.peer, encode(&envelope).into())]);
+        }
+    }
+}

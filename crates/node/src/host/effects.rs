@@ -1,0 +1,80 @@
+//! Performs the effects of one round.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use veract_machine::{Address, Effect, Machine, Peer, Role, TaskKind};
+use veract_protocol::wire::{Envelope, Packet};
+use veract_protocol::{LaneId, encode};
+
+use super::inbox::Event;
+use super::lane::Lane;
+
+type Completion<R> = <<R as Role>::Machine as Machine>::Completion;
+
+impl<R: Role> Lane<R> {
+    /// Frames are written last, so each peer costs one system call and tasks overlap with the writes.
+    pub(super) fn perform_effects(
+        self: &Arc<Self>,
+        effects: Vec<Effect<Completion<R>>>,
+        counters: &mut BTreeMap<&'static str, u64>,
+    ) {
+        let mut frames = Vec::new();
+        for effect in effects {
+            match effect {
+                Effect::Send(to, packet) => {
+                    self.route_packet([to.peer], to.lane, packet, &mut frames)
+                }
+                Effect::Broadcast(nodes, packet) => {
+                    self.route_packet(
+                        nodes.into_iter().map(Peer::Node),
+                        self.id,
+                        packet,
+                        &mut frames,
+                    );
+                }
+                Effect::Spawn(kind, task) => self.spawn_task(kind, task),
+                Effect::PublishRegistry(registry) => self.host.publish_registry(registry),
+                Effect::Count(name, amount) => *counters.entry(name).or_default() += amount,
+                Effect::Halt(reason) => return self.host.halt(reason),
+            }
+        }
+        if !frames.is_empty() {
+            self.host.endpoint().send_frames(frames);
+        }
+    }
+
+    /// Encodes `packet` once for all `peers`. A packet to this node bypasses the network.
+    fn route_packet(
+        &self,
+        peers: impl IntoIterator<Item = Peer>,
+        target_lane: LaneId,
+        packet: Packet,
+        frames: &mut Vec<(Peer, Bytes)>,
+    ) {
+        let envelope = Envelope { source_lane: self.id, target_lane, packet };
+        let frame = Bytes::from(encode(&envelope));
+        for peer in peers {
+            if peer != Peer::Node(self.host.node_id) {
+                frames.push((peer, frame.clone()));
+            } else if let Some(lane) = self.host.get_or_start_lane(target_lane) {
+                lane.accept_packet(Address { peer, lane: self.id }, envelope.packet.clone(), None);
+                lane.wake_thread();
+            }
+        }
+    }
+
+    fn spawn_task(
+        self: &Arc<Self>,
+        kind: TaskKind,
+        task: Box<dyn FnOnce() -> Completion<R> + Send>,
+    ) {
+        let lane = self.clone();
+        let run_task = move || {
+            lane.push_event(Event::Completion(task()));
+            lane.run_or_wake();
+        };
+        self.host.pools.spawn_task(kind, Box::new(run_task));
+    }
+}

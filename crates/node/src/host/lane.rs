@@ -1,0 +1,198 @@
+//! Runs one machine in rounds: handle the queued events, flush, perform the effects.
+//!
+//! Waking a thread costs about as much as a short round, and a cascade has dozens of rounds in
+//! series. So the thread that delivers an event runs the round itself when the machine is idle and
+//! its rounds are short. The lane's own thread runs timers, long rounds and backlogs, which leaves
+//! connection threads free to prepare the next batch.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::{Condvar, Mutex, MutexGuard};
+use veract_config::LaneReport;
+use veract_machine::{Context, Instant, Machine, MachineStatus, Role};
+use veract_protocol::LaneId;
+
+use super::inbox::{Event, Inbox, InboxCapacity};
+use super::{Host, read_wall_clock, spawn_thread};
+
+/// Rounds move to the lane's thread while they average more microseconds than this.
+const MAX_INLINE_ROUND_TIME: u64 = 300;
+/// A machine that stays inside one round for this long is reported as not ready.
+const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
+
+pub(super) struct Lane<R: Role> {
+    pub id: LaneId,
+    pub host: Arc<Host<R>>,
+    pub capacity: InboxCapacity,
+    schedule: Mutex<Schedule<R::Machine>>,
+    wakeup: Condvar,
+    /// `None` until the machine is created.
+    runner: Mutex<Option<Runner<R::Machine>>>,
+}
+
+struct Schedule<M: Machine> {
+    inbox: Inbox<M>,
+    /// Whether a thread is creating the machine or running a round. It checks for work afterwards.
+    is_running: bool,
+    /// When the machine next needs a flush; `Instant::MAX` for never.
+    deadline: Instant,
+    /// When the sleeping lane thread wakes by itself.
+    wake_time: Instant,
+    /// Exponential moving average, in microseconds.
+    average_round_time: u64,
+}
+
+/// What only the thread that runs a round uses.
+struct Runner<M: Machine> {
+    machine: M,
+    events: Vec<Event<M>>,
+    counters: BTreeMap<&'static str, u64>,
+    round_count: u64,
+    busy_time: u64,
+}
+
+type ScheduleGuard<'a, R> = MutexGuard<'a, Schedule<<R as Role>::Machine>>;
+
+impl<R: Role> Lane<R> {
+    /// Starts the lane's thread, which creates the machine. Events queue up meanwhile.
+    pub fn start(host: Arc<Host<R>>, id: LaneId) -> Arc<Self> {
+        let schedule = Mutex::new(Schedule {
+            inbox: Inbox::new(),
+            is_running: true,
+            deadline: 0,
+            wake_time: 0,
+            average_round_time: 0,
+        });
+        let (wakeup, runner) = Default::default();
+        let lane =
+            Arc::new(Self { id, host, capacity: InboxCapacity::new(), schedule, wakeup, runner });
+        let thread_lane = lane.clone();
+        spawn_thread(format!("lane-{id}"), move || match thread_lane.create_machine() {
+            Ok(()) => thread_lane.run_lane_thread(),
+            Err(error) => thread_lane.host.halt(format!("cannot start lane {id}: {error}")),
+        });
+        lane
+    }
+
+    /// Queues `event`. The caller follows with [`Self::wake_thread`] or [`Self::run_or_wake`].
+    pub fn push_event(&self, event: Event<R::Machine>) {
+        self.schedule.lock().inbox.push(event);
+    }
+
+    /// Leaves the queued events to the lane's thread, or to the thread that is running a round.
+    pub fn wake_thread(&self) {
+        if !self.schedule.lock().is_running {
+            self.wakeup.notify_one();
+        }
+    }
+
+    /// Runs one round on the calling thread if that is likely to be short.
+    pub fn run_or_wake(self: &Arc<Self>) {
+        let mut schedule = self.schedule.lock();
+        if schedule.is_running || schedule.inbox.is_empty() {
+            return;
+        }
+        if schedule.average_round_time <= MAX_INLINE_ROUND_TIME {
+            self.run_round(&mut schedule);
+        }
+        if !schedule.inbox.is_empty() || schedule.deadline < schedule.wake_time {
+            drop(schedule);
+            self.wakeup.notify_one();
+        }
+    }
+
+    pub fn build_report(&self) -> LaneReport {
+        let describe = |reason: &str| MachineStatus {
+            unready_reason: Some(reason.to_owned()),
+            ..MachineStatus::default()
+        };
+        let (status, counters) = match self.runner.try_lock_for(STATUS_TIMEOUT).as_deref() {
+            Some(Some(runner)) => (runner.machine.get_status(), runner.list_counters()),
+            Some(None) => (describe("starting"), BTreeMap::new()),
+            None => (describe("the machine is unresponsive"), BTreeMap::new()),
+        };
+        let inbox_gauge = ("inbox_bytes", self.capacity.get_used_bytes() as u64);
+        let gauges = status.gauges.into_iter().chain([inbox_gauge]);
+        LaneReport {
+            lane: self.id,
+            unready_reason: status.unready_reason,
+            gauges: gauges.map(|(name, value)| (name.to_owned(), value)).collect(),
+            counters,
+        }
+    }
+
+    fn create_machine(&self) -> veract_protocol::Result<()> {
+        let registry = self.host.get_registry();
+        let machine = self.host.role.create_machine(self.id, &registry, rand::random())?;
+        let (events, counters) = Default::default();
+        *self.runner.lock() =
+            Some(Runner { machine, events, counters, round_count: 0, busy_time: 0 });
+        Ok(())
+    }
+
+    fn run_lane_thread(self: &Arc<Self>) {
+        let mut schedule = self.schedule.lock();
+        schedule.is_running = false;
+        while !self.host.is_halted() {
+            let now = self.host.read_clock();
+            if !schedule.is_running && (!schedule.inbox.is_empty() || schedule.deadline <= now) {
+                self.run_round(&mut schedule);
+            } else if schedule.deadline <= now || schedule.deadline == Instant::MAX {
+                schedule.wake_time = Instant::MAX;
+                self.wakeup.wait(&mut schedule);
+            } else {
+                schedule.wake_time = schedule.deadline;
+                let timeout = Duration::from_micros(schedule.deadline - now);
+                self.wakeup.wait_for(&mut schedule, timeout);
+            }
+        }
+    }
+
+    /// Requires that no round is running. `schedule` is unlocked during the round.
+    fn run_round(self: &Arc<Self>, schedule: &mut ScheduleGuard<'_, R>) {
+        if self.host.is_halted() {
+            return;
+        }
+        schedule.is_running = true;
+        let (deadline, round_time) = MutexGuard::unlocked(schedule, || {
+            let mut runner = self.runner.lock();
+            let runner = runner.as_mut().expect("is_running is set until the machine exists");
+            self.schedule.lock().inbox.take_round(&mut runner.events);
+            // Read after the events, so that it is at least as new as the one that prepared them.
+            let registry = self.host.get_registry();
+            let start_time = self.host.read_clock();
+            let mut context = Context::new(start_time, read_wall_clock(), registry);
+            runner.handle_events(&mut context);
+            self.perform_effects(context.effects, &mut runner.counters);
+            let round_time = self.host.read_clock() - start_time;
+            runner.round_count += 1;
+            runner.busy_time += round_time;
+            (runner.machine.get_deadline(), round_time)
+        });
+        schedule.is_running = false;
+        schedule.deadline = deadline.unwrap_or(Instant::MAX);
+        schedule.average_round_time = (schedule.average_round_time * 7 + round_time) / 8;
+    }
+}
+
+impl<M: Machine> Runner<M> {
+    fn handle_events(&mut self, context: &mut Context<M::Completion>) {
+        for event in self.events.drain(..) {
+            match event {
+                Event::Input { from, input, .. } => self.machine.handle_input(context, from, input),
+                Event::Completion(result) => self.machine.handle_completion(context, result),
+                Event::Disconnect(peer) => self.machine.handle_disconnect(context, peer),
+                Event::Flush => {}
+            }
+        }
+        self.machine.flush(context);
+    }
+
+    fn list_counters(&self) -> BTreeMap<String, u64> {
+        let host_counters = [("rounds", self.round_count), ("busy_microseconds", self.busy_time)];
+        let counters = self.counters.clone().into_iter().chain(host_counters);
+        counters.map(|(name, value)| (name.to_owned(), value)).collect()
+    }
+}

@@ -1,0 +1,185 @@
+//! Hosts any [`Role`]: one machine per lane, worker pools, and the node's connections.
+
+mod dispatch;
+mod effects;
+mod inbox;
+mod lane;
+mod pool;
+
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use parking_lot::RwLock;
+use tokio::runtime::Handle;
+use tokio::sync::{SetOnce, watch};
+use veract_config::NodeReport;
+use veract_machine::{Instant, Role};
+use veract_protocol::{Identity, LaneId, MILLISECOND, NodeId, Registry, Timestamp};
+use veract_transport::{Endpoint, EndpointOptions, EndpointStatistics, Limits};
+
+use self::dispatch::Dispatcher;
+use self::inbox::Event;
+use self::lane::Lane;
+use self::pool::Pools;
+
+pub struct HostOptions {
+    pub identity: Identity,
+    /// It must contain `identity`'s node.
+    pub registry: Arc<Registry>,
+    /// Threads in each CPU-bound pool.
+    pub thread_count: usize,
+    pub limits: Limits,
+    /// Runs connections to nodes.
+    pub node_runtime: Handle,
+    /// Runs connections of clients.
+    pub client_runtime: Handle,
+}
+
+/// Runs the machines of one node until it halts or the process exits.
+pub struct Host<R: Role> {
+    role: R,
+    node_id: NodeId,
+    /// Its version never decreases.
+    registry: watch::Sender<Arc<Registry>>,
+    lanes: RwLock<BTreeMap<LaneId, Arc<Lane<R>>>>,
+    pools: Pools,
+    /// Set by `new`. The endpoint's handler refers back to the host.
+    endpoint: OnceLock<Arc<Endpoint>>,
+    start_time: std::time::Instant,
+    halt_reason: SetOnce<String>,
+    rejected_packet_count: AtomicU64,
+}
+
+/// Everything that the monitoring endpoints show.
+pub(crate) struct Snapshot {
+    pub report: NodeReport,
+    pub transport: EndpointStatistics,
+    pub queued_tasks: [(&'static str, usize); 4],
+    pub rejected_packet_count: u64,
+}
+
+impl<R: Role> Host<R> {
+    /// Creates a host. The caller makes [`Self::endpoint`] listen, then calls [`Self::start_lanes`].
+    pub fn new(role: R, options: HostOptions) -> Arc<Self> {
+        let HostOptions { identity, registry, thread_count, limits, node_runtime, client_runtime } =
+            options;
+        let host = Arc::new(Self {
+            role,
+            node_id: identity.node_id,
+            registry: watch::Sender::new(registry),
+            lanes: RwLock::default(),
+            pools: Pools::new(thread_count),
+            endpoint: OnceLock::new(),
+            start_time: std::time::Instant::now(),
+            halt_reason: SetOnce::new(),
+            rejected_packet_count: AtomicU64::new(0),
+        });
+        let Identity { network_id, node_id: node, secret_key: ref key } = identity;
+        let options =
+            EndpointOptions { network_id, node, key, limits, node_runtime, client_runtime };
+        host.endpoint.get_or_init(|| Endpoint::new(options, Arc::new(Dispatcher(host.clone()))));
+        host
+    }
+
+    pub fn endpoint(&self) -> &Arc<Endpoint> {
+        self.endpoint.get().expect("new sets the endpoint")
+    }
+
+    /// Starts the machines that the role needs under the current registry and that do not run yet.
+    pub fn start_lanes(self: &Arc<Self>) {
+        for lane in self.role.list_lanes(&self.get_registry()) {
+            self.get_or_start_lane(lane);
+        }
+    }
+
+    pub fn get_registry(&self) -> Arc<Registry> {
+        self.registry.borrow().clone()
+    }
+
+    pub fn subscribe_registry(&self) -> watch::Receiver<Arc<Registry>> {
+        self.registry.subscribe()
+    }
+
+    /// Stops all machines after their current round. The first `reason` is kept.
+    pub fn halt(&self, reason: String) {
+        let _ = self.halt_reason.set(reason);
+    }
+
+    /// Returns the reason once the host has halted.
+    pub async fn wait_for_halt(&self) -> String {
+        self.halt_reason.wait().await.clone()
+    }
+
+    /// Collects every machine's status. It blocks while a machine is inside a round.
+    pub(crate) fn take_snapshot(&self) -> Snapshot {
+        let registry = self.get_registry();
+        let node = registry.get_node(self.node_id).expect("the registry contains this node");
+        let lanes: Vec<_> = self.lanes.read().values().cloned().collect();
+        let lanes: Vec<_> = lanes.iter().map(|lane| lane.build_report()).collect();
+        let report = NodeReport {
+            name: node.name.clone(),
+            role: node.role,
+            node_id: node.id,
+            network_id: registry.network_id(),
+            software_version: env!("CARGO_PKG_VERSION").to_owned(),
+            uptime_ms: self.read_clock() / MILLISECOND,
+            registry_version: registry.version(),
+            ready: lanes.iter().all(|lane| lane.unready_reason.is_none()),
+            lanes,
+        };
+        Snapshot {
+            report,
+            transport: self.endpoint().get_statistics(),
+            queued_tasks: self.pools.count_queued_tasks(),
+            rejected_packet_count: self.rejected_packet_count.load(Ordering::Relaxed),
+        }
+    }
+
+    fn is_halted(&self) -> bool {
+        self.halt_reason.initialized()
+    }
+
+    fn read_clock(&self) -> Instant {
+        self.start_time.elapsed().as_micros() as Instant
+    }
+
+    /// Returns `None` if the network has no such lane.
+    fn get_or_start_lane(self: &Arc<Self>, id: LaneId) -> Option<Arc<Lane<R>>> {
+        if let Some(lane) = self.lanes.read().get(&id) {
+            return Some(lane.clone());
+        }
+        let exists = id == LaneId::CONTROL || id.0 < self.get_registry().parameters().lane_count;
+        let start_lane = || Lane::start(self.clone(), id);
+        exists.then(|| self.lanes.write().entry(id).or_insert_with(start_lane).clone())
+    }
+
+    fn notify_lanes(&self, create_event: impl Fn() -> Event<R::Machine>) {
+        for lane in self.lanes.read().values() {
+            lane.push_event(create_event());
+            lane.wake_thread();
+        }
+    }
+
+    fn publish_registry(self: &Arc<Self>, registry: Arc<Registry>) {
+        let version = registry.version();
+        let replace_if_older = |current: &mut Arc<Registry>| {
+            (current.version() < version).then(|| *current = registry).is_some()
+        };
+        if self.registry.send_if_modified(replace_if_older) {
+            tracing::info!(version, "registry updated");
+            self.endpoint().disconnect_removed_nodes();
+            self.start_lanes();
+            self.notify_lanes(|| Event::Flush);
+        }
+    }
+}
+
+fn read_wall_clock() -> Timestamp {
+    SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |time| time.as_micros() as Timestamp)
+}
+
+fn spawn_thread(name: String, body: impl FnOnce() + Send + 'static) {
+    std::thread::Builder::new().name(name).spawn(body).expect("cannot create a thread");
+}

@@ -1,0 +1,87 @@
+//! Worker threads for machines' tasks. They start on demand, so an idle node has none.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use parking_lot::{Condvar, Mutex, MutexGuard};
+use veract_machine::TaskKind;
+
+/// Lanes share one fsync by waiting for it together, so each needs a thread to wait on.
+const MAX_SYNC_THREADS: usize = 128;
+/// Keeps one long read or slow guest from occupying a whole pool on a small machine.
+const MIN_FOREGROUND_THREADS: usize = 4;
+const MIN_BACKGROUND_THREADS: usize = 2;
+
+type Task = Box<dyn FnOnce() + Send>;
+
+/// One pool per [`TaskKind`], so that tasks of one kind never wait for those of another.
+pub(super) struct Pools([Arc<Pool>; 4]);
+
+impl Pools {
+    pub fn new(thread_count: usize) -> Self {
+        Self([
+            Pool::new("sync", MAX_SYNC_THREADS),
+            Pool::new("read", thread_count.max(MIN_FOREGROUND_THREADS)),
+            Pool::new("compute", thread_count.max(MIN_FOREGROUND_THREADS)),
+            Pool::new("background", (thread_count / 2).max(MIN_BACKGROUND_THREADS)),
+        ])
+    }
+
+    pub fn spawn_task(&self, kind: TaskKind, task: Task) {
+        let [sync, read, compute, background] = &self.0;
+        let pool = match kind {
+            TaskKind::Sync => sync,
+            TaskKind::Read => read,
+            TaskKind::Compute => compute,
+            TaskKind::Background => background,
+        };
+        pool.spawn_task(task);
+    }
+
+    /// Returns each pool's name and the number of tasks that wait for a thread.
+    pub fn count_queued_tasks(&self) -> [(&'static str, usize); 4] {
+        self.0.each_ref().map(|pool| (pool.name, pool.state.lock().tasks.len()))
+    }
+}
+
+/// Runs tasks in arrival order. Idle threads block instead of spinning: nodes share cores.
+struct Pool {
+    name: &'static str,
+    max_thread_count: usize,
+    state: Mutex<PoolState>,
+    task_available: Condvar,
+}
+
+#[derive(Default)]
+struct PoolState {
+    tasks: VecDeque<Task>,
+    thread_count: usize,
+}
+
+impl Pool {
+    fn new(name: &'static str, max_thread_count: usize) -> Arc<Self> {
+        let (state, task_available) = Default::default();
+        Arc::new(Self { name, max_thread_count, state, task_available })
+    }
+
+    fn spawn_task(self: &Arc<Self>, task: Task) {
+        let mut state = self.state.lock();
+        state.tasks.push_back(task);
+        if !self.task_available.notify_one() && state.thread_count < self.max_thread_count {
+            state.thread_count += 1;
+            drop(state);
+            let pool = self.clone();
+            super::spawn_thread(self.name.to_owned(), move || pool.run_tasks());
+        }
+    }
+
+    fn run_tasks(&self) {
+        let mut state = self.state.lock();
+        loop {
+            match state.tasks.pop_front() {
+                Some(task) => MutexGuard::unlocked(&mut state, task),
+                None => self.task_available.wait(&mut state),
+            }
+        }
+    }
+}

@@ -1,0 +1,17 @@
+//! The node process: hosts one role's machines on real threads and sockets, and serves HTTP.
+
+mod error;
+mod host;
+mod http;
+mod logging;
+mod node;
+mod operator;
+mod pid_file;
+mod resources;
+mod roles;
+
+pub use error::NodeError;
+pub use host::{Host, HostOptions};
+pub use node::Node;
+pub use operator::accept_data_loss;
+pub use roles::run_node;

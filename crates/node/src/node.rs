@@ -1,0 +1,156 @@
+//! The life cycle of a node process.
+//!
+//! Shutdown is the same as a crash: everything acknowledged is already durable, so a signal just
+//! ends the process, and recovery is the only start-up path.
+
+use std::io;
+use std::net::SocketAddr;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use tokio::runtime::{Builder, Handle};
+use tokio::signal::unix::{SignalKind, signal};
+use veract_client::Client;
+use veract_config::{NodeConfig, read_key_file, read_registry};
+use veract_machine::Role;
+use veract_protocol::{Identity, NodeDescriptor, PublicKey, Registry};
+use veract_transport::bind_listener;
+
+use crate::http::{create_monitoring_router, serve_http};
+use crate::logging::initialize_logging;
+use crate::pid_file::lock_pid_file;
+use crate::resources::Resources;
+use crate::{Host, HostOptions, NodeError};
+
+/// A killed process releases its pid file lock slightly before its sockets.
+const BIND_TIMEOUT: Duration = Duration::from_secs(2);
+const REGISTRY_RETRY_DELAY: Duration = Duration::from_secs(1);
+const BIND_RETRY_DELAY: Duration = Duration::from_millis(20);
+
+/// A configured node that knows its identity and does not serve yet. A process has at most one.
+pub struct Node {
+    pub config: NodeConfig,
+    pub identity: Identity,
+    pub descriptor: NodeDescriptor,
+    pub registry: Arc<Registry>,
+    pub(crate) resources: Resources,
+    node_runtime: Handle,
+    client_runtime: Handle,
+}
+
+impl Node {
+    /// Reads the configuration at `path`, sets the process up, and finds the key in the registry.
+    pub fn open(path: &Path) -> Result<Self, NodeError> {
+        let config = NodeConfig::read(path)?;
+        let secret_key = read_key_file(&config.key_file)?;
+        let registry = read_registry(&config.network_file)?;
+        initialize_logging(&config.settings)?;
+        config.pid_file.as_deref().map_or(Ok(()), lock_pid_file)?;
+        let resources = Resources::acquire(&config.settings);
+        let node_runtime = start_runtime("node-io", resources.thread_count)?;
+        let client_runtime = start_runtime("client-io", resources.thread_count)?;
+
+        let public_key = secret_key.public_key();
+        let registry = client_runtime.block_on(complete_registry(registry, public_key));
+        let node = registry.find_node_by_key(&public_key);
+        let node = node.ok_or(NodeError::Unregistered(public_key))?.clone();
+        if !node.can_connect() {
+            return Err(NodeError::Excluded { name: node.descriptor.name, status: node.status });
+        }
+        Ok(Self {
+            config,
+            identity: Identity { network_id: registry.network_id(), node_id: node.id, secret_key },
+            descriptor: node.descriptor,
+            registry,
+            resources,
+            node_runtime,
+            client_runtime,
+        })
+    }
+
+    /// Serves `role` until SIGTERM, SIGINT or a halt. The caller must then exit the process.
+    pub fn serve<R: Role>(self, role: R) -> Result<(), NodeError> {
+        let options = HostOptions {
+            identity: self.identity.clone(),
+            registry: self.registry.clone(),
+            thread_count: self.resources.thread_count,
+            limits: self.resources.transport_limits.clone(),
+            node_runtime: self.node_runtime.clone(),
+            client_runtime: self.client_runtime.clone(),
+        };
+        let host = Host::new(role, options);
+        let _runtime_guard = self.client_runtime.enter();
+        let NodeConfig { listen_address, http_listen_address, .. } = self.config;
+        let http_listener = bind_with_retry(http_listen_address, bind_listener)?;
+        bind_with_retry(listen_address, |address| host.endpoint().listen(address))?;
+        host.start_lanes();
+        let router = create_monitoring_router(host.clone()).merge(start_gateway(&host));
+        tokio::spawn(serve_http(http_listener, router, self.resources.max_http_connections));
+        let NodeDescriptor { name, role, .. } = &self.descriptor;
+        tracing::info!(name, %role, %listen_address, %http_listen_address, "node started");
+        self.client_runtime.block_on(wait_for_stop(&host))
+    }
+}
+
+/// Returns `registry` if it has `key`, and otherwise the network's, however long that is down.
+async fn complete_registry(registry: Registry, key: PublicKey) -> Arc<Registry> {
+    if registry.find_node_by_key(&key).is_some() {
+        return registry.into();
+    }
+    tracing::info!(%key, "the genesis file does not list this key; fetching the registry");
+    let client = Client::new(registry);
+    while let Err(error) = client.refresh_registry().await {
+        tracing::warn!(%key, %error, "cannot fetch the registry to look up this key");
+        tokio::time::sleep(REGISTRY_RETRY_DELAY).await;
+    }
+    client.registry()
+}
+
+/// Returns the HTTP API, whose client follows the registry of `host`.
+fn start_gateway<R: Role>(host: &Host<R>) -> axum::Router {
+    let mut registries = host.subscribe_registry();
+    let client = Client::new(host.get_registry());
+    let router = veract_gateway::create_router(client.clone());
+    tokio::spawn(async move {
+        while registries.changed().await.is_ok() {
+            client.adopt_registry(registries.borrow_and_update().clone());
+        }
+    });
+    router
+}
+
+async fn wait_for_stop<R: Role>(host: &Host<R>) -> Result<(), NodeError> {
+    let mut terminate = signal(SignalKind::terminate()).map_err(NodeError::Runtime)?;
+    let mut interrupt = signal(SignalKind::interrupt()).map_err(NodeError::Runtime)?;
+    let signal_name = tokio::select! {
+        reason = host.wait_for_halt() => return Err(NodeError::Halted(reason)),
+        _ = terminate.recv() => "SIGTERM",
+        _ = interrupt.recv() => "SIGINT",
+    };
+    tracing::info!(signal = signal_name, "node stopping");
+    host.halt(signal_name.to_owned());
+    Ok(())
+}
+
+/// Starts a runtime that lasts until the process exits.
+fn start_runtime(name: &str, thread_count: usize) -> Result<Handle, NodeError> {
+    let mut builder = Builder::new_multi_thread();
+    let runtime = builder.worker_threads(thread_count).thread_name(name).enable_all().build();
+    Ok(Box::leak(Box::new(runtime.map_err(NodeError::Runtime)?)).handle().clone())
+}
+
+fn bind_with_retry<T>(
+    address: SocketAddr,
+    bind: impl Fn(SocketAddr) -> io::Result<T>,
+) -> Result<T, NodeError> {
+    let deadline = Instant::now() + BIND_TIMEOUT;
+    loop {
+        match bind(address) {
+            Err(error) if error.kind() == io::ErrorKind::AddrInUse && Instant::now() < deadline => {
+                std::thread::sleep(BIND_RETRY_DELAY);
+            }
+            result => return result.map_err(|error| NodeError::Listen { address, error }),
+        }
+    }
+}

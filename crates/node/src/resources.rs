@@ -1,0 +1,78 @@
+//! A node's share of its machine.
+
+use std::num::{NonZero, NonZeroU32};
+
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use veract_config::Settings;
+use veract_transport::Limits;
+
+/// Load is uneven, so each colocated node may use this multiple of an equal share of the cores.
+const CORE_OVERSUBSCRIPTION: usize = 4;
+/// Open-file limits to try in order. macOS refuses values far below its reported hard limit.
+const OPEN_FILE_LIMITS: [u64; 2] = [1 << 20, 10_240];
+/// Compute units, assumed to be one in this many colocated nodes, share half of the memory.
+const ROLE_COUNT: usize = 3;
+const FALLBACK_MEMORY_BYTES: u64 = 8 << 30;
+const DEFAULT_MAX_HTTP_CONNECTIONS: usize = 1024;
+
+pub(crate) struct Resources {
+    /// Threads in each CPU-bound pool: 10 for 14 nodes on 32 cores, 2 for 25 nodes on 8.
+    pub thread_count: usize,
+    pub compute_memory_bytes: usize,
+    pub transport_limits: Limits,
+    pub max_http_connections: usize,
+}
+
+impl Resources {
+    /// Raises the open-file limit, and derives whatever `settings` leaves unset.
+    pub fn acquire(settings: &Settings) -> Self {
+        let core_count = std::thread::available_parallelism().map_or(1, NonZero::get);
+        let node_count = settings.colocated_node_count.map_or(1, |count| count.get().into());
+        let core_share = (core_count * CORE_OVERSUBSCRIPTION).div_ceil(node_count).min(core_count);
+        // Each of the three kinds of anonymous connection gets a sixth of the descriptors, which
+        // leaves half for the disk and for other nodes.
+        let descriptor_share = raise_open_file_limit() / 6;
+        let select_limit = |setting: Option<NonZeroU32>, default: usize| {
+            setting.map_or(default.min(descriptor_share), |limit| limit.get() as usize)
+        };
+        let defaults = Limits::default();
+        Self {
+            thread_count: settings.thread_count.map_or(core_share, |count| count.get().into()),
+            compute_memory_bytes: match settings.compute_memory_mib {
+                Some(mebibytes) => (mebibytes.get() as usize) << 20,
+                None => query_memory_bytes() / 2 / node_count.div_ceil(ROLE_COUNT),
+            },
+            transport_limits: Limits {
+                max_clients: select_limit(settings.max_client_connections, defaults.max_clients),
+                max_handshakes: select_limit(None, defaults.max_handshakes),
+                ..defaults
+            },
+            max_http_connections: select_limit(
+                settings.max_http_connections,
+                DEFAULT_MAX_HTTP_CONNECTIONS,
+            ),
+        }
+    }
+}
+
+/// Returns the machine's memory, or the container's limit if that is lower.
+fn query_memory_bytes() -> usize {
+    let query = |mut system: sysinfo::System| {
+        system.refresh_memory();
+        system.cgroup_limits().map_or(system.total_memory(), |limits| limits.total_memory)
+    };
+    sysinfo::System::new().map_or(FALLBACK_MEMORY_BYTES, query) as usize
+}
+
+/// Raises the soft limit towards the hard one, and returns the result.
+fn raise_open_file_limit() -> usize {
+    let Rlimit { current, maximum } = getrlimit(Resource::Nofile);
+    let current_limit = current.unwrap_or(u64::MAX);
+    let is_accepted = |&limit: &u64| {
+        limit > current_limit
+            && setrlimit(Resource::Nofile, Rlimit { current: Some(limit), maximum }).is_ok()
+    };
+    let limits = OPEN_FILE_LIMITS.map(|limit| limit.min(maximum.unwrap_or(u64::MAX)));
+    let limit = limits.into_iter().find(is_accepted).unwrap_or(current_limit);
+    limit.try_into().unwrap_or(usize::MAX)
+}

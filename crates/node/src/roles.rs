@@ -1,0 +1,39 @@
+//! Constructs the role that the registry gives a node.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use veract_compute::{ComputeOptions, ComputeRole};
+use veract_config::NodeConfig;
+use veract_protocol::NodeRole;
+use veract_scheduler::SchedulerRole;
+use veract_storage::StorageRole;
+use veract_store::{DirectoryDisk, Store, StoreOptions};
+
+use crate::{Node, NodeError};
+
+/// Runs the node configured at `config_file` until it is signalled or halts.
+pub fn run_node(config_file: &Path) -> Result<(), NodeError> {
+    let node = Node::open(config_file)?;
+    let (config, identity) = (&node.config, node.identity.clone());
+    // Every role creates and locks its data directory, although only storage writes to it.
+    let disk = DirectoryDisk::open(&config.data_directory, &config.added_volumes)
+        .map_err(|error| describe_disk_error(config, error))?;
+    match node.descriptor.role {
+        NodeRole::Scheduler => node.serve(SchedulerRole::new(identity)),
+        NodeRole::Compute => {
+            let memory_budget_bytes = node.resources.compute_memory_bytes;
+            let options = ComputeOptions { memory_budget_bytes, ..ComputeOptions::default() };
+            node.serve(ComputeRole::new(identity, options))
+        }
+        NodeRole::Storage => {
+            let store = Store::open(Arc::new(disk), identity.network_id, StoreOptions::default())
+                .map_err(|error| describe_disk_error(config, error))?;
+            node.serve(StorageRole::new(identity, store))
+        }
+    }
+}
+
+fn describe_disk_error(config: &NodeConfig, error: impl ToString) -> NodeError {
+    NodeError::DataDirectory { path: config.data_directory.clone(), reason: error.to_string() }
+}
