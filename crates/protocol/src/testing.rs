@@ -62,7 +62,12 @@ pub struct TestNetwork {
 impl TestNetwork {
     /// Returns a network of 4 schedulers, 5 compute units and 5 storage nodes.
     pub fn new(parameters: Parameters) -> Self {
-        let registry = Registry::new(build_genesis(parameters, 4, 5, 5)).expect("valid parameters");
+        Self::from_genesis(build_genesis(parameters, 4, 5, 5))
+    }
+
+    /// Returns the network of `genesis`, whose nodes have the keys that [`derive_key`] gives.
+    pub fn from_genesis(genesis: Genesis) -> Self {
+        let registry = Registry::new(genesis).expect("valid genesis");
         let heads = ShardState::new(registry.network_id());
         Self {
             registry,

@@ -5,8 +5,8 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use tokio::sync::Mutex;
-use veract_protocol::{HashedEntry, NodeId, NodeStatus, ProposalSlice, Signed, StateAnswer};
-use veract_verifier::{ComputeStatement, Cosigned, FraudProof, Proof};
+use veract_protocol::{NodeId, NodeStatus, ProposalSlice, Signed, StateAnswer};
+use veract_verifier::{ComputeStatement, Cosigned};
 
 use super::Requester;
 use crate::AttestedResult;
@@ -15,7 +15,6 @@ use crate::AttestedResult;
 const INVESTIGATION_INTERVAL: Duration = Duration::from_secs(5);
 /// Time in which the slots of an uncertified proposal are expected to be bound in the log.
 const CERTIFICATION_DELAY: Duration = Duration::from_secs(1);
-const MAX_COMPARED_ENTRIES: usize = 16;
 
 /// Signed statements of which at least one may be false.
 pub(crate) enum Conflict {
@@ -106,36 +105,6 @@ impl Requester {
     async fn refute_slice(&self, slice: ProposalSlice) -> Option<Vec<u8>> {
         slice.verify(&self.registry()).ok()?;
         tokio::time::sleep(CERTIFICATION_DELAY).await;
-        for (_, entry) in slice.entries.items.iter().take(MAX_COMPARED_ENTRIES) {
-            if let Some(proof) = self.compare_with_log(&slice, entry).await {
-                return self
-                    .run_verifier(|verifier| verifier.encode_proof(Proof::Fraud(Box::new(proof))))
-                    .await
-                    .ok();
-            }
-        }
-        None
-    }
-
-    /// Returns the proof against `slice` if the log binds the slot of `entry` differently, and the
-    /// scheduler had to know. A proposal that a later grant replaced is not fraud.
-    async fn compare_with_log(
-        &self,
-        slice: &ProposalSlice,
-        entry: &HashedEntry,
-    ) -> Option<FraudProof> {
-        let page = self.read_log(entry.process(), entry.slot..=entry.slot, false).await.ok()?;
-        page.entries.first().filter(|certified| certified.log_hash() != entry.log_hash())?;
-        let (assignment, slice) = (page.into_page().anchor?, slice.clone());
-        if assignment.slice.header.grant == slice.header.grant {
-            return Some(FraudProof::Equivocation { first: assignment.slice, second: slice });
-        }
-        let block = assignment.proof.header.metadata;
-        let grant = self.get_grant(block.lane, slice.header.grant).await.ok()?;
-        (block.height < grant.grant.epoch).then_some(FraudProof::Rebinding {
-            assignment,
-            grant,
-            slice,
-        })
+        Some(self.run_verifier(move |verifier| verifier.refute_slice(&slice)).await.ok()?.file)
     }
 }

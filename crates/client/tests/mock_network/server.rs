@@ -28,9 +28,8 @@ impl MockNetwork {
             let listener = listeners.push_mut(std::net::TcpListener::bind("127.0.0.1:0").unwrap());
             node.address = listener.local_addr().unwrap().to_string();
         }
-        let registry = Registry::new(genesis).unwrap();
-        let mut ledger = TestNetwork::new(Parameters::default());
-        ledger.registry = registry.clone();
+        let ledger = TestNetwork::from_genesis(genesis);
+        let registry = ledger.registry.clone();
         let network =
             Arc::new(Self { model: Mutex::new(Model::new(ledger)), endpoints: OnceLock::new() });
         let endpoints = registry.nodes().iter().zip(listeners).map(|(node, listener)| {
