@@ -10,7 +10,7 @@ use veract_protocol::{
 use crate::{
     ComputeOptions, Context,
     checkpoint::rebuild_checkpoints,
-    cursor::{CursorWriter, Recovery, recover_shards},
+    cursor::{CursorWriter, PeerMonitor, Recovery, recover_shards},
     delivery::ResultSender,
     execution::{ExecutionEvent, Executor},
     options::LaneBudget,
@@ -31,6 +31,7 @@ pub enum Event {
     /// The recovery of the shards that were joined at this registry version has ended.
     Recovered(RegistryVersion, Recovery),
     CursorAppended,
+    PeersChecked(PeerMonitor),
     ReadFinished(Box<FinishedRead>),
 }
 
@@ -52,6 +53,8 @@ pub struct LaneUnit {
     executor: Executor,
     results: ResultSender,
     cursors: CursorWriter,
+    /// `None` during a check.
+    monitor: Option<PeerMonitor>,
     reads: Reads,
     /// When a flush first returned early to let its deliveries leave.
     deferred_since: Option<Instant>,
@@ -63,7 +66,7 @@ fn build_sink(
     cursors: &mut CursorWriter,
 ) -> impl FnMut(Height, HashedEntry) {
     |height, entry| {
-        cursors.last_entry_height = cursors.last_entry_height.max(height);
+        cursors.entry_heights.insert(entry.process().shard(), height);
         executor.add_entry(height, entry);
     }
 }
@@ -79,6 +82,7 @@ impl LaneUnit {
             executor: Executor::new(io.clone(), options),
             results: ResultSender::default(),
             cursors: CursorWriter::new(io.clone(), seed),
+            monitor: Some(PeerMonitor::default()),
             reads: Reads::new(io.clone()),
             deferred_since: None,
             io,
@@ -147,6 +151,7 @@ impl LaneUnit {
         let deadlines = [
             renewal,
             renewal.and(self.cursors.get_deadline()),
+            renewal.and(self.monitor.as_ref().map(|monitor| monitor.next_check)),
             self.tasks.get_deadline(),
             self.executor.outbox.get_deadline(),
             self.executor.get_eviction_deadline(),
@@ -187,6 +192,9 @@ impl LaneUnit {
         self.executor.start_loads();
         self.executor.evict_states(context.now);
         self.cursors.flush(context.now, &self.subscription, &mut self.executor);
+        if let Some(monitor) = self.monitor.take_if(|monitor| monitor.next_check <= context.now) {
+            self.io.start_task(|io| monitor.check_peers(io, self.cursors.entry_heights.clone()));
+        }
         self.poll_tasks(context);
     }
 
@@ -204,6 +212,7 @@ impl LaneUnit {
                     self.finish_recovery(context, version, recovery)
                 }
                 Event::CursorAppended => self.cursors.finish_append(context.now),
+                Event::PeersChecked(monitor) => self.monitor = Some(monitor),
                 Event::ReadFinished(read) => self.reads.finish_read(context, *read),
             }
         }

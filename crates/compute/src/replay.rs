@@ -102,12 +102,16 @@ impl Replay {
         }
     }
 
+    /// Returns the last slot that the replay reaches without storage.
+    pub fn get_buffered_slot(&self) -> Slot {
+        self.snapshot.slot() + self.entries.len() as u64
+    }
+
     /// Advances `snapshot` to `slot`. Later entries up to `prefetch_slot` may remain in `entries`.
     pub async fn advance_to(&mut self, io: &Io, slot: Slot, prefetch_slot: Slot) -> Result<()> {
         let process = self.snapshot.state.id();
         let restore_limit = self.collector.slots.first().map_or(slot, |first| first - 1);
-        let buffered_slot = self.snapshot.slot() + self.entries.len() as u64;
-        let mut should_search = restore_limit > buffered_slot + MAX_DIRECT_REPLAY_SLOTS;
+        let mut should_search = restore_limit > self.get_buffered_slot() + MAX_DIRECT_REPLAY_SLOTS;
         while self.snapshot.slot() < slot && !self.collector.is_full() {
             let next_slot = self.snapshot.slot() + 1;
             ensure!(

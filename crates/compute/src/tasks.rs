@@ -160,6 +160,10 @@ impl Io {
         self.mailbox.lock().effects.push(Effect::Count(name, amount));
     }
 
+    pub fn send_packet(&self, to: Address, packet: Packet) {
+        self.mailbox.lock().effects.push(Effect::Send(to, packet));
+    }
+
     pub async fn sleep(&self, duration: u64) {
         let (_, receiver) = self.mailbox.lock().add_waiter(None, duration);
         _ = receiver.await;
@@ -173,8 +177,7 @@ impl Io {
         timeout: u64,
     ) -> Result<Response> {
         let (id, receiver) = self.mailbox.lock().add_waiter(Some(to.peer), timeout);
-        let packet = Packet::Request { id, request: Box::new(request) };
-        self.mailbox.lock().effects.push(Effect::Send(to, packet));
+        self.send_packet(to, Packet::Request { id, request: Box::new(request) });
         receiver.await.unwrap_or_else(|_| {
             Err(Error::Unavailable(format!("a storage node of lane {} did not answer", to.lane)))
         })

@@ -62,6 +62,14 @@ impl<T> FairQueue<T> {
         Ok(())
     }
 
+    /// Drops the items of `peer`.
+    pub fn remove_peer(&mut self, peer: Peer) {
+        if let Some(queue) = self.queues.remove(&peer) {
+            self.byte_count -= queue.byte_count;
+            self.rotation.retain(|other| *other != peer);
+        }
+    }
+
     pub fn pop(&mut self) -> Option<T> {
         let peer = self.rotation.pop_front()?;
         let queue = self.queues.get_mut(&peer)?;

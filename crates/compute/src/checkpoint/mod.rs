@@ -3,7 +3,8 @@
 mod publish;
 mod restore;
 
-pub use publish::{publish_checkpoint, skip_checkpoint};
+use futures::{channel::oneshot, future::Shared};
+pub use publish::{publish_checkpoint, publish_without_objects};
 pub use restore::restore_latest;
 use veract_machine::TaskKind;
 use veract_protocol::{
@@ -30,6 +31,8 @@ pub struct ChainLink {
     /// The objects of the last stored checkpoint, and the storage nodes that have them all.
     manifest: StateManifest,
     holders: Vec<NodeId>,
+    /// Resolves when the submission of `checkpoint` ends. Storage counts no child before its parent.
+    submission: Option<Shared<oneshot::Receiver<()>>>,
 }
 
 /// Replays `process` from its last valid checkpoint to its head and publishes the checkpoints in

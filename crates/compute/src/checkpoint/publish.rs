@@ -1,9 +1,9 @@
 //! Hashes a state, stores its new objects and submits the signed checkpoint.
 
-use futures::{StreamExt, TryStreamExt, future::join_all, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, channel::oneshot, future::join_all, stream};
 use veract_machine::TaskKind;
 use veract_protocol::{
-    Bytes, Checkpoint, LaneId, MILLISECOND, NodeId, Parent, SECOND, Signed,
+    Bytes, Checkpoint, LaneId, MILLISECOND, NodeId, Parent, ProcessId, SECOND, Signed,
     wire::{Request, Response},
 };
 use veract_vm::{Process, StateManifest};
@@ -11,36 +11,60 @@ use veract_vm::{Process, StateManifest};
 use super::{ChainLink, MAX_CONCURRENT_BATCHES, OBJECT_TIMEOUT, is_committee_member};
 use crate::{delivery::split_batches, execution::ExecutionEvent, storage, tasks::Io};
 
-const MIN_SUBMISSION_DELAY: u64 = 100 * MILLISECOND;
+const MIN_SUBMISSION_DELAY: u64 = 20 * MILLISECOND;
 const MAX_SUBMISSION_DELAY: u64 = 5 * SECOND;
-/// A checkpoint that no other member matches within this time is left to a later replay.
-const SUBMISSION_TIMEOUT: u64 = 300 * SECOND;
+const MAX_STORE_ATTEMPTS: usize = 3;
 
-/// Stores the checkpoint `state`, which follows `previous`, and starts its submission.
-pub async fn publish_checkpoint(io: &Io, state: Process, previous: ChainLink) -> ChainLink {
-    let (checkpoint, manifest) = hash_state(io, &state, previous.checkpoint).await;
-    let (current, outdated): (Vec<_>, Vec<_>) = list_available_holders(io, &state)
-        .into_iter()
-        .partition(|holder| previous.holders.contains(holder));
-    let (mut holders, refilled) = futures::join!(
-        store_objects(io, &state, Some(previous.manifest.clone()), current),
-        store_objects(io, &state, None, outdated),
-    );
-    holders.extend(refilled);
-    if holders.is_empty() {
-        io.count("compute_checkpoint_store_failures", 1);
-        return ChainLink { checkpoint: Some(to_parent(&checkpoint)), ..previous };
+/// Stores the checkpoint `state`, which follows `link`, and starts its submission.
+pub async fn publish_checkpoint(io: &Io, state: Process, mut link: ChainLink) -> ChainLink {
+    let (checkpoint, manifest) = hash_state(io, &state, link.checkpoint).await;
+    for _ in 0..MAX_STORE_ATTEMPTS {
+        let (current, outdated): (Vec<_>, Vec<_>) = list_available_holders(io, &state)
+            .into_iter()
+            .partition(|holder| link.holders.contains(holder));
+        let (updated, refilled) = futures::join!(
+            store_objects(io, &state, Some(link.manifest.clone()), current),
+            store_objects(io, &state, None, outdated),
+        );
+        let holders = [updated, refilled].concat();
+        if !holders.is_empty() {
+            io.count("compute_checkpoints_stored", 1);
+            (link.manifest, link.holders) = (manifest, holders);
+            return start_submission(io, checkpoint, link);
+        }
+        io.sleep(SECOND).await;
     }
-    io.count("compute_checkpoints_stored", 1);
-    io.start_task(|io| submit_checkpoint(io, checkpoint));
-    ChainLink { checkpoint: Some(to_parent(&checkpoint)), manifest, holders }
+    publish_without_objects(io, state, link).await
 }
 
-/// Only hashes the checkpoint `state`, so that the next one names the right parent.
-pub async fn skip_checkpoint(io: &Io, state: Process, previous: ChainLink) -> ChainLink {
-    let (checkpoint, _) = hash_state(io, &state, previous.checkpoint).await;
-    io.count("compute_checkpoints_skipped", 1);
-    ChainLink { checkpoint: Some(to_parent(&checkpoint)), ..previous }
+/// Submits the checkpoint `state` without storing it. A reader falls back to an earlier checkpoint
+/// and stores this one, whereas omitting it would keep all its descendants from counting.
+pub async fn publish_without_objects(io: &Io, state: Process, link: ChainLink) -> ChainLink {
+    let (checkpoint, _) = hash_state(io, &state, link.checkpoint).await;
+    io.count("compute_checkpoints_unstored", 1);
+    start_submission(io, checkpoint, link)
+}
+
+/// Submits `checkpoint` after that of `link`, and returns the link for the next one.
+fn start_submission(io: &Io, checkpoint: Checkpoint, mut link: ChainLink) -> ChainLink {
+    let (sender, receiver) = oneshot::channel();
+    let previous = link.submission.replace(receiver.shared());
+    let revocation_count = count_revocations(io, checkpoint.process);
+    io.start_task(async move |io| {
+        if let Some(previous) = previous {
+            _ = previous.await;
+        }
+        submit_checkpoint(&io, checkpoint, revocation_count).await;
+        _ = sender.send(());
+    });
+    ChainLink { checkpoint: Some(to_parent(&checkpoint)), ..link }
+}
+
+fn count_revocations(io: &Io, process: ProcessId) -> usize {
+    let registry = io.registry();
+    let revoked =
+        registry.convictions().iter().filter_map(|(_, conviction)| conviction.revoked_checkpoint);
+    revoked.filter(|(other, _)| *other == process).count()
 }
 
 fn to_parent(checkpoint: &Checkpoint) -> Parent {
@@ -109,13 +133,13 @@ async fn store_objects(
     join_all(uploads).await.into_iter().flatten().collect()
 }
 
-/// Submits `checkpoint` until it is counted.
-async fn submit_checkpoint(io: Io, checkpoint: Checkpoint) {
+/// Submits `checkpoint` until it is counted. A new committee or a rebuild after a revocation takes over.
+async fn submit_checkpoint(io: &Io, checkpoint: Checkpoint, revocation_count: usize) {
     let request = Request::SubmitCheckpoint(Signed::new(&io.identity, checkpoint));
-    let (deadline, mut delay) = (io.now() + SUBMISSION_TIMEOUT, MIN_SUBMISSION_DELAY);
-    while io.now() < deadline && is_committee_member(&io, checkpoint.process) {
+    let (process, mut delay) = (checkpoint.process, MIN_SUBMISSION_DELAY);
+    while is_committee_member(io, process) && count_revocations(io, process) == revocation_count {
         if let Ok(Response::IsCounted(true)) =
-            storage::request_from_leader(&io, request.clone()).await
+            storage::request_from_leader(io, request.clone()).await
         {
             io.count("compute_checkpoints_counted", 1);
             return io.emit_event(ExecutionEvent::CheckpointCounted(

@@ -58,7 +58,12 @@ pub async fn restore_latest(
                     holders.clear();
                 }
                 let checkpoint = Some(Parent { slot: checkpoint_slot, state_root });
-                let link = ChainLink { checkpoint, manifest: state.get_manifest(), holders };
+                let link = ChainLink {
+                    checkpoint,
+                    manifest: state.get_manifest(),
+                    holders,
+                    submission: None,
+                };
                 search.restored = Some((state, link));
                 break;
             }

@@ -81,6 +81,8 @@ impl CursorUpdate {
 #[derive(Default)]
 pub struct CursorReader {
     pub shards: BTreeMap<ShardId, ShardCursor>,
+    /// The height of the block with the last record.
+    pub last_height: Height,
     expected: Option<SeriesPosition>,
     partial_update: Vec<u8>,
 }

@@ -2,9 +2,13 @@
 
 mod format;
 mod merge;
+mod monitor;
 mod recovery;
+#[cfg(test)]
+mod tests;
 mod writer;
 
 pub use format::Obligation;
+pub use monitor::PeerMonitor;
 pub use recovery::{Recovery, recover_shards};
 pub use writer::CursorWriter;

@@ -116,8 +116,11 @@ async fn fetch_merges(
     units.retain(|unit| {
         registry.get_node(*unit).is_ok_and(|node| node.status != NodeStatus::Convicted)
     });
-    let fetched = try_join_all(units.iter().map(|unit| fetch_cursors(io, *unit))).await?;
-    let mut cursors: BTreeMap<_, _> = units.into_iter().zip(fetched).collect();
+    let fetched =
+        try_join_all(units.iter().map(|unit| fetch_cursors(io, *unit, CursorReader::default())))
+            .await?;
+    let mut cursors: BTreeMap<_, _> =
+        units.into_iter().zip(fetched.into_iter().map(|reader| reader.shards)).collect();
     let merges =
         shards.iter().map(|shard| (*shard, select_cursors(&registry, *shard, &cursors))).collect();
     Ok((merges, cursors.remove(&io.identity.node_id).unwrap_or_default()))
@@ -147,15 +150,21 @@ fn select_cursors(
     CursorMerge::new(best.into_iter().flatten().cloned().collect(), registry.threshold())
 }
 
-async fn fetch_cursors(io: &Io, unit: NodeId) -> Result<UnitCursors> {
-    let (mut reader, mut after_height, mut byte_count) = (CursorReader::default(), 0, 0);
+/// Adds the records that `unit` has logged above `reader.last_height` to `reader`.
+pub async fn fetch_cursors(
+    io: &Io,
+    unit: NodeId,
+    mut reader: CursorReader,
+) -> Result<CursorReader> {
+    let mut byte_count = 0;
     while byte_count < MAX_CURSOR_BYTES {
+        let after_height = reader.last_height;
         let response =
             storage::request_from_replicas(io, io.lane, Request::GetCursors { unit, after_height })
                 .await?;
         let records = unpack_response!(response, Response::Cursors(records) => records)?;
         let Some((last_height, _)) = records.last() else { break };
-        after_height = *last_height;
+        reader.last_height = *last_height;
         byte_count += records
             .iter()
             .map(|(_, record)| RECORD_OVERHEAD_BYTES + record.statement.data.len())
@@ -175,7 +184,7 @@ async fn fetch_cursors(io: &Io, unit: NodeId) -> Result<UnitCursors> {
         };
         reader = io.run_on_worker(TaskKind::Compute, read_records).await?;
     }
-    Ok(reader.shards)
+    Ok(reader)
 }
 
 /// Returns the last slots of `processes`, each as of some height from `required_height` to the

@@ -5,7 +5,7 @@ use std::{
     mem,
 };
 
-use veract_machine::{Instant, TaskKind};
+use veract_machine::Instant;
 use veract_protocol::{Cursor, Height, MILLISECOND, SECOND, ShardId, Signed, wire::Request};
 
 use super::format::{CursorUpdate, SeriesPosition, ShardCursor};
@@ -42,8 +42,8 @@ pub struct CursorWriter {
     logged_heights: BTreeMap<ShardId, Height>,
     /// The last cursors of shards that are not in `logged_heights`, with their expiry times.
     former: BTreeMap<ShardId, (ShardCursor, Instant)>,
-    /// The height of the last entry of any served shard.
-    pub last_entry_height: Height,
+    /// The height of the last entry that the feed yielded for each served shard.
+    pub entry_heights: BTreeMap<ShardId, Height>,
 }
 
 impl CursorWriter {
@@ -55,7 +55,7 @@ impl CursorWriter {
             remaining_series_bytes: 0,
             logged_heights: BTreeMap::new(),
             former: BTreeMap::new(),
-            last_entry_height: 0,
+            entry_heights: BTreeMap::new(),
         }
     }
 
@@ -70,6 +70,7 @@ impl CursorWriter {
 
     /// Freezes the cursor of `shard`. `executor` still holds its processes.
     pub fn remove_shard(&mut self, now: Instant, shard: ShardId, executor: &Executor) {
+        self.entry_heights.remove(&shard);
         if let Phase::Sampled(_, heights) = &mut self.phase {
             heights.remove(&shard);
         }
@@ -114,8 +115,9 @@ impl CursorWriter {
 
     /// Cursor records add blocks themselves, so a rising height alone does not outdate a cursor.
     fn is_outdated(&self, shard: ShardId, height: Height) -> bool {
+        let entry_height = self.entry_heights.get(&shard).copied().unwrap_or(0);
         self.logged_heights.get(&shard).is_none_or(|logged| {
-            *logged < height.min(self.last_entry_height) || logged + MAX_UNLOGGED_BLOCKS < height
+            *logged < height.min(entry_height) || logged + MAX_UNLOGGED_BLOCKS < height
         })
     }
 
@@ -159,8 +161,7 @@ impl CursorWriter {
 /// Appends `records` in order. Later updates build on them, so each is retried until it is certified.
 async fn append_records(io: Io, records: Vec<Cursor>) {
     for record in records {
-        let signed =
-            io.run_on_worker(TaskKind::Background, |io| Signed::new(&io.identity, record)).await;
+        let signed = Signed::new(&io.identity, record);
         while let Err(error) =
             storage::request_from_leader(&io, Request::AppendCursor(signed.clone())).await
         {

@@ -25,6 +25,10 @@ use crate::{Context, execution::ProcessKey, storage, tasks::Io};
 /// causes another disconnection.
 const MIN_RECONNECT_INTERVAL: u64 = 150 * MILLISECOND;
 
+const ESCALATION_INTERVAL: u64 = 500 * MILLISECOND;
+/// One ignored message is enough to replace a scheduler, and a lane leader tracks few for each unit.
+const MAX_ESCALATED_CHANNELS: usize = 3;
+
 /// The messages of the next `Deliver` packet to each address, with their ids.
 type Batches = BTreeMap<Address, Vec<(Hash, Message)>>;
 
@@ -34,6 +38,7 @@ struct TargetLane {
     channels: IndexMap<ChannelId, Channel, RandomState>,
     /// Where the next poll starts if the channels do not fit in one.
     poll_offset: usize,
+    next_escalation: Instant,
 }
 
 pub struct Outbox {
@@ -57,6 +62,7 @@ impl Outbox {
             route: Route::new(lane),
             channels: IndexMap::default(),
             poll_offset: 0,
+            next_escalation: 0,
         };
         Self {
             io,
@@ -170,6 +176,7 @@ impl Outbox {
             confirmed = self.confirm_messages(context.now, lane, &channels, answer);
             self.handle_status(context, lane, &answer.status);
             self.retry_channels(context, lane, &channels);
+            self.escalate_messages(context, lane);
         }
         let TargetLane { route, channels, .. } = &mut self.targets[usize::from(lane.0)];
         if let Ok(answer) = &answer
@@ -192,22 +199,14 @@ impl Outbox {
     /// Queues the timers that are due at the wall clock `time`, and returns the processes whose hint is.
     pub fn send_due_timers(&mut self, context: &mut Context, time: Timestamp) -> Vec<ProcessId> {
         let due = self.timers.take_due(context.now, time);
-        for (timer, should_escalate) in due.timers {
-            let holder = self.find_holder(context.now, timer.process.shard());
-            let leader = self.targets[usize::from(self.io.lane.0)]
-                .route
-                .get_leader()
-                .filter(|_| should_escalate);
-            context.count(
-                if should_escalate { "compute_timer_escalations" } else { "compute_timers_sent" },
-                1,
-            );
-            let message = Message::Timer(timer);
-            for address in holder.into_iter().chain(leader) {
+        for timer in due.timers {
+            if let Some(holder) = self.find_holder(context.now, timer.process.shard()) {
+                context.count("compute_timers_sent", 1);
+                let message = Message::Timer(timer);
                 self.batches
-                    .entry(address)
+                    .entry(holder)
                     .or_default()
-                    .push((message.compute_id().into(), message.clone()));
+                    .push((message.compute_id().into(), message));
             }
         }
         due.hints
@@ -232,7 +231,7 @@ impl Outbox {
     }
 
     pub fn start_polls(&mut self, now: Instant) {
-        for TargetLane { route, channels, poll_offset } in &mut self.targets {
+        for TargetLane { route, channels, poll_offset, .. } in &mut self.targets {
             if route.get_poll_deadline().is_some_and(|deadline| deadline <= now) {
                 let (front, back) =
                     channels.as_slice().split_at(*poll_offset % channels.len().max(1));
@@ -278,18 +277,12 @@ impl Outbox {
     /// Refills the windows of the `polled` channels, and resends those that make no progress.
     fn retry_channels(&mut self, context: &mut Context, lane: LaneId, polled: &[ChannelId]) {
         let TargetLane { route, channels, .. } = &mut self.targets[usize::from(lane.0)];
-        let (mut retry_count, mut escalation_count) = (0, 0);
+        let mut retry_count = 0;
         for id @ (_, shard) in polled {
             let Some(channel) = channels.get_mut(id) else { continue };
             if channel.backoff.start_retry(context.now) {
                 retry_count += 1;
                 channel.reset_window();
-                if channel.backoff.should_escalate()
-                    && let Some((leader, first)) = route.get_leader().zip(channel.first())
-                {
-                    escalation_count += 1;
-                    self.batches.entry(leader).or_default().push(first.to_leaf());
-                }
             }
             send_window(
                 &mut self.batches,
@@ -299,7 +292,30 @@ impl Outbox {
         }
         if retry_count > 0 {
             context.count("compute_delivery_retries", retry_count);
-            context.count("compute_delivery_escalations", escalation_count);
+        }
+    }
+
+    /// Sends the leader of `lane` a few of the messages that its schedulers seem to ignore. The
+    /// choice depends only on ids, so that the members of a committee escalate the same ones.
+    fn escalate_messages(&mut self, context: &mut Context, lane: LaneId) {
+        let TargetLane { route, channels, next_escalation, .. } =
+            &mut self.targets[usize::from(lane.0)];
+        let Some(leader) = route.get_leader().filter(|_| *next_escalation <= context.now) else {
+            return;
+        };
+        *next_escalation = context.now + ESCALATION_INTERVAL;
+        let mut ignored: Vec<_> =
+            channels.iter().filter(|(_, channel)| channel.backoff.should_escalate()).collect();
+        ignored.sort_unstable_by_key(|((source, shard), _)| (*shard, *source));
+        ignored.dedup_by_key(|((source, shard), _)| (*shard, source.shard()));
+        let deliveries = ignored
+            .iter()
+            .take(MAX_ESCALATED_CHANNELS)
+            .filter_map(|(_, channel)| Some(channel.first()?.to_leaf().1));
+        let timer = self.timers.ignored_timers().next().filter(|_| lane == self.io.lane);
+        for message in deliveries.chain(timer.map(Message::Timer)) {
+            context.count("compute_escalations", 1);
+            context.send(leader, Packet::Deliver(Attested::sign(&self.io.identity, vec![message])));
         }
     }
 

@@ -15,8 +15,7 @@ pub fn build_timer_hint(process: ProcessId, wake_time: Timestamp) -> Timer {
 /// What [`Timers::take_due`] found.
 #[derive(Default)]
 pub struct DueTimers {
-    /// Each timer to send, and whether to escalate it too.
-    pub timers: Vec<(Timer, bool)>,
+    pub timers: Vec<Timer>,
     /// The processes whose hint is due.
     pub hints: Vec<ProcessId>,
 }
@@ -67,7 +66,7 @@ impl Timers {
         if self.next_retry.is_some_and(|next_retry| next_retry <= now) {
             for (timer, backoff) in self.sent.values_mut() {
                 if backoff.start_retry(now) {
-                    due.timers.push((*timer, backoff.should_escalate()));
+                    due.timers.push(*timer);
                 }
             }
             self.next_retry = self.sent.values().map(|(_, backoff)| backoff.retry_at).min();
@@ -84,13 +83,18 @@ impl Timers {
             }
             let (_, backoff) = self.sent.entry(process).or_insert((timer, Backoff::new(now)));
             self.next_retry = Some(self.next_retry.unwrap_or(Instant::MAX).min(backoff.retry_at));
-            due.timers.push((timer, false));
+            due.timers.push(timer);
         }
         self.next_wake = self
             .waiting
             .first()
             .map(|(wake_time, ..)| now.saturating_add(wake_time.saturating_sub(time)));
         due
+    }
+
+    /// The sent timers that their scheduler seems to ignore, in ascending process order.
+    pub fn ignored_timers(&self) -> impl Iterator<Item = Timer> {
+        self.sent.values().filter(|(_, backoff)| backoff.should_escalate()).map(|(timer, _)| *timer)
     }
 
     pub fn get_deadline(&self) -> Option<Instant> {

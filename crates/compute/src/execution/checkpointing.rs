@@ -7,7 +7,7 @@ use super::{
     record::{Activity, CheckpointQueue},
 };
 use crate::{
-    checkpoint::{ChainLink, publish_checkpoint, skip_checkpoint},
+    checkpoint::{ChainLink, publish_checkpoint, publish_without_objects},
     cursor::Obligation,
 };
 
@@ -38,7 +38,7 @@ impl Executor {
         let is_lagging = queue.waiting.len() >= MAX_PUBLICATION_LAG;
         self.io.start_task(async move |io| {
             let link = match is_lagging {
-                true => skip_checkpoint(&io, state, link).await,
+                true => publish_without_objects(&io, state, link).await,
                 false => publish_checkpoint(&io, state, link).await,
             };
             io.emit_event(ExecutionEvent::CheckpointPublished(key, link));

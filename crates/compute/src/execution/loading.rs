@@ -17,6 +17,10 @@ use crate::{
 /// One in this many loads goes to recovery while live traffic also waits.
 const RECOVERY_LOAD_PERIOD: usize = 4;
 
+/// Concurrent loads divide the free queue budget by this size to choose how many entries to read.
+const TYPICAL_ENTRY_BYTES: usize = 512;
+const MIN_BACKLOG_READ_SLOTS: usize = 64;
+
 pub struct Loaded {
     /// The state before the backlog, if it was requested.
     state: Option<(Snapshot, Option<ChainLink>)>,
@@ -72,16 +76,18 @@ impl Executor {
 
     /// Starts waiting loads up to the concurrency limit.
     pub fn start_loads(&mut self) {
-        let is_queue_full = self.queued_bytes > self.budget.queued_entries;
-        let limit = if is_queue_full { 1 } else { self.options.max_concurrent_loads.max(1) };
-        while self.loader.active_count < limit
+        let limit = self.options.max_concurrent_loads.max(1);
+        let free_bytes = (self.budget.queued_entries / 2).saturating_sub(self.owners.queued_bytes);
+        let slot_count =
+            (free_bytes / limit / TYPICAL_ENTRY_BYTES).max(MIN_BACKLOG_READ_SLOTS) as u64;
+        let is_queue_full = self.owners.queued_bytes > self.budget.queued_entries;
+        while self.loader.active_count < (if is_queue_full { 1 } else { limit })
             && let Some(key) = self.loader.pop_load()
         {
             let Some(record) = self.records.get(key) else { continue };
             let (process, needs_state, next_slot) =
                 (record.id, record.snapshot.is_none(), record.next_slot);
-            let gap_end =
-                record.get_gap_end().min(if is_queue_full { next_slot } else { Slot::MAX });
+            let gap_end = record.get_gap_end().min(next_slot + slot_count - 1);
             self.loader.active_count += 1;
             self.io.start_task(async move |io| {
                 let loaded = load_process(&io, process, needs_state, next_slot, gap_end).await;
@@ -100,8 +106,8 @@ impl Executor {
         self.loader.active_count -= 1;
         if let Some((record, loaded)) = self.records.get_mut(key).zip(loaded) {
             for entry in loaded.entries.into_iter().rev() {
-                record.queued_bytes += entry.message.estimate_size();
-                self.queued_bytes += entry.message.estimate_size();
+                self.owners
+                    .set_queued_bytes(record, record.queued_bytes + entry.message.estimate_size());
                 record.queue.push_front(entry);
             }
             if let Some((snapshot, link)) = loaded.state {

@@ -35,8 +35,8 @@ use crate::{
 
 /// Entries beyond this size wait in the log and not in a process's queue.
 const MAX_QUEUED_BYTES: usize = 8 << 20;
-/// The same limit while the lane uses more than half of its queue budget.
-const MAX_QUEUED_BYTES_UNDER_PRESSURE: usize = 16 << 10;
+/// Once a lane uses half of its queue budget, an owner gets one of this many parts of the budget.
+const QUEUE_SHARE_COUNT: usize = 64;
 
 /// What tasks report to the executor.
 pub enum ExecutionEvent {
@@ -71,7 +71,7 @@ pub struct Executor {
     residents: VecDeque<ProcessKey>,
     next_eviction: Instant,
     state_bytes: usize,
-    queued_bytes: usize,
+
     pub outbox: Outbox,
     pub log: ExecutionLog,
 }
@@ -90,7 +90,7 @@ impl Executor {
             residents: VecDeque::new(),
             next_eviction: 0,
             state_bytes: 0,
-            queued_bytes: 0,
+
             log: ExecutionLog::default(),
         }
     }
@@ -116,7 +116,7 @@ impl Executor {
         let gauges = [
             ("compute_processes", self.records.len()),
             ("compute_state_bytes", self.state_bytes),
-            ("compute_backlog_bytes", self.queued_bytes),
+            ("compute_backlog_bytes", self.owners.queued_bytes),
             ("compute_unconfirmed_bytes", self.owners.unconfirmed_bytes),
             ("compute_open_channels", self.outbox.count_channels()),
             ("compute_pending_timers", self.outbox.timers.count_timers()),
@@ -135,9 +135,8 @@ impl Executor {
         }
         record.head_slot = entry.slot;
         if has_room {
-            let size = entry.message.estimate_size();
-            record.queued_bytes += size;
-            self.queued_bytes += size;
+            self.owners
+                .set_queued_bytes(record, record.queued_bytes + entry.message.estimate_size());
             record.queue.push_back(entry);
         }
         if record.activity == Activity::Idle {
@@ -177,11 +176,11 @@ impl Executor {
     }
 
     fn has_queue_capacity(&self, record: &ProcessRecord) -> bool {
-        if record.queued_bytes < MAX_QUEUED_BYTES_UNDER_PRESSURE {
-            return self.queued_bytes <= self.budget.queued_entries;
-        }
+        let (total, budget) = (self.owners.queued_bytes, self.budget.queued_entries);
+        let is_within_share =
+            self.owners.get_queued_bytes(record.owner) <= budget / QUEUE_SHARE_COUNT;
         record.queued_bytes < MAX_QUEUED_BYTES
-            && self.queued_bytes <= self.budget.queued_entries / 2
+            && total <= if is_within_share { budget } else { budget / 2 }
     }
 
     fn find_or_insert_record(&mut self, process: ProcessId, head_slot: Slot) -> ProcessKey {
@@ -197,10 +196,10 @@ impl Executor {
                 return true;
             }
             self.keys.remove(&record.id);
-            self.owners.remove_process(record.owner, record.unconfirmed_bytes);
+            self.owners.remove_process(record);
             self.outbox.timers.replace_timer(&mut record.timer, None);
             self.state_bytes -= record.state_bytes;
-            self.queued_bytes -= record.queued_bytes;
+
             false
         });
     }
@@ -216,7 +215,7 @@ impl Executor {
         if record.owner == self.owners.unknown
             && let Some(owner) = record.find_owner()
         {
-            record.owner = self.owners.assign_process(owner, record.unconfirmed_bytes);
+            self.owners.assign_process(record, owner);
         }
         record.activity = if !record.has_backlog() {
             if let Some(snapshot) = &record.snapshot {

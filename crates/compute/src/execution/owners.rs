@@ -6,7 +6,7 @@ use foldhash::HashMap;
 use slotmap::SlotMap;
 use veract_protocol::PublicKey;
 
-use super::ProcessKey;
+use super::{ProcessKey, record::ProcessRecord};
 
 /// The processes of an owner with more unconfirmed deliveries than this are not executed.
 const MAX_UNCONFIRMED_BYTES: usize = 8 << 20;
@@ -21,6 +21,7 @@ slotmap::new_key_type! {
 struct Owner {
     public_key: Option<PublicKey>,
     process_count: usize,
+    queued_bytes: usize,
     unconfirmed_bytes: usize,
     /// The owner is in `rotation` or `throttled` exactly while this is not empty.
     ready: VecDeque<ProcessKey>,
@@ -36,6 +37,7 @@ pub struct Owners {
     /// The owners with ready processes, in round-robin order.
     rotation: VecDeque<OwnerKey>,
     throttled: Vec<OwnerKey>,
+    pub queued_bytes: usize,
     pub unconfirmed_bytes: usize,
     pub unconfirmed_budget: usize,
 }
@@ -51,30 +53,48 @@ impl Owners {
             unknown,
             rotation,
             throttled,
+            queued_bytes: 0,
             unconfirmed_bytes: 0,
             unconfirmed_budget: 0,
         }
     }
 
-    /// Moves a process with `unconfirmed_bytes` from the unknown owner to `public_key`.
-    pub fn assign_process(&mut self, public_key: PublicKey, unconfirmed_bytes: usize) -> OwnerKey {
+    /// Moves the process of `record` from the unknown owner to `public_key`.
+    pub fn assign_process(&mut self, record: &mut ProcessRecord, public_key: PublicKey) {
+        self.remove_process(record);
         let create_owner =
             || self.owners.insert(Owner { public_key: Some(public_key), ..Owner::default() });
         let key = *self.keys.entry(public_key).or_insert_with(create_owner);
-        self.owners[self.unknown].unconfirmed_bytes -= unconfirmed_bytes;
-        self.owners[key].unconfirmed_bytes += unconfirmed_bytes;
+        record.owner = key;
         self.owners[key].process_count += 1;
-        key
+        self.owners[key].queued_bytes += record.queued_bytes;
+        self.queued_bytes += record.queued_bytes;
+        self.add_unconfirmed(key, record.unconfirmed_bytes);
     }
 
-    pub fn remove_process(&mut self, key: OwnerKey, unconfirmed_bytes: usize) {
-        self.remove_unconfirmed(key, unconfirmed_bytes);
+    pub fn remove_process(&mut self, record: &ProcessRecord) {
+        let key = record.owner;
+        self.remove_unconfirmed(key, record.unconfirmed_bytes);
+        self.owners[key].queued_bytes -= record.queued_bytes;
+        self.queued_bytes -= record.queued_bytes;
         let owner = &mut self.owners[key];
         let Some(public_key) = owner.public_key else { return };
         owner.process_count -= 1;
         if owner.process_count == 0 {
             self.owners.remove(key);
             self.keys.remove(&public_key);
+        }
+    }
+
+    pub fn get_queued_bytes(&self, key: OwnerKey) -> usize {
+        self.owners[key].queued_bytes
+    }
+
+    /// Sets `record.queued_bytes`, and adjusts the totals that include it.
+    pub fn set_queued_bytes(&mut self, record: &mut ProcessRecord, byte_count: usize) {
+        let previous = std::mem::replace(&mut record.queued_bytes, byte_count);
+        for total in [&mut self.owners[record.owner].queued_bytes, &mut self.queued_bytes] {
+            *total = *total - previous + byte_count;
         }
     }
 

@@ -161,10 +161,10 @@ impl Executor {
     fn finish_slice(&mut self, effects: SliceEffects, slice: Slice) {
         let SliceEffects { key, now, entry_bytes, delivery_bytes, .. } = effects;
         let record = &mut self.records[key];
+        self.owners.set_queued_bytes(record, record.queued_bytes - entry_bytes);
         let snapshot = record.snapshot.as_deref().expect("a slice ran on this state");
         record.next_slot = snapshot.slot() + 1;
-        record.queued_bytes -= entry_bytes;
-        self.queued_bytes -= entry_bytes;
+
         record.unconfirmed_bytes += delivery_bytes;
         self.owners.add_unconfirmed(record.owner, delivery_bytes);
         record.is_slow = slice.peak_fuel > INLINE_ENTRY_FUEL

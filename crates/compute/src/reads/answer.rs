@@ -1,43 +1,91 @@
-//! Computes and signs the answers to reads.
+//! Carries out the plan of a read and signs the answer.
 
 use veract_machine::TaskKind;
 use veract_protocol::{
-    Attested, Bytes, DryRunAnswer, Error, PublicKey, Result, Signed, StateAnswer, StateValue,
+    Attested, DryRunAnswer, Error, Result, SECOND, Signed, Slot, StateAnswer, StateValue,
     hash_object, wire::Response,
 };
 use veract_vm::{DryRun, HostError};
 
+use super::plan::{Question, ReadPlan};
 use crate::{
+    modules::load_module,
     replay::{Replay, ResultCollector, Snapshot},
     tasks::Io,
 };
 
-/// What a reader asks about one state.
-pub enum Question {
-    StateRoot,
-    Query(Bytes),
-    DryRun { sender: PublicKey, payload: Bytes },
+/// A read that replays for longer is refused with a retryable error. Its progress is kept.
+const MAX_REPLAY_TIME: u64 = 5 * SECOND;
+
+pub struct ReadOutput {
+    /// `None` if a query needs more than its fuel budget.
+    pub response: Option<Result<Response>>,
+    /// The states that the replays reached.
+    pub snapshots: Vec<Snapshot>,
 }
 
-pub async fn answer_question(io: &Io, snapshot: Snapshot, question: Question) -> Result<Response> {
-    let answer =
-        io.run_on_worker(TaskKind::Read, move |io| sign_answer(io, &snapshot, question)).await;
-    answer.map_err(|error| Error::Unavailable(error.to_string()))
+pub async fn execute_plan(io: &Io, plan: ReadPlan, query_fuel: u64) -> ReadOutput {
+    let deadline = io.now() + MAX_REPLAY_TIME;
+    match plan {
+        ReadPlan::State { mut replay, slot, question } => {
+            let base_slot = replay.snapshot.slot();
+            replay.deadline = deadline;
+            let response =
+                answer_question(io, &mut replay, slot, question, query_fuel).await.transpose();
+            let snapshot = Some(replay.snapshot).filter(|snapshot| snapshot.slot() > base_slot);
+            ReadOutput { response, snapshots: Vec::from_iter(snapshot) }
+        }
+        ReadPlan::Results { cached, mut replays } => {
+            replays.iter_mut().for_each(|replay| replay.deadline = deadline);
+            let response = Some(answer_results(io, cached, &mut replays).await);
+            let snapshots = replays.into_iter().map(|replay| replay.snapshot);
+            ReadOutput {
+                response,
+                snapshots: snapshots.filter(|snapshot| snapshot.slot() > 0).collect(),
+            }
+        }
+    }
+}
+
+async fn answer_question(
+    io: &Io,
+    replay: &mut Replay,
+    slot: Slot,
+    question: Question,
+    query_fuel: u64,
+) -> Result<Option<Response>> {
+    replay.advance_to(io, slot, slot).await?;
+    let snapshot = replay.snapshot.clone();
+    if let Some(module) =
+        snapshot.state.module().filter(|_| !matches!(question, Question::StateRoot))
+    {
+        load_module(io, module).await?;
+    }
+    match io
+        .run_on_worker(TaskKind::Read, move |io| sign_answer(io, snapshot, question, query_fuel))
+        .await
+    {
+        Ok(response) => Ok(Some(response)),
+        Err(HostError::BudgetExceeded) => Ok(None),
+        Err(error) => Err(Error::Unavailable(error.to_string())),
+    }
 }
 
 fn sign_answer(
     io: &Io,
-    Snapshot { state, parent }: &Snapshot,
+    Snapshot { state, parent }: Snapshot,
     question: Question,
+    query_fuel: u64,
 ) -> Result<Response, HostError> {
     let (process, slot, log_hash) = (state.id(), state.slot(), state.log_hash());
     let value = match question {
         Question::StateRoot => StateValue::Root(state.get_state_root()),
         Question::Query(query) => {
-            StateValue::Query { query: hash_object(&query), outcome: io.vm().query(state, &query)? }
+            let outcome = io.vm().query_with_budget(&state, &query, query_fuel)?;
+            StateValue::Query { query: hash_object(&query), outcome }
         }
         Question::DryRun { sender, payload } => {
-            let DryRun { outcome, outbox } = io.vm().dry_run(state, sender, &payload)?;
+            let DryRun { outcome, outbox } = io.vm().dry_run(&state, sender, &payload)?;
             let answer = DryRunAnswer {
                 process,
                 slot,
@@ -52,12 +100,12 @@ fn sign_answer(
     };
     Ok(Response::State(Signed::new(
         &io.identity,
-        StateAnswer { process, slot, log_hash, parent: *parent, value },
+        StateAnswer { process, slot, log_hash, parent, value },
     )))
 }
 
 /// Adds the results that `replays` collect to `collector`, and signs them if there are any.
-pub async fn answer_results(
+async fn answer_results(
     io: &Io,
     mut collector: ResultCollector,
     replays: &mut [Replay],
@@ -68,15 +116,9 @@ pub async fn answer_results(
         else {
             break;
         };
+        io.count("compute_result_replays", 1);
         if let Err(error) = replay.advance_to(io, last_slot, last_slot).await {
             failure = error;
-        }
-        // Slots beyond the head do not hide the results before it.
-        if let Error::SlotBeyondHead { slot, last_slot: head_slot } = failure
-            && slot == last_slot
-            && let Some(&last_slot) = replay.collector.slots.range(..=head_slot).next_back()
-        {
-            _ = replay.advance_to(io, last_slot, last_slot).await;
         }
         replay.collector.results.drain(..).for_each(|result| collector.add_result(result));
     }

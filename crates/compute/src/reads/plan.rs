@@ -1,0 +1,163 @@
+//! Checks a read request, and finds what the unit's memory contributes to its answer.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use veract_machine::TaskKind;
+use veract_protocol::{
+    Bytes, Error, LaneId, ProcessId, PublicKey, Registry, Result, Slot, ensure,
+    limits::{MAX_BATCH_ITEMS, MAX_PAYLOAD_BYTES, check_limit},
+    wire::Request,
+};
+
+use super::{recent::RecentSlots, snapshots::SnapshotCache};
+use crate::{
+    execution::Executor,
+    replay::{Replay, ResultCollector, Snapshot},
+};
+
+/// The processes that one `GetResults` request replays.
+const MAX_REPLAYS_PER_REQUEST: usize = 16;
+/// The cached entries that the lane's thread copies for one replay.
+const MAX_COPIED_ENTRIES: usize = 2_048;
+const REQUEST_OVERHEAD_BYTES: usize = 1_024;
+
+/// What a reader asks about one state.
+#[derive(Clone)]
+pub enum Question {
+    StateRoot,
+    Query(Bytes),
+    DryRun { sender: PublicKey, payload: Bytes },
+}
+
+/// A well-formed read of processes of this lane.
+pub enum ReadRequest {
+    State { process: ProcessId, slot: Slot, question: Question },
+    Results(BTreeSet<(ProcessId, Slot)>),
+}
+
+impl ReadRequest {
+    pub fn from_request(registry: &Registry, lane: LaneId, request: Request) -> Result<Self> {
+        let check_process = |process: ProcessId| {
+            if process.shard().0 >= registry.parameters().shard_count {
+                return Err(Error::UnknownProcess(process));
+            }
+            ensure!(
+                registry.get_lane(process.shard()) == lane,
+                Malformed,
+                "process {process} is not in lane {lane}"
+            );
+            Ok(())
+        };
+        let (process, slot, question) = match request {
+            Request::ReadState { process, slot, query } => {
+                (process, slot, query.map_or(Question::StateRoot, Question::Query))
+            }
+            Request::DryRun { process, slot, sender, payload } => {
+                (process, slot, Question::DryRun { sender, payload })
+            }
+            Request::GetResults(slots) => {
+                check_limit("requested result count", slots.len(), MAX_BATCH_ITEMS)?;
+                ensure!(!slots.is_empty(), Malformed, "no results are requested");
+                ensure!(slots.iter().all(|(_, slot)| *slot > 0), Malformed, "slot 0 has no result");
+                slots.iter().try_for_each(|(process, _)| check_process(*process))?;
+                return Ok(Self::Results(slots.into_iter().collect()));
+            }
+            _ => {
+                return Err(Error::Malformed(
+                    "a compute unit serves only states, dry runs and results".to_owned(),
+                ));
+            }
+        };
+        check_process(process)?;
+        if let Question::Query(payload) | Question::DryRun { payload, .. } = &question {
+            check_limit("payload size in bytes", payload.len(), MAX_PAYLOAD_BYTES)?;
+        }
+        Ok(Self::State { process, slot, question })
+    }
+
+    pub fn estimate_size(&self) -> usize {
+        let content_bytes = match self {
+            Self::State { question: Question::StateRoot, .. } => 0,
+            Self::State {
+                question: Question::Query(payload) | Question::DryRun { payload, .. },
+                ..
+            } => payload.len(),
+            Self::Results(slots) => slots.len() * size_of::<(ProcessId, Slot)>(),
+        };
+        REQUEST_OVERHEAD_BYTES + content_bytes
+    }
+}
+
+/// The work that remains for one read.
+pub enum ReadPlan {
+    State { replay: Box<Replay>, slot: Slot, question: Question },
+    Results { cached: ResultCollector, replays: Vec<Replay> },
+}
+
+impl ReadPlan {
+    pub fn needs_storage(&self) -> bool {
+        match self {
+            Self::State { replay, slot, .. } => replay.get_buffered_slot() < *slot,
+            Self::Results { replays, .. } => !replays.is_empty(),
+        }
+    }
+}
+
+/// What a unit has in memory.
+pub struct ReadSources<'a> {
+    pub registry: &'a Registry,
+    pub executor: &'a Executor,
+    pub recent: &'a RecentSlots,
+    pub snapshots: &'a SnapshotCache,
+}
+
+impl ReadSources<'_> {
+    pub fn plan_read(&self, request: &ReadRequest) -> ReadPlan {
+        match request {
+            ReadRequest::State { process, slot, question } => {
+                let replay = Box::new(self.plan_replay(*process, *slot, *slot));
+                ReadPlan::State { replay, slot: *slot, question: question.clone() }
+            }
+            ReadRequest::Results(slots) => self.plan_results(slots),
+        }
+    }
+
+    /// Prepares a replay up to `last_slot` from the latest state in memory at or before `base_limit`.
+    fn plan_replay(&self, process: ProcessId, base_limit: Slot, last_slot: Slot) -> Replay {
+        let live =
+            self.executor.get_snapshot(process).filter(|snapshot| snapshot.slot() <= base_limit);
+        let candidates = self.snapshots.find_snapshot(process, base_limit).into_iter().chain(live);
+        let base = candidates.max_by_key(|snapshot| snapshot.slot()).cloned();
+        let base = base.unwrap_or_else(|| Snapshot::new(self.registry, process));
+        let cached =
+            (base.slot() + 1..=last_slot).map_while(|slot| self.recent.get_slot(process, slot));
+        let mut replay = Replay::new(base, TaskKind::Read);
+        replay.entries.extend(cached.take(MAX_COPIED_ENTRIES).map(|(entry, _)| entry.clone()));
+        replay
+    }
+
+    /// Uses the cached results among `slots` or, if there are none, replays that produce some.
+    fn plan_results(&self, slots: &BTreeSet<(ProcessId, Slot)>) -> ReadPlan {
+        let mut cached = ResultCollector::default();
+        let mut missing = BTreeMap::<ProcessId, BTreeSet<Slot>>::new();
+        for &(process, slot) in slots {
+            if let Some((_, result)) = self.recent.get_slot(process, slot) {
+                cached.add_result(result.clone());
+            } else if cached.results.is_empty()
+                && !self.executor.is_execution_pending(process, slot)
+            {
+                missing.entry(process).or_default().insert(slot);
+            }
+        }
+        let plan_replay = |(process, slots): (ProcessId, BTreeSet<Slot>)| {
+            let mut replay = self.plan_replay(process, slots.first()? - 1, *slots.last()?);
+            replay.collector.slots = slots;
+            Some(replay)
+        };
+        let replay_count = if cached.results.is_empty() { MAX_REPLAYS_PER_REQUEST } else { 0 };
+        ReadPlan::Results {
+            cached,
+            replays: missing.into_iter().take(replay_count).filter_map(plan_replay).collect(),
+        }
+    }
+}

@@ -1,0 +1,161 @@
+use veract_compute::ComputeOptions;
+use veract_protocol::*;
+
+use crate::harness::Harness;
+
+const CHECKPOINT_SLOTS: u64 = 200;
+
+/// Returns a process with 2 MiB of state at slot 900, whose four checkpoints are counted.
+fn build_checkpointed_process() -> (Harness, ProcessId) {
+    let mut harness = Harness::with_settings(CHECKPOINT_SLOTS, ComputeOptions::default());
+    let process = harness.spawn_process("owner", 0);
+    harness.send_command(process, "grow 2048");
+    harness.send_commands(process, "echo", 898);
+    harness.run_for(3 * SECOND);
+    (harness, process)
+}
+
+/// Checks that the valid checkpoints of `process` are a true chain up to its head.
+#[track_caller]
+fn check_chain(harness: &Harness, process: ProcessId) {
+    let mut parent = None;
+    for slot in (1..=harness.get_head_slot(process) / CHECKPOINT_SLOTS)
+        .map(|index| index * CHECKPOINT_SLOTS)
+    {
+        let (state, _) = harness.replay_log(process, slot);
+        let (log_hash, state_root) = (state.log_hash(), state.get_state_root());
+        let counted = harness.backend.find_checkpoint(process, slot).unwrap();
+        assert_eq!(counted.checkpoint, Checkpoint { process, slot, log_hash, state_root, parent });
+        veract_vm::restore_process(state_root, |hash| harness.backend.objects.get(&hash)).unwrap();
+        parent = Some(Parent { slot, state_root });
+    }
+}
+
+/// Replaces the checkpoints from `slot` on by one that two members sign for `state_root`.
+fn forge_checkpoint(
+    harness: &mut Harness,
+    process: ProcessId,
+    slot: Slot,
+    state_root: Hash,
+) -> Vec<NodeId> {
+    let forged = Checkpoint {
+        state_root,
+        ..harness.backend.find_checkpoint(process, slot).unwrap().checkpoint
+    };
+    harness.backend.checkpoints.retain(|counted| counted.checkpoint.slot < slot);
+    let culprits = harness.list_members(process)[..2].to_vec();
+    for culprit in &culprits {
+        harness.backend.count_checkpoint(&Signed::new(
+            &harness.backend.network.get_identity(*culprit),
+            forged,
+        ));
+    }
+    culprits
+}
+
+#[test]
+fn checkpoints_are_chained_and_incremental() {
+    let (mut harness, process) = build_checkpointed_process();
+    let initial_bytes = harness.get_counter("compute_checkpoint_bytes");
+    assert!(
+        (3 << 21..4 << 21).contains(&initial_bytes),
+        "three members stored {initial_bytes} bytes"
+    );
+    harness.restart_all_units();
+    harness.send_commands(process, "echo", 100);
+    harness.run_for(SECOND);
+    check_chain(&harness, process);
+    assert_eq!(harness.get_counter("compute_replayed_slots"), 3 * 100);
+    assert!(harness.get_counter("compute_checkpoint_bytes") - initial_bytes < 200 << 10);
+}
+
+#[test]
+fn cold_read_replays_only_from_the_previous_checkpoint() {
+    let (mut harness, process) = build_checkpointed_process();
+    let unit = harness.list_non_members(process)[0];
+    assert_eq!(harness.check_state_root(unit, process, 850).parent.unwrap().slot, 800);
+    assert_eq!(harness.check_state_root(unit, process, 600).parent.unwrap().slot, 600);
+    assert_eq!(harness.get_counter("compute_replayed_slots"), 50);
+}
+
+#[test]
+fn damaged_checkpoint_falls_back_and_is_repaired() {
+    let (mut harness, process) = build_checkpointed_process();
+    let state_root = harness.backend.find_checkpoint(process, 800).unwrap().checkpoint.state_root;
+    harness.backend.objects.insert(state_root, Bytes::from_static(b"damaged"));
+    let answer = harness.check_state_root(harness.list_non_members(process)[0], process, 900);
+    assert_eq!(answer.parent.unwrap().slot, 600);
+    check_chain(&harness, process);
+}
+
+#[test]
+fn lost_objects_and_records_are_rebuilt_by_replay() {
+    let (mut harness, process) = build_checkpointed_process();
+    harness.backend.objects.clear();
+    harness.backend.checkpoints.truncate(2);
+    harness.restart_all_units();
+    harness.send_command(process, "relay 1");
+    harness.run_for(SECOND);
+    harness.check_exactly_once();
+    check_chain(&harness, process);
+}
+
+#[test]
+fn checkpoint_does_not_skip_an_earlier_undelivered_outbox() {
+    let (mut harness, process) = build_checkpointed_process();
+    harness.drop_deliveries(true);
+    harness.send_commands(process, "send self echo", 350);
+    harness.run_for(3 * SECOND);
+    assert_eq!(harness.backend.checkpoints.len(), 6);
+    harness.drop_deliveries(false);
+    harness.restart_all_units();
+    harness.run_until(SECOND, |harness| harness.get_head_slot(process) == 1_600);
+    harness.check_exactly_once();
+}
+
+#[test]
+fn checkpoint_with_the_state_of_another_slot_is_not_used() {
+    let (mut harness, process) = build_checkpointed_process();
+    let earlier_root = harness.backend.find_checkpoint(process, 400).unwrap().checkpoint.state_root;
+    forge_checkpoint(&mut harness, process, 800, earlier_root);
+    harness.check_state_root(harness.list_non_members(process)[0], process, 800);
+    assert_eq!(harness.get_counter("compute_checkpoint_fallbacks"), 1);
+}
+
+#[test]
+fn revocation_discards_derived_states_and_rebuilds_the_chain() {
+    let (mut harness, process) = build_checkpointed_process();
+    // The forged root object differs only in the timestamp, so it is bound to the true log.
+    let (state, _) = harness.replay_log(process, 800);
+    let mut root_object = harness.backend.objects[&state.get_state_root()].to_vec();
+    let offset =
+        root_object.windows(8).position(|bytes| bytes == state.timestamp().to_le_bytes()).unwrap();
+    root_object[offset] ^= 1;
+    let forged_root = hash_object(&root_object);
+    harness.backend.objects.insert(forged_root, root_object.into());
+    let culprits = forge_checkpoint(&mut harness, process, 800, forged_root);
+    let deceived = harness.list_members(process)[2];
+    harness.restart_unit(deceived);
+    harness.send_command(process, "echo");
+    harness.run_for(SECOND);
+    let response = harness.send_read(
+        deceived,
+        process,
+        wire::Request::ReadState { process, slot: 800, query: None },
+    );
+    assert!(
+        matches!(response, Ok(wire::Response::State(answer)) if answer.statement.value == StateValue::Root(forged_root))
+    );
+
+    culprits.iter().for_each(|culprit| harness.stop_unit(*culprit));
+    let conviction =
+        Conviction { proof: Hash::ZERO, culprits, revoked_checkpoint: Some((process, 800)) };
+    harness.change_registry(RegistryChange::Conviction(conviction));
+    harness.send_commands(process, "echo", 100);
+    harness.run_for(2 * SECOND);
+    assert_eq!(harness.get_counter("compute_revoked_states"), 1);
+    check_chain(&harness, process);
+    for slot in [800, 1_001] {
+        harness.check_state_root(deceived, process, slot);
+    }
+}

@@ -1,0 +1,78 @@
+use veract_compute::ComputeOptions;
+use veract_protocol::*;
+
+use crate::harness::Harness;
+
+fn create_harness(memory_budget_bytes: usize) -> Harness {
+    Harness::with_settings(
+        20_000,
+        ComputeOptions { memory_budget_bytes, ..ComputeOptions::default() },
+    )
+}
+
+#[test]
+fn multiplying_processes_use_bounded_memory_and_do_not_delay_another_owner() {
+    let mut harness = create_harness(64 << 20);
+    let flooders = [0, 0, 1].map(|shard| harness.spawn_process("flooder", shard));
+    let neighbour = harness.spawn_process("neighbour", 0);
+    harness.send_command(flooders[0], "multiply 60");
+    harness.send_command(flooders[1], &format!("multiply 60 {}", flooders[2]));
+    for _ in 0..4 {
+        harness.run_for(100 * MILLISECOND);
+        let expected_slot = harness.get_head_slot(neighbour) + 11;
+        harness.send_command(neighbour, "relay 10");
+        harness.run_until(11 * MILLISECOND, |harness| {
+            harness.get_head_slot(neighbour) == expected_slot
+        });
+        assert!(harness.get_peak_gauge("compute_unconfirmed_bytes") < 5 << 20);
+        assert!(harness.get_peak_gauge("compute_backlog_bytes") < 8 << 20);
+    }
+    assert!(harness.get_counter("compute_backlog_reads") > 0, "the backlog waits in the log");
+    let slots = flooders.map(|process| harness.get_head_slot(process));
+    harness.run_until(SECOND, |harness| {
+        flooders.iter().zip(slots).all(|(process, slot)| harness.get_head_slot(*process) > slot)
+    });
+}
+
+#[test]
+fn slow_messages_run_on_workers_in_slot_order() {
+    let mut harness = Harness::new();
+    let processes: Vec<_> = (0..5).map(|_| harness.spawn_process("owner", 0)).collect();
+    for process in &processes {
+        for command in ["send self echo", "spin 1000000; send self echo", "send self echo"] {
+            harness.send_commands(*process, command, 2);
+        }
+    }
+    harness.run_until(SECOND, |harness| {
+        processes.iter().all(|process| harness.get_head_slot(*process) == 13)
+    });
+    harness.check_exactly_once();
+    harness.run_for(SECOND);
+    let slice_count = harness.get_counter("compute_worker_slices");
+    assert!(slice_count >= 3 * 5);
+    harness.send_command(processes[0], "relay 5");
+    harness.run_for(SECOND);
+    assert_eq!(
+        harness.get_counter("compute_worker_slices"),
+        slice_count,
+        "cheap messages run inline again"
+    );
+}
+
+#[test]
+fn evicted_processes_keep_their_state_and_timers() {
+    let mut harness = create_harness(4 << 20);
+    let processes: Vec<_> = (0..20).map(|_| harness.spawn_process("owner", 0)).collect();
+    processes
+        .iter()
+        .for_each(|process| harness.send_command(*process, "grow 256; timer 4000000 relay 1"));
+    harness.run_for(3 * SECOND);
+    assert!(harness.get_peak_gauge("compute_state_bytes") <= 3 << 20);
+    harness.run_until(2 * SECOND, |harness| {
+        processes.iter().all(|process| harness.get_head_slot(*process) == 4)
+    });
+    assert!(harness.get_counter("compute_process_loads") > 20);
+    for process in processes {
+        harness.check_state_root(harness.list_members(process)[0], process, 4);
+    }
+}

@@ -1,0 +1,266 @@
+//! Hosts the machines of five compute units on one thread. Every packet and task takes 1 ms.
+
+mod backend;
+mod workload;
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use backend::Backend;
+use veract_compute::{Completion, ComputeMachine, ComputeOptions, ComputeRole};
+use veract_machine::{Address, Context, Effect, Instant, Machine, Peer, Role};
+use veract_protocol::{
+    testing::START_TIME,
+    wire::{Packet, Request, Response},
+    *,
+};
+use veract_vm::Vm;
+
+const STEP: u64 = MILLISECOND;
+
+type MachineId = (NodeId, LaneId);
+/// Decides whether a packet from a unit is lost.
+type PacketFilter = Box<dyn Fn(NodeId, Address, &Packet) -> bool>;
+
+enum Input {
+    Packet(Address, Packet),
+    Completion(Completion),
+    Disconnect(Peer),
+}
+
+pub struct Harness {
+    pub backend: Backend,
+    pub now: Instant,
+    pub is_lost: PacketFilter,
+    pub is_feed_pushed: bool,
+    /// The results, escalations and peer reports that units sent.
+    pub recorded: Vec<(NodeId, Packet)>,
+    options: ComputeOptions,
+    vm: Arc<Vm>,
+    machines: BTreeMap<MachineId, (ComputeMachine, Vec<Input>)>,
+    /// The shards of each subscriber, and the last height sent to it.
+    subscriptions: BTreeMap<MachineId, (Vec<ShardId>, Height)>,
+    client_responses: BTreeMap<u64, Result<Response>>,
+    counters: BTreeMap<&'static str, u64>,
+}
+
+impl Harness {
+    pub fn new() -> Self {
+        Self::with_settings(Parameters::default().checkpoint_slots, ComputeOptions::default())
+    }
+
+    pub fn with_settings(checkpoint_slots: u64, options: ComputeOptions) -> Self {
+        let parameters =
+            Parameters { lane_count: 2, shard_count: 4, checkpoint_slots, ..Parameters::default() };
+        let mut harness = Self {
+            backend: Backend::new(parameters),
+            now: 0,
+            is_lost: Box::new(|_, _, _| false),
+            is_feed_pushed: true,
+            recorded: Vec::new(),
+            options,
+            vm: Arc::new(Vm::new(&parameters).unwrap()),
+            machines: BTreeMap::new(),
+            subscriptions: BTreeMap::new(),
+            client_responses: BTreeMap::new(),
+            counters: BTreeMap::new(),
+        };
+        harness.restart_all_units();
+        harness.run_for(100 * MILLISECOND);
+        harness
+    }
+
+    pub fn registry(&self) -> &Registry {
+        &self.backend.network.registry
+    }
+
+    pub fn list_units(&self) -> Vec<NodeId> {
+        let nodes = self.registry().nodes().iter();
+        nodes.filter(|node| node.role == NodeRole::Compute).map(|node| node.id).collect()
+    }
+
+    pub fn list_members(&self, process: ProcessId) -> Vec<NodeId> {
+        self.registry().get_committee(process.shard()).to_vec()
+    }
+
+    /// Returns the units outside the committee of `process`.
+    pub fn list_non_members(&self, process: ProcessId) -> Vec<NodeId> {
+        self.list_units()
+            .into_iter()
+            .filter(|unit| !self.list_members(process).contains(unit))
+            .collect()
+    }
+
+    pub fn get_counter(&self, name: &str) -> u64 {
+        self.counters.get(name).copied().unwrap_or(0)
+    }
+
+    /// Returns the highest value of the gauge `name` on any machine.
+    pub fn get_peak_gauge(&self, name: &str) -> u64 {
+        let gauges = self.machines.values().flat_map(|(machine, _)| machine.get_status().gauges);
+        gauges.filter(|gauge| gauge.0 == name).map(|gauge| gauge.1).max().expect("the gauge exists")
+    }
+
+    pub fn stop_unit(&mut self, unit: NodeId) {
+        self.machines.retain(|(other, _), _| *other != unit);
+        self.subscriptions.retain(|(other, _), _| *other != unit);
+    }
+
+    pub fn restart_unit(&mut self, unit: NodeId) {
+        self.stop_unit(unit);
+        let role = ComputeRole::with_vm(
+            self.backend.network.get_identity(unit),
+            self.options.clone(),
+            self.vm.clone(),
+        );
+        for lane in self.registry().parameters().lanes() {
+            let machine = role.create_machine(lane, self.registry(), self.now << 20).unwrap();
+            self.machines.insert((unit, lane), (machine, vec![Input::Disconnect(Peer::Operator)]));
+        }
+    }
+
+    pub fn restart_all_units(&mut self) {
+        self.list_units().into_iter().for_each(|unit| self.restart_unit(unit));
+    }
+
+    /// Tells every machine that its connection to `peer` failed, which also flushes it.
+    pub fn disconnect_peer(&mut self, peer: Peer) {
+        self.machines.values_mut().for_each(|(_, inputs)| inputs.push(Input::Disconnect(peer)));
+    }
+
+    pub fn change_registry(&mut self, change: RegistryChange) {
+        self.backend.network.change_registry(change, None);
+        self.disconnect_peer(Peer::Operator);
+    }
+
+    /// Stops `unit` and gives its shards to others.
+    pub fn replace_unit(&mut self, unit: NodeId) {
+        self.stop_unit(unit);
+        self.change_registry(RegistryChange::Liveness {
+            suspended: vec![unit],
+            resumed: Vec::new(),
+        });
+    }
+
+    pub fn drop_deliveries(&mut self, is_dropping: bool) {
+        self.is_lost =
+            Box::new(move |_, _, packet| is_dropping && matches!(packet, Packet::Deliver(_)));
+    }
+
+    /// Sends `requests` from one client at once, and returns the responses in the same order.
+    pub fn send_requests(
+        &mut self,
+        unit: NodeId,
+        lane: LaneId,
+        requests: Vec<Request>,
+    ) -> Vec<Result<Response>> {
+        let (from, count) = (Address { peer: Peer::Client(0), lane }, requests.len());
+        for (id, request) in (0..).zip(requests) {
+            self.push_input(
+                (unit, lane),
+                Input::Packet(from, Packet::Request { id, request: request.into() }),
+            );
+        }
+        self.run_until(10 * SECOND, |harness| harness.client_responses.len() == count);
+        std::mem::take(&mut self.client_responses).into_values().collect()
+    }
+
+    pub fn run_for(&mut self, duration: u64) {
+        (0..duration / STEP).for_each(|_| self.run_step());
+    }
+
+    /// Returns the time until `condition` holds, and panics after `timeout`.
+    #[track_caller]
+    pub fn run_until(&mut self, timeout: u64, condition: impl Fn(&Self) -> bool) -> u64 {
+        let start = self.now;
+        while !condition(self) {
+            assert!(
+                self.now < start + timeout,
+                "timed out after {timeout} µs; counters: {:#?}",
+                self.counters
+            );
+            self.run_step();
+        }
+        self.now - start
+    }
+
+    fn run_step(&mut self) {
+        self.now += STEP;
+        self.backend.network.time = START_TIME + self.now;
+        self.backend.schedule_attested();
+        self.push_feeds();
+        let (registry, mut effects) = (Arc::new(self.registry().clone()), Vec::new());
+        for (id, (machine, inputs)) in &mut self.machines {
+            let mut context = Context::new(self.now, self.backend.network.time, registry.clone());
+            let mut is_flush_due = !inputs.is_empty();
+            for input in inputs.drain(..) {
+                match input {
+                    Input::Packet(from, packet) => {
+                        let input = ComputeMachine::prepare(&registry, id.1, from, packet).unwrap();
+                        machine.handle_input(&mut context, from, input);
+                    }
+                    Input::Completion(completion) => {
+                        machine.handle_completion(&mut context, completion)
+                    }
+                    Input::Disconnect(peer) => machine.handle_disconnect(&mut context, peer),
+                }
+            }
+            for _ in 0..3 {
+                if std::mem::take(&mut is_flush_due)
+                    || machine.get_deadline().is_some_and(|deadline| deadline <= self.now)
+                {
+                    machine.flush(&mut context);
+                }
+            }
+            effects.extend(context.effects.into_iter().map(|effect| (*id, effect)));
+        }
+        for (id, effect) in effects {
+            match effect {
+                Effect::Send(to, packet) if (self.is_lost)(id.0, to, &packet) => {}
+                Effect::Send(to, packet) => self.handle_packet(id, to, packet),
+                Effect::Spawn(_, task) => self.push_input(id, Input::Completion(task())),
+                Effect::Count(name, amount) => *self.counters.entry(name).or_default() += amount,
+                _ => panic!("a lane's machine has no other effects"),
+            }
+        }
+    }
+
+    fn push_input(&mut self, id: MachineId, input: Input) {
+        self.machines.get_mut(&id).expect("the unit runs").1.push(input);
+    }
+
+    fn push_feeds(&mut self) {
+        for (id @ (_, lane), (shards, sent_height)) in &mut self.subscriptions {
+            let feed =
+                self.backend.read_feed(*lane, shards.clone(), *sent_height + 1..=Height::MAX);
+            *sent_height = self.backend.network.get_height(*lane);
+            if let Some(feed) = feed.filter(|_| self.is_feed_pushed) {
+                let from = Address::for_node(self.backend.get_leader(), *lane);
+                self.machines
+                    .get_mut(id)
+                    .unwrap()
+                    .1
+                    .push(Input::Packet(from, Packet::Feed(feed.into())));
+            }
+        }
+    }
+
+    fn handle_packet(&mut self, from: MachineId, to: Address, packet: Packet) {
+        match packet {
+            Packet::Request { id, request } => {
+                let response = Box::new(Ok(self.backend.answer_request(to.lane, *request)));
+                self.push_input(from, Input::Packet(to, Packet::Response { id, response }));
+            }
+            Packet::Response { id, response } => _ = self.client_responses.insert(id, *response),
+            Packet::Subscribe { shards, .. } => {
+                let status = self.backend.get_status(to.lane);
+                self.subscriptions.entry(from).or_insert((Vec::new(), status.height)).0 = shards;
+                self.push_input(from, Input::Packet(to, Packet::Status(status)));
+            }
+            Packet::Deliver(attested) if to.peer == Peer::Node(self.backend.holder.scheduler) => {
+                self.backend.add_attestations(&attested);
+            }
+            Packet::Deliver(_) if to.peer != Peer::Node(self.backend.get_leader()) => {}
+            packet => self.recorded.push((from.0, packet)),
+        }
+    }
+}

@@ -1,0 +1,8 @@
+//! Runs compute units against scripted storage and schedulers, in simulated time.
+
+mod checkpoints;
+mod delivery;
+mod fairness;
+mod harness;
+mod reads;
+mod recovery;

@@ -1,0 +1,126 @@
+use veract_protocol::{
+    testing::derive_key,
+    wire::{Packet, Request, Response},
+    *,
+};
+
+use crate::harness::Harness;
+
+#[test]
+fn every_unit_answers_for_every_slot() {
+    let mut harness = Harness::new();
+    let process = harness.spawn_process("owner", 0);
+    harness.send_command(process, "relay 4");
+    harness.run_for(SECOND);
+    for unit in harness.list_units() {
+        for slot in [6, 0, 3, 1] {
+            harness.check_state_root(unit, process, slot);
+        }
+        let response = harness.send_read(
+            unit,
+            process,
+            Request::GetResults(vec![(process, 5), (process, 2), (process, 5)]),
+        );
+        let Ok(Response::Results(results)) = response else {
+            panic!("unexpected response {response:?}")
+        };
+        results.verify(harness.registry()).unwrap();
+        let (_, applied) = harness.replay_log(process, 6);
+        assert!(results.batch.values().eq([&applied[1].result, &applied[4].result]));
+    }
+}
+
+#[test]
+fn recent_slot_of_a_hot_process_is_read_from_memory() {
+    let mut harness = Harness::new();
+    let process = harness.spawn_process("owner", 0);
+    for _ in 0..100 {
+        harness.send_commands(process, "echo", 30);
+        harness.run_for(10 * MILLISECOND);
+    }
+    harness.is_lost = Box::new(|_, _, packet| matches!(packet, Packet::Request { .. }));
+    harness.check_state_root(harness.list_members(process)[0], process, 2_700);
+    assert!(harness.get_counter("compute_replayed_slots") <= 150);
+}
+
+#[test]
+fn queries_and_dry_runs_leave_no_trace() {
+    let mut harness = Harness::new();
+    let process = harness.spawn_process("owner", 0);
+    let (sender, payload) = (
+        derive_key("client").public_key(),
+        Bytes::from_static(b"echo text; grow 8; send self echo"),
+    );
+    for unit in harness.list_units() {
+        let response = harness.send_read(
+            unit,
+            process,
+            Request::DryRun { process, slot: 1, sender, payload: payload.clone() },
+        );
+        let Ok(Response::DryRun(answer)) = response else {
+            panic!("unexpected response {response:?}")
+        };
+        assert_eq!(
+            (&answer.statement.outcome.output[..], answer.statement.outbox.len()),
+            (&b"text"[..], 1)
+        );
+        let response = harness.send_read(
+            unit,
+            process,
+            Request::ReadState { process, slot: 1, query: Some(Bytes::new()) },
+        );
+        let Ok(Response::State(answer)) = response else {
+            panic!("unexpected response {response:?}")
+        };
+        let StateValue::Query { outcome, .. } = answer.statement.value else {
+            panic!("expected a query's outcome")
+        };
+        assert!(outcome.output.starts_with(br#"{"message_count":0,"#));
+        harness.check_state_root(unit, process, 1);
+    }
+    assert_eq!(harness.get_head_slot(process), 1);
+}
+
+#[test]
+fn invalid_reads_are_refused_with_their_cause() {
+    let mut harness = Harness::new();
+    let (process, other_lane) =
+        (harness.spawn_process("owner", 0), harness.spawn_process("owner", 1));
+    let read_state = |process, slot, query| Request::ReadState { process, slot, query };
+    let (requests, causes): (Vec<_>, Vec<_>) = [
+        (read_state(process, 2, None), "slot 2 is beyond the last slot, 1"),
+        (read_state(process, Slot::MAX, None), "is beyond the last slot, 1"),
+        (
+            read_state(process, 1, Some(vec![0; limits::MAX_PAYLOAD_BYTES + 1].into())),
+            "payload size",
+        ),
+        (read_state(other_lane, 1, None), "is not in lane 0"),
+        (read_state(ProcessId::new(ShardId(40), Hash::ZERO), 1, None), "unknown process"),
+        (Request::GetResults(vec![]), "no results are requested"),
+        (Request::GetResults(vec![(process, 0)]), "slot 0"),
+        (Request::GetResults(vec![(process, Slot::MAX)]), "is beyond the last slot, 1"),
+        (
+            Request::GetResults(vec![(process, 1); limits::MAX_BATCH_ITEMS + 1]),
+            "requested result count",
+        ),
+        (Request::GetStatus, "serves only"),
+    ]
+    .into_iter()
+    .unzip();
+    let responses = harness.send_requests(harness.list_members(process)[0], LaneId(0), requests);
+    for (response, cause) in responses.into_iter().zip(causes) {
+        let error = response.unwrap_err().to_string();
+        assert!(error.contains(cause), "{error:?} does not contain {cause:?}");
+    }
+}
+
+#[test]
+fn reads_beyond_the_queue_limit_get_a_retryable_refusal() {
+    let mut harness = Harness::new();
+    let process = harness.spawn_process("owner", 0);
+    let request = Request::ReadState { process, slot: 1, query: Some(vec![b' '; 1 << 19].into()) };
+    let responses =
+        harness.send_requests(harness.list_members(process)[0], LaneId(0), vec![request; 20]);
+    assert!(responses[..8].iter().all(Result::is_ok));
+    assert!(responses[8..].iter().all(|response| matches!(response, Err(Error::Overloaded(_)))));
+}

@@ -1,0 +1,116 @@
+use veract_protocol::{
+    wire::{Packet, Request},
+    *,
+};
+
+use crate::harness::Harness;
+
+#[test]
+fn cascade_survives_a_restart_of_all_units_at_each_hop() {
+    let mut harness = Harness::new();
+    let (first, second) = (harness.spawn_process("owner", 0), harness.spawn_process("owner", 1));
+    let count_slots =
+        |harness: &Harness| harness.get_head_slot(first) + harness.get_head_slot(second);
+    for hop in 0..10 {
+        for is_send_lost in [false, true] {
+            harness.send_command(first, &format!("relay 10 {second} {first}"));
+            let initial_count = count_slots(&harness);
+            harness.run_until(SECOND, |harness| count_slots(harness) >= initial_count + hop);
+            harness.drop_deliveries(is_send_lost);
+            harness.run_for(u64::from(is_send_lost) * 2 * SECOND);
+            harness.drop_deliveries(false);
+            harness.restart_all_units();
+            harness.run_until(SECOND, |harness| count_slots(harness) == initial_count + 10);
+        }
+    }
+    harness.check_exactly_once();
+}
+
+#[test]
+fn restart_loads_only_processes_with_unfinished_work() {
+    let mut harness = Harness::new();
+    let processes: Vec<_> = (0..20).map(|_| harness.spawn_process("owner", 0)).collect();
+    processes.iter().for_each(|process| harness.send_command(*process, "relay 2"));
+    harness.run_for(SECOND);
+    harness.drop_deliveries(true);
+    harness.send_command(processes[7], "relay 1");
+    harness.run_for(3 * SECOND);
+    harness.drop_deliveries(false);
+    harness.restart_all_units();
+    harness.run_for(SECOND);
+    harness.check_exactly_once();
+    assert_eq!(harness.get_counter("compute_process_loads"), 3);
+}
+
+#[test]
+fn idle_network_logs_nothing() {
+    let mut harness = Harness::new();
+    let process = harness.spawn_process("owner", 0);
+    harness.send_command(process, "relay 2; timer 1000000000 echo");
+    harness.run_for(3 * SECOND);
+    let get_activity = |harness: &Harness| {
+        ["compute_cursor_records", "compute_polls", "compute_peer_reports"]
+            .map(|name| harness.get_counter(name))
+    };
+    let expected = get_activity(&harness);
+    harness.run_for(50 * SECOND);
+    assert_eq!(get_activity(&harness), expected);
+}
+
+#[test]
+fn timer_of_an_idle_process_fires_once_under_a_new_committee() {
+    let mut harness = Harness::new();
+    let process = harness.spawn_process("owner", 0);
+    harness.send_command(process, "timer 8000000 echo");
+    harness.run_for(3 * SECOND);
+    let members = harness.list_members(process);
+    members[..2].iter().for_each(|member| harness.replace_unit(*member));
+    harness.stop_unit(members[2]);
+    harness.backend.holder = wire::Holder { scheduler: NodeId(1), epoch: 2 };
+    harness.run_for(4 * SECOND);
+    assert_eq!(
+        harness.get_counter("compute_process_loads"),
+        0,
+        "a timer that is not due needs no load"
+    );
+    harness.run_until(SECOND + 20 * MILLISECOND, |harness| harness.get_head_slot(process) == 3);
+    harness.run_for(5 * SECOND);
+    assert_eq!(harness.get_head_slot(process), 3);
+    assert_eq!(harness.get_peak_gauge("compute_pending_timers"), 0);
+}
+
+#[test]
+fn new_member_completes_the_threshold_for_a_pending_message() {
+    let mut harness = Harness::new();
+    let process = harness.spawn_process("owner", 0);
+    let members = harness.list_members(process);
+    members[..2].iter().for_each(|member| harness.stop_unit(*member));
+    harness.send_command(process, "relay 5");
+    harness.run_for(4 * SECOND);
+    assert_eq!(harness.get_head_slot(process), 2);
+    harness.replace_unit(members[0]);
+    harness.run_until(100 * MILLISECOND, |harness| harness.get_head_slot(process) == 7);
+}
+
+#[test]
+fn both_peers_report_a_member_whose_cursor_stands_still() {
+    let mut harness = Harness::new();
+    let process = harness.spawn_process("owner", 0);
+    let members = harness.list_members(process);
+    let stalled = members[0];
+    harness.is_lost = Box::new(move |unit, _, packet| {
+        unit == stalled
+            && matches!(packet, Packet::Request { request, .. } if matches!(**request, Request::AppendCursor(_)))
+    });
+    harness.run_for(45 * SECOND);
+    let mut reporters = Vec::new();
+    for (reporter, packet) in &harness.recorded {
+        if let Packet::ReportPeer { shard, unit } = packet {
+            assert_eq!((*shard, *unit), (process.shard(), stalled));
+            reporters.push(*reporter);
+        }
+    }
+    reporters.sort_unstable();
+    reporters.dedup();
+    assert_eq!(reporters, members[1..]);
+}
