@@ -36,7 +36,7 @@ impl Default for StoreOptions {
     fn default() -> Self {
         Self {
             segment_bytes: 32 * MIB,
-            frame_bytes: 16 * KIB,
+            frame_bytes: 8 * KIB,
             compression: Compression::Lz4,
             wal_file_bytes: 16 * MIB,
             max_wal_bytes: 256 * MIB,
