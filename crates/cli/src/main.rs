@@ -8,6 +8,7 @@ mod input;
 mod options;
 mod output;
 mod submission;
+mod verification;
 
 use std::process::ExitCode;
 

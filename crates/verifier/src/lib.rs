@@ -5,6 +5,7 @@
 
 mod audit;
 mod cascade;
+mod channel_order;
 mod dispute;
 mod error;
 mod execution;

@@ -12,8 +12,8 @@ use veract_protocol::{CountedCheckpoint, Slot};
 use veract_vm::Process;
 
 use crate::{
-    ProgressCallback, Result, Verifier, execution::get_checkpoint_state, parallel::map_parallel,
-    process::CheckpointRoots,
+    ProgressCallback, Result, Verifier, channel_order::ChannelOrder,
+    execution::get_checkpoint_state, parallel::map_parallel, process::CheckpointRoots,
 };
 
 /// More segments than threads even out segments of unequal cost. Each one costs a state download.
@@ -26,9 +26,16 @@ struct Boundary<'a> {
     is_restored: OnceLock<bool>,
 }
 
+/// What a worker notes about the entries that it replays.
+#[derive(Default)]
+struct Observations {
+    roots: CheckpointRoots,
+    channels: ChannelOrder,
+}
+
 /// The work of one worker: one or more consecutive segments.
 struct Run {
-    roots: CheckpointRoots,
+    observations: Observations,
     /// The final state, or the index of the segment that starts from the state reached.
     end: ControlFlow<Process, usize>,
 }
@@ -80,10 +87,11 @@ impl<'a> ParallelReplay<'a> {
         let indexes = (0..self.boundaries.len() + 1).rev();
         let runs =
             map_parallel(self.verifier.thread_count, indexes, |index| self.run_worker(index));
-        let (mut next_index, mut roots) = (0, CheckpointRoots::new());
+        let (mut next_index, Observations { mut roots, mut channels }) = Default::default();
         for (index, run) in runs.into_iter().rev().enumerate() {
             if let Some(run) = run.filter(|_| index == next_index).transpose()? {
-                roots.extend(run.roots);
+                roots.extend(run.observations.roots);
+                channels.append_run(run.observations.channels)?;
                 match run.end {
                     ControlFlow::Break(state) => return Ok((state, roots)),
                     ControlFlow::Continue(index) => next_index = index,
@@ -110,20 +118,25 @@ impl<'a> ParallelReplay<'a> {
     }
 
     fn replay_from(&self, mut state: Process, first_index: usize) -> Result<Run> {
-        let mut roots = CheckpointRoots::new();
+        let mut observations = Observations::default();
         for (index, Boundary { counted, is_restored }) in
             self.boundaries.iter().enumerate().skip(first_index)
         {
-            roots.extend(self.replay_segment(&mut state, counted.checkpoint.slot)?);
+            self.replay_segment(&mut state, counted.checkpoint.slot, &mut observations)?;
             if state.get_state_root() == counted.checkpoint.state_root && *is_restored.wait() {
-                return Ok(Run { roots, end: ControlFlow::Continue(index + 1) });
+                return Ok(Run { observations, end: ControlFlow::Continue(index + 1) });
             }
         }
-        roots.extend(self.replay_segment(&mut state, self.last_slot)?);
-        Ok(Run { roots, end: ControlFlow::Break(state) })
+        self.replay_segment(&mut state, self.last_slot, &mut observations)?;
+        Ok(Run { observations, end: ControlFlow::Break(state) })
     }
 
-    fn replay_segment(&self, state: &mut Process, last_slot: Slot) -> Result<CheckpointRoots> {
+    fn replay_segment(
+        &self,
+        state: &mut Process,
+        last_slot: Slot,
+        observations: &mut Observations,
+    ) -> Result<()> {
         // At least two readers per worker, so that a download overlaps the signature checks.
         let thread_count = self.verifier.thread_count;
         let reader_count =
@@ -131,19 +144,20 @@ impl<'a> ParallelReplay<'a> {
         let first_index =
             self.checkpoints.partition_point(|counted| counted.checkpoint.slot <= state.slot());
         let mut checkpoints = self.checkpoints[first_index..].iter().peekable();
-        let mut roots = CheckpointRoots::new();
         self.verifier.read_until(state, last_slot, reader_count, |state, entries| {
             for entry in entries {
+                observations.channels.append_entry(entry)?;
                 self.verifier.apply_entry(state, entry)?;
                 while checkpoints.next_if(|counted| counted.checkpoint.slot == entry.slot).is_some()
                 {
-                    roots.insert(entry.slot, (entry.log_hash(), state.get_state_root()));
+                    observations
+                        .roots
+                        .insert(entry.slot, (entry.log_hash(), state.get_state_root()));
                 }
             }
             self.report_progress(entries.len() as u64);
             Ok(())
-        })?;
-        Ok(roots)
+        })
     }
 
     fn report_progress(&self, slot_count: u64) {

@@ -32,6 +32,8 @@ pub struct MemorySource {
     lanes: BTreeMap<LaneId, Lane>,
     /// The blocks that hold entries of each process.
     process_blocks: BTreeMap<ProcessId, Vec<Arc<HashedBlock>>>,
+    /// Heights to report instead of the true ones, as if those lanes grew after the question.
+    pub reported_heights: BTreeMap<LaneId, Height>,
     /// Checkpoint objects by hash.
     pub objects: BTreeMap<Hash, Bytes>,
     /// The signed answers of compute units, by unit, process and slot.
@@ -40,9 +42,10 @@ pub struct MemorySource {
 }
 
 impl MemorySource {
-    /// Adds a lane: its `blocks` from height 1, of which `certificate` covers a prefix.
+    /// Adds or replaces a lane: its `blocks` from height 1, of which `certificate` covers a prefix.
     pub fn add_lane(&mut self, mut blocks: Vec<Arc<HashedBlock>>, certificate: Arc<Certificate>) {
         blocks.truncate(certificate.vote.height as usize);
+        self.process_blocks.retain(|_, blocks| blocks[0].metadata.lane != certificate.vote.lane);
         for block in &blocks {
             for entry in block.entries() {
                 let process_blocks = self.process_blocks.entry(entry.process()).or_default();
@@ -111,7 +114,8 @@ impl DataSource for MemorySource {
     }
 
     fn get_height(&self, lane: LaneId) -> Result<Height> {
-        Ok(self.lanes.get(&lane).map_or(0, |lane| lane.blocks.len() as Height))
+        let height = self.lanes.get(&lane).map_or(0, |lane| lane.blocks.len() as Height);
+        Ok(self.reported_heights.get(&lane).copied().unwrap_or(height))
     }
 
     fn read_blocks(

@@ -36,7 +36,7 @@ impl<'a> Verifier<'a> {
         Ok(verifier)
     }
 
-    /// Sets the parallelism. With 1, everything runs on the calling thread in a fixed order.
+    /// Sets the parallelism. With 1, all reads and replays run on the calling thread, in a fixed order.
     pub fn set_thread_count(&mut self, thread_count: usize) {
         self.thread_count = thread_count.max(1);
     }
@@ -101,8 +101,8 @@ impl<'a> Verifier<'a> {
                 break;
             }
             let mut records = history.take().map_or_else(Vec::new, |history| history.records);
-            records.truncate(update.base_version as usize);
-            records.extend(update.records);
+            let known_count = records.len() - update.base_version as usize;
+            records.extend(update.records.into_iter().skip(known_count));
             (*registry, *history) =
                 (next, Some(RegistryUpdate { base_version: 0, records, proof: update.proof }));
         }

@@ -2,8 +2,10 @@
 //! `run(Arguments, &GlobalOptions) -> CommandResult`.
 
 mod cluster;
+mod audit;
 mod completions;
 mod demo;
+mod dispute;
 mod dry_run;
 mod log;
 mod query;
@@ -14,6 +16,7 @@ mod trace;
 mod key;
 mod network;
 mod node;
+mod verify;
 
 use crate::failure::{Classify, CommandResult};
 use crate::options::GlobalOptions;
@@ -49,6 +52,9 @@ define_commands! {
     Node => node,
     Network => network,
     Key => key,
+    Verify => verify,
+    Audit => audit,
+    Dispute => dispute,
     Completions => completions,
 }
 

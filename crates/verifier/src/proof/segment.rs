@@ -79,7 +79,7 @@ impl Segment {
         for entry in &entries {
             check_limit("fuel used by the replay", fuel_used, context.max_fuel)?;
             let applied = context.vm.apply(&mut state, entry)?;
-            fuel_used = fuel_used.saturating_add(applied.result.outcome.fuel_used);
+            fuel_used = fuel_used.saturating_add(applied.total_fuel);
             last_result = Some(applied.result);
         }
         Ok(SegmentEnd { state, last_result })

@@ -1,0 +1,274 @@
+//! `veract dispute`: bundles, raw states and fraud proofs.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::anyhow;
+use serde_json::json;
+use veract_client::Client;
+use veract_protocol::{Hash, MessageId, NodeId, NodeRole, ProcessId, Registry, Slot, hash_object};
+use veract_verifier::{Divergence, Investigation, Proof, ReplayOptions};
+
+use super::block_on;
+use crate::connection::connect_client;
+use crate::failure::{CommandResult, Failure};
+use crate::options::GlobalOptions;
+use crate::output::{Output, format_table};
+use crate::verification::{
+    ReplayLevel, build_progress_printer, format_fraud, format_nodes, format_trust, read_proof_file,
+    write_file,
+};
+
+const EXAMPLES: &str = "Examples:
+  veract dispute export PROCESS --slot 1200 --out bid.bundle
+  veract dispute check PROCESS --slot 1200 --out fraud.proof
+  veract dispute submit fraud.proof";
+
+/// Export the evidence for a state, and find, submit and download fraud proofs
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
+pub struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Write a bundle from which `veract verify --file` reproduces a state offline
+    Export(ExportArguments),
+    /// Write the raw bytes of a process's linear memory, obtained by replay
+    ExportState(ExportArguments),
+    /// Compare replay with the checkpoints and the committee's answers, and find the first wrong slot
+    Check(CheckArguments),
+    /// Write the fraud proof against a scheduled message that its source process never sent
+    Refute {
+        message: MessageId,
+        #[arg(long, value_name = "FILE")]
+        out: PathBuf,
+    },
+    /// Publish a fraud proof; the network replaces its culprits
+    Submit { file: PathBuf },
+    /// List the published fraud proofs
+    List,
+    /// Download a published fraud proof
+    Fetch {
+        proof: Hash,
+        #[arg(long, value_name = "FILE")]
+        out: PathBuf,
+    },
+}
+
+#[derive(clap::Args)]
+struct ExportArguments {
+    process: ProcessId,
+    /// The disputed slot [default: the last of the log]
+    #[arg(long, value_name = "N")]
+    slot: Option<Slot>,
+    /// Where the replay starts
+    #[arg(long, default_value = "segment")]
+    level: ReplayLevel,
+    #[arg(long, value_name = "FILE")]
+    out: PathBuf,
+}
+
+#[derive(clap::Args)]
+struct CheckArguments {
+    process: ProcessId,
+    /// The disputed slot [default: the last of the log]
+    #[arg(long, value_name = "N")]
+    slot: Option<Slot>,
+    /// A compute unit to ask [default: the process's committee]
+    #[arg(long, value_name = "NAME")]
+    unit: Vec<String>,
+    /// Write the first fraud proof to this file
+    #[arg(long, value_name = "FILE")]
+    out: Option<PathBuf>,
+}
+
+pub fn run(arguments: Arguments, options: &GlobalOptions) -> CommandResult {
+    let output = options.output;
+    block_on(async {
+        let client = &connect_client(options).await?;
+        match arguments.command {
+            Command::Export(arguments) => export_bundle(client, arguments, output).await,
+            Command::ExportState(arguments) => export_state(client, arguments, output).await,
+            Command::Check(arguments) => check_state(client, arguments, output).await,
+            Command::Refute { message, out } => refute_message(client, message, &out, output).await,
+            Command::Submit { file } => submit_proof(client, &file, output).await,
+            Command::List => list_proofs(client, output).await,
+            Command::Fetch { proof, out } => fetch_proof(client, proof, &out, output).await,
+        }
+    })
+}
+
+async fn export_bundle(
+    client: &Client,
+    ExportArguments { process, slot, level, out }: ExportArguments,
+    output: Output,
+) -> CommandResult {
+    let export = client.run_verifier(move |verifier| {
+        let (bundle, verdict) = verifier.export_bundle(process, slot, level.into())?;
+        Ok((verifier.encode_proof(Proof::Bundle(Box::new(bundle)))?, verdict))
+    });
+    let (file, verdict) = export.await?;
+    write_file(&out, &file)?;
+    output.print_result(&verdict, || {
+        format_export(&out, &file, verdict.slot, verdict.state_root, verdict.start_slot)
+    });
+    Ok(())
+}
+
+async fn export_state(
+    client: &Client,
+    ExportArguments { process, slot, level, out }: ExportArguments,
+    output: Output,
+) -> CommandResult {
+    let print_progress = build_progress_printer(output, "slots");
+    let export = client.run_verifier(move |verifier| {
+        let options = ReplayOptions {
+            level: level.into(),
+            slot,
+            first_slot: None,
+            on_progress: Some(&print_progress),
+        };
+        let (report, state) = verifier.replay_process(process, &options)?;
+        Ok((verifier.export_memory(&state)?, report))
+    });
+    let (memory, report) = export.await?;
+    write_file(&out, &memory)?;
+    output.print_result(&report, || {
+        format_export(&out, &memory, report.slot, report.state_root, report.start_slot)
+    });
+    Ok(())
+}
+
+fn format_export(
+    path: &Path,
+    bytes: &[u8],
+    slot: Slot,
+    state_root: Hash,
+    start_slot: Slot,
+) -> String {
+    let (path, size, trust) = (path.display(), bytes.len(), format_trust(start_slot));
+    format!(
+        "wrote       {path}, {size} bytes\nslot        {slot}\nstate root  {state_root}\nlevel       {trust}"
+    )
+}
+
+fn find_unit(registry: &Registry, name: &str) -> CommandResult<NodeId> {
+    let unit = registry.find_node_by_name(name).filter(|node| node.role == NodeRole::Compute);
+    Ok(unit.ok_or_else(|| Failure::invalid_input(anyhow!("no compute unit is named {name:?}")))?.id)
+}
+
+async fn check_state(
+    client: &Client,
+    CheckArguments { process, slot, unit, out }: CheckArguments,
+    output: Output,
+) -> CommandResult {
+    let (registry, print_progress) = (client.registry(), build_progress_printer(output, "slots"));
+    let units =
+        unit.iter().map(|name| find_unit(&registry, name)).collect::<CommandResult<Vec<_>>>()?;
+    let investigation = client.run_verifier(move |verifier| {
+        let options =
+            ReplayOptions { slot, on_progress: Some(&print_progress), ..Default::default() };
+        verifier.investigate_state(process, &options, &units)
+    });
+    let investigation = investigation.await?;
+    let Investigation { report, divergences } = &investigation;
+    output.print_result(&investigation, || {
+        let summary = format!(
+            "replay at level {} gives state root {} at slot {}",
+            report.level, report.state_root, report.slot
+        );
+        divergences.iter().fold(summary, |text, divergence| {
+            text + "\n\n" + &format_divergence(&registry, divergence)
+        })
+    });
+    if let Some((path, refutation)) =
+        out.zip(divergences.iter().find_map(|divergence| divergence.fraud_proof.as_ref()))
+    {
+        write_file(&path, &refutation.file)?;
+        output.print_text(format_args!("wrote       {}", path.display()));
+    }
+    match divergences.iter().map(|divergence| divergence.first_wrong_slot).min() {
+        None => Ok(()),
+        Some(slot) => {
+            Err(Failure::check_failed(anyhow!("a signed state differs from replay at slot {slot}")))
+        }
+    }
+}
+
+fn format_divergence(registry: &Registry, divergence: &Divergence) -> String {
+    let Divergence {
+        units,
+        last_correct_slot,
+        first_wrong_slot,
+        message,
+        differences,
+        fraud_proof,
+    } = divergence;
+    let mut lines = vec![
+        format!(
+            "{}: correct at slot {last_correct_slot}, wrong at slot {first_wrong_slot}",
+            format_nodes(registry, units)
+        ),
+        format!("message     {} from {}", message.message_id, message.sender),
+        format!("payload     {}", message.payload),
+    ];
+    lines.extend(differences.iter().map(|difference| format!("difference  {difference}")));
+    lines.extend(fraud_proof.iter().map(|refutation| format_fraud(registry, &refutation.verdict)));
+    lines.join("\n")
+}
+
+async fn refute_message(
+    client: &Client,
+    message_id: MessageId,
+    path: &Path,
+    output: Output,
+) -> CommandResult {
+    let refutation =
+        client.run_verifier(move |verifier| verifier.refute_message(message_id)).await?;
+    write_file(path, &refutation.file)?;
+    output.print_result(&refutation, || format_fraud(&client.registry(), &refutation.verdict));
+    Ok(())
+}
+
+async fn submit_proof(client: &Client, path: &Path, output: Output) -> CommandResult {
+    let file = read_proof_file(path)?;
+    let (proof, version) = (hash_object(&file), client.submit_fraud_proof(file).await?);
+    let result = json!({ "proof": proof, "registry_version": version });
+    output.print_result(&result, || {
+        format!("fraud proof {proof} is accepted as of registry version {version}")
+    });
+    Ok(())
+}
+
+async fn list_proofs(client: &Client, output: Output) -> CommandResult {
+    let registry = client.refresh_registry().await?;
+    let describe_conviction = |(version, conviction): &(u64, veract_protocol::Conviction)| {
+        let revoked = conviction.revoked_checkpoint;
+        let value = json!({
+            "proof": conviction.proof, "registry_version": version, "culprits": conviction.culprits,
+            "revoked_checkpoint": revoked.map(|(process, slot)| json!({ "process": process, "slot": slot })),
+        });
+        let revoked =
+            revoked.map_or_else(String::new, |(process, slot)| format!("{process} slot {slot}"));
+        (
+            value,
+            [conviction.proof.to_string(), format_nodes(&registry, &conviction.culprits), revoked],
+        )
+    };
+    let (values, rows): (Vec<_>, Vec<_>) =
+        registry.convictions().iter().map(describe_conviction).unzip();
+    output
+        .print_result(&values, || format_table(["PROOF", "CULPRITS", "REVOKED CHECKPOINT"], &rows));
+    Ok(())
+}
+
+async fn fetch_proof(client: &Client, proof: Hash, path: &Path, output: Output) -> CommandResult {
+    let file = client.get_blob(proof).await?;
+    write_file(path, &file)?;
+    output.print_result(&json!({ "proof": proof, "size": file.len() }), || {
+        format!("wrote {}, {} bytes", path.display(), file.len())
+    });
+    Ok(())
+}

@@ -1,0 +1,275 @@
+//! `veract verify`: a process, a cascade or a proof file.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::anyhow;
+use serde_json::json;
+use veract_protocol::{Hash, MessageId, ProcessId, Registry, Slot};
+use veract_verifier::{
+    CascadeReport, DEFAULT_MAX_FUEL, Error, Level, ProcessReport, ReplayOptions, Verdict, Vm,
+};
+
+use super::block_on;
+use crate::connection::connect_client;
+use crate::failure::{Classify, CommandResult, Failure, FailureKind};
+use crate::options::GlobalOptions;
+use crate::output::{escape_text, format_table};
+use crate::verification::{
+    WithValidity, build_progress_printer, format_fraud, format_nodes, format_trust, read_proof_file,
+};
+
+const EXAMPLES: &str = "Examples:
+  veract verify PROCESS
+  veract verify PROCESS --from 10000001 --slot 20000000
+  veract verify --message MESSAGE
+  veract verify --file bid.bundle --network network.toml";
+
+/// Verify a process's state, a message's whole cascade, or a proof file
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLES, group = clap::ArgGroup::new("subject").required(true))]
+pub struct Arguments {
+    /// The process to replay
+    #[arg(group = "subject")]
+    process: Option<ProcessId>,
+    /// Replay every sender and receiver in the cascade of this message
+    #[arg(long, group = "subject")]
+    message: Option<MessageId>,
+    /// Verify an assignment, dispute bundle or fraud proof offline
+    #[arg(long, group = "subject")]
+    file: Option<PathBuf>,
+    /// What to trust [default: full for a process, segment for --message]
+    #[arg(long, conflicts_with = "file")]
+    level: Option<LevelArgument>,
+    /// The last slot to verify [default: the last of the log]
+    #[arg(long, conflicts_with_all = ["message", "file"], value_name = "N")]
+    slot: Option<Slot>,
+    /// The first slot to verify; the last checkpoint before it is trusted
+    #[arg(long, conflicts_with_all = ["message", "file"], value_name = "N")]
+    from: Option<Slot>,
+    /// Fail unless the state has this root
+    #[arg(long, conflicts_with_all = ["message", "file"], value_name = "HASH")]
+    state_root: Option<Hash>,
+    /// Refuse a file whose replay needs more fuel
+    #[arg(long, conflicts_with_all = ["message", "process"], default_value_t = DEFAULT_MAX_FUEL, value_name = "N")]
+    max_fuel: u64,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
+enum LevelArgument {
+    /// Check signatures only, and trust the committee's threshold
+    Attested,
+    /// Replay from the previous checkpoint, and trust it
+    Segment,
+    /// Replay from slot 1, and trust no compute unit
+    Full,
+}
+
+/// A verification that ran to its end and printed its result, with the reason if it is negative.
+type Printed = Option<Failure>;
+
+pub fn run(arguments: Arguments, options: &GlobalOptions) -> CommandResult {
+    let result = select_verification(&arguments, options).inspect_err(|failure| {
+        if failure.kind == FailureKind::CheckFailed {
+            let result = json!({ "valid": false, "error": format!("{:#}", failure.error) });
+            options.output.print_result(&result, || "invalid".to_owned());
+        }
+    });
+    result?.map_or(Ok(()), Err)
+}
+
+fn select_verification(arguments: &Arguments, options: &GlobalOptions) -> CommandResult<Printed> {
+    use LevelArgument::{Attested, Full, Segment};
+    let refuse = |cause: &'static str| Err(Failure::invalid_input(anyhow!(cause)));
+    match *arguments {
+        Arguments { file: Some(ref path), .. } => verify_file(path, arguments.max_fuel, options),
+        Arguments { from: Some(from), slot: Some(slot), .. } if from > slot => {
+            refuse("--from is after --slot")
+        }
+        Arguments { level: Some(Attested), process: Some(process), from: None, .. } => {
+            block_on(verify_attested(process, arguments, options))
+        }
+        Arguments { level: Some(Attested), .. } => {
+            refuse("--message and --from need --level segment or full")
+        }
+        Arguments { message: Some(message_id), level, .. } => block_on(verify_cascade(
+            message_id,
+            if level == Some(Full) { Level::Full } else { Level::Segment },
+            options,
+        )),
+        Arguments { process: Some(process), level, .. } => block_on(verify_process(
+            process,
+            if level == Some(Segment) { Level::Segment } else { Level::Full },
+            arguments,
+            options,
+        )),
+        _ => refuse("pass PROCESS, --message or --file"),
+    }
+}
+
+fn compare_claimed_root(arguments: &Arguments, state_root: Hash) -> Printed {
+    let claimed = arguments.state_root.filter(|claimed| *claimed != state_root)?;
+    Some(Failure::check_failed(anyhow!("the state root is {state_root}, not {claimed}")))
+}
+
+async fn verify_attested(
+    process: ProcessId,
+    arguments: &Arguments,
+    options: &GlobalOptions,
+) -> CommandResult<Printed> {
+    let client = connect_client(options).await?;
+    let answer = client.read_state(process, arguments.slot).await?;
+    let (slot, log_hash, state_root) = (answer.slot, answer.log_hash, answer.value);
+    let signers: Vec<_> = answer.statements.iter().map(|statement| statement.signer).collect();
+    let failure = compare_claimed_root(arguments, state_root);
+    let result = json!({
+        "valid": failure.is_none(), "level": "attested", "process": process, "slot": slot,
+        "log_hash": log_hash, "state_root": state_root, "signers": signers,
+    });
+    options.output.print_result(&result, || {
+        let trust = format!(
+            "attested: not replayed, trusting {}",
+            format_nodes(&client.registry(), &signers)
+        );
+        format_state(failure.is_none(), process, slot, state_root, &trust)
+    });
+    Ok(failure)
+}
+
+async fn verify_process(
+    process: ProcessId,
+    level: Level,
+    arguments: &Arguments,
+    options: &GlobalOptions,
+) -> CommandResult<Printed> {
+    let client = connect_client(options).await?;
+    let (slot, first_slot, print_progress) =
+        (arguments.slot, arguments.from, build_progress_printer(options.output, "slots"));
+    let verification = client.run_verifier(move |verifier| {
+        verifier.verify_process(
+            process,
+            &ReplayOptions { level, slot, first_slot, on_progress: Some(&print_progress) },
+        )
+    });
+    let mut report = verification.await?;
+    let failure = describe_false_checkpoint(&client.registry(), &report)
+        .or_else(|| compare_claimed_root(arguments, report.state_root));
+    report.valid = failure.is_none();
+    options.output.print_result(&report, || {
+        format_state(
+            report.valid,
+            process,
+            report.slot,
+            report.state_root,
+            &format_trust(report.start_slot),
+        )
+    });
+    Ok(failure)
+}
+
+fn describe_false_checkpoint(registry: &Registry, report: &ProcessReport) -> Printed {
+    let (process, checkpoint) = (report.process, report.false_checkpoints.first()?);
+    let (slot, signers) = (checkpoint.slot, format_nodes(registry, &checkpoint.signers));
+    Some(Failure::check_failed(anyhow!(
+        "{signers} signed a false checkpoint at slot {slot}; `veract dispute check {process} \
+         --slot {slot} --out FILE` writes the fraud proof"
+    )))
+}
+
+fn format_state(
+    is_valid: bool,
+    process: ProcessId,
+    slot: Slot,
+    state_root: Hash,
+    trust: &str,
+) -> String {
+    let verdict = if is_valid { "valid" } else { "invalid" };
+    format!(
+        "{verdict}\nprocess     {process}\nslot        {slot}\nstate root  {state_root}\nlevel       {trust}"
+    )
+}
+
+async fn verify_cascade(
+    message_id: MessageId,
+    level: Level,
+    options: &GlobalOptions,
+) -> CommandResult<Printed> {
+    let client = connect_client(options).await?;
+    let report =
+        client.run_verifier(move |verifier| verifier.verify_cascade(message_id, level)).await?;
+    options
+        .output
+        .print_result(&WithValidity { valid: report.is_settled(), details: &report }, || {
+            format_cascade(&report)
+        });
+    Ok(report.pending.first().map(|pending| {
+        Failure::unavailable(anyhow!(
+            "the cascade is not settled: storage knows no slot for message {pending}"
+        ))
+    }))
+}
+
+fn format_cascade(report: &CascadeReport) -> String {
+    let rows = report.messages.iter().map(|message| {
+        [
+            message.depth.to_string(),
+            message.process.to_string(),
+            message.slot.to_string(),
+            format!("{:?}", message.status),
+            message.output.chars().take(60).collect(),
+        ]
+    });
+    let table =
+        format_table(["HOP", "PROCESS", "SLOT", "STATUS", "OUTPUT"], &rows.collect::<Vec<_>>());
+    let verdict = if report.is_settled() { "valid" } else { "incomplete" };
+    let trust = match report.level {
+        Level::Full => "trusting no compute unit",
+        Level::Segment => "trusting the previous checkpoints",
+    };
+    format!(
+        "{table}\n{verdict}: {} messages over {} hops replayed at level {}, {trust}",
+        report.messages.len(),
+        report.depth(),
+        report.level
+    )
+}
+
+fn verify_file(path: &Path, max_fuel: u64, options: &GlobalOptions) -> CommandResult<Printed> {
+    let registry =
+        veract_config::read_genesis_registry(&options.find_network_file()?).or_invalid_input()?;
+    let vm = Vm::new(registry.parameters()).map_err(Error::from)?;
+    let verdict =
+        veract_verifier::verify_file(registry.genesis(), &vm, &read_proof_file(path)?, max_fuel)?;
+    options.output.print_result(&WithValidity { valid: true, details: &verdict }, || {
+        format_verdict(&registry, &verdict)
+    });
+    Ok(None)
+}
+
+fn format_verdict(registry: &Registry, verdict: &Verdict) -> String {
+    match verdict {
+        Verdict::Assignment { entries } => {
+            entries.iter().fold("valid assignment".to_owned(), |text, entry| {
+                text + &format!(
+                    "\nmessage {} has slot {} of process {}",
+                    entry.message_id, entry.slot, entry.process
+                )
+            })
+        }
+        Verdict::Bundle(bundle) => format!(
+            "{}\nmessage     {}\nstatus      {:?}\noutput      {}",
+            format_state(
+                true,
+                bundle.process,
+                bundle.slot,
+                bundle.state_root,
+                &format_trust(bundle.start_slot)
+            ),
+            bundle.message_id,
+            bundle.status,
+            escape_text(&bundle.output)
+        ),
+        Verdict::FraudProof(fraud) => {
+            format!("valid fraud proof\n{}", format_fraud(registry, fraud))
+        }
+    }
+}

@@ -1,0 +1,134 @@
+//! What `verify`, `audit` and `dispute` share.
+
+use std::fs::File;
+use std::io::Read;
+use std::path::Path;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Instant;
+
+use anyhow::{Context, anyhow};
+use serde::Serialize;
+use veract_protocol::{self as protocol, NodeId, Registry, Slot};
+use veract_verifier::{Error, FraudVerdict, Level, MAX_FILE_BYTES};
+
+use crate::failure::{Classify, CommandResult, Failure};
+use crate::output::Output;
+
+impl From<Error> for Failure {
+    fn from(error: Error) -> Self {
+        use protocol::Error::{InvalidProof, InvalidSignature, NotFound};
+        match &error {
+            Error::Invalid(_) | Error::Source(InvalidProof(_) | InvalidSignature(_)) => {
+                Self::check_failed(error)
+            }
+            Error::Host(_) | Error::Source(NotFound(_)) => Self::unavailable(error),
+            Error::Source(cause) if cause.is_retryable() => Self::unavailable(error),
+            Error::Source(_) => Self::invalid_input(error),
+        }
+    }
+}
+
+/// The levels at which a log is replayed.
+#[derive(Clone, Copy, clap::ValueEnum)]
+pub enum ReplayLevel {
+    /// Replay from the previous checkpoint, and trust it
+    Segment,
+    /// Replay from slot 1, and trust no compute unit
+    Full,
+}
+
+impl From<ReplayLevel> for Level {
+    fn from(level: ReplayLevel) -> Self {
+        match level {
+            ReplayLevel::Segment => Self::Segment,
+            ReplayLevel::Full => Self::Full,
+        }
+    }
+}
+
+/// A JSON object with the fields of `details` and `valid`.
+#[derive(Serialize)]
+pub struct WithValidity<T> {
+    pub valid: bool,
+    #[serde(flatten)]
+    pub details: T,
+}
+
+/// Returns a callback that prints a line of progress at most once a second.
+pub fn build_progress_printer(
+    output: Output,
+    unit: &'static str,
+) -> impl Fn(u64, u64) + Send + Sync {
+    let (started_at, printed_second) = (Instant::now(), AtomicU64::new(0));
+    move |completed_count, total_count| {
+        let second = started_at.elapsed().as_secs();
+        if printed_second.fetch_max(second, Ordering::Relaxed) < second {
+            let percent = 100.0 * completed_count as f64 / total_count as f64;
+            output.print_progress(format_args!(
+                "{second:>4} s {percent:>3.0}%  {completed_count} of {total_count} {unit}"
+            ));
+        }
+    }
+}
+
+/// Reads a proof file, and refuses an oversized one before it is in memory.
+pub fn read_proof_file(path: &Path) -> CommandResult<Vec<u8>> {
+    let describe_error = || format!("cannot read {}", path.display());
+    let file = File::open(path).with_context(describe_error).or_invalid_input()?;
+    let size = file.metadata().with_context(describe_error).or_invalid_input()?.len();
+    if size > MAX_FILE_BYTES {
+        return Err(Failure::check_failed(anyhow!(
+            "{} has {size} bytes, above the limit of {MAX_FILE_BYTES}",
+            path.display()
+        )));
+    }
+    let mut bytes = Vec::with_capacity(size as usize);
+    file.take(MAX_FILE_BYTES + 1)
+        .read_to_end(&mut bytes)
+        .with_context(describe_error)
+        .or_invalid_input()?;
+    Ok(bytes)
+}
+
+pub fn write_file(path: &Path, bytes: &[u8]) -> CommandResult {
+    std::fs::write(path, bytes)
+        .with_context(|| format!("cannot write {}", path.display()))
+        .or_invalid_input()
+}
+
+pub fn format_nodes(registry: &Registry, nodes: &[NodeId]) -> String {
+    let get_name = |id: &NodeId| {
+        registry.get_node(*id).map_or_else(|_| format!("node {id}"), |node| node.name.clone())
+    };
+    nodes.iter().map(get_name).collect::<Vec<_>>().join(", ")
+}
+
+/// Names the level of a replay that started after `start_slot`, and what it trusts.
+pub fn format_trust(start_slot: Slot) -> String {
+    match start_slot {
+        0 => "full: replayed from slot 1, trusting no compute unit".to_owned(),
+        _ => {
+            format!("segment: replayed from the checkpoint at slot {start_slot}, which is trusted")
+        }
+    }
+}
+
+pub fn format_fraud(registry: &Registry, verdict: &FraudVerdict) -> String {
+    let FraudVerdict { fraud, process, slot, culprits, storage_signers, cause, .. } = verdict;
+    let format_list = |label, nodes: &[NodeId]| {
+        (!nodes.is_empty()).then(|| format!("{label}{}", format_nodes(registry, nodes)))
+    };
+    let lines = [
+        Some(format!("fraud       {fraud} at slot {slot} of process {process}")),
+        Some(format!("cause       {cause}")),
+        format_list("convicts    ", culprits),
+        format_list("voted twice ", storage_signers),
+        verdict
+            .revokes_checkpoint
+            .then(|| "revokes     this checkpoint and its descendants".to_owned()),
+        verdict
+            .trusted_checkpoint
+            .map(|slot| format!("trusts      the counted checkpoint at slot {slot}")),
+    ];
+    lines.into_iter().flatten().collect::<Vec<_>>().join("\n")
+}

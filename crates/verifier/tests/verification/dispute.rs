@@ -1,0 +1,104 @@
+//! The search for the first wrong slot, and the watcher.
+
+use veract_protocol::{Attested, Status};
+use veract_verifier::{ReplayOptions, Watcher};
+
+use crate::network::Network;
+
+#[test]
+fn colluders_are_convicted_and_their_checkpoints_revoked() {
+    let (mut network, process) = Network::with_false_checkpoints(95, 47);
+    let colluders = network.get_committee(process)[..2].to_vec();
+    // The proof must not depend on the stored objects of the parent.
+    network.objects.remove(&network.get_state(process, 40).get_state_root());
+    let options = ReplayOptions::default();
+    let investigation = network
+        .with_verifier(|verifier| verifier.investigate_state(process, &options, &[]))
+        .unwrap();
+    let [divergence] = &investigation.divergences[..] else {
+        panic!("expected one divergence: {investigation:?}")
+    };
+    assert_eq!(divergence.first_wrong_slot, 50);
+    assert_eq!(divergence.differences.last().unwrap(), "1 bytes of memory differ");
+
+    let conviction = network.publish_proof(&divergence.fraud_proof.as_ref().unwrap().file).unwrap();
+    assert_eq!(
+        (conviction.culprits, conviction.revoked_checkpoint),
+        (colluders, Some((process, 50)))
+    );
+    network.record_checkpoint(&network.get_state(process, 50).fork());
+    let report =
+        network.with_verifier(|verifier| verifier.verify_process(process, &options)).unwrap();
+    assert_eq!((report.valid, report.checkpoint_count), (true, 5));
+    assert_eq!(network.run_audit().violations, []);
+}
+
+#[test]
+fn bisection_finds_the_first_wrong_slot_and_its_message() {
+    for wrong_slot in [1, 2, 37, 40, 41, 83] {
+        let (network, process) = Network::with_log(83);
+        let ([.., unit], mut source) = (network.get_committee(process), network.build_source());
+        let true_states = network.states[&process].iter().cloned();
+        for state in true_states.chain(network.build_false_history(process, wrong_slot)) {
+            source.answers.insert(
+                (unit, process, state.slot()),
+                network.sign_statement(unit, network.build_answer(&state)),
+            );
+        }
+        let mut result = network.results[&(process, wrong_slot)].clone();
+        result.outcome.status = Status::OutOfFuel;
+        source.results.insert(
+            (unit, process, wrong_slot),
+            Attested::sign(&network.chain.get_identity(unit), vec![result.clone()]),
+        );
+
+        let investigation = network
+            .open_verifier(&source)
+            .investigate_state(process, &ReplayOptions::default(), &[])
+            .unwrap();
+        let [divergence] = &investigation.divergences[..] else {
+            panic!("expected one divergence: {investigation:?}")
+        };
+        assert_eq!(
+            (divergence.last_correct_slot, divergence.first_wrong_slot),
+            (wrong_slot - 1, wrong_slot)
+        );
+        assert_eq!(divergence.message.message_id, result.message_id);
+        assert!(
+            divergence.differences[1].starts_with("signed status is OutOfFuel"),
+            "{divergence:?}"
+        );
+        assert_eq!(divergence.fraud_proof.as_ref().unwrap().verdict.culprits, [unit]);
+    }
+}
+
+#[test]
+fn watcher_refutes_each_false_statement_once() {
+    let (mut network, process) = Network::with_log(25);
+    let mut watcher = network.with_verifier(|verifier| Watcher::start(verifier, process)).unwrap();
+    network.records_checkpoints = false;
+    network.extend_log(process, 36);
+    let ([.., unit], mut source) = (network.get_committee(process), network.build_source());
+    source.answers.insert(
+        (unit, process, 36),
+        network.sign_statement(unit, network.build_answer(&network.build_false_state(process, 36))),
+    );
+    let mut poll_watcher = |network: &Network, source| {
+        let update = watcher.poll(&network.open_verifier(&source)).unwrap();
+        assert_eq!(
+            (update.state_root, update.warnings),
+            (network.get_state(process, 36).get_state_root(), vec![])
+        );
+        update
+            .fraud_proofs
+            .iter()
+            .map(|proof| (proof.verdict.slot, proof.verdict.revokes_checkpoint))
+            .collect::<Vec<_>>()
+    };
+    assert_eq!(poll_watcher(&network, source), [(36, false)]);
+
+    // The checkpoint arrives after the watcher has passed its slot.
+    network.record_checkpoint(&network.build_false_state(process, 30));
+    assert_eq!(poll_watcher(&network, network.build_source()), [(30, true)]);
+    assert_eq!(poll_watcher(&network, network.build_source()), []);
+}

@@ -1,0 +1,177 @@
+//! `docs/spec/vectors/proof-files.json`: files that every implementation accepts or refuses alike.
+
+use std::sync::Arc;
+
+use serde_json::{Value, json};
+use veract_protocol::{Genesis, Hash, Message, NodeId};
+use veract_verifier::*;
+
+use crate::{
+    bundle::{change_segment, export_bundle},
+    compute_fraud::{self, build_false_log_hash, build_statements, refute_statement},
+    load_vectors,
+    network::Network,
+    scheduler_fraud::{build_rival_entries, certify_on_fork, fail_over},
+};
+
+/// Each file with its name. The names of the files to refuse start with `refused`.
+type Files = Vec<(String, Vec<u8>)>;
+
+fn build_scheduler_files() -> Files {
+    let (mut network, proposal, rival) = build_rival_entries();
+    let (rival_proposal, equivocation) = network.sign_proposal(proposal.header, rival.clone());
+    let forked = certify_on_fork(&network, rival_proposal);
+    let assignment = network.chain.append_proposal(proposal);
+    let header = fail_over(&mut network, NodeId(1));
+    let (_, rebinding) = network.sign_proposal(header, rival);
+    let mut short = assignment.clone();
+    Arc::make_mut(&mut short.proof.lane_proof.certificate).signatures.pop();
+    let refute_slice =
+        |slice| network.with_verifier(|verifier| verifier.refute_slice(slice)).unwrap().file;
+    let encode_fraud = |proof| network.encode_proof(Proof::Fraud(Box::new(proof)));
+    let grant = network
+        .build_source()
+        .get_grant(assignment.proof.header.metadata.lane, equivocation.header.grant)
+        .unwrap();
+    let files = [
+        ("assignment", network.encode_proof(Proof::Assignment(Box::new(assignment.clone())))),
+        (
+            "refused: certificate one vote short",
+            network.encode_proof(Proof::Assignment(Box::new(short))),
+        ),
+        ("equivocation", refute_slice(&equivocation)),
+        ("rebinding", refute_slice(&rebinding)),
+        (
+            "conflicting assignments",
+            encode_fraud(FraudProof::from_conflict(&assignment, &forked).unwrap()),
+        ),
+        (
+            "refused: equivocation across grants",
+            encode_fraud(FraudProof::Equivocation {
+                first: assignment.slice.clone(),
+                second: rebinding.clone(),
+            }),
+        ),
+        (
+            "refused: grant precedes the assignment",
+            encode_fraud(FraudProof::Rebinding { assignment, grant, slice: equivocation.clone() }),
+        ),
+    ];
+    files.map(|(name, file)| (name.to_owned(), file)).into()
+}
+
+fn build_compute_files() -> Files {
+    let (network, process) = compute_fraud::build_network();
+    let [signer, second_signer, outsider] = network.get_committee(process);
+    let kinds =
+        ["result", "delivery", "timer", "query answer", "state root", "checkpoint of one signer"];
+    let [(_, trusting), ..] = build_statements(&network, process, outsider, 1);
+    let counted =
+        network.sign_checkpoint(&network.build_false_state(process, 10), &[signer, second_signer]);
+    let statements = kinds
+        .into_iter()
+        .zip(build_statements(&network, process, signer, 1).map(|(_, statement)| statement))
+        .chain([
+            ("result, from a trusted checkpoint", trusting),
+            ("counted checkpoint", ComputeStatement::Checkpoint(counted)),
+            ("log hash", build_false_log_hash(&network, process, signer)),
+        ]);
+    let mut files: Files = statements
+        .map(|(kind, statement)| {
+            (format!("false {kind}"), refute_statement(&network, statement).unwrap().file)
+        })
+        .collect();
+    let [(_, statement), ..] = build_statements(&network, process, signer, 0);
+    let Bundle { checkpoint, segment, .. } =
+        export_bundle(&network, process, compute_fraud::SLOT, Level::Segment);
+    let accusation = FraudProof::FalseExecution { statement, checkpoint, segment };
+    files.push((
+        "refused: true result".to_owned(),
+        network.encode_proof(Proof::Fraud(Box::new(accusation))),
+    ));
+    files
+}
+
+fn build_bundle_files() -> Files {
+    let (mut network, process) = Network::with_log(10);
+    network.send_message(process, &process.0);
+    network.deliver_all();
+    network.send_message(process, b"!");
+    let bundle = export_bundle(&network, process, 13, Level::Segment);
+    let damage_signature = |segment: &mut Segment| match &mut segment.log.entries[0].message {
+        Message::Client(message) => message.signature.0[0] ^= 1,
+        message => panic!("expected a client message, got {message:?}"),
+    };
+    let bundles = [
+        ("bundle from a checkpoint, ending in a trap", bundle.clone()),
+        ("bundle from the empty state", export_bundle(&network, process, 12, Level::Full)),
+        ("refused: wrong state root", Bundle { state_root: Hash::ZERO, ..bundle.clone() }),
+        (
+            "refused: changed timestamp",
+            change_segment(&bundle, |segment| segment.log.entries[0].timestamp += 1),
+        ),
+        (
+            "refused: reordered entries",
+            change_segment(&bundle, |segment| segment.log.entries.swap(0, 1)),
+        ),
+        ("refused: invalid client signature", change_segment(&bundle, damage_signature)),
+        (
+            "refused: one attestation short",
+            change_segment(&bundle, |segment| segment.log.provenance[1].evidence.truncate(1)),
+        ),
+        (
+            "refused: missing state object",
+            change_segment(&bundle, |segment| drop(segment.objects.remove(0))),
+        ),
+        ("refused: missing module", change_segment(&bundle, |segment| drop(segment.objects.pop()))),
+        (
+            "refused: expansion ratio",
+            Bundle {
+                segment: Compressed { expanded_size: 1 << 30, ..bundle.segment.clone() },
+                ..bundle.clone()
+            },
+        ),
+    ];
+    let mut files: Files = bundles
+        .map(|(name, bundle)| {
+            (name.to_owned(), network.encode_proof(Proof::Bundle(Box::new(bundle))))
+        })
+        .into();
+    let intact = files[0].1.clone();
+    files.push(("refused: truncated".to_owned(), intact[..intact.len() - 1].to_vec()));
+    files.push(("refused: trailing byte".to_owned(), [&intact[..], &[0]].concat()));
+    files.push((
+        "refused: other network".to_owned(),
+        [&intact[..9], &[0; 32], &intact[41..]].concat(),
+    ));
+    files
+}
+
+fn build_vector(genesis: &Genesis, name: &str, file: &[u8]) -> Value {
+    let verdict =
+        verify_file(genesis, &Vm::new(&genesis.parameters).unwrap(), file, DEFAULT_MAX_FUEL);
+    assert_eq!(verdict.is_err(), name.starts_with("refused"), "{name}: {verdict:?}");
+    match verdict {
+        Ok(verdict) => json!({ "name": name, "file": hex::encode(file), "verdict": verdict }),
+        Err(error) => {
+            json!({ "name": name, "file": hex::encode(file), "error": error.to_string() })
+        }
+    }
+}
+
+/// Compressors may differ, so the committed files are verified instead of compared with new ones.
+#[test]
+fn committed_proof_files_keep_their_verdicts() {
+    let vectors = load_vectors("proof-files.json", || {
+        let genesis = Network::new().registry().genesis().clone();
+        let files = [build_scheduler_files(), build_bundle_files(), build_compute_files()].concat();
+        let files: Vec<_> =
+            files.iter().map(|(name, file)| build_vector(&genesis, name, file)).collect();
+        json!({ "genesis": genesis, "files": files })
+    });
+    let genesis = serde_json::from_value(vectors["genesis"].clone()).unwrap();
+    for vector in vectors["files"].as_array().unwrap() {
+        let file = hex::decode(vector["file"].as_str().unwrap()).unwrap();
+        assert_eq!(&build_vector(&genesis, vector["name"].as_str().unwrap(), &file), vector);
+    }
+}

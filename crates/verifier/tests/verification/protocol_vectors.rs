@@ -1,0 +1,248 @@
+//! `docs/spec/vectors/protocol.json`: encodings, hashes, signatures, Merkle proofs and placement.
+
+use borsh::BorshSerialize;
+use curve25519_dalek::{EdwardsPoint, Scalar, constants::EIGHT_TORSION};
+use serde_json::{Value, json};
+use sha2::{Digest, Sha512};
+use veract_protocol::{
+    merkle::{NodeSource, Tree},
+    testing::{build_descriptor, build_genesis, derive_key},
+    *,
+};
+use veract_verifier::ReplayOptions;
+
+use crate::{compute_fraud, load_vectors, network::Network};
+
+fn build_value_vector(type_name: &str, value: &impl BorshSerialize, hash: impl ToString) -> Value {
+    json!({ "type": type_name, "encoding": hex::encode(encode(value)), "hash": hash.to_string() })
+}
+
+fn build_value_vectors(network: &mut Network, process: ProcessId) -> Vec<Value> {
+    let timer = Message::Timer(network.get_state(process, 30).timer().unwrap());
+    let messages = vec![
+        network.sign_message(process, b"bid"),
+        Message::Delivery(network.outbox[0].clone()),
+        timer,
+    ];
+    let assignment = network.chain.append_messages(messages.clone());
+    let (genesis, blocks) = (network.registry().genesis(), &network.chain.lanes[&LaneId(0)]);
+    let (spawn, last_block) = (blocks[1].entries().next().unwrap(), blocks.last().unwrap());
+    let (result, checkpoint) = (
+        &network.results[&(process, compute_fraud::SLOT)],
+        network.checkpoints[&(process, 20)].checkpoint,
+    );
+    let (answer, vote) = (
+        network.build_answer(network.get_state(process, 15)),
+        assignment.proof.lane_proof.certificate.vote,
+    );
+    let records = [
+        &blocks[0].records[0],
+        &last_block.records[0],
+        &network.chain.lanes[&LaneId::CONTROL][0].records[0],
+    ];
+    let mut vectors = vec![
+        build_value_vector("Genesis", genesis, genesis.compute_network_id()),
+        build_value_vector("Entry", spawn, spawn.log_hash()),
+        build_value_vector(
+            "ProposalSlice",
+            &assignment.slice,
+            assignment.slice.verify(network.registry()).unwrap(),
+        ),
+        build_value_vector("BlockHeader", last_block.header(), last_block.hash()),
+        build_value_vector("Block", &Block::clone(last_block), last_block.hash()),
+        build_value_vector("Vote", &vote, vote.compute_digest()),
+        build_value_vector("ExecutionResult", result, result.compute_leaf()),
+        build_value_vector("StateAnswer", &answer, answer.compute_digest()),
+        build_value_vector("Checkpoint", &checkpoint, checkpoint.compute_digest()),
+    ];
+    vectors.extend(
+        messages
+            .iter()
+            .chain([&spawn.message])
+            .map(|message| build_value_vector("Message", message, message.compute_id())),
+    );
+    vectors
+        .extend(records.map(|record| build_value_vector("Record", record, record.compute_hash())));
+    vectors
+}
+
+/// Signs `message` with the scalar `secret`, after adding points of order 8 to its key and to `R`.
+fn sign_with_torsion(
+    network_id: NetworkId,
+    mut message: ClientMessage,
+    secret: u64,
+    torsion: [usize; 2],
+) -> ClientMessage {
+    let (secret, nonce) = (Scalar::from(secret), Scalar::from(77_u64));
+    let [key, commitment] = [(secret, torsion[0]), (nonce, torsion[1])].map(|(scalar, index)| {
+        (EdwardsPoint::mul_base(&scalar) + EIGHT_TORSION[index]).compress().0
+    });
+    message.sender = PublicKey(key);
+    let signed_bytes = build_signed_bytes(network_id, message.compute_id().into());
+    let challenge = Scalar::from_bytes_mod_order_wide(
+        &Sha512::digest([&commitment[..], &key, &signed_bytes].concat()).into(),
+    );
+    message.signature = Signature(
+        [commitment, (nonce + challenge * secret).to_bytes()].concat().try_into().unwrap(),
+    );
+    message
+}
+
+/// Returns messages whose signatures Ed25519 implementations judge differently, with the right verdict.
+fn build_edge_case_messages(
+    network: &Network,
+    target: ProcessId,
+) -> [(&'static str, ClientMessage, bool); 5] {
+    let network_id = network.registry().network_id();
+    let message = ClientMessage::sign(
+        network_id,
+        &network.key,
+        target,
+        1 << 40,
+        network.chain.time + 60 * SECOND,
+        Body::from_payload("bid"),
+    );
+    let mut unreduced = message.clone();
+    let mut carry = 1;
+    for (byte, order_byte) in unreduced.signature.0[32..].iter_mut().zip((-Scalar::ONE).to_bytes())
+    {
+        let sum = u16::from(*byte) + u16::from(order_byte) + carry;
+        (*byte, carry) = (sum as u8, sum >> 8);
+    }
+    [
+        (
+            "key with a small-order component",
+            sign_with_torsion(network_id, message.clone(), 5, [1, 0]),
+            true,
+        ),
+        (
+            "R with a small-order component",
+            sign_with_torsion(network_id, message.clone(), 5, [0, 3]),
+            true,
+        ),
+        ("key of small order", sign_with_torsion(network_id, message.clone(), 0, [1, 0]), false),
+        ("S not reduced", unreduced, false),
+        ("ordinary", message, true),
+    ]
+}
+
+fn build_merkle_vector((leaf_count, indexes): (u8, &[u64])) -> Value {
+    let tree = Tree::new((0..leaf_count).map(|index| hash_object(&[index])).collect());
+    let Ok(proof) = tree.prove_leaves(leaf_count.into(), indexes);
+    json!({ "leaves": tree.leaves(), "root": tree.root(), "indexes": indexes, "proof": proof })
+}
+
+fn describe_placement(registry: &Registry) -> Value {
+    let format_nodes =
+        |nodes: &[NodeId]| nodes.iter().map(NodeId::to_string).collect::<Vec<_>>().join(" ");
+    let shards = (0..registry.parameters().shard_count).map(ShardId);
+    let format_sets = |lane| {
+        registry
+            .get_replica_sets(lane)
+            .iter()
+            .map(|set| format_nodes(set))
+            .collect::<Vec<_>>()
+            .join(", ")
+    };
+    json!({
+        "homes": shards.clone().map(|shard| format_nodes(registry.get_home(shard).as_slice())).collect::<Vec<_>>().join(", "),
+        "committees": shards.map(|shard| format_nodes(registry.get_committee(shard))).collect::<Vec<_>>().join(", "),
+        "replica_sets": registry.parameters().lanes().chain([LaneId::CONTROL]).map(format_sets).collect::<Vec<_>>(),
+    })
+}
+
+fn build_placement_vector(replication_factor: Option<u16>, compute_count: u16) -> Value {
+    let parameters = Parameters {
+        lane_count: 3,
+        shard_count: 12,
+        replication_factor,
+        ..*Network::new().registry().parameters()
+    };
+    let mut registry =
+        Registry::new(build_genesis(parameters, 2, compute_count.into(), 5)).unwrap();
+    let sign_command = |sequence, change| {
+        RegistryChange::Membership(AdministratorCommand::sign(
+            registry.network_id(),
+            &derive_key("administrator"),
+            sequence,
+            change,
+        ))
+    };
+    let changes = [
+        RegistryChange::Module(hash_object(b"module")),
+        RegistryChange::Liveness { suspended: vec![NodeId(2), NodeId(4)], resumed: vec![] },
+        sign_command(0, MembershipChange::Add(build_descriptor(NodeRole::Compute, 99))),
+        RegistryChange::Liveness { suspended: vec![], resumed: vec![NodeId(2)] },
+        RegistryChange::Conviction(Conviction {
+            proof: Hash::ZERO,
+            culprits: vec![NodeId(0), NodeId(3)],
+            revoked_checkpoint: None,
+        }),
+        sign_command(1, MembershipChange::Add(build_descriptor(NodeRole::Scheduler, 99))),
+        sign_command(2, MembershipChange::Add(build_descriptor(NodeRole::Storage, 99))),
+        sign_command(3, MembershipChange::Drain(NodeId(compute_count + 2))),
+        sign_command(4, MembershipChange::Remove(NodeId(compute_count + 4))),
+    ];
+    let steps = changes.map(|change| {
+        let record = registry.build_record(change);
+        registry = registry.apply_record(&record).unwrap();
+        json!({ "record": hex::encode(encode(&record)), "placement": describe_placement(&registry) })
+    });
+    json!({ "genesis": hex::encode(encode(registry.genesis())), "steps": steps })
+}
+
+fn build_vectors() -> Value {
+    let (mut network, process) = compute_fraud::build_network();
+    let signatures = build_edge_case_messages(&network, process).map(|(name, message, is_valid)| {
+        json!({ "name": name, "public_key": message.sender, "digest": message.compute_id(), "signature": message.signature, "valid": is_valid })
+    });
+    let trees: [(u8, &[u64]); 5] =
+        [(1, &[0]), (3, &[2]), (5, &[0, 1, 2, 3, 4]), (7, &[1, 4]), (13, &[3, 4, 5, 12])];
+    json!({
+        "genesis": network.registry().genesis(),
+        "network_id": network.registry().network_id(),
+        "client_seed": hex::encode(network.key.to_seed()),
+        "signatures": signatures,
+        "values": build_value_vectors(&mut network, process),
+        "merkle": trees.map(build_merkle_vector),
+        "placement": [build_placement_vector(None, 4), build_placement_vector(Some(3), 14)],
+    })
+}
+
+#[test]
+fn committed_protocol_vectors_are_current() {
+    assert!(
+        load_vectors("protocol.json", build_vectors) == build_vectors(),
+        "a format changed: update docs/spec, then rerun with UPDATE_VECTORS=1"
+    );
+}
+
+#[test]
+fn single_and_batch_verifiers_agree_on_small_order_components() {
+    for index in 0..5 {
+        let (mut network, process) = Network::with_log(3);
+        let (name, message, is_valid) = build_edge_case_messages(&network, process)[index].clone();
+        let single = message.sender.verify(
+            network.registry().network_id(),
+            message.compute_id().into(),
+            &message.signature,
+        );
+        let entries = [network.sign_message(process, b"other"), message.into()]
+            .map(|message| network.chain.build_entry(message));
+        let proposal = network.chain.build_proposal(entries.into());
+        let admission = admission::verify_proposal(network.registry(), &proposal);
+        network.chain.append_proposal(proposal);
+        let replay = network
+            .with_verifier(|verifier| verifier.verify_process(process, &ReplayOptions::default()));
+        assert_eq!(
+            [
+                single.is_ok(),
+                admission.is_ok(),
+                replay.is_ok(),
+                network.run_audit().violations.is_empty()
+            ],
+            [is_valid; 4],
+            "{name}"
+        );
+    }
+}
