@@ -160,7 +160,8 @@ async fn publish_proof(
     loop {
         match client.submit_fraud_proof(file.clone()).await {
             Ok(version) => {
-                return output.print_text(format_args!("published   in registry version {version}"));
+                return output
+                    .print_text(format_args!("published   in registry version {version}"));
             }
             Err(error) if error.kind() == ErrorKind::Unavailable => {
                 output.print_progress(format_args!("warning: {error}; retrying"))

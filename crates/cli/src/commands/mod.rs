@@ -1,21 +1,21 @@
 //! Subcommands. Each module exports `Arguments`, whose doc comment is the help text, and
 //! `run(Arguments, &GlobalOptions) -> CommandResult`.
 
-mod cluster;
 mod audit;
+mod cluster;
 mod completions;
 mod demo;
 mod dispute;
 mod dry_run;
+mod key;
 mod log;
+mod network;
+mod node;
 mod query;
 mod send;
 mod spawn;
 mod state;
 mod trace;
-mod key;
-mod network;
-mod node;
 mod verify;
 
 use crate::failure::{Classify, CommandResult};
