@@ -8,8 +8,9 @@ use veract_protocol::{
 use veract_vm::Process;
 
 use crate::{
-    Basis, ComputeStatement, Cosigned, Error, FraudProof, FraudVerdict, Level, Proof, Result,
-    Subject, Verifier, check_start, error::build_invalid_proof, execution::create_empty_state,
+    Basis, ComputeStatement, Cosigned, Error, FraudProof, FraudVerdict, Level, Proof,
+    ReplayOptions, Result, Subject, Verifier, check_start, error::build_invalid_proof,
+    execution::create_empty_state,
 };
 
 /// A fraud proof that has been verified.
@@ -24,25 +25,31 @@ pub struct Refutation {
 
 impl Verifier<'_> {
     /// Builds the fraud proof against `statement`. It fails if the statement is true.
+    ///
+    /// A result or message binds no parent, so after a false checkpoint even an honest one can be
+    /// refuted. The proof is then against that checkpoint instead.
     pub fn refute_statement(&self, statement: ComputeStatement) -> Result<Refutation> {
         let Subject { process, slot, log_hash, basis } = statement.get_subject()?;
         self.resolve_slot(process, Some(slot))?;
         let entry = self.read_entry(process, slot)?;
-        let proof = if log_hash.is_some_and(|signed| signed != entry.log_hash()) {
+        if log_hash.is_some_and(|signed| signed != entry.log_hash()) {
             let assignment = self.require_message(entry.message_id(), Some(process))?;
-            FraudProof::FalseLogHash { statement, assignment }
-        } else {
-            let (start, checkpoint) = match basis {
-                Basis::Bound(parent) => (self.load_parent(process, parent)?, None),
-                Basis::Unbound => self.choose_start(&statement, process, slot)?,
-            };
-            FraudProof::FalseExecution {
-                statement,
-                checkpoint,
-                segment: self.build_segment(&start, slot, false)?,
-            }
+            return self.finish_proof(FraudProof::FalseLogHash { statement, assignment });
+        }
+        let (start, checkpoint) = match basis {
+            Basis::Bound(parent) => (self.load_parent(process, parent)?, None),
+            Basis::Unbound => self.choose_start(&statement, process, slot)?,
         };
-        self.finish_proof(proof)
+        let segment = self.build_segment(&start, slot, false)?;
+        let refutation =
+            self.finish_proof(FraudProof::FalseExecution { statement, checkpoint, segment })?;
+        let options = ReplayOptions { slot: Some(slot), ..Default::default() };
+        if matches!(basis, Basis::Unbound)
+            && let Some(first) = self.verify_process(process, &options)?.false_checkpoints.first()
+        {
+            return self.refute_statement(ComputeStatement::Checkpoint(first.counted.clone()));
+        }
+        Ok(refutation)
     }
 
     /// Builds the fraud proof against the scheduler of `slice`, which contradicts the certified log.

@@ -191,6 +191,15 @@ fn honest_answer_on_a_false_checkpoint_yields_no_proof() {
 }
 
 #[test]
+fn conflict_after_a_false_checkpoint_accuses_its_signers() {
+    let (network, process) = Network::with_false_checkpoints(35, 20);
+    let [colluders @ .., honest] = network.get_committee(process);
+    let result = attest_value(&network, honest, network.results[&(process, 35)].clone());
+    let verdict = refute_statement(&network, ComputeStatement::Result(result)).unwrap().verdict;
+    assert_eq!((verdict.slot, verdict.culprits), (20, colluders.to_vec()));
+}
+
+#[test]
 fn revoked_checkpoint_starts_no_proof() {
     let (mut network, process) = Network::with_false_checkpoints(35, 20);
     let bundle = export_bundle(&network, process, 35, Level::Segment);
