@@ -194,7 +194,10 @@ fn honest_answer_on_a_false_checkpoint_yields_no_proof() {
 fn conflict_after_a_false_checkpoint_accuses_its_signers() {
     let (network, process) = Network::with_false_checkpoints(35, 20);
     let [colluders @ .., honest] = network.get_committee(process);
-    let result = attest_value(&network, honest, network.results[&(process, 35)].clone());
+    // A unit that restored the false state would report another output.
+    let mut result = network.results[&(process, 35)].clone();
+    result.outcome.output.clear();
+    let result = attest_value(&network, honest, result);
     let verdict = refute_statement(&network, ComputeStatement::Result(result)).unwrap().verdict;
     assert_eq!((verdict.slot, verdict.culprits), (20, colluders.to_vec()));
 }
