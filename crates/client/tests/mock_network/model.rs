@@ -5,11 +5,11 @@
 use std::collections::{HashMap, HashSet};
 
 use veract_client::get_wall_time;
+use veract_machine::Peer;
 use veract_protocol::admission::Head;
-use veract_protocol::testing::TestNetwork;
+use veract_protocol::testing::{TestNetwork, derive_key};
 use veract_protocol::wire::{Holder, LaneStatus, Packet, Request, Response};
 use veract_protocol::*;
-use veract_transport::Peer;
 
 /// The first storage node.
 pub const INITIAL_LEADER: NodeId = NodeId(9);
@@ -195,8 +195,9 @@ impl Model {
             }
             SchedulerBehavior::Equivocate => {
                 self.behavior = SchedulerBehavior::Honest;
-                let slice = self.ledger.clone().append_messages(vec![message.clone().into()]).slice;
-                let proof = self.store_message(ClientMessage { nonce: 0, ..message }.into()).proof;
+                let slice = self.ledger.clone().append_messages(vec![message.into()]).slice;
+                let other = self.ledger.sign_message(&derive_key("other"), build_process(0), b"");
+                let proof = self.store_message(other.into()).proof;
                 Packet::Assigned(Box::new(Assignment { slice, proof }))
             }
         };

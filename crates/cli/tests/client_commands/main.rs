@@ -1,0 +1,92 @@
+//! The client commands, the Rust client and the gateway against real clusters.
+
+mod commands;
+mod dishonest_unit;
+mod failover;
+mod gateway;
+mod invalid_input;
+mod scale;
+
+use std::path::Path;
+use std::process::{Command, Output};
+
+use serde_json::Value;
+use tempfile::TempDir;
+use veract_client::Client;
+use veract_cluster::{Cluster, Layout};
+use veract_examples::ExampleModule;
+use veract_protocol::{ProcessId, SecretKey, ShardId, Spawn};
+
+const EXECUTABLE: &str = env!("CARGO_BIN_EXE_veract");
+
+/// A cluster, and a user with an empty home directory.
+struct Fixture {
+    cluster: Cluster,
+    home_directory: TempDir,
+    client: Client,
+    key: SecretKey,
+}
+
+impl Fixture {
+    fn start() -> Self {
+        let layout =
+            Layout { scheduler_count: 2, compute_count: 4, storage_count: 3, ..Layout::default() };
+        let cluster = Cluster::start_temporary(
+            Path::new(EXECUTABLE),
+            Path::new(env!("CARGO_TARGET_TMPDIR")),
+            &layout,
+        )
+        .unwrap();
+        let client = Client::new(cluster.registry().clone());
+        Self {
+            cluster,
+            home_directory: TempDir::new().unwrap(),
+            client,
+            key: SecretKey::generate(),
+        }
+    }
+
+    fn build_command(&self, arguments: &[&str]) -> Command {
+        let mut command = Command::new(EXECUTABLE);
+        command
+            .args(arguments)
+            .current_dir(&self.home_directory)
+            .env("HOME", self.home_directory.path());
+        command.env("VERACT_NETWORK", self.cluster.network_file()).env_remove("VERACT_KEY");
+        command
+    }
+
+    fn run_text(&self, arguments: &[&str]) -> String {
+        get_stdout(self.build_command(arguments).output().unwrap())
+    }
+
+    fn run_json(&self, arguments: &[&str]) -> Value {
+        serde_json::from_str(&self.run_text(&[arguments, &["--json"]].concat())).unwrap()
+    }
+
+    #[track_caller]
+    fn assert_failure(&self, arguments: &[&str], expected_code: i32, expected_text: &str) {
+        let output = self.build_command(arguments).output().unwrap();
+        let stderr = String::from_utf8_lossy(&output.stderr);
+        assert_eq!(output.status.code(), Some(expected_code), "{arguments:?}: {stderr}");
+        assert!(stderr.contains(expected_text), "{arguments:?}: {stderr}");
+    }
+
+    fn write_file(&self, name: &str, content: &[u8]) {
+        std::fs::write(self.home_directory.path().join(name), content).unwrap();
+    }
+
+    async fn spawn_example(&self, example: &ExampleModule, shard: u16) -> ProcessId {
+        let spawn = Spawn::new(
+            self.client.upload_module(example.bytes).await.unwrap(),
+            self.key.public_key(),
+        );
+        let message = self.client.sign_spawn(&self.key, ShardId(shard), spawn, "");
+        self.client.submit(message).await.unwrap().entry().process()
+    }
+}
+
+fn get_stdout(output: Output) -> String {
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    String::from_utf8(output.stdout).unwrap()
+}
