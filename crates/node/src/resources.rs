@@ -24,11 +24,14 @@ pub(crate) struct Resources {
 }
 
 impl Resources {
-    /// Raises the open-file limit, and derives whatever `settings` leaves unset.
+    /// Derives whatever `settings` leaves unset, and applies the limits that are process-wide.
     pub fn acquire(settings: &Settings) -> Self {
         let core_count = std::thread::available_parallelism().map_or(1, NonZero::get);
         let node_count = settings.colocated_node_count.map_or(1, |count| count.get().into());
         let core_share = (core_count * CORE_OVERSUBSCRIPTION).div_ceil(node_count).min(core_count);
+        let thread_count = settings.thread_count.map_or(core_share, |count| count.get().into());
+        // Module compilation uses this pool. It is already built only if a test embeds the node.
+        let _ = rayon::ThreadPoolBuilder::new().num_threads(thread_count).build_global();
         // Each of the three kinds of anonymous connection gets a sixth of the descriptors, which
         // leaves half for the disk and for other nodes.
         let descriptor_share = raise_open_file_limit() / 6;
@@ -37,7 +40,7 @@ impl Resources {
         };
         let defaults = Limits::default();
         Self {
-            thread_count: settings.thread_count.map_or(core_share, |count| count.get().into()),
+            thread_count,
             compute_memory_bytes: match settings.compute_memory_mib {
                 Some(mebibytes) => (mebibytes.get() as usize) << 20,
                 None => query_memory_bytes() / 2 / node_count.div_ceil(ROLE_COUNT),

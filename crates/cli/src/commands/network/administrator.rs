@@ -47,7 +47,7 @@ impl Administrator {
             return Err(Failure::invalid_input(error));
         }
         let client = Client::new(registry);
-        client.refresh_registry().await.or_unavailable()?;
+        client.refresh_registry().await?;
         Ok(Self { client, directory, network_file, key, output: options.output })
     }
 
@@ -67,7 +67,7 @@ impl Administrator {
         &self,
         command: AdministratorCommand,
     ) -> CommandResult<RegistryVersion> {
-        let version = self.client.change_membership(command).await.or_unavailable()?;
+        let version = self.client.change_membership(command).await?;
         if let Err(Failure { error, .. }) = self.save_registry(version).await {
             self.output.print_progress(format_args!(
                 "warning: the change is applied, but the registry file is not updated: {error:#}"
@@ -79,7 +79,7 @@ impl Administrator {
     async fn save_registry(&self, minimum_version: RegistryVersion) -> CommandResult {
         let (mut updates, mut version) = (Vec::new(), 0);
         while version < minimum_version {
-            let update = self.client.get_registry_update(version).await.or_unavailable()?;
+            let update = self.client.get_registry_update(version).await?;
             let update =
                 update.ok_or(anyhow!("no update follows version {version}")).or_unavailable()?;
             version = update.base_version + update.records.len() as u64;

@@ -81,7 +81,7 @@ async fn has_left_lane(
     node: &Node,
     lane: LaneId,
 ) -> CommandResult<bool> {
-    let status = client.get_lane_status(lane).await.or_unavailable()?;
+    let status = client.get_lane_status(lane).await?;
     if status.registry_version < registry.version() {
         return Ok(false);
     }
@@ -93,8 +93,7 @@ async fn has_left_lane(
         NodeRole::Storage => {
             let last_set =
                 registry.get_replica_sets(lane).iter().rposition(|set| set.contains(&node.id));
-            let blocks =
-                client.read_blocks(lane, status.height..=status.height).await.or_unavailable()?;
+            let blocks = client.read_blocks(lane, status.height..=status.height).await?;
             blocks.iter().any(|block| Some(block.metadata.membership as usize) > last_set)
         }
     })

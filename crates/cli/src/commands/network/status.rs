@@ -19,7 +19,7 @@ use crate::output::format_table;
 
 const REGISTRY_TIMEOUT: Duration = Duration::from_secs(3);
 /// A gauge whose name contains one of these counts work that waits.
-const BACKLOG_WORDS: [&str; 5] = ["backlog", "queued", "waiting", "pending", "lag"];
+const BACKLOG_WORDS: [&str; 5] = ["backlog", "queued", "waiting", "pending", "replication_lag"];
 
 #[derive(Serialize)]
 struct NetworkSummary {
@@ -117,19 +117,20 @@ fn summarize_lane(
         .collect();
     let get_maximum =
         |name| replicas.iter().map(|(_, report)| report.get_gauge(name)).max().unwrap_or(0);
-    let leaders = replicas.iter().filter(|(_, report)| report.get_gauge("storage_is_leader") == 1);
-    let leader = leaders.max_by_key(|(_, report)| report.get_gauge("storage_term"));
+    let leaders =
+        replicas.iter().filter(|(_, report)| report.get_gauge("replication_is_leader") == 1);
+    let leader = leaders.max_by_key(|(_, report)| report.get_gauge("replication_term"));
     let members = replicas.iter().filter(|(node, _)| replica_ids.contains(&node.id));
     let (ready, gated): (Vec<&(_, _)>, Vec<_>) =
         members.partition(|(_, report)| report.unready_reason.is_none());
     LaneSummary {
         lane: format_lane(lane),
         leader: leader.map(|(node, _)| node.name.clone()),
-        term: get_maximum("storage_term"),
-        height: get_maximum("storage_certified_height"),
+        term: get_maximum("replication_term"),
+        height: get_maximum("replication_certified_height"),
         replica_count: replica_ids.len(),
         ready_replica_count: ready.len(),
-        max_lag_blocks: get_maximum("storage_lag_blocks"),
+        max_lag_blocks: get_maximum("replication_max_peer_lag_blocks"),
         backlog_bytes: get_maximum("storage_backlog_bytes"),
         gated_members: gated.iter().map(|(node, _)| node.name.clone()).collect(),
     }

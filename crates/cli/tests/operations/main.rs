@@ -1,0 +1,9 @@
+//! Operating a network through the `veract` binary, with one OS process per node.
+
+mod authorization;
+mod cluster_commands;
+mod load;
+mod membership;
+mod monitoring;
+mod recovery;
+mod support;

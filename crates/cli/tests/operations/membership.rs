@@ -1,0 +1,83 @@
+//! Replacing nodes under load.
+
+use veract_cluster::Layout;
+
+use crate::load::Load;
+use crate::support::*;
+
+fn replace_one_node_of_each_role(layout_arguments: &str) {
+    let directory = ClusterDirectory::new();
+    let path = directory.path();
+    run_json(path, &format!("cluster up --dir . --schedulers 2 --compute 3 {layout_arguments}"));
+    let cluster = directory.open_cluster().unwrap();
+    let load = Load::start(&cluster);
+    for role in ["storage", "scheduler", "compute"] {
+        run_json(
+            path,
+            &format!("network add-node --role {role} --host 127.0.0.1 --name new-{role}"),
+        );
+        run_json(path, "cluster up --dir .");
+        load.wait_for_progress();
+        let removed = run_json(path, &format!("network remove-node {role}-0 --timeout 90"));
+        assert_eq!(removed["status"], "removed");
+        load.wait_for_progress();
+        cluster.kill_node(&format!("{role}-0")).unwrap();
+    }
+
+    // The new nodes must be able to start while the storage tier is down.
+    directory.open_cluster().unwrap().kill_all_nodes().unwrap();
+    let status = run_json(path, "cluster up --dir .");
+    assert_eq!(status["nodes"].as_array().unwrap().len(), cluster.nodes().len());
+    // Progress without these three shows that the new nodes do their share of the work.
+    for name in ["storage-1", "scheduler-1", "compute-1"] {
+        cluster.kill_node(name).unwrap();
+    }
+    load.finish_and_verify(&cluster);
+}
+
+#[test]
+fn history_verifies_from_genesis_after_replacing_a_node_of_each_role() {
+    replace_one_node_of_each_role("--storage 3");
+}
+
+#[test]
+fn nodes_are_replaceable_under_partial_replication() {
+    replace_one_node_of_each_role("--storage 4 --replication-factor 3");
+}
+
+#[test]
+fn node_with_an_operators_key_starts_from_the_genesis_file_alone() {
+    let directory = ClusterDirectory::new();
+    let path = directory.path();
+    run_json(path, "cluster up --dir . --schedulers 1 --compute 3 --storage 3");
+    let key = run_json(path, "key generate --out nodes/acme/node.key")["public_key"].clone();
+    let key = key.as_str().unwrap();
+    run_json(
+        path,
+        &format!("network add-node --role storage --host 127.0.0.1 --name acme --public-key {key}"),
+    );
+    let cluster = directory.open_cluster().unwrap();
+    std::fs::remove_file(path.join("network.registry")).unwrap();
+    cluster.start_node("acme").unwrap();
+    cluster.wait_until_ready(TEST_TIMEOUT).unwrap();
+    assert_eq!(run_json(path, "network status")["lanes"][0]["ready_replica_count"], 4);
+}
+
+#[test]
+fn invalid_changes_name_their_cause_and_change_nothing() {
+    let cluster = start_cluster(Layout { scheduler_count: 1, ..SMALL_LAYOUT });
+    let directory = &cluster.directory().0;
+    for (arguments, expected_text) in [
+        ("remove-node scheduler-0", "needs at least 1"),
+        ("drain-node compute-0", "needs at least 3"),
+        ("remove-node absent", "no node is named"),
+        ("add-node --role compute --host 127.0.0.1 --name storage-0", "is in use"),
+        ("add-node --role database --host 127.0.0.1", "expected one of"),
+    ] {
+        assert_failure(directory, &format!("network {arguments}"), 2, expected_text);
+    }
+    let registry = tokio::runtime::Runtime::new()
+        .unwrap()
+        .block_on(veract_client::Client::new(cluster.registry().clone()).refresh_registry());
+    assert_eq!(registry.unwrap().command_count(), 0);
+}

@@ -1,0 +1,74 @@
+//! Starts clusters and runs commands.
+
+use std::path::Path;
+use std::process::{Command, Output};
+use std::time::{Duration, Instant};
+
+use serde_json::Value;
+use tempfile::TempDir;
+use veract_cluster::{Cluster, Layout};
+
+pub const EXECUTABLE: &str = env!("CARGO_BIN_EXE_veract");
+pub const TEST_TIMEOUT: Duration = Duration::from_secs(90);
+pub const SMALL_LAYOUT: Layout =
+    Layout { scheduler_count: 2, compute_count: 3, storage_count: 3, replication_factor: None };
+
+pub fn start_cluster(layout: Layout) -> Cluster {
+    Cluster::start_temporary(Path::new(EXECUTABLE), &std::env::temp_dir(), &layout).unwrap()
+}
+
+/// A directory for `cluster up --dir .`, whose nodes are killed on drop.
+pub struct ClusterDirectory(TempDir);
+
+impl ClusterDirectory {
+    pub fn new() -> Self {
+        Self(tempfile::Builder::new().prefix("veract test ").tempdir().unwrap())
+    }
+
+    pub fn path(&self) -> &Path {
+        self.0.path()
+    }
+
+    pub fn open_cluster(&self) -> veract_cluster::Result<Cluster> {
+        Cluster::open(Path::new(EXECUTABLE), self.path())
+    }
+}
+
+impl Drop for ClusterDirectory {
+    fn drop(&mut self) {
+        let _ = self.open_cluster().and_then(|cluster| cluster.kill_all_nodes());
+    }
+}
+
+/// Builds `veract ARGUMENTS` for the network whose genesis file is in `directory`.
+pub fn build_command(directory: &Path, arguments: &str) -> Command {
+    let mut command = Command::new(EXECUTABLE);
+    command.args(arguments.split(' ')).current_dir(directory).env("VERACT_NETWORK", "network.toml");
+    command
+}
+
+/// Runs a command that must succeed, and returns its JSON result.
+pub fn run_json(directory: &Path, arguments: &str) -> Value {
+    let output = build_command(directory, arguments).arg("--json").output().unwrap();
+    assert!(output.status.success(), "veract {arguments}: {}", format_output(&output));
+    serde_json::from_slice(&output.stdout).unwrap()
+}
+
+pub fn assert_failure(directory: &Path, arguments: &str, exit_code: i32, expected_text: &str) {
+    let output = build_command(directory, arguments).output().unwrap();
+    let text = format_output(&output);
+    assert_eq!(output.status.code(), Some(exit_code), "veract {arguments}: {text}");
+    assert!(text.contains(expected_text), "veract {arguments}: {text}");
+}
+
+pub fn wait_until(description: &str, mut condition: impl FnMut() -> bool) {
+    let start_time = Instant::now();
+    while !condition() {
+        assert!(start_time.elapsed() < TEST_TIMEOUT, "timed out waiting until {description}");
+        std::thread::sleep(Duration::from_millis(10));
+    }
+}
+
+fn format_output(output: &Output) -> String {
+    [&output.stdout, &output.stderr].map(|bytes| String::from_utf8_lossy(bytes)).concat()
+}

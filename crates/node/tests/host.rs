@@ -1,0 +1,265 @@
+//! The host's contract with machines, checked with a machine that takes text commands.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use tokio::runtime::Handle;
+use veract_machine::*;
+use veract_node::{Host, HostOptions};
+use veract_protocol::wire::{Envelope, Packet};
+use veract_protocol::*;
+use veract_transport::{Connector, FrameReceiver, FrameSender, Limits};
+
+const TEST_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// Tasks and rounds that block do so until the flag is set.
+#[derive(Clone, Default)]
+struct CommandRole(Arc<AtomicBool>);
+
+impl CommandRole {
+    fn wait_for_release(&self) {
+        while !self.0.load(Ordering::Relaxed) {
+            std::thread::sleep(Duration::from_millis(1));
+        }
+    }
+}
+
+struct CommandMachine {
+    role: CommandRole,
+    timer: Option<(Instant, Address)>,
+    ignored_count: usize,
+}
+
+impl Role for CommandRole {
+    type Machine = CommandMachine;
+
+    fn list_lanes(&self, _: &Registry) -> Vec<LaneId> {
+        vec![LaneId::CONTROL]
+    }
+
+    fn create_machine(&self, _: LaneId, _: &Registry, _: u64) -> Result<CommandMachine> {
+        Ok(CommandMachine { role: self.clone(), timer: None, ignored_count: 0 })
+    }
+}
+
+fn build_packet(text: &str) -> Packet {
+    Packet::Replication(text.to_owned().into())
+}
+
+impl Machine for CommandMachine {
+    type Input = Bytes;
+    type Completion = Address;
+
+    fn prepare(_: &Registry, _: LaneId, _: Address, packet: Packet) -> Result<Bytes> {
+        let Packet::Replication(command) = packet else { panic!("unexpected packet") };
+        Ok(command)
+    }
+
+    fn handle_input(&mut self, context: &mut Context<Address>, from: Address, command: Bytes) {
+        let role = self.role.clone();
+        match &*command {
+            b"count" => context.send(from, build_packet(&self.ignored_count.to_string())),
+            b"timer" => self.timer = Some((context.now + 2 * MILLISECOND, from)),
+            b"block" => role.wait_for_release(),
+            b"sync" => context.spawn(TaskKind::Sync, move || from),
+            b"blocked read" => context.spawn(TaskKind::Read, move || {
+                role.wait_for_release();
+                from
+            }),
+            b"halt" => {
+                context.halt("disk failed");
+                context.send(from, build_packet("acknowledged"));
+            }
+            _ => self.ignored_count += 1,
+        }
+    }
+
+    fn handle_completion(&mut self, context: &mut Context<Address>, requester: Address) {
+        context.send(requester, build_packet("done"));
+    }
+
+    fn handle_disconnect(&mut self, _: &mut Context<Address>, _: Peer) {}
+
+    fn flush(&mut self, context: &mut Context<Address>) {
+        if let Some((_, requester)) = self.timer.take_if(|(deadline, _)| *deadline <= context.now) {
+            context.send(requester, build_packet("fired"));
+        }
+    }
+
+    fn get_deadline(&self) -> Option<Instant> {
+        self.timer.map(|(deadline, _)| deadline)
+    }
+
+    fn get_status(&self) -> MachineStatus {
+        MachineStatus::default()
+    }
+}
+
+struct Fixture {
+    role: CommandRole,
+    host: Arc<Host<CommandRole>>,
+    address: String,
+}
+
+fn derive_key(index: u8) -> SecretKey {
+    SecretKey::from_seed([index; 32])
+}
+
+impl Fixture {
+    fn start() -> Self {
+        let roles =
+            [NodeRole::Storage, NodeRole::Scheduler].into_iter().chain([NodeRole::Compute; 3]);
+        let nodes = roles.zip(0..).map(|(role, index)| NodeDescriptor {
+            name: format!("node-{index}"),
+            role,
+            public_key: derive_key(index).public_key(),
+            address: "127.0.0.1:0".to_owned(),
+            http_url: "http://127.0.0.1:0".to_owned(),
+        });
+        let (administrator, parameters) = (derive_key(9).public_key(), Parameters::default());
+        let genesis = Genesis {
+            version: PROTOCOL_VERSION,
+            administrator,
+            parameters,
+            nodes: nodes.collect(),
+        };
+        let network_id = genesis.compute_network_id();
+        let options = HostOptions {
+            identity: Identity { network_id, node_id: NodeId(0), secret_key: derive_key(0) },
+            registry: Registry::new(genesis).unwrap().into(),
+            thread_count: 1,
+            limits: Limits::default(),
+            node_runtime: Handle::current(),
+            client_runtime: Handle::current(),
+        };
+        let role = CommandRole::default();
+        let host = Host::new(role.clone(), options);
+        let address = host.endpoint().listen(([127, 0, 0, 1], 0).into()).unwrap().to_string();
+        host.start_lanes();
+        Self { role, host, address }
+    }
+
+    /// Connects as the node with `node_index`, or as a client.
+    async fn connect(&self, node_index: Option<u8>) -> Connection {
+        let network_id = self.host.get_registry().network_id();
+        let connector = match node_index {
+            Some(index) => Connector::authenticated(network_id, &derive_key(index)),
+            None => Connector::anonymous(network_id),
+        };
+        let (sender, receiver) =
+            connector.connect(&self.address, derive_key(0).public_key()).await.unwrap();
+        Connection { sender, receiver }
+    }
+
+    fn release_blocked_work(&self) {
+        self.role.0.store(true, Ordering::Relaxed);
+    }
+}
+
+impl Drop for Fixture {
+    fn drop(&mut self) {
+        self.release_blocked_work();
+    }
+}
+
+struct Connection {
+    sender: FrameSender,
+    receiver: FrameReceiver,
+}
+
+impl Connection {
+    fn send_command(&self, lane: u16, command: &str) {
+        let (lane, packet) = (LaneId(lane), build_packet(command));
+        let envelope = Envelope { source_lane: lane, target_lane: lane, packet };
+        self.sender.send(encode(&envelope).into()).unwrap();
+    }
+
+    /// Returns `None` if the connection closes or `timeout` passes first.
+    async fn receive_reply(&mut self, timeout: Duration) -> Option<String> {
+        let frame = tokio::time::timeout(timeout, self.receiver.receive()).await.ok()?.ok()?;
+        let Packet::Replication(reply) = decode::<Envelope>(&frame).unwrap().packet else {
+            panic!("unexpected packet")
+        };
+        String::from_utf8(reply.into()).ok()
+    }
+
+    async fn run_command(&mut self, lane: u16, command: &str) -> String {
+        self.send_command(lane, command);
+        self.receive_reply(TEST_TIMEOUT).await.expect("no reply")
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn no_wakeup_is_lost_between_connections_tasks_and_timers() {
+    let fixture = Fixture::start();
+    let mut tasks = tokio::task::JoinSet::new();
+    for (command, expected) in
+        [("count", "0"), ("sync", "done"), ("sync", "done"), ("timer", "fired")]
+    {
+        let mut connection = fixture.connect(None).await;
+        tasks.spawn(async move {
+            for _ in 0..if command == "timer" { 200 } else { 2000 } {
+                assert_eq!(connection.run_command(0, command).await, expected);
+            }
+        });
+    }
+    tasks.join_all().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn sync_tasks_do_not_wait_for_reads() {
+    let fixture = Fixture::start();
+    let mut connection = fixture.connect(None).await;
+    (0..50).for_each(|_| connection.send_command(0, "blocked read"));
+    assert_eq!(connection.run_command(0, "sync").await, "done");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn flooding_client_is_slowed_and_does_not_delay_nodes_or_other_lanes() {
+    let fixture = Fixture::start();
+    let (mut client, mut node) = (fixture.connect(None).await, fixture.connect(Some(1)).await);
+    // A new lane's first round runs on its own thread.
+    node.send_command(0, "block");
+    assert_eq!(node.run_command(1, "timer").await, "fired");
+    let padding = " ".repeat(1 << 20);
+    let mut sent_count = 0;
+    while tokio::time::timeout(Duration::from_secs(1), client.sender.wait_until_drained(0))
+        .await
+        .is_ok()
+    {
+        client.send_command(0, &padding);
+        sent_count += 1;
+        assert!(sent_count < 100, "the host reads without bound");
+    }
+    node.send_command(0, "count");
+    assert_eq!(node.run_command(1, "count").await, "0");
+    fixture.release_blocked_work();
+    let overtaking_count: usize = node.receive_reply(TEST_TIMEOUT).await.unwrap().parse().unwrap();
+    assert!(overtaking_count <= 1, "the node waited for {overtaking_count} client packets");
+    assert_eq!(client.run_command(0, "count").await, sent_count.to_string());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn halt_suppresses_later_effects_in_every_lane() {
+    let fixture = Fixture::start();
+    let mut connection = fixture.connect(None).await;
+    assert_eq!(connection.run_command(1, "count").await, "0");
+    connection.send_command(0, "halt");
+    assert_eq!(fixture.host.wait_for_halt().await, "disk failed");
+    connection.send_command(1, "count");
+    assert_eq!(connection.receive_reply(Duration::from_millis(300)).await, None);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn invalid_frame_closes_only_its_connection() {
+    let fixture = Fixture::start();
+    let mut connections = [fixture.connect(None).await, fixture.connect(None).await];
+    connections[0].sender.send(vec![0xff; 9].into()).unwrap();
+    connections[1].send_command(Parameters::default().lane_count, "count");
+    for connection in &mut connections {
+        assert_eq!(connection.receive_reply(TEST_TIMEOUT).await, None);
+        assert!(connection.sender.check_open().is_err());
+    }
+    assert_eq!(fixture.connect(None).await.run_command(0, "count").await, "0");
+}
