@@ -80,14 +80,15 @@ impl Replica {
             && let Some(target) = self.select_successor(started_at, median_latency)
             && let Some(leadership) = &mut self.leadership
         {
-            tracing::info!(lane = %self.lane, %target, "transferring leadership");
+            tracing::info!(lane = %self.lane, successor = %target, "transferring leadership");
             let deadline = now + TRANSFER_TIMEOUT + 4 * u64::from(median_latency).min(SECOND);
             self.balancer.transfer_retry_at = now + TRANSFER_RETRY_INTERVAL;
             leadership.transfer = Some(Transfer { target, deadline, is_requested: false });
         }
     }
 
-    /// Returns the best-ranked eligible replica, unless that is this leader.
+    /// Returns the best-ranked eligible replica. A leader that can stay yields only to the
+    /// preferred one, since the order of the others is arbitrary.
     fn select_successor(&self, started_at: Uptime, median_latency: u32) -> Option<NodeId> {
         let node_id = self.identity.node_id;
         let is_retained = |node: NodeId| {
@@ -105,12 +106,8 @@ impl Replica {
             }) && self.is_caught_up(*node)
                 && is_retained(*node)
         };
-        self.membership
-            .ranking
-            .iter()
-            .copied()
-            .take_while(|node| !can_stay || *node != node_id)
-            .find(is_eligible)
+        let candidate_count = if can_stay { 1 } else { usize::MAX };
+        self.membership.ranking.iter().copied().take(candidate_count).find(is_eligible)
     }
 
     /// Asks the target to campaign once it holds every block and all are certified.
