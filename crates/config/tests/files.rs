@@ -119,3 +119,9 @@ fn key_file_is_never_overwritten_or_quoted_and_must_be_private() {
     fs::set_permissions(&path, fs::Permissions::from_mode(0o644)).unwrap();
     assert!(read_key_file(&path).unwrap_err().to_string().contains("chmod 600"));
 }
+
+#[test]
+fn example_inventory_describes_the_standard_cluster() {
+    let registry = initialize_network(include_str!("../../../deploy/inventory.toml")).1.unwrap();
+    assert_eq!((registry.nodes().len(), *registry.parameters()), (14, Default::default()));
+}

@@ -7,7 +7,7 @@ use std::time::Duration;
 use tokio::runtime::Handle;
 use veract_machine::*;
 use veract_node::{Host, HostOptions};
-use veract_protocol::wire::{Envelope, Packet};
+use veract_protocol::wire::{Envelope, Packet, Request};
 use veract_protocol::*;
 use veract_transport::{Connector, FrameReceiver, FrameSender, Limits};
 
@@ -44,7 +44,13 @@ impl Role for CommandRole {
 }
 
 fn build_packet(text: &str) -> Packet {
-    Packet::Replication(text.to_owned().into())
+    Packet::Request { id: 0, request: Box::new(Request::UploadModule(text.to_owned().into())) }
+}
+
+fn extract_text(packet: Packet) -> Bytes {
+    let Packet::Request { request, .. } = packet else { panic!("unexpected packet") };
+    let Request::UploadModule(text) = *request else { panic!("unexpected request") };
+    text
 }
 
 impl Machine for CommandMachine {
@@ -52,8 +58,7 @@ impl Machine for CommandMachine {
     type Completion = Address;
 
     fn prepare(_: &Registry, _: LaneId, _: Address, packet: Packet) -> Result<Bytes> {
-        let Packet::Replication(command) = packet else { panic!("unexpected packet") };
-        Ok(command)
+        Ok(extract_text(packet))
     }
 
     fn handle_input(&mut self, context: &mut Context<Address>, from: Address, command: Bytes) {
@@ -178,9 +183,7 @@ impl Connection {
     /// Returns `None` if the connection closes or `timeout` passes first.
     async fn receive_reply(&mut self, timeout: Duration) -> Option<String> {
         let frame = tokio::time::timeout(timeout, self.receiver.receive()).await.ok()?.ok()?;
-        let Packet::Replication(reply) = decode::<Envelope>(&frame).unwrap().packet else {
-            panic!("unexpected packet")
-        };
+        let reply = extract_text(decode::<Envelope>(&frame).unwrap().packet);
         String::from_utf8(reply.into()).ok()
     }
 
@@ -254,8 +257,10 @@ async fn halt_suppresses_later_effects_in_every_lane() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn invalid_frame_closes_only_its_connection() {
     let fixture = Fixture::start();
-    let mut connections = [fixture.connect(None).await, fixture.connect(None).await];
-    connections[0].sender.send(vec![0xff; 9].into()).unwrap();
+    let mut connections = futures::future::join_all([None; 3].map(|index| fixture.connect(index))).await;
+    let node_packet = (LaneId(0), LaneId(0), Packet::Offer(Vec::new()));
+    connections[2].sender.send(encode(&node_packet).into()).unwrap();
+    connections[0].sender.send(vec![0; 9].into()).unwrap();
     connections[1].send_command(Parameters::default().lane_count, "count");
     for connection in &mut connections {
         assert_eq!(connection.receive_reply(TEST_TIMEOUT).await, None);

@@ -12,6 +12,7 @@ use veract_protocol::{NodeId, PublicKey, decode, encode};
 use veract_transport::{Contact, Handler, TransportError};
 
 use super::Host;
+use super::client_filter::is_client_frame;
 use super::inbox::Event;
 use super::lane::Lane;
 
@@ -54,8 +55,7 @@ impl<R: Role> Dispatcher<R> {
                 pending.wake_threads();
                 dispatch_time = self.0.read_clock() + MAX_DISPATCH_DELAY;
             }
-            let Envelope { source_lane, target_lane, packet } = decode(&frame)
-                .map_err(|error| TransportError::MalformedFrame(error.to_string()))?;
+            let Envelope { source_lane, target_lane, packet } = decode_envelope(peer, &frame)?;
             let lane = self.0.get_or_start_lane(target_lane).ok_or_else(|| {
                 TransportError::MalformedFrame(format!("lane {target_lane} does not exist"))
             })?;
@@ -70,6 +70,13 @@ impl<R: Role> Dispatcher<R> {
         pending.run_or_wake();
         Ok(())
     }
+}
+
+fn decode_envelope(peer: Peer, frame: &[u8]) -> Result<Envelope, TransportError> {
+    if matches!(peer, Peer::Client(_)) && !is_client_frame(frame) {
+        return Err(TransportError::MalformedFrame("not a packet that clients send".to_owned()));
+    }
+    decode(frame).map_err(|error| TransportError::MalformedFrame(error.to_string()))
 }
 
 /// Lanes with queued events that no thread has been told about. Dropping it wakes them.

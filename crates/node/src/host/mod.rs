@@ -1,5 +1,6 @@
 //! Hosts any [`Role`]: one machine per lane, worker pools, and the node's connections.
 
+mod client_filter;
 mod dispatch;
 mod effects;
 mod inbox;

@@ -1,0 +1,26 @@
+//! Refuses, before decoding, the packets that only nodes send.
+//!
+//! Roles refuse them too, but some decode to over thirty times their size, which an anonymous peer
+//! must not be able to cause.
+
+use std::sync::LazyLock;
+
+use veract_protocol::wire::{Packet, Request};
+use veract_protocol::{LaneId, encode};
+
+/// An envelope's two lane ids precede the packet's variant tag.
+const TAG_OFFSET: usize = 2 * size_of::<LaneId>();
+
+static CLIENT_TAGS: LazyLock<[u8; 4]> = LazyLock::new(|| {
+    let packets = [
+        Packet::Request { id: 0, request: Box::new(Request::GetStatus) },
+        Packet::Submit { messages: Vec::new(), watch: false },
+        Packet::Watch(Vec::new()),
+        Packet::Unwatch(Vec::new()),
+    ];
+    packets.map(|packet| encode(&packet)[0])
+});
+
+pub(super) fn is_client_frame(frame: &[u8]) -> bool {
+    frame.get(TAG_OFFSET).is_some_and(|tag| CLIENT_TAGS.contains(tag))
+}
