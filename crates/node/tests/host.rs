@@ -257,7 +257,8 @@ async fn halt_suppresses_later_effects_in_every_lane() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn invalid_frame_closes_only_its_connection() {
     let fixture = Fixture::start();
-    let mut connections = futures::future::join_all([None; 3].map(|index| fixture.connect(index))).await;
+    let mut connections =
+        futures::future::join_all([None; 3].map(|index| fixture.connect(index))).await;
     let node_packet = (LaneId(0), LaneId(0), Packet::Offer(Vec::new()));
     connections[2].sender.send(encode(&node_packet).into()).unwrap();
     connections[0].sender.send(vec![0; 9].into()).unwrap();
