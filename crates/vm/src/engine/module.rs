@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 
 use veract_protocol::Spawn;
-use wasmtime::{Config, Engine, InstancePre, Linker, Module};
+use wasmtime::{Config, Engine, InstancePre, Linker, Module, OptLevel};
 
 use super::imports::{StoreData, define_imports};
 use super::stack::MAX_GUEST_STACK_BYTES;
@@ -107,6 +107,9 @@ impl Compiler {
         config.max_wasm_stack(MAX_GUEST_STACK_BYTES).async_stack_size(MAX_GUEST_STACK_BYTES);
         // Backtraces are not part of a result, and capturing them makes traps slow.
         config.wasm_backtrace_max_frames(None).generate_address_map(false);
+        // Guests arrive optimized. Cranelift's own optimizer gains little on them, and can make
+        // compile time quadratic in ways that validation cannot see (journal/vm-rewrite.md).
+        config.cranelift_opt_level(OptLevel::None);
         let mut linker = Linker::new(&Engine::new(&config)?);
         define_imports(&mut linker)?;
         Ok(Self { linker })

@@ -3,8 +3,11 @@
 use wasm_encoder::{BlockType, Function, Ieee32, Ieee64, InstructionSink, ValType};
 use wasmparser::Operator;
 
-use super::helpers::{Helper, Layout};
-use super::profile::{FunctionProfile, is_run_terminator};
+use super::helpers::Layout;
+use super::operators::{
+    classify_float_arithmetic, classify_store, get_replacement, is_run_terminator,
+};
+use super::profile::FunctionProfile;
 use super::{ModuleError, ModuleInfo, Target, node_local};
 
 const CANONICAL_NAN_F32: u32 = 0x7fc0_0000;
@@ -117,59 +120,26 @@ fn emit_operator(
         node_local::emit_store_barrier(&mut function.instructions(), address, offset);
     } else {
         function.raw(encoded.iter().copied());
-        emit_nan_canonicalization(&mut function.instructions(), scratch, operator);
-    }
-}
-
-fn get_replacement(operator: &Operator) -> Option<Helper> {
-    match operator {
-        Operator::MemoryGrow { .. } => Some(Helper::Grow),
-        Operator::MemoryCopy { .. } => Some(Helper::Copy),
-        Operator::MemoryFill { .. } => Some(Helper::Fill),
-        _ => None,
-    }
-}
-
-/// Returns the operand type and static offset of a store instruction.
-fn classify_store(operator: &Operator) -> Option<(ValType, u32)> {
-    use Operator::*;
-    let (value_type, memarg) = match operator {
-        I32Store { memarg } | I32Store8 { memarg } | I32Store16 { memarg } => {
-            (ValType::I32, memarg)
+        if let Some(float_type) = classify_float_arithmetic(operator) {
+            emit_nan_canonicalization(&mut function.instructions(), scratch, float_type);
         }
-        I64Store { memarg }
-        | I64Store8 { memarg }
-        | I64Store16 { memarg }
-        | I64Store32 { memarg } => (ValType::I64, memarg),
-        F32Store { memarg } => (ValType::F32, memarg),
-        F64Store { memarg } => (ValType::F64, memarg),
-        _ => return None,
-    };
-    Some((value_type, memarg.offset as u32))
+    }
 }
 
-/// Replaces a NaN result of `operator` by the canonical NaN if WebAssembly leaves its bits open.
+/// Replaces a NaN of type `float_type` on the operand stack by the canonical NaN.
 fn emit_nan_canonicalization(
     sink: &mut InstructionSink,
     scratch: ScratchLocals,
-    operator: &Operator,
+    float_type: ValType,
 ) {
-    use Operator::*;
-    match operator {
-        F32Add | F32Sub | F32Mul | F32Div | F32Sqrt | F32Min | F32Max | F32Ceil | F32Floor
-        | F32Trunc | F32Nearest | F32DemoteF64 => {
-            let value = scratch.get_value_local(ValType::F32);
-            sink.local_tee(value).f32_const(Ieee32::new(CANONICAL_NAN_F32));
-            sink.local_get(value).local_get(value).f32_eq().select();
-        }
-        F64Add | F64Sub | F64Mul | F64Div | F64Sqrt | F64Min | F64Max | F64Ceil | F64Floor
-        | F64Trunc | F64Nearest | F64PromoteF32 => {
-            let value = scratch.get_value_local(ValType::F64);
-            sink.local_tee(value).f64_const(Ieee64::new(CANONICAL_NAN_F64));
-            sink.local_get(value).local_get(value).f64_eq().select();
-        }
-        _ => {}
+    let value = scratch.get_value_local(float_type);
+    sink.local_tee(value);
+    if float_type == ValType::F32 {
+        sink.f32_const(Ieee32::new(CANONICAL_NAN_F32)).local_get(value).local_get(value).f32_eq();
+    } else {
+        sink.f64_const(Ieee64::new(CANONICAL_NAN_F64)).local_get(value).local_get(value).f64_eq();
     }
+    sink.select();
 }
 
 fn convert_type(value_type: wasmparser::ValType) -> ValType {

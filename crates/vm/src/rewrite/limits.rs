@@ -26,10 +26,12 @@ pub const MAX_FUNCTION_BYTES: u64 = 256 << 10;
 pub const MAX_LOCAL_COUNT: u64 = 10_000;
 /// Deepest operand stack of a function.
 pub const MAX_OPERAND_COUNT: u64 = 1_000;
-/// Largest compile cost of one function: an estimate of the compiler's superlinear work.
-pub const MAX_FUNCTION_COMPILE_COST: u64 = 1 << 23;
+/// Deepest nesting of loops in a function. Compile time is cubic in it.
+pub const MAX_LOOP_DEPTH: u64 = 64;
+/// Largest compile cost of one function: an estimate of compile time in units of about 2 µs.
+pub const MAX_FUNCTION_COMPILE_COST: u64 = 1 << 21;
 /// Largest sum of the compile costs of a module's functions.
-pub const MAX_MODULE_COMPILE_COST: u64 = 1 << 27;
+pub const MAX_MODULE_COMPILE_COST: u64 = 1 << 25;
 
 /// Stack units available to one transaction.
 pub const STACK_UNIT_LIMIT: i32 = 1 << 16;

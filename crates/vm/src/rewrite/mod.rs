@@ -9,6 +9,7 @@ mod error;
 mod helpers;
 pub mod limits;
 pub(crate) mod node_local;
+mod operators;
 mod profile;
 mod sections;
 

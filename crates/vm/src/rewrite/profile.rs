@@ -4,6 +4,9 @@ use wasmparser::{FuncToValidate, FunctionBody, Operator, OperatorsReader, Valida
 
 use super::error::{ModuleError, check_limit};
 use super::limits::*;
+use super::operators::{
+    classify_float_arithmetic, classify_store, get_replacement, is_run_terminator,
+};
 
 /// A validated function body and its static costs.
 pub(crate) struct FunctionProfile<'a> {
@@ -15,24 +18,6 @@ pub(crate) struct FunctionProfile<'a> {
     /// The stack units that a call of this function holds until it returns.
     pub frame_units: u32,
     pub compile_cost: u64,
-}
-
-/// Whether `operator` is the last instruction of a metered run: a sequence that control flow
-/// enters only at its first instruction and that is charged as a whole on entry.
-pub(super) fn is_run_terminator(operator: &Operator) -> bool {
-    use Operator::*;
-    matches!(
-        operator,
-        Loop { .. }
-            | If { .. }
-            | Else
-            | End
-            | Br { .. }
-            | BrIf { .. }
-            | BrTable { .. }
-            | Return
-            | Unreachable
-    )
 }
 
 pub(super) fn profile_function<'a>(
@@ -48,12 +33,20 @@ pub(super) fn profile_function<'a>(
 
     let mut operators = OperatorsReader::new(reader);
     let mut run_lengths = Vec::new();
-    let (mut run_length, mut max_operand_count, mut edge_count) = (0, 0, 0);
+    let (mut run_length, mut max_operand_count, mut edge_count, mut compile_cost) = (0, 0, 0, 0);
+    // The control stack height of each open loop.
+    let mut open_loops = Vec::new();
     while !operators.eof() {
         let (operator, offset) = operators.read_with_offset()?;
         validator.op(offset, &operator)?;
         max_operand_count = max_operand_count.max(validator.operand_stack_height());
+        open_loops.pop_if(|height| *height > validator.control_stack_height());
+        if matches!(operator, Operator::Loop { .. }) {
+            open_loops.push(validator.control_stack_height());
+            check_limit("loop nesting depth", open_loops.len() as u64, MAX_LOOP_DEPTH)?;
+        }
         edge_count += count_edges(&operator);
+        compile_cost += estimate_compile_cost(&operator);
         run_length += 1;
         if is_run_terminator(&operator) {
             run_lengths.push(std::mem::take(&mut run_length));
@@ -63,7 +56,7 @@ pub(super) fn profile_function<'a>(
     check_limit("operand stack depth", max_operand_count.into(), MAX_OPERAND_COUNT)?;
 
     // SSA construction and register allocation do work for each live value on each edge.
-    let compile_cost = u64::from(local_count + max_operand_count) * edge_count;
+    compile_cost += u64::from(local_count + max_operand_count) * edge_count / 4;
     check_limit("function compile cost", compile_cost, MAX_FUNCTION_COMPILE_COST)?;
     let instruction_count: u32 = run_lengths.iter().sum();
     let frame_units =
@@ -78,4 +71,34 @@ fn count_edges(operator: &Operator) -> u64 {
         Operator::Call { .. } | Operator::CallIndirect { .. } => 1,
         other => is_run_terminator(other).into(),
     }
+}
+
+/// Estimates the compile time of `operator` and its instrumentation, in units of about 2 µs.
+fn estimate_compile_cost(operator: &Operator) -> u64 {
+    let is_instrumented = classify_store(operator).is_some()
+        || classify_float_arithmetic(operator).is_some()
+        || get_replacement(operator).is_some();
+    match operator {
+        Operator::CallIndirect { .. } => 64,
+        _ if is_instrumented || count_edges(operator) > 0 || has_internal_branch(operator) => 16,
+        _ => 1,
+    }
+}
+
+/// Whether the machine code of `operator` checks its operands with branches.
+fn has_internal_branch(operator: &Operator) -> bool {
+    use Operator::*;
+    let is_division = matches!(operator, I32DivS | I32RemS | I64DivS | I64RemS);
+    let is_truncation =
+        matches!(operator, I32TruncF32S | I32TruncF32U | I32TruncF64S | I32TruncF64U)
+            || matches!(operator, I64TruncF32S | I64TruncF32U | I64TruncF64S | I64TruncF64U)
+            || matches!(
+                operator,
+                I32TruncSatF32S | I32TruncSatF32U | I32TruncSatF64S | I32TruncSatF64U
+            )
+            || matches!(
+                operator,
+                I64TruncSatF32S | I64TruncSatF32U | I64TruncSatF64S | I64TruncSatF64U
+            );
+    is_division || is_truncation || matches!(operator, F32ConvertI64U | F64ConvertI64U)
 }

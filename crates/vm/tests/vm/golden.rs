@@ -4,7 +4,7 @@
 use std::path::Path;
 
 use serde_json::{Value, json};
-use veract_protocol::{HashedEntry, Outcome, VM_VERSION, encode, hash_object};
+use veract_protocol::{HashedEntry, Outcome, VM_VERSION, encode};
 use veract_vm::{Process, rewrite_module};
 
 use crate::harness::{NETWORK_ID, PARAMETERS, SHARED_VM, TestProcess};
@@ -19,7 +19,7 @@ pub fn check_golden_log(name: &str, module: &[u8], source: &TestProcess, query_p
         "checkpoint_slots": PARAMETERS.checkpoint_slots,
         "checkpoint_fuel": PARAMETERS.checkpoint_fuel,
         "module": hex::encode(module),
-        "rewritten_module_hash": hash_object(&rewrite_module(module).unwrap()),
+        "rewritten_module": hex::encode(rewrite_module(module).unwrap()),
         "process": process.id(),
         "initial_state_root": process.get_state_root(),
         "query_payload": hex::encode(query_payload),

@@ -103,6 +103,7 @@ fn modules_that_are_expensive_to_compile_are_refused() {
         (String::new(), "nop ".repeat(300_000), "function size"),
         (String::new(), "(i32.const 0)".repeat(1_001) + "return", "operand stack depth"),
         (String::new(), locals(5_000) + &branches(5_000), "function compile cost"),
+        (String::new(), "loop ".repeat(65) + &"end ".repeat(65), "loop nesting depth is 65"),
         (costly_function.repeat(200), String::new(), "module compile cost"),
         ("(func)".repeat(50_000), String::new(), "function count"),
         ("(table 10000000 funcref)".to_owned(), String::new(), "table size"),
