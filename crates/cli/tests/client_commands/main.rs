@@ -6,6 +6,7 @@ mod failover;
 mod gateway;
 mod invalid_input;
 mod scale;
+mod verification;
 
 use std::path::Path;
 use std::process::{Command, Output};

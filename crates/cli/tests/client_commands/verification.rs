@@ -1,0 +1,342 @@
+//! `verify`, `audit` and `dispute`, and two committee members that collude on a checkpoint.
+
+use std::process::Stdio;
+use std::time::{Duration, Instant};
+
+use serde_json::{Value, json};
+use tokio::io::{AsyncBufReadExt, BufReader};
+use veract_client::{Completion, EventKind, StreamOptions};
+use veract_examples::STRESS;
+use veract_protocol::wire::{Envelope, Packet, Request, Response};
+use veract_protocol::*;
+use veract_transport::Connector;
+use veract_vm::{Process, Vm};
+
+use crate::Fixture;
+
+const TIMEOUT: Duration = Duration::from_secs(60);
+
+async fn wait_until<T>(description: &str, mut poll: impl AsyncFnMut() -> Option<T>) -> T {
+    let deadline = Instant::now() + TIMEOUT;
+    loop {
+        if let Some(value) = poll().await {
+            return value;
+        }
+        assert!(Instant::now() < deadline, "timeout while waiting until {description}");
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+}
+
+/// Runs a command whose check must fail, and returns its JSON result.
+fn run_failing_check(fixture: &Fixture, arguments: &[&str]) -> Value {
+    let output = fixture.build_command(arguments).arg("--json").output().unwrap();
+    assert_eq!(
+        output.status.code(),
+        Some(1),
+        "{arguments:?}: {}",
+        String::from_utf8_lossy(&output.stderr)
+    );
+    serde_json::from_slice(&output.stdout).unwrap()
+}
+
+async fn send_messages(fixture: &Fixture, process: ProcessId, message_count: u64) {
+    let options =
+        StreamOptions { completion: Completion::Assigned, capacity: 4_096, timeout: TIMEOUT };
+    let (submitter, mut events) = fixture.client.open_stream(options);
+    let submit_all = async move {
+        for tag in 0..message_count {
+            submitter
+                .submit(fixture.client.sign_message(&fixture.key, process, "echo bid"), tag)
+                .await;
+        }
+    };
+    let receive_all = async {
+        while let Some(event) = events.receive().await {
+            assert!(
+                matches!(event.kind, EventKind::Assigned(_)),
+                "message {} was not assigned",
+                event.tag
+            );
+        }
+    };
+    tokio::join!(submit_all, receive_all);
+}
+
+async fn wait_for_checkpoint(fixture: &Fixture, process: ProcessId, slot: Slot) -> Checkpoint {
+    wait_until(&format!("an unrevoked checkpoint counts at slot {slot}"), async || {
+        fixture.client.refresh_registry().await.unwrap();
+        let counted = fixture.client.find_checkpoint(process, slot).await.unwrap()?;
+        (counted.checkpoint.slot == slot).then_some(counted.checkpoint)
+    })
+    .await
+}
+
+fn read_identity(fixture: &Fixture, node_id: NodeId) -> Identity {
+    let registry = fixture.client.registry();
+    let node = fixture.cluster.find_node(&registry.get_node(node_id).unwrap().name).unwrap();
+    let key_file = veract_config::NodeConfig::read(&node.config).unwrap().key_file;
+    Identity {
+        network_id: registry.network_id(),
+        node_id,
+        secret_key: veract_config::read_key_file(&key_file).unwrap(),
+    }
+}
+
+/// Sends `request` to every replica of `lane` with the key of a stopped unit.
+async fn request_as_unit(
+    fixture: &Fixture,
+    unit: &Identity,
+    lane: LaneId,
+    request: Request,
+) -> Vec<Result<Response>> {
+    let (registry, mut responses) = (fixture.client.registry(), Vec::new());
+    let packet = Packet::Request { id: 1, request: Box::new(request) };
+    let frame = Bytes::from(encode(&Envelope { source_lane: lane, target_lane: lane, packet }));
+    for replica in registry.get_replicas(lane) {
+        let (node, connector) = (
+            registry.get_node(*replica).unwrap(),
+            Connector::authenticated(unit.network_id, &unit.secret_key),
+        );
+        let (sender, mut receiver) =
+            connector.connect(&node.address, node.public_key).await.unwrap();
+        sender.send(frame.clone()).unwrap();
+        while let Ok(Ok(frame)) =
+            tokio::time::timeout(Duration::from_secs(2), receiver.receive()).await
+        {
+            if let Packet::Response { response, .. } = decode::<Envelope>(&frame).unwrap().packet {
+                responses.push(*response);
+                break;
+            }
+        }
+    }
+    responses
+}
+
+/// Gets `state` counted with the key files of two committee members.
+async fn count_checkpoint(fixture: &Fixture, state: &Process, parent: Option<Parent>) {
+    let process = state.id();
+    let checkpoint = Checkpoint {
+        process,
+        slot: state.slot(),
+        log_hash: state.log_hash(),
+        state_root: state.get_state_root(),
+        parent,
+    };
+    wait_until("the false checkpoint counts", async || {
+        let registry = fixture.client.refresh_registry().await.unwrap();
+        for member in &registry.get_committee(process.shard())[..2] {
+            let unit = read_identity(fixture, *member);
+            let objects = state.export_objects(None).map(|(_, bytes)| bytes).collect();
+            request_as_unit(fixture, &unit, LaneId::CONTROL, Request::PutObjects(objects)).await;
+            let request = Request::SubmitCheckpoint(Signed::new(&unit, checkpoint));
+            request_as_unit(fixture, &unit, registry.get_lane(process.shard()), request).await;
+        }
+        fixture
+            .client
+            .find_checkpoint(process, state.slot())
+            .await
+            .unwrap()
+            .filter(|counted| counted.checkpoint == checkpoint)
+    })
+    .await;
+}
+
+/// Returns the states at the checkpoint slots of a replay that executes another payload at `wrong_slot`.
+async fn replay_dishonestly(
+    fixture: &Fixture,
+    process: ProcessId,
+    wrong_slot: Slot,
+) -> Vec<Process> {
+    let registry = fixture.client.registry();
+    let vm = Vm::new(registry.parameters()).unwrap();
+    vm.load_module(STRESS.bytes).unwrap();
+    let mut state = Process::new(registry.network_id(), registry.parameters().shard_count, process);
+    let (mut reader, mut states) = (fixture.client.open_log(process, 1..=Slot::MAX), Vec::new());
+    while let Some(page) = reader.read_page().await.unwrap() {
+        for entry in page.entries {
+            let (message_id, mut entry) = (entry.message_id(), entry.into_entry());
+            if let (true, Message::Client(message)) = (entry.slot == wrong_slot, &mut entry.message)
+            {
+                message.body = Body::from_payload("grow 1");
+            }
+            if vm
+                .apply(&mut state, &HashedEntry::with_message_id(entry, message_id))
+                .unwrap()
+                .is_checkpoint_slot
+            {
+                states.push(state.fork());
+            }
+        }
+    }
+    states
+}
+
+/// Returns a log of five checkpoint intervals and a quarter, and the interval. The last three
+/// checkpoints are false.
+async fn build_colluded_log(fixture: &Fixture) -> (ProcessId, u64) {
+    let interval = fixture.client.registry().parameters().checkpoint_slots;
+    let process = fixture.spawn_example(&STRESS, 0).await;
+    send_messages(fixture, process, 2 * interval).await;
+    wait_for_checkpoint(fixture, process, 2 * interval).await;
+    for node in fixture.cluster.nodes().iter().filter(|node| node.role == NodeRole::Compute) {
+        fixture.cluster.kill_node(&node.name).unwrap();
+    }
+    send_messages(fixture, process, 3 * interval + interval / 4).await;
+    for [parent, state] in
+        replay_dishonestly(fixture, process, 2 * interval + interval / 2).await[1..].array_windows()
+    {
+        count_checkpoint(
+            fixture,
+            state,
+            Some(Parent { slot: parent.slot(), state_root: parent.get_state_root() }),
+        )
+        .await;
+    }
+    fixture.cluster.start_all_nodes().unwrap();
+    fixture.cluster.wait_until_ready(TIMEOUT).unwrap();
+    (process, interval)
+}
+
+/// Waits for the revocation and the new checkpoints. Every level must then give `state_root`.
+async fn assert_rebuilt(fixture: &Fixture, process: ProcessId, interval: u64, state_root: &Value) {
+    let find_conviction =
+        async || fixture.client.refresh_registry().await.unwrap().convictions().first().cloned();
+    let (_, conviction) = wait_until("the proof is published", find_conviction).await;
+    assert_eq!(conviction.revoked_checkpoint, Some((process, 3 * interval)));
+    for index in 3..=5 {
+        wait_for_checkpoint(fixture, process, index * interval).await;
+    }
+    for level in ["full", "segment", "attested"] {
+        let report = fixture.run_json(&["verify", &process.to_string(), "--level", level]);
+        assert_eq!((&report["level"], &report["state_root"]), (&json!(level), state_root));
+    }
+    assert_eq!(fixture.run_json(&["audit"])["violations"], json!([]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn outsider_convicts_colluders_and_the_network_rebuilds_their_checkpoints() {
+    let fixture = Fixture::start();
+    let (process, interval) = build_colluded_log(&fixture).await;
+    let process_text = &process.to_string();
+    let report = run_failing_check(&fixture, &["verify", process_text, "--level", "full"]);
+    let false_checkpoint = &report["false_checkpoints"][0];
+    assert_eq!(
+        (&report["valid"], &false_checkpoint["slot"]),
+        (&json!(false), &json!(3 * interval))
+    );
+
+    run_failing_check(&fixture, &["dispute", "check", process_text, "--out", "fraud.proof"]);
+    fixture.run_text(&["dispute", "submit", "fraud.proof"]);
+    assert_rebuilt(&fixture, process, interval, &report["state_root"]).await;
+    let published = fixture.run_json(&["dispute", "list"]);
+    assert_eq!(published.as_array().unwrap().len(), 1);
+    fixture.run_text(&[
+        "dispute",
+        "fetch",
+        published[0]["proof"].as_str().unwrap(),
+        "--out",
+        "published.proof",
+    ]);
+
+    fixture.cluster.kill_all_nodes().unwrap();
+    let verdict = fixture.run_json(&["verify", "--file", "published.proof"]);
+    assert_eq!(
+        (&verdict["culprits"], &verdict["revokes_checkpoint"]),
+        (&false_checkpoint["signers"], &json!(true))
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn watcher_convicts_colluders_by_itself() {
+    let fixture = Fixture::start();
+    let (process, interval) = build_colluded_log(&fixture).await;
+    let mut command = tokio::process::Command::from(fixture.build_command(&[
+        "audit",
+        "--json",
+        "--follow",
+        &process.to_string(),
+    ]));
+    let mut watcher =
+        command.stdout(Stdio::piped()).stderr(Stdio::null()).kill_on_drop(true).spawn().unwrap();
+    let mut lines = BufReader::new(watcher.stdout.take().unwrap()).lines();
+    let mut read_update = async || -> Value {
+        serde_json::from_str(
+            &tokio::time::timeout(TIMEOUT, lines.next_line()).await.unwrap().unwrap().unwrap(),
+        )
+        .unwrap()
+    };
+    let update = read_update().await;
+    assert_eq!(update["fraud_proofs"][0]["slot"], 3 * interval);
+    assert_rebuilt(&fixture, process, interval, &update["state_root"]).await;
+    let slot = fixture.client.send(&fixture.key, process, "echo later").await.unwrap().slot();
+    let update = read_update().await;
+    assert_eq!((&update["slot"], &update["fraud_proofs"]), (&json!(slot), &json!([])));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn cascade_verifies_online_and_its_files_offline() {
+    let fixture = Fixture::start();
+    let (first, second) =
+        (fixture.spawn_example(&STRESS, 0).await, fixture.spawn_example(&STRESS, 1).await);
+    let (process, payload) = (&first.to_string(), format!("relay 9 {second} {first}"));
+    let sent = fixture.run_json(&[
+        "send",
+        process,
+        "--data",
+        &payload,
+        "--wait",
+        "--out",
+        "message.assignment",
+    ]);
+    let cascade = fixture.run_json(&["verify", "--message", sent["message_id"].as_str().unwrap()]);
+    assert_eq!((&cascade["valid"], &cascade["messages"][9]["depth"]), (&json!(true), &json!(10)));
+    let audit = fixture.run_json(&["audit", "--delivery-timeout", "0"]);
+    assert_eq!(
+        ["process_count", "slot_count", "delivery_count", "answer_count"].map(|key| &audit[key]),
+        [2, 12, 9, 6]
+    );
+
+    let state_root = &fixture.run_json(&["state", process, "--slot", "3"])["state_root"];
+    assert_eq!(
+        &fixture.run_json(&[
+            "dispute",
+            "export-state",
+            process,
+            "--slot",
+            "3",
+            "--out",
+            "memory.bin"
+        ])["state_root"],
+        state_root
+    );
+    fixture.run_text(&["dispute", "export", process, "--slot", "3", "--out", "state.bundle"]);
+    assert_eq!(
+        run_failing_check(
+            &fixture,
+            &["verify", process, "--state-root", state_root.as_str().unwrap()]
+        )["valid"],
+        false
+    );
+    fixture.assert_failure(&["verify", process, "--slot", "99"], 2, "beyond the last slot");
+    fixture.assert_failure(&["verify", &"0".repeat(48)], 2, "unknown process");
+    fixture.assert_failure(&["verify", "--message", &"0".repeat(64)], 3, "not found");
+    let delivery = cascade["messages"][1]["message_id"].as_str().unwrap();
+    fixture.assert_failure(
+        &["dispute", "refute", delivery, "--out", "none.proof"],
+        1,
+        "replay agrees",
+    );
+
+    fixture.cluster.kill_all_nodes().unwrap();
+    assert_eq!(&fixture.run_json(&["verify", "--file", "state.bundle"])["state_root"], state_root);
+    assert_eq!(
+        fixture.run_json(&["verify", "--file", "message.assignment"])["entries"][0]["slot"],
+        sent["slot"]
+    );
+    let bundle = std::fs::read(fixture.home_directory.path().join("state.bundle")).unwrap();
+    fixture.write_file("truncated.bundle", &bundle[..bundle.len() / 2]);
+    assert_eq!(
+        run_failing_check(&fixture, &["verify", "--file", "truncated.bundle"])["valid"],
+        false
+    );
+}
