@@ -16,9 +16,11 @@ const ZSTD_LEVEL: i32 = 1;
 /// A compression codec.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Compression {
-    /// LZ4 blocks.
+    /// LZ4 blocks: the default for segments.
     Lz4,
-    /// Zstandard at level 1.
+    /// Zstandard at level 1, which objects always use. It makes segments about 11% smaller, but is
+    /// off for them because compression takes 2.5 times and reads twice the CPU time. Turn it on
+    /// where disk space is scarcer than CPU. See journal/storage-layout.md.
     Zstd,
 }
 

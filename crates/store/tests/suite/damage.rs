@@ -1,5 +1,8 @@
 //! Flipped bits and truncated files are detected, never served, and repaired.
 
+use std::sync::Arc;
+
+use veract_protocol::{Bytes, LaneId};
 use veract_store::{Disk, MemoryDisk, Store, StoreError};
 
 use crate::contract::build_objects;
@@ -119,6 +122,61 @@ fn damage_to_the_log_or_manifests_leaves_a_prefix_that_can_be_extended() {
         model.assert_equal(&open_store(&disk).open_lane(LANE));
     }
     assert!(cut_count > 10);
+}
+
+/// Opens a store in which an idle lane keeps the new write-ahead log file from being released.
+fn open_store_with_idle_lane(disk: &MemoryDisk) -> Arc<Store> {
+    let store = open_store(disk);
+    store.open_lane(LaneId::CONTROL).set_metadata(Bytes::new());
+    store
+}
+
+/// Appends and seals the model's first block, which fills a segment.
+fn seal_first_block(store: &Store, model: &LaneModel) {
+    let log = store.open_lane(LANE);
+    log.append(model.blocks[0].clone());
+    log.set_committed_height(1);
+    finish_maintenance(store);
+    assert_eq!(store.get_statistics().segment_count, 1);
+}
+
+#[test]
+fn replaced_block_does_not_return_when_its_truncation_record_is_damaged() {
+    let (disk, mut model) = (MemoryDisk::new(1), LaneModel::new(LANE));
+    let store = open_store_with_idle_lane(&disk);
+    let log = store.open_lane(LANE);
+    (0..2).for_each(|_| log.append(model.build_block(3)));
+    store.sync().unwrap();
+    let file = disk.open_file("wal/0000000000000001.wal").unwrap();
+    let truncation_offset = file.get_length().unwrap();
+    log.truncate_after(0);
+    model.truncate_after(0);
+    model.build_block(100);
+    store.sync().unwrap();
+    seal_first_block(&store, &model);
+    file.write_at(truncation_offset, b"damage").unwrap();
+    model.assert_equal(&open_store(&disk).open_lane(LANE));
+}
+
+#[test]
+fn block_after_a_gap_does_not_return_when_the_gap_is_refilled() {
+    let (disk, mut model) = (MemoryDisk::new(1), LaneModel::new(LANE));
+    model.build_block(100);
+    seal_first_block(&open_store(&disk), &model);
+    let store = open_store_with_idle_lane(&disk);
+    store.open_lane(LANE).append(model.build_block(1));
+    store.sync().unwrap();
+    finish_maintenance(&store);
+    disk.remove_file("manifests/0.manifest").unwrap();
+    disk.remove_file("manifests/0.manifest-copy").unwrap();
+
+    let store = open_store(&disk);
+    assert_eq!(store.open_lane(LANE).get_last_height(), 0);
+    seal_first_block(&store, &model);
+    model.truncate_after(1);
+    store.open_lane(LANE).append(model.build_block(1));
+    store.sync().unwrap();
+    model.assert_equal(&open_store(&disk).open_lane(LANE));
 }
 
 #[test]
