@@ -89,7 +89,7 @@ impl LaneUnit {
         }
     }
 
-    /// Only requests come from other peers than storage nodes.
+    /// `Machine::prepare` has checked the role of the sender.
     pub(crate) fn handle_packet(&mut self, context: &mut Context, from: Address, packet: Packet) {
         match (packet, from.peer) {
             (Packet::Feed(feed), _) => {
@@ -98,6 +98,11 @@ impl LaneUnit {
             }
             (Packet::Request { id, request }, _) => {
                 self.reads.handle_request(context, from, id, *request)
+            }
+            (Packet::RequestAttestations(range), Peer::Node(member))
+                if context.registry.get_committee(range.source.shard()).contains(&member) =>
+            {
+                self.reads.handle_attestation_request(from, range)
             }
             (Packet::Response { id, response }, peer) => {
                 self.tasks.handle_response(peer, id, *response)
@@ -213,7 +218,9 @@ impl LaneUnit {
                 }
                 Event::CursorAppended => self.cursors.finish_append(context.now),
                 Event::PeersChecked(monitor) => self.monitor = Some(monitor),
-                Event::ReadFinished(read) => self.reads.finish_read(context, *read),
+                Event::ReadFinished(read) => {
+                    self.reads.finish_read(context, &mut self.executor.outbox, *read)
+                }
             }
         }
     }

@@ -7,14 +7,14 @@ use std::{
 
 use veract_machine::{Instant, TaskKind};
 use veract_protocol::{
-    Error, ExecutionResult, HashedEntry, Parent, ProcessId, Registry, Result, SECOND, Slot, ensure,
-    limits::TARGET_BATCH_BYTES,
+    Delivery, Error, ExecutionResult, HashedEntry, MessageId, Parent, ProcessId, Registry, Result,
+    SECOND, Slot, ensure, limits::TARGET_BATCH_BYTES, wire::ChannelRange,
 };
-use veract_vm::{HostError, Process};
+use veract_vm::{Applied, HostError, Process};
 
 use crate::{
     checkpoint::{self, ChainLink},
-    delivery::estimate_result_size,
+    delivery::{estimate_delivery_size, estimate_result_size},
     execution::{SliceEnd, SliceLimits, run_slice},
     modules::load_module,
     storage,
@@ -56,12 +56,28 @@ impl Snapshot {
 pub struct ResultCollector {
     pub slots: BTreeSet<Slot>,
     pub results: Vec<ExecutionResult>,
+    /// If set, the slots' messages in this range are collected in `deliveries` instead.
+    pub channel: Option<ChannelRange>,
+    pub deliveries: Vec<(MessageId, Delivery)>,
     byte_count: usize,
 }
 
 impl ResultCollector {
     pub fn is_full(&self) -> bool {
         self.byte_count >= TARGET_BATCH_BYTES
+    }
+
+    fn add_slot(&mut self, applied: Applied) {
+        let Some(range) = self.channel else { return self.add_result(applied.result) };
+        for (message_id, delivery) in applied.deliveries {
+            if delivery.target.shard() == range.target_shard
+                && delivery.sequence >= range.first_sequence
+                && !self.is_full()
+            {
+                self.byte_count += estimate_delivery_size(&delivery);
+                self.deliveries.push((message_id, delivery));
+            }
+        }
     }
 
     pub fn add_result(&mut self, result: ExecutionResult) {
@@ -151,7 +167,7 @@ impl Replay {
                 &REPLAY_SLICE,
                 |entry, applied| {
                     if collector.slots.contains(&entry.slot) {
-                        collector.add_result(applied.result);
+                        collector.add_slot(applied);
                     }
                 },
             );

@@ -75,8 +75,12 @@ impl Machine for ComputeMachine {
     type Completion = Completion;
 
     fn prepare(registry: &Registry, lane: LaneId, from: Address, packet: Packet) -> Result<Packet> {
-        if !matches!(packet, Packet::Request { .. }) {
-            from.peer.require_role(registry, NodeRole::Storage)?;
+        match packet {
+            Packet::Request { .. } => {}
+            Packet::RequestAttestations(_) => {
+                _ = from.peer.require_role(registry, NodeRole::Compute)?
+            }
+            _ => _ = from.peer.require_role(registry, NodeRole::Storage)?,
         }
         if let Packet::Feed(feed) = &packet {
             feed.verify(registry, lane)?;

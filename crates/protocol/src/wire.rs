@@ -116,6 +116,20 @@ pub enum Packet {
         shard: ShardId,
         unit: NodeId,
     },
+    /// Compute unit to the other members of a committee: attest these messages, even if a memory
+    /// limit keeps their source from being executed. There is no reply.
+    RequestAttestations(ChannelRange),
+}
+
+/// The messages from `source` to `target_shard` that have `first_sequence` or a later number, and
+/// that the slots `first_slot..=last_slot` emit.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct ChannelRange {
+    pub source: ProcessId,
+    pub target_shard: ShardId,
+    pub first_sequence: u64,
+    pub first_slot: Slot,
+    pub last_slot: Slot,
 }
 
 /// Time between the heartbeats of a scheduler to a lane leader.

@@ -3,7 +3,9 @@
 use std::collections::VecDeque;
 
 use veract_machine::Instant;
-use veract_protocol::{Delivery, Hash, Height, MILLISECOND, Message, MessageId, SECOND};
+use veract_protocol::{
+    Delivery, Hash, Height, MILLISECOND, Message, MessageId, SECOND, wire::ChannelRange,
+};
 
 use super::estimate_delivery_size;
 use crate::execution::ProcessKey;
@@ -76,6 +78,19 @@ impl Channel {
     /// The oldest unconfirmed message.
     pub fn first(&self) -> Option<&PendingDelivery> {
         self.messages.front()
+    }
+
+    /// Describes the messages in flight; `None` if there are none.
+    pub fn get_window(&self) -> Option<ChannelRange> {
+        let (first, last) =
+            (&self.first()?.delivery, &self.messages[self.sent_count.checked_sub(1)?].delivery);
+        Some(ChannelRange {
+            source: first.source,
+            target_shard: first.target.shard(),
+            first_sequence: first.sequence,
+            first_slot: first.source_slot,
+            last_slot: last.source_slot,
+        })
     }
 
     pub fn has_unsent(&self) -> bool {

@@ -1,6 +1,7 @@
 //! Sends attested outbox messages, timers and results to schedulers.
 
 mod channel;
+mod escalation;
 mod outbox;
 mod results;
 mod route;

@@ -25,20 +25,16 @@ use crate::{Context, execution::ProcessKey, storage, tasks::Io};
 /// causes another disconnection.
 const MIN_RECONNECT_INTERVAL: u64 = 150 * MILLISECOND;
 
-const ESCALATION_INTERVAL: u64 = 500 * MILLISECOND;
-/// One ignored message is enough to replace a scheduler, and a lane leader tracks few for each unit.
-const MAX_ESCALATED_CHANNELS: usize = 3;
-
 /// The messages of the next `Deliver` packet to each address, with their ids.
 type Batches = BTreeMap<Address, Vec<(Hash, Message)>>;
 
-struct TargetLane {
-    route: Route,
+pub(super) struct TargetLane {
+    pub route: Route,
     /// No channel is empty. Iteration follows insertion, not the hash.
-    channels: IndexMap<ChannelId, Channel, RandomState>,
+    pub channels: IndexMap<ChannelId, Channel, RandomState>,
     /// Where the next poll starts if the channels do not fit in one.
     poll_offset: usize,
-    next_escalation: Instant,
+    pub next_escalation: Instant,
 }
 
 pub struct Outbox {
@@ -109,6 +105,13 @@ impl Outbox {
         size
     }
 
+    /// Sends `message` to its target's scheduler, if that is known, without tracking it.
+    pub fn send_once(&mut self, now: Instant, message_id: MessageId, message: Message) {
+        if let Some(holder) = self.find_holder(now, message.target().shard()) {
+            self.batches.entry(holder).or_default().push((message_id.into(), message));
+        }
+    }
+
     /// Returns the scheduler of `shard`, and makes sure that the route is refreshed.
     pub fn find_holder(&mut self, now: Instant, shard: ShardId) -> Option<Address> {
         let route = &mut self.targets[usize::from(self.parameters.get_lane(shard).0)].route;
@@ -169,14 +172,26 @@ impl Outbox {
     }
 
     /// Applies the answer to a poll. Returns the source and size of the messages that it confirms.
-    pub fn handle_poll(&mut self, context: &mut Context, poll: Poll) -> Vec<(ProcessKey, usize)> {
+    /// `is_throttled` tells whether unconfirmed deliveries keep other processes from running.
+    pub fn handle_poll(
+        &mut self,
+        context: &mut Context,
+        poll: Poll,
+        is_throttled: bool,
+    ) -> Vec<(ProcessKey, usize)> {
         let Poll { lane, channels, answer } = poll;
         let mut confirmed = Vec::new();
         if let Ok(answer) = &answer {
             confirmed = self.confirm_messages(context.now, lane, &channels, answer);
             self.handle_status(context, lane, &answer.status);
             self.retry_channels(context, lane, &channels);
-            self.escalate_messages(context, lane);
+
+            self.targets[usize::from(lane.0)].escalate_messages(
+                context,
+                &self.io,
+                &self.timers,
+                is_throttled,
+            );
         }
         let TargetLane { route, channels, .. } = &mut self.targets[usize::from(lane.0)];
         if let Ok(answer) = &answer
@@ -199,15 +214,9 @@ impl Outbox {
     /// Queues the timers that are due at the wall clock `time`, and returns the processes whose hint is.
     pub fn send_due_timers(&mut self, context: &mut Context, time: Timestamp) -> Vec<ProcessId> {
         let due = self.timers.take_due(context.now, time);
-        for timer in due.timers {
-            if let Some(holder) = self.find_holder(context.now, timer.process.shard()) {
-                context.count("compute_timers_sent", 1);
-                let message = Message::Timer(timer);
-                self.batches
-                    .entry(holder)
-                    .or_default()
-                    .push((message.compute_id().into(), message));
-            }
+        for message in due.timers.into_iter().map(Message::Timer) {
+            context.count("compute_timers_sent", 1);
+            self.send_once(context.now, message.compute_id(), message);
         }
         due.hints
     }
@@ -292,30 +301,6 @@ impl Outbox {
         }
         if retry_count > 0 {
             context.count("compute_delivery_retries", retry_count);
-        }
-    }
-
-    /// Sends the leader of `lane` a few of the messages that its schedulers seem to ignore. The
-    /// choice depends only on ids, so that the members of a committee escalate the same ones.
-    fn escalate_messages(&mut self, context: &mut Context, lane: LaneId) {
-        let TargetLane { route, channels, next_escalation, .. } =
-            &mut self.targets[usize::from(lane.0)];
-        let Some(leader) = route.get_leader().filter(|_| *next_escalation <= context.now) else {
-            return;
-        };
-        *next_escalation = context.now + ESCALATION_INTERVAL;
-        let mut ignored: Vec<_> =
-            channels.iter().filter(|(_, channel)| channel.backoff.should_escalate()).collect();
-        ignored.sort_unstable_by_key(|((source, shard), _)| (*shard, *source));
-        ignored.dedup_by_key(|((source, shard), _)| (*shard, source.shard()));
-        let deliveries = ignored
-            .iter()
-            .take(MAX_ESCALATED_CHANNELS)
-            .filter_map(|(_, channel)| Some(channel.first()?.to_leaf().1));
-        let timer = self.timers.ignored_timers().next().filter(|_| lane == self.io.lane);
-        for message in deliveries.chain(timer.map(Message::Timer)) {
-            context.count("compute_escalations", 1);
-            context.send(leader, Packet::Deliver(Attested::sign(&self.io.identity, vec![message])));
         }
     }
 

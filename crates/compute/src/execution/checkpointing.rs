@@ -69,11 +69,13 @@ impl Executor {
         let unconfirmed = self.outbox.find_first_unconfirmed().remove(&key);
         let (first_slot, head_slot) =
             (unconfirmed.map_or(record.next_slot, |(slot, _)| slot), record.head_slot);
+        let logged_obligation = record.logged_obligation;
         self.outbox.remove_channels(|source| source == process);
         self.remove_records(|record| record.id == process);
         self.log.slots.retain(|(entry, _)| entry.process() != process);
         self.log.forks.retain(|fork| fork.state.id() != process);
         self.io.count("compute_revoked_states", 1);
         self.add_obligation(process, Obligation::Replay(first_slot), head_slot);
+        self.records[self.keys[&process]].logged_obligation = logged_obligation;
     }
 }

@@ -51,6 +51,13 @@ pub enum ExecutionEvent {
     Polled(Poll),
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum BacklogStatus {
+    Progressing,
+    /// Execution waits until deliveries are confirmed or checkpoints are hashed.
+    Throttled,
+}
+
 /// What execution leaves for work that is off the path of deliveries.
 #[derive(Default)]
 pub struct ExecutionLog {
@@ -105,11 +112,15 @@ impl Executor {
         self.records[*self.keys.get(&process)?].snapshot.as_deref()
     }
 
-    /// Whether `slot` of `process` is certified and will be executed without a reader's help.
-    pub fn is_execution_pending(&self, process: ProcessId, slot: Slot) -> bool {
-        self.keys.get(&process).map(|key| &self.records[*key]).is_some_and(|record| {
-            (record.next_slot..=record.head_slot).contains(&slot) && !self.is_throttled(record)
-        })
+    /// Returns `None` unless `slot` of `process` is certified and not yet executed.
+    pub fn get_backlog_status(&self, process: ProcessId, slot: Slot) -> Option<BacklogStatus> {
+        let record = &self.records[*self.keys.get(&process)?];
+        let status = if self.is_throttled(record) {
+            BacklogStatus::Throttled
+        } else {
+            BacklogStatus::Progressing
+        };
+        (record.next_slot..=record.head_slot).contains(&slot).then_some(status)
     }
 
     pub fn list_gauges(&self) -> Vec<(&'static str, u64)> {
@@ -157,7 +168,9 @@ impl Executor {
                 self.set_counted_parent(process, parent)
             }
             ExecutionEvent::Polled(poll) => {
-                for (key, byte_count) in self.outbox.handle_poll(context, poll) {
+                for (key, byte_count) in
+                    self.outbox.handle_poll(context, poll, self.owners.has_throttled())
+                {
                     self.release_deliveries(key, byte_count);
                 }
             }

@@ -117,6 +117,11 @@ impl Owners {
         self.owners[key].unconfirmed_bytes > limit || self.is_over_budget()
     }
 
+    /// Whether a ready process waits for its owner's or the lane's deliveries to be confirmed.
+    pub fn has_throttled(&self) -> bool {
+        !self.throttled.is_empty() || self.is_over_budget()
+    }
+
     pub fn push_ready(&mut self, key: OwnerKey, process: ProcessKey) {
         let ready = &mut self.owners[key].ready;
         if ready.is_empty() {

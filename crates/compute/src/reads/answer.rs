@@ -2,8 +2,8 @@
 
 use veract_machine::TaskKind;
 use veract_protocol::{
-    Attested, DryRunAnswer, Error, Result, SECOND, Signed, Slot, StateAnswer, StateValue,
-    hash_object, wire::Response,
+    Attested, Delivery, DryRunAnswer, Error, MessageId, Result, SECOND, Signed, Slot, StateAnswer,
+    StateValue, hash_object, wire::Response,
 };
 use veract_vm::{DryRun, HostError};
 
@@ -17,9 +17,15 @@ use crate::{
 /// A read that replays for longer is refused with a retryable error. Its progress is kept.
 const MAX_REPLAY_TIME: u64 = 5 * SECOND;
 
+pub enum ReadOutcome {
+    Answered(Box<Result<Response>>),
+    /// A query needs more than its fuel budget.
+    BudgetExceeded,
+    Deliveries(Vec<(MessageId, Delivery)>),
+}
+
 pub struct ReadOutput {
-    /// `None` if a query needs more than its fuel budget.
-    pub response: Option<Result<Response>>,
+    pub outcome: ReadOutcome,
     /// The states that the replays reached.
     pub snapshots: Vec<Snapshot>,
 }
@@ -33,14 +39,30 @@ pub async fn execute_plan(io: &Io, plan: ReadPlan, query_fuel: u64) -> ReadOutpu
             let response =
                 answer_question(io, &mut replay, slot, question, query_fuel).await.transpose();
             let snapshot = Some(replay.snapshot).filter(|snapshot| snapshot.slot() > base_slot);
-            ReadOutput { response, snapshots: Vec::from_iter(snapshot) }
+            let outcome =
+                response.map(Box::new).map_or(ReadOutcome::BudgetExceeded, ReadOutcome::Answered);
+            ReadOutput { outcome, snapshots: Vec::from_iter(snapshot) }
+        }
+        ReadPlan::Deliveries(None) => {
+            ReadOutput { outcome: ReadOutcome::Deliveries(Vec::new()), snapshots: Vec::new() }
+        }
+        ReadPlan::Deliveries(Some(mut replay)) => {
+            let last_slot = replay.collector.slots.last().copied().unwrap_or(0);
+            replay.deadline = deadline;
+            // The requester repeats its request, so a failed replay only yields fewer messages.
+            _ = replay.advance_to(io, last_slot, last_slot).await;
+            ReadOutput {
+                outcome: ReadOutcome::Deliveries(replay.collector.deliveries),
+                snapshots: vec![replay.snapshot],
+            }
         }
         ReadPlan::Results { cached, mut replays } => {
             replays.iter_mut().for_each(|replay| replay.deadline = deadline);
-            let response = Some(answer_results(io, cached, &mut replays).await);
+            let outcome =
+                ReadOutcome::Answered(answer_results(io, cached, &mut replays).await.into());
             let snapshots = replays.into_iter().map(|replay| replay.snapshot);
             ReadOutput {
-                response,
+                outcome,
                 snapshots: snapshots.filter(|snapshot| snapshot.slot() > 0).collect(),
             }
         }

@@ -5,16 +5,20 @@ mod plan;
 mod recent;
 mod snapshots;
 
-use answer::{ReadOutput, execute_plan};
+use answer::{ReadOutcome, ReadOutput, execute_plan};
 use plan::{Question, ReadPlan, ReadRequest, ReadSources};
 use recent::RecentSlots;
 pub use snapshots::is_fork_due;
 use snapshots::{Origin, SnapshotCache};
 use veract_machine::{Address, FairQueue, Peer};
-use veract_protocol::{Error, ExecutionResult, HashedEntry, ProcessId, wire::Request};
+use veract_protocol::{
+    Error, ExecutionResult, HashedEntry, Message, ProcessId,
+    wire::{ChannelRange, Request},
+};
 
 use crate::{
-    Context, execution::Executor, lane::Event, options::LaneBudget, replay::Snapshot, tasks::Io,
+    Context, delivery::Outbox, execution::Executor, lane::Event, options::LaneBudget,
+    replay::Snapshot, tasks::Io,
 };
 
 /// Reads of one class that run concurrently in a lane.
@@ -124,6 +128,14 @@ impl Reads {
         }
     }
 
+    /// Attests the messages in `range` from a replay, which needs no delivery buffer. Without this,
+    /// members whose buffers are full of different messages would wait for each other forever.
+    pub fn handle_attestation_request(&mut self, from: Address, range: ChannelRange) {
+        let request = ReadRequest::Deliveries(range);
+        let queue = &mut self.queues[ReadClass::Expensive as usize].waiting;
+        _ = queue.push(from.peer, request.estimate_size(), Read { from, id: 0, request });
+    }
+
     pub fn handle_disconnect(&mut self, peer: Peer) {
         self.queues.iter_mut().for_each(|queue| queue.waiting.remove_peer(peer));
     }
@@ -152,19 +164,30 @@ impl Reads {
         }
     }
 
-    pub fn finish_read(&mut self, context: &mut Context, finished: FinishedRead) {
+    pub fn finish_read(
+        &mut self,
+        context: &mut Context,
+        outbox: &mut Outbox,
+        finished: FinishedRead,
+    ) {
         let FinishedRead { read, class, output, revocation_count } = finished;
         self.queues[class as usize].active_count -= 1;
-        if revocation_count == self.revocation_count {
-            output
-                .snapshots
-                .into_iter()
-                .for_each(|snapshot| self.snapshots.insert_snapshot(Origin::Read, snapshot));
-            if let Some(response) = output.response {
-                return context.send_response(read.from, read.id, response);
+        if revocation_count != self.revocation_count {
+            return self.enqueue_read(context, ReadClass::Expensive, read);
+        }
+        for snapshot in output.snapshots {
+            self.snapshots.insert_snapshot(Origin::Read, snapshot);
+        }
+        match output.outcome {
+            ReadOutcome::Answered(response) => context.send_response(read.from, read.id, *response),
+            ReadOutcome::BudgetExceeded => self.enqueue_read(context, ReadClass::Expensive, read),
+            ReadOutcome::Deliveries(deliveries) => {
+                context.count("compute_assisted_deliveries", deliveries.len() as u64);
+                for (message_id, delivery) in deliveries {
+                    outbox.send_once(context.now, message_id, Message::Delivery(delivery));
+                }
             }
         }
-        self.enqueue_read(context, ReadClass::Expensive, read);
     }
 
     fn enqueue_read(&mut self, context: &mut Context, class: ReadClass, read: Read) {

@@ -6,12 +6,12 @@ use veract_machine::TaskKind;
 use veract_protocol::{
     Bytes, Error, LaneId, ProcessId, PublicKey, Registry, Result, Slot, ensure,
     limits::{MAX_BATCH_ITEMS, MAX_PAYLOAD_BYTES, check_limit},
-    wire::Request,
+    wire::{ChannelRange, Request},
 };
 
 use super::{recent::RecentSlots, snapshots::SnapshotCache};
 use crate::{
-    execution::Executor,
+    execution::{BacklogStatus, Executor},
     replay::{Replay, ResultCollector, Snapshot},
 };
 
@@ -19,6 +19,8 @@ use crate::{
 const MAX_REPLAYS_PER_REQUEST: usize = 16;
 /// The cached entries that the lane's thread copies for one replay.
 const MAX_COPIED_ENTRIES: usize = 2_048;
+/// The slots that one request for attestations covers after its first.
+const MAX_ATTESTED_SLOTS: u64 = 1_024;
 const REQUEST_OVERHEAD_BYTES: usize = 1_024;
 
 /// What a reader asks about one state.
@@ -31,8 +33,14 @@ pub enum Question {
 
 /// A well-formed read of processes of this lane.
 pub enum ReadRequest {
-    State { process: ProcessId, slot: Slot, question: Question },
+    State {
+        process: ProcessId,
+        slot: Slot,
+        question: Question,
+    },
     Results(BTreeSet<(ProcessId, Slot)>),
+    /// Messages for which another member lacks a second attestation.
+    Deliveries(ChannelRange),
 }
 
 impl ReadRequest {
@@ -77,7 +85,7 @@ impl ReadRequest {
 
     pub fn estimate_size(&self) -> usize {
         let content_bytes = match self {
-            Self::State { question: Question::StateRoot, .. } => 0,
+            Self::State { question: Question::StateRoot, .. } | Self::Deliveries(_) => 0,
             Self::State {
                 question: Question::Query(payload) | Question::DryRun { payload, .. },
                 ..
@@ -90,8 +98,17 @@ impl ReadRequest {
 
 /// The work that remains for one read.
 pub enum ReadPlan {
-    State { replay: Box<Replay>, slot: Slot, question: Question },
-    Results { cached: ResultCollector, replays: Vec<Replay> },
+    State {
+        replay: Box<Replay>,
+        slot: Slot,
+        question: Question,
+    },
+    Results {
+        cached: ResultCollector,
+        replays: Vec<Replay>,
+    },
+    /// `None` if this unit has executed the slots, or is about to.
+    Deliveries(Option<Box<Replay>>),
 }
 
 impl ReadPlan {
@@ -99,6 +116,7 @@ impl ReadPlan {
         match self {
             Self::State { replay, slot, .. } => replay.get_buffered_slot() < *slot,
             Self::Results { replays, .. } => !replays.is_empty(),
+            Self::Deliveries(replay) => replay.is_some(),
         }
     }
 }
@@ -119,7 +137,24 @@ impl ReadSources<'_> {
                 ReadPlan::State { replay, slot: *slot, question: question.clone() }
             }
             ReadRequest::Results(slots) => self.plan_results(slots),
+            ReadRequest::Deliveries(range) => {
+                ReadPlan::Deliveries(self.plan_deliveries(*range).map(Box::new))
+            }
         }
+    }
+
+    fn plan_deliveries(&self, range: ChannelRange) -> Option<Replay> {
+        if self.executor.get_backlog_status(range.source, range.first_slot)?
+            != BacklogStatus::Throttled
+        {
+            return None;
+        }
+        let last_slot =
+            range.last_slot.clamp(range.first_slot, range.first_slot + MAX_ATTESTED_SLOTS);
+        let mut replay = self.plan_replay(range.source, range.first_slot - 1, last_slot);
+        (replay.collector.slots, replay.collector.channel) =
+            ((range.first_slot..=last_slot).collect(), Some(range));
+        Some(replay)
     }
 
     /// Prepares a replay up to `last_slot` from the latest state in memory at or before `base_limit`.
@@ -144,7 +179,8 @@ impl ReadSources<'_> {
             if let Some((_, result)) = self.recent.get_slot(process, slot) {
                 cached.add_result(result.clone());
             } else if cached.results.is_empty()
-                && !self.executor.is_execution_pending(process, slot)
+                && self.executor.get_backlog_status(process, slot)
+                    != Some(BacklogStatus::Progressing)
             {
                 missing.entry(process).or_default().insert(slot);
             }

@@ -76,3 +76,30 @@ fn evicted_processes_keep_their_state_and_timers() {
         harness.check_state_root(harness.list_members(process)[0], process, 4);
     }
 }
+
+#[test]
+fn members_whose_budgets_hold_different_messages_do_not_deadlock() {
+    let mut harness = Harness::new();
+    let mut sources = [0, 0].map(|shard| harness.spawn_process("owner", shard));
+    let target = harness.spawn_process("receiver", 1);
+    let members = harness.list_members(sources[0]);
+    // Each outbox fills the owner's budget. Live members execute them in this order, and a
+    // recovering member in the opposite one.
+    sources.sort_unstable();
+    harness.drop_deliveries(true);
+    for source in sources.into_iter().rev() {
+        harness.send_command(source, &format!("send-bytes 1048576 {target};").repeat(9));
+        harness.run_for(SECOND);
+    }
+    harness.stop_unit(members[0]);
+    harness.restart_unit(members[1]);
+    harness.is_lost = Box::new(move |_, _, packet| {
+        matches!(packet, wire::Packet::Request { request, .. }
+            if matches!(**request, wire::Request::ReadLog { process, .. } if process == sources[1]))
+    });
+    harness.run_for(500 * MILLISECOND);
+    assert_eq!(harness.get_head_slot(target), 1);
+    harness.drop_deliveries(false);
+    harness.run_until(15 * SECOND, |harness| harness.get_head_slot(target) == 19);
+    harness.check_exactly_once();
+}

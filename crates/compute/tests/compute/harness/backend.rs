@@ -12,6 +12,10 @@ use veract_protocol::{
     *,
 };
 
+type CursorRecords = Vec<(Height, Signed<Cursor>)>;
+/// Sorts the messages of one source by sequence number.
+type MessageKey = (Option<ProcessId>, u64, MessageId);
+
 pub struct Backend {
     pub network: TestNetwork,
     /// The scheduler of every shard.
@@ -19,9 +23,9 @@ pub struct Backend {
     pub objects: BTreeMap<Hash, Bytes>,
     pub checkpoints: Vec<CountedCheckpoint>,
     pub logs: BTreeMap<ProcessId, Vec<HashedEntry>>,
-    cursors: BTreeMap<(LaneId, NodeId), Vec<(Height, Signed<Cursor>)>>,
+    cursors: BTreeMap<(LaneId, NodeId), CursorRecords>,
     shards: Vec<ShardState>,
-    attested: BTreeMap<(Option<ProcessId>, u64, MessageId), (Message, BTreeSet<NodeId>)>,
+    attested: BTreeMap<MessageKey, (Message, BTreeSet<NodeId>)>,
     checkpoint_signatures: BTreeMap<Hash, BTreeMap<NodeId, Signature>>,
 }
 

@@ -260,6 +260,16 @@ impl Harness {
                 self.backend.add_attestations(&attested);
             }
             Packet::Deliver(_) if to.peer != Peer::Node(self.backend.get_leader()) => {}
+            Packet::RequestAttestations(_) => {
+                if let Peer::Node(unit) = to.peer
+                    && self.machines.contains_key(&(unit, to.lane))
+                {
+                    self.push_input(
+                        (unit, to.lane),
+                        Input::Packet(Address::for_node(from.0, from.1), packet),
+                    );
+                }
+            }
             packet => self.recorded.push((from.0, packet)),
         }
     }

@@ -1,0 +1,62 @@
+//! Asks the lane leader and the other committee members for help with messages that make no progress.
+
+use veract_machine::Address;
+use veract_protocol::{Attested, MILLISECOND, Message, wire::Packet};
+
+use super::{channel::Channel, outbox::TargetLane, timers::Timers};
+use crate::{Context, tasks::Io};
+
+const ESCALATION_INTERVAL: u64 = 500 * MILLISECOND;
+/// One ignored message is enough to replace a scheduler, and a lane leader tracks few for each unit.
+const MAX_ESCALATED_CHANNELS: usize = 3;
+/// The channels for which the other members are asked to attest in one interval.
+const MAX_ASSISTED_CHANNELS: usize = 512;
+
+impl TargetLane {
+    /// Sends the lane's leader a few of the messages that its schedulers seem to ignore. The choice
+    /// depends only on ids, so that the members of a committee escalate the same ones.
+    ///
+    /// If this unit `is_throttled`, the others may be too, and may not have executed these messages.
+    pub(super) fn escalate_messages(
+        &mut self,
+        context: &mut Context,
+        io: &Io,
+        timers: &Timers,
+        is_throttled: bool,
+    ) {
+        let Some(leader) = self.route.get_leader().filter(|_| self.next_escalation <= context.now)
+        else {
+            return;
+        };
+        self.next_escalation = context.now + ESCALATION_INTERVAL;
+        let mut ignored: Vec<_> =
+            self.channels.iter().filter(|(_, channel)| channel.backoff.should_escalate()).collect();
+        ignored.sort_unstable_by_key(|((source, shard), _)| (*shard, *source));
+        if is_throttled {
+            request_attestations(context, io, ignored.iter().map(|(_, channel)| *channel));
+        }
+        ignored.dedup_by_key(|((source, shard), _)| (*shard, source.shard()));
+        let first_messages =
+            ignored.iter().filter_map(|(_, channel)| Some(channel.first()?.to_leaf().1));
+        let timer = timers.ignored_timers().next().filter(|_| self.route.lane == io.lane);
+        for message in first_messages.take(MAX_ESCALATED_CHANNELS).chain(timer.map(Message::Timer))
+        {
+            context.count("compute_escalations", 1);
+            context.send(leader, Packet::Deliver(Attested::sign(&io.identity, vec![message])));
+        }
+    }
+}
+
+fn request_attestations<'a>(
+    context: &mut Context,
+    io: &Io,
+    channels: impl Iterator<Item = &'a Channel>,
+) {
+    let registry = context.registry.clone();
+    for range in channels.filter_map(Channel::get_window).take(MAX_ASSISTED_CHANNELS) {
+        let members = registry.get_committee(range.source.shard()).iter();
+        for member in members.filter(|member| **member != io.identity.node_id) {
+            context.send(Address::for_node(*member, io.lane), Packet::RequestAttestations(range));
+        }
+    }
+}
