@@ -282,14 +282,17 @@ impl StorageMachine {
         }
     }
 
-    /// Retries the replay of a repaired log. The control lane's machine also maintains the shared store.
+    /// Retries the replay of a repaired log and maintains the shared store. Busy lanes add workers;
+    /// the control lane also starts the periodic scrub.
     fn run_maintenance(&mut self, context: &mut Context) {
         if !self.ledger.is_current() && self.ledger.replay_log().is_ok() {
             context.count("storage_replays_after_repair", 1);
         }
-        let is_due =
-            |last: &mut Instant| self.store.needs_maintenance() || context.now >= *last + SECOND;
-        if self.lane == LaneId::CONTROL && self.last_maintenance.take_if(is_due).is_some() {
+        let is_due = |last: &mut Instant| {
+            self.store.needs_maintenance()
+                || (self.lane == LaneId::CONTROL && context.now >= *last + SECOND)
+        };
+        if self.last_maintenance.take_if(is_due).is_some() {
             let store = self.store.clone();
             context.spawn(TaskKind::Background, move || {
                 Completion::Maintenance(store.run_maintenance())
