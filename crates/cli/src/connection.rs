@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use anyhow::Context;
+use tokio::runtime::Builder;
 use veract_client::{Client, ClientError, DEFAULT_TIMEOUT, ErrorKind};
 
 use crate::failure::{Classify, CommandResult, Failure};
@@ -37,14 +38,18 @@ impl TimeoutArguments {
         options: &GlobalOptions,
         command: impl AsyncFnOnce(&Client) -> CommandResult,
     ) -> CommandResult {
-        crate::commands::block_on(async {
+        // One message or read needs no worker threads, and starting them would dominate its time.
+        let runtime = Builder::new_current_thread().enable_all().build().or_unavailable()?;
+        let result = runtime.block_on(async {
             let client = connect_client(options)
                 .await?
                 .with_timeout(Duration::from_secs(self.timeout.into()));
             let result = command(&client).await;
             client.wait_for_fraud_reports().await;
             result
-        })
+        });
+        runtime.shutdown_background();
+        result
     }
 }
 

@@ -34,6 +34,20 @@ impl Output {
         }
     }
 
+    /// Like [`Self::print_result`] for each of one or more `items`, in one write.
+    pub fn print_lines<I, T: Serialize>(
+        self,
+        items: &[I],
+        to_value: impl Fn(&I) -> T,
+        format_text: impl Fn(&I) -> String,
+    ) {
+        let format_line = |item| {
+            if self.json { encode_json(&to_value(item)) } else { escape_text(&format_text(item)) }
+        };
+        HAS_PRINTED_JSON.fetch_or(self.json, Ordering::Relaxed);
+        write_stdout(&items.iter().map(format_line).collect::<Vec<_>>().join("\n"));
+    }
+
     /// Prints lines for a human: to standard output, or to standard error under `--json`.
     pub fn print_text(self, text: impl Display) {
         if self.json {
@@ -103,6 +117,9 @@ fn print_json<T: Serialize>(value: &T) {
 /// Encodes `value` on one line. `serde_json` escapes only C0 controls; this escapes the others too.
 fn encode_json<T: Serialize>(value: &T) -> String {
     let json = serde_json::to_string(value).expect("command results have string keys");
+    if json.bytes().all(|byte| byte < 0x7f) {
+        return json;
+    }
     json.chars().fold(String::with_capacity(json.len()), |mut escaped, character| {
         if is_terminal_control(character) {
             let _ = write!(escaped, "\\u{:04x}", u32::from(character));

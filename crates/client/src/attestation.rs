@@ -4,12 +4,12 @@ use std::ops::Deref;
 use std::sync::Arc;
 
 use smallvec::SmallVec;
-use tokio::sync::OwnedSemaphorePermit;
 use veract_protocol::{
     Attestable, Attested, ExecutionResult, Hash, NodeId, NodeRole, NodeStatus, PublicKey, Registry,
     RegistryVersion, Result, ShardId, Signature, SignatureBatch, compute_attestation_digest,
 };
 
+use crate::budget::Reservation;
 use crate::pruning::prune_batches;
 
 /// A unit signs one batch for the cascades of all lanes, so each lane receives the same signature.
@@ -22,15 +22,12 @@ type SignedDigest = (PublicKey, Hash, Signature);
 pub(crate) struct ResultBatch {
     attested: Attested<ExecutionResult>,
     /// Counts this batch against a memory budget until its last result is dropped.
-    _reservation: Option<OwnedSemaphorePermit>,
+    _reservation: Reservation,
 }
 
 impl ResultBatch {
     /// Wraps `attested`, whose signature the caller has verified.
-    pub fn new(
-        attested: Attested<ExecutionResult>,
-        reservation: Option<OwnedSemaphorePermit>,
-    ) -> Arc<Self> {
+    pub fn new(attested: Attested<ExecutionResult>, reservation: Reservation) -> Arc<Self> {
         Arc::new(Self { attested, _reservation: reservation })
     }
 

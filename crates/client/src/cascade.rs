@@ -15,6 +15,8 @@ use crate::attestation::{AttestedResult, find_quorum};
 
 /// The client stops following a cascade that grows beyond this many messages.
 pub const MAX_CASCADE_MESSAGES: usize = 100_000;
+/// It also stops once the outputs of a cascade exceed this many bytes in total.
+pub const MAX_CASCADE_OUTPUT_BYTES: usize = 64 << 20;
 /// Messages for which a new cascade allocates room.
 const INITIAL_CAPACITY: usize = 14;
 
@@ -92,6 +94,7 @@ impl CascadeMessage {
 pub struct Cascade {
     messages: Vec<CascadeMessage>,
     attested_count: usize,
+    output_bytes: usize,
 }
 
 impl Cascade {
@@ -151,6 +154,7 @@ impl Cascade {
     }
 
     pub(crate) fn check_size(&self) -> Result<()> {
+        check_limit("cascade output size in bytes", self.output_bytes, MAX_CASCADE_OUTPUT_BYTES)?;
         check_limit("cascade message count", self.messages.len(), MAX_CASCADE_MESSAGES)
     }
 
@@ -179,7 +183,11 @@ pub(crate) struct CascadeTracker {
 impl CascadeTracker {
     /// Tracks the cascade of `message_id` under the committees from `since_version` on.
     pub fn new(process: ProcessId, message_id: MessageId, since_version: RegistryVersion) -> Self {
-        let cascade = Cascade { messages: Vec::with_capacity(INITIAL_CAPACITY), attested_count: 0 };
+        let cascade = Cascade {
+            messages: Vec::with_capacity(INITIAL_CAPACITY),
+            attested_count: 0,
+            output_bytes: 0,
+        };
         let indexes = HashMap::with_capacity(INITIAL_CAPACITY);
         let mut tracker = Self { cascade, indexes, orphans: HashMap::new(), since_version };
         tracker.add_message(process, message_id, None);
@@ -264,6 +272,7 @@ impl CascadeTracker {
         let Some(result) = message.count_attestations(registry, self.since_version) else { return };
         message.children = first_child..first_child + result.outbox.len();
         self.cascade.attested_count += 1;
+        self.cascade.output_bytes += result.outcome.output.len();
         for (process, message_id) in &result.outbox {
             self.add_message(*process, *message_id, Some(index));
         }

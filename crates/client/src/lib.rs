@@ -20,6 +20,7 @@
 //! ```
 
 mod attestation;
+mod budget;
 mod cascade;
 mod client;
 mod dispatcher;
@@ -29,7 +30,7 @@ mod request;
 mod stream;
 
 pub use attestation::AttestedResult;
-pub use cascade::{Cascade, CascadeMessage, MAX_CASCADE_MESSAGES};
+pub use cascade::{Cascade, CascadeMessage, MAX_CASCADE_MESSAGES, MAX_CASCADE_OUTPUT_BYTES};
 pub use client::{Client, get_wall_time};
 pub use error::{ClientError, ErrorKind, Result};
 pub use request::{

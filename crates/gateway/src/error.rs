@@ -47,6 +47,10 @@ impl ApiError {
         Self { status, body: ErrorBody { error: error.to_string(), kind } }
     }
 
+    pub fn from_unavailable(error: impl ToString) -> Self {
+        Self::new(StatusCode::SERVICE_UNAVAILABLE, error)
+    }
+
     pub fn from_invalid_input(error: veract_protocol::Error) -> Self {
         Self::new(StatusCode::BAD_REQUEST, error)
     }

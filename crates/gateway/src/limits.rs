@@ -53,20 +53,24 @@ async fn admit_request(
     let body_bytes = request.body().size_hint().upper().unwrap_or(max_body_bytes);
     check_limit("request body size in bytes", body_bytes, max_body_bytes)
         .map_err(|error| ApiError::new(StatusCode::PAYLOAD_TOO_LARGE, error))?;
-    let reservation = budget.acquire_many_owned(body_bytes as u32 + class.overhead_bytes as u32);
-    let Ok(Ok(reservation)) = tokio::time::timeout(ADMISSION_TIMEOUT, reservation).await else {
-        return Err(ApiError::new(
-            StatusCode::SERVICE_UNAVAILABLE,
+    let reservation =
+        budget.clone().acquire_many_owned(body_bytes as u32 + class.overhead_bytes as u32);
+    let Ok(Ok(mut reservation)) = tokio::time::timeout(ADMISSION_TIMEOUT, reservation).await else {
+        return Err(ApiError::from_unavailable(
             "overloaded: too many concurrent requests of this kind",
         ));
     };
     let response = tokio::time::timeout(HANDLER_TIMEOUT, next.run(request)).await;
-    let response = response.map_err(|_| {
-        ApiError::new(
-            StatusCode::SERVICE_UNAVAILABLE,
-            format!("no answer within {HANDLER_TIMEOUT:?}"),
-        )
-    })?;
+    let response = response
+        .map_err(|_| ApiError::from_unavailable(format!("no answer within {HANDLER_TIMEOUT:?}")))?;
+    let response_bytes = u32::try_from(response.body().size_hint().lower()).unwrap_or(u32::MAX);
+    let extension = budget
+        .try_acquire_many_owned(response_bytes.saturating_sub(reservation.num_permits() as u32));
+    reservation.merge(extension.map_err(|_| {
+        ApiError::from_unavailable(format!(
+            "overloaded: no memory for a response of {response_bytes} bytes"
+        ))
+    })?);
     // The closure holds the reservation until the body has been written or dropped.
     let hold_reservation = move |error| {
         let _reservation = &reservation;

@@ -8,6 +8,7 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::runtime::Runtime;
 use veract_client::{EventKind, StreamOptions};
@@ -17,7 +18,11 @@ use veract_protocol::{Bytes, ProcessId, SecretKey};
 
 use crate::interfaces::{EXECUTABLE, Interfaces, Operation};
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 const STREAMED_MESSAGE_COUNT: u64 = 100_000;
+const STREAMED_PROCESS_COUNT: usize = 200;
 const QUERY_COUNT: usize = 20_000;
 const CONCURRENT_QUERY_COUNT: usize = 64;
 /// An operation repeats for this long, and at least `MIN_SAMPLE_COUNT` times.
@@ -53,7 +58,9 @@ async fn prepare_operations(interfaces: &Interfaces) -> Result<Vec<(&'static str
     let counter = client.spawn(key, client.upload_module(COUNTER.bytes).await?, None, "").await?;
     let stress = client.spawn(key, client.upload_module(STRESS.bytes).await?, None, "").await?;
     let large_state = client.spawn(key, STRESS.hash(), None, "grow 65536").await?;
-    measure_stream(interfaces, counter).await?;
+    measure_stream(interfaces, &[counter], "increment").await?;
+    let spawns = (0..STREAMED_PROCESS_COUNT).map(|_| client.spawn(key, STRESS.hash(), None, ""));
+    measure_stream(interfaces, &try_join_all(spawns).await?, "relay 11").await?;
     measure_queries(interfaces, counter).await?;
     let (deep, wide) = ("relay 1000", "fanout 1000 self echo");
     let build_trace = async |payload| {
@@ -80,26 +87,33 @@ async fn prepare_operations(interfaces: &Interfaces) -> Result<Vec<(&'static str
 
 async fn measure_stream(
     Interfaces { client, key, .. }: &Interfaces,
-    process: ProcessId,
+    processes: &[ProcessId],
+    payload: &'static str,
 ) -> Result<()> {
-    let messages: Vec<_> = (0..STREAMED_MESSAGE_COUNT)
-        .map(|_| client.sign_message(key, process, "increment"))
-        .collect();
+    let targets = processes.iter().cycle().take(STREAMED_MESSAGE_COUNT as usize);
+    let messages: Vec<_> =
+        targets.map(|process| client.sign_message(key, *process, payload)).collect();
     let (submitter, mut events) =
         client.open_stream(StreamOptions { capacity: 4_096, ..StreamOptions::default() });
-    let started_at = Instant::now();
+    let (started_at, cpu_start, mut settled_count) =
+        (Instant::now(), cpu_time::ProcessTime::now(), 0);
     tokio::spawn(async move {
         for message in messages {
             submitter.submit(message, 0).await;
         }
     });
     while let Some(event) = events.receive().await {
-        if let EventKind::Failed(error) = event.kind {
-            return Err(error.into());
+        match event.kind {
+            EventKind::Assigned(_) => {}
+            EventKind::Settled(cascade) => settled_count += cascade.messages().len() as u32,
+            EventKind::Failed(error) => return Err(error.into()),
         }
     }
-    let rate = STREAMED_MESSAGE_COUNT as f64 / started_at.elapsed().as_secs_f64();
-    println!("One stream to one process: {rate:.0} settled messages/s");
+    let rate = f64::from(settled_count) / started_at.elapsed().as_secs_f64();
+    let cpu_time = cpu_start.elapsed() / settled_count;
+    println!(
+        "Stream of {payload:?}: {rate:.0} settled messages/s, {cpu_time:.1?} of client CPU each"
+    );
     Ok(())
 }
 

@@ -68,10 +68,8 @@ pub fn run(
 }
 
 fn print_page(output: Output, page: &LogEntries) {
-    for entry in &page.entries {
-        let line = Line { entry: entry.into(), last_slot: page.last_slot };
-        output.print_result(&line, || format_entry(entry, page.last_slot));
-    }
+    let build_line = |entry: &HashedEntry| Line { entry: entry.into(), last_slot: page.last_slot };
+    output.print_lines(&page.entries, build_line, |entry| format_entry(entry, page.last_slot));
 }
 
 fn format_entry(entry: &HashedEntry, last_slot: Slot) -> String {

@@ -1,18 +1,23 @@
 //! `veract spawn`.
 
 use std::path::Path;
+use std::time::Duration;
 
 use anyhow::anyhow;
+use veract_client::Cascade;
 use veract_examples::{EXAMPLE_MODULES, find_module};
 use veract_protocol::limits::{MAX_FUEL_PER_MESSAGE, MAX_MEMORY_PAGES, MAX_MODULE_BYTES};
 use veract_protocol::{Body, Bytes, Creator, ProcessLimits, Spawn, Status};
 
 use crate::connection::TimeoutArguments;
 use crate::display::format_outcome;
-use crate::failure::{CommandResult, Failure};
+use crate::failure::{Classify, CommandResult, Failure};
 use crate::input::{KeyArguments, PayloadArguments, read_limited_file};
 use crate::options::GlobalOptions;
 use crate::submission::SubmissionArguments;
+
+/// Without `--wait`, time spent on learning whether to warn of a failed initialization.
+const INITIALIZATION_TIMEOUT: Duration = Duration::from_secs(1);
 
 const EXAMPLES: &str = "Examples:
   PROCESS=$(veract spawn example:counter)
@@ -59,13 +64,25 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> CommandResult {
         let body = Body { spawn: Some(Box::new(spawn)), payload };
         let receipt = submission.submit_message(client, &key, process, nonce, body).await?;
         receipt.print(options.output, process.to_string());
-        match receipt.cascade.as_ref().and_then(|cascade| cascade.root().result()) {
-            Some(result) if result.outcome.status != Status::Success => Err(Failure::check_failed(
-                anyhow!("initialization failed: {}", format_outcome(&result.outcome)),
-            )),
-            _ => Ok(()),
+        if let Some(cascade) = &receipt.cascade {
+            return check_initialization(cascade).or_check_failed();
         }
+        let cascade =
+            tokio::time::timeout(INITIALIZATION_TIMEOUT, client.trace(&receipt.assigned)).await;
+        if let Ok(Ok(cascade)) = cascade
+            && let Err(error) = check_initialization(&cascade)
+        {
+            options.output.print_progress(format_args!("warning: {error}"));
+        }
+        Ok(())
     })
+}
+
+fn check_initialization(cascade: &Cascade) -> anyhow::Result<()> {
+    match cascade.root().result().filter(|result| result.outcome.status != Status::Success) {
+        Some(result) => Err(anyhow!("initialization failed: {}", format_outcome(&result.outcome))),
+        None => Ok(()),
+    }
 }
 
 fn read_module(argument: &str) -> CommandResult<Bytes> {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::HashMap;
-use tokio::sync::{Semaphore, mpsc};
+use tokio::sync::mpsc;
 use tokio::task::AbortHandle;
 use veract_protocol::limits::{MAX_BATCH_ITEMS, TARGET_BATCH_BYTES};
 use veract_protocol::wire::{Envelope, Packet};
@@ -16,6 +16,7 @@ use veract_transport::FrameSender;
 use super::Input;
 use super::submission::Submission;
 use super::verification::{Content, Unverified};
+use crate::budget::MemoryBudget;
 use crate::request::{dial_node, encode_frame};
 
 /// Shortest time between two attempts to connect to one scheduler.
@@ -45,7 +46,7 @@ impl Link {
         lane: LaneId,
         scheduler: NodeId,
         inputs: mpsc::Sender<Input>,
-        budget: Arc<Semaphore>,
+        budget: MemoryBudget,
     ) -> Self {
         let task = tokio::spawn(async move {
             let reconnect_delay = tokio::time::sleep(RECONNECT_INTERVAL);
@@ -132,7 +133,7 @@ async fn read_packets(
     registry: &Registry,
     scheduler: NodeId,
     inputs: &mpsc::Sender<Input>,
-    budget: &Arc<Semaphore>,
+    budget: &MemoryBudget,
 ) -> Result<Infallible, Error> {
     let (sender, mut receiver) = dial_node(registry, scheduler).await?;
     let mut input = Some(Input::Connected(scheduler, sender));
@@ -143,7 +144,7 @@ async fn read_packets(
         let frame =
             receiver.receive().await.map_err(|error| Error::Unavailable(error.to_string()))?;
         let reserve_memory = |content| {
-            let reservation = budget.clone().try_acquire_many_owned(frame.len() as u32).ok()?;
+            let reservation = budget.reserve_bytes(frame.len()).ok()?;
             Some(Input::Pushed(Unverified { content, reservation }))
         };
         input = match decode::<Envelope>(&frame)?.packet {

@@ -16,7 +16,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
-use tokio::sync::{Semaphore, mpsc};
+use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use veract_protocol::wire::{Holder, LaneStatus};
 use veract_protocol::{CascadeId, ClientMessage, Error, LaneId, MessageId, NodeId, Registry, Slot};
@@ -27,13 +27,12 @@ use self::pull::Puller;
 use self::resolution::Resolution;
 use self::submission::Submission;
 use self::verification::{Unverified, Verified};
+use crate::attestation::ResultBatch;
 use crate::stream::Subscriber;
 use crate::{Requester, Result};
 
 /// Inputs that may wait for the task. A full queue stops the connections from reading.
 const INPUT_CAPACITY: usize = 1_024;
-/// Memory for the packets that one lane's schedulers push. Beyond it, results are pulled instead.
-const PUSH_BUDGET_BYTES: usize = 256 << 20;
 /// Verification tasks of one lane. At this count the dispatcher takes no further input.
 const MAX_VERIFICATION_TASKS: usize = 8;
 /// Timeout of the dispatcher's own requests, which it repeats as long as they are needed.
@@ -52,7 +51,7 @@ enum Input {
     /// Slots that storage reports for overdue messages.
     Located(Vec<(CascadeId, MessageId, Slot)>),
     Resolved(CascadeId, Resolution),
-    Pulled(Arc<crate::attestation::ResultBatch>),
+    Pulled(Arc<ResultBatch>),
 }
 
 /// The task ends when this is dropped and its messages have completed.
@@ -88,7 +87,6 @@ struct Dispatcher {
     /// Why messages could not be routed, for the error of one that times out.
     routing_error: Option<String>,
     puller: Puller,
-    push_budget: Arc<Semaphore>,
     unverified: Vec<Unverified>,
     verifications: JoinSet<Vec<Verified>>,
     /// Status polls, resolutions and escalations. Dropping the set cancels them.
@@ -113,7 +111,6 @@ impl Dispatcher {
             submissions: HashMap::default(),
             links: HashMap::default(),
             routing_error: None,
-            push_budget: Arc::new(Semaphore::new(PUSH_BUDGET_BYTES)),
             unverified: Vec::new(),
             verifications: JoinSet::new(),
             requests: JoinSet::new(),

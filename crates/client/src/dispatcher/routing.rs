@@ -110,7 +110,7 @@ impl Dispatcher {
                 self.lane,
                 scheduler,
                 self.inputs.clone(),
-                self.push_budget.clone(),
+                self.requester.push_budget().clone(),
             )
         });
         link.sender.is_some().then_some(link)

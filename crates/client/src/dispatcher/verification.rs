@@ -3,11 +3,11 @@
 use std::sync::Arc;
 use std::time::Instant;
 
-use tokio::sync::OwnedSemaphorePermit;
 use veract_protocol::{Assignment, Attested, CascadeId, Error, ExecutionResult};
 
 use super::Dispatcher;
 use crate::attestation::ResultBatch;
+use crate::budget::Reservation;
 use crate::request::Conflict;
 use crate::{AssignedMessage, Requester};
 
@@ -26,8 +26,8 @@ pub(super) enum Content {
 
 pub(super) struct Unverified {
     pub content: Content,
-    /// One permit of the lane's push budget per encoded byte.
-    pub reservation: OwnedSemaphorePermit,
+    /// One permit of the push budget per encoded byte.
+    pub reservation: Reservation,
 }
 
 impl Unverified {
@@ -119,9 +119,7 @@ fn verify_packets(requester: &Requester, packets: Vec<Unverified>) -> Vec<Verifi
         .verify_batches(&registry, batches.iter().map(|(results, _)| results));
     for ((results, reservation), verdict) in batches.into_iter().zip(verdicts) {
         match verdict {
-            Ok(()) => {
-                verified.push(Verified::Results(ResultBatch::new(results, Some(reservation))))
-            }
+            Ok(()) => verified.push(Verified::Results(ResultBatch::new(results, reservation))),
             Err(Error::StaleRegistry(_)) => requester.start_registry_refresh(),
             Err(error) => tracing::debug!(%error, "scheduler relayed invalid results"),
         }

@@ -30,6 +30,7 @@ use self::connection::ConnectionPool;
 use self::control::RegistryCache;
 use self::failover::SlowNodes;
 use crate::attestation::ResultVerifier;
+use crate::budget::{MemoryBudget, PULL_BUDGET_BYTES, PUSH_BUDGET_BYTES};
 
 /// Time after which a call fails, unless [`crate::Client::with_timeout`] sets another.
 pub const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
@@ -64,6 +65,8 @@ struct Shared {
     leaders: Mutex<HashMap<LaneId, NodeId>>,
     slow_nodes: SlowNodes,
     result_verifier: ResultVerifier,
+    push_budget: MemoryBudget,
+    pull_budget: MemoryBudget,
     conflict_reports: ConflictReports,
 }
 
@@ -75,6 +78,8 @@ impl Requester {
             leaders: Mutex::default(),
             slow_nodes: SlowNodes::default(),
             result_verifier: ResultVerifier::new(),
+            push_budget: MemoryBudget::new(PUSH_BUDGET_BYTES),
+            pull_budget: MemoryBudget::new(PULL_BUDGET_BYTES),
             conflict_reports: ConflictReports::default(),
         };
         Self { shared: Arc::new(shared), timeout: DEFAULT_TIMEOUT }
@@ -86,6 +91,10 @@ impl Requester {
 
     pub fn timeout(&self) -> Duration {
         self.timeout
+    }
+
+    pub(crate) fn push_budget(&self) -> &MemoryBudget {
+        &self.shared.push_budget
     }
 
     pub(crate) fn result_verifier(&self) -> &ResultVerifier {

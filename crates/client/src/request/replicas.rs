@@ -74,20 +74,24 @@ impl Requester {
         verify: impl Verify<T>,
     ) -> Result<T> {
         self.check_lane(lane)?;
-        if self.get_cached_leader(lane).is_none() {
-            // Without a leader, any replica still serves what it has.
-            let _ = self
-                .with_timeout(LEADER_DISCOVERY_TIMEOUT.min(self.timeout))
-                .find_leader(lane)
-                .await;
-        }
-        let leader = self.get_cached_leader(lane);
+        let leader = self.discover_leader(lane).await;
+        // A lagging replica's answer to these is valid, but misses the caller's own recent writes.
+        let needs_leader = matches!(request, Request::GetHeads(_) | Request::GetRegistry { .. });
+        let repetition = needs_leader.then(|| request.clone());
         let (responder, answer) =
-            self.request_storage(lane, request, || self.list_leader_first(lane), verify).await?;
-        if leader != Some(responder) && leader == self.get_cached_leader(lane) {
+            self.request_storage(lane, request, || self.list_leader_first(lane), &verify).await?;
+        if leader.is_none_or(|leader| leader == responder) {
+            return Ok(answer);
+        }
+        if leader == self.get_cached_leader(lane) {
             self.shared.leaders.lock().remove(&lane);
         }
-        Ok(answer)
+        let ask_current_leader = async {
+            let (request, leader) = (repetition?, self.discover_leader(lane).await?);
+            let response = self.with_leader_timeout().request_node(leader, lane, request).await;
+            verify(&self.registry(), response.ok()?).ok()
+        };
+        Ok(ask_current_leader.await.unwrap_or(answer))
     }
 
     /// Asks a random replica, which spreads large reads, and the leader if the answer `is_empty`.
@@ -153,6 +157,18 @@ impl Requester {
         let (mut replicas, leader) = (self.list_replicas(lane), self.get_cached_leader(lane));
         replicas.sort_by_key(|replica| Some(*replica) != leader);
         replicas
+    }
+
+    /// Returns `None` if no leader answers soon. Any replica then still serves what it has.
+    async fn discover_leader(&self, lane: LaneId) -> Option<NodeId> {
+        match self.get_cached_leader(lane) {
+            None => Some(self.with_leader_timeout().find_leader(lane).await.ok()?.0),
+            cached => cached,
+        }
+    }
+
+    fn with_leader_timeout(&self) -> Self {
+        self.with_timeout(LEADER_DISCOVERY_TIMEOUT.min(self.timeout))
     }
 
     fn get_cached_leader(&self, lane: LaneId) -> Option<NodeId> {

@@ -8,7 +8,9 @@ use foldhash::HashSet;
 use futures::stream::{self, Stream, StreamExt};
 use veract_protocol::limits::MAX_BATCH_ITEMS;
 use veract_protocol::wire::Request;
-use veract_protocol::{Error, LaneId, MessageId, NodeId, ProcessId, Slot, ensure};
+use veract_protocol::{
+    Error, LaneId, MessageId, NodeId, ProcessId, Slot, ensure, get_encoded_size,
+};
 
 use super::{Conflict, POLL_INTERVAL, Requester, expect_response};
 use crate::attestation::ResultBatch;
@@ -72,7 +74,8 @@ impl Requester {
             .any(|result| slots.binary_search(&(result.process, result.slot)).is_ok());
         ensure!(is_useful, Malformed, "response has none of the requested results");
         attested.verify(&self.registry())?;
-        Ok(ResultBatch::new(attested, None))
+        let reservation = self.shared.pull_budget.reserve_bytes(get_encoded_size(&attested))?;
+        Ok(ResultBatch::new(attested, reservation))
     }
 
     async fn follow_cascade(
@@ -92,7 +95,10 @@ impl Requester {
                 .list_pending()
                 .map(|message| (message.process, message.message_id))
                 .collect();
-            let slots = self.find_slots(&pending).await?;
+            let slots = match tracker.attested_count() {
+                0 => vec![Some(root.slot())],
+                _ => self.find_slots(&pending).await?,
+            };
             let scheduled: Vec<_> = pending
                 .iter()
                 .zip(slots)

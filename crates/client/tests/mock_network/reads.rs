@@ -23,6 +23,20 @@ async fn paused_leader_is_replaced() {
 }
 
 #[tokio::test]
+async fn head_comes_from_the_new_leader_rather_than_a_lagging_replica() {
+    let (network, client) = MockNetwork::start();
+    client.submit(sign_tree(&client, 1)).await.unwrap();
+    network.update(|model| {
+        (model.paused, model.leader) = ([INITIAL_LEADER].into(), NodeId(12));
+        model.alter_response = |node, response| match response {
+            Response::Heads(heads) if node != NodeId(12) => heads[0].slot = 0,
+            _ => {}
+        };
+    });
+    assert_eq!(client.get_head(build_process(0)).await.unwrap().slot, 1);
+}
+
+#[tokio::test]
 async fn altered_log_is_never_returned() {
     let (network, client) = MockNetwork::start();
     let assigned = client.submit(sign_tree(&client, 1)).await.unwrap();

@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use axum::extract::{Path, Query, State};
-use axum::http::StatusCode;
 use tokio::sync::Semaphore;
 use veract_client::Client;
 use veract_verifier::{Level, Proof};
@@ -26,10 +25,7 @@ pub(super) async fn get_bundle(
 ) -> ApiResult<Binary> {
     let slot = client.pin_slot(path.process, parameters.slot).await?;
     let Ok(Ok(permit)) = tokio::time::timeout(QUEUE_TIMEOUT, EXPORT_PERMITS.acquire()).await else {
-        return Err(ApiError::new(
-            StatusCode::SERVICE_UNAVAILABLE,
-            "overloaded: other bundles are being exported",
-        ));
+        return Err(ApiError::from_unavailable("overloaded: other bundles are being exported"));
     };
     // The closure owns the permit, because it keeps running if the caller disconnects.
     let file = client.run_verifier(move |verifier| {
@@ -37,7 +33,5 @@ pub(super) async fn get_bundle(
         let (bundle, _) = verifier.export_bundle(path.process, Some(slot), Level::Segment)?;
         verifier.encode_proof(Proof::Bundle(Box::new(bundle)))
     });
-    Ok(Binary(
-        file.await.map_err(|error| ApiError::new(StatusCode::SERVICE_UNAVAILABLE, error))?.into(),
-    ))
+    Ok(Binary(file.await.map_err(ApiError::from_unavailable)?.into()))
 }
