@@ -92,3 +92,67 @@ impl Endpoint {
         Err(TransportError::Timeout { operation, timeout })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+    use std::time::Duration;
+
+    use futures::future::BoxFuture;
+    use tokio::runtime::Handle;
+    use veract_protocol::{Bytes, NetworkId, NodeId, PublicKey, SecretKey};
+
+    use super::*;
+    use crate::{Connector, Contact, EndpointOptions, Handler, Limits};
+
+    struct DiscardingHandler;
+
+    impl Handler for DiscardingHandler {
+        fn find_node(&self, _: &PublicKey) -> Option<NodeId> {
+            None
+        }
+
+        fn find_contact(&self, _: NodeId) -> Option<Contact> {
+            None
+        }
+
+        fn handle_frames(
+            &self,
+            _: Peer,
+            _: Vec<Bytes>,
+        ) -> BoxFuture<'_, Result<(), TransportError>> {
+            Box::pin(async { Ok(()) })
+        }
+
+        fn handle_disconnect(&self, _: Peer) {}
+    }
+
+    #[tokio::test]
+    async fn client_that_sends_a_frame_byte_by_byte_times_out() {
+        let (network_id, key) = (NetworkId([0; 32]), SecretKey::generate());
+        let options = EndpointOptions {
+            network_id,
+            node: NodeId(0),
+            key: &key,
+            limits: Limits {
+                client_frame_timeout: Duration::from_millis(100),
+                ..Limits::default()
+            },
+            node_runtime: Handle::current(),
+            client_runtime: Handle::current(),
+        };
+        let endpoint = Endpoint::new(options, Arc::new(DiscardingHandler));
+        let address = endpoint.listen(([127, 0, 0, 1], 0).into()).unwrap().to_string();
+        let connection = Connector::anonymous(network_id).connect(&address, key.public_key()).await;
+        let (_sender, receiver) = connection.unwrap();
+        let write_bytes =
+            |bytes: &[u8]| receiver.session.write_all(receiver.session.encrypt(bytes).unwrap());
+        write_bytes(&2000u32.to_le_bytes()).await.unwrap();
+        let mut sent_count = 0;
+        while write_bytes(&[0]).await.is_ok() {
+            sent_count += 1;
+            assert!(sent_count < 1000, "the connection is still open");
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    }
+}
