@@ -68,6 +68,7 @@ impl From<Status> for Failure {
 }
 
 /// The bytes of guest memory that a host function wrote, which the write barrier does not see.
+/// A function that fails has written nothing.
 pub type HostCallResult = Result<Range<usize>, Failure>;
 
 const NOTHING_WRITTEN: HostCallResult = Ok(0..0);

@@ -68,16 +68,14 @@ fn run_host_call(
 ) -> Result<()> {
     let (memory, data) = GuestMemory::access(caller.as_context_mut());
     let transaction = data.transaction.as_mut().expect("guest code runs only in a transaction");
-    match function(transaction, memory) {
-        Ok(written) if transaction.host_fuel <= data.fuel_limit => {
-            if let Some(control_memory) = data.control_memory.filter(|_| !written.is_empty()) {
-                cards::mark_range(control_memory.data_mut(&mut caller), written);
-            }
-            Ok(())
-        }
-        result => {
-            transaction.failure = result.err();
-            Err(Trap::UnreachableCodeReached.into())
-        }
+    let written = function(transaction, memory).unwrap_or_else(|failure| {
+        transaction.failure = Some(failure);
+        0..0
+    });
+    let must_trap = transaction.failure.is_some() || transaction.host_fuel > data.fuel_limit;
+    // A call that exhausts the fuel has already written, and the rollback must see that write.
+    if let Some(control_memory) = data.control_memory.filter(|_| !written.is_empty()) {
+        cards::mark_range(control_memory.data_mut(&mut caller), written);
     }
+    if must_trap { Err(Trap::UnreachableCodeReached.into()) } else { Ok(()) }
 }

@@ -108,7 +108,7 @@ fn generate_script(random: &mut StdRng, memory_bytes: u32) -> Vec<Command> {
 
 #[test]
 fn engines_agree_on_interleaved_processes_with_forks_restores_and_budgets() {
-    for seed in 0..get_seed_count(300) / 50 {
+    for seed in 0..get_seed_count(300) / 15 {
         println!("seed {seed}");
         let mut random = StdRng::seed_from_u64(seed);
         let mut processes: Vec<_> = (0..12).map(|_| TestProcess::spawn_script()).collect();

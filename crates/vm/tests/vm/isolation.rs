@@ -110,6 +110,27 @@ fn exceeded_budget_also_undoes_the_timer_that_fired_first() {
 }
 
 #[test]
+fn call_interrupted_at_any_fuel_count_leaves_no_trace() {
+    let mut process = TestProcess::spawn_script();
+    let memory = process.read_memory(0, PAGE);
+    let mut commands: Vec<_> = (10..40).map(|chunk| ReadContext(chunk * 1_024 + 100)).collect();
+    commands.extend([
+        Spawn { address: 0, shard: -1, length: 0 },
+        Grow(1),
+        Fill { address: 50_000, value: 1, length: 2_000 },
+        Store { address: PAGE - 4, value: u64::MAX },
+    ]);
+    let entry = process.build_script_entry(&commands);
+    let total_fuel = SHARED_VM.apply(&mut process.process.fork(), &entry).unwrap().total_fuel;
+    for fuel_budget in 0..total_fuel {
+        let result = SHARED_VM.apply_with_budget(&mut process.process, &entry, fuel_budget);
+        assert_eq!(result, Err(HostError::BudgetExceeded));
+        assert!(process.read_memory(0, PAGE) == memory, "fuel_budget {fuel_budget}");
+    }
+    assert!(SHARED_VM.apply_with_budget(&mut process.process, &entry, total_fuel).is_ok());
+}
+
+#[test]
 fn entry_that_does_not_continue_the_log_is_refused() {
     let mut process = TestProcess::spawn_script();
     let (entry, state_root) = (process.build_script_entry(&[]), process.process.get_state_root());
