@@ -13,6 +13,11 @@ use crate::execution::ProcessKey;
 /// Limits of what is sent and not yet confirmed.
 const WINDOW_MESSAGES: usize = 1_024;
 const WINDOW_BYTES: usize = 2 << 20;
+/// The window of a channel that floods a lane which others use too. Their messages share blocks
+/// with its batches, so the size of a batch adds to their latency.
+const SHARED_WINDOW_MESSAGES: usize = 192;
+/// A channel floods once this many consecutive polls have left messages outside its window.
+const FLOOD_POLL_COUNT: u32 = 8;
 const MIN_RETRY_DELAY: u64 = 300 * MILLISECOND;
 /// Below the time for which a scheduler keeps one member's attestation, so that retries meet there.
 const MAX_RETRY_DELAY: u64 = 2 * SECOND;
@@ -24,11 +29,19 @@ const FIRST_ESCALATING_RETRY: u32 = 2;
 pub struct Backoff {
     pub retry_at: Instant,
     retry_count: u32,
+    /// When the message was first sent.
+    pub started_at: Instant,
 }
 
 impl Backoff {
     pub fn new(now: Instant) -> Self {
-        Self { retry_at: now + MIN_RETRY_DELAY, retry_count: 0 }
+        Self { retry_at: now + MIN_RETRY_DELAY, retry_count: 0, started_at: now }
+    }
+
+    /// Whether the message has waited much longer than others, which took `latency`. Under overload,
+    /// an earlier retry would only add load.
+    pub fn is_overdue(&self, now: Instant, latency: u64) -> bool {
+        now >= self.started_at + MAX_RETRY_DELAY.min(2 * latency)
     }
 
     /// Returns whether a retry is due, and if so schedules the next.
@@ -66,13 +79,23 @@ pub struct Channel {
     messages: VecDeque<PendingDelivery>,
     sent_count: usize,
     sent_bytes: usize,
+    backlogged_poll_count: u32,
+    window_messages: usize,
 }
 
 impl Channel {
     pub fn new(source: ProcessKey, now: Instant) -> Self {
         // Most channels close before they get a second message.
         let messages = VecDeque::with_capacity(1);
-        Self { source, backoff: Backoff::new(now), messages, sent_count: 0, sent_bytes: 0 }
+        Self {
+            source,
+            backoff: Backoff::new(now),
+            messages,
+            sent_count: 0,
+            sent_bytes: 0,
+            backlogged_poll_count: 0,
+            window_messages: WINDOW_MESSAGES,
+        }
     }
 
     /// The oldest unconfirmed message.
@@ -103,7 +126,7 @@ impl Channel {
 
     /// Passes the unsent messages that fit in the window to `send`.
     pub fn fill_window(&mut self, mut send: impl FnMut(&PendingDelivery)) {
-        while self.sent_count < WINDOW_MESSAGES
+        while self.sent_count < self.window_messages
             && self.sent_bytes < WINDOW_BYTES
             && let Some(message) = self.messages.get(self.sent_count)
         {
@@ -111,6 +134,15 @@ impl Channel {
             self.sent_bytes += estimate_delivery_size(&message.delivery);
             send(message);
         }
+    }
+
+    /// Adapts the window after a poll. `is_lane_shared` tells whether other channels use the target lane.
+    pub fn resize_window(&mut self, is_lane_shared: bool) {
+        self.backlogged_poll_count =
+            if self.has_unsent() { self.backlogged_poll_count.saturating_add(1) } else { 0 };
+        let is_flooding = self.backlogged_poll_count >= FLOOD_POLL_COUNT;
+        self.window_messages =
+            if is_flooding && is_lane_shared { SHARED_WINDOW_MESSAGES } else { WINDOW_MESSAGES };
     }
 
     /// Treats every message as unsent.

@@ -25,6 +25,9 @@ use crate::{Context, execution::ProcessKey, storage, tasks::Io};
 /// causes another disconnection.
 const MIN_RECONNECT_INTERVAL: u64 = 150 * MILLISECOND;
 
+/// Time after the opening of a channel for which its target lane counts as shared.
+const SHARING_PERIOD: u64 = 250 * MILLISECOND;
+
 /// The messages of the next `Deliver` packet to each address, with their ids.
 type Batches = BTreeMap<Address, Vec<(Hash, Message)>>;
 
@@ -35,6 +38,10 @@ pub(super) struct TargetLane {
     /// Where the next poll starts if the channels do not fit in one.
     poll_offset: usize,
     pub next_escalation: Instant,
+    /// The moving average of the longest wait among the messages that a poll confirms.
+    confirmation_latency: u64,
+    /// A flooding channel stays open, so a new channel shows that others use the lane.
+    shared_until: Instant,
 }
 
 pub struct Outbox {
@@ -61,6 +68,8 @@ impl Outbox {
             channels: IndexMap::default(),
             poll_offset: 0,
             next_escalation: 0,
+            confirmation_latency: 0,
+            shared_until: 0,
         };
         Self {
             io,
@@ -94,10 +103,10 @@ impl Outbox {
     ) -> usize {
         let (shard, size) = (delivery.target.shard(), estimate_delivery_size(&delivery));
         let target = &mut self.targets[usize::from(self.parameters.get_lane(shard).0)];
-        let channel = target
-            .channels
-            .entry((delivery.source, shard))
-            .or_insert_with(|| Channel::new(source, now));
+        let channel = target.channels.entry((delivery.source, shard)).or_insert_with(|| {
+            target.shared_until = now + SHARING_PERIOD;
+            Channel::new(source, now)
+        });
         channel.push_message(PendingDelivery { message_id, delivery, height });
         send_window(
             &mut self.batches,
@@ -273,12 +282,14 @@ impl Outbox {
         polled: &[ChannelId],
         answer: &PollAnswer,
     ) -> Vec<(ProcessKey, usize)> {
-        let channels = &mut self.targets[usize::from(lane.0)].channels;
-        let mut confirmed = Vec::with_capacity(polled.len());
+        let TargetLane { channels, confirmation_latency, .. } =
+            &mut self.targets[usize::from(lane.0)];
+        let (mut confirmed, mut longest_wait) = (Vec::with_capacity(polled.len()), None);
         for (id, sequence) in polled.iter().zip(&answer.sequences) {
             let Some((index, _, channel)) = channels.get_full_mut(id) else { continue };
             let byte_count = channel.confirm_messages(*sequence);
             if byte_count > 0 {
+                longest_wait = longest_wait.max(Some(now - channel.backoff.started_at));
                 channel.backoff = Backoff::new(now);
                 confirmed.push((channel.source, byte_count));
             }
@@ -286,16 +297,23 @@ impl Outbox {
                 channels.swap_remove_index(index);
             }
         }
+        if let Some(wait) = longest_wait {
+            *confirmation_latency = (3 * *confirmation_latency + wait) / 4;
+        }
         confirmed
     }
 
     /// Refills the windows of the `polled` channels, and resends those that make no progress.
     fn retry_channels(&mut self, context: &mut Context, lane: LaneId, polled: &[ChannelId]) {
-        let TargetLane { route, channels, .. } = &mut self.targets[usize::from(lane.0)];
+        let TargetLane { route, channels, confirmation_latency, shared_until, .. } =
+            &mut self.targets[usize::from(lane.0)];
         let mut retry_count = 0;
         for id @ (_, shard) in polled {
             let Some(channel) = channels.get_mut(id) else { continue };
-            if channel.backoff.start_retry(context.now) {
+            channel.resize_window(context.now < *shared_until);
+            if channel.backoff.is_overdue(context.now, *confirmation_latency)
+                && channel.backoff.start_retry(context.now)
+            {
                 retry_count += 1;
                 channel.reset_window();
             }
