@@ -8,18 +8,11 @@ pub struct ComputeOptions {
     pub max_concurrent_loads: usize,
     /// Worker tasks that the slow messages of one owner may occupy in one lane.
     pub max_workers_per_owner: usize,
-    /// The other modes than `Active` save CPU but slow a failover; see `journal/lazy-third-executor.md`.
-    pub standby_mode: crate::StandbyMode,
 }
 
 impl Default for ComputeOptions {
     fn default() -> Self {
-        Self {
-            memory_budget_bytes: 4 << 30,
-            max_concurrent_loads: 32,
-            max_workers_per_owner: 2,
-            standby_mode: crate::StandbyMode::Active,
-        }
+        Self { memory_budget_bytes: 4 << 30, max_concurrent_loads: 32, max_workers_per_owner: 2 }
     }
 }
 
