@@ -65,3 +65,9 @@ to 50 hops, and killing one of each role together added 1.1 s.
 Compute units grew to 29 threads and 186 MiB on average after their first module. The likely cause is
 Wasmtime's compilation on Rayon's global pool, which has a thread per core. The node now sizes that pool
 like its others; the run was not repeated.
+
+## A wrong assumption
+
+Local clusters find a node's process through the lock on its pid file, and took a free lock to mean that
+the process was gone. The rolling restart test failed once in seven runs: the exiting process still held
+its data directory. A starting node now waits up to 10 s for its directory and ports.

@@ -7,7 +7,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use tokio::runtime::{Builder, Handle};
 use tokio::signal::unix::{SignalKind, signal};
@@ -19,14 +19,11 @@ use veract_transport::bind_listener;
 
 use crate::http::{create_monitoring_router, serve_http};
 use crate::logging::initialize_logging;
-use crate::pid_file::lock_pid_file;
+use crate::pid_file::{lock_pid_file, retry_while_busy};
 use crate::resources::Resources;
 use crate::{Host, HostOptions, NodeError};
 
-/// A killed process releases its pid file lock slightly before its sockets.
-const BIND_TIMEOUT: Duration = Duration::from_secs(2);
 const REGISTRY_RETRY_DELAY: Duration = Duration::from_secs(1);
-const BIND_RETRY_DELAY: Duration = Duration::from_millis(20);
 
 /// A configured node that knows its identity and does not serve yet. A process has at most one.
 pub struct Node {
@@ -144,13 +141,5 @@ fn bind_with_retry<T>(
     address: SocketAddr,
     bind: impl Fn(SocketAddr) -> io::Result<T>,
 ) -> Result<T, NodeError> {
-    let deadline = Instant::now() + BIND_TIMEOUT;
-    loop {
-        match bind(address) {
-            Err(error) if error.kind() == io::ErrorKind::AddrInUse && Instant::now() < deadline => {
-                std::thread::sleep(BIND_RETRY_DELAY);
-            }
-            result => return result.map_err(|error| NodeError::Listen { address, error }),
-        }
-    }
+    retry_while_busy(|| bind(address)).map_err(|error| NodeError::Listen { address, error })
 }

@@ -2,14 +2,18 @@
 //! its content is for shell scripts.
 
 use std::fs::{self, File};
-use std::io::Write;
+use std::io::{self, ErrorKind, Write};
 use std::path::Path;
+use std::time::{Duration, Instant};
 
 use rustix::fs::{FlockOperation, fcntl_lock};
 use rustix::io::Errno;
 use veract_config::ConfigError;
 
 use crate::NodeError;
+
+const RELEASE_TIMEOUT: Duration = Duration::from_secs(10);
+const RETRY_DELAY: Duration = Duration::from_millis(20);
 
 /// Locks `path` until the process exits. The process must not open `path` again, because
 /// closing any descriptor of a file releases the lock.
@@ -27,4 +31,20 @@ pub(crate) fn lock_pid_file(path: &Path) -> Result<(), NodeError> {
     };
     let file = lock().map_err(ConfigError::from_io("lock", path))?;
     file.map(std::mem::forget).ok_or_else(|| NodeError::AlreadyRunning(path.to_owned()))
+}
+
+/// Repeats `acquire` while another process holds its port or lock. An exiting node releases its pid
+/// file before its sockets and its data directory.
+pub(crate) fn retry_while_busy<T>(acquire: impl Fn() -> io::Result<T>) -> io::Result<T> {
+    let deadline = Instant::now() + RELEASE_TIMEOUT;
+    let is_busy =
+        |error: &io::Error| matches!(error.kind(), ErrorKind::AddrInUse | ErrorKind::ResourceBusy);
+    loop {
+        match acquire() {
+            Err(error) if is_busy(&error) && Instant::now() < deadline => {
+                std::thread::sleep(RETRY_DELAY)
+            }
+            result => return result,
+        }
+    }
 }

@@ -10,6 +10,7 @@ use veract_scheduler::SchedulerRole;
 use veract_storage::StorageRole;
 use veract_store::{DirectoryDisk, Store, StoreOptions};
 
+use crate::pid_file::retry_while_busy;
 use crate::{Node, NodeError};
 
 /// Runs the node configured at `config_file` until it is signalled or halts.
@@ -17,8 +18,9 @@ pub fn run_node(config_file: &Path) -> Result<(), NodeError> {
     let node = Node::open(config_file)?;
     let (config, identity) = (&node.config, node.identity.clone());
     // Every role creates and locks its data directory, although only storage writes to it.
-    let disk = DirectoryDisk::open(&config.data_directory, &config.added_volumes)
-        .map_err(|error| describe_disk_error(config, error))?;
+    let disk =
+        retry_while_busy(|| DirectoryDisk::open(&config.data_directory, &config.added_volumes))
+            .map_err(|error| describe_disk_error(config, error))?;
     match node.descriptor.role {
         NodeRole::Scheduler => node.serve(SchedulerRole::new(identity)),
         NodeRole::Compute => {

@@ -56,10 +56,13 @@ fn node_with_an_operators_key_starts_from_the_genesis_file_alone() {
         path,
         &format!("network add-node --role storage --host 127.0.0.1 --name acme --public-key {key}"),
     );
-    let cluster = directory.open_cluster().unwrap();
-    std::fs::remove_file(path.join("network.registry")).unwrap();
-    cluster.start_node("acme").unwrap();
-    cluster.wait_until_ready(TEST_TIMEOUT).unwrap();
+    // The node gets its own copy of the genesis file, with no registry file beside it.
+    std::fs::copy(path.join("network.toml"), path.join("nodes/acme/network.toml")).unwrap();
+    let config_file = path.join("nodes/acme/node.toml");
+    let config = std::fs::read_to_string(&config_file).unwrap();
+    assert!(config.contains("../../network.toml"));
+    std::fs::write(config_file, config.replace("../../network.toml", "network.toml")).unwrap();
+    run_json(path, "cluster up --dir .");
     assert_eq!(run_json(path, "network status")["lanes"][0]["ready_replica_count"], 4);
 }
 

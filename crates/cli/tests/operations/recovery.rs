@@ -87,3 +87,17 @@ fn five_node_tier_waits_for_its_last_member_or_for_the_operator() {
     cluster.wait_until_ready(TEST_TIMEOUT).unwrap();
     load.finish_and_verify(&cluster);
 }
+
+#[test]
+fn restarted_node_waits_for_its_predecessor_to_release_the_data_directory() {
+    let cluster = start_cluster(SMALL_LAYOUT);
+    let node = cluster.find_node("storage-0").unwrap();
+    cluster.kill_node(&node.name).unwrap();
+    let lock_file = std::fs::File::open(node.data_directory.join("store.lock")).unwrap();
+    lock_file.lock().unwrap();
+    cluster.start_node(&node.name).unwrap();
+    wait_until("the node starts", || node.find_pid().is_some());
+    std::thread::sleep(Duration::from_millis(300));
+    drop(lock_file);
+    cluster.wait_until_ready(TEST_TIMEOUT).unwrap();
+}
