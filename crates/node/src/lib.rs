@@ -15,3 +15,8 @@ pub use host::{Host, HostOptions};
 pub use node::Node;
 pub use operator::accept_data_loss;
 pub use roles::run_node;
+
+const _: () = assert!(
+    !veract_protocol::HAS_SIGNATURE_CACHE,
+    "the signature-cache feature is only for `cargo run -p veract-sim`"
+);

@@ -122,6 +122,12 @@ impl SignatureBatch {
     pub fn verify(mut self) -> Result<()> {
         self.items.sort_unstable();
         self.items.dedup();
+        if crate::HAS_SIGNATURE_CACHE {
+            let items = std::mem::take(&mut self.items);
+            return crate::signature_cache::verify_uncached(self.network_id, items, |items| {
+                self.verify_chunk(items)
+            });
+        }
         if self.items.len() < 2 * PARALLEL_CHUNK_SIZE {
             return self.verify_chunk(&self.items);
         }

@@ -24,6 +24,7 @@ mod message;
 mod proposal;
 mod record;
 mod registry;
+mod signature_cache;
 mod signed;
 #[cfg(feature = "testing")]
 pub mod testing;
@@ -49,6 +50,7 @@ pub use message::*;
 pub use proposal::*;
 pub use record::*;
 pub use registry::*;
+pub use signature_cache::HAS_SIGNATURE_CACHE;
 pub use signed::*;
 
 /// Version of every hashed, signed and transmitted format. The network id and all signatures cover it.

@@ -1,0 +1,230 @@
+//! Simulated clients. They resend the same bytes until they hold a verified assignment.
+
+mod responses;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use rand::{RngExt, seq::IndexedRandom};
+use veract_machine::{Address, Instant, Peer};
+use veract_protocol::{
+    ClientMessage, LaneId, MILLISECOND, MessageId, NodeId, NodeRole, ProcessId, Registry, Slot,
+    hash_object,
+    wire::{LaneStatus, Packet, Request},
+};
+
+use crate::{World, layout::choose_value, world::Event};
+
+/// The payload of every query.
+pub(crate) const QUERY: &[u8] = veract_examples::market::STATUS_QUERY;
+pub(crate) const CONNECTION_COUNT: u64 = 2;
+const TICK_INTERVAL: u64 = 50 * MILLISECOND;
+const RETRY_INTERVAL: u64 = 300 * MILLISECOND;
+const FIRST_ESCALATING_ATTEMPT: u32 = 3;
+
+struct Submission {
+    message: ClientMessage,
+    attempt_count: u32,
+    retry_at: Instant,
+}
+
+#[derive(Default)]
+pub struct Client {
+    /// The slot of each verified assignment, and when it arrived.
+    pub assignments: BTreeMap<MessageId, (Slot, Instant)>,
+    /// Whether the client turns a false statement into a fraud proof.
+    pub submits_fraud_proofs: bool,
+    submissions: BTreeMap<MessageId, Submission>,
+    /// Repeated until the registry shows their effect.
+    control_requests: Vec<Request>,
+    /// The state reads that are repeated until the unit answers.
+    required_reads: BTreeSet<(NodeId, ProcessId, Slot)>,
+    statuses: BTreeMap<LaneId, LaneStatus>,
+    accused: BTreeSet<NodeId>,
+}
+
+impl Client {
+    pub fn is_idle(&self) -> bool {
+        self.submissions.is_empty()
+            && self.control_requests.is_empty()
+            && self.required_reads.is_empty()
+    }
+
+    pub fn count_unanswered_reads(&self) -> usize {
+        self.required_reads.len()
+    }
+
+    pub(crate) fn queue_control_request(&mut self, request: Request) {
+        self.control_requests.push(request);
+    }
+
+    pub(crate) fn has_control_requests(&self) -> bool {
+        !self.control_requests.is_empty()
+    }
+
+    pub(crate) fn describe_pending_work(&self) -> Option<String> {
+        let target = self.submissions.values().next().map(|submission| submission.message.target);
+        (!self.is_idle()).then(|| {
+            format!(
+                "{} client messages (first to {target:?}), {} control requests and the read {:?} are unanswered",
+                self.submissions.len(), self.control_requests.len(), self.required_reads.first()
+            )
+        })
+    }
+}
+
+fn is_applied(request: &Request, registry: &Registry) -> bool {
+    match request {
+        Request::UploadModule(module) => registry.has_module(hash_object(module)),
+        Request::ChangeMembership(command) => command.sequence < registry.command_count(),
+        Request::SubmitFraudProof(proof) => registry
+            .convictions()
+            .iter()
+            .any(|(_, conviction)| conviction.proof == hash_object(proof)),
+        other => unreachable!("{other:?} does not change the registry"),
+    }
+}
+
+impl World {
+    /// Sends `messages` now, and again until each is assigned.
+    pub fn submit_messages(&mut self, messages: impl IntoIterator<Item = ClientMessage>) {
+        for message in messages {
+            let message_id = message.compute_id();
+            self.oracle.add_client_message(message_id);
+            self.add_count("sim_client_messages", 1);
+            self.client
+                .submissions
+                .insert(message_id, Submission { message, attempt_count: 0, retry_at: 0 });
+        }
+        self.send_due_submissions();
+    }
+
+    /// Sends `packet` once, on a random client connection.
+    pub fn send_from_client(&mut self, node: NodeId, lane: LaneId, packet: Packet) {
+        let peer = Peer::Client(self.random.random_range(0..CONNECTION_COUNT));
+        self.send_packet(Address { peer, lane }, Address::for_node(node, lane), packet);
+    }
+
+    /// Requires each honest committee member to answer for the last certified slot of `process`.
+    pub fn read_latest_state(&mut self, process: ProcessId) {
+        let slot = self.oracle.get_last_slot(process);
+        for unit in self.oracle.registry().clone().get_committee(process.shard()) {
+            if self.nodes[unit].lie.is_none() {
+                self.client.required_reads.insert((*unit, process, slot));
+                self.send_state_read(*unit, process, slot);
+            }
+        }
+    }
+
+    pub(crate) fn read_final_states(&mut self) {
+        self.oracle
+            .list_processes()
+            .into_iter()
+            .for_each(|process| self.read_latest_state(process));
+    }
+
+    /// Sends one read of a random kind. The oracle checks the answer when a node sends it.
+    pub(crate) fn send_random_read(&mut self) {
+        let Some(&process) = self.oracle.list_processes().choose(&mut self.random) else { return };
+        let (lane, last_slot) =
+            (self.oracle.registry().get_lane(process.shard()), self.oracle.get_last_slot(process));
+        let slot = self.random.random_range(1..=2 * last_slot).min(last_slot);
+        let (role, request) = match self.random.random_range(0..5) {
+            0 => (NodeRole::Compute, Request::ReadState { process, slot, query: None }),
+            1 => {
+                (NodeRole::Compute, Request::ReadState { process, slot, query: Some(QUERY.into()) })
+            }
+            2 => (NodeRole::Compute, Request::GetResults(vec![(process, slot)])),
+            3 => (NodeRole::Storage, Request::ListProcesses { count: 100 }),
+            _ => {
+                let with_provenance = self.random.random();
+                (
+                    NodeRole::Storage,
+                    Request::ReadLog {
+                        process,
+                        first_slot: slot,
+                        last_slot: slot + 30,
+                        with_provenance,
+                    },
+                )
+            }
+        };
+        let nodes = self.list_nodes(role);
+        let node = choose_value(&mut self.random, &nodes);
+        self.send_request(node, lane, request);
+    }
+
+    pub(crate) fn run_client_tick(&mut self) {
+        self.schedule_event(self.now + TICK_INTERVAL, Event::ClientTick);
+        let registry = self.oracle.registry().clone();
+        for lane in registry.parameters().lanes().chain([LaneId::CONTROL]) {
+            self.send_to_any_replica(lane, Request::GetStatus);
+        }
+        self.send_due_submissions();
+        if !self.now.is_multiple_of(RETRY_INTERVAL) {
+            return;
+        }
+        self.client.control_requests.retain(|request| !is_applied(request, &registry));
+        if let Some(leader) =
+            self.client.statuses.get(&LaneId::CONTROL).and_then(|status| status.leader)
+        {
+            for request in self.client.control_requests.clone() {
+                self.send_request(leader, LaneId::CONTROL, request);
+            }
+        }
+        for (unit, process, slot) in self.client.required_reads.clone() {
+            self.send_state_read(unit, process, slot);
+        }
+    }
+
+    fn send_due_submissions(&mut self) {
+        let parameters = self.layout.parameters;
+        let mut batches = BTreeMap::<_, Vec<_>>::new();
+        let mut lookups = Vec::new();
+        for (message_id, submission) in self
+            .client
+            .submissions
+            .iter_mut()
+            .filter(|(_, submission)| submission.retry_at <= self.now)
+        {
+            let process = submission.message.target;
+            let lane = parameters.get_lane(process.shard());
+            let Some(status) = self.client.statuses.get(&lane) else { continue };
+            submission.retry_at =
+                self.now + (RETRY_INTERVAL << (submission.attempt_count / 2).min(2));
+            submission.attempt_count += 1;
+            let holder = status.holders[parameters.get_shard_index(process.shard())]
+                .map(|holder| holder.scheduler);
+            let leader =
+                status.leader.filter(|_| submission.attempt_count >= FIRST_ESCALATING_ATTEMPT);
+            for node in holder.into_iter().chain(leader) {
+                batches.entry((node, lane)).or_default().push(submission.message.clone());
+            }
+            if submission.attempt_count > 1 {
+                lookups.push((
+                    lane,
+                    Request::FindMessage { message_id: *message_id, process: Some(process) },
+                ));
+            }
+        }
+        for ((node, lane), messages) in batches {
+            let watch = self.random.random_bool(0.2);
+            self.send_from_client(node, lane, Packet::Submit { messages, watch });
+        }
+        lookups.into_iter().for_each(|(lane, request)| self.send_to_any_replica(lane, request));
+    }
+
+    fn send_state_read(&mut self, unit: NodeId, process: ProcessId, slot: Slot) {
+        let lane = self.layout.parameters.get_lane(process.shard());
+        self.send_request(unit, lane, Request::ReadState { process, slot, query: None });
+    }
+
+    fn send_to_any_replica(&mut self, lane: LaneId, request: Request) {
+        let replica = choose_value(&mut self.random, self.oracle.registry().get_replicas(lane));
+        self.send_request(replica, lane, request);
+    }
+
+    /// Responses describe themselves, so requests need no distinct ids.
+    fn send_request(&mut self, node: NodeId, lane: LaneId, request: Request) {
+        self.send_from_client(node, lane, Packet::Request { id: 0, request: request.into() });
+    }
+}

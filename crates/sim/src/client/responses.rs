@@ -1,0 +1,100 @@
+//! What a client does with the packets that it receives.
+
+use veract_machine::{Address, Peer};
+use veract_protocol::{
+    Assignment, Attested, ExecutionResult, NodeId, Signed, StateAnswer, StateValue,
+    wire::{Packet, Request, Response},
+};
+use veract_verifier::{ComputeStatement, Cosigned, Refutation};
+
+use super::QUERY;
+use crate::World;
+
+impl World {
+    pub(crate) fn handle_client_packet(&mut self, from: Address, packet: Packet) {
+        let Peer::Node(sender) = from.peer else { return };
+        match packet {
+            Packet::Assigned(assignment) => self.handle_assignment(sender, &assignment),
+            Packet::Results(results) => self.handle_results(&results),
+            Packet::Response { response, .. } => match *response {
+                Ok(Response::Assignment(assignment)) => self.handle_assignment(sender, &assignment),
+                Ok(Response::Results(results)) => self.handle_results(&results),
+                Ok(Response::State(answer)) => self.handle_state(answer),
+                Ok(Response::Log(_) | Response::Processes(_)) => self.add_count("sim_log_reads", 1),
+                Ok(Response::Status(status))
+                    if self
+                        .client
+                        .statuses
+                        .get(&from.lane)
+                        .is_none_or(|known| known.height <= status.height) =>
+                {
+                    self.client.statuses.insert(from.lane, status);
+                }
+                _ => {}
+            },
+            _ => {}
+        }
+    }
+
+    fn handle_assignment(&mut self, sender: NodeId, assignment: &Assignment) {
+        if let Err(error) = assignment.verify(self.oracle.registry()) {
+            assert!(
+                self.nodes[&sender].lie.is_some(),
+                "P1: honest node {sender} sent an invalid assignment: {error}"
+            );
+            if self.should_accuse(sender) {
+                let refutation =
+                    self.oracle.run_verifier(|verifier| verifier.refute_slice(&assignment.slice));
+                self.submit_refutation(sender, refutation);
+            }
+            return;
+        }
+        self.oracle
+            .check_assignment(assignment)
+            .unwrap_or_else(|violation| panic!("{violation}; a client accepted it"));
+        for entry in assignment.entries() {
+            if self.client.submissions.remove(&entry.message_id()).is_some() {
+                self.client.assignments.insert(entry.message_id(), (entry.slot, self.now));
+            }
+        }
+    }
+
+    fn handle_results(&mut self, results: &Attested<ExecutionResult>) {
+        if self.should_accuse(results.signer)
+            && let Some(result) =
+                Cosigned::from_batch(results, |result| self.oracle.check_result(result).is_err())
+        {
+            self.refute_statement(results.signer, ComputeStatement::Result(result));
+        }
+    }
+
+    fn handle_state(&mut self, answer: Signed<StateAnswer>) {
+        let Signed { statement, signer, .. } = &answer;
+        self.add_count("sim_state_reads", 1);
+        self.client.required_reads.remove(&(*signer, statement.process, statement.slot));
+        if self.should_accuse(*signer) && self.oracle.check_state(statement).is_err() {
+            let query = if let StateValue::Root(_) = statement.value { &[] } else { QUERY };
+            self.refute_statement(*signer, ComputeStatement::State { query: query.into(), answer });
+        }
+    }
+
+    fn should_accuse(&self, node: NodeId) -> bool {
+        self.client.submits_fraud_proofs && !self.client.accused.contains(&node)
+    }
+
+    fn refute_statement(&mut self, signer: NodeId, statement: ComputeStatement) {
+        let refutation = self.oracle.run_verifier(|verifier| verifier.refute_statement(statement));
+        self.submit_refutation(signer, refutation);
+    }
+
+    fn submit_refutation(&mut self, liar: NodeId, refutation: veract_verifier::Result<Refutation>) {
+        let Refutation { verdict, file } = refutation
+            .unwrap_or_else(|error| panic!("fraud: no proof against node {liar}: {error}"));
+        assert!(
+            verdict.culprits == [liar],
+            "fraud: the proof against node {liar} gives {verdict:?}"
+        );
+        self.client.accused.insert(liar);
+        self.client.queue_control_request(Request::SubmitFraudProof(file.into()));
+    }
+}

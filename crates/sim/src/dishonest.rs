@@ -1,0 +1,242 @@
+//! Dishonest nodes: production machines whose packets are replaced and signed again.
+
+use rand::RngExt;
+use veract_protocol::{
+    Assignment, Attested, Cursor, Entry, Evidence, ExecutionResult, HashedEntry, Identity, Message,
+    NodeId, Proposal, Signed, StateValue,
+    limits::MAX_TIMESTAMP_SKEW,
+    testing::build_identity,
+    wire::{Packet, Request, Response},
+};
+
+use crate::{Oracle, Random, World};
+
+/// A scheduler that falsified every proposal would never get far enough to test anything else.
+const PROPOSAL_LIE_PROBABILITY: f64 = 0.1;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Lie {
+    /// A scheduler sends heartbeats, but orders no client message.
+    IgnoreClients,
+    /// A scheduler orders no outbox message or timer.
+    IgnoreDeliveries,
+    /// A scheduler gives clients other entries than it gave storage.
+    Equivocate,
+    /// A scheduler gives a message a second slot, with valid attestations.
+    RepeatMessage,
+    ForgeMessage,
+    SkipSlot,
+    /// A scheduler moves a timestamp beyond the permitted skew, in either direction.
+    ShiftTimestamp,
+    /// A scheduler signs a second leaf for a slot, and leaves it out of the proposal.
+    HideLeaf,
+    /// A unit attests false messages, outputs, states and checkpoints.
+    FalseExecution,
+    FalseLogHash,
+    /// A unit attests empty outboxes and cursors without exceptions, and delivers nothing.
+    HideOutbox,
+}
+
+impl Lie {
+    pub const SCHEDULER_LIES: [Self; 8] = [
+        Self::IgnoreClients,
+        Self::IgnoreDeliveries,
+        Self::Equivocate,
+        Self::RepeatMessage,
+        Self::ForgeMessage,
+        Self::SkipSlot,
+        Self::ShiftTimestamp,
+        Self::HideLeaf,
+    ];
+    pub const COMPUTE_LIES: [Self; 3] =
+        [Self::FalseExecution, Self::FalseLogHash, Self::HideOutbox];
+
+    /// Returns the name of the counter of falsified or ignored packets.
+    pub fn get_counter_name(self) -> &'static str {
+        match self {
+            Self::IgnoreClients => "lie_ignore_clients",
+            Self::IgnoreDeliveries => "lie_ignore_deliveries",
+            Self::Equivocate => "lie_equivocate",
+            Self::RepeatMessage => "lie_repeat_message",
+            Self::ForgeMessage => "lie_forge_message",
+            Self::SkipSlot => "lie_skip_slot",
+            Self::ShiftTimestamp => "lie_shift_timestamp",
+            Self::HideLeaf => "lie_hide_leaf",
+            Self::FalseExecution => "lie_false_execution",
+            Self::FalseLogHash => "lie_false_log_hash",
+            Self::HideOutbox => "lie_hide_outbox",
+        }
+    }
+
+    /// Whether the node discards this incoming packet.
+    pub(crate) fn is_ignoring(self, packet: &Packet) -> bool {
+        matches!(
+            (self, packet),
+            (Self::IgnoreClients, Packet::Submit { .. })
+                | (Self::IgnoreDeliveries, Packet::Deliver(_))
+        )
+    }
+}
+
+impl World {
+    /// Makes `node` dishonest for the rest of the run, healing included.
+    pub fn set_lie(&mut self, node: NodeId, lie: Lie) {
+        tracing::info!(time = self.now, %node, ?lie, "node is dishonest");
+        self.get_node_mut(node).lie = Some(lie);
+    }
+}
+
+pub(crate) struct Liar<'a> {
+    lie: Lie,
+    node: NodeId,
+    oracle: &'a Oracle,
+    random: &'a mut Random,
+}
+
+impl<'a> Liar<'a> {
+    pub fn new(lie: Lie, node: NodeId, oracle: &'a Oracle, random: &'a mut Random) -> Self {
+        Self { lie, node, oracle, random }
+    }
+
+    /// Returns `None` if it leaves the outgoing `packet` unchanged.
+    pub fn falsify_packet(&mut self, packet: &mut Packet) -> Option<()> {
+        match (self.lie, &mut *packet) {
+            (Lie::Equivocate, Packet::Assigned(assignment)) => self.falsify_assignment(assignment),
+            (_, Packet::Propose(proposal)) if self.random.random_bool(PROPOSAL_LIE_PROBABILITY) => {
+                *proposal = self.falsify_proposal(Proposal::clone(proposal))?.into();
+            }
+            (_, Packet::Results(results)) if results.signer == self.node => {
+                self.falsify_results(results)
+            }
+            (Lie::FalseExecution, Packet::Deliver(attested)) => {
+                let messages = attested.batch.values().cloned().map(forge_message).collect();
+                *attested = Attested::sign(&self.build_identity(), messages);
+            }
+            (Lie::HideOutbox, Packet::Deliver(_)) => *packet = Packet::Watch(Vec::new()),
+            (_, Packet::Request { request, .. }) => self.falsify_request(request)?,
+            (_, Packet::Response { response, .. }) => {
+                self.falsify_response(response.as_mut().as_mut().ok()?)?
+            }
+            _ => return None,
+        }
+        Some(())
+    }
+
+    fn build_identity(&self) -> Identity {
+        build_identity(self.oracle.registry(), self.node)
+    }
+
+    fn falsify_assignment(&self, assignment: &mut Assignment) {
+        let entries = assignment.entries().map(delay_entry).collect();
+        let (proposal, tree) =
+            Proposal::sign(&self.build_identity(), assignment.slice.header, entries, Vec::new());
+        assignment.slice = proposal.build_slice(&tree, assignment.slice.evidence_hash, &[0]);
+    }
+
+    fn falsify_proposal(&mut self, proposal: Proposal) -> Option<Proposal> {
+        let Proposal { header, mut entries, mut evidence, .. } = proposal;
+        let last = entries.last()?.clone();
+        let mut entry = last.clone().into_entry();
+        match self.lie {
+            Lie::RepeatMessage => {
+                evidence.extend(repeat_last_evidence(&entries, &evidence));
+                (entry.slot, entry.previous) = (last.slot + 1, last.log_hash());
+                entries.push(last);
+            }
+            Lie::HideLeaf => {
+                entry = delay_entry(&last).into_entry();
+                entries.push(last);
+            }
+            Lie::ForgeMessage => entry.message = forge_message(entry.message),
+            Lie::SkipSlot => entry.slot += 1,
+            Lie::ShiftTimestamp if self.random.random() => {
+                entry.timestamp += 2 * MAX_TIMESTAMP_SKEW
+            }
+            Lie::ShiftTimestamp => entry.timestamp -= 2 * MAX_TIMESTAMP_SKEW,
+            _ => return None,
+        }
+        *entries.last_mut()? = HashedEntry::new(entry);
+        let (mut proposal, _) = Proposal::sign(&self.build_identity(), header, entries, evidence);
+        proposal.entries.pop_if(|_| self.lie == Lie::HideLeaf);
+        Some(proposal)
+    }
+
+    fn falsify_results(&self, attested: &mut Attested<ExecutionResult>) {
+        let mut results: Vec<_> = attested.batch.values().cloned().collect();
+        for result in &mut results {
+            match self.lie {
+                Lie::HideOutbox => result.outbox.clear(),
+                Lie::FalseLogHash => result.log_hash.0[0] ^= 1,
+                _ => result.outcome.output = "forged".into(),
+            }
+        }
+        *attested = Attested::sign(&self.build_identity(), results);
+    }
+
+    fn falsify_request(&self, request: &mut Request) -> Option<()> {
+        match (self.lie, request) {
+            (Lie::FalseExecution, Request::SubmitCheckpoint(signed)) => {
+                signed.statement.state_root.0[0] ^= 1;
+                *signed = Signed::new(&self.build_identity(), signed.statement);
+            }
+            (Lie::HideOutbox, Request::AppendCursor(signed)) => {
+                *signed =
+                    Signed::new(&self.build_identity(), remove_obligations(&signed.statement));
+            }
+            _ => return None,
+        }
+        Some(())
+    }
+
+    fn falsify_response(&self, response: &mut Response) -> Option<()> {
+        match response {
+            Response::Results(results) => self.falsify_results(results),
+            Response::State(signed) => {
+                match (self.lie, &mut signed.statement.value) {
+                    (Lie::FalseLogHash, _) => signed.statement.log_hash.0[0] ^= 1,
+                    (Lie::FalseExecution, StateValue::Root(root)) => root.0[0] ^= 1,
+                    (Lie::FalseExecution, StateValue::Query { outcome, .. }) => {
+                        outcome.output = "forged".into()
+                    }
+                    _ => return None,
+                }
+                *signed = Signed::new(&self.build_identity(), signed.statement.clone());
+            }
+            _ => return None,
+        }
+        Some(())
+    }
+}
+
+/// Returns an entry that binds the same slot differently.
+fn delay_entry(entry: &HashedEntry) -> HashedEntry {
+    HashedEntry::new(Entry { timestamp: entry.timestamp + 1, ..Entry::clone(entry) })
+}
+
+fn forge_message(mut message: Message) -> Message {
+    match &mut message {
+        Message::Client(message) => message.body.payload = "forged".into(),
+        Message::Delivery(delivery) => delivery.body.payload = "forged".into(),
+        Message::Timer(timer) => timer.wake_time -= 1,
+    }
+    message
+}
+
+/// Returns the attestations of the last of `entries`, as those of one more entry.
+fn repeat_last_evidence(entries: &[HashedEntry], evidence: &[Evidence]) -> Vec<Evidence> {
+    let get_leaf = |index: &u16| entries[usize::from(*index)].message_id().into();
+    let renumber = |index: &u16| Some(index + 1).filter(|next| usize::from(*next) == entries.len());
+    evidence.iter().filter_map(|attestation| attestation.filter_map(get_leaf, renumber)).collect()
+}
+
+/// Keeps the heights of a cursor in format version 1, and claims that nothing remains to be done.
+fn remove_obligations(cursor: &Cursor) -> Cursor {
+    use veract_protocol::{Height, ProcessId, ShardId, decode, encode};
+    type Prefix = (u8, u64, u32, bool);
+    type Update = (Vec<(ShardId, Height)>, Vec<(ProcessId, Option<(u8, u64)>)>);
+    let (prefix, update): (Prefix, Vec<u8>) =
+        decode(&cursor.data).expect("the fragment format is unchanged");
+    let mut update: Update = decode(&update).expect("the update format is unchanged");
+    update.1.clear();
+    Cursor { data: encode(&(prefix, encode(&update))).into(), ..*cursor }
+}

@@ -1,0 +1,169 @@
+//! Draws faults that stay within the assumptions in `docs/promises.md`.
+
+use std::collections::BTreeSet;
+
+use rand::{RngExt, seq::IndexedRandom};
+use veract_machine::Peer;
+use veract_protocol::{LaneId, MILLISECOND, NodeId, NodeRole, SECOND};
+
+use crate::{Conditions, CutKind, DiskDamage, Fault, Lie, World, layout::choose_value};
+
+const YEAR: i64 = 365 * 86_400 * SECOND as i64;
+const DURATIONS: [u64; 6] =
+    [20 * MILLISECOND, 400 * MILLISECOND, SECOND, SECOND, 3 * SECOND, 9 * SECOND];
+/// Long enough for the registry to replace a compute unit.
+const SUSPENDING_OUTAGE: u64 = 7 * SECOND;
+pub(super) const ROLES: [NodeRole; 3] = [NodeRole::Scheduler, NodeRole::Compute, NodeRole::Storage];
+
+pub(crate) struct FaultGenerator {
+    /// The one storage node whose clock jumps, which is a minority of every replica set.
+    clock_victim: NodeId,
+    /// The storage nodes with corrupted files. The damage may stay undetected for the whole run.
+    corrupted: BTreeSet<NodeId>,
+}
+
+impl FaultGenerator {
+    pub fn new(world: &mut World) -> Self {
+        Self { clock_victim: choose_victim(world, NodeRole::Storage), corrupted: BTreeSet::new() }
+    }
+
+    /// Injects one fault. It may first change the membership or make a node dishonest.
+    pub fn inject_random_fault(&mut self, world: &mut World) {
+        let storage_node = choose_victim(world, NodeRole::Storage);
+        match world.random.random_range(0..20) {
+            0..=5 => world.back_up_disk(storage_node),
+            6..=7 => world.change_random_membership(),
+            8 => add_liar(world, NodeRole::Scheduler, &Lie::SCHEDULER_LIES),
+            9 => add_liar(world, NodeRole::Compute, &Lie::COMPUTE_LIES),
+            10 => {
+                let units = choose_group(world, NodeRole::Compute);
+                return world.inject_fault(Fault::PowerLoss(units), SUSPENDING_OUTAGE);
+            }
+            _ => {}
+        }
+        let fault = std::iter::repeat_with(|| self.draw_fault(world)).flatten().next();
+        let max_duration = choose_value(&mut world.random, &DURATIONS);
+        let duration = world.random.random_range(max_duration / 4..=max_duration);
+        world.inject_fault(fault.expect("the iterator is endless"), duration);
+    }
+
+    fn draw_fault(&mut self, world: &mut World) -> Option<Fault> {
+        let role = choose_value(&mut world.random, &ROLES);
+        let (node, storage_node) =
+            (choose_victim(world, role), choose_victim(world, NodeRole::Storage));
+        let random = &mut world.random;
+        Some(match random.random_range(0..23) {
+            0..=2 => Fault::Kill(choose_group(world, role)),
+            3..=5 => Fault::PowerLoss(choose_group(world, role)),
+            6..=7 => Fault::Pause(node),
+            8..=11 => draw_partition(world, node),
+            12..=13 => {
+                let [loss, duplication, reordering, delay] =
+                    [(); 4].map(|()| choose_value(random, &[0.0, 0.01, 0.05, 0.3]));
+                let max_delay =
+                    choose_value(random, &[10 * MILLISECOND, 100 * MILLISECOND, 2 * SECOND]);
+                Fault::Network(Conditions { loss, duplication, reordering, delay, max_delay })
+            }
+            14 => {
+                let offset = choose_value(random, &[YEAR, 60 * SECOND as i64, SECOND as i64])
+                    * choose_value(random, &[1, -1]);
+                Fault::ClockJump(
+                    if role == NodeRole::Storage { self.clock_victim } else { node },
+                    offset,
+                )
+            }
+            15 => Fault::SlowTasks(
+                choose_value(random, &[node, storage_node]),
+                choose_value(random, &[100 * MILLISECOND, SECOND]),
+            ),
+            16 => Fault::FullDisk(storage_node, random.random_range(0..96 << 10)),
+            17 => Fault::FailingDisk(storage_node, random.random_range(0..40)),
+            _ => self.draw_data_loss(world, storage_node)?,
+        })
+    }
+
+    /// Returns `None` if the loss would exceed the restart gate's tolerance.
+    fn draw_data_loss(&mut self, world: &mut World, victim: NodeId) -> Option<Fault> {
+        let mut suspects = self.corrupted.clone();
+        for (id, node) in world.nodes.iter_mut().filter(|(_, node)| node.is_rolled_back) {
+            let version = node.process.as_ref().map(|process| process.registry.version());
+            node.is_rolled_back = node.find_unready_reason().is_some()
+                || version != Some(world.oracle.registry().version());
+            suspects.extend(node.is_rolled_back.then_some(*id));
+        }
+        suspects.insert(victim);
+        let registry = world.oracle.registry();
+        let lanes = registry.parameters().lanes().chain([LaneId::CONTROL]);
+        let member_count =
+            lanes.flat_map(|lane| registry.get_replica_sets(lane)).map(Vec::len).min()?;
+        let tolerance = if member_count < 5 { 1 } else { (member_count / 5).max(2) };
+        if suspects.len() > tolerance {
+            return None;
+        }
+        let fault = match world.random.random_range(0..9) {
+            0..=2 => return Some(Fault::DiskDamage(victim, DiskDamage::Empty)),
+            3..=5 => return Some(Fault::DiskDamage(victim, DiskDamage::Rollback)),
+            6 => Fault::DiskDamage(victim, DiskDamage::FlippedBits),
+            7 => Fault::DiskDamage(victim, DiskDamage::TruncatedFile),
+            _ => Fault::BitRot(victim),
+        };
+        self.corrupted.insert(victim);
+        Some(fault)
+    }
+}
+
+/// Prefers the nodes with work: lane leaders, and the schedulers and committees of processes.
+fn choose_victim(world: &mut World, role: NodeRole) -> NodeId {
+    let shard = choose_value(&mut world.random, &world.oracle.list_processes()).shard();
+    let registry = world.oracle.registry().clone();
+    let preferred = match role {
+        NodeRole::Scheduler => world.oracle.get_grant(shard).map(|grant| grant.scheduler),
+        NodeRole::Compute => registry.get_committee(shard).choose(&mut world.random).copied(),
+        NodeRole::Storage => world.find_leader(registry.get_lane(shard)),
+    };
+    let nodes = world.list_nodes(role);
+    preferred
+        .filter(|_| world.random.random())
+        .unwrap_or_else(|| choose_value(&mut world.random, &nodes))
+}
+
+/// Returns one node of `role`, some or all of them, or every node of the network.
+fn choose_group(world: &mut World, role: NodeRole) -> Vec<NodeId> {
+    let (victim, nodes) = (choose_victim(world, role), world.list_nodes(role));
+    match world.random.random_range(0..12) {
+        0 => world.nodes.keys().copied().collect(),
+        1..=2 => nodes,
+        3..=5 => nodes
+            .into_iter()
+            .filter(|node| *node == victim || world.random.random_bool(0.3))
+            .collect(),
+        _ => vec![victim],
+    }
+}
+
+/// Cuts `node` off from one role or from everybody, or splits the whole network.
+fn draw_partition(world: &mut World, node: NodeId) -> Fault {
+    let (mut sources, mut targets) = (BTreeSet::from([Peer::Node(node)]), world.list_peers());
+    match world.random.random_range(0..3) {
+        0 => {
+            let role = choose_value(&mut world.random, &ROLES);
+            targets = world.list_nodes(role).into_iter().map(Peer::Node).collect();
+        }
+        1 => sources.extend(targets.iter().filter(|_| world.random.random_bool(0.4))),
+        _ => {}
+    }
+    targets = &targets - &sources;
+    if world.random.random() {
+        std::mem::swap(&mut sources, &mut targets);
+    }
+    let kind = choose_value(&mut world.random, &[CutKind::Drop, CutKind::Reset, CutKind::Stall]);
+    Fault::Partition { sources, targets, is_symmetric: world.random.random(), kind }
+}
+
+/// Each role has at most one dishonest node, so no committee has a dishonest threshold.
+fn add_liar(world: &mut World, role: NodeRole, lies: &[Lie]) {
+    if world.nodes.values().all(|node| node.role != role || node.lie.is_none()) {
+        let (node, lie) = (choose_victim(world, role), choose_value(&mut world.random, lies));
+        world.set_lie(node, lie);
+    }
+}

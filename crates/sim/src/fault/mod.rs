@@ -1,0 +1,236 @@
+//! Faults: each has a start and an end, and any may overlap.
+
+mod generator;
+mod membership;
+
+use std::{collections::BTreeSet, mem};
+
+use rand::RngExt;
+use veract_machine::Peer;
+use veract_protocol::NodeId;
+use veract_store::DiskSnapshot;
+
+pub(crate) use self::generator::FaultGenerator;
+use crate::{Conditions, CutKind, World, client::CONNECTION_COUNT, network::Cut, world::Event};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct FaultId(u64);
+
+#[derive(Clone, Debug)]
+pub enum Fault {
+    /// The processes end and their connections close. Unsynced writes survive.
+    Kill(Vec<NodeId>),
+    /// The nodes fall silent, and lose or tear their unsynced writes.
+    PowerLoss(Vec<NodeId>),
+    Pause(NodeId),
+    /// Stops the packets from `sources` to `targets`, and those in return if `is_symmetric`.
+    Partition {
+        sources: BTreeSet<Peer>,
+        targets: BTreeSet<Peer>,
+        is_symmetric: bool,
+        kind: CutKind,
+    },
+    Network(Conditions),
+    /// Moves the wall clock by this many microseconds.
+    ClockJump(NodeId, i64),
+    /// Each worker task, fsync included, takes up to this many more microseconds.
+    SlowTasks(NodeId, u64),
+    /// The node is down, and returns with a damaged disk.
+    DiskDamage(NodeId, DiskDamage),
+    /// Bits flip in the sealed files of a running node.
+    BitRot(NodeId),
+    /// The disk has only this many free bytes.
+    FullDisk(NodeId, u64),
+    /// The disk fails after this many operations. The node has lost power when the fault ends.
+    FailingDisk(NodeId, u64),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DiskDamage {
+    Empty,
+    /// The contents at the last [`World::back_up_disk`].
+    Rollback,
+    FlippedBits,
+    TruncatedFile,
+}
+
+impl Fault {
+    fn get_counter_name(&self) -> &'static str {
+        match self {
+            Self::Kill(_) => "fault_kill",
+            Self::PowerLoss(_) => "fault_power_loss",
+            Self::Pause(_) => "fault_pause",
+            Self::Partition { is_symmetric: true, .. } => "fault_partition",
+            Self::Partition { .. } => "fault_one_way_partition",
+            Self::Network(_) => "fault_loss_delay_duplication_reordering",
+            Self::ClockJump(..) => "fault_clock_jump",
+            Self::SlowTasks(..) => "fault_slow_tasks",
+            Self::DiskDamage(_, DiskDamage::Empty) => "fault_empty_disk",
+            Self::DiskDamage(_, DiskDamage::Rollback) => "fault_disk_rollback",
+            Self::DiskDamage(..) | Self::BitRot(_) => "fault_disk_corruption",
+            Self::FullDisk(..) => "fault_full_disk",
+            Self::FailingDisk(..) => "fault_failing_disk",
+        }
+    }
+}
+
+impl World {
+    /// Returns every node and client connection.
+    pub fn list_peers(&self) -> BTreeSet<Peer> {
+        self.nodes
+            .keys()
+            .copied()
+            .map(Peer::Node)
+            .chain((0..CONNECTION_COUNT).map(Peer::Client))
+            .collect()
+    }
+
+    /// Returns the partition that silently separates `nodes` from all other peers.
+    pub fn build_isolation(&self, nodes: &[NodeId]) -> Fault {
+        let sources = nodes.iter().copied().map(Peer::Node).collect();
+        Fault::Partition {
+            targets: &self.list_peers() - &sources,
+            sources,
+            is_symmetric: true,
+            kind: CutKind::Drop,
+        }
+    }
+
+    pub fn back_up_disk(&mut self, id: NodeId) {
+        let node = self.get_node_mut(id);
+        node.backup = node.disk.take_snapshot();
+    }
+
+    /// Starts `fault`, and ends it after `duration`.
+    pub fn inject_fault(&mut self, fault: Fault, duration: u64) {
+        let id = self.start_fault(fault);
+        self.schedule_event(self.now + duration, Event::FaultEnd(id));
+    }
+
+    pub fn start_fault(&mut self, fault: Fault) -> FaultId {
+        let id = FaultId(self.get_count("sim_faults"));
+        tracing::info!(time = self.now, ?id, ?fault, "fault starts");
+        self.add_count("sim_faults", 1);
+        self.add_count(fault.get_counter_name(), 1);
+        match fault {
+            Fault::Kill(ref nodes) => nodes.iter().for_each(|node| self.crash_node(*node, true)),
+            Fault::PowerLoss(ref nodes) => {
+                for node in nodes {
+                    self.crash_node(*node, false);
+                    self.nodes[node].disk.simulate_power_loss();
+                }
+            }
+            Fault::Pause(node) => self.get_node_mut(node).pause_count += 1,
+            Fault::Partition { ref sources, ref targets, is_symmetric, kind } => {
+                let directions =
+                    [Some((sources, targets)), is_symmetric.then_some((targets, sources))];
+                self.network.cuts.extend(directions.into_iter().flatten().map(
+                    |(sources, targets)| Cut {
+                        fault: id,
+                        kind,
+                        sources: sources.clone(),
+                        targets: targets.clone(),
+                    },
+                ));
+            }
+            Fault::Network(conditions) => _ = self.network.conditions.insert(id, conditions),
+            Fault::ClockJump(node, offset) => self.get_node_mut(node).clock_offset += offset,
+            Fault::SlowTasks(node, delay) => self.get_node_mut(node).extra_task_delay += delay,
+            Fault::DiskDamage(node, damage) => self.damage_disk(node, damage),
+            Fault::BitRot(node) => {
+                for name_filter in ["segments/", "index/", "objects/"] {
+                    self.nodes[&node].disk.flip_random_bit(name_filter);
+                }
+            }
+            Fault::FullDisk(node, free_bytes) => {
+                let disk = &self.nodes[&node].disk;
+                disk.set_capacity(disk.get_used_bytes() + free_bytes);
+            }
+            Fault::FailingDisk(node, operation_count) => {
+                self.nodes[&node].disk.fail_after_operations(operation_count)
+            }
+        }
+        self.faults.insert(id, fault);
+        id
+    }
+
+    /// Ends the fault, unless it has ended.
+    pub fn end_fault(&mut self, id: FaultId) {
+        let Some(fault) = self.faults.remove(&id) else { return };
+        tracing::info!(time = self.now, ?id, "fault ends");
+        match fault {
+            Fault::Kill(nodes) | Fault::PowerLoss(nodes) => {
+                nodes.into_iter().for_each(|node| self.restart_node(node))
+            }
+            Fault::DiskDamage(node, _) => self.restart_node(node),
+            Fault::Pause(node) => {
+                self.get_node_mut(node).pause_count -= 1;
+                self.wake_lanes(node);
+            }
+            Fault::Partition { .. } => {
+                self.network.cuts.retain(|cut| cut.fault != id);
+                mem::take(&mut self.network.stalled)
+                    .into_iter()
+                    .for_each(|frame| self.transmit_frame(frame));
+            }
+            Fault::Network(_) => _ = self.network.conditions.remove(&id),
+            Fault::ClockJump(node, offset) => self.get_node_mut(node).clock_offset -= offset,
+            Fault::SlowTasks(node, delay) => self.get_node_mut(node).extra_task_delay -= delay,
+            Fault::BitRot(_) => {}
+            Fault::FullDisk(node, _) => {
+                self.nodes[&node].disk.set_capacity(u64::MAX);
+                self.start_node(node);
+            }
+            Fault::FailingDisk(node, _) => {
+                self.stop_node(node, false);
+                self.nodes[&node].disk.simulate_power_loss();
+                self.start_node(node);
+            }
+        }
+    }
+
+    pub fn end_all_faults(&mut self) {
+        Vec::from_iter(self.faults.keys().copied()).into_iter().for_each(|id| self.end_fault(id));
+    }
+
+    pub(crate) fn is_powered_off(&self, node: NodeId) -> bool {
+        self.faults
+            .values()
+            .any(|fault| matches!(fault, Fault::PowerLoss(nodes) if nodes.contains(&node)))
+    }
+
+    /// Whether an active fault justifies that `node` stops. A full disk may only prevent a start.
+    pub(crate) fn is_halt_expected(&self, node: NodeId) -> bool {
+        self.faults.values().any(|fault| match *fault {
+            Fault::FailingDisk(faulty, _) => faulty == node,
+            Fault::FullDisk(faulty, _) => faulty == node && self.nodes[&node].process.is_none(),
+            _ => false,
+        })
+    }
+
+    fn crash_node(&mut self, node: NodeId, closes_connections: bool) {
+        self.get_node_mut(node).stop_count += 1;
+        self.stop_node(node, closes_connections);
+    }
+
+    fn restart_node(&mut self, node: NodeId) {
+        self.get_node_mut(node).stop_count -= 1;
+        self.start_node(node);
+    }
+
+    fn damage_disk(&mut self, id: NodeId, damage: DiskDamage) {
+        self.crash_node(id, true);
+        let bit_count = self.random.random_range(1..=8);
+        let node = self.get_node_mut(id);
+        node.is_rolled_back = true;
+        node.voted_heights.clear();
+        match damage {
+            DiskDamage::Empty => node.disk.restore_snapshot(&DiskSnapshot::default()),
+            DiskDamage::Rollback => node.disk.restore_snapshot(&node.backup),
+            DiskDamage::FlippedBits => {
+                (0..bit_count).for_each(|_| _ = node.disk.flip_random_bit(""))
+            }
+            DiskDamage::TruncatedFile => _ = node.disk.truncate_random_file(""),
+        }
+    }
+}

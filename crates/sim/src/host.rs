@@ -1,0 +1,99 @@
+//! Erases the types of a role and its machines, so that one event loop hosts all three roles.
+
+use std::{any::Any, sync::Arc};
+
+use veract_machine::{Address, Context, Effect, Instant, Machine, MachineStatus, Peer, Role};
+use veract_protocol::{LaneId, Registry, Result, Timestamp, wire::Packet};
+
+pub type Completion = Box<dyn Any + Send>;
+
+pub enum Input {
+    Packet(Address, Packet),
+    Completion(Completion),
+    Disconnect(Peer),
+}
+
+/// The arguments of one round: some inputs, then a flush.
+pub struct Round {
+    pub lane: LaneId,
+    pub now: Instant,
+    pub wall_time: Timestamp,
+    pub registry: Arc<Registry>,
+    pub inputs: Vec<Input>,
+}
+
+pub trait AnyRole {
+    fn list_lanes(&self, registry: &Registry) -> Vec<LaneId>;
+    fn create_machine(
+        &self,
+        lane: LaneId,
+        registry: &Registry,
+        seed: u64,
+    ) -> Result<Box<dyn AnyMachine>>;
+}
+
+pub trait AnyMachine {
+    fn run_round(&mut self, round: Round) -> Vec<Effect<Completion>>;
+    fn get_deadline(&self) -> Option<Instant>;
+    fn get_status(&self) -> MachineStatus;
+}
+
+impl<R: Role> AnyRole for R {
+    fn list_lanes(&self, registry: &Registry) -> Vec<LaneId> {
+        Role::list_lanes(self, registry)
+    }
+
+    fn create_machine(
+        &self,
+        lane: LaneId,
+        registry: &Registry,
+        seed: u64,
+    ) -> Result<Box<dyn AnyMachine>> {
+        Ok(Box::new(Role::create_machine(self, lane, registry, seed)?))
+    }
+}
+
+impl<M: Machine> AnyMachine for M {
+    fn run_round(&mut self, round: Round) -> Vec<Effect<Completion>> {
+        let mut context = Context::new(round.now, round.wall_time, round.registry);
+        for input in round.inputs {
+            match input {
+                Input::Packet(from, packet) => {
+                    let request_id =
+                        if let Packet::Request { id, .. } = packet { Some(id) } else { None };
+                    match (M::prepare(&context.registry, round.lane, from, packet), request_id) {
+                        (Ok(input), _) => self.handle_input(&mut context, from, input),
+                        (Err(error), Some(id)) => context.send_response(from, id, Err(error)),
+                        (Err(error), None) => tracing::debug!(?from, %error, "packet rejected"),
+                    }
+                }
+                Input::Completion(completion) => {
+                    let completion = completion.downcast().expect("this machine spawned the task");
+                    self.handle_completion(&mut context, *completion);
+                }
+                Input::Disconnect(peer) => self.handle_disconnect(&mut context, peer),
+            }
+        }
+        self.flush(&mut context);
+        context.effects.into_iter().map(erase_effect).collect()
+    }
+
+    fn get_deadline(&self) -> Option<Instant> {
+        Machine::get_deadline(self)
+    }
+
+    fn get_status(&self) -> MachineStatus {
+        Machine::get_status(self)
+    }
+}
+
+fn erase_effect<C: Send + 'static>(effect: Effect<C>) -> Effect<Completion> {
+    match effect {
+        Effect::Send(to, packet) => Effect::Send(to, packet),
+        Effect::Broadcast(nodes, packet) => Effect::Broadcast(nodes, packet),
+        Effect::Spawn(kind, task) => Effect::Spawn(kind, Box::new(|| Box::new(task()))),
+        Effect::PublishRegistry(registry) => Effect::PublishRegistry(registry),
+        Effect::Count(name, amount) => Effect::Count(name, amount),
+        Effect::Halt(reason) => Effect::Halt(reason),
+    }
+}

@@ -1,0 +1,32 @@
+//! A seeded deterministic simulator. `docs/simulator.md` describes its model and its limits.
+//!
+//! A [`World`] hosts the production roles on one thread, in virtual time. Its [`Oracle`] sees every
+//! certified block and every packet of an honest node, and panics on a broken promise.
+
+mod client;
+mod dishonest;
+mod fault;
+mod host;
+mod layout;
+mod network;
+mod oracle;
+mod scenario;
+mod virtual_machines;
+mod workload;
+mod world;
+
+pub use client::Client;
+pub use dishonest::Lie;
+pub use fault::{DiskDamage, Fault, FaultId};
+pub use layout::Layout;
+pub use network::{Conditions, CutKind};
+pub use oracle::Oracle;
+pub use scenario::{Report, run_scenario};
+pub use workload::Workload;
+pub use world::World;
+
+/// Event counts by name.
+pub type Counters = std::collections::BTreeMap<&'static str, u64>;
+
+/// A named algorithm, so that a seed means the same on every platform and `rand` release.
+pub type Random = rand::rngs::Xoshiro256PlusPlus;

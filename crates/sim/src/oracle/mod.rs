@@ -1,0 +1,264 @@
+//! The true history, rebuilt from certified blocks without the production admission rules.
+
+mod packets;
+mod process;
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use veract_protocol::{
+    Certificate, Delivery, Grant, Hash, HashedBlock, HashedEntry, Height, LaneId, Message,
+    MessageId, NodeId, ProcessId, Record, Registry, ShardId, Slot, limits::MAX_TIMESTAMP_SKEW,
+};
+use veract_store::LaneLog;
+use veract_verifier::{Verifier, testing::MemorySource};
+use veract_vm::Vm;
+
+use self::process::ProcessHistory;
+
+#[derive(Default)]
+struct LaneHistory {
+    blocks: Vec<Arc<HashedBlock>>,
+    /// The Merkle root after each block.
+    roots: Vec<Hash>,
+    certificate: Option<Arc<Certificate>>,
+}
+
+pub struct Oracle {
+    registry: Arc<Registry>,
+    vm: Arc<Vm>,
+    lanes: BTreeMap<LaneId, LaneHistory>,
+    processes: BTreeMap<ProcessId, ProcessHistory>,
+    grants: BTreeMap<Hash, Grant>,
+    /// The last certified grant of each shard.
+    shard_grants: BTreeMap<ShardId, Hash>,
+    /// Every message that a client signed or that replay emitted.
+    genuine_messages: BTreeSet<MessageId>,
+    slots: BTreeMap<MessageId, Slot>,
+    /// The emitted messages without a slot, by source, target shard and sequence.
+    unscheduled: BTreeMap<(ProcessId, ShardId, u64), Delivery>,
+    /// The log hash that production code signed, by grant, process and slot.
+    signed_bindings: BTreeMap<(Hash, ProcessId, Slot), Hash>,
+}
+
+impl Oracle {
+    pub(crate) fn new(registry: Arc<Registry>, vm: Arc<Vm>) -> Self {
+        let (
+            lanes,
+            processes,
+            grants,
+            shard_grants,
+            genuine_messages,
+            slots,
+            unscheduled,
+            signed_bindings,
+        ) = Default::default();
+        Self {
+            registry,
+            vm,
+            lanes,
+            processes,
+            grants,
+            shard_grants,
+            genuine_messages,
+            slots,
+            unscheduled,
+            signed_bindings,
+        }
+    }
+
+    /// The latest certified registry.
+    pub fn registry(&self) -> &Arc<Registry> {
+        &self.registry
+    }
+
+    pub fn list_blocks(&self) -> impl DoubleEndedIterator<Item = &Arc<HashedBlock>> {
+        self.lanes.values().flat_map(|lane| &lane.blocks)
+    }
+
+    pub fn list_processes(&self) -> Vec<ProcessId> {
+        self.processes.keys().copied().collect()
+    }
+
+    pub fn count_slots(&self) -> u64 {
+        self.slots.len() as u64
+    }
+
+    pub fn find_slot(&self, message_id: MessageId) -> Option<Slot> {
+        self.slots.get(&message_id).copied()
+    }
+
+    pub fn get_last_slot(&self, process: ProcessId) -> Slot {
+        self.processes.get(&process).map_or(0, |history| history.state.slot())
+    }
+
+    pub fn get_entry(&self, process: ProcessId, slot: Slot) -> Option<&HashedEntry> {
+        Some(&self.processes.get(&process)?.get_slot(slot)?.entry)
+    }
+
+    /// Returns the last certified grant of `shard`.
+    pub fn get_grant(&self, shard: ShardId) -> Option<&Grant> {
+        self.grants.get(self.shard_grants.get(&shard)?)
+    }
+
+    /// Returns the output of a query on the latest state of `process`.
+    pub fn query_process(&self, process: ProcessId, payload: &[u8]) -> Vec<u8> {
+        let outcome = self.vm.query(&self.processes[&process].state, payload);
+        outcome.expect("the host does not fail").output.into()
+    }
+
+    /// Runs the production verifier over the certified blocks.
+    pub fn run_verifier<T>(
+        &self,
+        run: impl FnOnce(&Verifier) -> veract_verifier::Result<T>,
+    ) -> veract_verifier::Result<T> {
+        let mut source = MemorySource::default();
+        for lane in self.lanes.values() {
+            lane.certificate
+                .iter()
+                .for_each(|certificate| source.add_lane(lane.blocks.clone(), certificate.clone()));
+        }
+        let mut verifier = Verifier::new(self.registry.genesis().clone(), &self.vm, &source)?;
+        verifier.set_thread_count(1);
+        run(&verifier)
+    }
+
+    pub(crate) fn add_client_message(&mut self, message_id: MessageId) {
+        self.genuine_messages.insert(message_id);
+    }
+
+    pub(crate) fn describe_unscheduled_message(&self) -> Option<String> {
+        let delivery = self.unscheduled.values().next().cloned().map(Message::Delivery);
+        let find_timer = || {
+            self.processes.values().find_map(|history| history.state.timer()).map(Message::Timer)
+        };
+        delivery.or_else(find_timer).map(|message| format!("P4: {message:?} has no slot"))
+    }
+
+    /// Requires that the reopened `log` of `node` holds the blocks up to its vote at `height`.
+    pub(crate) fn check_durability(
+        &self,
+        node: NodeId,
+        lane: LaneId,
+        height: Height,
+        log: &LaneLog,
+    ) {
+        let term = self.lanes[&lane].blocks[height as usize - 1].metadata.term;
+        assert!(
+            log.get_term(height) == Some(term),
+            "P1: node {node} voted for block {height} of lane {lane} and lost it in a restart"
+        );
+    }
+
+    /// Compares the committed prefix of `log` with the history, and adds the blocks that are new.
+    /// Returns their certificate.
+    pub(crate) fn observe_log(
+        &mut self,
+        node: NodeId,
+        lane: LaneId,
+        log: &LaneLog,
+    ) -> Option<Arc<Certificate>> {
+        let history = self.lanes.entry(lane).or_default();
+        let (known_height, committed_height) =
+            (history.blocks.len() as Height, log.get_committed_height());
+        let height = known_height.min(committed_height);
+        assert!(
+            height == 0
+                || log
+                    .get_root(height)
+                    .ok()
+                    .is_none_or(|root| root == history.roots[height as usize - 1]),
+            "P1: node {node} committed a fork of lane {lane} at or below height {height}"
+        );
+        if committed_height <= known_height {
+            return None;
+        }
+        let certificate = log.get_certificate().filter(|certificate| {
+            certificate.vote.height == committed_height
+                && certificate.verify(&self.registry).is_ok()
+        });
+        assert!(
+            certificate.is_some(),
+            "P1: node {node} committed block {committed_height} of lane {lane} without a certificate"
+        );
+        history.certificate = certificate.map(Arc::new);
+        for height in known_height + 1..=committed_height {
+            history.blocks.push(log.read_block(height).expect("a new block is in memory"));
+            history.roots.push(log.get_root(height).expect("a new root is in memory"));
+        }
+        let (blocks, certificate) =
+            (history.blocks[known_height as usize..].to_vec(), history.certificate.clone());
+        blocks.iter().for_each(|block| self.add_block(block));
+        certificate
+    }
+
+    fn add_block(&mut self, block: &HashedBlock) {
+        for record in &block.records {
+            match record {
+                Record::Proposal(proposal) => {
+                    for entry in &proposal.entries {
+                        let grant = self.shard_grants.get(&entry.process().shard());
+                        assert!(
+                            grant == Some(&proposal.header.grant),
+                            "P1: certified under a replaced grant: {entry:?}"
+                        );
+                        self.add_entry(block, entry);
+                    }
+                }
+                Record::Grant(grant) => {
+                    let hash = grant.compute_hash();
+                    self.shard_grants.extend(grant.shards.iter().map(|shard| (*shard, hash)));
+                    self.grants.insert(hash, grant.clone());
+                }
+                Record::Checkpoint(counted) => {
+                    self.check_checkpoint(&counted.checkpoint)
+                        .unwrap_or_else(|violation| panic!("{violation}; it counted"));
+                }
+                Record::Registry(record) => {
+                    tracing::info!(?record.change, "certified a registry change");
+                    self.registry = self
+                        .registry
+                        .apply_record(record)
+                        .expect("a certified record is valid")
+                        .into();
+                }
+                Record::Cursor(_) | Record::Blob(_) => {}
+            }
+        }
+    }
+
+    fn add_entry(&mut self, block: &HashedBlock, entry: &HashedEntry) {
+        let (message_id, process) = (entry.message_id(), entry.process());
+        assert!(self.genuine_messages.contains(&message_id), "P4: nobody sent {entry:?}");
+        assert!(
+            self.slots.insert(message_id, entry.slot).is_none(),
+            "P4: scheduled twice: {entry:?}"
+        );
+        assert!(
+            entry.timestamp.abs_diff(block.metadata.time) <= MAX_TIMESTAMP_SKEW
+                && entry.timestamp >= entry.message.minimum_timestamp(),
+            "P2: timestamp is invalid at block time {}: {entry:?}",
+            block.metadata.time
+        );
+        if let Message::Delivery(Delivery { source, sequence, .. }) = entry.message {
+            let position = (source, process.shard(), sequence);
+            let earlier_count =
+                self.unscheduled.range((source, process.shard(), 0)..position).count();
+            assert!(earlier_count == 0, "P4: out of channel order: {entry:?}");
+            self.unscheduled.remove(&position);
+        }
+        let history = self
+            .processes
+            .entry(process)
+            .or_insert_with(|| ProcessHistory::new(&self.registry, process));
+        for (message_id, delivery) in history.append_entry(&self.vm, block.height(), entry) {
+            self.genuine_messages.insert(message_id);
+            self.unscheduled
+                .insert((process, delivery.target.shard(), delivery.sequence), delivery);
+        }
+        self.genuine_messages
+            .extend(history.state.timer().map(|timer| Message::Timer(timer).compute_id()));
+    }
+}

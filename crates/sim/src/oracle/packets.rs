@@ -1,0 +1,189 @@
+//! Compares what nodes send with the true history. A node that passes has signed nothing that a
+//! fraud proof could use.
+
+use veract_protocol::{
+    Assignment, Attested, Checkpoint, ExecutionResult, Feed, FeedBlock, Hash, HashedBlock,
+    HashedEntry, Height, LaneId, LogPage, NodeId, ProcessId, Proposal, Slot, StateAnswer,
+    StateValue,
+    wire::{Packet, Request, Response},
+};
+
+use super::Oracle;
+use crate::client::QUERY;
+
+/// An error names the promise and describes the violation.
+type Verdict = Result<(), String>;
+
+macro_rules! require {
+    ($condition:expr, $($text:tt)+) => {
+        if $condition { Ok(()) } else { Err(format!($($text)+)) }
+    };
+}
+
+impl Oracle {
+    /// Checks a packet from the machine of `sender` for `lane`.
+    pub(crate) fn check_packet(
+        &mut self,
+        sender: NodeId,
+        lane: LaneId,
+        packet: &Packet,
+    ) -> Verdict {
+        match packet {
+            // A relayed attestation is the statement of its signer, and was checked when that node sent it.
+            Packet::Results(Attested { signer, .. }) | Packet::Deliver(Attested { signer, .. })
+                if *signer != sender =>
+            {
+                Ok(())
+            }
+            Packet::Propose(proposal) => self.check_proposal(proposal),
+            Packet::Assigned(assignment) => self.check_assignment(assignment),
+            Packet::Feed(feed) => self.check_feed(lane, feed),
+            Packet::Results(results) => {
+                results.batch.values().try_for_each(|result| self.check_result(result))
+            }
+            Packet::Deliver(messages) => messages.batch.values().try_for_each(|message| {
+                require!(
+                    self.genuine_messages.contains(&message.compute_id()),
+                    "P3: replay does not emit {message:?}"
+                )
+            }),
+            Packet::Request { request, .. } => match &**request {
+                Request::SubmitCheckpoint(signed) => self.check_checkpoint(&signed.statement),
+                _ => Ok(()),
+            },
+            Packet::Response { response, .. } => {
+                response.iter().try_for_each(|response| self.check_response(lane, response))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    pub(crate) fn check_assignment(&self, assignment: &Assignment) -> Verdict {
+        assignment.entries().try_for_each(|entry| {
+            self.check_log_hash("P1", entry.process(), entry.slot, entry.log_hash())
+        })
+    }
+
+    pub(crate) fn check_result(&self, result: &ExecutionResult) -> Verdict {
+        let record =
+            self.processes.get(&result.process).and_then(|history| history.get_slot(result.slot));
+        let expected = record.map(|record| &record.result);
+        require!(expected == Some(result), "P3: result is {result:?}, expected {expected:?}")
+    }
+
+    pub(crate) fn check_state(&self, answer: &StateAnswer) -> Verdict {
+        self.check_log_hash("P3", answer.process, answer.slot, answer.log_hash)?;
+        let replay_state = |slot| self.processes[&answer.process].replay_state(&self.vm, slot);
+        let state = replay_state(answer.slot);
+        let is_value_true = match &answer.value {
+            StateValue::Root(root) => *root == state.get_state_root(),
+            StateValue::Query { outcome, .. } => {
+                self.vm.query(&state, QUERY).is_ok_and(|expected| expected == *outcome)
+            }
+        };
+        let is_parent_true = answer.parent.is_none_or(|parent| {
+            parent.slot <= answer.slot
+                && replay_state(parent.slot).get_state_root() == parent.state_root
+        });
+        require!(is_value_true && is_parent_true, "P3: replay contradicts {answer:?}")
+    }
+
+    pub(super) fn check_checkpoint(&self, checkpoint: &Checkpoint) -> Verdict {
+        let Checkpoint { process, slot, log_hash, state_root, parent } = *checkpoint;
+        self.check_state(&StateAnswer {
+            process,
+            slot,
+            log_hash,
+            parent,
+            value: StateValue::Root(state_root),
+        })
+    }
+
+    /// Requires that `slot` of `process` is certified with `log_hash`.
+    pub(crate) fn check_log_hash(
+        &self,
+        promise: &str,
+        process: ProcessId,
+        slot: Slot,
+        log_hash: Hash,
+    ) -> Verdict {
+        let expected = self.get_entry(process, slot).map(HashedEntry::log_hash);
+        require!(
+            expected == Some(log_hash),
+            "{promise}: slot {slot} of process {process} has log hash {log_hash}, expected {expected:?}"
+        )
+    }
+
+    fn check_response(&self, lane: LaneId, response: &Response) -> Verdict {
+        match response {
+            Response::Assignment(assignment) => self.check_assignment(assignment),
+            Response::Feed(Some(feed)) => self.check_feed(lane, feed),
+            Response::Log(page) => self.check_page(page),
+            Response::Processes(heads) => heads.iter().try_for_each(|(process, head)| {
+                self.check_log_hash("P5", *process, head.slot, head.log_hash)
+            }),
+            Response::State(signed) => self.check_state(&signed.statement),
+            Response::Results(results) => {
+                results.batch.values().try_for_each(|result| self.check_result(result))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Applies the scheduler fraud rules to every proposal, certified or not.
+    fn check_proposal(&mut self, proposal: &Proposal) -> Verdict {
+        let header = proposal.header;
+        let grant =
+            self.grants.get(&header.grant).filter(|grant| grant.scheduler == header.scheduler);
+        let grant = grant.ok_or_else(|| format!("fraud: {header:?} has no certified grant"))?;
+        for entry in &proposal.entries {
+            let binding = self.signed_bindings.entry((header.grant, entry.process(), entry.slot));
+            require!(
+                *binding.or_insert(entry.log_hash()) == entry.log_hash(),
+                "fraud: equivocation on {entry:?}"
+            )?;
+            let certified = self
+                .processes
+                .get(&entry.process())
+                .and_then(|history| history.get_slot(entry.slot));
+            require!(
+                certified.is_none_or(|record| record.height > grant.epoch),
+                "fraud: rebinding by {entry:?}"
+            )?;
+        }
+        Ok(())
+    }
+
+    fn check_feed(&self, lane: LaneId, feed: &Feed) -> Verdict {
+        (feed.first_height()..).zip(&feed.blocks).try_for_each(|(height, block)| {
+            let expected = self
+                .get_block(lane, height)
+                .map(|certified| FeedBlock::new(certified, &feed.shards));
+            require!(
+                expected.as_ref() == Some(block),
+                "P5: feed differs from block {height} of lane {lane}"
+            )
+        })
+    }
+
+    fn check_page(&self, page: &LogPage) -> Verdict {
+        let Some(first) = page.entries.first() else { return Ok(()) };
+        let process = first.process();
+        require!(
+            page.last_slot <= self.get_last_slot(process),
+            "P2: last_slot {} of process {process} is not certified",
+            page.last_slot
+        )?;
+        let entries =
+            page.clone().verify(&self.registry, process, first.slot, !page.provenance.is_empty());
+        let entries = entries
+            .map_err(|error| format!("P2: a page of process {process} is invalid: {error}"))?;
+        (first.slot..).zip(entries).try_for_each(|(slot, entry)| {
+            self.check_log_hash("P2", process, slot, entry.log_hash())
+        })
+    }
+
+    fn get_block(&self, lane: LaneId, height: Height) -> Option<&HashedBlock> {
+        Some(self.lanes.get(&lane)?.blocks.get(height.checked_sub(1)? as usize)?)
+    }
+}

@@ -1,0 +1,68 @@
+//! The run of one seed: load under random faults, then healing.
+
+use rand::RngExt;
+use veract_protocol::MILLISECOND;
+
+use crate::{Counters, Layout, Workload, World, fault::FaultGenerator, layout::choose_value};
+
+const MIN_CLIENT_MESSAGE_COUNT: usize = 1_000;
+const MIN_FAULT_COUNT: usize = 12;
+const BURSTS_PER_FAULT: usize = 2;
+const READS_PER_BURST: usize = 3;
+
+/// The outcome of a run that kept every promise.
+#[derive(Debug, PartialEq, Eq)]
+pub struct Report {
+    pub fingerprint: u64,
+    pub counters: Counters,
+}
+
+/// Runs `seed` on `layout`.
+///
+/// # Panics
+/// If a promise is broken, or if the healed network makes no progress.
+pub fn run_scenario(seed: u64, layout: Layout) -> Report {
+    tracing::info!(seed, ?layout, "run starts");
+    // About the time of one hop, so that a fault meets messages at every stage.
+    let hop_time = 3 * layout.network_delay + layout.task_delay + 4 * layout.round_delay;
+    let world = &mut World::new(seed, layout);
+    world.client.submits_fraud_proofs = world.random.random();
+    let mut workload = Workload::spawn_processes(world);
+    let mut generator = FaultGenerator::new(world);
+    let fault_count = world.random.random_range(MIN_FAULT_COUNT..=2 * MIN_FAULT_COUNT);
+    let burst_size = MIN_CLIENT_MESSAGE_COUNT.div_ceil(fault_count * BURSTS_PER_FAULT);
+    let max_gap = choose_value(&mut world.random, &[200, 1_000, 1_000, 3_000]) * MILLISECOND;
+    for burst_index in 0..fault_count * BURSTS_PER_FAULT {
+        let messages: Vec<_> = (0..burst_size).map(|_| workload.draw_message(world)).collect();
+        world.submit_messages(messages);
+        run_for_random_time(world, 5 * hop_time);
+        (0..READS_PER_BURST).for_each(|_| world.send_random_read());
+        if burst_index % BURSTS_PER_FAULT == BURSTS_PER_FAULT - 1 {
+            generator.inject_random_fault(world);
+        }
+        run_for_random_time(world, max_gap);
+    }
+    // Nothing new is sent until the old work is done, so that new traffic cannot hide a lost outbox.
+    world.end_all_faults();
+    world.wait_until_settled();
+    let bid = workload.sign_bid(world, 0, 0, 1);
+    let probes: Vec<_> = workload
+        .stress
+        .clone()
+        .into_iter()
+        .map(|process| workload.sign_message(world, process, "relay 1"))
+        .collect();
+    world.submit_messages(probes.into_iter().chain([bid]));
+    world.heal_and_verify();
+    workload.check_market(world);
+    world.add_count("sim_virtual_milliseconds", world.now() / MILLISECOND);
+    Report {
+        fingerprint: world.compute_fingerprint(),
+        counters: std::mem::take(&mut world.counters),
+    }
+}
+
+fn run_for_random_time(world: &mut World, max_duration: u64) {
+    let duration = world.random.random_range(0..=max_duration);
+    world.run_for(duration);
+}

@@ -1,0 +1,331 @@
+//! Starts, runs and stops nodes, in the same way as the node runtime.
+
+use std::{collections::BTreeMap, fmt::Write, mem, sync::Arc};
+
+use rand::RngExt;
+use veract_compute::{ComputeOptions, ComputeRole};
+use veract_machine::{Address, Effect, Instant, Peer};
+use veract_protocol::{Height, LaneId, NodeId, NodeRole, Registry, testing::build_identity};
+use veract_scheduler::SchedulerRole;
+use veract_storage::StorageRole;
+use veract_store::{DiskSnapshot, LaneLog, MemoryDisk, Store, StoreOptions};
+
+use super::{Event, LaneEvent, World};
+use crate::{
+    Lie,
+    host::{AnyMachine, AnyRole, Completion, Input, Round},
+};
+
+/// One machine of the network. It outlives the processes that run on it.
+pub(crate) struct Node {
+    pub role: NodeRole,
+    pub disk: MemoryDisk,
+    pub backup: DiskSnapshot,
+    /// Rises at each start and stop.
+    pub generation: u64,
+    pub process: Option<Process>,
+    pub lie: Option<Lie>,
+    /// The number of active faults that keep the node down, and that keep it paused.
+    pub stop_count: usize,
+    pub pause_count: usize,
+    pub clock_offset: i64,
+    pub extra_task_delay: u64,
+    /// Whether the disk has lost durable data, and the node has not caught up since.
+    pub is_rolled_back: bool,
+    /// The highest certificate with this node's vote, since its disk last lost durable data.
+    pub voted_heights: BTreeMap<LaneId, Height>,
+    /// Nodes do not store the registry, so every start begins with this one.
+    initial_registry: Arc<Registry>,
+}
+
+pub(crate) struct Process {
+    pub registry: Arc<Registry>,
+    pub lanes: BTreeMap<LaneId, Lane>,
+    role: Box<dyn AnyRole>,
+    store: Option<Arc<Store>>,
+    started_at: Instant,
+}
+
+pub(crate) struct Lane {
+    pub machine: Box<dyn AnyMachine>,
+    /// On a storage node.
+    pub log: Option<LaneLog>,
+    /// The committed height of `log` that the oracle has seen.
+    observed_height: Height,
+    inputs: Vec<Input>,
+    next_round: Option<Instant>,
+}
+
+impl Node {
+    pub fn find_unready_reason(&self) -> Option<String> {
+        let Some(process) = &self.process else { return Some("down".to_owned()) };
+        process.lanes.iter().find_map(|(id, lane)| {
+            Some(format!("lane {id}: {}", lane.machine.get_status().unready_reason?))
+        })
+    }
+}
+
+impl World {
+    /// Returns the value of a gauge of one machine; `None` if the machine does not run.
+    pub fn get_gauge(&self, node: NodeId, lane: LaneId, name: &str) -> Option<u64> {
+        let status = self.nodes[&node].process.as_ref()?.lanes.get(&lane)?.machine.get_status();
+        status.gauges.iter().find(|(gauge, _)| *gauge == name).map(|(_, value)| *value)
+    }
+
+    /// Returns the replica that leads `lane` in the highest term.
+    pub fn find_leader(&self, lane: LaneId) -> Option<NodeId> {
+        (self.list_nodes(NodeRole::Storage).into_iter())
+            .filter(|node| self.get_gauge(*node, lane, "replication_is_leader") == Some(1))
+            .max_by_key(|node| self.get_gauge(*node, lane, "replication_term"))
+    }
+
+    pub(crate) fn get_node_mut(&mut self, id: NodeId) -> &mut Node {
+        self.nodes.get_mut(&id).expect("the node is registered")
+    }
+
+    /// Creates the nodes that the certified registry has added.
+    pub(crate) fn start_registered_nodes(&mut self) {
+        let registry = self.oracle.registry().clone();
+        for registered in &registry.nodes()[self.nodes.len()..] {
+            let node = Node {
+                role: registered.role,
+                disk: MemoryDisk::new(self.random.random()),
+                backup: DiskSnapshot::default(),
+                generation: 0,
+                process: None,
+                lie: None,
+                stop_count: 0,
+                pause_count: 0,
+                clock_offset: 0,
+                extra_task_delay: 0,
+                is_rolled_back: false,
+                voted_heights: BTreeMap::new(),
+                initial_registry: registry.clone(),
+            };
+            self.nodes.insert(registered.id, node);
+            self.start_node(registered.id);
+        }
+    }
+
+    /// Starts the node unless it runs or a fault keeps it down.
+    pub(crate) fn start_node(&mut self, id: NodeId) {
+        let node = &self.nodes[&id];
+        if node.process.is_some() || node.stop_count > 0 {
+            return;
+        }
+        let registry = node.initial_registry.clone();
+        let identity = build_identity(&registry, id);
+        let mut store = None;
+        let role: Box<dyn AnyRole> = match node.role {
+            NodeRole::Scheduler => Box::new(SchedulerRole::new(identity)),
+            NodeRole::Compute => {
+                let memory_budget_bytes = self.layout.compute_memory_bytes;
+                let options = ComputeOptions { memory_budget_bytes, ..ComputeOptions::default() };
+                Box::new(ComputeRole::with_vm(
+                    identity,
+                    options,
+                    self.virtual_machines.units.clone(),
+                ))
+            }
+            NodeRole::Storage => {
+                let options = StoreOptions::for_simulation();
+                match Store::open(Arc::new(node.disk.clone()), identity.network_id, options) {
+                    Ok(opened) => {
+                        Box::new(StorageRole::new(identity, store.insert(opened).clone()))
+                    }
+                    Err(error) => return self.halt_node(id, &error.to_string()),
+                }
+            }
+        };
+        for (store, (lane, height)) in store.iter().cycle().zip(&node.voted_heights) {
+            self.oracle.check_durability(id, *lane, *height, &store.open_lane(*lane));
+        }
+        let process =
+            Process { registry, lanes: BTreeMap::new(), role, store, started_at: self.now };
+        let node = self.get_node_mut(id);
+        (node.process, node.generation) = (Some(process), node.generation + 1);
+        self.wake_lanes(id);
+    }
+
+    /// Ends the node's process. Peers notice only if `closes_connections`.
+    pub(crate) fn stop_node(&mut self, id: NodeId, closes_connections: bool) {
+        let node = self.get_node_mut(id);
+        node.generation += 1;
+        if node.process.take().is_some() && closes_connections {
+            self.close_connections(id);
+        }
+    }
+
+    /// Starts the machines that the node's registry requires, and flushes all its machines.
+    pub(crate) fn wake_lanes(&mut self, id: NodeId) {
+        let Some(process) = &self.nodes[&id].process else { return };
+        let mut lanes = process.role.list_lanes(&process.registry);
+        lanes.extend(process.lanes.keys());
+        lanes.into_iter().for_each(|lane| self.push_input(id, lane, None));
+    }
+
+    pub(super) fn report_disconnect(&mut self, id: NodeId, peer: Peer) {
+        let Some(process) = &self.nodes[&id].process else { return };
+        for lane in Vec::from_iter(process.lanes.keys().copied()) {
+            self.push_input(id, lane, Some(Input::Disconnect(peer)));
+        }
+    }
+
+    /// Queues `input` and a round, after creating the machine if necessary.
+    pub(super) fn push_input(&mut self, id: NodeId, lane: LaneId, input: Option<Input>) {
+        let Some(process) = self.nodes.get_mut(&id).and_then(|node| node.process.as_mut()) else {
+            return;
+        };
+        let state = process.lanes.entry(lane).or_insert_with(|| Lane {
+            machine: (process.role.create_machine(lane, &process.registry, self.random.random()))
+                .unwrap_or_else(|error| {
+                    panic!("progress: node {id} cannot start lane {lane}: {error}")
+                }),
+            log: process.store.as_ref().map(|store| store.open_lane(lane)),
+            observed_height: 0,
+            inputs: Vec::new(),
+            next_round: None,
+        });
+        state.inputs.extend(input);
+        let time = self.draw_time(self.layout.round_delay);
+        self.schedule_round(id, lane, time);
+    }
+
+    pub(super) fn run_lane_event(&mut self, id: NodeId, lane: LaneId, event: LaneEvent) {
+        let _span = tracing::error_span!("", time = self.now, node = %id).entered();
+        match event {
+            LaneEvent::Round => self.run_round(id, lane),
+            LaneEvent::Task(task) => {
+                let time = self.draw_time(self.layout.round_delay);
+                self.schedule_lane_event(time, id, lane, LaneEvent::Completion(task()));
+            }
+            LaneEvent::Completion(completion) => {
+                self.push_input(id, lane, Some(Input::Completion(completion)))
+            }
+        }
+    }
+
+    /// Lists the status of every machine, for the report of a failure.
+    pub(super) fn describe_nodes(&self) -> String {
+        let mut text = String::new();
+        for (registered, node) in
+            self.oracle.registry().nodes().iter().zip(self.nodes.values()).take(32)
+        {
+            let version = node.process.as_ref().map(|process| process.registry.version());
+            _ = writeln!(
+                text,
+                "node {} {} {:?}, lie {:?}, registry {version:?}",
+                registered.id, node.role, registered.status, node.lie
+            );
+            for (id, lane) in node.process.iter().flat_map(|process| &process.lanes) {
+                let mut status = lane.machine.get_status();
+                status.gauges.retain(|(_, value)| *value > 0);
+                if !status.gauges.is_empty() || status.unready_reason.is_some() {
+                    _ = writeln!(
+                        text,
+                        "  lane {id}: {:?} {:?}",
+                        status.unready_reason, status.gauges
+                    );
+                }
+            }
+        }
+        text
+    }
+
+    fn schedule_lane_event(&mut self, time: Instant, node: NodeId, lane: LaneId, event: LaneEvent) {
+        let generation = self.nodes[&node].generation;
+        self.schedule_event(time, Event::Lane { node, generation, lane, event });
+    }
+
+    fn schedule_round(&mut self, id: NodeId, lane: LaneId, time: Instant) {
+        if let Some(process) = &mut self.get_node_mut(id).process
+            && let Some(state) = process.lanes.get_mut(&lane)
+            && state.next_round.is_none_or(|next_round| time < next_round)
+        {
+            state.next_round = Some(time);
+            self.schedule_lane_event(time, id, lane, LaneEvent::Round);
+        }
+    }
+
+    fn run_round(&mut self, id: NodeId, lane: LaneId) {
+        let (now, time) = (self.now, self.get_time());
+        let node = self.get_node_mut(id);
+        let Some(process) = &mut node.process else { return };
+        let Some(state) = process.lanes.get_mut(&lane) else { return };
+        if state.next_round.take_if(|time| *time == now).is_none() || node.pause_count > 0 {
+            return;
+        }
+        let effects = state.machine.run_round(Round {
+            lane,
+            now: now - process.started_at,
+            wall_time: time.saturating_add_signed(node.clock_offset),
+            registry: process.registry.clone(),
+            inputs: mem::take(&mut state.inputs),
+        });
+        let deadline = state
+            .machine
+            .get_deadline()
+            .map(|deadline| deadline.saturating_add(process.started_at));
+        let committed_height = state.log.as_ref().map_or(0, LaneLog::get_committed_height);
+        if mem::replace(&mut state.observed_height, committed_height) != committed_height
+            && let Some(log) = state.log.clone()
+        {
+            self.observe_commit(id, lane, &log);
+        }
+        if let Some(deadline) = deadline {
+            let time = deadline.max(self.draw_time(self.layout.round_delay));
+            self.schedule_round(id, lane, time);
+        }
+        self.perform_effects(id, lane, effects);
+    }
+
+    /// Runs before the effects of the round, so the oracle knows a block before any other node does.
+    fn observe_commit(&mut self, id: NodeId, lane: LaneId, log: &LaneLog) {
+        let Some(certificate) = self.oracle.observe_log(id, lane, log) else { return };
+        for (signer, _) in &certificate.signatures {
+            let node = self.get_node_mut(*signer);
+            if !node.is_rolled_back {
+                node.voted_heights.insert(lane, certificate.vote.height);
+            }
+        }
+        self.start_registered_nodes();
+    }
+
+    fn perform_effects(&mut self, id: NodeId, lane: LaneId, effects: Vec<Effect<Completion>>) {
+        for effect in effects {
+            match effect {
+                Effect::Send(to, packet) => self.send_from_node(id, lane, to, packet),
+                Effect::Broadcast(nodes, packet) => {
+                    for node in nodes {
+                        self.send_from_node(
+                            id,
+                            lane,
+                            Address::for_node(node, lane),
+                            packet.clone(),
+                        );
+                    }
+                }
+                Effect::Spawn(_, task) => {
+                    let time =
+                        self.draw_time(self.layout.task_delay + self.nodes[&id].extra_task_delay);
+                    self.schedule_lane_event(time, id, lane, LaneEvent::Task(task));
+                }
+                Effect::PublishRegistry(registry) => {
+                    if let Some(process) = &mut self.get_node_mut(id).process {
+                        process.registry = registry;
+                    }
+                    self.wake_lanes(id);
+                }
+                Effect::Count(name, amount) => self.add_count(name, amount),
+                Effect::Halt(reason) => return self.halt_node(id, &reason),
+            }
+        }
+    }
+
+    /// The node restarts when its disk fault ends.
+    fn halt_node(&mut self, id: NodeId, reason: &str) {
+        assert!(self.is_halt_expected(id), "progress: node {id} halted: {reason}");
+        self.add_count("sim_halts", 1);
+        self.stop_node(id, true);
+    }
+}

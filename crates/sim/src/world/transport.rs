@@ -1,0 +1,111 @@
+//! Carries packets between peers.
+
+use veract_machine::{Address, Peer};
+use veract_protocol::{LaneId, MILLISECOND, NodeId, wire::Packet};
+
+use super::{Event, World};
+use crate::{CutKind, dishonest::Liar, host::Input, network::Frame};
+
+/// The longest time in which a connection attempt fails.
+const CONNECTION_FAILURE_DELAY: u64 = 20 * MILLISECOND;
+
+impl World {
+    /// Checks the packet of the production code, and then lets a dishonest node replace it.
+    pub(super) fn send_from_node(
+        &mut self,
+        id: NodeId,
+        lane: LaneId,
+        to: Address,
+        mut packet: Packet,
+    ) {
+        if let Err(violation) = self.oracle.check_packet(id, lane, &packet) {
+            panic!("{violation}; sent by node {id} at time {}", self.now);
+        }
+        if let Some(lie) = self.nodes[&id].lie
+            && Liar::new(lie, id, &self.oracle, &mut self.random)
+                .falsify_packet(&mut packet)
+                .is_some()
+        {
+            self.add_count(lie.get_counter_name(), 1);
+        }
+        self.send_packet(Address::for_node(id, lane), to, packet);
+    }
+
+    pub(crate) fn send_packet(&mut self, from: Address, to: Address, packet: Packet) {
+        let generation = match to.peer {
+            Peer::Node(id) => self.nodes[&id].generation,
+            _ => 0,
+        };
+        if self.is_peer_accepted(from.peer, to.peer) {
+            self.transmit_frame(Frame { from, to, generation, packet });
+        } else {
+            self.fail_connection(from.peer, to.peer);
+        }
+    }
+
+    pub(crate) fn transmit_frame(&mut self, frame: Frame) {
+        let link = (frame.from.peer, frame.to.peer);
+        match self.network.find_cut(link.0, link.1) {
+            Some(CutKind::Drop) => {}
+            Some(CutKind::Reset) => self.fail_connection(link.0, link.1),
+            Some(CutKind::Stall) => self.network.stalled.push(frame),
+            None => {
+                let arrival = self.draw_time(self.layout.network_delay);
+                let [arrival, duplicate] =
+                    self.network.draw_arrivals(&mut self.random, link, arrival);
+                if let Some(time) = duplicate {
+                    self.schedule_event(time, Event::Arrival(frame.clone().into()));
+                }
+                if let Some(time) = arrival {
+                    self.schedule_event(time, Event::Arrival(frame.into()));
+                }
+            }
+        }
+    }
+
+    pub(super) fn receive_frame(&mut self, Frame { from, to, generation, packet }: Frame) {
+        tracing::trace!(time = self.now, ?from, ?to, ?packet);
+        let Peer::Node(id) = to.peer else { return self.handle_client_packet(from, packet) };
+        let node = &self.nodes[&id];
+        if node.process.is_some()
+            && node.generation == generation
+            && self.is_peer_accepted(to.peer, from.peer)
+        {
+            match node.lie.filter(|lie| lie.is_ignoring(&packet)) {
+                Some(lie) => self.add_count(lie.get_counter_name(), 1),
+                None => self.push_input(id, to.lane, Some(Input::Packet(from, packet))),
+            }
+        } else if !self.is_powered_off(id) {
+            self.fail_connection(from.peer, to.peer);
+        }
+    }
+
+    /// Tells each connected peer of `id`, after the packets that are in flight to it.
+    pub(super) fn close_connections(&mut self, id: NodeId) {
+        let peer = Peer::Node(id);
+        for node in Vec::from_iter(self.nodes.keys().copied()) {
+            if let Some(last_arrival) = self.network.get_last_arrival((peer, Peer::Node(node)))
+                && self.network.find_cut(peer, Peer::Node(node)).is_none()
+            {
+                let time = self.draw_time(self.layout.network_delay).max(last_arrival);
+                self.schedule_event(time, Event::Disconnect { node, peer });
+            }
+        }
+    }
+
+    /// A node connects only with the nodes that its own registry admits.
+    fn is_peer_accepted(&self, local: Peer, remote: Peer) -> bool {
+        let (Peer::Node(local), Peer::Node(remote)) = (local, remote) else { return true };
+        let process = self.nodes[&local].process.as_ref();
+        process.is_some_and(|process| {
+            process.registry.get_node(remote).is_ok_and(|node| node.can_connect())
+        })
+    }
+
+    fn fail_connection(&mut self, local: Peer, peer: Peer) {
+        if let Peer::Node(node) = local {
+            let time = self.draw_time(CONNECTION_FAILURE_DELAY);
+            self.schedule_event(time, Event::Disconnect { node, peer });
+        }
+    }
+}
