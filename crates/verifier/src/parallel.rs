@@ -43,6 +43,21 @@ pub(crate) fn map_parallel<T: Send, U: Send>(
     results.into_iter().map(|(_, result)| result).collect()
 }
 
+/// Runs `background` concurrently with `foreground`, or before it if `thread_count` is 1.
+pub(crate) fn join_tasks<T: Send, U>(
+    thread_count: usize,
+    background: impl FnOnce() -> T + Send,
+    foreground: impl FnOnce() -> U,
+) -> (T, U) {
+    if thread_count == 1 {
+        return (background(), foreground());
+    }
+    thread::scope(|scope| {
+        let (handle, foreground_result) = (scope.spawn(background), foreground());
+        (handle.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)), foreground_result)
+    })
+}
+
 /// Pages of consecutive items, in order. The consumer stops at the first error.
 pub(crate) type Pages<'scope, T> = Box<dyn Iterator<Item = Result<Vec<T>>> + 'scope>;
 

@@ -21,7 +21,10 @@ use self::{
     lane::{BlockMerger, LaneAudit},
     partition::{Partition, distribute_work},
 };
-use crate::{Error, ProgressCallback, Result, Verifier, parallel::map_parallel};
+use crate::{
+    Error, ProgressCallback, Result, Verifier,
+    parallel::{join_tasks, map_parallel},
+};
 
 /// More partitions than threads even out skewed processes.
 const PARTITIONS_PER_THREAD: usize = 4;
@@ -121,40 +124,53 @@ impl Verifier<'_> {
             heights.iter().fold(0, |sum: u64, (_, height)| sum.saturating_add(*height));
         thread::scope(|scope| {
             let mut merger = BlockMerger::start(scope, self, heights);
+            let (mut admitted, mut replayed) = (Vec::new(), Vec::new());
             loop {
-                let round = match merger.read_round()? {
-                    Ok(round) if round.iter().all(Vec::is_empty) => return Ok(true),
-                    Ok(round) => round,
+                // One round is admitted, and one freed, while the round between them is replayed.
+                let admit_next = || {
+                    replayed.clear();
+                    self.admit_round(&mut merger, &mut lanes)
+                };
+                let (replay, next) = join_tasks(
+                    self.thread_count,
+                    || self.replay_blocks(&admitted, partitions),
+                    admit_next,
+                );
+                replay?;
+                report.block_count += admitted.len() as u64;
+                if let Some(on_progress) = options.on_progress {
+                    on_progress(report.block_count, total_count);
+                }
+                match next? {
+                    Ok(blocks) if blocks.is_empty() => return Ok(true),
+                    Ok(blocks) => replayed = std::mem::replace(&mut admitted, blocks),
                     Err(violation) => {
                         report.add_violation(violation);
                         return Ok(false);
                     }
-                };
-                let admissions = map_parallel(
-                    self.thread_count,
-                    lanes.iter_mut().zip(&round),
-                    |(lane, blocks)| lane.admit_blocks(blocks),
-                );
-                admissions
-                    .into_iter()
-                    .filter_map(Result::err)
-                    .for_each(|violation| report.add_violation(violation));
-                if report.violation_count > 0 {
-                    return Ok(false);
-                }
-                let blocks: Vec<_> =
-                    round.into_iter().flatten().map(|checked| checked.block).collect();
-                report.block_count += blocks.len() as u64;
-                self.replay_blocks(blocks, partitions)?;
-                if let Some(on_progress) = options.on_progress {
-                    on_progress(report.block_count, total_count);
                 }
             }
         })
     }
 
-    fn replay_blocks(&self, blocks: Vec<HashedBlock>, partitions: &mut [Partition]) -> Result<()> {
-        let work = distribute_work(&blocks, partitions.len());
+    /// Returns the next blocks, none at the end, or the first violation among them.
+    fn admit_round(
+        &self,
+        merger: &mut BlockMerger,
+        lanes: &mut [LaneAudit],
+    ) -> Result<Result<Vec<HashedBlock>, Violation>> {
+        Ok(merger.read_round()?.and_then(|round| {
+            let admissions =
+                map_parallel(self.thread_count, lanes.iter_mut().zip(&round), |(lane, blocks)| {
+                    lane.admit_blocks(blocks)
+                });
+            admissions.into_iter().collect::<Result<(), _>>()?;
+            Ok(round.into_iter().flatten().map(|checked| checked.block).collect())
+        }))
+    }
+
+    fn replay_blocks(&self, blocks: &[HashedBlock], partitions: &mut [Partition]) -> Result<()> {
+        let work = distribute_work(blocks, partitions.len());
         let mut tasks: Vec<_> = partitions.iter_mut().zip(work).collect();
         tasks.sort_by_key(|(_, items)| std::cmp::Reverse(items.len()));
         map_parallel(self.thread_count, tasks.into_iter(), |(partition, items)| {
