@@ -72,6 +72,12 @@ impl Watcher {
             warnings: Vec::new(),
         };
         for statement in statements {
+            // Checkpoints are in ascending order, and one proof revokes all the later ones.
+            let has_revocation =
+                update.fraud_proofs.iter().any(|proof| proof.verdict.revokes_checkpoint);
+            if has_revocation && matches!(statement, ComputeStatement::Checkpoint(_)) {
+                continue;
+            }
             let (slot, signers) = (statement.get_subject()?.slot, statement.list_signers());
             match verifier.refute_statement(statement) {
                 Ok(refutation) => update.fraud_proofs.push(refutation),

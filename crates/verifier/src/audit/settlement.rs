@@ -3,7 +3,7 @@
 //! The lanes of a live network are not read at one instant, so the other side of an unmatched
 //! message may lie just beyond the audited heights. It is looked up there before it counts.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use veract_protocol::{MessageId, Slot, Timestamp};
 
@@ -31,10 +31,7 @@ impl Partition<'_> {
             self.unmatched.drain().map(|(message_id, message)| (message, message_id)).collect();
         unmatched.sort_unstable();
         for messages in unmatched.chunk_by(|left, right| left.0.source == right.0.source) {
-            let later_outbox = self.replay_later_outboxes(messages)?;
-            for (message, message_id) in messages {
-                self.check_unmatched(message, *message_id, &later_outbox, options)?;
-            }
+            self.check_source(messages, options)?;
         }
         self.check_timers(options)
     }
@@ -68,45 +65,52 @@ impl Partition<'_> {
         Ok(LaterOutboxes { replayed_slot: state.slot(), message_ids: outbox })
     }
 
-    fn check_unmatched(
+    /// Judges the unmatched `messages` of one source, which are in ascending slot order.
+    fn check_source(
         &mut self,
-        message: &Unmatched,
-        message_id: MessageId,
-        &LaterOutboxes { replayed_slot, ref message_ids }: &LaterOutboxes,
+        messages: &[(Unmatched, MessageId)],
         options: &AuditOptions,
     ) -> Result<()> {
-        let Unmatched { source, source_slot, target, timestamp, side } = *message;
-        match side {
-            Side::Scheduled { .. } if message_ids.contains(&message_id) => {
-                self.report.delivery_count += 1
+        let LaterOutboxes { replayed_slot, message_ids } = self.replay_later_outboxes(messages)?;
+        // The first source slot with a missing delivery to each shard. Channels deliver in order, so
+        // the backlog behind it needs no look-ups.
+        let mut stalled_slots = BTreeMap::new();
+        for &(Unmatched { source, source_slot, target, timestamp, side }, message_id) in messages {
+            let is_overdue = options.is_overdue(timestamp);
+            let is_blocked =
+                stalled_slots.get(&target.shard()).is_some_and(|slot| *slot < source_slot);
+            match side {
+                Side::Scheduled { .. } if message_ids.contains(&message_id) => {
+                    self.report.delivery_count += 1
+                }
+                // The replica that answered may lag behind the one that served the target's lane.
+                Side::Scheduled { .. } if source_slot > replayed_slot && !is_overdue => {
+                    self.report.in_flight_count += 1
+                }
+                Side::Scheduled { slot } => {
+                    let cause = format!(
+                        "false delivery: replay of process {source} slot {source_slot} does not send message {message_id}"
+                    );
+                    self.report.add_violation(Violation::at_slot(Promise::P4, target, slot, cause));
+                }
+                Side::Sent
+                    if is_overdue
+                        && (is_blocked
+                            || self.verifier.find_message(message_id, Some(target))?.is_none()) =>
+                {
+                    stalled_slots.entry(target.shard()).or_insert(source_slot);
+                    let cause = format!(
+                        "missing delivery: message {message_id} has no slot at process {target}"
+                    );
+                    self.report.add_violation(Violation::at_slot(
+                        Promise::P4,
+                        source,
+                        source_slot,
+                        cause,
+                    ));
+                }
+                Side::Sent => self.report.in_flight_count += 1,
             }
-            // The replica that answered may lag behind the one that served the target's lane.
-            Side::Scheduled { .. }
-                if source_slot > replayed_slot && !options.is_overdue(timestamp) =>
-            {
-                self.report.in_flight_count += 1
-            }
-            Side::Scheduled { slot } => {
-                let cause = format!(
-                    "false delivery: replay of process {source} slot {source_slot} does not send message {message_id}"
-                );
-                self.report.add_violation(Violation::at_slot(Promise::P4, target, slot, cause));
-            }
-            Side::Sent
-                if options.is_overdue(timestamp)
-                    && self.verifier.find_message(message_id, Some(target))?.is_none() =>
-            {
-                let cause = format!(
-                    "missing delivery: message {message_id} has no slot at process {target}"
-                );
-                self.report.add_violation(Violation::at_slot(
-                    Promise::P4,
-                    source,
-                    source_slot,
-                    cause,
-                ));
-            }
-            Side::Sent => self.report.in_flight_count += 1,
         }
         Ok(())
     }

@@ -73,6 +73,18 @@ fn bisection_finds_the_first_wrong_slot_and_its_message() {
 }
 
 #[test]
+fn watcher_needs_one_proof_for_a_chain_of_false_checkpoints() {
+    let (network, process) = Network::with_false_checkpoints(95, 47);
+    let update = network
+        .with_verifier(|verifier| Watcher::start(verifier, process)?.poll(verifier))
+        .unwrap();
+    assert_eq!(
+        (update.fraud_proofs.len(), update.fraud_proofs[0].verdict.slot, update.warnings),
+        (1, 50, vec![])
+    );
+}
+
+#[test]
 fn watcher_refutes_each_false_statement_once() {
     let (mut network, process) = Network::with_log(25);
     let mut watcher = network.with_verifier(|verifier| Watcher::start(verifier, process)).unwrap();
