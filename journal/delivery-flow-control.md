@@ -39,7 +39,9 @@ Fair execution does not make blocks fair. On a real cluster on an oversubscribed
 average about 100 on 32 cores), three flooding processes with windows of 1,024 messages raised the
 median of 15 ten-hop `send --wait` calls from 73 to 296 ms. A channel that stays backlogged now gets
 a window of 192 while others use its target lane, which limits it to about 19,000 messages/s there.
-The gain has not been measured. A flood over many channels is still limited only by the owner's 8 MiB.
+The gain has not been measured against the fixed window, and it is not enough: in one run on that
+machine at 5,000 messages/s, the same flood raised the p99 of a second from 600-970 to 1,070-1,860 ms.
+A flood over many channels is still limited only by the owner's 8 MiB.
 
 ## Retries under overload
 

@@ -32,7 +32,7 @@ pub struct Slice {
     pub end: SliceEnd,
     /// The fuel used, with the host's overhead.
     pub cost: u64,
-    /// The most fuel that one message used.
+    /// The most fuel that one slot used.
     pub peak_fuel: u64,
 }
 
@@ -67,8 +67,7 @@ pub fn run_slice(
                 break SliceEnd::Error(error);
             }
         };
-        let (fuel_used, is_checkpoint_slot) =
-            (applied.result.outcome.fuel_used, applied.is_checkpoint_slot);
+        let (fuel_used, is_checkpoint_slot) = (applied.total_fuel, applied.is_checkpoint_slot);
         cost += fuel_used + MESSAGE_OVERHEAD_FUEL * (1 + applied.deliveries.len() as u64);
         peak_fuel = fuel_used.max(peak_fuel);
         output_bytes += estimate_result_size(&applied.result);
