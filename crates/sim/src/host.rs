@@ -64,7 +64,10 @@ impl<M: Machine> AnyMachine for M {
                     match (M::prepare(&context.registry, round.lane, from, packet), request_id) {
                         (Ok(input), _) => self.handle_input(&mut context, from, input),
                         (Err(error), Some(id)) => context.send_response(from, id, Err(error)),
-                        (Err(error), None) => tracing::debug!(?from, %error, "packet rejected"),
+                        (Err(error), None) => {
+                            tracing::debug!(?from, %error, "packet rejected");
+                            context.count("sim_rejected_packets", 1);
+                        }
                     }
                 }
                 Input::Completion(completion) => {

@@ -9,7 +9,7 @@ use veract_protocol::{
     admission::{verify_client_messages, verify_deliveries, verify_proposal},
     ensure,
     limits::{MAX_BATCH_ITEMS, MAX_BLOB_BYTES, MAX_MODULE_BYTES, MAX_PROPOSAL_BYTES, check_limit},
-    wire::{Packet, Request},
+    wire::{Packet, Request, Response},
 };
 use veract_replication::{Prepared, Replica};
 
@@ -18,6 +18,8 @@ pub enum Input {
     Replication(NodeId, Prepared),
     Request(u64, Result<Box<Request>>),
     Leader(LeaderInput),
+    /// The registry that results from a verified update, if the peer had one.
+    Registry(Option<Arc<Registry>>),
     AcceptDataLoss,
 }
 
@@ -48,6 +50,15 @@ impl Input {
                 id,
                 check_request(registry, lane, from.peer, &request).map(|()| request),
             ),
+            Packet::Response { response, .. } => {
+                from.peer.require_role(registry, NodeRole::Storage)?;
+                Self::Registry(match *response {
+                    Ok(Response::Registry(Some(update))) => {
+                        Some(registry.apply_update(&update)?.into())
+                    }
+                    _ => None,
+                })
+            }
             Packet::AcceptDataLoss if from.peer == Peer::Operator => Self::AcceptDataLoss,
             packet => Self::Leader(LeaderInput::from_packet(registry, lane, from.peer, packet)?),
         })

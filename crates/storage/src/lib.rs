@@ -8,6 +8,7 @@ mod leader;
 mod ledger;
 mod machine;
 mod reader;
+mod registry_fetcher;
 mod registry_log;
 mod requests;
 mod role;

@@ -4,9 +4,9 @@ use std::{collections::VecDeque, sync::Arc};
 
 use veract_machine::{Address, Instant, Machine, MachineStatus, Peer, TaskKind};
 use veract_protocol::{
-    BlockMetadata, Error, Identity, LaneId, MILLISECOND, NodeId, Registry, Result, SECOND, ensure,
-    get_encoded_size,
-    wire::{Holder, LaneStatus, Packet, Request},
+    BlockMetadata, Error, Identity, LaneId, MILLISECOND, NodeId, Registry, RegistryUpdate,
+    RegistryVersion, Result, SECOND, ensure, get_encoded_size,
+    wire::{Holder, LaneStatus, Packet, Request, Response},
 };
 use veract_replication::Replica;
 use veract_store::{Store, StoreError};
@@ -18,6 +18,7 @@ use crate::{
     leader::Leader,
     ledger::Ledger,
     reader::Reader,
+    registry_fetcher::RegistryFetcher,
     requests::plan_request,
 };
 
@@ -57,6 +58,7 @@ pub struct StorageMachine {
     replica: Replica,
     ledger: Ledger,
     leader: Option<Leader>,
+    registry_fetcher: RegistryFetcher,
     reads: JobQueue,
     validations: JobQueue,
     deferred_steps: VecDeque<DeferredStep>,
@@ -80,6 +82,7 @@ impl StorageMachine {
         }
         Ok(Self {
             node_id: identity.node_id,
+            registry_fetcher: RegistryFetcher::new(identity.node_id),
             lane,
             replica: Replica::new(lane, identity, store.clone(), registry, seed),
             store,
@@ -104,6 +107,14 @@ impl StorageMachine {
             Error::Unavailable(format!("replica of lane {} has not caught up", self.lane))
         })?;
         Ok(Reader { log: self.ledger.log.clone(), certificate: certificate.clone() })
+    }
+
+    /// Returns the certified registry records after `version`. Unlike other reads it ignores the
+    /// restart gate: an update proves itself, and its receiver may need it to form a quorum.
+    fn read_registry_update(&self, version: RegistryVersion) -> Result<Option<RegistryUpdate>> {
+        let Some(certificate) = self.replica.get_certificate().cloned() else { return Ok(None) };
+        let reader = Reader { log: self.ledger.log.clone(), certificate };
+        reader.read_registry_update(&self.ledger.registry_log, version)
     }
 
     fn get_leader_id(&self) -> Option<NodeId> {
@@ -134,6 +145,15 @@ impl StorageMachine {
         caller: Caller,
         request: Request,
     ) -> Result<()> {
+        if let (Request::GetRegistry { after_version }, Peer::Node(_)) =
+            (&request, caller.address.peer)
+        {
+            caller.send_response(
+                context,
+                self.read_registry_update(*after_version).map(Response::Registry),
+            );
+            return Ok(());
+        }
         self.get_reader()?;
         let request_size = get_encoded_size(&request);
         let step = plan_request(
@@ -192,6 +212,12 @@ impl StorageMachine {
     }
 
     fn handle_leader_input(&mut self, context: &mut Context, from: Address, input: LeaderInput) {
+        // Every replica answers, because the sender's registry may not list the leader.
+        if let LeaderInput::Heartbeat { registry_version, .. } = input
+            && let Ok(Some(update)) = self.read_registry_update(registry_version)
+        {
+            context.send(from, Packet::Registry(update.into()));
+        }
         let expects_status =
             matches!(input, LeaderInput::Heartbeat { .. } | LeaderInput::Subscribe { .. });
         let reader = self.get_reader();
@@ -321,6 +347,9 @@ impl Machine for StorageMachine {
                 caller.report_error(context, result);
             }
             Input::Leader(input) => self.handle_leader_input(context, from, input),
+            Input::Registry(registry) => {
+                registry.into_iter().for_each(|registry| context.publish_registry(registry))
+            }
             Input::AcceptDataLoss => self.replica.accept_data_loss(),
         }
     }
@@ -366,6 +395,12 @@ impl Machine for StorageMachine {
         if context.now >= self.next_poll {
             self.next_poll = context.now + MAINTENANCE_POLL_INTERVAL;
             self.run_maintenance(context);
+            let is_following = self.replica.is_ready()
+                && self.replica.get_leader().is_some()
+                && self.ledger.is_current();
+            if self.lane == LaneId::CONTROL && !is_following {
+                self.registry_fetcher.request_update(context);
+            }
         }
     }
 

@@ -29,8 +29,8 @@ struct Submission {
 
 #[derive(Default)]
 pub struct Client {
-    /// The slot of each verified assignment, and when it arrived.
-    pub assignments: BTreeMap<MessageId, (Slot, Instant)>,
+    /// The slot of each verified assignment.
+    pub assignments: BTreeMap<MessageId, Slot>,
     /// Whether the client turns a false statement into a fraud proof.
     pub submits_fraud_proofs: bool,
     submissions: BTreeMap<MessageId, Submission>,

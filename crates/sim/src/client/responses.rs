@@ -54,7 +54,7 @@ impl World {
             .unwrap_or_else(|violation| panic!("{violation}; a client accepted it"));
         for entry in assignment.entries() {
             if self.client.submissions.remove(&entry.message_id()).is_some() {
-                self.client.assignments.insert(entry.message_id(), (entry.slot, self.now));
+                self.client.assignments.insert(entry.message_id(), entry.slot);
             }
         }
     }

@@ -125,7 +125,8 @@ impl Oracle {
         run(&verifier)
     }
 
-    pub(crate) fn add_client_message(&mut self, message_id: MessageId) {
+    /// Records that a client signed this message.
+    pub fn add_client_message(&mut self, message_id: MessageId) {
         self.genuine_messages.insert(message_id);
     }
 

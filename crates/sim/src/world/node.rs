@@ -72,6 +72,10 @@ impl World {
         status.gauges.iter().find(|(gauge, _)| *gauge == name).map(|(_, value)| *value)
     }
 
+    pub fn get_registry_version(&self, node: NodeId) -> Option<u64> {
+        Some(self.nodes[&node].process.as_ref()?.registry.version())
+    }
+
     /// Returns the replica that leads `lane` in the highest term.
     pub fn find_leader(&self, lane: LaneId) -> Option<NodeId> {
         (self.list_nodes(NodeRole::Storage).into_iter())

@@ -65,6 +65,7 @@ impl World {
             for id in self.oracle.registry().get_replicas(lane) {
                 let process = self.nodes[id].process.as_ref();
                 let log = process.and_then(|process| process.lanes.get(&lane)?.log.as_ref());
+                let log = log.filter(|log| log.get_committed_height() >= height);
                 match log.map(|log| log.read_block_bytes(height)) {
                     Some(Ok(bytes)) => assert!(
                         bytes == block.bytes(),

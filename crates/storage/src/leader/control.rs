@@ -126,7 +126,7 @@ impl ControlLeader {
 }
 
 /// Sends `nodes` the registry records after `version`, if there are any.
-pub fn send_registry_update(
+fn send_registry_update(
     context: &mut Context,
     ledger: &Ledger,
     reader: &Reader,

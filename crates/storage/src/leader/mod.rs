@@ -98,13 +98,6 @@ impl Leader {
                 if self.lane == LaneId::CONTROL =>
             {
                 self.control.handle_heartbeat(self.uptime, node, registry_version);
-                control::send_registry_update(
-                    context,
-                    ledger,
-                    reader,
-                    vec![node],
-                    registry_version,
-                );
             }
             LeaderInput::Heartbeat { node, epochs, .. } => {
                 self.grants.handle_heartbeat(self.uptime, &ledger.state, node, &epochs)

@@ -1,0 +1,65 @@
+//! One lying scheduler or compute unit.
+
+use veract_protocol::{MILLISECOND, NodeStatus, SECOND};
+use veract_sim::{Fault, Lie};
+
+use crate::support::Simulation;
+
+#[test]
+fn storage_refuses_repeated_forged_skipped_shifted_and_hidden_entries() {
+    for lie in
+        [Lie::RepeatMessage, Lie::ForgeMessage, Lie::SkipSlot, Lie::ShiftTimestamp, Lie::HideLeaf]
+    {
+        let mut simulation = Simulation::new(1);
+        simulation.world.set_lie(simulation.home, lie);
+        for _ in 0..50 {
+            simulation.assign_command("relay 2", 10 * SECOND);
+            simulation.world.run_for(20 * MILLISECOND);
+        }
+        simulation.heal_and_verify();
+        let counter = match lie {
+            Lie::ForgeMessage | Lie::HideLeaf => "sim_rejected_packets",
+            _ => "storage_proposals_refused",
+        };
+        assert!(simulation.world.get_count(counter) >= 5, "{lie:?}");
+        assert_eq!(simulation.world.oracle.get_last_slot(simulation.process), 151, "{lie:?}");
+    }
+}
+
+#[test]
+fn liar_is_convicted_and_replaced() {
+    for lie in [Lie::Equivocate, Lie::FalseLogHash, Lie::FalseExecution, Lie::HideOutbox] {
+        let mut simulation = Simulation::new(2);
+        let liar =
+            if lie == Lie::Equivocate { simulation.home } else { simulation.get_committee()[0] };
+        simulation.world.client.submits_fraud_proofs = true;
+        simulation.world.set_lie(liar, lie);
+        for _ in 0..30 {
+            simulation.assign_command("relay 2", 10 * SECOND);
+        }
+        simulation.heal_and_verify();
+        let status = simulation.world.oracle.registry().get_node(liar).unwrap().status;
+        assert_eq!(status, NodeStatus::Convicted, "{lie:?}");
+        simulation.assign_command("", 2 * SECOND);
+        assert!(simulation.get_holder() != liar && !simulation.get_committee().contains(&liar));
+    }
+}
+
+#[test]
+fn outbox_that_one_member_hides_is_delivered_after_the_honest_two_lose_their_state() {
+    let mut simulation = Simulation::new(3);
+    let (process, committee) = (simulation.process, simulation.get_committee());
+    simulation.world.set_lie(committee[0], Lie::HideOutbox);
+    // The outbox stays undelivered, and one honest cursor stays below the liar's.
+    simulation.world.set_lie(simulation.home, Lie::IgnoreDeliveries);
+    simulation.world.start_fault(Fault::Pause(committee[1]));
+    simulation.assign_command("fanout 3 self echo", SECOND);
+    simulation.world.run_for(3 * SECOND);
+    assert_eq!(simulation.world.oracle.get_last_slot(process), 2);
+    simulation.world.start_fault(Fault::Kill(committee[1..].to_vec()));
+    simulation.world.end_all_faults();
+    simulation
+        .world
+        .wait_until("delivery", 10 * SECOND, |world| world.oracle.get_last_slot(process) == 5);
+    simulation.heal_and_verify();
+}

@@ -1,0 +1,8 @@
+//! Simulations. The oracle checks P1 to P5 throughout each, besides what the test itself asserts.
+
+mod delivery;
+mod dishonest;
+mod failover;
+mod seeds;
+mod storage;
+mod support;

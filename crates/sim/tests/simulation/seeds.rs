@@ -1,0 +1,36 @@
+//! Random runs.
+
+use std::thread;
+
+use veract_sim::{Layout, Report, run_scenario};
+
+fn run_seed(seed: u64) -> Report {
+    run_scenario(seed, Layout::from_seed(seed))
+}
+
+#[test]
+fn random_faults_break_no_promise() {
+    const THREAD_COUNT: u64 = 4;
+    thread::scope(|scope| {
+        for first_seed in 0..THREAD_COUNT {
+            scope.spawn(move || {
+                for seed in (first_seed..16).step_by(THREAD_COUNT as usize) {
+                    println!("seed {seed}");
+                    let counters = run_seed(seed).counters;
+                    assert!(
+                        counters["sim_client_messages"] >= 1_000 && counters["sim_faults"] >= 10
+                    );
+                }
+            });
+        }
+    });
+}
+
+#[test]
+fn seed_reproduces_its_run_on_any_thread_and_after_other_runs() {
+    let forward = thread::spawn(|| [100, 101, 102].map(run_seed));
+    let mut backward = [102, 101, 100].map(run_seed);
+    backward.reverse();
+    assert_eq!(forward.join().unwrap(), backward);
+    assert_ne!(backward[0].fingerprint, backward[1].fingerprint);
+}
