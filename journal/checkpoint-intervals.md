@@ -22,7 +22,8 @@ a load average of 100 to 180, so CPU time is the more reliable figure. Each cell
 | 400,000 (none to start from) | 1.39 to 1.63 | 3.6 to 4.0 | 1.6 to 2.0 | 3.9 to 4.4 | 29.0 | 49 |
 
 At 5,000 the committee had not finished publishing when the runs began, and they competed with it.
-The object sizes exceed 16 MiB per checkpoint by up to three times; the cause was not traced.
+The object sizes exceed 16 MiB per checkpoint by up to three times, which exposed a race: the store
+looked for an existing copy outside its write lock, so it kept one per committee member. That is fixed.
 
 ## Choice
 

@@ -70,8 +70,11 @@ impl ObjectStore {
     /// Durably stores those of `objects` that have no intact copy yet.
     pub fn put_objects(&self, objects: &[Bytes]) -> io::Result<()> {
         let (mut seen_hashes, mut open_pack, mut batch) = (BTreeSet::new(), None, Vec::new());
-        for object in objects {
-            let hash = hash_object(object);
+        let hashes: Vec<_> = objects.iter().map(|object| hash_object(object)).collect();
+        // The members of a committee put the same objects at the same time, so the lock also covers
+        // the search for an existing copy.
+        let _write_guard = self.write_lock.lock();
+        for (object, hash) in objects.iter().zip(hashes) {
             if !seen_hashes.insert(hash) || self.read_compressed(&hash, &mut open_pack)?.is_some() {
                 continue;
             }
@@ -114,8 +117,8 @@ impl ObjectStore {
         }
     }
 
+    /// The caller holds `write_lock`.
     fn write_batch(&self, batch: &[u8]) -> io::Result<()> {
-        let _write_guard = self.write_lock.lock();
         let (mut number, mut offset) = {
             let pack = self.active_pack.read();
             (pack.number, pack.length)

@@ -156,7 +156,10 @@ fn objects_are_deduplicated_and_survive_restart(disk: Arc<dyn Disk>) {
     let (store, (mut objects, mut hashes)) = (open_store(&disk), build_objects(500));
     objects.push(Bytes::new());
     hashes.push(hash_object(&[]));
-    objects.chunks(20).for_each(|batch| store.put_objects(&[batch, batch].concat()).unwrap());
+    let put_all = || {
+        objects.chunks(20).for_each(|batch| store.put_objects(&[batch, batch].concat()).unwrap())
+    };
+    std::thread::scope(|scope| (0..3).for_each(|_| drop(scope.spawn(put_all))));
     finish_maintenance(&store);
     let stored_bytes = measure_packs();
     assert!(stored_bytes < 500 * 650, "{stored_bytes} bytes are stored");
