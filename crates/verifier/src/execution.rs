@@ -6,7 +6,7 @@ use veract_protocol::{
 use veract_vm::{Applied, HostError, Process, StateRestore, Vm};
 
 use crate::{
-    Error, Result, Verifier,
+    Error, LogDetail, Result, Verifier,
     parallel::{map_parallel, stream_pages},
 };
 
@@ -70,20 +70,28 @@ impl Verifier<'_> {
         &self,
         state: &mut Process,
         last_slot: Slot,
+        detail: LogDetail,
         thread_count: usize,
         mut apply: impl FnMut(&mut Process, &[HashedEntry]) -> Result<()>,
     ) -> Result<()> {
         let (process, slots) = (state.id(), state.slot() + 1..last_slot + 1);
         std::thread::scope(|scope| {
-            stream_pages(scope, thread_count, slots, move |slots| self.read_entries(process, slots))
+            let read_page = move |slots| self.read_entries(process, slots, detail);
+            stream_pages(scope, thread_count, slots, read_page)
                 .try_for_each(|page| apply(state, &page?))
         })
     }
 
     pub(crate) fn advance_state(&self, state: &mut Process, last_slot: Slot) -> Result<()> {
-        self.read_until(state, last_slot, self.thread_count, |state, entries| {
-            entries.iter().try_for_each(|entry| self.apply_entry(state, entry).map(drop))
-        })
+        self.read_until(
+            state,
+            last_slot,
+            LogDetail::Entries,
+            self.thread_count,
+            |state, entries| {
+                entries.iter().try_for_each(|entry| self.apply_entry(state, entry).map(drop))
+            },
+        )
     }
 
     /// Restores the last of `checkpoints` whose objects are intact, or else the empty state.

@@ -27,7 +27,7 @@ pub use error::{Error, Result};
 pub use process::{FalseCheckpoint, Level, ProcessReport, ReplayOptions};
 pub use proof::*;
 pub use refute::Refutation;
-pub use source::DataSource;
+pub use source::{DataSource, LogDetail};
 pub use veract_vm::Vm;
 pub use verifier::{ProgressCallback, Verifier};
 pub use watcher::{Watcher, WatcherUpdate};

@@ -12,7 +12,7 @@ use veract_protocol::{CountedCheckpoint, Slot};
 use veract_vm::Process;
 
 use crate::{
-    ProgressCallback, Result, Verifier, channel_order::ChannelOrder,
+    LogDetail::Provenance, ProgressCallback, Result, Verifier, channel_order::ChannelOrder,
     execution::get_checkpoint_state, parallel::map_parallel, process::CheckpointRoots,
 };
 
@@ -144,7 +144,7 @@ impl<'a> ParallelReplay<'a> {
         let first_index =
             self.checkpoints.partition_point(|counted| counted.checkpoint.slot <= state.slot());
         let mut checkpoints = self.checkpoints[first_index..].iter().peekable();
-        self.verifier.read_until(state, last_slot, reader_count, |state, entries| {
+        self.verifier.read_until(state, last_slot, Provenance, reader_count, |state, entries| {
             for entry in entries {
                 observations.channels.append_entry(entry)?;
                 self.verifier.apply_entry(state, entry)?;

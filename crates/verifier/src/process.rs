@@ -123,9 +123,14 @@ impl Verifier<'_> {
         slot: Slot,
         level: Level,
     ) -> Result<(Process, Level)> {
-        let first_slot = if level == Level::Full { 1 } else { slot + 1 };
-        let (report, state) = self.replay_range(process, first_slot, slot, None)?;
-        Ok((state, report.level))
+        if level == Level::Full {
+            return Ok((self.replay_range(process, 1, slot, None)?.1, level));
+        }
+        let (mut state, _) =
+            self.restore_latest(process, &self.list_checkpoints(process, 1..slot + 1)?)?;
+        let level = Level::from_start_slot(state.slot());
+        self.advance_state(&mut state, slot)?;
+        Ok((state, level))
     }
 
     fn replay_range(

@@ -8,7 +8,7 @@ use veract_protocol::{
 use veract_vm::Process;
 
 use crate::{
-    Basis, ComputeStatement, Cosigned, Error, FraudProof, FraudVerdict, Level, Proof,
+    Basis, ComputeStatement, Cosigned, Error, FraudProof, FraudVerdict, Level, LogDetail, Proof,
     ReplayOptions, Result, Subject, Verifier, check_start, error::build_invalid_proof,
     execution::create_empty_state,
 };
@@ -40,7 +40,7 @@ impl Verifier<'_> {
             Basis::Bound(parent) => (self.load_parent(process, parent)?, None),
             Basis::Unbound => self.choose_start(&statement, process, slot)?,
         };
-        let segment = self.build_segment(&start, slot, false)?;
+        let segment = self.build_segment(&start, slot, LogDetail::Entries)?;
         let refutation =
             self.finish_proof(FraudProof::FalseExecution { statement, checkpoint, segment })?;
         let options = ReplayOptions { slot: Some(slot), ..Default::default() };
@@ -92,7 +92,8 @@ impl Verifier<'_> {
     pub fn refute_message(&self, message_id: MessageId) -> Result<Refutation> {
         let assignment = self.require_message(message_id, None)?;
         let entry = &assignment.slice.entries.items[0].1;
-        let page = self.fetch_page(entry.process(), &(entry.slot..entry.slot.saturating_add(1)))?;
+        let slots = entry.slot..entry.slot.saturating_add(1);
+        let page = self.fetch_page(entry.process(), &slots, LogDetail::Provenance)?;
         self.with_registry(|registry| {
             Ok(page.clone().verify(registry, entry.process(), entry.slot, true)?)
         })?;

@@ -6,6 +6,16 @@ use veract_protocol::{
     Result, Signed, Slot, StateAnswer,
 };
 
+/// What a log page proves.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum LogDetail {
+    /// That its entries are certified, which determines the state.
+    Entries,
+    /// Also every signature behind them. Storage reads whole blocks for this, so a process that is
+    /// a small part of its lane costs much more per entry.
+    Provenance,
+}
+
 /// Blocking reads of public data, called from many threads. The verifier checks every answer, so a
 /// source can withhold data or serve a stale prefix, but cannot change a result.
 pub trait DataSource: Sync {
@@ -33,8 +43,14 @@ pub trait DataSource: Sync {
     /// Returns the last certified slot of `process`; 0 for an empty log.
     fn get_last_slot(&self, process: ProcessId) -> Result<Slot>;
 
-    /// Returns a non-empty prefix of the entries from `first_slot` to `last_slot`, with provenance.
-    fn read_log(&self, process: ProcessId, first_slot: Slot, last_slot: Slot) -> Result<LogPage>;
+    /// Returns a non-empty prefix of the entries from `first_slot` to `last_slot`.
+    fn read_log(
+        &self,
+        process: ProcessId,
+        first_slot: Slot,
+        last_slot: Slot,
+        detail: LogDetail,
+    ) -> Result<LogPage>;
 
     /// Returns the assignment of a message, whose `target` speeds up the search.
     fn find_message(

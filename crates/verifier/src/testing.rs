@@ -7,7 +7,7 @@ use veract_protocol::{
     *,
 };
 
-use crate::DataSource;
+use crate::{DataSource, LogDetail};
 
 /// Small pages, so that short logs exercise pagination.
 const PAGE_LENGTH: usize = 100;
@@ -149,7 +149,13 @@ impl DataSource for MemorySource {
             .unwrap_or(0))
     }
 
-    fn read_log(&self, process: ProcessId, first_slot: Slot, last_slot: Slot) -> Result<LogPage> {
+    fn read_log(
+        &self,
+        process: ProcessId,
+        first_slot: Slot,
+        last_slot: Slot,
+        detail: LogDetail,
+    ) -> Result<LogPage> {
         let slots = first_slot..=last_slot.min(first_slot + PAGE_LENGTH as u64 - 1);
         let is_selected =
             |entry: &HashedEntry| entry.process() == process && slots.contains(&entry.slot);
@@ -162,6 +168,7 @@ impl DataSource for MemorySource {
             page.append_block(block, process, &slots);
             last_block = Some(block);
         }
+        page.provenance.retain(|_| detail == LogDetail::Provenance);
         page.anchor = last_block.and_then(|block| {
             block.prove_entry(|entry| page.entries.last() == Some(entry), self.prove_block(block))
         });

@@ -9,7 +9,7 @@ use veract_protocol::{
 };
 use veract_vm::Vm;
 
-use crate::{DataSource, Error, Result, error::build_invalid_proof};
+use crate::{DataSource, Error, LogDetail, Result, error::build_invalid_proof};
 
 /// Receives the completed and the total amount of work, in slots or blocks, from many threads.
 pub type ProgressCallback<'a> = &'a (dyn Fn(u64, u64) + Sync);
@@ -137,24 +137,32 @@ impl<'a> Verifier<'a> {
         Ok(self.source.get_last_slot(process).map_err(Error::Source)?.min(Slot::MAX - 1))
     }
 
-    pub(crate) fn fetch_page(&self, process: ProcessId, slots: &Range<Slot>) -> Result<LogPage> {
-        self.source.read_log(process, slots.start, slots.end - 1).map_err(Error::Source)
+    pub(crate) fn fetch_page(
+        &self,
+        process: ProcessId,
+        slots: &Range<Slot>,
+        detail: LogDetail,
+    ) -> Result<LogPage> {
+        self.source.read_log(process, slots.start, slots.end - 1, detail).map_err(Error::Source)
     }
 
-    /// Returns a prefix of `slots`, after checking its certificate and every signature behind it.
+    /// Returns a prefix of `slots`, after checking all that `detail` covers.
     pub(crate) fn read_entries(
         &self,
         process: ProcessId,
         slots: Range<Slot>,
+        detail: LogDetail,
     ) -> Result<Vec<HashedEntry>> {
         self.with_registry(|registry| {
-            Ok(self.fetch_page(process, &slots)?.verify(registry, process, slots.start, true)?)
+            let page = self.fetch_page(process, &slots, detail)?;
+            Ok(page.verify(registry, process, slots.start, detail == LogDetail::Provenance)?)
         })
     }
 
     pub(crate) fn read_entry(&self, process: ProcessId, slot: Slot) -> Result<HashedEntry> {
-        let entry = self.read_entries(process, slot..slot.saturating_add(1))?.into_iter().next();
-        entry.ok_or_else(|| {
+        let entries =
+            self.read_entries(process, slot..slot.saturating_add(1), LogDetail::Provenance)?;
+        entries.into_iter().next().ok_or_else(|| {
             build_invalid_proof(format!("the log of process {process} has no slot {slot}"))
         })
     }

@@ -7,8 +7,8 @@ use veract_protocol::{CountedCheckpoint, ExecutionResult, Hash, ProcessId, Slot,
 use veract_vm::Process;
 
 use crate::{
-    ComputeStatement, Error, FalseCheckpoint, Level, Refutation, ReplayOptions, Result, Verifier,
-    process::CheckpointRoots,
+    ComputeStatement, Error, FalseCheckpoint, Level, LogDetail, Refutation, ReplayOptions, Result,
+    Verifier, process::CheckpointRoots,
 };
 
 /// The state of one watched process. It descends from the empty state and trusts no checkpoint.
@@ -97,7 +97,8 @@ impl Watcher {
 
     fn replay_new_entries(&mut self, verifier: &Verifier) -> Result<()> {
         let last_slot = verifier.get_last_slot(self.state.id())?;
-        verifier.read_until(&mut self.state, last_slot, verifier.thread_count, |state, entries| {
+        let (detail, thread_count) = (LogDetail::Provenance, verifier.thread_count);
+        verifier.read_until(&mut self.state, last_slot, detail, thread_count, |state, entries| {
             for entry in entries {
                 let applied = verifier.apply_entry(state, entry)?;
                 if applied.is_checkpoint_slot {

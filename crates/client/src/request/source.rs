@@ -8,7 +8,7 @@ use veract_protocol::{
     Hash, Height, LaneId, LogPage, MessageId, NodeId, ProcessId, Registry, RegistryUpdate,
     RegistryVersion, Result, Signed, Slot, StateAnswer, ensure,
 };
-use veract_verifier::{DataSource, Verifier, Vm};
+use veract_verifier::{DataSource, LogDetail, Verifier, Vm};
 
 use super::{POLL_INTERVAL, Requester, expect_response};
 use crate::ClientError;
@@ -126,8 +126,15 @@ impl DataSource for NetworkSource {
         Ok(self.wait_for(self.requester.get_heads(&[process]))?.first().map_or(0, |head| head.slot))
     }
 
-    fn read_log(&self, process: ProcessId, first_slot: Slot, last_slot: Slot) -> Result<LogPage> {
-        let request = Request::ReadLog { process, first_slot, last_slot, with_provenance: true };
+    fn read_log(
+        &self,
+        process: ProcessId,
+        first_slot: Slot,
+        last_slot: Slot,
+        detail: LogDetail,
+    ) -> Result<LogPage> {
+        let with_provenance = detail == LogDetail::Provenance;
+        let request = Request::ReadLog { process, first_slot, last_slot, with_provenance };
         self.read_from_replicas(
             self.requester.registry().get_lane(process.shard()),
             request,

@@ -11,7 +11,7 @@ use super::{
     AuditOptions, Promise, Violation,
     partition::{Partition, Side, Unmatched},
 };
-use crate::{Result, execution::create_empty_state};
+use crate::{LogDetail::Entries, Result, execution::create_empty_state};
 
 impl AuditOptions<'_> {
     fn is_overdue(&self, timestamp: Timestamp) -> bool {
@@ -48,7 +48,7 @@ impl Partition<'_> {
         let mut outbox = BTreeSet::new();
         if source_slot > state.slot() {
             let last_slot = source_slot.min(self.verifier.get_last_slot(source)?);
-            self.verifier.read_until(&mut state, last_slot, 1, |state, entries| {
+            self.verifier.read_until(&mut state, last_slot, Entries, 1, |state, entries| {
                 for entry in entries {
                     outbox.extend(
                         self.verifier

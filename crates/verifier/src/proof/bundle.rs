@@ -7,7 +7,9 @@ use veract_protocol::{
 };
 
 use super::{Compressed, Context, segment::SegmentBounds};
-use crate::{Level, Result, Verifier, error::build_invalid_proof, execution::get_checkpoint_state};
+use crate::{
+    Level, LogDetail, Result, Verifier, error::build_invalid_proof, execution::get_checkpoint_state,
+};
 
 /// Claims that `process` has `state_root` after `slot`.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -68,8 +70,11 @@ impl Bundle {
             start = Some(get_checkpoint_state(counted));
         }
         let segment = self.segment.expand(context.max_expanded_bytes)?;
-        let end =
-            segment.replay(context, SegmentBounds { process, start, last_slot: slot }, true)?;
+        let end = segment.replay(
+            context,
+            SegmentBounds { process, start, last_slot: slot },
+            LogDetail::Provenance,
+        )?;
         let ExecutionResult { log_hash, message_id, outcome, .. } =
             end.last_result.ok_or_else(|| build_invalid_proof("the bundle has no entries"))?;
         let start_slot = start.map_or(0, |start| start.slot);
@@ -101,7 +106,7 @@ impl Verifier<'_> {
             Level::Full => Vec::new(),
         };
         let (start, checkpoint) = self.restore_latest(process, &checkpoints)?;
-        let segment = self.build_segment(&start, slot, true)?;
+        let segment = self.build_segment(&start, slot, LogDetail::Provenance)?;
         let bundle = Bundle {
             process,
             slot,

@@ -14,7 +14,7 @@ use super::{
     segment::SegmentBounds,
     statement::{Basis, Subject, list_checkpoint_signers, verify_checkpoint_signatures},
 };
-use crate::{Result, error::build_invalid_proof, execution::get_checkpoint_state};
+use crate::{LogDetail, Result, error::build_invalid_proof, execution::get_checkpoint_state};
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum FraudProof {
@@ -258,7 +258,11 @@ fn verify_false_execution(
         ),
     };
     let segment = segment.expand(context.max_expanded_bytes)?;
-    let end = segment.replay(context, SegmentBounds { process, start, last_slot: slot }, false)?;
+    let end = segment.replay(
+        context,
+        SegmentBounds { process, start, last_slot: slot },
+        LogDetail::Entries,
+    )?;
     let cause = statement.find_contradiction(context.vm, &end)?;
     let cause = cause.ok_or_else(|| build_invalid_proof("replay agrees with the statement"))?;
     Ok(FraudVerdict {

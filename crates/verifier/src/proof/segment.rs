@@ -10,7 +10,7 @@ use veract_vm::{Process, restore_process};
 
 use super::{Compressed, Context, MAX_EXPANDED_BYTES};
 use crate::{
-    Error, Result, Verifier,
+    Error, LogDetail, Result, Verifier,
     error::build_invalid_proof,
     execution::{check_position, create_empty_state},
 };
@@ -43,7 +43,7 @@ impl Segment {
         self,
         context: Context,
         SegmentBounds { process, start, last_slot }: SegmentBounds,
-        check_provenance: bool,
+        detail: LogDetail,
     ) -> Result<SegmentEnd> {
         let (registry, start_slot) = (context.registry, start.map_or(0, |start| start.slot));
         let entry_count = self.log.entries.len() as u64;
@@ -52,6 +52,7 @@ impl Segment {
             InvalidProof,
             "{entry_count} entries do not lead from slot {start_slot} to slot {last_slot}"
         );
+        let check_provenance = detail == LogDetail::Provenance;
         let entries =
             self.log.verify(registry, process, start_slot.saturating_add(1), check_provenance)?;
         let objects: HashMap<Hash, Bytes> =
@@ -99,12 +100,12 @@ impl Verifier<'_> {
         &self,
         start: &Process,
         last_slot: Slot,
-        with_provenance: bool,
+        detail: LogDetail,
     ) -> Result<Compressed> {
         let (mut log, mut size) = (LogPage::new(last_slot), 0);
         let mut slots = start.slot() + 1..last_slot + 1;
         while !slots.is_empty() {
-            let page = self.fetch_page(start.id(), &slots)?;
+            let page = self.fetch_page(start.id(), &slots, detail)?;
             ensure!(
                 !page.entries.is_empty(),
                 InvalidProof,
@@ -116,7 +117,7 @@ impl Verifier<'_> {
             check_limit("expanded segment size in bytes", size, MAX_EXPANDED_BYTES)
                 .map_err(Error::Source)?;
             log.entries.extend(page.entries);
-            log.provenance.extend(page.provenance.into_iter().filter(|_| with_provenance));
+            log.provenance.extend(page.provenance);
             log.anchor = page.anchor;
         }
         let module = find_module(start, log.entries.iter());
