@@ -6,6 +6,7 @@
 
 mod encoding;
 mod error;
+mod explorer;
 mod limits;
 mod routes;
 pub mod view;
@@ -35,7 +36,7 @@ const PREFLIGHT_MAX_AGE: Duration = Duration::from_secs(7_200);
 )]
 struct ApiDocument;
 
-/// Returns the routes under `/v1`.
+/// Returns the explorer at `/` and the routes under `/v1`.
 pub fn create_router(client: Client) -> Router {
     let (router, document) = OpenApiRouter::with_openapi(ApiDocument::openapi())
         .merge(routes::create_routes())
@@ -46,6 +47,7 @@ pub fn create_router(client: Client) -> Router {
         .allow_headers(Any)
         .allow_methods([Method::GET, Method::POST]);
     router
+        .route("/", explorer::create_explorer_route(client.registry().genesis()))
         .route("/v1/openapi.json", get(Json(document)))
         .layer(middleware::map_response(error::convert_plain_error))
         .layer(SetResponseHeaderLayer::overriding(

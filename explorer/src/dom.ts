@@ -1,0 +1,136 @@
+/** Builds elements. Strings always become text nodes, so no data is ever parsed as markup. */
+
+import { describeError } from "@veract/sdk";
+
+export type Content = Node | string;
+export type Tone = "success" | "warning" | "failure";
+export type Fields = Record<string, Content>;
+
+/** Lets a download start before its object URL is revoked. */
+const DOWNLOAD_URL_LIFETIME_MS = 60_000;
+
+export function createElement<Tag extends keyof HTMLElementTagNameMap>(
+  tag: Tag,
+  attributes: Record<string, string>,
+  ...children: Content[]
+): HTMLElementTagNameMap[Tag] {
+  const element = document.createElement(tag);
+  for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, value);
+  element.append(...children);
+  return element;
+}
+
+export function renderHeading(title: string, badge: Content = ""): HTMLElement {
+  return createElement("h1", {}, title, " ", badge);
+}
+
+export function renderSection(title: string, ...children: Content[]): HTMLElement {
+  return createElement(
+    "section",
+    { "aria-label": title },
+    createElement("h2", {}, title),
+    ...children,
+  );
+}
+
+export function renderNote(...children: Content[]): HTMLElement {
+  return createElement("p", { class: "note" }, ...children);
+}
+
+export function renderCode(text: string): HTMLElement {
+  return createElement("code", {}, text);
+}
+
+export function renderBadge(tone: Tone, text: string): HTMLElement {
+  return createElement("span", { class: `badge ${tone}` }, text);
+}
+
+export function renderNotice(tone: Tone, title: string, ...children: Content[]): HTMLElement {
+  const blocks = children.map((child) =>
+    typeof child === "string" ? createElement("p", {}, child) : child,
+  );
+  return createElement(
+    "div",
+    { class: `notice ${tone}` },
+    createElement("strong", {}, title),
+    ...blocks,
+  );
+}
+
+export function renderFields(fields: Fields): HTMLElement {
+  return createElement(
+    "dl",
+    {},
+    ...Object.entries(fields).flatMap(([name, value]) => [
+      createElement("dt", {}, name),
+      createElement("dd", {}, value),
+    ]),
+  );
+}
+
+/** Renders `rows` under the field names of the first, or `emptyText` if there are none. */
+export function renderTable(rows: Fields[], emptyText = ""): HTMLElement {
+  if (!rows[0]) return renderNote(emptyText);
+  const headers = Object.keys(rows[0]).map((name) => createElement("th", { scope: "col" }, name));
+  const renderRow = (row: Fields) =>
+    createElement("tr", {}, ...Object.values(row).map((cell) => createElement("td", {}, cell)));
+  const table = createElement(
+    "table",
+    {},
+    createElement("thead", {}, createElement("tr", {}, ...headers)),
+    createElement("tbody", {}, ...rows.map(renderRow)),
+  );
+  // The container takes focus, so that the arrow keys scroll it on a narrow screen.
+  return createElement("div", { class: "table", tabindex: "0" }, table);
+}
+
+export function renderLabel(text: string, control: HTMLElement): HTMLElement {
+  return createElement("label", {}, text, control);
+}
+
+export function renderButton(text: string, onClick: () => void): HTMLButtonElement {
+  const button = createElement("button", { type: "button" }, text);
+  button.addEventListener("click", onClick);
+  return button;
+}
+
+export function renderForm(onSubmit: () => void, ...children: Content[]): HTMLElement {
+  const form = createElement("form", {}, ...children);
+  form.addEventListener("submit", (event) => {
+    event.preventDefault();
+    onSubmit();
+  });
+  return form;
+}
+
+/** Fills `container` with the result or error of `load`, unless a later call has replaced it. */
+export function loadContent(container: HTMLElement, load: () => Promise<Content[]>): HTMLElement {
+  const placeholder = renderNote("Loading…");
+  container.replaceChildren(placeholder);
+  load().then(
+    (content) => placeholder.replaceWith(...content),
+    (error: unknown) =>
+      placeholder.replaceWith(renderNotice("failure", "Request failed", describeError(error))),
+  );
+  return container;
+}
+
+export function renderDownloadButton(
+  text: string,
+  fileName: string,
+  download: () => Promise<Uint8Array>,
+): HTMLElement {
+  const status = createElement("div", { "aria-live": "polite" });
+  const saveFile = async () => {
+    const url = URL.createObjectURL(new Blob([new Uint8Array(await download())]));
+    createElement("a", { href: url, download: fileName }).click();
+    setTimeout(() => URL.revokeObjectURL(url), DOWNLOAD_URL_LIFETIME_MS);
+    return [];
+  };
+  return createElement(
+    "div",
+    {},
+    renderButton(text, () => loadContent(status, saveFile)),
+    status,
+  );
+}

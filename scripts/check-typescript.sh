@@ -1,0 +1,31 @@
+#!/usr/bin/env bash
+# Checks the TypeScript package and the explorer: types, lints, the committed explorer build, unit
+# tests, tests against a cluster and in headless Chromium, and the release packages.
+set -euo pipefail
+cd "$(dirname "$0")/.."
+
+if [[ -z "${CHROMIUM:-}" ]] && ! command -v chromium > /dev/null; then
+  if [[ $EUID -ne 0 ]]; then
+    echo "chromium is not on PATH; install it or set CHROMIUM" >&2
+    exit 1
+  fi
+  apt-get update --quiet=2
+  DEBIAN_FRONTEND=noninteractive apt-get install --quiet=2 --no-install-recommends chromium
+fi
+
+if grep --quiet '"resolved": "http' package-lock.json; then
+  echo "package-lock.json must not name a registry host" >&2
+  exit 1
+fi
+npm ci --ignore-scripts --no-audit --no-fund
+npm run lint
+npm run build --workspace explorer -- --check
+npm test
+
+if [[ -z "${VERACT_EXECUTABLE:-}" ]]; then
+  cargo build --locked --package veract
+  VERACT_EXECUTABLE=${CARGO_TARGET_DIR:-target}/debug/veract
+fi
+export VERACT_EXECUTABLE
+npm run test:cluster
+scripts/check-packaging.sh

@@ -1,0 +1,90 @@
+/** Builds the tree of a message's descendants from attested results. */
+
+import { ensure, ensureEqual } from "../errors.js";
+import type { Hex } from "../protocol/bytes.js";
+import { defineList } from "../protocol/codec.js";
+import type { HashedEntry } from "../protocol/message.js";
+import type { CheckContext } from "../protocol/signatures.js";
+import {
+  checkAttestation,
+  defineAttested,
+  type ExecutionResult,
+  executionResultCodec,
+  hashExecutionResult,
+} from "../protocol/statements.js";
+import { findQuorum } from "./answers.js";
+import { decodeField } from "./gateway.js";
+
+export const resultsCodec = defineList(defineAttested(executionResultCodec));
+
+export type AttestedResult = ExecutionResult & { signers: number[] };
+
+export interface CascadeMessage {
+  messageId: Hex;
+  process: Hex;
+  /** The message whose execution sent this one; null for the first. */
+  parent: Hex | null;
+  /** The position in its causal chain, from 1. */
+  depth: number;
+  /** Null until the committee's threshold has attested it. */
+  result: AttestedResult | null;
+}
+
+export interface Cascade {
+  /** The certified entry of the first message. */
+  entry: HashedEntry;
+  /** In depth-first order. */
+  messages: CascadeMessage[];
+  /** Whether every message has an attested result. */
+  isSettled: boolean;
+}
+
+/** Returns, by message id, the results in a response that reach their committee's threshold. */
+export function checkResults(
+  context: CheckContext,
+  json: unknown,
+  sinceVersion: bigint,
+): Map<Hex, AttestedResult> {
+  const candidates = new Map<Hex, { result: ExecutionResult; signers: Set<number> }>();
+  for (const attested of decodeField(resultsCodec, json, "results_proof")) {
+    checkAttestation(context, attested, (result) => {
+      const leaf = hashExecutionResult(result);
+      const candidate = candidates.get(leaf) ?? { result, signers: new Set() };
+      candidate.signers.add(attested.signer);
+      candidates.set(leaf, candidate);
+      return leaf;
+    });
+  }
+  const results = new Map<Hex, AttestedResult>();
+  for (const { result, signers } of candidates.values()) {
+    const quorum = findQuorum(context.registry, result.process, sinceVersion, signers);
+    if (quorum) results.set(result.messageId, { ...result, signers: quorum });
+  }
+  return results;
+}
+
+export function buildCascade(entry: HashedEntry, results: Map<Hex, AttestedResult>): Cascade {
+  const messages = new Map<Hex, CascadeMessage>();
+  const stack: Omit<CascadeMessage, "result">[] = [
+    { messageId: entry.messageId, process: entry.process, parent: null, depth: 1 },
+  ];
+  for (let message = stack.pop(); message; message = stack.pop()) {
+    const { messageId, process, depth } = message;
+    const result = results.get(messageId) ?? null;
+    ensure(!messages.has(messageId), () => `message ${messageId} occurs twice in the cascade`);
+    messages.set(messageId, { ...message, result });
+    if (!result) continue;
+    ensureEqual("process of a result", result.process, process);
+    if (depth === 1) ensureEqual("log hash of the first result", result.logHash, entry.logHash);
+    for (const child of result.outbox.toReversed()) {
+      stack.push({
+        messageId: child.messageId,
+        process: child.target,
+        parent: messageId,
+        depth: depth + 1,
+      });
+    }
+  }
+  const list = [...messages.values()];
+  return { entry, messages: list, isSettled: list.every(({ result }) => result) };
+}

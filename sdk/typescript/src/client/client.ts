@@ -1,0 +1,309 @@
+/** The client. It returns only values that it has verified, unless a method says otherwise. */
+
+import { ensure, ensureEqual, UnavailableError } from "../errors.js";
+import { assignmentCodec, checkAssignment } from "../protocol/assignment.js";
+import { encodePayload, type Hex, type Payload } from "../protocol/bytes.js";
+import { hashObject } from "../protocol/hash.js";
+import type { SecretKey } from "../protocol/keys.js";
+import { type ClientMessage, hashClientMessage, type HashedEntry } from "../protocol/message.js";
+import type { Registry } from "../protocol/registry.js";
+import type { CheckContext } from "../protocol/signatures.js";
+import type { DryRunAnswer, Outcome } from "../protocol/statements.js";
+import { MAX_FILE_BYTES } from "../verifier/proof-file.js";
+import {
+  type Answer,
+  type AnswerFormat,
+  checkAnswer,
+  DRY_RUN_FORMAT,
+  STATE_FORMAT,
+} from "./answers.js";
+import { encodeMessage, fetchBatchEntries } from "./batch.js";
+import { buildCascade, type Cascade, checkResults } from "./cascade.js";
+import { Connection, type ConnectOptions } from "./connection.js";
+import { decodeField, type GatewayRequest } from "./gateway.js";
+import {
+  type LogEntries,
+  type LogRange,
+  readLog,
+  subscribeLog,
+  type SubscribeOptions,
+} from "./log.js";
+import { getMessagePath, getProcessPath, validateId } from "./paths.js";
+import { type MessageOptions, signMessage, signSpawn, type SpawnOptions } from "./signing.js";
+
+const MAX_TRACKED_PROCESS_COUNT = 100_000;
+
+export interface ReadOptions {
+  /** Default: the gateway's latest slot, which must not precede one that this client has seen. */
+  slot?: bigint;
+}
+
+function checkAssignedEntry(context: CheckContext, json: unknown, messageId: Hex): HashedEntry {
+  const entry = checkAssignment(context, decodeField(assignmentCodec, json)).find(
+    (entry) => entry.messageId === messageId,
+  );
+  ensure(entry, `the assignment does not hold message ${messageId}`);
+  return entry;
+}
+
+export class Client {
+  readonly #connection: Connection;
+  /** The highest verified slot of recently used processes, least recent first. */
+  readonly #highestSlots = new Map<Hex, bigint>();
+
+  private constructor(connection: Connection) {
+    this.#connection = connection;
+  }
+
+  static async connect(options: ConnectOptions): Promise<Client> {
+    const client = new Client(await Connection.open(options));
+    await client.refreshRegistry();
+    return client;
+  }
+
+  get registry(): Registry {
+    return this.#connection.registry;
+  }
+
+  refreshRegistry(): Promise<Registry> {
+    return this.#connection.pool.runOperation((gateway) =>
+      this.#connection.refreshRegistry(gateway),
+    );
+  }
+
+  /** Uploads `module` unless the registry has it, and returns its hash. */
+  async uploadModule(module: Uint8Array): Promise<Hex> {
+    const hash = hashObject(module);
+    if (this.registry.hasModule(hash)) return hash;
+    return this.#connection.pool.runOperation(async (gateway) => {
+      await gateway.fetchJson({ path: "modules", body: module });
+      const registry = await this.#connection.refreshRegistry(gateway);
+      if (!registry.hasModule(hash))
+        throw new UnavailableError(`module ${hash} is not yet in the registry`);
+      return hash;
+    });
+  }
+
+  /** Spawns a process from a module or its hash, and waits for the outcome of its init call. */
+  async spawnProcess(
+    key: SecretKey,
+    module: Uint8Array | Hex,
+    options?: SpawnOptions,
+  ): Promise<{ process: Hex; outcome: Outcome }> {
+    const hash = typeof module === "string" ? module : await this.uploadModule(module);
+    const { entry, outcome } = await this.settleSigned(
+      await signSpawn(this.registry, key, hash, options),
+    );
+    return { process: entry.process, outcome };
+  }
+
+  /** Sends `payload`, and returns its certified entry. */
+  async sendMessage(
+    key: SecretKey,
+    process: Hex,
+    payload: Payload,
+    options?: MessageOptions,
+  ): Promise<HashedEntry> {
+    return this.submitSigned(await signMessage(this.registry, key, process, payload, options));
+  }
+
+  /** Sends `payload`, and waits until it and all its descendants have attested results. */
+  async settleMessage(
+    key: SecretKey,
+    process: Hex,
+    payload: Payload,
+    options?: MessageOptions,
+  ): Promise<Cascade & { outcome: Outcome }> {
+    return this.settleSigned(await signMessage(this.registry, key, process, payload, options));
+  }
+
+  /** Submits `message`. Repeating the call, at any gateway, returns the original entry. */
+  async submitSigned(message: ClientMessage): Promise<HashedEntry> {
+    const request = { path: "messages", body: { message: encodeMessage(message) } };
+    return this.#fetchEntry(request, hashClientMessage(message));
+  }
+
+  /** Submits `message` and waits for settlement. The call is safe to repeat. */
+  async settleSigned(message: ClientMessage): Promise<Cascade & { outcome: Outcome }> {
+    const request = { path: "messages", body: { message: encodeMessage(message) } };
+    const cascade = await this.#fetchCascade(request, hashClientMessage(message), true);
+    const outcome = cascade.messages[0]?.result?.outcome;
+    ensure(outcome, "a settled cascade has no first result");
+    return { ...cascade, outcome };
+  }
+
+  /** Submits up to 4,096 messages, which take slots in any order and succeed or fail separately. */
+  async submitBatch(messages: ClientMessage[]): Promise<PromiseSettledResult<HashedEntry>[]> {
+    const entries = await fetchBatchEntries(this.#connection, messages);
+    return Promise.allSettled(
+      messages.map(async (message) => {
+        const entry = entries.get(hashClientMessage(message));
+        // One gateway's failure has no proof, so such a message goes through failover by itself.
+        return entry ? this.#recordSlot(entry) : this.submitSigned(message);
+      }),
+    );
+  }
+
+  /** Returns the certified entry of a message. Its target `process` speeds up the search. */
+  async findMessage(messageId: Hex, { process }: { process?: Hex } = {}): Promise<HashedEntry> {
+    return this.#fetchEntry({ path: getMessagePath(messageId), query: { process } }, messageId);
+  }
+
+  /** Returns a message's descendants so far, or with `wait` once they are settled. */
+  async readCascade(
+    messageId: Hex,
+    { process, wait = false }: { process?: Hex; wait?: boolean } = {},
+  ): Promise<Cascade> {
+    return this.#fetchCascade(
+      { path: `${getMessagePath(messageId)}/cascade`, query: { process } },
+      messageId,
+      wait,
+    );
+  }
+
+  /** Returns one page of the log. */
+  readLog(process: Hex, range: LogRange = {}): Promise<LogEntries> {
+    return readLog(this.#connection, process, range);
+  }
+
+  /** Yields each entry once, in order, as the log grows. It resumes at another gateway on failure. */
+  subscribeLog(process: Hex, options: SubscribeOptions = {}): AsyncGenerator<HashedEntry, void> {
+    return subscribeLog(this.#connection, process, options);
+  }
+
+  async readState(process: Hex, { slot }: ReadOptions = {}): Promise<Answer & { stateRoot: Hex }> {
+    return this.#fetchAnswer(STATE_FORMAT, process, slot, { path: "state" }, ({ value }) => {
+      ensure(value.kind === "root", "the answer is not a state root");
+      return { stateRoot: value.stateRoot };
+    });
+  }
+
+  async runQuery(
+    process: Hex,
+    payload: Payload,
+    { slot }: ReadOptions = {},
+  ): Promise<Answer & { outcome: Outcome }> {
+    const body = encodePayload(payload);
+    return this.#fetchAnswer(STATE_FORMAT, process, slot, { path: "query", body }, ({ value }) => {
+      ensure(
+        value.kind === "query" && value.query === hashObject(body),
+        "the answer is for another query",
+      );
+      return { outcome: value.outcome };
+    });
+  }
+
+  /** Returns what a message from the public key `sender` would do. It leaves no trace. */
+  async dryRunMessage(
+    sender: Hex,
+    process: Hex,
+    payload: Payload,
+    { slot }: ReadOptions = {},
+  ): Promise<Answer & Pick<DryRunAnswer, "outcome" | "outbox">> {
+    const request = {
+      path: "dry-run",
+      query: { sender: validateId("sender", sender) },
+      body: encodePayload(payload),
+    };
+    return this.#fetchAnswer(DRY_RUN_FORMAT, process, slot, request, (answer) => {
+      ensure(
+        answer.sender === sender && answer.payload === hashObject(request.body),
+        "the answer is for another message",
+      );
+      return { outcome: answer.outcome, outbox: answer.outbox };
+    });
+  }
+
+  downloadModule(hash: Hex): Promise<Uint8Array> {
+    return this.#downloadObject("modules", hash);
+  }
+
+  /** Downloads the file of a conviction in the registry. `verifyProofFile` checks its content. */
+  downloadFraudProof(hash: Hex): Promise<Uint8Array> {
+    return this.#downloadObject("fraud-proofs", hash);
+  }
+
+  /** Downloads a dispute bundle without verifying it. `verifyProofFile` does that. */
+  async downloadBundle(process: Hex, slot?: bigint): Promise<Uint8Array> {
+    const request = { path: `${getProcessPath(process)}/bundle`, query: { slot } };
+    return this.#connection.pool.runOperation((gateway) =>
+      gateway.fetchBytes(request, MAX_FILE_BYTES),
+    );
+  }
+
+  /** Returns a gateway's JSON as it is, for routes without proof such as `network` and `processes`. */
+  fetchUnverified(request: GatewayRequest): Promise<unknown> {
+    return this.#connection.pool.runOperation((gateway) => gateway.fetchJson(request));
+  }
+
+  async #downloadObject(collection: string, hash: Hex): Promise<Uint8Array> {
+    const path = `${collection}/${validateId("hash", hash)}`;
+    return this.#connection.pool.runOperation(async (gateway) => {
+      const bytes = await gateway.fetchBytes({ path });
+      ensureEqual("hash of the download", hashObject(bytes), hash);
+      return bytes;
+    });
+  }
+
+  async #fetchEntry(request: GatewayRequest, messageId: Hex): Promise<HashedEntry> {
+    return this.#recordSlot(
+      await this.#connection.fetchVerified(request, (context, json) =>
+        checkAssignedEntry(context, json, messageId),
+      ),
+    );
+  }
+
+  async #fetchCascade(request: GatewayRequest, messageId: Hex, wait: boolean): Promise<Cascade> {
+    const cascade = await this.#connection.fetchVerified(
+      { ...request, query: { ...request.query, wait } },
+      (context, json, sinceVersion) => {
+        const cascade = buildCascade(
+          checkAssignedEntry(context, json, messageId),
+          checkResults(context, json, sinceVersion),
+        );
+        ensure(cascade.isSettled || !wait, `the results do not settle message ${messageId}`);
+        return cascade;
+      },
+    );
+    for (const { result } of cascade.messages) this.#recordSlot(result ?? cascade.entry);
+    return cascade;
+  }
+
+  async #fetchAnswer<Statement extends Omit<Answer, "signers">, Value>(
+    format: AnswerFormat<Statement>,
+    process: Hex,
+    slot: bigint | undefined,
+    { path, query, body }: GatewayRequest,
+    extractValue: (statement: Statement) => Value,
+  ): Promise<Answer & Value> {
+    const minimumSlot = slot ?? this.#highestSlots.get(process) ?? 0n;
+    const request = { path: `${getProcessPath(process)}/${path}`, query: { ...query, slot }, body };
+    const answer = await this.#connection.fetchVerified(request, (context, json, sinceVersion) => {
+      const answer = checkAnswer(context, format, json, sinceVersion);
+      ensureEqual("process of the answer", answer.process, process);
+      if (slot !== undefined) ensureEqual("slot of the answer", answer.slot, slot);
+      if (answer.slot < minimumSlot)
+        throw new UnavailableError(
+          `the answer at slot ${answer.slot} precedes the known slot ${minimumSlot}`,
+        );
+      return {
+        process,
+        slot: answer.slot,
+        logHash: answer.logHash,
+        signers: answer.signers,
+        ...extractValue(answer),
+      };
+    });
+    return this.#recordSlot(answer);
+  }
+
+  #recordSlot<T extends { process: Hex; slot: bigint }>(position: T): T {
+    const { process, slot } = position;
+    const slots = this.#highestSlots;
+    const highestSlot = slots.get(process) ?? 0n;
+    slots.delete(process);
+    slots.set(process, slot > highestSlot ? slot : highestSlot);
+    if (slots.size > MAX_TRACKED_PROCESS_COUNT) slots.delete(slots.keys().next().value ?? process);
+    return position;
+  }
+}

@@ -1,0 +1,102 @@
+/** Requests whose responses are verified under an up-to-date registry. */
+
+import { ensureEqual, VerificationError } from "../errors.js";
+import type { Hex } from "../protocol/bytes.js";
+import { computeNetworkId, type Genesis, genesisCodec } from "../protocol/genesis.js";
+import { Registry, registryUpdateCodec } from "../protocol/registry.js";
+import { type CheckContext, runChecks } from "../protocol/signatures.js";
+import { GatewayPool } from "./gateway-pool.js";
+import { decodeField, type Gateway, type GatewayRequest, getField } from "./gateway.js";
+
+const DEFAULT_TIMEOUT_MS = 30_000;
+/** Bounds how long an honest gateway leaves the client unaware of a conviction. */
+const MAX_REGISTRY_AGE_MS = 10_000;
+
+export type ConnectOptions = {
+  /** The time limit of each request, retries included. Default: 30,000. */
+  timeoutMs?: number;
+} & (
+  | {
+      genesis: Genesis;
+      /** In order of preference. Default: the nodes of `genesis`, from a random one on. */
+      gatewayUrls?: string[];
+    }
+  | {
+      /** The trusted id, against which the downloaded genesis is checked. */
+      networkId: Hex;
+      gatewayUrls: string[];
+    }
+);
+
+/** Checks a response. `sinceVersion` is the registry version when the request was sent. */
+export type ResponseCheck<T> = (context: CheckContext, json: unknown, sinceVersion: bigint) => T;
+
+function listGenesisUrls({ nodes }: Genesis): string[] {
+  const urls = nodes.map((node) => node.httpUrl);
+  return [...urls.splice(Math.floor(Math.random() * urls.length)), ...urls];
+}
+
+export class Connection {
+  #refreshTime = -Infinity;
+
+  private constructor(
+    readonly pool: GatewayPool,
+    public registry: Registry,
+  ) {}
+
+  static async open(options: ConnectOptions): Promise<Connection> {
+    const timeoutMs = options.timeoutMs ?? DEFAULT_TIMEOUT_MS;
+    if ("genesis" in options) {
+      const urls = options.gatewayUrls ?? listGenesisUrls(options.genesis);
+      return new Connection(new GatewayPool(urls, timeoutMs), new Registry(options.genesis));
+    }
+    const pool = new GatewayPool(options.gatewayUrls, timeoutMs);
+    return pool.runOperation(async (gateway) => {
+      const genesis = decodeField(genesisCodec, await gateway.fetchJson({ path: "genesis" }));
+      ensureEqual("network id of the gateway", computeNetworkId(genesis), options.networkId);
+      return new Connection(pool, new Registry(genesis));
+    });
+  }
+
+  /** Applies every registry update that `gateway` has. */
+  async refreshRegistry(gateway: Gateway): Promise<Registry> {
+    for (;;) {
+      const base = this.registry;
+      const json = await gateway.fetchJson({
+        path: "registry",
+        query: { after_version: base.version },
+      });
+      if (getField(json, "proof") === null) break;
+      const next = await base.applyUpdate(decodeField(registryUpdateCodec, json));
+      if (next === base) break;
+      if (next.version > this.registry.version) this.registry = next;
+    }
+    this.#refreshTime = performance.now();
+    return this.registry;
+  }
+
+  fetchVerified<T>(request: GatewayRequest, check: ResponseCheck<T>): Promise<T> {
+    return this.pool.runOperation(async (gateway) => {
+      if (performance.now() - this.#refreshTime > MAX_REGISTRY_AGE_MS)
+        await this.refreshRegistry(gateway);
+      const sinceVersion = this.registry.version;
+      const json = await gateway.fetchJson(request);
+      return this.verifyResponse(gateway, (context) => check(context, json, sinceVersion));
+    });
+  }
+
+  /** Runs `check`, and after a failure once more under any newer registry that `gateway` has. */
+  async verifyResponse<T>(gateway: Gateway, check: (context: CheckContext) => T): Promise<T> {
+    const { registry } = this;
+    try {
+      return await runChecks(registry, check);
+    } catch (error) {
+      if (
+        !(error instanceof VerificationError) ||
+        (await this.refreshRegistry(gateway)) === registry
+      )
+        throw error;
+      return runChecks(this.registry, check);
+    }
+  }
+}

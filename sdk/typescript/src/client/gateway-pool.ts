@@ -1,0 +1,124 @@
+/** Retries and failover between gateways. */
+
+import {
+  InvalidInputError,
+  NotFoundError,
+  UnavailableError,
+  VerificationError,
+} from "../errors.js";
+import { Gateway } from "./gateway.js";
+
+const INITIAL_HEDGE_DELAY_MS = 2000;
+const INITIAL_BACKOFF_MS = 50;
+const MAX_BACKOFF_MS = 1000;
+/** A refusal has no proof, so it counts only if a second gateway agrees. */
+const REQUIRED_REFUSAL_COUNT = 2;
+
+type Attempt<T> = { url: string } & ({ value: T } | { error: unknown });
+
+/** Returns whether `error` is a gateway's failure, which another gateway may not repeat. */
+export function isGatewayFailure(error: unknown): error is Error {
+  return (
+    isRefusal(error) || error instanceof VerificationError || error instanceof UnavailableError
+  );
+}
+
+function isRefusal(error: unknown): boolean {
+  return error instanceof InvalidInputError || error instanceof NotFoundError;
+}
+
+/** Returns the first result of `promises`, or undefined after `timeoutMs`. */
+export async function raceWithTimeout<T>(
+  promises: Iterable<Promise<T>>,
+  timeoutMs: number,
+): Promise<T | undefined> {
+  let timer: ReturnType<typeof setTimeout> | undefined;
+  const timeout = new Promise<undefined>(
+    (resolve) => (timer = setTimeout(resolve, timeoutMs, undefined)),
+  );
+  return Promise.race([...promises, timeout]).finally(() => clearTimeout(timer));
+}
+
+export class GatewayPool {
+  /** The gateway that answered last comes first. */
+  #urls: string[];
+
+  constructor(
+    urls: readonly string[],
+    private readonly timeoutMs: number,
+  ) {
+    if (urls.length === 0 || !urls.every((url) => /^https?:\/\//.test(url) && URL.canParse(url))) {
+      throw new InvalidInputError(
+        `gatewayUrls must be one or more HTTP URLs, got [${urls.join(", ")}]`,
+      );
+    }
+    this.#urls = [...new Set(urls)];
+  }
+
+  /**
+   * Runs the idempotent `operation` until it succeeds at some gateway.
+   *
+   * A slow attempt is not cancelled: the next gateway is tried beside it, after a delay that
+   * doubles. A paused gateway therefore costs one delay, and a slow operation still completes.
+   */
+  async runOperation<T>(operation: (gateway: Gateway) => Promise<T>): Promise<T> {
+    const controller = new AbortController();
+    const startAttempt = (url: string) =>
+      operation(new Gateway(url, controller.signal)).then(
+        (value) => ({ url, value }),
+        (error: unknown) => ({ url, error }),
+      );
+    return this.#runAttempts(startAttempt).finally(() => controller.abort());
+  }
+
+  async #runAttempts<T>(startAttempt: (url: string) => Promise<Attempt<T>>): Promise<T> {
+    const deadline = performance.now() + this.timeoutMs;
+    const idleUrls = [...this.#urls];
+    const attempts = new Map<string, Promise<Attempt<T>>>();
+    const failures = new Map<string, Error>();
+    let backoffMs = INITIAL_BACKOFF_MS;
+    while (performance.now() < deadline) {
+      const url = idleUrls.shift();
+      if (url) attempts.set(url, startAttempt(url));
+      const hedgeDelayMs = INITIAL_HEDGE_DELAY_MS * 2 ** (attempts.size - 1);
+      const attempt = await raceWithTimeout(
+        attempts.values(),
+        Math.min(hedgeDelayMs, deadline - performance.now()),
+      );
+      if (!attempt) continue;
+      if ("value" in attempt) {
+        this.#urls = [...new Set([attempt.url, ...this.#urls])];
+        return attempt.value;
+      }
+      if (!isGatewayFailure(attempt.error)) throw attempt.error;
+      attempts.delete(attempt.url);
+      idleUrls.push(attempt.url);
+      const isRepeatedFailure = failures.delete(attempt.url);
+      failures.set(attempt.url, attempt.error);
+      if (this.#isConclusive([...failures.values()])) throw attempt.error;
+      if (isRepeatedFailure) {
+        await raceWithTimeout([], Math.min(backoffMs, deadline - performance.now()));
+        backoffMs = Math.min(backoffMs * 2, MAX_BACKOFF_MS);
+      }
+    }
+    const cause = [...failures.values()].at(-1);
+    throw new UnavailableError(
+      `no verified answer within ${this.timeoutMs} ms${cause ? `: ${cause.message}` : ""}`,
+      { cause },
+    );
+  }
+
+  /** Moves `url` behind the other gateways. */
+  demoteGateway(url: string): void {
+    this.#urls = [...this.#urls.filter((other) => other !== url), url];
+  }
+
+  /** `failures` holds the last error of each gateway that has failed. */
+  #isConclusive(failures: Error[]): boolean {
+    const gatewayCount = this.#urls.length;
+    return (
+      failures.filter(isRefusal).length >= Math.min(REQUIRED_REFUSAL_COUNT, gatewayCount) ||
+      failures.filter((error) => error instanceof VerificationError).length === gatewayCount
+    );
+  }
+}

@@ -1,0 +1,148 @@
+/** HTTP requests to one untrusted gateway. */
+
+import {
+  describeError,
+  ensure,
+  ensureAtMost,
+  InvalidInputError,
+  NotFoundError,
+  UnavailableError,
+  VerificationError,
+} from "../errors.js";
+import { concatenateBytes, decodeBase64 } from "../protocol/bytes.js";
+import { type Codec, decode } from "../protocol/codec.js";
+
+const MAX_RESPONSE_BYTES = 128 << 20;
+const MAX_ERROR_CHARACTERS = 500;
+/** Client errors that a proxy reports for a transient condition. */
+const RETRYABLE_STATUSES = [408, 429];
+
+export interface GatewayRequest {
+  /** Relative to `/v1/`. */
+  path: string;
+  query?: Record<string, string | number | bigint | boolean | undefined>;
+  /** Makes the request a POST of these bytes, or of this value in JSON. */
+  body?: Uint8Array | Record<string, unknown>;
+}
+
+export function getField(json: unknown, name: string): unknown {
+  return typeof json === "object" && json !== null
+    ? (json as Record<string, unknown>)[name]
+    : undefined;
+}
+
+/** Decodes the base64 field `name` of a response. */
+export function decodeField<T>(codec: Codec<T>, json: unknown, name = "proof"): T {
+  const field = getField(json, name);
+  ensure(typeof field === "string", `the response has no field ${name}`);
+  return decode(codec, decodeBase64(field));
+}
+
+/** Converts a gateway's error body, whose text is made safe for terminals. */
+export function convertErrorBody(body: unknown): Error {
+  const message = String(getField(body, "error"))
+    .slice(0, MAX_ERROR_CHARACTERS)
+    .replace(/\p{C}/gu, "?");
+  const kind = getField(body, "kind");
+  if (kind === "not_found") return new NotFoundError(message);
+  return kind === "invalid_input" ? new InvalidInputError(message) : new UnavailableError(message);
+}
+
+function parseJson(text: string): unknown {
+  try {
+    return JSON.parse(text);
+  } catch (cause) {
+    throw new VerificationError("the response is not JSON", { cause });
+  }
+}
+
+/** A gateway for the duration of one attempt, which `signal` ends. */
+export class Gateway {
+  constructor(
+    readonly url: string,
+    private readonly signal: AbortSignal,
+  ) {}
+
+  async fetchBytes(request: GatewayRequest, maxBytes = MAX_RESPONSE_BYTES): Promise<Uint8Array> {
+    return this.#readBody(await this.#sendRequest(request), maxBytes);
+  }
+
+  async fetchJson(request: GatewayRequest): Promise<unknown> {
+    return this.#readJson(await this.#sendRequest(request));
+  }
+
+  /** Yields the JSON of each server-sent event, and undefined for each keep-alive comment. */
+  async *streamEvents(request: GatewayRequest): AsyncGenerator<unknown, void> {
+    const decoder = new TextDecoder();
+    let partialLine = "";
+    for await (const chunk of this.#readChunks(await this.#sendRequest(request))) {
+      const lines = decoder.decode(chunk, { stream: true }).split("\n");
+      lines[0] = partialLine + (lines[0] ?? "");
+      partialLine = lines.pop() ?? "";
+      ensureAtMost("event size in bytes", partialLine.length, MAX_RESPONSE_BYTES);
+      for (const line of lines) {
+        if (line.startsWith("data:")) yield parseJson(line.slice("data:".length));
+        else if (line.startsWith(":")) yield undefined;
+      }
+    }
+  }
+
+  async #sendRequest({ path, query = {}, body }: GatewayRequest): Promise<Response> {
+    const url = new URL(`${this.url.replace(/\/$/, "")}/v1/${path}`);
+    for (const [name, value] of Object.entries(query)) {
+      if (value !== undefined) url.searchParams.set(name, String(value));
+    }
+    const isBinary = body instanceof Uint8Array;
+    const post = body && {
+      method: "POST",
+      headers: { "content-type": isBinary ? "application/octet-stream" : "application/json" },
+      body: isBinary ? new Uint8Array(body) : JSON.stringify(body),
+    };
+    // A gateway must not direct the client to other hosts.
+    const response = await fetch(url, { ...post, signal: this.signal, redirect: "error" }).catch(
+      this.#throwUnavailable,
+    );
+    if (response.ok) return response;
+    if (
+      response.headers.get("content-type") === "application/json" &&
+      !RETRYABLE_STATUSES.includes(response.status)
+    ) {
+      throw convertErrorBody(await this.#readJson(response));
+    }
+    await response.body?.cancel();
+    return this.#throwUnavailable(`HTTP status ${response.status}`);
+  }
+
+  async *#readChunks(response: Response): AsyncGenerator<Uint8Array> {
+    const reader = response.body?.getReader();
+    if (!reader) return;
+    try {
+      for (;;) {
+        const { done, value } = await reader.read().catch(this.#throwUnavailable);
+        if (done) return;
+        yield value;
+      }
+    } finally {
+      await reader.cancel().catch(() => undefined);
+    }
+  }
+
+  async #readBody(response: Response, maxBytes: number): Promise<Uint8Array> {
+    const chunks: Uint8Array[] = [];
+    let size = 0;
+    for await (const chunk of this.#readChunks(response)) {
+      size += chunk.length;
+      ensureAtMost("response size in bytes", size, maxBytes);
+      chunks.push(chunk);
+    }
+    return concatenateBytes(chunks);
+  }
+
+  async #readJson(response: Response): Promise<unknown> {
+    return parseJson(new TextDecoder().decode(await this.#readBody(response, MAX_RESPONSE_BYTES)));
+  }
+
+  #throwUnavailable = (cause: unknown): never => {
+    throw new UnavailableError(`gateway ${this.url}: ${describeError(cause)}`, { cause });
+  };
+}

@@ -1,0 +1,122 @@
+/** Verified log pages and subscriptions. */
+
+import { ensureEqual } from "../errors.js";
+import type { Hex } from "../protocol/bytes.js";
+import { checkLogPage, checkProvenance, logPageCodec } from "../protocol/log-page.js";
+import type { HashedEntry } from "../protocol/message.js";
+import type { Connection } from "./connection.js";
+import { isGatewayFailure, raceWithTimeout } from "./gateway-pool.js";
+import { decodeField, Gateway } from "./gateway.js";
+import { getProcessPath } from "./paths.js";
+
+/** Gateways send a keep-alive comment every 15 s. */
+const STREAM_IDLE_TIMEOUT_MS = 20_000;
+const RECONNECT_DELAY_MS = 100;
+
+export interface LogRange {
+  /** Default: 1. */
+  from?: bigint;
+  /** Inclusive. Default: the end of the log. */
+  to?: bigint;
+  /** Also verify every scheduler, client and committee signature. */
+  provenance?: boolean;
+}
+
+export interface LogEntries {
+  /** A prefix of the requested range. */
+  entries: HashedEntry[];
+  /** The end of the log according to the gateway. It has no proof. */
+  lastSlot: bigint;
+}
+
+export interface SubscribeOptions {
+  /** Default: 1. */
+  from?: bigint;
+  /** Ends the subscription. */
+  signal?: AbortSignal;
+}
+
+export async function readLog(
+  connection: Connection,
+  process: Hex,
+  { from = 1n, to, provenance }: LogRange,
+): Promise<LogEntries> {
+  const request = {
+    path: `${getProcessPath(process)}/log`,
+    query: { from, to, provenance, proof_only: true },
+  };
+  return connection.fetchVerified(request, (context, json) => {
+    const page = decodeField(logPageCodec, json);
+    const entries = checkLogPage(context, page, process, from);
+    if (provenance) checkProvenance(context, page, entries);
+    return { entries: entries.filter(({ slot }) => slot <= (to ?? slot)), lastSlot: page.lastSlot };
+  });
+}
+
+/** Yields the entries that one gateway streams, until it fails or is idle for too long. */
+async function* streamEntries(
+  connection: Connection,
+  url: string,
+  process: Hex,
+  from: bigint,
+  signal?: AbortSignal,
+): AsyncGenerator<HashedEntry> {
+  const controller = new AbortController();
+  const closeStream = () => controller.abort();
+  signal?.addEventListener("abort", closeStream);
+  const gateway = new Gateway(url, controller.signal);
+  const events = gateway.streamEvents({
+    path: `${getProcessPath(process)}/log/events`,
+    query: { from, proof_only: true },
+  });
+  let nextSlot = from;
+  const readEntries = async () => {
+    const { done, value } = await events.next();
+    if (done) return undefined;
+    if (value === undefined) return [];
+    return connection.verifyResponse(gateway, (context) =>
+      checkLogPage(context, decodeField(logPageCodec, value), process, nextSlot),
+    );
+  };
+  try {
+    while (!signal?.aborted) {
+      const entries = await raceWithTimeout([readEntries()], STREAM_IDLE_TIMEOUT_MS);
+      if (!entries) return;
+      nextSlot += BigInt(entries.length);
+      yield* entries;
+    }
+  } catch (error) {
+    if (!isGatewayFailure(error)) throw error;
+  } finally {
+    signal?.removeEventListener("abort", closeStream);
+    closeStream();
+  }
+}
+
+export async function* subscribeLog(
+  connection: Connection,
+  process: Hex,
+  { from = 1n, signal }: SubscribeOptions,
+): AsyncGenerator<HashedEntry, void> {
+  const path = getProcessPath(process);
+  let previous: HashedEntry | undefined;
+  while (!signal?.aborted) {
+    const url = await connection.pool.runOperation(async (gateway) => {
+      await gateway.fetchJson({ path });
+      return gateway.url;
+    });
+    for await (const entry of streamEntries(
+      connection,
+      url,
+      process,
+      previous ? previous.slot + 1n : from,
+      signal,
+    )) {
+      if (previous) ensureEqual("previous log hash", entry.previous, previous.logHash);
+      previous = entry;
+      yield entry;
+    }
+    connection.pool.demoteGateway(url);
+    await raceWithTimeout([], RECONNECT_DELAY_MS);
+  }
+}

@@ -1,0 +1,104 @@
+/** Builds signed client messages. Retrying one signed message never executes it twice. */
+
+import { InvalidInputError, VerificationError } from "../errors.js";
+import { encodePayload, type Hex, type Payload } from "../protocol/bytes.js";
+import type { SecretKey } from "../protocol/keys.js";
+import {
+  type Body,
+  checkWellFormed,
+  type ClientMessage,
+  deriveProcessId,
+  hashClientMessage,
+  MAX_MEMORY_PAGES,
+  VM_VERSION,
+} from "../protocol/message.js";
+import type { Registry } from "../protocol/registry.js";
+import { validateId } from "./paths.js";
+
+const DEFAULT_TTL_MS = 60_000;
+const DEFAULT_FUEL_PER_MESSAGE = 2_000_000_000n;
+
+export interface MessageOptions {
+  /** Default: random. */
+  nonce?: bigint;
+  /** The time during which the message can take a slot, at most 600,000. Default: 60,000. */
+  ttlMs?: number;
+}
+
+export interface SpawnOptions extends MessageOptions {
+  /** The init payload. */
+  payload?: Payload;
+  /** Default: random. */
+  shard?: number;
+  /** The memory limit in pages of 64 KiB. Default: 16,384. */
+  memoryPages?: number;
+  /** Default: 2 × 10^9. */
+  fuelPerMessage?: bigint;
+}
+
+function generateNonce(): bigint {
+  return new DataView(crypto.getRandomValues(new Uint8Array(8)).buffer).getBigUint64(0);
+}
+
+async function signContent(
+  registry: Registry,
+  key: SecretKey,
+  options: MessageOptions,
+  buildContent: (nonce: bigint) => { target: Hex; body: Body },
+): Promise<ClientMessage> {
+  const { nonce = generateNonce(), ttlMs = DEFAULT_TTL_MS } = options;
+  const expiresAt = BigInt(Math.round(Date.now() + ttlMs)) * 1000n;
+  try {
+    const unsigned = { sender: key.publicKey, nonce, expiresAt, ...buildContent(nonce) };
+    const message = {
+      ...unsigned,
+      signature: await key.signDigest(registry.networkId, hashClientMessage(unsigned)),
+    };
+    checkWellFormed({ kind: "client", ...message }, registry.parameters.shardCount);
+    return message;
+  } catch (error) {
+    throw error instanceof VerificationError ? new InvalidInputError(error.message) : error;
+  }
+}
+
+export async function signMessage(
+  registry: Registry,
+  key: SecretKey,
+  process: Hex,
+  payload: Payload,
+  options: MessageOptions = {},
+): Promise<ClientMessage> {
+  const target = validateId("process", process, 24);
+  return signContent(registry, key, options, () => ({
+    target,
+    body: { spawn: null, payload: encodePayload(payload) },
+  }));
+}
+
+/** Signs the spawn of an uploaded `module`. The message's `target` is the new process id. */
+export async function signSpawn(
+  registry: Registry,
+  key: SecretKey,
+  module: Hex,
+  options: SpawnOptions = {},
+): Promise<ClientMessage> {
+  const { memoryPages = MAX_MEMORY_PAGES, fuelPerMessage = DEFAULT_FUEL_PER_MESSAGE } = options;
+  const shard = options.shard ?? Math.floor(Math.random() * registry.parameters.shardCount);
+  const payload = encodePayload(options.payload ?? "");
+  const spawn = {
+    module: validateId("module", module),
+    vmVersion: VM_VERSION,
+    memoryPages,
+    fuelPerMessage,
+    owner: key.publicKey,
+  };
+  return signContent(registry, key, options, (nonce) => ({
+    target: deriveProcessId(
+      shard,
+      { kind: "client", sender: key.publicKey, nonce },
+      spawn,
+      payload,
+    ),
+    body: { spawn, payload },
+  }));
+}

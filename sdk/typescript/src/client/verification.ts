@@ -1,0 +1,153 @@
+/** Downloads logs and replays them on the local engine. */
+
+import { ensure, ensureEqual, UnavailableError } from "../errors.js";
+import type { Hex } from "../protocol/bytes.js";
+import type { HashedEntry } from "../protocol/message.js";
+import { type ExecutionResult, hashExecutionResult } from "../protocol/statements.js";
+import { type Level, type VerifiedState, verifyBundle } from "../verifier/bundle.js";
+import { openProofFile } from "../verifier/proof-file.js";
+import { createEnvironment, replayEntries, type ReplayOptions } from "../verifier/replay.js";
+import { Process } from "../vm/process.js";
+import type { Client } from "./client.js";
+
+export interface VerifyOptions extends ReplayOptions {
+  /** Default: `full` for a process, and `segment` for a cascade. */
+  level?: Level;
+}
+
+export interface VerifiedCascade {
+  /** `full` only if every process was replayed from slot 1. */
+  level: Level;
+  messageCount: number;
+  processCount: number;
+  replayedSlotCount: bigint;
+}
+
+/** Refuses a repeated or reordered delivery. `lastSequences` is keyed by source. */
+function checkDeliveryOrder(lastSequences: Map<Hex, bigint>, { message, slot }: HashedEntry): void {
+  if (message.kind !== "delivery") return;
+  const { source, sequence } = message;
+  ensure(
+    sequence > (lastSequences.get(source) ?? 0n),
+    () => `delivery ${sequence} from ${source} at slot ${slot} is repeated or out of order`,
+  );
+  lastSequences.set(source, sequence);
+}
+
+async function replayFromStart(
+  client: Client,
+  id: Hex,
+  slot: bigint,
+  options: ReplayOptions,
+): Promise<VerifiedState> {
+  const process = new Process(
+    createEnvironment(await client.refreshRegistry(), (hash) => client.downloadModule(hash)),
+    id,
+  );
+  const lastSequences = new Map<Hex, bigint>();
+  const onProgress = () =>
+    options.onProgress?.({
+      phase: "replay",
+      completed: Number(process.position.slot),
+      total: Number(slot),
+    });
+  for (;;) {
+    const from = process.position.slot + 1n;
+    const { entries } = await client.readLog(id, { from, to: slot, provenance: true });
+    for (const entry of entries) checkDeliveryOrder(lastSequences, entry);
+    const result = await replayEntries(process, entries, { ...options, onProgress });
+    if (!result)
+      throw new UnavailableError(`the gateway returned no entry for slot ${from} of ${id}`);
+    if (result.slot === slot)
+      return {
+        level: "full",
+        process: id,
+        startSlot: 0n,
+        slot,
+        stateRoot: process.computeStateRoot(),
+        result,
+      };
+  }
+}
+
+async function replayFromCheckpoint(
+  client: Client,
+  process: Hex,
+  slot: bigint,
+  options: ReplayOptions,
+): Promise<VerifiedState> {
+  const file = await client.downloadBundle(process, slot);
+  // The client's registry may hold revocations that the file leaves out.
+  const { proof, registry } = await openProofFile(await client.refreshRegistry(), file);
+  ensure(
+    proof.kind === "bundle" && proof.process === process && proof.slot === slot,
+    `the file is not a bundle for slot ${slot} of ${process}`,
+  );
+  return verifyBundle(registry, proof, options);
+}
+
+const REPLAY_FUNCTIONS = { full: replayFromStart, segment: replayFromCheckpoint };
+
+/** Replays `process` to `slot`, by default the latest, and checks the committee's state root. */
+export async function verifyProcess(
+  client: Client,
+  process: Hex,
+  options: VerifyOptions & { slot?: bigint } = {},
+): Promise<VerifiedState> {
+  const attested = await client.readState(process, options);
+  const state = await REPLAY_FUNCTIONS[options.level ?? "full"](
+    client,
+    process,
+    attested.slot,
+    options,
+  );
+  ensureEqual(
+    `state root signed by nodes ${attested.signers.join(", ")}`,
+    attested.stateRoot,
+    state.stateRoot,
+  );
+  return state;
+}
+
+/** Waits for a message to settle, and checks every result of its cascade by replay. */
+export async function verifyCascade(
+  client: Client,
+  messageId: Hex,
+  options: VerifyOptions & { process?: Hex } = {},
+): Promise<VerifiedCascade> {
+  const { messages } = await client.readCascade(messageId, {
+    process: options.process,
+    wait: true,
+  });
+  const results = messages.flatMap(({ result }) => result ?? []);
+  const unverified = new Map(
+    results.map((result) => [result.messageId, hashExecutionResult(result)]),
+  );
+  const onResult = (result: ExecutionResult) => {
+    options.onResult?.(result);
+    const attestedHash = unverified.get(result.messageId);
+    if (attestedHash && attestedHash === hashExecutionResult(result))
+      unverified.delete(result.messageId);
+  };
+  const states: VerifiedState[] = [];
+  // From the highest slot down, so that one replay covers the earlier results in its range.
+  for (const result of results.toSorted((first, second) => Number(second.slot - first.slot))) {
+    if (!unverified.has(result.messageId)) continue;
+    states.push(
+      await REPLAY_FUNCTIONS[options.level ?? "segment"](client, result.process, result.slot, {
+        ...options,
+        onResult,
+      }),
+    );
+    ensure(
+      !unverified.has(result.messageId),
+      `replay contradicts the result that nodes ${result.signers.join(", ")} signed for slot ${result.slot} of ${result.process}`,
+    );
+  }
+  return {
+    level: states.every(({ level }) => level === "full") ? "full" : "segment",
+    messageCount: messages.length,
+    processCount: new Set(states.map(({ process }) => process)).size,
+    replayedSlotCount: states.reduce((sum, { slot, startSlot }) => sum + slot - startSlot, 0n),
+  };
+}

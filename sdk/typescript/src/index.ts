@@ -1,0 +1,54 @@
+/** A client and an independent verifier for Veract. */
+
+export type { Answer } from "./client/answers.js";
+export type { AttestedResult, Cascade, CascadeMessage } from "./client/cascade.js";
+export { Client, type ReadOptions } from "./client/client.js";
+export type { ConnectOptions } from "./client/connection.js";
+export type { LogEntries, LogRange, SubscribeOptions } from "./client/log.js";
+export {
+  type MessageOptions,
+  signMessage,
+  signSpawn,
+  type SpawnOptions,
+} from "./client/signing.js";
+export {
+  type VerifiedCascade,
+  verifyCascade,
+  type VerifyOptions,
+  verifyProcess,
+} from "./client/verification.js";
+export {
+  describeError,
+  InvalidInputError,
+  NotFoundError,
+  ResourceError,
+  UnavailableError,
+  VerificationError,
+} from "./errors.js";
+export {
+  decodeBase64,
+  decodeHex,
+  decodeText,
+  encodeHex,
+  type Hex,
+  isHex,
+  type Payload,
+} from "./protocol/bytes.js";
+export { computeNetworkId, decodeGenesis, type Genesis, parseGenesis } from "./protocol/genesis.js";
+export { hashObject } from "./protocol/hash.js";
+export { SecretKey } from "./protocol/keys.js";
+export {
+  type ClientMessage,
+  getShard,
+  getSpawn,
+  hashClientMessage,
+  type HashedEntry,
+  type Message,
+} from "./protocol/message.js";
+export { CONTROL_LANE, type RegisteredNode } from "./protocol/placement.js";
+export type { Conviction, Registry } from "./protocol/registry.js";
+export type { ExecutionResult, Outcome } from "./protocol/statements.js";
+export type { Level, VerifiedState } from "./verifier/bundle.js";
+export type { VerifiedFraud } from "./verifier/fraud.js";
+export { type Verdict, verifyProofFile } from "./verifier/proof-file.js";
+export type { Progress, ReplayOptions } from "./verifier/replay.js";

@@ -1,0 +1,88 @@
+/** Ed25519 under the rules of ZIP-215, accelerated by WebCrypto where the host has it. */
+
+import { ed25519, ED25519_TORSION_SUBGROUP } from "@noble/curves/ed25519.js";
+import { bytesToNumberLE } from "@noble/curves/utils.js";
+import { concatenateBytes, decodeHex, encodeHex, encodePayload, type Hex } from "./bytes.js";
+
+const SIGNATURE_PREFIX = encodePayload("veract\x01");
+const PKCS8_SEED_PREFIX = decodeHex("302e020100300506032b657004220420");
+const SMALL_ORDER_COORDINATES = new Set(ED25519_TORSION_SUBGROUP.map(getYCoordinate));
+const MAX_CACHED_KEY_COUNT = 4096;
+
+const hostPublicKeys = new Map<Hex, Promise<CryptoKey | undefined>>();
+
+function getYCoordinate(point: Hex): bigint {
+  return BigInt.asUintN(255, bytesToNumberLE(decodeHex(point)));
+}
+
+function encodeSignedBytes(networkId: Hex, digest: Hex): Uint8Array<ArrayBuffer> {
+  return concatenateBytes([SIGNATURE_PREFIX, decodeHex(networkId), decodeHex(digest)]);
+}
+
+/** Returns undefined on hosts without Ed25519, such as pages that are not a secure context. */
+async function importHostKey(format: "raw" | "pkcs8", key: Uint8Array, usage: KeyUsage) {
+  try {
+    return await crypto.subtle.importKey(format, key.slice(), "Ed25519", false, [usage]);
+  } catch {
+    return undefined;
+  }
+}
+
+function getHostPublicKey(publicKey: Hex): Promise<CryptoKey | undefined> {
+  const key = hostPublicKeys.get(publicKey) ?? importHostKey("raw", decodeHex(publicKey), "verify");
+  if (hostPublicKeys.size >= MAX_CACHED_KEY_COUNT) hostPublicKeys.clear();
+  hostPublicKeys.set(publicKey, key);
+  return key;
+}
+
+/** Returns whether `publicKey` signed `digest` on the network `networkId`. */
+export async function isSignatureValid(
+  networkId: Hex,
+  publicKey: Hex,
+  digest: Hex,
+  signature: Hex,
+): Promise<boolean> {
+  const coordinate = getYCoordinate(publicKey);
+  if (coordinate >= ed25519.Point.Fp.ORDER || SMALL_ORDER_COORDINATES.has(coordinate)) return false;
+  const signatureBytes = decodeHex(signature).slice();
+  if (bytesToNumberLE(signatureBytes.subarray(32)) >= ed25519.Point.Fn.ORDER) return false;
+  const signedBytes = encodeSignedBytes(networkId, digest);
+  // The host's equation has no cofactor. It implies the cofactored one, so only acceptance is final.
+  const hostKey = await getHostPublicKey(publicKey);
+  if (hostKey && (await crypto.subtle.verify("Ed25519", hostKey, signatureBytes, signedBytes)))
+    return true;
+  return ed25519.verify(signatureBytes, signedBytes, decodeHex(publicKey), { zip215: true });
+}
+
+/** A signing key. Its seed does not appear in logs or JSON. */
+export class SecretKey {
+  readonly publicKey: Hex;
+  readonly #seed: Uint8Array;
+  readonly #hostKey: Promise<CryptoKey | undefined>;
+
+  private constructor(seed: Uint8Array) {
+    this.#seed = seed;
+    this.publicKey = encodeHex(ed25519.getPublicKey(seed));
+    this.#hostKey = importHostKey("pkcs8", concatenateBytes([PKCS8_SEED_PREFIX, seed]), "sign");
+  }
+
+  static generate(): SecretKey {
+    return new SecretKey(ed25519.utils.randomSecretKey());
+  }
+
+  /** `seed` has 32 bytes. It is the `secret_key` of a key file. */
+  static fromSeed(seed: Hex): SecretKey {
+    return new SecretKey(decodeHex(seed));
+  }
+
+  exportSeed(): Hex {
+    return encodeHex(this.#seed);
+  }
+
+  async signDigest(networkId: Hex, digest: Hex): Promise<Hex> {
+    const signedBytes = encodeSignedBytes(networkId, digest);
+    const hostKey = await this.#hostKey;
+    if (!hostKey) return encodeHex(ed25519.sign(signedBytes, this.#seed));
+    return encodeHex(new Uint8Array(await crypto.subtle.sign("Ed25519", hostKey, signedBytes)));
+  }
+}

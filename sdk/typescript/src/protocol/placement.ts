@@ -1,0 +1,182 @@
+/** Derives committees and replica sets. Homes only route traffic, which is a gateway's job. */
+
+import type { NetworkParameters, NodeDescriptor, Role } from "./genesis.js";
+
+export const CONTROL_LANE = 65_535;
+/** In ascending order of precedence. */
+export const NODE_STATUSES = ["active", "suspended", "draining", "removed", "convicted"] as const;
+
+export interface RegisteredNode extends NodeDescriptor {
+  id: number;
+  status: (typeof NODE_STATUSES)[number];
+}
+
+/** Ascending node ids for each shard or lane. */
+type Groups = Map<number, number[]>;
+
+/** The state that placement keeps between versions. It is plain data, for `structuredClone`. */
+export interface Placement {
+  unitLanes: Map<number, number[]>;
+  baseCommittees: Groups;
+  replicaTargets: Groups;
+  /** Each shard's committees, with the version from which each holds. */
+  committees: Map<number, { version: bigint; members: number[] }[]>;
+  /** Each lane's replica sets, indexed by membership. */
+  replicaSets: Map<number, number[][]>;
+}
+
+export function createPlacement(): Placement {
+  return {
+    unitLanes: new Map(),
+    baseCommittees: new Map(),
+    replicaTargets: new Map(),
+    committees: new Map(),
+    replicaSets: new Map(),
+  };
+}
+
+export function listMembers(nodes: readonly RegisteredNode[], role: Role): number[] {
+  return nodes
+    .filter(
+      (node) => node.role === role && (node.status === "active" || node.status === "suspended"),
+    )
+    .map((node) => node.id);
+}
+
+function createRange(length: number): number[] {
+  return Array.from({ length }, (_, index) => index);
+}
+
+function computeScore(key: number, node: number): bigint {
+  let score = BigInt.asUintN(64, ((BigInt(key) << 16n) | BigInt(node)) + 0x9e3779b97f4a7c15n);
+  score = BigInt.asUintN(64, (score ^ (score >> 30n)) * 0xbf58476d1ce4e5b9n);
+  score = BigInt.asUintN(64, (score ^ (score >> 27n)) * 0x94d049bb133111ebn);
+  return score ^ (score >> 31n);
+}
+
+function sortIds(ids: number[]): number[] {
+  return ids.toSorted((first, second) => first - second);
+}
+
+/** Sorts `nodes` by `(getRank(node), score(key, node))`. */
+function sortCandidates(nodes: number[], key: number, getRank: (node: number) => number): number[] {
+  return nodes
+    .map((node) => ({ node, rank: getRank(node), score: computeScore(key, node) }))
+    .sort((first, second) => first.rank - second.rank || Number(first.score - second.score))
+    .map(({ node }) => node);
+}
+
+/** Counts occurrences of integers. */
+class Counter {
+  readonly #counts: number[] = [];
+
+  getCount = (key: number): number => this.#counts[key] ?? 0;
+
+  addCounts(keys: readonly number[], amount = 1): void {
+    for (const key of keys) this.#counts[key] = this.getCount(key) + amount;
+  }
+
+  sortByCount(keys: readonly number[]): number[] {
+    return keys.toSorted((first, second) => this.getCount(first) - this.getCount(second));
+  }
+}
+
+function assignLanes(unitLanes: Placement["unitLanes"], units: number[], laneCount: number): void {
+  const lanesPerUnit = Math.ceil((8 * laneCount) / Math.max(1, units.length));
+  const usage = new Counter();
+  usage.addCounts(units.flatMap((unit) => unitLanes.get(unit) ?? []));
+  for (const unit of units.filter((unit) => !unitLanes.has(unit))) {
+    const lanes = usage.sortByCount(createRange(laneCount)).slice(0, lanesPerUnit);
+    unitLanes.set(unit, lanes);
+    usage.addCounts(lanes);
+  }
+}
+
+function rebalanceGroups(groups: Groups, keys: number[], size: number, members: number[]): void {
+  const load = new Counter();
+  const selection = keys.map((key) => ({
+    key,
+    group: (groups.get(key) ?? []).filter((node) => members.includes(node)),
+  }));
+  for (const { group } of selection) load.addCounts(group);
+  for (const { key, group } of selection.filter(({ group }) => group.length < size)) {
+    const candidates = members.filter((node) => !group.includes(node));
+    const added = sortCandidates(candidates, key, load.getCount).slice(0, size - group.length);
+    group.push(...added);
+    load.addCounts(added);
+  }
+  for (;;) {
+    const sorted = load.sortByCount(members);
+    const [receiver, donor] = [sorted.at(0), sorted.at(-1)];
+    if (receiver === undefined || donor === undefined) break;
+    const group = selection.find(
+      ({ group }) => group.includes(donor) && !group.includes(receiver),
+    )?.group;
+    if (!group || load.getCount(donor) <= load.getCount(receiver) + 1) break;
+    group[group.indexOf(donor)] = receiver;
+    load.addCounts([donor], -1);
+    load.addCounts([receiver]);
+  }
+  for (const { key, group } of selection) groups.set(key, sortIds(group));
+}
+
+/** Records the committee of each shard from `version` on. */
+export function placeCommittees(
+  placement: Placement,
+  nodes: readonly RegisteredNode[],
+  parameters: NetworkParameters,
+  version: bigint,
+): void {
+  const { laneCount, shardCount, committeeSize } = parameters;
+  const units = listMembers(nodes, "compute");
+  const isActive = (unit: number) => nodes[unit]?.status === "active";
+  assignLanes(placement.unitLanes, units, laneCount);
+  for (const lane of createRange(laneCount)) {
+    const hasLane = (unit: number) => placement.unitLanes.get(unit)?.includes(lane);
+    const shards = createRange(shardCount / laneCount).map((index) => index * laneCount + lane);
+    rebalanceGroups(placement.baseCommittees, shards, committeeSize, units.filter(hasLane));
+    for (const shard of shards) {
+      const base = placement.baseCommittees.get(shard) ?? [];
+      const candidates = base.filter(isActive);
+      if (candidates.length < committeeSize) {
+        const substitutes = units.filter((unit) => isActive(unit) && !base.includes(unit));
+        candidates.push(...sortCandidates(substitutes, shard, (unit) => (hasLane(unit) ? 0 : 1)));
+        candidates.push(...base.filter((unit) => !isActive(unit)));
+      }
+      const members = sortIds(candidates.slice(0, committeeSize));
+      const history = placement.committees.get(shard) ?? [];
+      if (history.at(-1)?.members.join() !== members.join()) history.push({ version, members });
+      placement.committees.set(shard, history);
+    }
+  }
+}
+
+/** Appends the replica sets that lead to each lane's target, one node at a time. */
+export function placeReplicas(
+  placement: Placement,
+  nodes: readonly RegisteredNode[],
+  parameters: NetworkParameters,
+): void {
+  const storage = listMembers(nodes, "storage");
+  const { replicaTargets, replicaSets } = placement;
+  rebalanceGroups(
+    replicaTargets,
+    createRange(parameters.laneCount),
+    parameters.replicationFactor ?? storage.length,
+    storage,
+  );
+  replicaTargets.set(CONTROL_LANE, storage);
+  for (const [lane, target] of replicaTargets) {
+    const sets = replicaSets.get(lane) ?? [target];
+    let current = sets.at(-1) ?? target;
+    for (const added of target.filter((node) => !current.includes(node))) {
+      current = sortIds([...current, added]);
+      sets.push(current);
+    }
+    for (const removed of current.filter((node) => !target.includes(node))) {
+      current = current.filter((node) => node !== removed);
+      sets.push(current);
+    }
+    replicaSets.set(lane, sets);
+  }
+}

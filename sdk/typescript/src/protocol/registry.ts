@@ -1,0 +1,251 @@
+/** The network's nodes, modules and convictions, derived from genesis and certified records. */
+
+import { ensure, ensureAtMost, ensureEqual } from "../errors.js";
+import type { Hex } from "./bytes.js";
+import { checkRecordProof, defineRecordHash, recordProofCodec, RecordTag } from "./certificate.js";
+import {
+  type Decoded,
+  defineList,
+  defineOption,
+  defineStruct,
+  defineUnion,
+  u16,
+  u64,
+} from "./codec.js";
+import {
+  checkParameters,
+  computeNetworkId,
+  type Genesis,
+  type NetworkParameters,
+  type NodeDescriptor,
+  nodeDescriptorCodec,
+  type Role,
+} from "./genesis.js";
+import { defineHash, hashCodec, HashTag, processIdCodec, signatureCodec } from "./hash.js";
+import {
+  CONTROL_LANE,
+  createPlacement,
+  listMembers,
+  NODE_STATUSES,
+  placeCommittees,
+  placeReplicas,
+  type RegisteredNode,
+} from "./placement.js";
+import { type CheckContext, runChecks } from "./signatures.js";
+
+const MAX_NODE_COUNT = 20_000;
+
+const commandFields = {
+  sequence: u64,
+  change: defineUnion({
+    add: defineStruct({ descriptor: nodeDescriptorCodec }),
+    drain: defineStruct({ node: u16 }),
+    remove: defineStruct({ node: u16 }),
+  }),
+};
+const commandCodec = defineStruct({ ...commandFields, signature: signatureCodec });
+const convictionCodec = defineStruct({
+  proof: hashCodec,
+  culprits: defineList(u16),
+  revokedCheckpoint: defineOption(defineStruct({ process: processIdCodec, slot: u64 })),
+});
+export const registryRecordCodec = defineStruct({
+  previous: hashCodec,
+  change: defineUnion({
+    command: commandCodec,
+    liveness: defineStruct({ suspended: defineList(u16), resumed: defineList(u16) }),
+    module: defineStruct({ module: hashCodec }),
+    conviction: convictionCodec,
+  }),
+});
+export const registryUpdateCodec = defineStruct({
+  baseVersion: u64,
+  records: defineList(registryRecordCodec),
+  proof: recordProofCodec,
+});
+
+/** A published fraud proof, and the registry version that recorded it. */
+export type Conviction = Decoded<typeof convictionCodec> & { version: bigint };
+
+const hashCommand = defineHash(HashTag.administratorCommand, defineStruct(commandFields));
+export const hashRegistryRecord = defineRecordHash(RecordTag.registry, registryRecordCodec);
+
+/** One version of the registry. {@link Registry.applyUpdate} returns a later one. */
+export class Registry {
+  readonly networkId: Hex;
+  readonly parameters: NetworkParameters;
+  #state = {
+    version: 0n,
+    lastRecordHash: "",
+    commandCount: 0n,
+    nodes: [] as RegisteredNode[],
+    moduleVersions: new Map<Hex, bigint>(),
+    convictions: [] as Conviction[],
+    placement: createPlacement(),
+  };
+
+  /** Validates `genesis`, and builds version 0. */
+  constructor(readonly genesis: Genesis) {
+    checkParameters(genesis);
+    this.parameters = genesis.parameters;
+    this.networkId = this.#state.lastRecordHash = computeNetworkId(genesis);
+    for (const descriptor of genesis.nodes) this.#addNode(descriptor);
+    for (const role of ["scheduler", "compute", "storage"] as const) this.#checkMemberCount(role);
+    this.#updatePlacement();
+  }
+
+  get version(): bigint {
+    return this.#state.version;
+  }
+
+  get nodes(): readonly RegisteredNode[] {
+    return this.#state.nodes;
+  }
+
+  get convictions(): readonly Conviction[] {
+    return this.#state.convictions;
+  }
+
+  getNode(id: number): RegisteredNode {
+    const node = this.nodes[id];
+    ensure(node, () => `node ${id} is unknown at registry version ${this.version}`);
+    return node;
+  }
+
+  /** Returns every committee that `shard` has had, oldest first. */
+  listCommittees(shard: number): readonly { version: bigint; members: readonly number[] }[] {
+    return this.#state.placement.committees.get(shard) ?? [];
+  }
+
+  getCommittee(shard: number, version = this.version): readonly number[] {
+    this.checkVersion(version);
+    const committee = this.listCommittees(shard).findLast((entry) => entry.version <= version);
+    ensure(committee, () => `shard ${shard} does not exist`);
+    return committee.members;
+  }
+
+  getReplicaSet(lane: number, membership: number): readonly number[] {
+    const replicas = this.#state.placement.replicaSets.get(lane)?.[membership];
+    ensure(
+      replicas,
+      `lane ${lane} has no replica set ${membership} at registry version ${this.version}`,
+    );
+    return replicas;
+  }
+
+  hasModule(module: Hex, version = this.version): boolean {
+    return (this.#state.moduleVersions.get(module) ?? Infinity) <= version;
+  }
+
+  checkVersion(version: bigint): void {
+    ensure(
+      version <= this.version,
+      () => `registry version ${version} is after the known version ${this.version}`,
+    );
+  }
+
+  /** Verifies `update`, and returns the registry after it. */
+  async applyUpdate({
+    baseVersion,
+    records,
+    proof,
+  }: Decoded<typeof registryUpdateCodec>): Promise<Registry> {
+    this.checkVersion(baseVersion);
+    const newRecords = records.slice(Number(this.version - baseVersion));
+    if (newRecords.length === 0) return this;
+    const next = new Registry(this.genesis);
+    next.#state = structuredClone(this.#state);
+    return runChecks(next, (context) => {
+      for (const record of newRecords) next.applyRecord(context, record);
+      checkRecordProof(context, proof, next.#state.lastRecordHash, CONTROL_LANE);
+      return next;
+    });
+  }
+
+  /** Applies `record` in place, without a certificate. Applications use `applyUpdate`. */
+  applyRecord(context: CheckContext, record: Decoded<typeof registryRecordCodec>): void {
+    const { change } = record;
+    const state = this.#state;
+    ensureEqual("previous registry record", record.previous, state.lastRecordHash);
+    state.lastRecordHash = hashRegistryRecord(record);
+    state.version++;
+    switch (change.kind) {
+      case "module":
+        if (!this.hasModule(change.module)) state.moduleVersions.set(change.module, state.version);
+        return;
+      case "command":
+        this.#applyCommand(context, change);
+        break;
+      case "liveness":
+        for (const node of change.suspended) this.#setStatus(node, "suspended");
+        for (const node of change.resumed) this.#setStatus(node, "active");
+        break;
+      case "conviction":
+        for (const node of change.culprits) {
+          // Otherwise a minority could convict the other replicas and certify that record alone.
+          ensure(
+            !listMembers(this.nodes, "storage").includes(node),
+            `a conviction cannot remove storage node ${node}`,
+          );
+          this.#setStatus(node, "convicted");
+        }
+        state.convictions.push({ ...change, version: state.version });
+    }
+    this.#updatePlacement();
+  }
+
+  #applyCommand(context: CheckContext, command: Decoded<typeof commandCodec>): void {
+    const { sequence, change, signature } = command;
+    ensureEqual("administrator command sequence", sequence, this.#state.commandCount++);
+    context.requireSignature(
+      this.genesis.administrator,
+      hashCommand(command),
+      signature,
+      "the administrator",
+    );
+    if (change.kind === "add") {
+      this.#addNode(change.descriptor);
+    } else {
+      this.#setStatus(change.node, change.kind === "drain" ? "draining" : "removed");
+      this.#checkMemberCount(this.getNode(change.node).role);
+    }
+  }
+
+  #addNode(descriptor: NodeDescriptor): void {
+    const { name, address, httpUrl, publicKey } = descriptor;
+    const id = this.nodes.length;
+    ensureAtMost("node count", id + 1, MAX_NODE_COUNT);
+    ensure(
+      [name, address, httpUrl].every((field) => /^[!-~]{1,300}$/.test(field)),
+      `the strings of node ${id} must be 1 to 300 printable ASCII characters`,
+    );
+    ensure(
+      this.nodes.every(
+        (node) => node.name.toLowerCase() !== name.toLowerCase() && node.publicKey !== publicKey,
+      ),
+      `the name or key of node ${name} is already registered`,
+    );
+    this.#state.nodes.push({ ...descriptor, id, status: "active" });
+  }
+
+  #setStatus(id: number, status: RegisteredNode["status"]): void {
+    const node = this.getNode(id);
+    if (
+      node.status === "suspended" ||
+      NODE_STATUSES.indexOf(status) > NODE_STATUSES.indexOf(node.status)
+    )
+      node.status = status;
+  }
+
+  #checkMemberCount(role: Role): void {
+    const { committeeSize, replicationFactor } = this.parameters;
+    const minimum = { scheduler: 1, compute: committeeSize, storage: replicationFactor ?? 1 }[role];
+    const count = listMembers(this.nodes, role).length;
+    ensure(count >= minimum, `${count} ${role} members are below the minimum of ${minimum}`);
+  }
+
+  #updatePlacement(): void {
+    placeCommittees(this.#state.placement, this.nodes, this.parameters, this.version);
+    placeReplicas(this.#state.placement, this.nodes, this.parameters);
+  }
+}

@@ -1,0 +1,85 @@
+/** Collects the signatures that synchronous checks require, and verifies them concurrently. */
+
+import { ensure } from "../errors.js";
+import type { Hex } from "./bytes.js";
+import { type Decoded, defineList, defineStruct, u16 } from "./codec.js";
+import type { Role } from "./genesis.js";
+import { signatureCodec } from "./hash.js";
+import { isSignatureValid } from "./keys.js";
+import { isStrictlyAscending } from "./merkle.js";
+import type { Registry } from "./registry.js";
+
+const MAX_CONCURRENT_VERIFICATIONS = 256;
+
+export const signerFields = { signer: u16, signature: signatureCodec };
+export const signaturesCodec = defineList(defineStruct(signerFields));
+export type NodeSignature = Decoded<typeof signaturesCodec>[number];
+
+/** What a `check` function works with. Only {@link runChecks} creates one. */
+class CheckContext {
+  readonly required = new Map<
+    string,
+    { publicKey: Hex; digest: Hex; signature: Hex; signerName: string }
+  >();
+
+  constructor(readonly registry: Registry) {}
+
+  requireSignature(publicKey: Hex, digest: Hex, signature: Hex, signerName = publicKey): void {
+    this.required.set(publicKey + digest + signature, { publicKey, digest, signature, signerName });
+  }
+
+  requireNodeSignature(role: Role, { signer, signature }: NodeSignature, digest: Hex): void {
+    const node = this.registry.getNode(signer);
+    ensure(node.role === role, () => `signer ${node.name} does not have the role ${role}`);
+    this.requireSignature(node.publicKey, digest, signature, node.name);
+  }
+
+  requireQuorum(
+    role: Role,
+    signatures: NodeSignature[],
+    digest: Hex,
+    members: readonly number[],
+    quorumSize: number,
+  ): void {
+    ensure(
+      signatures.length >= quorumSize,
+      `${signatures.length} signatures are below the quorum of ${quorumSize}`,
+    );
+    ensure(isStrictlyAscending(listSigners(signatures)), "signers are not strictly ascending");
+    for (const signature of signatures) {
+      ensure(
+        members.includes(signature.signer),
+        () => `signer ${signature.signer} is not among the members ${members.join(", ")}`,
+      );
+      this.requireNodeSignature(role, signature, digest);
+    }
+  }
+}
+
+export type { CheckContext };
+
+export function listSigners(signatures: readonly NodeSignature[]): number[] {
+  return signatures.map(({ signer }) => signer);
+}
+
+/** Runs `check`, and returns its result once every signature that it required is verified. */
+export async function runChecks<T>(
+  registry: Registry,
+  check: (context: CheckContext) => T,
+  onProgress?: (completed: number, total: number) => void,
+): Promise<T> {
+  const context = new CheckContext(registry);
+  const result = check(context);
+  const required = [...context.required.values()];
+  for (let start = 0; start < required.length; start += MAX_CONCURRENT_VERIFICATIONS) {
+    const batch = required.slice(start, start + MAX_CONCURRENT_VERIFICATIONS);
+    await Promise.all(
+      batch.map(async ({ publicKey, digest, signature, signerName }) => {
+        const isValid = await isSignatureValid(registry.networkId, publicKey, digest, signature);
+        ensure(isValid, () => `invalid signature by ${signerName} on digest ${digest}`);
+      }),
+    );
+    onProgress?.(start + batch.length, required.length);
+  }
+  return result;
+}

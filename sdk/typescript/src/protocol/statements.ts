@@ -1,0 +1,161 @@
+/** What compute units sign. */
+
+import { ensure } from "../errors.js";
+import type { Hex } from "./bytes.js";
+import {
+  bytes,
+  type Codec,
+  type Decoded,
+  defineEnum,
+  defineList,
+  defineOption,
+  defineStruct,
+  defineUnion,
+  u16,
+  u64,
+} from "./codec.js";
+import {
+  cascadeIdCodec,
+  defineHash,
+  hashCodec,
+  HashTag,
+  processIdCodec,
+  publicKeyCodec,
+} from "./hash.js";
+import { computeProvenRoot, definePruned, type Pruned } from "./merkle.js";
+import { bodyCodec, getShard } from "./message.js";
+import type { Registry } from "./registry.js";
+import {
+  type CheckContext,
+  type NodeSignature,
+  signaturesCodec,
+  signerFields,
+} from "./signatures.js";
+
+export interface Signed<T> extends NodeSignature {
+  statement: T;
+}
+
+/** Some of the values in a batch that one compute unit signed. */
+export interface Attested<T> extends NodeSignature {
+  batch: Pruned<T>;
+}
+
+export function defineSigned<T>(statement: Codec<T>): Codec<Signed<T>> {
+  return defineStruct<Signed<T>>({ statement, ...signerFields });
+}
+
+export function defineAttested<T>(value: Codec<T>): Codec<Attested<T>> {
+  return defineStruct({ ...signerFields, batch: definePruned(value) });
+}
+
+export const outcomeCodec = defineStruct({
+  status: defineEnum([
+    "success",
+    "aborted",
+    "trapped",
+    "out_of_fuel",
+    "stack_overflow",
+    "limit_exceeded",
+    "not_spawned",
+    "already_spawned",
+    "module_missing",
+  ]),
+  fuelUsed: u64,
+  output: bytes,
+});
+const positionFields = { process: processIdCodec, slot: u64, logHash: hashCodec };
+export const executionResultCodec = defineStruct({
+  ...positionFields,
+  messageId: hashCodec,
+  cascade: cascadeIdCodec,
+  outcome: outcomeCodec,
+  outbox: defineList(defineStruct({ target: processIdCodec, messageId: hashCodec })),
+});
+const parentCodec = defineStruct({ slot: u64, stateRoot: hashCodec });
+export const stateAnswerCodec = defineStruct({
+  ...positionFields,
+  parent: defineOption(parentCodec),
+  value: defineUnion({
+    root: defineStruct({ stateRoot: hashCodec }),
+    query: defineStruct({ query: hashCodec, outcome: outcomeCodec }),
+  }),
+});
+export const dryRunAnswerCodec = defineStruct({
+  ...positionFields,
+  sender: publicKeyCodec,
+  payload: hashCodec,
+  outcome: outcomeCodec,
+  outbox: defineList(defineStruct({ target: processIdCodec, body: bodyCodec })),
+});
+export const checkpointCodec = defineStruct({
+  ...positionFields,
+  stateRoot: hashCodec,
+  parent: defineOption(parentCodec),
+});
+export const countedCheckpointCodec = defineStruct({
+  checkpoint: checkpointCodec,
+  registryVersion: u64,
+  signatures: signaturesCodec,
+});
+
+export type Outcome = Decoded<typeof outcomeCodec>;
+export type ExecutionResult = Decoded<typeof executionResultCodec>;
+export type Parent = Decoded<typeof parentCodec>;
+export type StateAnswer = Decoded<typeof stateAnswerCodec>;
+export type DryRunAnswer = Decoded<typeof dryRunAnswerCodec>;
+export type Checkpoint = Decoded<typeof checkpointCodec>;
+export type CountedCheckpoint = Decoded<typeof countedCheckpointCodec>;
+
+export const hashExecutionResult = defineHash(HashTag.executionResult, executionResultCodec);
+export const hashStateAnswer = defineHash(HashTag.stateAnswer, stateAnswerCodec);
+export const hashDryRunAnswer = defineHash(HashTag.dryRun, dryRunAnswerCodec);
+export const hashCheckpoint = defineHash(HashTag.checkpoint, checkpointCodec);
+const hashAttestation = defineHash(
+  HashTag.attestation,
+  defineStruct({ leafCount: u16, root: hashCodec }),
+);
+
+export function checkAttestation<T>(
+  context: CheckContext,
+  attested: Attested<T>,
+  getLeaf: (value: T) => Hex,
+): void {
+  const root = computeProvenRoot(attested.batch, getLeaf);
+  context.requireNodeSignature(
+    "compute",
+    attested,
+    hashAttestation({ leafCount: attested.batch.leafCount, root }),
+  );
+}
+
+/** Checks that the threshold of its committee signed the checkpoint. */
+export function checkCounted(
+  context: CheckContext,
+  { checkpoint, registryVersion, signatures }: CountedCheckpoint,
+): void {
+  const { registry } = context;
+  const committee = registry.getCommittee(getShard(checkpoint.process), registryVersion);
+  context.requireQuorum(
+    "compute",
+    signatures,
+    hashCheckpoint(checkpoint),
+    committee,
+    registry.parameters.committeeThreshold,
+  );
+}
+
+/** Checks that no conviction after `afterVersion` revokes `checkpoint`. */
+export function checkNotRevoked(
+  registry: Registry,
+  checkpoint: Checkpoint,
+  afterVersion: bigint,
+): void {
+  for (const { version, proof, revokedCheckpoint: revoked } of registry.convictions) {
+    const isRevoked =
+      version > afterVersion &&
+      revoked?.process === checkpoint.process &&
+      revoked.slot <= checkpoint.slot;
+    ensure(!isRevoked, `fraud proof ${proof} revoked the checkpoint at slot ${checkpoint.slot}`);
+  }
+}

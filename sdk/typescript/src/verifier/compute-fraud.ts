@@ -1,0 +1,262 @@
+/** Fraud proofs against compute units. */
+
+import { ensure, ensureEqual, VerificationError } from "../errors.js";
+import { assignmentCodec, checkAssignment } from "../protocol/assignment.js";
+import { areBytesEqual, type Hex } from "../protocol/bytes.js";
+import {
+  bytes,
+  type Decoded,
+  defineList,
+  defineOption,
+  defineStruct,
+  defineUnion,
+  encode,
+  unit,
+} from "../protocol/codec.js";
+import { hashObject } from "../protocol/hash.js";
+import { isStrictlyAscending } from "../protocol/merkle.js";
+import { hashMessage, hashTimer, messageCodec } from "../protocol/message.js";
+import type { Registry } from "../protocol/registry.js";
+import {
+  type CheckContext,
+  listSigners,
+  type NodeSignature,
+  runChecks,
+} from "../protocol/signatures.js";
+import {
+  type Attested,
+  checkAttestation,
+  checkCounted,
+  checkNotRevoked,
+  type CountedCheckpoint,
+  countedCheckpointCodec,
+  defineAttested,
+  defineSigned,
+  executionResultCodec,
+  hashCheckpoint,
+  hashExecutionResult,
+  hashStateAnswer,
+  outcomeCodec,
+  type Parent,
+  stateAnswerCodec,
+} from "../protocol/statements.js";
+import type { Finding } from "./fraud.js";
+import type { ReplayOptions } from "./replay.js";
+import { compressedCodec, type ReplayedSegment, replaySegment } from "./segment.js";
+
+const MAX_SIGNER_COUNT = 16;
+
+const attestations = defineList(defineAttested(unit));
+const statementCodec = defineUnion({
+  result: defineStruct({ result: executionResultCodec, attestations }),
+  message: defineStruct({ message: messageCodec, attestations }),
+  answer: defineStruct({ answer: defineSigned(stateAnswerCodec), query: bytes }),
+  checkpoint: countedCheckpointCodec,
+});
+export const falseLogHashCodec = defineStruct({
+  statement: statementCodec,
+  assignment: assignmentCodec,
+});
+export const falseExecutionCodec = defineStruct({
+  statement: statementCodec,
+  checkpoint: defineOption(countedCheckpointCodec),
+  segment: compressedCodec,
+});
+
+type Statement = Decoded<typeof statementCodec>;
+
+/** What a statement is about, and who signed it. */
+interface Claim {
+  process: Hex;
+  slot: bigint;
+  logHash?: Hex;
+  /** Null for the empty state, and undefined if the statement binds no parent. */
+  parent?: Parent | null;
+  culprits: number[];
+}
+
+function checkSignerList(signatures: NodeSignature[]): number[] {
+  const signers = listSigners(signatures);
+  ensure(
+    signers.length >= 1 && signers.length <= MAX_SIGNER_COUNT && isStrictlyAscending(signers),
+    `a statement needs 1 to ${MAX_SIGNER_COUNT} strictly ascending signers`,
+  );
+  return signers;
+}
+
+function checkCosigners(
+  context: CheckContext,
+  attestations: Attested<null>[],
+  leaf: Hex,
+): number[] {
+  for (const attested of attestations) {
+    ensureEqual("item count of an attestation", attested.batch.items.length, 1);
+    checkAttestation(context, attested, () => leaf);
+  }
+  return checkSignerList(attestations);
+}
+
+function checkCheckpointSigners(
+  context: CheckContext,
+  { checkpoint, signatures }: CountedCheckpoint,
+): number[] {
+  const digest = hashCheckpoint(checkpoint);
+  for (const signature of signatures) context.requireNodeSignature("compute", signature, digest);
+  return checkSignerList(signatures);
+}
+
+function checkStatement(context: CheckContext, statement: Statement): Claim {
+  switch (statement.kind) {
+    case "result": {
+      const { result, attestations } = statement;
+      return {
+        ...result,
+        culprits: checkCosigners(context, attestations, hashExecutionResult(result)),
+      };
+    }
+    case "message": {
+      const { message, attestations } = statement;
+      ensure(message.kind !== "client", "a client message is not a statement of a compute unit");
+      const process = message.kind === "timer" ? message.target : message.source;
+      return {
+        process,
+        slot: message.sourceSlot,
+        culprits: checkCosigners(context, attestations, hashMessage(message)),
+      };
+    }
+    case "answer": {
+      const { answer } = statement;
+      context.requireNodeSignature("compute", answer, hashStateAnswer(answer.statement));
+      return { ...answer.statement, culprits: [answer.signer] };
+    }
+    case "checkpoint":
+      return { ...statement.checkpoint, culprits: checkCheckpointSigners(context, statement) };
+  }
+}
+
+/** Checks the start of a claim without a parent. Returns its slot if the verdict must trust it. */
+function checkStart(
+  context: CheckContext,
+  claim: Claim,
+  counted: CountedCheckpoint,
+): bigint | null {
+  const { registry } = context;
+  const { checkpoint } = counted;
+  ensure(
+    claim.parent === undefined,
+    "a statement that binds a parent cannot start from another checkpoint",
+  );
+  ensureEqual("process of the checkpoint", checkpoint.process, claim.process);
+  ensure(
+    checkpoint.slot < claim.slot,
+    `checkpoint slot ${checkpoint.slot} is not before slot ${claim.slot}`,
+  );
+  const signers = listSigners(counted.signatures);
+  const hasRevocation = registry.convictions.some(
+    ({ revokedCheckpoint: revoked }) =>
+      revoked?.process === claim.process && revoked.slot <= checkpoint.slot,
+  );
+  if (!hasRevocation && claim.culprits.every((culprit) => signers.includes(culprit))) {
+    checkCheckpointSigners(context, counted);
+    return null;
+  }
+  checkCounted(context, counted);
+  checkNotRevoked(registry, checkpoint, counted.registryVersion);
+  for (const signer of signers)
+    ensure(
+      registry.getNode(signer).status !== "convicted",
+      `checkpoint signer ${signer} is convicted`,
+    );
+  return checkpoint.slot;
+}
+
+/** Returns the name of the signed value that the replay contradicts, if there is one. */
+function findContradiction(
+  statement: Statement,
+  claim: Claim,
+  { process, lastResult }: ReplayedSegment,
+): string | false {
+  if (claim.logHash !== undefined && claim.logHash !== process.position.logHash) return "log hash";
+  if (statement.kind === "checkpoint")
+    return statement.checkpoint.stateRoot !== process.computeStateRoot() && "state root";
+  if (statement.kind === "answer") {
+    const { value } = statement.answer.statement;
+    if (value.kind === "root")
+      return value.stateRoot !== process.computeStateRoot() && "state root";
+    ensureEqual("hash of the query", hashObject(statement.query), value.query);
+    const replayed = encode(outcomeCodec, process.runQuery(statement.query));
+    return !areBytesEqual(encode(outcomeCodec, value.outcome), replayed) && "query outcome";
+  }
+  if (statement.kind === "message" && statement.message.kind === "timer") {
+    return hashTimer(statement.message) !== (process.timer && hashTimer(process.timer)) && "timer";
+  }
+  ensure(lastResult, "the segment has no entries");
+  if (statement.kind === "result")
+    return hashExecutionResult(statement.result) !== hashExecutionResult(lastResult) && "result";
+  const signedId = hashMessage(statement.message);
+  return lastResult.outbox.every(({ messageId }) => messageId !== signedId) && "delivery";
+}
+
+async function isCountedCheckpoint(registry: Registry, statement: Statement): Promise<boolean> {
+  if (statement.kind !== "checkpoint") return false;
+  try {
+    await runChecks(registry, (context) => checkCounted(context, statement));
+    return true;
+  } catch (error) {
+    if (error instanceof VerificationError) return false;
+    throw error;
+  }
+}
+
+export async function verifyFalseLogHash(
+  registry: Registry,
+  { statement, assignment }: Decoded<typeof falseLogHashCodec>,
+): Promise<Finding> {
+  const { process, slot, logHash, culprits } = await runChecks(registry, (context) =>
+    checkStatement(context, statement),
+  );
+  const entries = await runChecks(registry, (context) => checkAssignment(context, assignment));
+  const entry = entries.find((entry) => entry.process === process && entry.slot === slot);
+  ensure(entry, `the assignment has no entry for slot ${slot} of ${process}`);
+  ensure(
+    logHash !== undefined && logHash !== entry.logHash,
+    "the assignment agrees with the statement",
+  );
+  const cause = `signed log hash is ${logHash}, and the certified one is ${entry.logHash}`;
+  return {
+    process,
+    slot,
+    culprits,
+    cause,
+    revokesCheckpoint: await isCountedCheckpoint(registry, statement),
+  };
+}
+
+export async function verifyFalseExecution(
+  registry: Registry,
+  { statement, checkpoint, segment }: Decoded<typeof falseExecutionCodec>,
+  options: ReplayOptions,
+): Promise<Finding> {
+  const claim = await runChecks(registry, (context) => checkStatement(context, statement));
+  const { process, slot, culprits } = claim;
+  const trustedCheckpoint =
+    checkpoint && (await runChecks(registry, (context) => checkStart(context, claim, checkpoint)));
+  const start = checkpoint?.checkpoint ?? claim.parent ?? null;
+  const replayed = await replaySegment(
+    registry,
+    segment,
+    { process, start, lastSlot: slot, requiresProvenance: false },
+    options,
+  );
+  const contradiction = findContradiction(statement, claim, replayed);
+  ensure(contradiction, "replay agrees with the statement");
+  const cause = `replay contradicts the signed ${contradiction}`;
+  return {
+    process,
+    slot,
+    culprits,
+    cause,
+    trustedCheckpoint,
+    revokesCheckpoint: await isCountedCheckpoint(registry, statement),
+  };
+}

@@ -1,0 +1,67 @@
+/** Replay of certified entries under a fuel budget. */
+
+import { ensure, ensureEqual, ResourceError } from "../errors.js";
+import type { Hex } from "../protocol/bytes.js";
+import { hashObject } from "../protocol/hash.js";
+import type { HashedEntry } from "../protocol/message.js";
+import type { Registry } from "../protocol/registry.js";
+import type { ExecutionResult } from "../protocol/statements.js";
+import { type CompiledModule, compileModule } from "../vm/instance.js";
+import type { Environment, Process } from "../vm/process.js";
+
+const DEFAULT_MAX_FUEL = 100_000_000_000n;
+
+export interface Progress {
+  phase: "signatures" | "replay";
+  completed: number;
+  total: number;
+}
+
+export interface ReplayOptions {
+  /** The fuel after which the replay of a process ends with a `ResourceError`. Default: 10^11. */
+  maxFuel?: bigint;
+  onProgress?: (progress: Progress) => void;
+  /** Receives each slot's result. It is verified only once the whole verification succeeds. */
+  onResult?: (result: ExecutionResult) => void;
+}
+
+/** Returns an environment that checks, rewrites and compiles the modules from `getModule`. */
+export function createEnvironment(
+  registry: Registry,
+  getModule: (hash: Hex) => Uint8Array | Promise<Uint8Array>,
+): Environment {
+  const modules = new Map<Hex, CompiledModule>();
+  const loadModule = async (hash: Hex) => {
+    let module = modules.get(hash);
+    if (!module) {
+      ensure(registry.hasModule(hash), `module ${hash} is not in the registry`);
+      const bytes = await getModule(hash);
+      ensureEqual("module hash", hashObject(bytes), hash);
+      module = await compileModule(bytes);
+      modules.set(hash, module);
+    }
+    return module;
+  };
+  return { networkId: registry.networkId, parameters: registry.parameters, loadModule };
+}
+
+/** Applies `entries` to `process`, and returns the result of the last one. */
+export async function replayEntries(
+  process: Process,
+  entries: HashedEntry[],
+  options: ReplayOptions,
+): Promise<ExecutionResult | undefined> {
+  const { maxFuel = DEFAULT_MAX_FUEL, onProgress, onResult } = options;
+  let result: ExecutionResult | undefined;
+  for (const [index, entry] of entries.entries()) {
+    if (process.spentFuel > maxFuel) {
+      throw new ResourceError(
+        `replay used ${process.spentFuel} fuel before slot ${entry.slot}, above maxFuel ${maxFuel}`,
+      );
+    }
+    result = await process.applyEntry(entry);
+    onResult?.(result);
+    onProgress?.({ phase: "replay", completed: index + 1, total: entries.length });
+  }
+  return result;
+}

@@ -1,0 +1,88 @@
+/**
+ * Rollback for an engine that cannot track dirty pages.
+ *
+ * Copying the memory before every transaction would dominate a replay. A guest instead keeps a
+ * snapshot and a redo log of the transactions that succeeded since. A rollback restores the
+ * snapshot and runs them again, which is exact because execution is deterministic.
+ */
+
+import { type Transaction, TransactionKind } from "./host.js";
+import {
+  type CompiledModule,
+  type GuestState,
+  Instance,
+  type TransactionResult,
+} from "./instance.js";
+
+/** The redo log's memory is bounded by this, or by the guest's memory if that is larger. */
+const MIN_REDO_LOG_BYTES = 4 << 20;
+const TRANSACTION_OVERHEAD_BYTES = 512;
+/** The price of `memory.copy`. */
+const BYTES_PER_FUEL = 8;
+
+export class Guest {
+  /** The memory right after instantiation. */
+  readonly image: Uint8Array;
+  /** The fuel equivalent of the rollbacks so far, which a replay counts against its budget. */
+  rollbackFuel = 0n;
+  #instance: Instance;
+  #snapshot: GuestState;
+  #redoLog: Transaction[] = [];
+  #redoLogBytes = 0;
+  /** Whether the instance holds writes that must be discarded before its next use. */
+  #needsRollback = false;
+
+  constructor(readonly module: CompiledModule) {
+    this.#instance = new Instance(module);
+    this.image = this.#instance.memory.slice();
+    this.#snapshot = { memory: this.image, globals: this.#instance.readGlobals() };
+  }
+
+  /** Sets the state of a guest that has run no transaction. */
+  restoreState(state: GuestState): void {
+    this.#snapshot = state;
+    this.#instance.writeState(state);
+  }
+
+  /** Returns the committed state. Its memory is valid until the next transaction. */
+  getState(): GuestState {
+    if (this.#needsRollback) this.#rollBack();
+    return { memory: this.#instance.memory, globals: this.#instance.readGlobals() };
+  }
+
+  /** Runs `transaction`, and commits it if it succeeds and is not a query. */
+  runTransaction(transaction: Transaction): TransactionResult {
+    if (this.#needsRollback) this.#rollBack();
+    const result = this.#instance.runTransaction(transaction);
+    if (!result.effects || transaction.kind === TransactionKind.query) {
+      this.#needsRollback = true;
+      return result;
+    }
+    this.#redoLog.push(transaction);
+    this.#redoLogBytes += TRANSACTION_OVERHEAD_BYTES + transaction.payload.length;
+    if (this.#redoLogBytes > Math.max(MIN_REDO_LOG_BYTES, this.#snapshot.memory.length))
+      this.#takeSnapshot();
+    return result;
+  }
+
+  #takeSnapshot(): void {
+    this.#snapshot = {
+      memory: this.#instance.memory.slice(),
+      globals: this.#instance.readGlobals(),
+    };
+    this.#redoLog = [];
+    this.#redoLogBytes = 0;
+  }
+
+  #rollBack(): void {
+    const snapshotBytes = this.#snapshot.memory.length;
+    // A WebAssembly memory cannot shrink.
+    if (this.#instance.memory.length > snapshotBytes) this.#instance = new Instance(this.module);
+    this.#instance.writeState(this.#snapshot);
+    for (const transaction of this.#redoLog) this.#instance.runTransaction(transaction);
+    // With a new snapshot, no transaction runs more than twice.
+    if (this.#redoLog.length > 0) this.#takeSnapshot();
+    this.rollbackFuel += BigInt(snapshotBytes / BYTES_PER_FUEL);
+    this.#needsRollback = false;
+  }
+}

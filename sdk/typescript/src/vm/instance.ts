@@ -1,0 +1,132 @@
+/** Runs transactions on the host's WebAssembly engine. */
+
+import { describeError, ResourceError } from "../errors.js";
+import { concatenateBytes, EMPTY_BYTES } from "../protocol/bytes.js";
+import type { Outcome } from "../protocol/statements.js";
+import {
+  createImports,
+  HostCall,
+  HostCallError,
+  type Transaction,
+  TransactionKind,
+} from "./host.js";
+import { rewriteModule, type RewrittenModule } from "./rewrite.js";
+
+export const PAGE_BYTES = 65_536;
+const STACK_UNITS = 65_536;
+
+export interface CompiledModule extends RewrittenModule {
+  compiled: WebAssembly.Module;
+}
+
+/** A guest's memory and mutable globals. */
+export interface GuestState {
+  memory: Uint8Array;
+  globals: bigint[];
+}
+
+export interface TransactionResult {
+  outcome: Outcome;
+  /** Present only after a success. */
+  effects?: Pick<HostCall, "outbox" | "timer">;
+}
+
+interface GuestExports {
+  memory: WebAssembly.Memory;
+  "veract:fuel": { value: bigint };
+  "veract:stack": { value: number };
+  "veract:page_limit": { value: number };
+  "veract:get_global": (ordinal: number) => bigint;
+  "veract:set_global": (ordinal: number, bits: bigint) => void;
+  "veract:start"?: () => void;
+  veract_handle: (kind: number, payloadLength: number) => void;
+}
+
+/** Rewrites and compiles a module as it was uploaded. */
+export async function compileModule(module: Uint8Array): Promise<CompiledModule> {
+  const rewritten = rewriteModule(module);
+  return {
+    ...rewritten,
+    compiled: await WebAssembly.compile(rewritten.bytes).catch(throwHostFailure),
+  };
+}
+
+function throwHostFailure(cause: unknown): never {
+  throw new ResourceError(`the WebAssembly engine failed: ${describeError(cause)}`, { cause });
+}
+
+/** An instance without rollback: a failed transaction leaves its writes in the memory. */
+export class Instance {
+  readonly #exports: GuestExports;
+  /** Guest code runs only inside `runTransaction`, which sets this first. */
+  #call!: HostCall;
+
+  constructor(readonly module: CompiledModule) {
+    try {
+      const imports = createImports(() => this.#call);
+      this.#exports = new WebAssembly.Instance(module.compiled, imports)
+        .exports as unknown as GuestExports;
+    } catch (error) {
+      throwHostFailure(error);
+    }
+  }
+
+  /** A view of the live memory, valid until the next transaction. */
+  get memory(): Uint8Array {
+    return new Uint8Array(this.#exports.memory.buffer);
+  }
+
+  readGlobals(): bigint[] {
+    return Array.from({ length: this.module.mutableGlobalCount }, (_, ordinal) =>
+      BigInt.asUintN(64, this.#exports["veract:get_global"](ordinal)),
+    );
+  }
+
+  /** Overwrites the state. `memory` is at least as large as the current memory. */
+  writeState({ memory, globals }: GuestState): void {
+    const addedPages = (memory.length - this.memory.length) / PAGE_BYTES;
+    if (addedPages > 0) this.#exports.memory.grow(addedPages);
+    this.memory.set(memory);
+    globals.forEach((bits, ordinal) => this.#exports["veract:set_global"](ordinal, bits));
+  }
+
+  runTransaction(transaction: Transaction): TransactionResult {
+    const exports = this.#exports;
+    const limit = transaction.spawn.fuelPerMessage;
+    const call = (this.#call = new HostCall(transaction, exports.memory));
+    exports["veract:fuel"].value = limit;
+    exports["veract:stack"].value = STACK_UNITS;
+    exports["veract:page_limit"].value = Math.min(
+      transaction.spawn.memoryPages,
+      this.module.maximumPages,
+    );
+    const failure = this.#callGuest(transaction);
+    const fuelUsed = limit - exports["veract:fuel"].value + BigInt(call.hostFuel);
+    if (fuelUsed > limit)
+      return { outcome: { status: "out_of_fuel", fuelUsed: limit, output: EMPTY_BYTES } };
+    if (failure) return { outcome: { status: failure.status, fuelUsed, output: failure.output } };
+    return {
+      outcome: { status: "success", fuelUsed, output: concatenateBytes(call.outputParts) },
+      effects: call,
+    };
+  }
+
+  /** Returns the failure, or undefined if the guest returned. */
+  #callGuest({ kind, payload }: Transaction): Omit<Outcome, "fuelUsed"> | undefined {
+    const exports = this.#exports;
+    try {
+      if (kind === TransactionKind.init) exports["veract:start"]?.();
+      exports.veract_handle(kind, payload.length);
+      return undefined;
+    } catch (error) {
+      if (error instanceof HostCallError) return error;
+      // Engines report the exhaustion of their own stack as a RangeError or InternalError.
+      if (!(error instanceof WebAssembly.RuntimeError)) throwHostFailure(error);
+      if (exports["veract:page_limit"].value === -1) throwHostFailure("out of memory");
+      return {
+        status: exports["veract:stack"].value < 0 ? "stack_overflow" : "trapped",
+        output: EMPTY_BYTES,
+      };
+    }
+  }
+}

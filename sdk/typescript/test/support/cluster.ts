@@ -1,0 +1,109 @@
+/** A real cluster in a temporary directory. */
+
+import assert from "node:assert/strict";
+import { execFile } from "node:child_process";
+import { mkdtemp, readFile, rm } from "node:fs/promises";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { Client, type Genesis, parseGenesis, SecretKey } from "@veract/sdk";
+import { Market } from "@veract/sdk/market";
+import { readModule, REPOSITORY_DIRECTORY } from "./fixtures.js";
+
+const EXECUTABLE =
+  process.env.VERACT_EXECUTABLE ?? join(REPOSITORY_DIRECTORY, "target/debug/veract");
+const SMALL_LAYOUT = ["--schedulers", "2", "--compute", "4", "--storage", "3"];
+
+interface NodeStatus {
+  name: string;
+  pid: number;
+  config: string;
+  http_url: string;
+}
+
+function runVeract(
+  ...commandArguments: string[]
+): Promise<{ exitCode: number; stdout: string; stderr: string }> {
+  return new Promise((resolve, reject) => {
+    execFile(EXECUTABLE, [...commandArguments, "--json"], (error, stdout, stderr) => {
+      const exitCode = error ? error.code : 0;
+      if (typeof exitCode === "number") resolve({ exitCode, stdout, stderr });
+      else
+        reject(
+          new Error(`cannot run ${EXECUTABLE}; run \`cargo build\` or set VERACT_EXECUTABLE`, {
+            cause: error,
+          }),
+        );
+    });
+  });
+}
+
+async function runClusterCommand(
+  directory: string,
+  ...commandArguments: string[]
+): Promise<unknown> {
+  const { exitCode, stdout, stderr } = await runVeract(
+    "cluster",
+    ...commandArguments,
+    "--dir",
+    directory,
+  );
+  assert.equal(exitCode, 0, stderr);
+  return JSON.parse(stdout);
+}
+
+export class TestCluster {
+  private constructor(
+    readonly directory: string,
+    readonly networkFile: string,
+    readonly genesis: Genesis,
+    readonly nodes: NodeStatus[],
+  ) {}
+
+  static async start(layout = SMALL_LAYOUT): Promise<TestCluster> {
+    const directory = await mkdtemp(join(tmpdir(), "veract-typescript-"));
+    await runClusterCommand(directory, "up", ...layout);
+    const { nodes } = (await runClusterCommand(directory, "status")) as { nodes: NodeStatus[] };
+    const networkFile = join(directory, "network.toml");
+    return new TestCluster(
+      directory,
+      networkFile,
+      parseGenesis(await readFile(networkFile, "utf8")),
+      nodes,
+    );
+  }
+
+  getNode(name: string): NodeStatus {
+    const node = this.nodes.find((node) => node.name === name);
+    assert(node, `no node is named ${name}`);
+    return node;
+  }
+
+  connectClient(gatewayUrls?: string[]): Promise<Client> {
+    return Client.connect({ genesis: this.genesis, gatewayUrls });
+  }
+
+  runCommand(...commandArguments: string[]) {
+    return runVeract(...commandArguments, "--network", this.networkFile);
+  }
+
+  async stop(): Promise<void> {
+    await runClusterCommand(this.directory, "down");
+    await rm(this.directory, { recursive: true });
+  }
+}
+
+/** Spawns one auction with its price bots, a seller and a funded bidder. */
+export async function createMarket(client: Client, deadline?: bigint) {
+  const [operator, bidder] = [SecretKey.generate(), SecretKey.generate()];
+  const market = await Market.create(client, operator, readModule);
+  const seller = (await market.spawnEscrow(operator.publicKey, 0n)).process;
+  const escrow = await market.spawnEscrow(bidder.publicKey, 1_000_000_000_000n);
+  const priceBot = await market.spawnPriceBot(await market.spawnPriceBot());
+  return {
+    bidder,
+    escrow,
+    seller,
+    priceBot,
+    auction: await market.spawnAuction({ lotNumber: 0, seller, priceBot, deadline }),
+  };
+}

@@ -1,0 +1,70 @@
+/** The repository's vectors and modules. */
+
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { readFile } from "node:fs/promises";
+import { join } from "node:path";
+import { decodeHex, decodeText, parseGenesis, type Verdict } from "@veract/sdk";
+
+export const REPOSITORY_DIRECTORY = join(import.meta.dirname, "../../../..");
+
+export function readJson(path: string): unknown {
+  return JSON.parse(readFileSync(join(REPOSITORY_DIRECTORY, path), "utf8"));
+}
+
+export function readModule(name: string): Promise<Uint8Array> {
+  return readFile(join(REPOSITORY_DIRECTORY, `examples/modules/${name}.wasm`));
+}
+
+export const fileVectors = readJson("docs/spec/vectors/proof-files.json") as {
+  genesis: unknown;
+  files: { name: string; file: string; verdict?: object }[];
+};
+export const fileVectorGenesis = parseGenesis(JSON.stringify(fileVectors.genesis));
+
+export function getFileVector(name: string): Uint8Array {
+  const vector = fileVectors.files.find((vector) => vector.name === name);
+  assert(vector, `no vector is named ${name}`);
+  return decodeHex(vector.file);
+}
+
+function convertVerdict(verdict: Verdict): object {
+  if (verdict.kind === "assignment") {
+    const entries = verdict.entries.map(({ process, slot, messageId, logHash }) => ({
+      process,
+      slot: Number(slot),
+      message_id: messageId,
+      log_hash: logHash,
+    }));
+    return { kind: verdict.kind, entries };
+  }
+  const common = { kind: verdict.kind, process: verdict.process, slot: Number(verdict.slot) };
+  if (verdict.kind === "bundle") {
+    const { logHash, messageId, outcome } = verdict.result;
+    return {
+      ...common,
+      level: verdict.level,
+      start_slot: Number(verdict.startSlot),
+      state_root: verdict.stateRoot,
+      log_hash: logHash,
+      message_id: messageId,
+      status: outcome.status,
+      output: decodeText(outcome.output),
+    };
+  }
+  return {
+    ...common,
+    fraud: verdict.fraud,
+    culprits: verdict.culprits,
+    storage_signers: verdict.storageSigners,
+    revokes_checkpoint: verdict.revokesCheckpoint,
+    trusted_checkpoint:
+      verdict.trustedCheckpoint === null ? null : Number(verdict.trustedCheckpoint),
+  };
+}
+
+/** Compares `actual` with the Rust verifier's JSON, in every field that the specification defines. */
+export function assertSameVerdict(actual: Verdict, expected: object): void {
+  const unspecified = { cause: undefined, valid: undefined };
+  assert.deepEqual({ ...convertVerdict(actual), ...unspecified }, { ...expected, ...unspecified });
+}

@@ -1,0 +1,85 @@
+import assert from "node:assert/strict";
+import { readdirSync } from "node:fs";
+import { join } from "node:path";
+import { test } from "node:test";
+import { decodeHex, encodeHex, type Hex, type Outcome } from "@veract/sdk";
+import { decode, encode } from "../../src/protocol/codec.js";
+import { entryCodec, hashEntry } from "../../src/protocol/message.js";
+import { executionResultCodec } from "../../src/protocol/statements.js";
+import { compileModule } from "../../src/vm/instance.js";
+import { Process } from "../../src/vm/process.js";
+import { rewriteModule } from "../../src/vm/rewrite.js";
+import { readJson, REPOSITORY_DIRECTORY } from "../support/fixtures.js";
+
+const GOLDEN_DIRECTORY = "crates/vm/tests/golden";
+
+type GoldenLog = Record<
+  "network_id" | "process" | "module" | "rewritten_module" | "initial_state_root" | "query_payload",
+  Hex
+> &
+  Record<"shard_count" | "checkpoint_slots" | "checkpoint_fuel", number> & {
+    slots: {
+      entry: Hex;
+      result: Hex;
+      state_root: Hex;
+      is_checkpoint_slot: boolean;
+      query_outcome: object;
+    }[];
+  };
+
+function createProcess(log: GoldenLog): Process {
+  const parameters = {
+    shardCount: log.shard_count,
+    checkpointSlots: BigInt(log.checkpoint_slots),
+    checkpointFuel: BigInt(log.checkpoint_fuel),
+  };
+  return new Process(
+    {
+      networkId: log.network_id,
+      parameters,
+      loadModule: () => compileModule(decodeHex(log.module)),
+    },
+    log.process,
+  );
+}
+
+async function applyEntry(process: Process, entry: Hex): Promise<Hex> {
+  return encodeHex(
+    encode(
+      executionResultCodec,
+      await process.applyEntry(hashEntry(decode(entryCodec, decodeHex(entry)))),
+    ),
+  );
+}
+
+function convertOutcome({ status, fuelUsed, output }: Outcome): object {
+  return { status, fuel_used: Number(fuelUsed), output: encodeHex(output) };
+}
+
+for (const name of readdirSync(join(REPOSITORY_DIRECTORY, GOLDEN_DIRECTORY))) {
+  const log = readJson(join(GOLDEN_DIRECTORY, name)) as GoldenLog;
+
+  test(`${name}: the rewrite is identical`, () => {
+    assert.equal(encodeHex(rewriteModule(decodeHex(log.module)).bytes), log.rewritten_module);
+  });
+
+  test(`${name}: every result, root and query matches`, async () => {
+    const process = createProcess(log);
+    assert.equal(process.computeStateRoot(), log.initial_state_root);
+    for (const slot of log.slots) {
+      assert.equal(await applyEntry(process, slot.entry), slot.result);
+      assert.deepEqual(
+        convertOutcome(process.runQuery(decodeHex(log.query_payload))),
+        slot.query_outcome,
+      );
+      assert.equal(process.computeStateRoot(), slot.state_root);
+      assert.equal(process.checkpointSlot === process.position.slot, slot.is_checkpoint_slot);
+    }
+  });
+
+  test(`${name}: rollbacks over several transactions give the same root`, async () => {
+    const process = createProcess(log);
+    for (const slot of log.slots) assert.equal(await applyEntry(process, slot.entry), slot.result);
+    assert.equal(process.computeStateRoot(), log.slots.at(-1)?.state_root);
+  });
+}
