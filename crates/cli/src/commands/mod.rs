@@ -2,6 +2,7 @@
 //! `run(Arguments, &GlobalOptions) -> CommandResult`.
 
 mod audit;
+mod bench;
 mod cluster;
 mod completions;
 mod demo;
@@ -55,6 +56,7 @@ define_commands! {
     Verify => verify,
     Audit => audit,
     Dispute => dispute,
+    Bench => bench,
     Completions => completions,
 }
 

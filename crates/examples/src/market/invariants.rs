@@ -8,7 +8,7 @@ use veract_example_messages::price_bot::BotStatus;
 use veract_example_messages::{DecodeError, decode_payload};
 use veract_protocol::{ProcessId, Timestamp};
 
-use super::Market;
+use super::{Auction, Market};
 
 /// The status of every process, in the order of the market's lists.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -24,6 +24,28 @@ struct Position {
     held: u128,
     spent: u128,
     earned: u128,
+}
+
+impl Auction {
+    /// Describes the violation unless `status` reflects exactly `bid_count` funded bids, of which
+    /// the highest is `highest_amount`. That bid must lead unless some bid missed the deadline.
+    pub fn check_bids(
+        &self,
+        status: &AuctionStatus,
+        bid_count: u64,
+        highest_amount: u64,
+    ) -> Option<String> {
+        let price = status.leader.map_or(0, |leader| leader.amount);
+        let actual_count = status.funded_count + status.late_count;
+        let is_price_valid =
+            price == highest_amount || (status.late_count > 0 && price < highest_amount);
+        (actual_count != bid_count || !is_price_valid).then(|| {
+            format!(
+                "auction {} has {actual_count} bids and price {price}, expected {bid_count} and {highest_amount}",
+                self.spawn.process
+            )
+        })
+    }
 }
 
 impl Market {

@@ -1,0 +1,273 @@
+//! The phases of `market` and `chain`: set-up, load and audit.
+
+use std::thread::{self, ScopedJoinHandle};
+use std::time::{Duration, Instant};
+
+use veract_client::get_wall_time;
+use veract_cluster::Layout;
+use veract_protocol::{SECOND, Timestamp};
+
+use crate::audit::audit_run;
+use crate::driver::{Clock, Request, estimate_presigning_time, run_open_loop, run_setup};
+use crate::neighbor::NeighborProcess;
+use crate::network::Network;
+use crate::queries::run_queries;
+use crate::workload::{
+    Arrivals, ChainWorkload, MarketWorkload, Popularity, RunIdentity, Trace, Workload,
+};
+use crate::{
+    BenchError, Environment, LoadOptions, LoadReport, MarketOptions, Result, SideLoadReport,
+};
+
+/// Time between fixing the start of a run and that start, for the spawns that depend on it.
+const START_DELAY: Duration = Duration::from_secs(1);
+
+/// Runs `bench market`.
+pub fn run_market(environment: &Environment, options: &MarketOptions) -> Result<LoadReport> {
+    let load = &options.load;
+    load.validate(environment.network_file.is_some())?;
+    let end_us = load.duration.map(|_| load.get_duration_us());
+    let trace = options
+        .trace
+        .as_ref()
+        .map(|path| Trace::read_file(path, options.trace_speed, end_us))
+        .transpose()?;
+    let message_count =
+        trace.as_ref().map_or_else(|| Arrivals::new(load, 1).get_count(), Trace::get_message_count);
+    let run = Run::open(environment, load, message_count)?;
+    run.measure_workload(match trace {
+        Some(trace) => MarketWorkload::from_trace(&run.identity, load, trace),
+        None => MarketWorkload::from_options(&run.identity, load),
+    })
+}
+
+/// Runs `bench chain`.
+pub fn run_chain(environment: &Environment, options: &LoadOptions) -> Result<LoadReport> {
+    options.validate(environment.network_file.is_some())?;
+    let run = Run::open(environment, options, Arrivals::new(options, 1).get_count())?;
+    run.measure_workload(ChainWorkload::new(&run.identity, options))
+}
+
+struct Run<'a> {
+    environment: &'a Environment<'a>,
+    options: &'a LoadOptions,
+    network: Network,
+    identity: RunIdentity,
+    setup_start: Instant,
+}
+
+impl<'a> Run<'a> {
+    fn open(
+        environment: &'a Environment,
+        options: &'a LoadOptions,
+        message_count: u64,
+    ) -> Result<Self> {
+        let start_time = options.start_at.map(|seconds| u64::from(seconds) * SECOND);
+        start_time.map(get_time_until_start).transpose()?;
+        // A spawn is about twice the size of another message.
+        let message_count = message_count + 2 * options.get_process_count() as u64;
+        let network = match &environment.network_file {
+            Some(file) => Network::open_existing(environment, file, message_count)?,
+            None => Network::start_cluster(
+                environment,
+                options.directory.as_deref(),
+                Layout::default(),
+                message_count,
+            )?,
+        };
+        let identity =
+            RunIdentity::new(options.seed, start_time, network.client.registry().parameters());
+        Ok(Self { environment, options, network, identity, setup_start: Instant::now() })
+    }
+
+    fn measure_workload(&self, mut workload: impl Workload) -> Result<LoadReport> {
+        let (clock, neighbor) = self.set_up_processes(&mut workload)?;
+        let setup_s = self.setup_start.elapsed().as_secs_f64();
+        let process_count = workload.spawns().count();
+        self.environment.report_progress(format!(
+            "spawned {process_count} processes in {setup_s:.1} s; running the load for {:.1} s with seed {}",
+            workload.get_duration_us() as f64 / SECOND as f64,
+            self.identity.seed
+        ));
+        let report =
+            self.measure_resources(|| self.run_load(&workload, neighbor.as_ref(), clock))?;
+        let mut report = LoadReport { seed: self.identity.seed, process_count, setup_s, ..report };
+        if !self.options.skip_audit && self.options.generator_index == 0 {
+            // The measurements are worth reporting even if the network has failed since.
+            let violations = self.check_network(&workload, clock, report.fault_node.as_deref());
+            report.set_violations(
+                violations
+                    .unwrap_or_else(|error| vec![format!("the audit did not finish: {error}")]),
+            );
+        }
+        Ok(report)
+    }
+
+    fn set_up_processes(
+        &self,
+        workload: &mut impl Workload,
+    ) -> Result<(Clock, Option<NeighborProcess>)> {
+        self.environment.report_progress("spawning the processes");
+        self.network.upload_modules(&workload.list_modules())?;
+        self.spawn_processes(workload, 0)?;
+        let spawn_neighbor =
+            |kind| NeighborProcess::spawn(&self.network, kind, workload.get_hot_process(0).shard());
+        let neighbor = self.options.neighbor.map(spawn_neighbor).transpose()?;
+        let presigning_time = estimate_presigning_time(workload.get_request_count());
+        let mut clock = self.schedule_start(START_DELAY + presigning_time)?;
+        let spawned_count = workload.spawns().count();
+        workload.set_start_time(clock.start_time);
+        self.spawn_processes(workload, spawned_count)?;
+        // If those spawns were slow, starting on time would count their delay as latency.
+        if get_wall_time() + presigning_time.as_micros() as u64 > clock.start_time {
+            clock = self.schedule_start(presigning_time)?;
+        }
+        Ok((clock, neighbor))
+    }
+
+    fn spawn_processes(&self, workload: &impl Workload, first_index: usize) -> Result<()> {
+        let operator = self.identity.derive_operator_key();
+        let spawns = self.options.select_share(workload.spawns().skip(first_index));
+        run_setup(&self.network, spawns.map(|spawn| Request::from_spawn(spawn, &operator)))
+    }
+
+    /// Returns a clock that starts at `--start-at`, or else after `default_delay`.
+    fn schedule_start(&self, default_delay: Duration) -> Result<Clock> {
+        let delay =
+            self.options.start_at.map(|_| get_time_until_start(self.identity.time)).transpose()?;
+        Ok(Clock::start_after(delay.unwrap_or(default_delay)))
+    }
+
+    /// Adds the resources that a local cluster used during `run_load` to its report.
+    fn measure_resources(
+        &self,
+        run_load: impl FnOnce() -> Result<LoadReport>,
+    ) -> Result<LoadReport> {
+        let (disks_before, usage_before) =
+            (self.network.measure_disks(), self.network.measure_usage());
+        let mut report = run_load()?;
+        let message_count =
+            (report.message_count * self.options.generator_count as u64).max(1) as f64;
+        if let Some((before, after)) = usage_before.zip(self.network.measure_usage()) {
+            let cpu_time = after.cpu_time.saturating_sub(before.cpu_time);
+            report.cpu_us_per_message = Some(cpu_time.as_micros() as f64 / message_count);
+            report.node_memory_bytes = Some(after.memory_bytes);
+        }
+        let disks = disks_before.into_iter().zip(self.network.measure_disks());
+        let stored_bytes = disks.map(|(before, after)| after.saturating_sub(before)).max();
+        report.stored_bytes_per_message = stored_bytes.map(|bytes| bytes as f64 / message_count);
+        Ok(report)
+    }
+
+    fn run_load(
+        &self,
+        workload: &impl Workload,
+        neighbor: Option<&NeighborProcess>,
+        clock: Clock,
+    ) -> Result<LoadReport> {
+        let (network, duration_us) = (&self.network, workload.get_duration_us());
+        let timeout = Duration::from_secs(self.options.timeout);
+        thread::scope(|scope| {
+            let fault_node = scope.spawn(move || self.inject_fault(workload, clock));
+            let queries = scope.spawn(move || self.run_query_load(workload, clock));
+            let memory_samples = scope.spawn(move || self.sample_memory(clock, duration_us));
+            let neighbor = scope.spawn(move || {
+                Some(
+                    run_open_loop(
+                        network,
+                        clock,
+                        timeout,
+                        neighbor?.generate_requests(duration_us),
+                    )
+                    .into(),
+                )
+            });
+            let requests = self.options.select_share(workload.generate_requests());
+            let recording = run_open_loop(network, clock, timeout, requests);
+            clock.sleep_until(duration_us);
+            let mut report = LoadReport {
+                accepted_bid_count: workload.count_accepted(&recording),
+                fault: self.options.fault,
+                fault_node: join_thread(fault_node)?,
+                queries: join_thread(queries),
+                neighbor: join_thread(neighbor),
+                ..LoadReport::from_recording(recording, duration_us)
+            };
+            for (second, bytes) in report.seconds.iter_mut().zip(join_thread(memory_samples)) {
+                second.node_memory_bytes = Some(bytes);
+            }
+            Ok(report)
+        })
+    }
+
+    /// Applies `--fault` halfway through the run, and returns the name of the failed node.
+    fn inject_fault(&self, workload: &impl Workload, clock: Clock) -> Result<Option<String>> {
+        let Some((fault, cluster)) = self.options.fault.zip(self.network.cluster.as_ref()) else {
+            return Ok(None);
+        };
+        let offset_us = workload.get_duration_us() / 2;
+        clock.sleep_until(offset_us);
+        let name =
+            fault.fail_node(&self.network, cluster, workload.get_hot_process(offset_us).shard())?;
+        self.environment.report_progress(format!("injected the fault into {name}"));
+        Ok(Some(name))
+    }
+
+    fn run_query_load(&self, workload: &impl Workload, clock: Clock) -> Option<SideLoadReport> {
+        if self.options.query_rate == 0 {
+            return None;
+        }
+        let processes = workload.list_ranked_processes();
+        let popularity = Popularity::new(processes.len(), 0.0, 1.0);
+        let index = self.options.generator_index;
+        let mut random = self.identity.derive_random(&format!("query targets {index}"));
+        let arrivals = Arrivals::with_constant_rate(
+            self.options.query_rate.into(),
+            workload.get_duration_us(),
+        );
+        let offsets = arrivals
+            .generate_offsets(self.identity.derive_random(&format!("query arrivals {index}")));
+        let queries =
+            offsets.map(|offset_us| (offset_us, processes[popularity.sample_rank(&mut random)]));
+        Some(run_queries(&self.network, clock, queries))
+    }
+
+    /// Returns the resident memory of a local cluster at the start of each second.
+    fn sample_memory(&self, clock: Clock, duration_us: u64) -> Vec<u64> {
+        let sample_at = |offset_us| {
+            clock.sleep_until(offset_us);
+            Some(self.network.cluster.as_ref()?.get_memory_bytes())
+        };
+        (0..duration_us).step_by(SECOND as usize).map_while(sample_at).collect()
+    }
+
+    fn check_network(
+        &self,
+        workload: &impl Workload,
+        clock: Clock,
+        fault_node: Option<&str>,
+    ) -> Result<Vec<String>> {
+        if let (Some(fault), Some(cluster), Some(name)) =
+            (self.options.fault, &self.network.cluster, fault_node)
+        {
+            fault.restore_node(cluster, name)?;
+        }
+        self.environment.report_progress("auditing the logs and invariants");
+        let end_time = clock.start_time + workload.get_duration_us();
+        audit_run(&self.network, workload, end_time, Duration::from_secs(self.options.timeout))
+    }
+}
+
+fn get_time_until_start(start_time: Timestamp) -> Result<Duration> {
+    let now = get_wall_time();
+    start_time.checked_sub(now).map(Duration::from_micros).ok_or_else(|| {
+        let (start_at, now) = (start_time / SECOND, now / SECOND);
+        BenchError::InvalidInput(format!(
+            "--start-at {start_at} leaves no time for the set-up: the time is {now}"
+        ))
+    })
+}
+
+fn join_thread<T>(handle: ScopedJoinHandle<'_, T>) -> T {
+    handle.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+}

@@ -1,0 +1,197 @@
+//! Benchmark options. Their doc comments are the command-line help.
+
+use std::path::PathBuf;
+
+use clap::{Args, ValueEnum, value_parser};
+use serde::Serialize;
+use veract_protocol::SECOND;
+
+use crate::{BenchError, Result};
+
+const DEFAULT_PROCESS_COUNT: u32 = 200_000;
+const DEFAULT_HOT_RATE: f64 = 3_000.0;
+const DEFAULT_DURATION_SECONDS: f64 = 60.0;
+const MAX_PEAK_RATE: f64 = 100_000_000.0;
+/// The longest run, which bounds the per-second series.
+pub(crate) const MAX_DURATION_US: u64 = 86_400 * SECOND;
+
+/// The options that `market` and `chain` share.
+#[derive(Args, Clone, Debug)]
+pub struct LoadOptions {
+    /// Number of processes [default: 200000, or those that --trace needs]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(4..=20_000_000))]
+    pub processes: Option<u32>,
+    /// Scheduled messages per second, over all processes and generators
+    #[arg(long, default_value_t = 60_000.0, value_parser = parse_positive_number)]
+    pub rate: f64,
+    /// Messages per second to the hot process; 0 for none [default: the lesser of 3000 and RATE / 5]
+    #[arg(long, value_name = "RATE")]
+    pub hot_rate: Option<f64>,
+    /// Length of the run [default: 60, or the whole --trace]
+    #[arg(long, value_name = "SECONDS", value_parser = parse_positive_number)]
+    pub duration: Option<f64>,
+    /// Seed of the workload [default: random]
+    #[arg(long)]
+    pub seed: Option<u64>,
+    /// Fail the node that serves the hot process, halfway through the run
+    #[arg(long)]
+    pub fault: Option<Fault>,
+    /// Time after which a message counts as unsettled
+    #[arg(long, value_name = "SECONDS", default_value_t = 60, value_parser = value_parser!(u64).range(10..=590))]
+    pub timeout: u64,
+    /// Do not audit the logs and invariants afterwards; the report says so
+    #[arg(long)]
+    pub skip_audit: bool,
+    /// Parent directory of the temporary cluster [default: the system's temporary directory]
+    #[arg(long = "dir", value_name = "DIRECTORY")]
+    pub directory: Option<PathBuf>,
+
+    /// Multiply the rate by this during bursts
+    #[arg(long, help_heading = "Uneven traffic", value_name = "FACTOR", default_value_t = 1.0)]
+    #[arg(value_parser = parse_positive_number)]
+    pub burst_factor: f64,
+    /// Period of the bursts; each period ends with one
+    #[arg(long, help_heading = "Uneven traffic", value_name = "SECONDS", default_value_t = 5)]
+    #[arg(value_parser = value_parser!(u32).range(1..))]
+    pub burst_interval: u32,
+    /// Length of a burst
+    #[arg(long, help_heading = "Uneven traffic", value_name = "SECONDS", default_value_t = 1)]
+    pub burst_duration: u32,
+    /// Move the hot process and all popularity ranks to other processes at this interval
+    #[arg(long, help_heading = "Uneven traffic", value_name = "SECONDS")]
+    #[arg(value_parser = value_parser!(u32).range(1..))]
+    pub hot_set_interval: Option<u32>,
+    /// Add another owner's demanding process to the hot process's shard
+    #[arg(long, help_heading = "Uneven traffic", alias = "neighbour")]
+    pub neighbor: Option<Neighbor>,
+    /// Verified queries per second from this generator
+    #[arg(long, help_heading = "Uneven traffic", value_name = "RATE", default_value_t = 0)]
+    #[arg(value_parser = value_parser!(u32).range(..=1_000_000))]
+    pub query_rate: u32,
+
+    /// Number of generators that share this run, all with the same workload options
+    #[arg(long, help_heading = "Several generators", value_name = "N", default_value_t = 1)]
+    pub generator_count: usize,
+    /// Index of this generator, from 0; generator 0 runs the audit
+    #[arg(long, help_heading = "Several generators", value_name = "INDEX", default_value_t = 0)]
+    pub generator_index: usize,
+    /// Unix time at which the load starts; leave time for the set-up
+    #[arg(long, help_heading = "Several generators", value_name = "SECONDS")]
+    pub start_at: Option<u32>,
+}
+
+/// The options of `market`.
+#[derive(Args, Clone, Debug)]
+pub struct MarketOptions {
+    /// Replay the bids of a CSV file with the header time_us,bidder,auction,amount
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["burst_factor", "hot_set_interval"])]
+    pub trace: Option<PathBuf>,
+    /// Replay the trace this many times faster than it was recorded
+    #[arg(long, value_name = "FACTOR", default_value_t = 1.0, requires = "trace")]
+    #[arg(value_parser = parse_positive_number)]
+    pub trace_speed: f64,
+    #[command(flatten)]
+    pub load: LoadOptions,
+}
+
+/// The options of `replay`.
+#[derive(Args, Clone, Debug)]
+pub struct ReplayOptions {
+    /// Length of the auction's log
+    #[arg(long, value_name = "N", default_value_t = 20_000_000)]
+    #[arg(value_parser = value_parser!(u64).range(1..=150_000_000))]
+    pub slots: u64,
+    /// Seed of the workload and of the slots that are read [default: random]
+    #[arg(long)]
+    pub seed: Option<u64>,
+    /// Messages per second to the auction [default: as many as the cluster takes]
+    #[arg(long, value_name = "RATE", value_parser = value_parser!(u64).range(1..))]
+    pub hot_rate: Option<u64>,
+    /// Parent directory of the temporary cluster [default: the system's temporary directory]
+    #[arg(long = "dir", value_name = "DIRECTORY")]
+    pub directory: Option<PathBuf>,
+}
+
+/// A node failure. The node stays down or paused until the load has ended.
+#[derive(ValueEnum, Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Fault {
+    KillScheduler,
+    PauseScheduler,
+    KillCompute,
+    KillStorage,
+}
+
+/// A process that competes with the measured ones.
+#[derive(ValueEnum, Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Neighbor {
+    /// 5 messages per second that each compute for about 100 ms
+    Slow,
+    /// 256 MiB of state, changed 100 times per second and checkpointed every few seconds
+    Large,
+    /// 1,000 messages per second that write and then trap
+    Trapping,
+    /// One message per second that multiplies into 8,191
+    Multiplying,
+}
+
+impl LoadOptions {
+    pub(crate) fn get_process_count(&self) -> usize {
+        self.processes.unwrap_or(DEFAULT_PROCESS_COUNT) as usize
+    }
+
+    pub(crate) fn get_hot_rate(&self) -> f64 {
+        self.hot_rate.unwrap_or(DEFAULT_HOT_RATE.min(self.rate / 5.0))
+    }
+
+    pub(crate) fn get_duration_us(&self) -> u64 {
+        (self.duration.unwrap_or(DEFAULT_DURATION_SECONDS) * SECOND as f64) as u64
+    }
+
+    /// Returns this generator's share of `items`.
+    pub(crate) fn select_share<T>(
+        &self,
+        items: impl Iterator<Item = T>,
+    ) -> impl Iterator<Item = T> {
+        items.skip(self.generator_index).step_by(self.generator_count)
+    }
+
+    pub(crate) fn validate(&self, has_network: bool) -> Result<()> {
+        let Self { generator_index, generator_count, .. } = *self;
+        let (hot_rate, peak_rate) = (self.get_hot_rate(), self.rate * self.burst_factor.max(1.0));
+        let problem = if !(hot_rate >= 0.0 && hot_rate.is_finite()) {
+            format!("--hot-rate is {hot_rate}, expected a number that is not negative")
+        } else if peak_rate > MAX_PEAK_RATE {
+            format!(
+                "--rate and --burst-factor give {peak_rate} messages/s, above the limit of {MAX_PEAK_RATE}"
+            )
+        } else if self.get_duration_us() > MAX_DURATION_US {
+            format!("--duration exceeds the limit of {} seconds", MAX_DURATION_US / SECOND)
+        } else if generator_index >= generator_count {
+            format!(
+                "--generator-index {generator_index} must be below --generator-count {generator_count}"
+            )
+        } else if generator_count > 1
+            && !(has_network && self.seed.is_some() && self.start_at.is_some())
+        {
+            format!("--generator-count {generator_count} requires --network, --seed and --start-at")
+        } else if self.fault.is_some() && has_network {
+            "--fault applies only to a cluster that the benchmark starts: omit --network and VERACT_NETWORK".to_owned()
+        } else {
+            return Ok(());
+        };
+        Err(BenchError::InvalidInput(problem))
+    }
+}
+
+fn parse_positive_number(text: &str) -> Result<f64, &'static str> {
+    let number = text.parse().ok().filter(|number: &f64| number.is_finite() && *number > 0.0);
+    number.ok_or("expected a positive number")
+}
+
+#[cfg(test)]
+pub(crate) fn parse_test_options(flags: &str) -> LoadOptions {
+    let command = LoadOptions::augment_args(clap::Command::new("bench").no_binary_name(true));
+    clap::FromArgMatches::from_arg_matches(&command.get_matches_from(flags.split_whitespace()))
+        .unwrap()
+}

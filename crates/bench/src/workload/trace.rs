@@ -1,0 +1,233 @@
+//! Recorded bids in CSV form.
+//!
+//! Exports from real systems are accepted as they are: columns in any order and case, further
+//! columns, a byte order mark, quotes, padding, unsorted rows, absolute times, any text as a bidder
+//! or auction, and decimal amounts.
+
+use std::collections::HashMap;
+use std::fs::File;
+use std::io::Read;
+use std::path::Path;
+
+use csv::{ByteRecord, ReaderBuilder, Trim};
+use rust_decimal::Decimal;
+use rust_decimal::prelude::ToPrimitive;
+use veract_examples::market::MESSAGES_PER_BID;
+use veract_protocol::SECOND;
+
+use super::bids::Bid;
+use crate::options::MAX_DURATION_US;
+use crate::{BenchError, Result};
+
+const COLUMN_NAMES: [&str; 4] = ["time_us", "bidder", "auction", "amount"];
+
+#[derive(Debug)]
+pub struct Trace {
+    /// In ascending time from 0; rows of equal time keep their order. Never empty.
+    pub bids: Vec<Bid>,
+    pub bidder_count: usize,
+    pub auction_count: usize,
+    pub busiest_auction_index: usize,
+}
+
+struct Row {
+    time_us: u64,
+    bidder_index: usize,
+    auction_index: usize,
+    amount: Decimal,
+}
+
+/// Numbers names in the order of their first appearance.
+#[derive(Default)]
+struct NameTable(HashMap<Vec<u8>, usize>);
+
+impl NameTable {
+    fn intern_name(&mut self, name: &[u8]) -> usize {
+        let next_index = self.0.len();
+        self.0
+            .get(name)
+            .copied()
+            .unwrap_or_else(|| *self.0.entry(name.to_vec()).or_insert(next_index))
+    }
+}
+
+impl Trace {
+    /// Reads the bids before `end_us`, after dividing their times by `speed`.
+    pub fn read_file(path: &Path, speed: f64, end_us: Option<u64>) -> Result<Self> {
+        let trace = File::open(path)
+            .map_err(|error| error.to_string())
+            .and_then(|file| Self::parse(file, speed, end_us));
+        trace.map_err(|cause| {
+            BenchError::InvalidInput(format!("cannot read --trace {}: {cause}", path.display()))
+        })
+    }
+
+    pub fn get_message_count(&self) -> u64 {
+        (self.bids.len() * MESSAGES_PER_BID) as u64
+    }
+
+    fn parse(input: impl Read, speed: f64, end_us: Option<u64>) -> Result<Self, String> {
+        let mut reader = ReaderBuilder::new().trim(Trim::All).flexible(true).from_reader(input);
+        let columns = find_columns(reader.byte_headers().map_err(|error| error.to_string())?)?;
+        let mut parser =
+            RowParser { columns, bidders: NameTable::default(), auctions: NameTable::default() };
+        let (mut rows, mut record) = (Vec::new(), ByteRecord::new());
+        while reader.read_byte_record(&mut record).map_err(|error| error.to_string())? {
+            if !record.as_slice().is_empty() {
+                let line = record.position().map_or(0, csv::Position::line);
+                rows.push(
+                    parser.parse_row(&record).map_err(|cause| format!("line {line}: {cause}"))?,
+                );
+            }
+        }
+        let bids = convert_rows(rows, speed, end_us)?;
+        let mut bid_counts = vec![0_u64; parser.auctions.0.len()];
+        bids.iter().for_each(|bid| bid_counts[bid.auction_index] += 1);
+        let busiest_auction_index =
+            (0..bid_counts.len()).max_by_key(|&index| bid_counts[index]).unwrap_or(0);
+        Ok(Self {
+            bids,
+            bidder_count: parser.bidders.0.len(),
+            auction_count: bid_counts.len(),
+            busiest_auction_index,
+        })
+    }
+}
+
+/// Returns the index of each of [`COLUMN_NAMES`].
+fn find_columns(header: &ByteRecord) -> Result<[usize; 4], String> {
+    let mut columns = [0; 4];
+    for (column, name) in columns.iter_mut().zip(COLUMN_NAMES) {
+        let index = header.iter().position(|field| field.eq_ignore_ascii_case(name.as_bytes()));
+        *column = index.ok_or_else(|| {
+            format!("the header has no column {name}; expected {}", COLUMN_NAMES.join(","))
+        })?;
+    }
+    Ok(columns)
+}
+
+struct RowParser {
+    columns: [usize; 4],
+    bidders: NameTable,
+    auctions: NameTable,
+}
+
+impl RowParser {
+    fn parse_row(&mut self, record: &ByteRecord) -> Result<Row, String> {
+        let fields = self.columns.map(|column| record.get(column).unwrap_or_default());
+        if let Some(index) = fields.iter().position(|field| field.is_empty()) {
+            return Err(format!("{} is missing", COLUMN_NAMES[index]));
+        }
+        let [time, bidder, auction, amount] = fields;
+        Ok(Row {
+            time_us: parse_number("time_us", time)?.to_u64().ok_or("time_us exceeds 64 bits")?,
+            bidder_index: self.bidders.intern_name(bidder),
+            auction_index: self.auctions.intern_name(auction),
+            amount: parse_number("amount", amount)?.normalize(),
+        })
+    }
+}
+
+fn parse_number(column_name: &str, field: &[u8]) -> Result<Decimal, String> {
+    let text = String::from_utf8_lossy(field);
+    let number = text.parse().or_else(|_| Decimal::from_scientific(&text)).ok();
+    let number = number.filter(|number| *number >= Decimal::ZERO);
+    number.ok_or_else(|| {
+        format!("{column_name} is '{text:.40}', expected a number that is not negative")
+    })
+}
+
+fn convert_rows(mut rows: Vec<Row>, speed: f64, end_us: Option<u64>) -> Result<Vec<Bid>, String> {
+    rows.sort_by_key(|row| row.time_us);
+    let first_time_us = rows.first().ok_or("the file has no bids")?.time_us;
+    let unit = choose_unit(&rows)?;
+    let convert_row = |row: &Row| Bid {
+        offset_us: ((row.time_us - first_time_us) as f64 / speed) as u64,
+        bidder_index: row.bidder_index,
+        auction_index: row.auction_index,
+        amount: (row.amount / unit)
+            .ceil()
+            .to_u64()
+            .expect("the unit keeps the total within 64 bits"),
+    };
+    let is_included = |bid: &Bid| end_us.is_none_or(|end_us| bid.offset_us <= end_us);
+    let bids: Vec<_> = rows.iter().map(convert_row).take_while(is_included).collect();
+    match bids.last() {
+        Some(bid) if bid.offset_us > MAX_DURATION_US => Err(format!(
+            "the bids span {} seconds, above the limit of {}; use --trace-speed or --duration",
+            bid.offset_us / SECOND,
+            MAX_DURATION_US / SECOND
+        )),
+        _ => Ok(bids),
+    }
+}
+
+/// Returns the power of ten that one unit of the market stands for: the finest that the amounts
+/// use, unless their total would then exceed an escrow agent's balance.
+fn choose_unit(rows: &[Row]) -> Result<Decimal, String> {
+    let total = rows.iter().try_fold(Decimal::ZERO, |total, row| total.checked_add(row.amount));
+    let total = total.ok_or("the sum of the amounts exceeds 96 bits")?;
+    let mut unit = Decimal::new(1, rows.iter().map(|row| row.amount.scale()).max().unwrap_or(0));
+    while total.checked_div(unit).and_then(|unit_count| unit_count.to_i64()).is_none() {
+        unit *= Decimal::TEN;
+    }
+    Ok(unit)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const HEADER: &str = "time_us,bidder,auction,amount\n";
+
+    fn parse_bids(text: &str, speed: f64, end_us: Option<u64>) -> Vec<(u64, usize, usize, u64)> {
+        let bids = Trace::parse(text.as_bytes(), speed, end_us).unwrap().bids;
+        bids.iter()
+            .map(|bid| (bid.offset_us, bid.bidder_index, bid.auction_index, bid.amount))
+            .collect()
+    }
+
+    #[test]
+    fn spreadsheet_export_is_accepted() {
+        let text = "\u{feff}Amount, Auction ,note,Bidder,TIME_US\r\n\
+            12.50,lot-1,,\"Doe, J\",1700000000000900\r\n\r\n\
+            ,,,,\r\n\
+            7, lot-2 ,x,bob,1.7e15\r\n\
+            0.25,lot-1,,bob,1700000000000900.0";
+        assert_eq!(
+            parse_bids(text, 1.0, None),
+            [(0, 1, 1, 700), (900, 0, 0, 1_250), (900, 1, 0, 25)]
+        );
+    }
+
+    #[test]
+    fn speed_applies_before_the_duration() {
+        let text = format!("{HEADER}0,a,x,1\n1000,a,x,2\n9000,a,x,3\n");
+        assert_eq!(parse_bids(&text, 10.0, Some(500)), [(0, 0, 0, 1), (100, 0, 0, 2)]);
+    }
+
+    #[test]
+    fn amounts_beyond_64_bits_are_scaled_down() {
+        let text = format!("{HEADER}0,a,x,50000000000000000000000\n1,a,x,1\n");
+        assert_eq!(
+            parse_bids(&text, 1.0, None),
+            [(0, 0, 0, 5_000_000_000_000_000_000), (1, 0, 0, 1)]
+        );
+    }
+
+    #[test]
+    fn errors_name_the_line_and_column() {
+        let cases = [
+            (String::new(), "no column time_us"),
+            (HEADER.to_owned(), "no bids"),
+            (format!("{HEADER}0,a,x,1\n1,a,x,-5\n"), "line 3: amount is '-5'"),
+            (format!("{HEADER}soon,a,x,1\n"), "line 2: time_us is 'soon'"),
+            (format!("{HEADER}0,a\n"), "line 2: auction is missing"),
+            (format!("{HEADER}0,a,x,1\n9e12,a,x,2\n"), "--trace-speed"),
+        ];
+        for (text, expected) in cases {
+            let error = Trace::parse(text.as_bytes(), 1.0, None).unwrap_err();
+            assert!(error.contains(expected), "{error:?} lacks {expected:?}");
+        }
+    }
+}
