@@ -16,6 +16,8 @@ const MAX_PAYLOAD_EXCERPT_BYTES: usize = 256;
 pub struct Investigation {
     #[serde(flatten)]
     pub report: ProcessReport,
+    /// The units whose signed answer for the disputed slot equals replay.
+    pub agreeing_units: Vec<NodeId>,
     /// The first false checkpoint, then each unit whose answer for the disputed slot is wrong.
     pub divergences: Vec<Divergence>,
 }
@@ -74,19 +76,24 @@ impl Verifier<'_> {
         units: &[NodeId],
     ) -> Result<Investigation> {
         let (mut report, state) = self.replay_process(process, options)?;
-        let mut divergences = Vec::new();
+        let (mut agreeing_units, mut divergences) = (Vec::new(), Vec::new());
         if let Some(false_checkpoint) = report.false_checkpoints.first() {
             divergences.push(self.investigate_checkpoint(&report, false_checkpoint)?);
         }
         let registry = self.get_registry();
         for unit in if units.is_empty() { registry.get_committee(process.shard()) } else { units } {
-            if let Ok(Some(answer)) = self.find_false_answer(*unit, &state) {
-                let bisection = self.bisect_answers(&report, *unit, state.slot(), answer.into())?;
-                divergences.push(self.describe_divergence(bisection)?);
+            match self.find_false_answer(*unit, &state) {
+                Ok(None) => agreeing_units.push(*unit),
+                Ok(Some(answer)) => {
+                    let bisection =
+                        self.bisect_answers(&report, *unit, state.slot(), answer.into())?;
+                    divergences.push(self.describe_divergence(bisection)?);
+                }
+                Err(_) => {}
             }
         }
         report.valid = divergences.is_empty();
-        Ok(Investigation { report, divergences })
+        Ok(Investigation { report, agreeing_units, divergences })
     }
 
     fn investigate_checkpoint(

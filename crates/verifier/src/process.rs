@@ -3,12 +3,12 @@
 use std::collections::BTreeMap;
 
 use serde::Serialize;
-use veract_protocol::{CountedCheckpoint, Hash, NodeId, ProcessId, Slot};
+use veract_protocol::{CountedCheckpoint, Error::SlotBeyondHead, Hash, NodeId, ProcessId, Slot};
 use veract_vm::Process;
 
 use crate::{
-    ProgressCallback, Result, Verifier, parallel::map_parallel, parallel_replay::ParallelReplay,
-    proof::list_checkpoint_signers,
+    Error, ProgressCallback, Result, Verifier, parallel::map_parallel,
+    parallel_replay::ParallelReplay, proof::list_checkpoint_signers,
 };
 
 /// What the result of a replay depends on, besides the storage certificates.
@@ -112,7 +112,10 @@ impl Verifier<'_> {
     ) -> Result<(ProcessReport, Process)> {
         let slot = self.resolve_slot(process, options.slot)?;
         let default_first_slot = if options.level == Level::Full { 1 } else { slot };
-        let first_slot = options.first_slot.unwrap_or(default_first_slot).min(slot);
+        let first_slot = options.first_slot.unwrap_or(default_first_slot);
+        if first_slot > slot {
+            return Err(Error::Source(SlotBeyondHead { slot: first_slot, last_slot: slot }));
+        }
         self.replay_range(process, first_slot, slot, options.on_progress)
     }
 

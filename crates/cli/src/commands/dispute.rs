@@ -173,11 +173,14 @@ async fn check_state(
         verifier.investigate_state(process, &options, &units)
     });
     let investigation = investigation.await?;
-    let Investigation { report, divergences } = &investigation;
+    let Investigation { report, agreeing_units, divergences } = &investigation;
     output.print_result(&investigation, || {
         let summary = format!(
-            "replay at level {} gives state root {} at slot {}",
-            report.level, report.state_root, report.slot
+            "replay at level {} gives state root {} at slot {}\nagreeing units: [{}]",
+            report.level,
+            report.state_root,
+            report.slot,
+            format_nodes(&registry, agreeing_units)
         );
         divergences.iter().fold(summary, |text, divergence| {
             text + "\n\n" + &format_divergence(&registry, divergence)

@@ -133,4 +133,9 @@ fn unknown_process_and_slot_are_named() {
     assert_error(verify(ProcessId([0; 24]), None), "unknown process");
     assert_error(verify(process, Some(u64::MAX)), "beyond the last slot, 3");
     assert_error(verify(process, Some(0)), "slots start at 1");
+    let options = ReplayOptions { first_slot: Some(4), ..Default::default() };
+    assert_error(
+        network.with_verifier(|verifier| verifier.verify_process(process, &options)),
+        "slot 4 is beyond",
+    );
 }
