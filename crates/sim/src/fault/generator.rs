@@ -6,7 +6,7 @@ use rand::{RngExt, seq::IndexedRandom};
 use veract_machine::Peer;
 use veract_protocol::{LaneId, MILLISECOND, NodeId, NodeRole, SECOND};
 
-use crate::{Conditions, CutKind, DiskDamage, Fault, Lie, World, layout::choose_value};
+use crate::{Conditions, CutKind, DiskDamage, Fault, Lie, Random, World, layout::choose_value};
 
 const YEAR: i64 = 365 * 86_400 * SECOND as i64;
 const DURATIONS: [u64; 6] =
@@ -20,17 +20,28 @@ pub(crate) struct FaultGenerator {
     clock_victim: NodeId,
     /// The storage nodes with corrupted files. The damage may stay undetected for the whole run.
     corrupted: BTreeSet<NodeId>,
+    /// What this run draws from. A run with few options repeats them, and so reaches the deep
+    /// interleavings that a uniform mix makes rare.
+    fault_kinds: Vec<u8>,
+    side_events: Vec<u8>,
+    roles: Vec<NodeRole>,
 }
 
 impl FaultGenerator {
     pub fn new(world: &mut World) -> Self {
-        Self { clock_victim: choose_victim(world, NodeRole::Storage), corrupted: BTreeSet::new() }
+        Self {
+            clock_victim: choose_victim(world, NodeRole::Storage),
+            corrupted: BTreeSet::new(),
+            fault_kinds: draw_subset(&mut world.random, 0..23, 5),
+            side_events: draw_subset(&mut world.random, 0..20, 6),
+            roles: draw_subset(&mut world.random, ROLES, 2),
+        }
     }
 
     /// Injects one fault. It may first change the membership or make a node dishonest.
     pub fn inject_random_fault(&mut self, world: &mut World) {
         let storage_node = choose_victim(world, NodeRole::Storage);
-        match world.random.random_range(0..20) {
+        match choose_value(&mut world.random, &self.side_events) {
             0..=5 => world.back_up_disk(storage_node),
             6..=7 => world.change_random_membership(),
             8 => add_liar(world, NodeRole::Scheduler, &Lie::SCHEDULER_LIES),
@@ -41,18 +52,18 @@ impl FaultGenerator {
             }
             _ => {}
         }
-        let fault = std::iter::repeat_with(|| self.draw_fault(world)).flatten().next();
+        let fault = self.draw_fault(world);
         let max_duration = choose_value(&mut world.random, &DURATIONS);
         let duration = world.random.random_range(max_duration / 4..=max_duration);
-        world.inject_fault(fault.expect("the iterator is endless"), duration);
+        world.inject_fault(fault, duration);
     }
 
-    fn draw_fault(&mut self, world: &mut World) -> Option<Fault> {
-        let role = choose_value(&mut world.random, &ROLES);
+    fn draw_fault(&mut self, world: &mut World) -> Fault {
+        let role = choose_value(&mut world.random, &self.roles);
         let (node, storage_node) =
             (choose_victim(world, role), choose_victim(world, NodeRole::Storage));
         let random = &mut world.random;
-        Some(match random.random_range(0..23) {
+        match choose_value(random, &self.fault_kinds) {
             0..=2 => Fault::Kill(choose_group(world, role)),
             3..=5 => Fault::PowerLoss(choose_group(world, role)),
             6..=7 => Fault::Pause(node),
@@ -78,8 +89,10 @@ impl FaultGenerator {
             ),
             16 => Fault::FullDisk(storage_node, random.random_range(0..96 << 10)),
             17 => Fault::FailingDisk(storage_node, random.random_range(0..40)),
-            _ => self.draw_data_loss(world, storage_node)?,
-        })
+            _ => self
+                .draw_data_loss(world, storage_node)
+                .unwrap_or(Fault::PowerLoss(vec![storage_node])),
+        }
     }
 
     /// Returns `None` if the loss would exceed the restart gate's tolerance.
@@ -109,6 +122,20 @@ impl FaultGenerator {
         };
         self.corrupted.insert(victim);
         Some(fault)
+    }
+}
+
+/// Returns all `values`, or with equal probability `count` draws from them.
+fn draw_subset<T: Copy>(
+    random: &mut Random,
+    values: impl IntoIterator<Item = T>,
+    count: usize,
+) -> Vec<T> {
+    let values = Vec::from_iter(values);
+    if random.random() {
+        values
+    } else {
+        (0..count).map(|_| choose_value(random, &values)).collect()
     }
 }
 

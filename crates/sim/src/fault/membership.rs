@@ -2,7 +2,7 @@
 
 use rand::RngExt;
 use veract_protocol::{
-    AdministratorCommand, MembershipChange, NodeRole, NodeStatus,
+    AdministratorCommand, LaneId, MembershipChange, NodeId, NodeRole, NodeStatus,
     testing::{build_descriptor, derive_key},
     wire::Request,
 };
@@ -24,9 +24,36 @@ impl World {
         self.add_count("sim_membership_changes", 1);
     }
 
+    /// Returns a draining storage node once every lane has left it. More genesis nodes remain than
+    /// may lose their disks, since a starting node asks those for the registry.
+    fn find_removable_storage_node(&self) -> Option<NodeId> {
+        const MIN_GENESIS_NODE_COUNT: usize = 3;
+        let registry = self.oracle.registry();
+        let has_moved = |lane: LaneId| {
+            let membership = registry.get_replica_sets(lane).len() as u64 - 1;
+            registry.get_replicas(lane).iter().all(|node| {
+                self.get_gauge(*node, lane, "replication_membership") == Some(membership)
+                    && self.get_gauge(*node, lane, "replication_is_changing_membership") == Some(0)
+            })
+        };
+        let nodes = registry
+            .nodes()
+            .iter()
+            .filter(|node| node.role == NodeRole::Storage && node.can_connect());
+        let drained = nodes.clone().find(|node| node.status == NodeStatus::Draining)?.id;
+        let remaining = nodes.filter(|node| {
+            node.id != drained && usize::from(node.id.0) < registry.genesis().nodes.len()
+        });
+        let mut lanes = registry.parameters().lanes().chain([LaneId::CONTROL]);
+        (remaining.count() >= MIN_GENESIS_NODE_COUNT && lanes.all(has_moved)).then_some(drained)
+    }
+
     pub(super) fn change_random_membership(&mut self) {
         if self.client.has_control_requests() {
             return;
+        }
+        if let Some(node) = self.find_removable_storage_node() {
+            return self.change_membership(MembershipChange::Remove(node));
         }
         let role = choose_value(&mut self.random, &ROLES);
         let mut members = self.list_nodes(role);
