@@ -1,0 +1,206 @@
+//! Everything that clients sent and received in one run, and the logs at its end.
+
+use std::fmt;
+use std::ops::Range;
+
+use veract_protocol::{
+    Entry, ExecutionResult, Genesis, Hash, Height, LaneId, MessageId, NodeId, ProcessId, Slot,
+    Timestamp,
+};
+
+use crate::check::hashes::compute_result_digest;
+
+/// An index into [`History::processes`].
+pub type ProcessIndex = usize;
+
+/// The example module that a process runs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Guest {
+    Chain,
+    Counter,
+    Stress,
+}
+
+#[derive(Clone, Debug)]
+pub struct History {
+    pub genesis: Genesis,
+    /// A process's index is also its spawn nonce.
+    pub processes: Vec<ProcessLog>,
+    /// The wall-clock interval in which load was offered.
+    pub load_interval: Range<Timestamp>,
+    pub submissions: Vec<Submission>,
+    pub observations: Vec<Observation>,
+    /// A sample of the certificates in assignments.
+    pub certificates: Vec<ObservedCertificate>,
+    /// Intervals in which storage had no valid majority, so that it had to refuse new messages.
+    pub outages: Vec<Range<Timestamp>>,
+    pub dishonest_nodes: Vec<NodeId>,
+    /// The nodes that signed false statements which clients saw.
+    pub expected_convictions: Vec<NodeId>,
+    /// The nodes that published fraud proofs name.
+    pub accused_nodes: Vec<NodeId>,
+    /// Failures that no documented fault explains, such as an invalid proof from a storage node.
+    pub unexpected_errors: Vec<String>,
+    /// Reads that timed out or were refused, which faults may cause.
+    pub refused_read_count: usize,
+}
+
+/// A process and its final log.
+#[derive(Clone, Debug)]
+pub struct ProcessLog {
+    pub id: ProcessId,
+    pub guest: Guest,
+    pub entries: Vec<Entry>,
+}
+
+/// The kind of a client message, which decides how long the client follows it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Traffic {
+    Spawn,
+    Hot,
+    Cascade,
+    /// A fan-out, or a send followed by a trap.
+    Stress,
+    /// A cascade over processes that no client watches or reads.
+    AbandonedCascade,
+    /// A timer of a process that no client watches or reads.
+    Timer,
+}
+
+impl Traffic {
+    pub fn waits_for_settlement(self) -> bool {
+        matches!(self, Self::Hot | Self::Cascade | Self::Stress)
+    }
+}
+
+/// One signed message and the answers to it.
+#[derive(Clone, Debug)]
+pub struct Submission {
+    pub traffic: Traffic,
+    pub process: ProcessIndex,
+    pub message_id: MessageId,
+    pub sent_at: Timestamp,
+    pub assignment: Option<ObservedAssignment>,
+    pub settlement: Option<Settlement>,
+    pub failure: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct ObservedAssignment {
+    pub received_at: Timestamp,
+    pub slot: Slot,
+    pub log_hash: Hash,
+}
+
+#[derive(Clone, Debug)]
+pub struct Settlement {
+    pub received_at: Timestamp,
+    /// The submitted message's result is first.
+    pub results: Vec<ObservedResult>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ObservedResult {
+    pub process: ProcessId,
+    pub slot: Slot,
+    /// Covers the whole result: log hash, message id, outcome and outbox.
+    pub digest: Hash,
+}
+
+impl From<&ExecutionResult> for ObservedResult {
+    fn from(result: &ExecutionResult) -> Self {
+        Self { process: result.process, slot: result.slot, digest: compute_result_digest(result) }
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct ObservedCertificate {
+    pub lane: LaneId,
+    pub height: Height,
+    pub root: Hash,
+    pub signers: Vec<NodeId>,
+}
+
+/// One answer about a process.
+#[derive(Clone, Debug)]
+pub struct Observation {
+    pub source: Source,
+    pub process: ProcessIndex,
+    pub answer: Answer,
+}
+
+/// Who gave an answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Source {
+    /// The verifying client, which chose the nodes itself.
+    Client,
+    /// One node, without verification.
+    Node(NodeId),
+    /// One node's HTTP API, without verification.
+    Gateway(NodeId),
+}
+
+impl fmt::Display for Source {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Client => write!(formatter, "the verifying client"),
+            Self::Node(node) => write!(formatter, "node {node}"),
+            Self::Gateway(node) => write!(formatter, "the gateway of node {node}"),
+        }
+    }
+}
+
+#[derive(Clone, Debug)]
+pub enum Answer {
+    /// The assignment of a message that was submitted again with the same bytes.
+    Resubmission(ObservedEntry),
+    /// The answer to a read from `first_slot`, tagged with the responder's `last_slot`.
+    LogPage {
+        first_slot: Slot,
+        entries: Vec<ObservedEntry>,
+        last_slot: Slot,
+    },
+    /// `is_final` is set after the network has become idle, when no head may be stale.
+    Head {
+        slot: Slot,
+        log_hash: Hash,
+        is_final: bool,
+    },
+    State {
+        slot: Slot,
+        log_hash: Hash,
+        root: Hash,
+    },
+    /// A counted checkpoint. With at most one dishonest unit, none is false.
+    Checkpoint {
+        slot: Slot,
+        log_hash: Hash,
+        root: Hash,
+    },
+    Query {
+        slot: Slot,
+        log_hash: Hash,
+        output: Vec<u8>,
+    },
+}
+
+impl Answer {
+    pub fn get_name(&self) -> &'static str {
+        match self {
+            Self::Resubmission(_) => "resubmission",
+            Self::LogPage { .. } => "log_page",
+            Self::Head { is_final: false, .. } => "head",
+            Self::Head { is_final: true, .. } => "final_head",
+            Self::State { .. } => "state",
+            Self::Checkpoint { .. } => "checkpoint",
+            Self::Query { .. } => "query",
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Deserialize)]
+pub struct ObservedEntry {
+    pub slot: Slot,
+    pub message_id: MessageId,
+    pub log_hash: Hash,
+}

@@ -1,0 +1,292 @@
+//! A temporary standard cluster, and the injection of faults into it. All calls block.
+
+mod disks;
+mod plan;
+
+use std::fs::OpenOptions;
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, bail, ensure};
+use clap::ValueEnum;
+pub use plan::{Fault, FaultPlan};
+use rand::SeedableRng;
+use rand::seq::SliceRandom;
+use veract_client::get_wall_time;
+use veract_cluster::{Cluster, Layout, LocalNode};
+use veract_protocol::{NodeRole, Timestamp};
+
+use crate::dishonest::Behavior;
+use crate::{History, Random};
+
+/// Time in which a restarted node must be ready.
+const READY_TIMEOUT: Duration = Duration::from_secs(60);
+/// Time in which every thread of a node stops after SIGSTOP, an fsync in progress aside.
+const PAUSE_DELAY: Duration = Duration::from_millis(50);
+
+pub struct FaultInjector {
+    /// Declared before `cluster`, so that they exit before its directory is deleted.
+    dishonest_nodes: Vec<DishonestNode>,
+    pub cluster: Cluster,
+    /// The `veract-blackbox` binary.
+    dishonest_executable: PathBuf,
+    random: Random,
+    outages: Vec<Range<Timestamp>>,
+    /// One line for each injected fault.
+    pub descriptions: Vec<String>,
+}
+
+struct DishonestNode {
+    name: String,
+    behavior: Behavior,
+    child: Child,
+}
+
+impl Drop for DishonestNode {
+    fn drop(&mut self) {
+        // A node that survives this still exits when its standard input closes.
+        let _ = self.child.kill().and_then(|()| self.child.wait());
+    }
+}
+
+impl FaultInjector {
+    /// Starts the standard cluster under `parent_directory`, with honest nodes from `executable`.
+    pub fn start(
+        executable: &Path,
+        dishonest_executable: &Path,
+        parent_directory: &Path,
+        seed: u64,
+    ) -> Result<Self> {
+        Ok(Self {
+            dishonest_nodes: Vec::new(),
+            cluster: Cluster::start_temporary(executable, parent_directory, &Layout::default())?,
+            dishonest_executable: dishonest_executable.to_owned(),
+            random: Random::seed_from_u64(seed),
+            outages: Vec::new(),
+            descriptions: Vec::new(),
+        })
+    }
+
+    /// Injects one fault after another. Every honest node is ready before the next one, which
+    /// keeps the number of rolled-back disks within the restart gate's assumption.
+    pub fn inject_faults(&mut self, plan: &FaultPlan) -> Result<()> {
+        let started_at = Instant::now();
+        for &fault in &plan.faults {
+            sleep(plan.interval / 2);
+            let nodes = self.choose_nodes(fault);
+            let names = Vec::from_iter(nodes.iter().map(|node| &node.name));
+            let description = format!("{:.1?}: {fault:?} {names:?}", started_at.elapsed());
+            eprintln!("{description}");
+            self.descriptions.push(description);
+            self.inject_fault(fault, &nodes, plan.interval / 2)?;
+            self.cluster.wait_until_ready(READY_TIMEOUT)?;
+        }
+        sleep(plan.interval / 2);
+        self.dishonest_nodes.iter().try_for_each(|node| self.wait_until_deviating(node))
+    }
+
+    /// Adds to `history` what the checker must know about the injected faults.
+    pub fn annotate_history(&self, history: &mut History) {
+        history.outages.clone_from(&self.outages);
+        for DishonestNode { name, behavior, .. } in &self.dishonest_nodes {
+            let id = self.cluster.registry().find_node_by_name(name).map(|node| node.id);
+            history.dishonest_nodes.extend(id);
+            history.expected_convictions.extend(id.filter(|_| behavior.is_provable()));
+        }
+    }
+
+    fn list_honest_nodes(&self, role: Option<NodeRole>) -> Vec<LocalNode> {
+        let mut nodes = self.cluster.nodes();
+        nodes.retain(|node| role.is_none_or(|role| node.role == role));
+        nodes.retain(|node| self.dishonest_nodes.iter().all(|other| other.name != node.name));
+        nodes
+    }
+
+    fn choose_nodes(&mut self, fault: Fault) -> Vec<LocalNode> {
+        let (role, count) = match fault {
+            Fault::Kill(NodeRole::Storage) | Fault::Pause(NodeRole::Storage) => {
+                (NodeRole::Storage, 2)
+            }
+            Fault::Kill(role) | Fault::Pause(role) => (role, 1),
+            Fault::Dishonest(behavior) => (behavior.get_role(), 1),
+            Fault::KillAll => (NodeRole::Storage, 0),
+            Fault::EmptyDisk | Fault::OldDisk => (NodeRole::Storage, 1),
+            Fault::KillAllAndLoseDisks => (NodeRole::Storage, 2),
+            Fault::MajorityDown | Fault::EmptyMajority => (NodeRole::Storage, 3),
+            Fault::IncompleteRestart => (NodeRole::Storage, 4),
+        };
+        let mut nodes = self.list_honest_nodes(Some(role));
+        nodes.shuffle(&mut self.random);
+        nodes.truncate(count);
+        nodes
+    }
+
+    /// Applies `fault` to `nodes` for `duration`, then starts every node that it stopped.
+    fn inject_fault(
+        &mut self,
+        fault: Fault,
+        nodes: &[LocalNode],
+        duration: Duration,
+    ) -> Result<()> {
+        let storage_nodes = self.list_honest_nodes(Some(NodeRole::Storage));
+        match fault {
+            Fault::Kill(_) | Fault::EmptyDisk => {
+                self.kill_nodes(nodes)?;
+                if fault == Fault::EmptyDisk {
+                    disks::erase_disk(&nodes[0])?;
+                }
+                sleep(duration);
+                self.start_nodes(nodes)
+            }
+            Fault::Pause(_) => {
+                nodes.iter().try_for_each(|node| self.cluster.pause_node(&node.name))?;
+                sleep(duration);
+                Ok(nodes.iter().try_for_each(|node| self.cluster.resume_node(&node.name))?)
+            }
+            Fault::OldDisk => {
+                self.copy_live_disk(&nodes[0])?;
+                sleep(duration);
+                self.kill_nodes(nodes)?;
+                disks::restore_disk(&nodes[0])?;
+                self.start_nodes(nodes)
+            }
+            Fault::KillAll => {
+                self.kill_all_nodes()?;
+                sleep(duration);
+                self.start_all_nodes()
+            }
+            Fault::KillAllAndLoseDisks => {
+                self.copy_live_disk(&nodes[0])?;
+                sleep(duration);
+                self.kill_all_nodes()?;
+                disks::restore_disk(&nodes[0])?;
+                disks::erase_disk(&nodes[1])?;
+                self.start_all_nodes()
+            }
+            Fault::Dishonest(behavior) => {
+                self.kill_nodes(nodes)?;
+                self.start_dishonest_node(&nodes[0].name, behavior)?;
+                sleep(duration);
+                Ok(())
+            }
+            Fault::MajorityDown => {
+                self.kill_nodes(nodes)?;
+                self.record_outage(duration);
+                self.start_nodes(nodes)
+            }
+            Fault::IncompleteRestart => {
+                self.kill_nodes(&storage_nodes)?;
+                self.start_nodes(nodes)?;
+                self.record_outage(duration);
+                self.start_nodes(&storage_nodes)
+            }
+            Fault::EmptyMajority => {
+                self.kill_nodes(&storage_nodes)?;
+                nodes.iter().try_for_each(disks::detach_disk)?;
+                self.start_nodes(nodes)?;
+                self.record_outage(duration);
+                self.kill_nodes(nodes)?;
+                nodes.iter().try_for_each(disks::restore_disk)?;
+                self.start_nodes(&storage_nodes)
+            }
+        }
+    }
+
+    fn record_outage(&mut self, duration: Duration) {
+        let start = get_wall_time();
+        sleep(duration);
+        self.outages.push(start..get_wall_time());
+    }
+
+    fn copy_live_disk(&self, node: &LocalNode) -> Result<()> {
+        self.cluster.pause_node(&node.name)?;
+        sleep(PAUSE_DELAY);
+        disks::copy_disk(node)?;
+        Ok(self.cluster.resume_node(&node.name)?)
+    }
+
+    fn kill_nodes(&self, nodes: &[LocalNode]) -> Result<()> {
+        nodes.iter().try_for_each(require_running)?;
+        Ok(nodes.iter().try_for_each(|node| self.cluster.kill_node(&node.name))?)
+    }
+
+    fn kill_all_nodes(&self) -> Result<()> {
+        self.list_honest_nodes(None).iter().try_for_each(require_running)?;
+        Ok(self.cluster.kill_all_nodes()?)
+    }
+
+    /// Returns once the nodes serve HTTP, which is before they are ready.
+    fn start_nodes(&self, nodes: &[LocalNode]) -> Result<()> {
+        nodes.iter().try_for_each(|node| self.cluster.start_node(&node.name))?;
+        let network_id = self.cluster.registry().network_id();
+        nodes.iter().try_for_each(|node| {
+            let is_serving = || veract_cluster::fetch_report(&node.http_url, network_id).is_ok();
+            wait_until(is_serving, &format!("{} to start", node.name))
+        })
+    }
+
+    fn start_all_nodes(&mut self) -> Result<()> {
+        let honest_nodes = self.list_honest_nodes(None);
+        for node in std::mem::take(&mut self.dishonest_nodes) {
+            self.start_dishonest_node(&node.name, node.behavior)?;
+        }
+        self.start_nodes(&honest_nodes)
+    }
+
+    fn start_dishonest_node(&mut self, name: &str, behavior: Behavior) -> Result<()> {
+        let node = self.cluster.find_node(name)?;
+        let value = behavior.to_possible_value().expect("no behavior is hidden");
+        let child = Command::new(&self.dishonest_executable)
+            .args(["node", "--exit-on-stdin-close", "--behavior", value.get_name(), "--config"])
+            .arg(&node.config)
+            .stdin(Stdio::piped())
+            .stdout(Stdio::null())
+            .stderr(OpenOptions::new().append(true).open(&node.log_file)?)
+            .spawn()?;
+        self.dishonest_nodes.push(DishonestNode { name: node.name, behavior, child });
+        Ok(())
+    }
+
+    /// Keeps the load running until `node` has deviated or is convicted, so that no dishonest node
+    /// goes untested. A restarted scheduler gets its shards back only after some seconds.
+    fn wait_until_deviating(&self, node: &DishonestNode) -> Result<()> {
+        let http_url = self.cluster.find_node(&node.name)?.http_url;
+        let client = veract_client::Client::new(self.cluster.registry().clone());
+        let runtime = tokio::runtime::Handle::current();
+        let is_convicted = || {
+            let registry = runtime.block_on(client.refresh_registry());
+            registry.is_ok_and(|registry| {
+                registry.find_node_by_name(&node.name).is_some_and(|node| !node.can_connect())
+            })
+        };
+        let has_deviated = || {
+            let report = veract_cluster::fetch_report(&http_url, client.registry().network_id());
+            report.is_ok_and(|report| {
+                let mut lanes = report.lanes.iter();
+                lanes.any(|lane| lane.counters.contains_key(crate::dishonest::DEVIATION_COUNTER))
+            })
+        };
+        wait_until(|| has_deviated() || is_convicted(), &format!("{} to deviate", node.name))
+    }
+}
+
+/// Fails for a node that exited by itself, which a restart would otherwise hide.
+fn require_running(node: &LocalNode) -> Result<()> {
+    if node.find_pid().is_none() {
+        let log = std::fs::read_to_string(&node.log_file)?;
+        bail!("{} exited by itself: {}", node.name, log.lines().last().unwrap_or("no output"));
+    }
+    Ok(())
+}
+
+fn wait_until(condition: impl Fn() -> bool, description: &str) -> Result<()> {
+    let started_at = Instant::now();
+    while !condition() {
+        ensure!(started_at.elapsed() < READY_TIMEOUT, "waited {READY_TIMEOUT:?} for {description}");
+        sleep(Duration::from_millis(20));
+    }
+    Ok(())
+}

@@ -1,0 +1,86 @@
+//! The faults of a local run, and their seeded order.
+
+use std::time::Duration;
+
+use clap::ValueEnum;
+use rand::SeedableRng;
+use rand::seq::{IteratorRandom, SliceRandom};
+use veract_protocol::NodeRole::{self, Compute, Scheduler, Storage};
+
+use crate::Random;
+use crate::dishonest::Behavior;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fault {
+    /// Kills one node of the role, or two storage nodes.
+    Kill(NodeRole),
+    /// Pauses one node of the role, or two storage nodes.
+    Pause(NodeRole),
+    /// Restarts a storage node without its data.
+    EmptyDisk,
+    /// Restarts a storage node on an earlier copy of its data.
+    OldDisk,
+    /// Kills every node at once.
+    KillAll,
+    /// Kills every node at once, and restarts them with one empty and one old disk: the most that
+    /// the restart gate tolerates.
+    KillAllAndLoseDisks,
+    /// Makes a node of the behavior's role dishonest for the rest of the run.
+    Dishonest(Behavior),
+    /// Beyond the assumptions: three of five storage nodes are down.
+    MajorityDown,
+    /// Beyond the assumptions: the storage tier restarts without one member.
+    IncompleteRestart,
+    /// Beyond the assumptions: three storage nodes start on empty disks while the others are down.
+    EmptyMajority,
+}
+
+impl Fault {
+    /// The faults that a plan can repeat.
+    pub const REPEATABLE: [Self; 13] = [
+        Self::Kill(Scheduler),
+        Self::Kill(Compute),
+        Self::Kill(Storage),
+        Self::Pause(Scheduler),
+        Self::Pause(Compute),
+        Self::Pause(Storage),
+        Self::EmptyDisk,
+        Self::OldDisk,
+        Self::KillAll,
+        Self::KillAllAndLoseDisks,
+        Self::MajorityDown,
+        Self::IncompleteRestart,
+        Self::EmptyMajority,
+    ];
+}
+
+#[derive(Clone, Debug)]
+pub struct FaultPlan {
+    pub faults: Vec<Fault>,
+    /// The time for each fault: half with the fault, and half without.
+    pub interval: Duration,
+}
+
+impl FaultPlan {
+    /// The length of a plan that has each repeatable fault and two dishonest nodes.
+    pub const FULL_LENGTH: usize = Fault::REPEATABLE.len() + 2;
+
+    /// Returns `fault_count` faults from consecutive shuffles of all kinds. Only the first shuffle
+    /// has a dishonest scheduler and compute unit, since a committee tolerates one.
+    pub fn generate(seed: u64, fault_count: usize, interval: Duration) -> Self {
+        let mut random = Random::seed_from_u64(seed);
+        let mut faults = Vec::from_iter([Scheduler, Compute].into_iter().filter_map(|role| {
+            let behaviors = Behavior::value_variants().iter().copied();
+            let behaviors = behaviors.filter(|behavior| behavior.get_role() == role);
+            behaviors.choose(&mut random).map(Fault::Dishonest)
+        }));
+        let mut shuffled_count = 0;
+        while shuffled_count < fault_count {
+            faults.extend(Fault::REPEATABLE);
+            faults[shuffled_count..].shuffle(&mut random);
+            shuffled_count = faults.len();
+        }
+        faults.truncate(fault_count);
+        Self { faults, interval }
+    }
+}

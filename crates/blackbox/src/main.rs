@@ -1,0 +1,141 @@
+//! The command line of the black-box fault test.
+
+use std::io;
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+use std::time::Duration;
+
+use anyhow::Result;
+use clap::Parser;
+use veract_blackbox::dishonest::{Behavior, run_dishonest_node};
+use veract_blackbox::load::LoadOptions;
+use veract_blackbox::local::{FaultInjector, FaultPlan};
+use veract_blackbox::report::Report;
+use veract_blackbox::run::{
+    ExternalFaults, connect_client, evaluate_run, record_external_run, record_local_run,
+};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// Records what clients send and receive under faults, and checks it against Veract's promises.
+#[derive(Parser)]
+#[command(after_help = "Prints a JSON report. Exit codes: 0 passed, 1 failed, 2 could not finish.")]
+enum Command {
+    /// Start a temporary standard cluster, and inject seeded faults into it
+    Local(LocalArguments),
+    /// Use an existing network, into which the caller injects faults
+    External(ExternalArguments),
+    /// Run one node, like `veract node`
+    Node(NodeArguments),
+}
+
+#[derive(clap::Args)]
+struct LocalArguments {
+    #[command(flatten)]
+    load: LoadOptions,
+    /// Number of faults
+    #[arg(long = "faults", default_value_t = FaultPlan::FULL_LENGTH)]
+    fault_count: usize,
+    /// Seconds per fault: half with the fault, and half without
+    #[arg(long, default_value_t = 12, value_name = "SECONDS")]
+    fault_interval: u32,
+    /// The `veract` binary for honest nodes [default: this program]
+    #[arg(long, value_name = "FILE")]
+    executable: Option<PathBuf>,
+    /// Copy the logs of the nodes to this directory at the end
+    #[arg(long, value_name = "DIRECTORY")]
+    log_directory: Option<PathBuf>,
+}
+
+#[derive(clap::Args)]
+struct ExternalArguments {
+    /// The genesis file
+    #[arg(long, value_name = "FILE")]
+    network: PathBuf,
+    /// Seconds of load. All faults must end within them
+    #[arg(long, default_value_t = 180, value_name = "SECONDS")]
+    duration: u32,
+    /// Leave out the product's own audit, for example to run `veract audit` on another machine
+    #[arg(long)]
+    skip_audit: bool,
+    #[command(flatten)]
+    load: LoadOptions,
+    #[command(flatten)]
+    faults: ExternalFaults,
+}
+
+#[derive(clap::Args)]
+struct NodeArguments {
+    /// The node's configuration
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+    /// Deviate from the protocol [default: an honest node]
+    #[arg(long)]
+    behavior: Option<Behavior>,
+    /// Exit when standard input closes, so that a temporary cluster ends with its parent
+    #[arg(long, hide = true)]
+    exit_on_stdin_close: bool,
+}
+
+fn main() -> ExitCode {
+    let outcome = match Command::parse() {
+        Command::Local(arguments) => print_report(run_local(arguments)),
+        Command::External(arguments) => print_report(run_external(arguments)),
+        Command::Node(arguments) => run_node(arguments).map(|()| ExitCode::SUCCESS),
+    };
+    outcome.unwrap_or_else(|error| {
+        eprintln!("error: {error:#}");
+        ExitCode::from(2)
+    })
+}
+
+fn print_report(run: impl Future<Output = Result<Report>>) -> Result<ExitCode> {
+    let report = tokio::runtime::Runtime::new()?.block_on(run)?;
+    println!("{}", serde_json::to_string(&report)?);
+    Ok(if report.passed { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+async fn run_local(arguments: LocalArguments) -> Result<Report> {
+    let LocalArguments { load, fault_count, fault_interval, executable, log_directory } = arguments;
+    let own_executable = std::env::current_exe()?;
+    let executable = executable.as_ref().unwrap_or(&own_executable);
+    let mut injector =
+        FaultInjector::start(executable, &own_executable, &std::env::temp_dir(), load.seed)?;
+    let plan =
+        FaultPlan::generate(load.seed, fault_count, Duration::from_secs(fault_interval.into()));
+    let client = connect_client(&injector.cluster.network_file()).await?;
+    let history = record_local_run(&client, load, &mut injector, &plan).await;
+    if let Some(directory) = log_directory {
+        copy_node_logs(&injector, &directory)?;
+    }
+    let report = evaluate_run(&history?, Some(&client)).await?;
+    Ok(Report { faults: injector.descriptions.clone(), ..report })
+}
+
+fn copy_node_logs(injector: &FaultInjector, directory: &Path) -> io::Result<()> {
+    std::fs::create_dir_all(directory)?;
+    injector.cluster.nodes().into_iter().try_for_each(|node| {
+        std::fs::copy(node.log_file, directory.join(format!("{}.log", node.name))).map(drop)
+    })
+}
+
+async fn run_external(arguments: ExternalArguments) -> Result<Report> {
+    let client = connect_client(&arguments.network).await?;
+    let duration = Duration::from_secs(arguments.duration.into());
+    let history = record_external_run(&client, arguments.load, duration, &arguments.faults).await?;
+    evaluate_run(&history, Some(&client).filter(|_| !arguments.skip_audit)).await
+}
+
+fn run_node(arguments: NodeArguments) -> Result<()> {
+    if arguments.exit_on_stdin_close {
+        std::thread::spawn(|| {
+            let _ = io::copy(&mut io::stdin(), &mut io::sink());
+            std::process::exit(0);
+        });
+    }
+    match arguments.behavior {
+        Some(behavior) => run_dishonest_node(&arguments.config, behavior),
+        None => Ok(veract_node::run_node(&arguments.config)?),
+    }
+}

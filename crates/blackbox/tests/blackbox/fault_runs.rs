@@ -1,0 +1,54 @@
+//! Faults under load on a local cluster.
+
+use std::time::Duration;
+
+use veract_blackbox::check::{Promise, check_history};
+use veract_blackbox::collect::collect_final_state;
+use veract_blackbox::load::Load;
+use veract_blackbox::local::FaultPlan;
+use veract_blackbox::run::{connect_client, evaluate_run, record_local_run};
+
+use crate::{LOAD, start_cluster};
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn promises_hold_under_every_kind_of_fault() {
+    let mut injector = start_cluster();
+    let client = connect_client(&injector.cluster.network_file()).await.unwrap();
+    let plan = FaultPlan::generate(LOAD.seed, FaultPlan::FULL_LENGTH, Duration::from_secs(2));
+    let history = record_local_run(&client, LOAD, &mut injector, &plan).await.unwrap();
+    let report = evaluate_run(&history, Some(&client)).await.unwrap();
+    assert!(report.passed, "{report:#?}");
+
+    let evidence_counts = [
+        report.delivery_count,
+        report.timer_entry_count,
+        report.settlement_count,
+        report.abandoned_cascade_count,
+        report.outage_message_count,
+        report.convicted_nodes.len(),
+    ];
+    assert!(!evidence_counts.contains(&0), "{report:#?}");
+    for kind in ["resubmission", "log_page", "head", "final_head", "state", "query"] {
+        assert!(report.answer_counts.contains_key(kind), "no {kind} in {report:#?}");
+    }
+}
+
+/// No protocol survives the loss of every disk, so this run must fail the check.
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn loss_of_every_disk_is_reported() {
+    let cluster = &start_cluster().cluster;
+    let client = connect_client(&cluster.network_file()).await.unwrap();
+    let load = Load::start(&client, LOAD).await.unwrap();
+    tokio::time::sleep(Duration::from_millis(500)).await;
+    let mut history = load.finish().await;
+
+    cluster.kill_all_nodes().unwrap();
+    for node in cluster.nodes() {
+        std::fs::remove_dir_all(node.data_directory).unwrap();
+    }
+    cluster.start_all_nodes().unwrap();
+    let client = connect_client(&cluster.network_file()).await.unwrap();
+    collect_final_state(&client, &mut history).await.unwrap();
+    let verdict = check_history(&history).unwrap();
+    assert!(verdict[&Promise::P1].count >= history.submissions.len(), "{verdict:#?}");
+}

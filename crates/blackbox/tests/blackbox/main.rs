@@ -1,0 +1,16 @@
+//! Short runs on real processes, and evidence that the checker rejects altered histories.
+
+mod altered_histories;
+mod fault_runs;
+
+use std::path::Path;
+
+use veract_blackbox::load::LoadOptions;
+use veract_blackbox::local::FaultInjector;
+
+const LOAD: LoadOptions = LoadOptions { rate: 1_500, hot_rate: 500, process_count: 500, seed: 1 };
+
+fn start_cluster() -> FaultInjector {
+    let executable = Path::new(env!("CARGO_BIN_EXE_veract-blackbox"));
+    FaultInjector::start(executable, executable, &std::env::temp_dir(), LOAD.seed).unwrap()
+}
