@@ -2,8 +2,8 @@
 
 use rand::RngExt;
 use veract_protocol::{
-    Assignment, Attested, Cursor, Entry, Evidence, ExecutionResult, HashedEntry, Identity, Message,
-    NodeId, Proposal, Signed, StateValue,
+    Assignment, Attested, Cursor, Entry, Evidence, ExecutionResult, HashedEntry, Height, Identity,
+    Message, NodeId, ProcessId, Proposal, ShardId, Signed, StateValue, decode, encode,
     limits::MAX_TIMESTAMP_SKEW,
     testing::build_identity,
     wire::{Packet, Request, Response},
@@ -35,6 +35,8 @@ pub enum Lie {
     FalseLogHash,
     /// A unit attests empty outboxes and cursors without exceptions, and delivers nothing.
     HideOutbox,
+    /// A unit sends heartbeats, but executes nothing.
+    IgnoreStorage,
 }
 
 impl Lie {
@@ -48,8 +50,8 @@ impl Lie {
         Self::ShiftTimestamp,
         Self::HideLeaf,
     ];
-    pub const COMPUTE_LIES: [Self; 3] =
-        [Self::FalseExecution, Self::FalseLogHash, Self::HideOutbox];
+    pub const COMPUTE_LIES: [Self; 4] =
+        [Self::IgnoreStorage, Self::FalseExecution, Self::FalseLogHash, Self::HideOutbox];
 
     /// Returns the name of the counter of falsified or ignored packets.
     pub fn get_counter_name(self) -> &'static str {
@@ -65,6 +67,7 @@ impl Lie {
             Self::FalseExecution => "lie_false_execution",
             Self::FalseLogHash => "lie_false_log_hash",
             Self::HideOutbox => "lie_hide_outbox",
+            Self::IgnoreStorage => "lie_ignore_storage",
         }
     }
 
@@ -74,6 +77,7 @@ impl Lie {
             (self, packet),
             (Self::IgnoreClients, Packet::Submit { .. })
                 | (Self::IgnoreDeliveries, Packet::Deliver(_))
+                | (Self::IgnoreStorage, Packet::Feed(_) | Packet::Response { .. })
         )
     }
 }
@@ -112,6 +116,7 @@ impl<'a> Liar<'a> {
                 let messages = attested.batch.values().cloned().map(forge_message).collect();
                 *attested = Attested::sign(&self.build_identity(), messages);
             }
+            // An empty watch list has no effect at a scheduler.
             (Lie::HideOutbox, Packet::Deliver(_)) => *packet = Packet::Watch(Vec::new()),
             (_, Packet::Request { request, .. }) => self.falsify_request(request)?,
             (_, Packet::Response { response, .. }) => {
@@ -231,7 +236,6 @@ fn repeat_last_evidence(entries: &[HashedEntry], evidence: &[Evidence]) -> Vec<E
 
 /// Keeps the heights of a cursor in format version 1, and claims that nothing remains to be done.
 fn remove_obligations(cursor: &Cursor) -> Cursor {
-    use veract_protocol::{Height, ProcessId, ShardId, decode, encode};
     type Prefix = (u8, u64, u32, bool);
     type Update = (Vec<(ShardId, Height)>, Vec<(ProcessId, Option<(u8, u64)>)>);
     let (prefix, update): (Prefix, Vec<u8>) =

@@ -6,7 +6,7 @@ use veract_machine::Peer;
 use veract_protocol::{
     Body, ClientMessage, MILLISECOND, NodeRole, SECOND, testing::derive_key, wire::Packet,
 };
-use veract_sim::{CutKind, Fault, Lie};
+use veract_sim::{CutKind, Fault, Lie, World};
 
 use crate::support::Simulation;
 
@@ -101,6 +101,22 @@ fn scheduler_that_is_cut_off_only_from_compute_units_is_replaced() {
         .wait_until("the cascade", 4 * SECOND, |world| world.oracle.get_last_slot(process) == 12);
     assert_ne!(simulation.get_holder(), simulation.home);
     simulation.heal_and_verify();
+}
+
+#[test]
+fn earlier_crashes_do_not_lengthen_the_backoff_after_an_escalation() {
+    let mut simulation = Simulation::new(10);
+    let (shard, home) = (simulation.process.shard(), simulation.home);
+    let has_failed_back = |world: &World| world.oracle.get_grant(shard).unwrap().scheduler == home;
+    for _ in 0..4 {
+        simulation.world.inject_fault(Fault::Kill(vec![home]), MILLISECOND);
+        simulation.world.run_for(500 * MILLISECOND);
+        simulation.world.wait_until("failback", 9 * SECOND, has_failed_back);
+    }
+    simulation.world.set_lie(home, Lie::IgnoreClients);
+    simulation.assign_command("", 6 * SECOND);
+    assert_ne!(simulation.get_holder(), home);
+    simulation.world.wait_until("failback", 11 * SECOND, has_failed_back);
 }
 
 #[test]

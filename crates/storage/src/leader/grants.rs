@@ -42,7 +42,8 @@ impl Fault {
 struct SchedulerHealth {
     live_until: Uptime,
     excluded_until: Uptime,
-    fault_count: u32,
+    /// Recent faults, indexed by [`Fault`].
+    fault_counts: [u32; 2],
 }
 
 struct Offer {
@@ -127,10 +128,15 @@ impl GrantManager {
         fault: Fault,
     ) {
         let health = self.schedulers.entry(scheduler).or_default();
-        let earlier_count =
-            if now > health.excluded_until + FAULT_MEMORY { 0 } else { health.fault_count };
-        let excluded_until = health.excluded_until.max(now + fault.get_backoff(earlier_count));
-        *health = SchedulerHealth { live_until: 0, excluded_until, fault_count: earlier_count + 1 };
+        if now > health.excluded_until + FAULT_MEMORY {
+            health.fault_counts.fill(0);
+        }
+        // A fault during an exclusion continues the same outage, so it does not double the backoff.
+        let fault_count = &mut health.fault_counts[fault as usize];
+        *fault_count = (*fault_count + u32::from(now >= health.excluded_until)).max(1);
+        health.excluded_until =
+            health.excluded_until.max(now + fault.get_backoff(*fault_count - 1));
+        health.live_until = 0;
         self.offers.retain(|offer| offer.scheduler != scheduler);
         for (hash, _) in
             state.grants().iter().filter(|(_, active)| active.grant.scheduler == scheduler)
