@@ -21,19 +21,30 @@ type SignedDigest = (PublicKey, Hash, Signature);
 #[derive(Debug)]
 pub(crate) struct ResultBatch {
     attested: Attested<ExecutionResult>,
+    /// The leaf hash of each item.
+    leaves: Vec<Hash>,
     /// Counts this batch against a memory budget until its last result is dropped.
     _reservation: Reservation,
 }
 
 impl ResultBatch {
     /// Wraps `attested`, whose signature the caller has verified.
-    pub fn new(attested: Attested<ExecutionResult>, reservation: Reservation) -> Arc<Self> {
-        Arc::new(Self { attested, _reservation: reservation })
+    pub fn new(
+        attested: Attested<ExecutionResult>,
+        leaves: Vec<Hash>,
+        reservation: Reservation,
+    ) -> Arc<Self> {
+        Arc::new(Self { attested, leaves, _reservation: reservation })
     }
 
     pub fn results(self: &Arc<Self>) -> impl Iterator<Item = AttestedResult> {
-        (0..self.attested.batch.items.len())
-            .map(|index| AttestedResult { batch: self.clone(), index })
+        let signer = self.attested.signer;
+        (0..=u16::MAX).zip(&self.leaves).map(move |(index, leaf)| AttestedResult {
+            batch: self.clone(),
+            index,
+            signer,
+            leaf: *leaf,
+        })
     }
 }
 
@@ -41,19 +52,27 @@ impl ResultBatch {
 #[derive(Clone)]
 pub struct AttestedResult {
     batch: Arc<ResultBatch>,
-    index: usize,
+    index: u16,
+    /// Like `leaf`, a copy: counting signers then reads no batch that has left the CPU cache.
+    signer: NodeId,
+    leaf: Hash,
 }
 
 impl AttestedResult {
     pub fn signer(&self) -> NodeId {
-        self.batch.attested.signer
+        self.signer
+    }
+
+    /// Whether both state the same result.
+    pub(crate) fn agrees_with(&self, other: &Self) -> bool {
+        self.leaf == other.leaf
     }
 
     /// Returns the signed batches of `results`, each pruned to the items among `results`.
     pub fn build_proofs<'a>(
         results: impl IntoIterator<Item = &'a Self>,
     ) -> Vec<Attested<ExecutionResult>> {
-        let items = results.into_iter().map(|result| (&result.batch.attested, result.index));
+        let items = results.into_iter().map(|result| (&result.batch.attested, result.index.into()));
         let pruned = prune_batches(items, |attested| &attested.batch, Attestable::compute_leaf);
         pruned.into_iter().map(|(attested, batch)| Attested { batch, ..*attested }).collect()
     }
@@ -63,7 +82,7 @@ impl Deref for AttestedResult {
     type Target = ExecutionResult;
 
     fn deref(&self) -> &ExecutionResult {
-        &self.batch.attested.batch.items[self.index].1
+        &self.batch.attested.batch.items[usize::from(self.index)].1
     }
 }
 
@@ -83,43 +102,51 @@ impl ResultVerifier {
         Self { verified: quick_cache::sync::Cache::new(SIGNATURE_CACHE_CAPACITY) }
     }
 
-    /// Returns one verdict per item of `batches`.
+    /// Returns, for each of `batches`, its leaf hashes or the reason why it is invalid.
     pub fn verify_batches<'a>(
         &self,
         registry: &Registry,
         batches: impl Iterator<Item = &'a Attested<ExecutionResult>>,
-    ) -> Vec<Result<()>> {
+    ) -> Vec<Result<Vec<Hash>>> {
         let mut signatures = SignatureBatch::new(registry.network_id());
         let queue_signature = |attested| {
-            let signed = Some(compute_signed_digest(registry, attested)?);
-            let unverified = signed.filter(|signed| !self.verified.contains_key(signed));
-            Ok(unverified
-                .inspect(|&(key, digest, signature)| signatures.push(key, digest, signature)))
+            let (leaves, signed) = hash_batch(registry, attested)?;
+            let unverified = (!self.verified.contains_key(&signed)).then_some(signed);
+            Ok((
+                leaves,
+                unverified
+                    .inspect(|&(key, digest, signature)| signatures.push(key, digest, signature)),
+            ))
         };
-        let queued: Vec<Result<Option<SignedDigest>>> = batches.map(queue_signature).collect();
+        let queued: Vec<_> = batches.map(queue_signature).collect();
         let are_all_valid = signatures.verify().is_ok();
-        let get_verdict = |queued: Result<Option<SignedDigest>>| {
-            let Some(signed @ (key, digest, signature)) = queued? else { return Ok(()) };
-            if !are_all_valid {
-                key.verify(registry.network_id(), digest, &signature)?;
+        let get_verdict = |queued: Result<(Vec<Hash>, Option<SignedDigest>)>| {
+            let (leaves, unverified) = queued?;
+            if let Some(signed @ (key, digest, signature)) = unverified {
+                if !are_all_valid {
+                    key.verify(registry.network_id(), digest, &signature)?;
+                }
+                self.verified.insert(signed, ());
             }
-            self.verified.insert(signed, ());
-            Ok(())
+            Ok(leaves)
         };
         queued.into_iter().map(get_verdict).collect()
     }
 }
 
-fn compute_signed_digest(
+fn hash_batch(
     registry: &Registry,
     attested: &Attested<ExecutionResult>,
-) -> Result<SignedDigest> {
+) -> Result<(Vec<Hash>, SignedDigest)> {
     let leaves: Vec<_> = attested.batch.values().map(Attestable::compute_leaf).collect();
     let digest = compute_attestation_digest(
         attested.batch.leaf_count,
         attested.batch.compute_root(&leaves)?,
     );
-    Ok((registry.get_key(attested.signer, NodeRole::Compute)?, digest, attested.signature))
+    Ok((
+        leaves,
+        (registry.get_key(attested.signer, NodeRole::Compute)?, digest, attested.signature),
+    ))
 }
 
 /// Returns threshold or more members of one committee of `shard` for which `has_signed` holds.

@@ -75,17 +75,17 @@ impl CascadeMessage {
             return None;
         }
         let mut candidates =
-            self.attestations.iter().filter(|candidate| candidate.process == self.process);
+            self.attestations.iter().rev().filter(|candidate| candidate.process == self.process);
         let signers = candidates.find_map(|candidate| {
             find_quorum(registry, self.process.shard(), since_version, |member| {
                 self.attestations
                     .iter()
-                    .any(|other| other.signer() == member && **other == **candidate)
+                    .any(|other| other.signer() == member && other.agrees_with(candidate))
             })
         })?;
         self.attestations.retain(|attestation| signers.contains(&attestation.signer()));
         self.is_attested = true;
-        self.attestations.first().cloned()
+        self.attestations.last().cloned()
     }
 }
 
@@ -238,7 +238,7 @@ impl CascadeTracker {
             Some(message) => (&mut message.attestations, message.is_attested),
             None => (self.orphans.entry(result.message_id).or_default(), false),
         };
-        let conflict = attestations.iter().find(|earlier| ***earlier != **result).cloned();
+        let conflict = attestations.iter().find(|earlier| !earlier.agrees_with(result)).cloned();
         if !is_attested && attestations.iter().all(|earlier| earlier.signer() != result.signer()) {
             attestations.push(result.clone());
             if let Some(index) = index {

@@ -12,7 +12,7 @@ use super::submission::{ESCALATION_DELAY, ResolutionState};
 
 const MIN_SCAN_INTERVAL: Duration = Duration::from_millis(5);
 /// Lengthens the interval with the backlog, so that scans take a constant share of the time.
-const SCAN_INTERVAL_PER_SUBMISSION: Duration = Duration::from_micros(2);
+const SCAN_INTERVAL_PER_SUBMISSION: Duration = Duration::from_micros(4);
 /// One ignored message suffices to replace a scheduler, so a lane escalates few, and seldom.
 const MAX_ESCALATED_MESSAGES: usize = 16;
 const ESCALATION_INTERVAL: Duration = Duration::from_millis(100);

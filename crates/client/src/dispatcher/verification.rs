@@ -119,7 +119,9 @@ fn verify_packets(requester: &Requester, packets: Vec<Unverified>) -> Vec<Verifi
         .verify_batches(&registry, batches.iter().map(|(results, _)| results));
     for ((results, reservation), verdict) in batches.into_iter().zip(verdicts) {
         match verdict {
-            Ok(()) => verified.push(Verified::Results(ResultBatch::new(results, reservation))),
+            Ok(leaves) => {
+                verified.push(Verified::Results(ResultBatch::new(results, leaves, reservation)))
+            }
             Err(Error::StaleRegistry(_)) => requester.start_registry_refresh(),
             Err(error) => tracing::debug!(%error, "scheduler relayed invalid results"),
         }

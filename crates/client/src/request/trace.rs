@@ -73,9 +73,9 @@ impl Requester {
             .values()
             .any(|result| slots.binary_search(&(result.process, result.slot)).is_ok());
         ensure!(is_useful, Malformed, "response has none of the requested results");
-        attested.verify(&self.registry())?;
+        let leaves = attested.verify(&self.registry())?;
         let reservation = self.shared.pull_budget.reserve_bytes(get_encoded_size(&attested))?;
-        Ok(ResultBatch::new(attested, reservation))
+        Ok(ResultBatch::new(attested, leaves, reservation))
     }
 
     async fn follow_cascade(

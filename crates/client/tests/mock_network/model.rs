@@ -39,6 +39,8 @@ pub struct Model {
     pub paused: HashSet<NodeId>,
     /// Compute units that attest empty outboxes and a false state root.
     pub liars: HashSet<NodeId>,
+    /// The output of every message.
+    pub output: Bytes,
     /// Whether a scheduler relays a result.
     pub is_relayed: fn(&ExecutionResult) -> bool,
     /// Whether compute units answer requests for a result.
@@ -68,6 +70,7 @@ impl Model {
             accepts_escalations: false,
             paused: HashSet::new(),
             liars: HashSet::new(),
+            output: Bytes::new(),
             is_relayed: |_| true,
             is_served: |_| true,
             alter_response: |_, _| {},
@@ -137,7 +140,8 @@ impl Model {
                 self.store_message(child);
             }
         }
-        let outcome = Outcome { status: Status::Success, fuel_used: 1, output: Bytes::new() };
+        let outcome =
+            Outcome { status: Status::Success, fuel_used: 1, output: self.output.clone() };
         let result = ExecutionResult {
             process,
             slot,

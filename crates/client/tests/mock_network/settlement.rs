@@ -84,3 +84,14 @@ async fn watch_moves_to_the_new_holder() {
     assert!(event.tag == 7 && matches!(event.kind, EventKind::Settled(_)));
     assert!(events.receive().await.is_none());
 }
+
+#[tokio::test]
+async fn cascade_above_the_output_limit_is_abandoned() {
+    let (network, client) = MockNetwork::start();
+    network.update(|model| {
+        model.is_relayed = |_| false;
+        model.output = vec![0; veract_protocol::limits::MAX_OUTPUT_BYTES].into();
+    });
+    let error = client.settle(sign_tree(&client, 7)).await.map(drop).unwrap_err();
+    assert!(error.to_string().contains("cascade output size"), "{error}");
+}
