@@ -13,6 +13,7 @@ mod neighbor;
 mod network;
 mod options;
 mod queries;
+mod replay;
 mod report;
 mod workload;
 
@@ -20,8 +21,9 @@ use std::path::PathBuf;
 
 pub use error::{BenchError, Result};
 pub use latency::Percentiles;
-pub use load::{run_chain, run_market};
-pub use options::{Fault, LoadOptions, MarketOptions, Neighbor, ReplayOptions};
+pub use load::{run_chain, run_market, run_single};
+pub use options::{Fault, LoadOptions, MarketOptions, Neighbor, ReplayOptions, SingleOptions};
+pub use replay::{ReplayReport, run_replay};
 pub use report::{AuditStatus, LoadReport, SecondReport, SideLoadReport};
 
 /// What a benchmark needs from its caller.

@@ -1,4 +1,4 @@
-//! The phases of `market` and `chain`: set-up, load and audit.
+//! The phases of `market`, `chain` and `single`: set-up, load and audit.
 
 use std::thread::{self, ScopedJoinHandle};
 use std::time::{Duration, Instant};
@@ -10,13 +10,15 @@ use veract_protocol::{SECOND, Timestamp};
 use crate::audit::audit_run;
 use crate::driver::{Clock, Request, estimate_presigning_time, run_open_loop, run_setup};
 use crate::neighbor::NeighborProcess;
-use crate::network::Network;
+use crate::network::{BYTES_PER_MESSAGE, Network};
 use crate::queries::run_queries;
 use crate::workload::{
-    Arrivals, ChainWorkload, MarketWorkload, Popularity, RunIdentity, Trace, Workload,
+    Arrivals, ChainWorkload, MarketWorkload, Popularity, RunIdentity, SingleWorkload, Trace,
+    Workload,
 };
 use crate::{
     BenchError, Environment, LoadOptions, LoadReport, MarketOptions, Result, SideLoadReport,
+    SingleOptions,
 };
 
 /// Time between fixing the start of a run and that start, for the spawns that depend on it.
@@ -46,6 +48,15 @@ pub fn run_chain(environment: &Environment, options: &LoadOptions) -> Result<Loa
     options.validate(environment.network_file.is_some())?;
     let run = Run::open(environment, options, Arrivals::new(options, 1).get_count())?;
     run.measure_workload(ChainWorkload::new(&run.identity, options))
+}
+
+/// Runs `bench single`.
+pub fn run_single(environment: &Environment, options: &SingleOptions) -> Result<LoadReport> {
+    let SingleOptions { load, payload_bytes } = options;
+    load.validate(environment.network_file.is_some())?;
+    let size_factor = 1 + payload_bytes.div_ceil(BYTES_PER_MESSAGE);
+    let run = Run::open(environment, load, Arrivals::new(load, 1).get_count() * size_factor)?;
+    run.measure_workload(SingleWorkload::new(&run.identity, load, *payload_bytes as usize))
 }
 
 struct Run<'a> {

@@ -13,7 +13,7 @@ use veract_protocol::{NodeRole, Registry};
 use crate::{BenchError, Environment, Result};
 
 /// Upper estimates for the free-space check.
-const BYTES_PER_MESSAGE: u64 = 300;
+pub const BYTES_PER_MESSAGE: u64 = 300;
 const BYTES_PER_IDLE_REPLICA: u64 = 256 << 20;
 
 pub struct Network {
@@ -135,8 +135,8 @@ fn check_disk(
         BenchError::from_io(format!("read the free space of {path}"))(error.into())
     })?;
     let free_bytes = statistics.f_bavail.saturating_mul(statistics.f_frsize);
-    let required_bytes =
-        (message_count * BYTES_PER_MESSAGE + BYTES_PER_IDLE_REPLICA) * replica_count as u64;
+    let required_bytes = (message_count * BYTES_PER_MESSAGE + BYTES_PER_IDLE_REPLICA)
+        .saturating_mul(replica_count as u64);
     if free_bytes < required_bytes {
         let [required_gb, free_gb] = [required_bytes, free_bytes].map(|bytes| bytes as f64 / 1e9);
         return Err(BenchError::InvalidInput(format!(

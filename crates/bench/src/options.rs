@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use clap::{Args, ValueEnum, value_parser};
 use serde::Serialize;
 use veract_protocol::SECOND;
+use veract_protocol::limits::MAX_PAYLOAD_BYTES;
 
 use crate::{BenchError, Result};
 
@@ -15,7 +16,7 @@ const MAX_PEAK_RATE: f64 = 100_000_000.0;
 /// The longest run, which bounds the per-second series.
 pub(crate) const MAX_DURATION_US: u64 = 86_400 * SECOND;
 
-/// The options that `market` and `chain` share.
+/// The options that `market`, `chain` and `single` share.
 #[derive(Args, Clone, Debug)]
 pub struct LoadOptions {
     /// Number of processes [default: 200000, or those that --trace needs]
@@ -90,6 +91,17 @@ pub struct MarketOptions {
     #[arg(long, value_name = "FACTOR", default_value_t = 1.0, requires = "trace")]
     #[arg(value_parser = parse_positive_number)]
     pub trace_speed: f64,
+    #[command(flatten)]
+    pub load: LoadOptions,
+}
+
+/// The options of `single`.
+#[derive(Args, Clone, Debug)]
+pub struct SingleOptions {
+    /// Size of each message's payload
+    #[arg(long, value_name = "BYTES", default_value_t = 16)]
+    #[arg(value_parser = value_parser!(u64).range(..=MAX_PAYLOAD_BYTES as u64))]
+    pub payload_bytes: u64,
     #[command(flatten)]
     pub load: LoadOptions,
 }

@@ -5,13 +5,12 @@ use veract_examples::{CHAIN, ExampleModule, PlannedSpawn};
 use veract_protocol::{Body, Bytes, ProcessId, SecretKey, Timestamp};
 
 use super::popularity::Rotation;
-use super::{Arrivals, Popularity, RunIdentity, Workload};
+use super::single::check_count;
+use super::{Arrivals, CLIENT_KEY_COUNT, Popularity, RunIdentity, Workload};
 use crate::LoadOptions;
 use crate::driver::{Recording, Request};
 
 const CHAIN_LENGTH: usize = 10;
-/// Enough keys that a batch of signatures rarely repeats one, which would make it cheaper to verify.
-const CLIENT_KEY_COUNT: usize = 10_000;
 
 pub struct ChainWorkload {
     identity: RunIdentity,
@@ -106,12 +105,9 @@ impl Workload for ChainWorkload {
         self.generate_routes()
             .flat_map(|(_, route)| route)
             .for_each(|index| expected_counts[index] += 1);
-        let check_count = |((spawn, output), expected): ((&PlannedSpawn, &Bytes), u64)| {
-            let actual = parse_count(output);
-            (actual != Some(expected)).then(|| {
-                format!("process {} has count {actual:?}, expected {expected}", spawn.process)
-            })
-        };
-        self.processes.iter().zip(outputs).zip(expected_counts).filter_map(check_count).collect()
+        let processes = self.processes.iter().zip(outputs).zip(expected_counts);
+        processes
+            .filter_map(|((spawn, output), expected)| check_count(spawn, output, expected))
+            .collect()
     }
 }

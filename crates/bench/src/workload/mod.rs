@@ -6,6 +6,7 @@ mod bids;
 mod chain;
 mod market;
 mod popularity;
+mod single;
 mod trace;
 
 pub use arrivals::Arrivals;
@@ -15,6 +16,7 @@ pub use popularity::Popularity;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 use rayon::prelude::*;
+pub use single::SingleWorkload;
 pub use trace::Trace;
 use veract_client::get_wall_time;
 use veract_examples::{ExampleModule, PlannedSpawn};
@@ -23,6 +25,9 @@ use veract_protocol::{
 };
 
 use crate::driver::{Recording, Request};
+
+/// Enough keys that a batch of signatures rarely repeats one, which would make it cheaper to verify.
+pub const CLIENT_KEY_COUNT: usize = 10_000;
 
 /// A generator whose sequence is the same on every platform.
 pub type Random = Xoshiro256PlusPlus;

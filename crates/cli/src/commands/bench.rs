@@ -1,7 +1,9 @@
 //! `veract bench`.
 
 use anyhow::anyhow;
-use veract_bench::{BenchError, Environment, LoadOptions, LoadReport, MarketOptions};
+use veract_bench::{
+    BenchError, Environment, LoadOptions, LoadReport, MarketOptions, ReplayOptions, SingleOptions,
+};
 
 use crate::failure::{Classify, CommandResult, Failure};
 use crate::options::GlobalOptions;
@@ -24,6 +26,10 @@ enum Benchmark {
     Market(MarketOptions),
     /// Time chains of ten messages that each increment a counter
     Chain(LoadOptions),
+    /// Time client messages to one counter process, which receives the whole --rate
+    Single(SingleOptions),
+    /// Build one long log, restart every node, and time cold reads and verification
+    Replay(ReplayOptions),
 }
 
 pub fn run(arguments: Arguments, options: &GlobalOptions) -> CommandResult {
@@ -42,6 +48,14 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> CommandResult {
             print_report(veract_bench::run_market(&environment, &options)?)
         }
         Benchmark::Chain(options) => print_report(veract_bench::run_chain(&environment, &options)?),
+        Benchmark::Single(options) => {
+            print_report(veract_bench::run_single(&environment, &options)?)
+        }
+        Benchmark::Replay(options) => {
+            let report = veract_bench::run_replay(&environment, &options)?;
+            output.print_result(&report, || report.to_string());
+            report.violations.into_iter().next()
+        }
     };
     failure.map_or(Ok(()), |cause| Err(Failure::check_failed(anyhow!(cause))))
 }
