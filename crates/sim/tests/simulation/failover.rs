@@ -4,9 +4,10 @@ use std::collections::BTreeSet;
 
 use veract_machine::Peer;
 use veract_protocol::{
-    Body, ClientMessage, MILLISECOND, NodeRole, SECOND, testing::derive_key, wire::Packet,
+    Body, ClientMessage, MILLISECOND, MembershipChange, NodeRole, SECOND, testing::derive_key,
+    wire::Packet,
 };
-use veract_sim::{CutKind, Fault, Lie, World};
+use veract_sim::{CutKind, Fault, Layout, Lie, World};
 
 use crate::support::Simulation;
 
@@ -117,6 +118,33 @@ fn earlier_crashes_do_not_lengthen_the_backoff_after_an_escalation() {
     simulation.assign_command("", 6 * SECOND);
     assert_ne!(simulation.get_holder(), home);
     simulation.world.wait_until("failback", 11 * SECOND, has_failed_back);
+}
+
+/// With one scheduler, the second lane has no home, so no heartbeat tells its leader of a return.
+#[test]
+fn lane_without_a_home_recovers_while_every_scheduler_is_in_backoff() {
+    let mut simulation =
+        Simulation::with_layout(11, Layout { scheduler_count: 2, ..Layout::default() });
+    simulation.world.change_membership(MembershipChange::Remove(simulation.home));
+    simulation.world.run_for(2 * SECOND);
+    let scheduler = simulation.get_holder();
+    let targets =
+        simulation.world.list_nodes(NodeRole::Compute).into_iter().map(Peer::Node).collect();
+    let sources = [Peer::Node(scheduler)].into();
+    simulation.world.start_fault(Fault::Partition {
+        sources,
+        targets,
+        is_symmetric: true,
+        kind: CutKind::Drop,
+    });
+    simulation.send_command("relay 1");
+    simulation.world.wait_until("escalation", 5 * SECOND, |world| {
+        world.get_count("storage_schedulers_replaced_by_escalation") > 0
+    });
+    simulation.world.start_fault(Fault::Kill(vec![scheduler]));
+    simulation.world.end_all_faults();
+    simulation.assign_command("", 3 * SECOND);
+    simulation.heal_and_verify();
 }
 
 #[test]

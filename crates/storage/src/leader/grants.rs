@@ -44,6 +44,7 @@ struct SchedulerHealth {
     excluded_until: Uptime,
     /// Recent faults, indexed by [`Fault`].
     fault_counts: [u32; 2],
+    last_fault_at: Uptime,
 }
 
 struct Offer {
@@ -136,7 +137,7 @@ impl GrantManager {
         *fault_count = (*fault_count + u32::from(now >= health.excluded_until)).max(1);
         health.excluded_until =
             health.excluded_until.max(now + fault.get_backoff(*fault_count - 1));
-        health.live_until = 0;
+        (health.live_until, health.last_fault_at) = (0, now);
         self.offers.retain(|offer| offer.scheduler != scheduler);
         for (hash, _) in
             state.grants().iter().filter(|(_, active)| active.grant.scheduler == scheduler)
@@ -216,7 +217,8 @@ impl GrantManager {
     }
 
     /// Returns the first scheduler in the shard's ranking that is not excluded. If all are, returns
-    /// a live one whose exclusion ends first, since any scheduler is better than none.
+    /// a live one whose exclusion ends first, since any scheduler is better than none. Only homes
+    /// and holders send heartbeats, so if none is live, all are tried in turn.
     fn select_substitute(
         &self,
         registry: &Registry,
@@ -235,10 +237,12 @@ impl GrantManager {
             .iter()
             .copied()
             .find(|scheduler| Some(*scheduler) != home && get_exclusion(scheduler) <= now);
-        substitute.or_else(|| {
-            self.list_live_schedulers(now)
-                .filter(|live| ranking.contains(live))
-                .min_by_key(get_exclusion)
+        let live = self.list_live_schedulers(now).filter(|live| ranking.contains(live));
+        substitute.or_else(|| live.min_by_key(get_exclusion)).or_else(|| {
+            let faults =
+                ranking.iter().filter_map(|id| Some((self.schedulers.get(id)?.last_fault_at, *id)));
+            let (last_fault_at, scheduler) = faults.min()?;
+            (now >= last_fault_at + OFFER_TIMEOUT).then_some(scheduler)
         })
     }
 }
