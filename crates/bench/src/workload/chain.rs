@@ -1,6 +1,6 @@
 //! The workload of `bench chain`.
 
-use veract_examples::chain::{encode_route, parse_count, plan_process};
+use veract_examples::chain::{encode_route, plan_process};
 use veract_examples::{CHAIN, ExampleModule, PlannedSpawn};
 use veract_protocol::{Body, Bytes, ProcessId, SecretKey, Timestamp};
 
