@@ -185,3 +185,11 @@ test("a published fraud proof is listed and verifies", async (context) => {
   assert.match(await page.getByRole("status").innerText(), /compute-0/);
   await saveScreenshot(page, "fraud");
 });
+
+test("the network page reports the loss of the storage nodes", async (context) => {
+  for (const { name, pid } of cluster.nodes) {
+    if (name.startsWith("storage-")) process.kill(pid, "SIGKILL");
+  }
+  const page = await openPage(context, browser, url);
+  await page.getByText("degraded").waitFor();
+});

@@ -7,6 +7,7 @@ export type { ConnectOptions } from "./client/connection.js";
 export type { LogEntries, LogRange, SubscribeOptions } from "./client/log.js";
 export {
   type MessageOptions,
+  OutcomeUnknownError,
   signMessage,
   signSpawn,
   type SpawnOptions,

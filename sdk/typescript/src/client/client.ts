@@ -29,7 +29,13 @@ import {
   type SubscribeOptions,
 } from "./log.js";
 import { getMessagePath, getProcessPath, validateId } from "./paths.js";
-import { type MessageOptions, signMessage, signSpawn, type SpawnOptions } from "./signing.js";
+import {
+  awaitSubmission,
+  type MessageOptions,
+  signMessage,
+  signSpawn,
+  type SpawnOptions,
+} from "./signing.js";
 
 const MAX_TRACKED_PROCESS_COUNT = 100_000;
 
@@ -55,10 +61,9 @@ export class Client {
     this.#connection = connection;
   }
 
+  /** Creates a client. Given a genesis, it makes no request until its first use. */
   static async connect(options: ConnectOptions): Promise<Client> {
-    const client = new Client(await Connection.open(options));
-    await client.refreshRegistry();
-    return client;
+    return new Client(await Connection.open(options));
   }
 
   get registry(): Registry {
@@ -74,7 +79,7 @@ export class Client {
   /** Uploads `module` unless the registry has it, and returns its hash. */
   async uploadModule(module: Uint8Array): Promise<Hex> {
     const hash = hashObject(module);
-    if (this.registry.hasModule(hash)) return hash;
+    if ((await this.refreshRegistry()).hasModule(hash)) return hash;
     return this.#connection.pool.runOperation(async (gateway) => {
       await gateway.fetchJson({ path: "modules", body: module });
       const registry = await this.#connection.refreshRegistry(gateway);
@@ -120,13 +125,14 @@ export class Client {
   /** Submits `message`. Repeating the call, at any gateway, returns the original entry. */
   async submitSigned(message: ClientMessage): Promise<HashedEntry> {
     const request = { path: "messages", body: { message: encodeMessage(message) } };
-    return this.#fetchEntry(request, hashClientMessage(message));
+    return awaitSubmission(message, this.#fetchEntry(request, hashClientMessage(message)));
   }
 
   /** Submits `message` and waits for settlement. The call is safe to repeat. */
   async settleSigned(message: ClientMessage): Promise<Cascade & { outcome: Outcome }> {
     const request = { path: "messages", body: { message: encodeMessage(message) } };
-    const cascade = await this.#fetchCascade(request, hashClientMessage(message), true);
+    const settlement = this.#fetchCascade(request, hashClientMessage(message), true);
+    const cascade = await awaitSubmission(message, settlement);
     const outcome = cascade.messages[0]?.result?.outcome;
     ensure(outcome, "a settled cascade has no first result");
     return { ...cascade, outcome };
@@ -163,7 +169,7 @@ export class Client {
 
   /** Returns one page of the log. */
   readLog(process: Hex, range: LogRange = {}): Promise<LogEntries> {
-    return readLog(this.#connection, process, range);
+    return readLog(this.#connection, process, range, this.#highestSlots.get(process) ?? 0n);
   }
 
   /** Yields each entry once, in order, as the log grows. It resumes at another gateway on failure. */

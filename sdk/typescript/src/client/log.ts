@@ -1,6 +1,6 @@
 /** Verified log pages and subscriptions. */
 
-import { ensureEqual } from "../errors.js";
+import { ensureEqual, UnavailableError } from "../errors.js";
 import type { Hex } from "../protocol/bytes.js";
 import { checkLogPage, checkProvenance, logPageCodec } from "../protocol/log-page.js";
 import type { HashedEntry } from "../protocol/message.js";
@@ -36,10 +36,12 @@ export interface SubscribeOptions {
   signal?: AbortSignal;
 }
 
+/** Reads one page. The log is known to reach `knownSlot`, so a gateway cannot claim an earlier end. */
 export async function readLog(
   connection: Connection,
   process: Hex,
   { from = 1n, to, provenance }: LogRange,
+  knownSlot: bigint,
 ): Promise<LogEntries> {
   const request = {
     path: `${getProcessPath(process)}/log`,
@@ -48,6 +50,9 @@ export async function readLog(
   return connection.fetchVerified(request, (context, json) => {
     const page = decodeField(logPageCodec, json);
     const entries = checkLogPage(context, page, process, from);
+    if (entries.length === 0 && from <= knownSlot && from <= (to ?? from)) {
+      throw new UnavailableError(`the gateway has no entry for the known slot ${from}`);
+    }
     if (provenance) checkProvenance(context, page, entries);
     return { entries: entries.filter(({ slot }) => slot <= (to ?? slot)), lastSlot: page.lastSlot };
   });

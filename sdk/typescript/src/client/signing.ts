@@ -1,6 +1,6 @@
 /** Builds signed client messages. Retrying one signed message never executes it twice. */
 
-import { InvalidInputError, VerificationError } from "../errors.js";
+import { InvalidInputError, UnavailableError, VerificationError } from "../errors.js";
 import { encodePayload, type Hex, type Payload } from "../protocol/bytes.js";
 import type { SecretKey } from "../protocol/keys.js";
 import {
@@ -34,6 +34,28 @@ export interface SpawnOptions extends MessageOptions {
   memoryPages?: number;
   /** Default: 2 × 10^9. */
   fuelPerMessage?: bigint;
+}
+
+/** `signedMessage` may have a slot. Submitting it again is safe, and signing it again is not. */
+export class OutcomeUnknownError extends UnavailableError {
+  override name = "OutcomeUnknownError";
+
+  constructor(
+    readonly signedMessage: ClientMessage,
+    cause: Error,
+  ) {
+    super(
+      `the outcome of message ${hashClientMessage(signedMessage)} is unknown: ${cause.message}`,
+      { cause },
+    );
+  }
+}
+
+/** Waits for `submission`, and attaches `message` to a timeout so that the caller can retry. */
+export function awaitSubmission<T>(message: ClientMessage, submission: Promise<T>): Promise<T> {
+  return submission.catch((error: unknown) => {
+    throw error instanceof UnavailableError ? new OutcomeUnknownError(message, error) : error;
+  });
 }
 
 function generateNonce(): bigint {

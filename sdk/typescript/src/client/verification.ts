@@ -64,7 +64,7 @@ async function replayFromStart(
         process: id,
         startSlot: 0n,
         slot,
-        stateRoot: process.computeStateRoot(),
+        stateRoot: await process.computeStateRoot(),
         result,
       };
   }

@@ -35,6 +35,12 @@ function getHostPublicKey(publicKey: Hex): Promise<CryptoKey | undefined> {
   return key;
 }
 
+/** Refuses a key whose encoding is not reduced, or whose order is small. */
+export function isPublicKeyValid(publicKey: Hex): boolean {
+  const coordinate = getYCoordinate(publicKey);
+  return coordinate < ed25519.Point.Fp.ORDER && !SMALL_ORDER_COORDINATES.has(coordinate);
+}
+
 /** Returns whether `publicKey` signed `digest` on the network `networkId`. */
 export async function isSignatureValid(
   networkId: Hex,
@@ -42,8 +48,7 @@ export async function isSignatureValid(
   digest: Hex,
   signature: Hex,
 ): Promise<boolean> {
-  const coordinate = getYCoordinate(publicKey);
-  if (coordinate >= ed25519.Point.Fp.ORDER || SMALL_ORDER_COORDINATES.has(coordinate)) return false;
+  if (!isPublicKeyValid(publicKey)) return false;
   const signatureBytes = decodeHex(signature).slice();
   if (bytesToNumberLE(signatureBytes.subarray(32)) >= ed25519.Point.Fn.ORDER) return false;
   const signedBytes = encodeSignedBytes(networkId, digest);

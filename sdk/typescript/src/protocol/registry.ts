@@ -22,6 +22,7 @@ import {
   type Role,
 } from "./genesis.js";
 import { defineHash, hashCodec, HashTag, processIdCodec, signatureCodec } from "./hash.js";
+import { isPublicKeyValid } from "./keys.js";
 import {
   CONTROL_LANE,
   createPlacement,
@@ -87,6 +88,7 @@ export class Registry {
   /** Validates `genesis`, and builds version 0. */
   constructor(readonly genesis: Genesis) {
     checkParameters(genesis);
+    ensure(isPublicKeyValid(genesis.administrator), "the administrator key is invalid");
     this.parameters = genesis.parameters;
     this.networkId = this.#state.lastRecordHash = computeNetworkId(genesis);
     for (const descriptor of genesis.nodes) this.#addNode(descriptor);
@@ -215,6 +217,7 @@ export class Registry {
     const { name, address, httpUrl, publicKey } = descriptor;
     const id = this.nodes.length;
     ensureAtMost("node count", id + 1, MAX_NODE_COUNT);
+    ensure(isPublicKeyValid(publicKey), `the key of node ${id} is invalid`);
     ensure(
       [name, address, httpUrl].every((field) => /^[!-~]{1,300}$/.test(field)),
       `the strings of node ${id} must be 1 to 300 printable ASCII characters`,

@@ -57,7 +57,7 @@ export async function verifyBundle(
     options,
   );
   ensure(replayed.lastResult, "the bundle has no entries");
-  ensureEqual("replayed state root", replayed.process.computeStateRoot(), stateRoot);
+  ensureEqual("replayed state root", await replayed.process.computeStateRoot(), stateRoot);
   const startSlot = start?.slot ?? 0n;
   return {
     level: start ? "segment" : "full",

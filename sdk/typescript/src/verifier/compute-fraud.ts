@@ -171,20 +171,20 @@ function checkStart(
 }
 
 /** Returns the name of the signed value that the replay contradicts, if there is one. */
-function findContradiction(
+async function findContradiction(
   statement: Statement,
   claim: Claim,
   { process, lastResult }: ReplayedSegment,
-): string | false {
+): Promise<string | false> {
   if (claim.logHash !== undefined && claim.logHash !== process.position.logHash) return "log hash";
   if (statement.kind === "checkpoint")
-    return statement.checkpoint.stateRoot !== process.computeStateRoot() && "state root";
+    return statement.checkpoint.stateRoot !== (await process.computeStateRoot()) && "state root";
   if (statement.kind === "answer") {
     const { value } = statement.answer.statement;
     if (value.kind === "root")
-      return value.stateRoot !== process.computeStateRoot() && "state root";
+      return value.stateRoot !== (await process.computeStateRoot()) && "state root";
     ensureEqual("hash of the query", hashObject(statement.query), value.query);
-    const replayed = encode(outcomeCodec, process.runQuery(statement.query));
+    const replayed = encode(outcomeCodec, await process.runQuery(statement.query));
     return !areBytesEqual(encode(outcomeCodec, value.outcome), replayed) && "query outcome";
   }
   if (statement.kind === "message" && statement.message.kind === "timer") {
@@ -248,7 +248,7 @@ export async function verifyFalseExecution(
     { process, start, lastSlot: slot, requiresProvenance: false },
     options,
   );
-  const contradiction = findContradiction(statement, claim, replayed);
+  const contradiction = await findContradiction(statement, claim, replayed);
   ensure(contradiction, "replay agrees with the statement");
   const cause = `replay contradicts the signed ${contradiction}`;
   return {

@@ -45,15 +45,15 @@ export class Guest {
   }
 
   /** Returns the committed state. Its memory is valid until the next transaction. */
-  getState(): GuestState {
-    if (this.#needsRollback) this.#rollBack();
+  async getState(): Promise<GuestState> {
+    if (this.#needsRollback) await this.#rollBack();
     return { memory: this.#instance.memory, globals: this.#instance.readGlobals() };
   }
 
   /** Runs `transaction`, and commits it if it succeeds and is not a query. */
-  runTransaction(transaction: Transaction): TransactionResult {
-    if (this.#needsRollback) this.#rollBack();
-    const result = this.#instance.runTransaction(transaction);
+  async runTransaction(transaction: Transaction): Promise<TransactionResult> {
+    if (this.#needsRollback) await this.#rollBack();
+    const result = await this.#instance.runTransaction(transaction);
     if (!result.effects || transaction.kind === TransactionKind.query) {
       this.#needsRollback = true;
       return result;
@@ -74,12 +74,12 @@ export class Guest {
     this.#redoLogBytes = 0;
   }
 
-  #rollBack(): void {
+  async #rollBack(): Promise<void> {
     const snapshotBytes = this.#snapshot.memory.length;
     // A WebAssembly memory cannot shrink.
     if (this.#instance.memory.length > snapshotBytes) this.#instance = new Instance(this.module);
     this.#instance.writeState(this.#snapshot);
-    for (const transaction of this.#redoLog) this.#instance.runTransaction(transaction);
+    for (const transaction of this.#redoLog) await this.#instance.runTransaction(transaction);
     // With a new snapshot, no transaction runs more than twice.
     if (this.#redoLog.length > 0) this.#takeSnapshot();
     this.rollbackFuel += BigInt(snapshotBytes / BYTES_PER_FUEL);

@@ -31,6 +31,8 @@ export interface TransactionResult {
   effects?: Pick<HostCall, "outbox" | "timer">;
 }
 
+type GuestFunction = (...values: number[]) => void | Promise<void>;
+
 interface GuestExports {
   memory: WebAssembly.Memory;
   "veract:fuel": { value: bigint };
@@ -38,8 +40,8 @@ interface GuestExports {
   "veract:page_limit": { value: number };
   "veract:get_global": (ordinal: number) => bigint;
   "veract:set_global": (ordinal: number, bits: bigint) => void;
-  "veract:start"?: () => void;
-  veract_handle: (kind: number, payloadLength: number) => void;
+  "veract:start"?: GuestFunction;
+  veract_handle: GuestFunction;
 }
 
 /** Rewrites and compiles a module as it was uploaded. */
@@ -55,9 +57,20 @@ function throwHostFailure(cause: unknown): never {
   throw new ResourceError(`the WebAssembly engine failed: ${describeError(cause)}`, { cause });
 }
 
+/**
+ * Runs `guestFunction` on a stack of its own if the engine has promise integration. The stack of a
+ * Chromium worker is too small for `STACK_UNITS`, and that one is twice as large.
+ */
+function bindSeparateStack(guestFunction: GuestFunction): GuestFunction {
+  const engine = WebAssembly as { promising?: (wrapped: GuestFunction) => GuestFunction };
+  return engine.promising?.(guestFunction) ?? guestFunction;
+}
+
 /** An instance without rollback: a failed transaction leaves its writes in the memory. */
 export class Instance {
   readonly #exports: GuestExports;
+  readonly #callStart: GuestFunction | undefined;
+  readonly #callHandler: GuestFunction;
   /** Guest code runs only inside `runTransaction`, which sets this first. */
   #call!: HostCall;
 
@@ -69,6 +82,9 @@ export class Instance {
     } catch (error) {
       throwHostFailure(error);
     }
+    const start = this.#exports["veract:start"];
+    this.#callStart = start && bindSeparateStack(start);
+    this.#callHandler = bindSeparateStack(this.#exports.veract_handle);
   }
 
   /** A view of the live memory, valid until the next transaction. */
@@ -90,7 +106,7 @@ export class Instance {
     globals.forEach((bits, ordinal) => this.#exports["veract:set_global"](ordinal, bits));
   }
 
-  runTransaction(transaction: Transaction): TransactionResult {
+  async runTransaction(transaction: Transaction): Promise<TransactionResult> {
     const exports = this.#exports;
     const limit = transaction.spawn.fuelPerMessage;
     const call = (this.#call = new HostCall(transaction, exports.memory));
@@ -100,7 +116,7 @@ export class Instance {
       transaction.spawn.memoryPages,
       this.module.maximumPages,
     );
-    const failure = this.#callGuest(transaction);
+    const failure = await this.#callGuest(transaction);
     const fuelUsed = limit - exports["veract:fuel"].value + BigInt(call.hostFuel);
     if (fuelUsed > limit)
       return { outcome: { status: "out_of_fuel", fuelUsed: limit, output: EMPTY_BYTES } };
@@ -112,11 +128,11 @@ export class Instance {
   }
 
   /** Returns the failure, or undefined if the guest returned. */
-  #callGuest({ kind, payload }: Transaction): Omit<Outcome, "fuelUsed"> | undefined {
+  async #callGuest({ kind, payload }: Transaction): Promise<Omit<Outcome, "fuelUsed"> | undefined> {
     const exports = this.#exports;
     try {
-      if (kind === TransactionKind.init) exports["veract:start"]?.();
-      exports.veract_handle(kind, payload.length);
+      if (kind === TransactionKind.init) await this.#callStart?.();
+      await this.#callHandler(kind, payload.length);
       return undefined;
     } catch (error) {
       if (error instanceof HostCallError) return error;

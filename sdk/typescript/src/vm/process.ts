@@ -114,14 +114,14 @@ export class Process {
     return process;
   }
 
-  computeStateRoot(): Hex {
+  async computeStateRoot(): Promise<Hex> {
     return hashRootObject({
       process: this.id,
       shardCount: this.environment.parameters.shardCount,
       position: this.position,
       checkpointSlot: this.checkpointSlot,
       fuelSinceCheckpoint: this.#fuelSinceCheckpoint,
-      spawned: this.#spawned ? this.#exportGuest(this.#spawned) : null,
+      spawned: this.#spawned ? await this.#exportGuest(this.#spawned) : null,
     });
   }
 
@@ -131,7 +131,7 @@ export class Process {
     ensureEqual("slot of the next entry", slot, this.position.slot + 1n);
     ensureEqual("previous log hash of the next entry", entry.previous, this.position.logHash);
     this.position = { slot, logHash, timestamp };
-    const timerOutcome = this.#fireTimer();
+    const timerOutcome = await this.#fireTimer();
     const outcome = (await this.#handleMessage(entry)) ?? timerOutcome ?? createOutcome("success");
     const cascade = getCascadeId(entry);
     const outbox = this.#outbox.splice(0).map(({ target, body }, outboxIndex) => {
@@ -162,13 +162,13 @@ export class Process {
   }
 
   /** Runs the guest's query handler, and discards its effects. */
-  runQuery(payload: Uint8Array): Outcome {
+  async runQuery(payload: Uint8Array): Promise<Outcome> {
     if (!this.#spawned) return createOutcome("not_spawned");
     return this.#runTransaction(this.#spawned, TransactionKind.query, { ...NO_INPUT, payload });
   }
 
-  #exportGuest({ spawn, guest }: SpawnedGuest): RootObject["spawned"] {
-    const { memory, globals } = guest.getState();
+  async #exportGuest({ spawn, guest }: SpawnedGuest): Promise<RootObject["spawned"]> {
+    const { memory, globals } = await guest.getState();
     const channels = [...this.#channels].map(([shard, sequence]) => ({ shard, sequence }));
     channels.sort((first, second) => first.shard - second.shard);
     return {
@@ -181,7 +181,7 @@ export class Process {
     };
   }
 
-  #fireTimer(): Outcome | undefined {
+  async #fireTimer(): Promise<Outcome | undefined> {
     if (!this.#spawned || !this.timer || this.timer.wakeTime > this.position.timestamp)
       return undefined;
     this.timer = null;
@@ -189,10 +189,7 @@ export class Process {
   }
 
   /** Returns undefined for a timer entry, which has no transaction of its own. */
-  #handleMessage({
-    message,
-    isModuleMissing,
-  }: HashedEntry): Outcome | Promise<Outcome> | undefined {
+  async #handleMessage({ message, isModuleMissing }: HashedEntry): Promise<Outcome | undefined> {
     if (message.kind === "timer") return undefined;
     const { spawn, payload } = message.body;
     const input =
@@ -213,17 +210,17 @@ export class Process {
     if (module.initialPages > spawn.memoryPages)
       return createOutcome("limit_exceeded", "initial memory too large");
     const spawned = { spawn, guest: new Guest(module) };
-    const outcome = this.#runTransaction(spawned, TransactionKind.init, input);
+    const outcome = await this.#runTransaction(spawned, TransactionKind.init, input);
     if (outcome.status === "success") this.#spawned = spawned;
     return outcome;
   }
 
-  #runTransaction(
+  async #runTransaction(
     { spawn, guest }: SpawnedGuest,
     kind: number,
     { senderKind, sender, payload }: Input,
-  ): Outcome {
-    const { outcome, effects } = guest.runTransaction({
+  ): Promise<Outcome> {
+    const { outcome, effects } = await guest.runTransaction({
       kind,
       senderKind,
       sender,

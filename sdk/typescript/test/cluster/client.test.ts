@@ -97,8 +97,9 @@ test("invalid input and unknown ids have their own errors", async () => {
     InvalidInputError,
   );
   await assert.rejects(client.uploadModule(Uint8Array.of(1, 2, 3)), InvalidInputError);
-  await assert.rejects(client.readState("00".repeat(24)), NotFoundError);
-  await assert.rejects(client.subscribeLog("00".repeat(24)).next(), NotFoundError);
+  await assert.rejects(client.readState("00".repeat(24)), /unknown process/);
+  await assert.rejects(client.findMessage("00".repeat(32)), NotFoundError);
+  await assert.rejects(client.subscribeLog("00".repeat(24)).next(), /unknown process/);
 });
 
 test("sends and a subscription continue when their gateway is killed", async () => {

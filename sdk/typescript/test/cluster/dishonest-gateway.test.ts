@@ -1,6 +1,13 @@
 import assert from "node:assert/strict";
-import { after, test } from "node:test";
-import { type Client, decodeBase64, SecretKey, signMessage, VerificationError } from "@veract/sdk";
+import { after, test, type TestContext } from "node:test";
+import {
+  Client,
+  OutcomeUnknownError,
+  decodeBase64,
+  SecretKey,
+  signMessage,
+  VerificationError,
+} from "@veract/sdk";
 import { STATE_FORMAT } from "../../src/client/answers.js";
 import { resultsCodec } from "../../src/client/cascade.js";
 import { assignmentCodec } from "../../src/protocol/assignment.js";
@@ -115,23 +122,47 @@ for (const [name, { readValue, alterPath, alterJson }] of Object.entries(LIES)) 
   });
 }
 
-test("a retry after a lost response takes no second slot", async (context) => {
-  const lossyUrl = await startMockGateway(context, async (request) => {
+/** Starts a gateway that forwards submissions and drops their responses. */
+function startLossyGateway(context: TestContext): Promise<string> {
+  return startMockGateway(context, async (request) => {
     const response = await forwardRequest(request, honestUrl);
     if (request.method === "POST") throw new Error("response dropped");
     return response;
   });
+}
+
+test("a retry after a lost response takes no second slot", async (context) => {
+  const lossyUrl = await startLossyGateway(context);
   const client = await cluster.connectClient([lossyUrl, honestUrl]);
   const { slot } = await honestClient.sendMessage(key, otherProcess, "before");
   assert.equal((await client.sendMessage(key, otherProcess, "retried")).slot, slot + 1n);
   assert.equal((await client.sendMessage(key, otherProcess, "after")).slot, slot + 2n);
 });
 
-test("the client does not accept a state older than its own write", async (context) => {
+test("the client does not accept a state or log older than its own write", async (context) => {
   const staleUrl = await startMockGateway(context, (request) =>
-    forwardRequest(request, honestUrl, request.url?.replace(/\/state$/, "/state?slot=1")),
+    forwardRequest(
+      request,
+      honestUrl,
+      request.url?.replace(/\/state$/, "/state?slot=1").replace(/from=\d+/, "from=1000"),
+    ),
   );
   const client = await cluster.connectClient([staleUrl, honestUrl]);
   const { slot } = await client.sendMessage(key, otherProcess, "");
   assert.equal((await client.readState(otherProcess)).slot, slot);
+  const logClient = await cluster.connectClient([staleUrl, honestUrl]);
+  const entry = await logClient.sendMessage(key, otherProcess, "");
+  assert.deepEqual((await logClient.readLog(otherProcess, { from: entry.slot })).entries, [entry]);
+});
+
+test("a timeout returns the signed message, which is safe to submit again", async (context) => {
+  const client = await Client.connect({
+    genesis: cluster.genesis,
+    gatewayUrls: [await startLossyGateway(context)],
+    timeoutMs: 1000,
+  });
+  const { slot } = await honestClient.sendMessage(key, otherProcess, "before");
+  const error = await client.sendMessage(key, otherProcess, "").catch((error: unknown) => error);
+  assert(error instanceof OutcomeUnknownError);
+  assert.equal((await honestClient.submitSigned(error.signedMessage)).slot, slot + 1n);
 });

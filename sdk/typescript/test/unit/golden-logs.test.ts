@@ -65,14 +65,14 @@ for (const name of readdirSync(join(REPOSITORY_DIRECTORY, GOLDEN_DIRECTORY))) {
 
   test(`${name}: every result, root and query matches`, async () => {
     const process = createProcess(log);
-    assert.equal(process.computeStateRoot(), log.initial_state_root);
+    assert.equal(await process.computeStateRoot(), log.initial_state_root);
     for (const slot of log.slots) {
       assert.equal(await applyEntry(process, slot.entry), slot.result);
       assert.deepEqual(
-        convertOutcome(process.runQuery(decodeHex(log.query_payload))),
+        convertOutcome(await process.runQuery(decodeHex(log.query_payload))),
         slot.query_outcome,
       );
-      assert.equal(process.computeStateRoot(), slot.state_root);
+      assert.equal(await process.computeStateRoot(), slot.state_root);
       assert.equal(process.checkpointSlot === process.position.slot, slot.is_checkpoint_slot);
     }
   });
@@ -80,6 +80,6 @@ for (const name of readdirSync(join(REPOSITORY_DIRECTORY, GOLDEN_DIRECTORY))) {
   test(`${name}: rollbacks over several transactions give the same root`, async () => {
     const process = createProcess(log);
     for (const slot of log.slots) assert.equal(await applyEntry(process, slot.entry), slot.result);
-    assert.equal(process.computeStateRoot(), log.slots.at(-1)?.state_root);
+    assert.equal(await process.computeStateRoot(), log.slots.at(-1)?.state_root);
   });
 }
