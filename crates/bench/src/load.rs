@@ -144,9 +144,13 @@ impl<'a> Run<'a> {
 
     /// Returns a clock that starts at `--start-at`, or else after `default_delay`.
     fn schedule_start(&self, default_delay: Duration) -> Result<Clock> {
-        let delay =
-            self.options.start_at.map(|_| get_time_until_start(self.identity.time)).transpose()?;
-        Ok(Clock::start_after(delay.unwrap_or(default_delay)))
+        if self.options.start_at.is_none() {
+            return Ok(Clock::start_after(default_delay));
+        }
+        let mut clock = Clock::start_after(get_time_until_start(self.identity.time)?);
+        // Process ids depend on `start_time`, so all generators must agree on it to the microsecond.
+        clock.start_time = self.identity.time;
+        Ok(clock)
     }
 
     /// Adds the resources that a local cluster used during `run_load` to its report.
