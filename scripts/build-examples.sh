@@ -1,10 +1,10 @@
 #!/usr/bin/env bash
-# Builds the Rust example processes into examples/modules.
+# Builds the example processes into examples/modules. It needs Rust for wasm32, and npm.
 #
 # Usage: scripts/build-examples.sh [--check]
 #   --check  Compare the built modules with the committed ones instead of replacing them.
 #
-# The output depends on the compiler version and on nothing else in the environment.
+# The output depends on the compiler versions and on nothing else in the environment.
 set -euo pipefail
 
 repository=$(cd "$(dirname "$0")/.." && pwd)
@@ -35,8 +35,10 @@ done
 cargo build --quiet --locked --release --target-dir target \
   --config "target.wasm32-unknown-unknown.rustflags=[$remap_flags]"
 
+(cd assemblyscript && npm ci --silent && npm run --silent build)
+
 exit_code=0
-for built in target/wasm32-unknown-unknown/release/*.wasm; do
+for built in target/wasm32-unknown-unknown/release/*.wasm assemblyscript/target/*.wasm; do
   module="examples/modules/$(basename "$built" | tr _ -)"
   if [[ "${1:-}" != --check ]]; then
     install -m 644 "$built" "$repository/$module"

@@ -22,7 +22,7 @@ impl ExampleModule {
 macro_rules! embed_modules {
     ($($constant:ident = $name:literal,)*) => {
         $(
-            #[doc = concat!("The module built from `examples/", $name, "`.")]
+            #[doc = concat!("The module `example:", $name, "`.")]
             pub static $constant: ExampleModule = ExampleModule {
                 name: $name,
                 bytes: include_bytes!(concat!("../../../examples/modules/", $name, ".wasm")),
@@ -40,6 +40,7 @@ embed_modules! {
     CHAIN = "chain",
     COUNTER = "counter",
     ESCROW = "escrow",
+    KEY_VALUE = "key-value",
     PRICE_BOT = "price-bot",
     STRESS = "stress",
 }

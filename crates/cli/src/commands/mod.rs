@@ -11,11 +11,13 @@ mod dry_run;
 mod key;
 mod log;
 mod network;
+mod new;
 mod node;
 mod query;
 mod send;
 mod spawn;
 mod state;
+mod test;
 mod trace;
 mod verify;
 
@@ -56,6 +58,8 @@ define_commands! {
     Verify => verify,
     Audit => audit,
     Dispute => dispute,
+    New => new,
+    Test => test,
     Bench => bench,
     Completions => completions,
 }

@@ -52,7 +52,8 @@ pub struct Arguments {
 
 pub fn run(arguments: Arguments, options: &GlobalOptions) -> CommandResult {
     let Arguments { memory_pages, fuel_per_message, submission, .. } = arguments;
-    let (module, payload) = (read_module(&arguments.module)?, arguments.payload.read_payload()?);
+    let (module, payload) =
+        (read_module(Path::new(""), &arguments.module)?, arguments.payload.read_payload()?);
     let (key, nonce) = (arguments.key.read_key()?, submission.choose_nonce());
     arguments.timeout.run_client(options, async |client| {
         let shard = client.derive_shard(arguments.scheduler.as_deref(), nonce)?;
@@ -85,9 +86,9 @@ fn check_initialization(cascade: &Cascade) -> anyhow::Result<()> {
     }
 }
 
-fn read_module(argument: &str) -> CommandResult<Bytes> {
+pub(super) fn read_module(base_directory: &Path, argument: &str) -> CommandResult<Bytes> {
     let Some(name) = argument.strip_prefix("example:") else {
-        return read_limited_file(Path::new(argument), "module", MAX_MODULE_BYTES);
+        return read_limited_file(&base_directory.join(argument), "module", MAX_MODULE_BYTES);
     };
     find_module(name).map(|module| Bytes::from_static(module.bytes)).ok_or_else(|| {
         let names: Vec<_> = EXAMPLE_MODULES.iter().map(|module| module.name).collect();

@@ -1,7 +1,9 @@
 //! Operating a network through the `veract` binary, with one OS process per node.
 
 mod authorization;
+mod benchmarks;
 mod cluster_commands;
+mod guest_project;
 mod load;
 mod membership;
 mod monitoring;

@@ -1,0 +1,81 @@
+//! `veract new`.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use serde_json::json;
+
+use crate::failure::{Classify, CommandResult};
+use crate::options::GlobalOptions;
+
+/// Pairs each path in the new project with the text of a file in this repository.
+macro_rules! embed_files {
+    ($source:literal, $suffix:literal, $destination:literal: $($path:literal),*) => {
+        &[$((concat!($destination, $path), include_str!(concat!($source, $path, $suffix)))),*]
+    };
+}
+
+const TEMPLATE_FILES: &[(&str, &str)] = embed_files!(
+    "../../template/", ".in", "":
+    ".cargo/config.toml", ".gitignore", "Cargo.toml", "README.md", "scenario.toml", "src/lib.rs"
+);
+
+/// A project gets a copy of the SDK, so that it needs no checkout and matches this binary's ABI.
+const SDK_FILES: &[(&str, &str)] = embed_files!(
+    "../../../../sdk/rust-guest/", "", "vendor/veract-guest/":
+    "Cargo.toml", "src/abi.rs", "src/allocator.rs", "src/context.rs", "src/derive_id.rs",
+    "src/error.rs", "src/ids.rs", "src/lib.rs", "src/runtime.rs"
+);
+
+/// Create a Rust project for a new process
+#[derive(clap::Args)]
+#[command(after_help = "Example:
+  veract new tally && cd tally && cargo build --release && veract test")]
+pub struct Arguments {
+    /// A new or empty directory; its name becomes the package name
+    directory: PathBuf,
+}
+
+pub fn run(Arguments { directory }: Arguments, options: &GlobalOptions) -> CommandResult {
+    let package = get_package_name(&directory).or_invalid_input()?;
+    let module =
+        format!("target/wasm32-unknown-unknown/release/{}.wasm", package.replace('-', "_"));
+    write_project(&directory, &package, &module)
+        .with_context(|| format!("cannot create a project in {}", directory.display()))
+        .or_invalid_input()?;
+    options.output.print_result(&json!({ "directory": directory, "module": directory.join(&module) }), || {
+        format!(
+            "Created {}. In that directory, run:\n  rustup target add wasm32-unknown-unknown\n  \
+             cargo build --release\n  veract test",
+            directory.display()
+        )
+    });
+    Ok(())
+}
+
+fn get_package_name(directory: &Path) -> Result<String> {
+    let name = std::path::absolute(directory)?
+        .file_name()
+        .unwrap_or_default()
+        .to_string_lossy()
+        .into_owned();
+    ensure!(
+        name.starts_with(|first: char| first.is_ascii_alphabetic())
+            && name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_".contains(&byte)),
+        "package name {name:?} must start with a letter and contain only letters, digits, - and _"
+    );
+    ensure!(name.replace('_', "-") != "veract-guest", "package name {name:?} is that of the SDK");
+    Ok(name)
+}
+
+fn write_project(directory: &Path, package: &str, module: &str) -> Result<()> {
+    fs::create_dir_all(directory)?;
+    ensure!(fs::read_dir(directory)?.next().is_none(), "the directory is not empty");
+    for (path, text) in TEMPLATE_FILES.iter().chain(SDK_FILES) {
+        let path = directory.join(path);
+        fs::create_dir_all(path.parent().unwrap_or(directory))?;
+        fs::write(path, text.replace("@PACKAGE@", package).replace("@MODULE@", module))?;
+    }
+    Ok(())
+}

@@ -1,0 +1,96 @@
+//! `veract bench`, at sizes that check its accounting and not its speed.
+
+use std::thread;
+use std::time::SystemTime;
+
+use serde_json::{Value, json};
+
+use crate::support::{SMALL_LAYOUT, assert_failure, build_command, run_json, start_cluster};
+
+/// Runs a benchmark that starts its own cluster, and checks that it deletes that cluster.
+fn run_standalone(arguments: &str) -> Value {
+    let directory = tempfile::tempdir().unwrap();
+    let mut command = build_command(directory.path(), arguments);
+    let output =
+        command.env_remove("VERACT_NETWORK").args(["--json", "--dir", "."]).output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+    assert_eq!(directory.path().read_dir().unwrap().count(), 0);
+    serde_json::from_slice(&output.stdout).unwrap()
+}
+
+#[track_caller]
+fn assert_fields(report: &Value, expected: Value) {
+    for (key, value) in expected.as_object().unwrap() {
+        assert_eq!(&report[key], value, "{key} in {report}");
+    }
+}
+
+#[test]
+fn market_settles_every_bid_despite_a_fault() {
+    let report = run_standalone(
+        "bench market --processes 200 --rate 600 --duration 2 --query-rate 20 --fault kill-scheduler",
+    );
+    assert_fields(
+        &report,
+        json!({"bid_count": 100, "unsettled_count": 0, "median_cascade_depth": 10, "audit": "passed"}),
+    );
+    assert_fields(&report["queries"], json!({"count": 40, "failed_count": 0}));
+    assert!(report["fault_node"].as_str().unwrap().starts_with("scheduler"));
+    assert!(report["cpu_us_per_message"].as_f64().unwrap() > 0.0);
+}
+
+#[test]
+fn generators_share_one_chain_run() {
+    let cluster = start_cluster(SMALL_LAYOUT);
+    let directory = &cluster.directory().0;
+    // Also compiles the module, so that the set-up of the shared run is short.
+    let report = run_json(
+        directory,
+        "bench chain --processes 20 --rate 10 --duration 0.1 --seed 1 --skip-audit",
+    );
+    assert_fields(&report, json!({"message_count": 10, "audit": "skipped"}));
+    let start_at = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + 10;
+    let run_generator = |index| {
+        let arguments =
+            "bench chain --processes 20 --rate 1000 --duration 1 --seed 1 --generator-count 2";
+        run_json(directory, &format!("{arguments} --generator-index {index} --start-at {start_at}"))
+    };
+    thread::scope(|scope| {
+        scope.spawn(|| {
+            assert_fields(&run_generator(1), json!({"message_count": 500, "audit": "skipped"}))
+        });
+        assert_fields(&run_generator(0), json!({"message_count": 500, "audit": "passed"}));
+    });
+}
+
+#[test]
+fn trace_and_single_run_on_an_existing_network() {
+    let cluster = start_cluster(SMALL_LAYOUT);
+    let directory = &cluster.directory().0;
+    let rows = "time_us,bidder,auction,amount\n9,ann,vase,1.5\n9,ann,vase,1.5\n5,bob,lamp,3\n7,bob,rug,0\n";
+    std::fs::write(directory.join("bids.csv"), rows).unwrap();
+    let report = run_json(directory, "bench market --trace bids.csv");
+    assert_fields(
+        &report,
+        json!({"bid_count": 4, "accepted_bid_count": 2, "message_count": 37, "audit": "passed"}),
+    );
+    let report = run_json(directory, "bench single --rate 200 --duration 0.5 --neighbor trapping");
+    assert_fields(&report, json!({"message_count": 100, "audit": "passed"}));
+    assert_fields(&report["neighbor"], json!({"count": 500, "failed_count": 0}));
+    assert_failure(
+        directory,
+        "bench market --rate 1e8 --duration 86400",
+        2,
+        "not enough free space",
+    );
+    assert_failure(directory, "bench market --fault kill-storage", 2, "omit --network");
+    assert_failure(directory, "bench market --rate 0", 2, "positive number");
+}
+
+#[test]
+fn replay_builds_the_exact_slot_count() {
+    assert_fields(
+        &run_standalone("bench replay --slots 1003"),
+        json!({"slot_count": 1003, "violations": []}),
+    );
+}

@@ -1,0 +1,238 @@
+//! The in-memory network.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use veract_protocol::{
+    Body, Bytes, ClientMessage, Creator, Entry, ExecutionResult, Hash, HashedEntry, Message,
+    NetworkId, Outcome, Parameters, ProcessId, PublicKey, SECOND, SecretKey, ShardId, Signature,
+    Spawn, Timestamp, hash_object,
+};
+use veract_vm::{HostError, LoadError, Process, Vm};
+
+use crate::channels::Channels;
+
+const NETWORK_ID: NetworkId = NetworkId([0; 32]);
+/// Limits of one call, which turn an endless exchange of messages or timers into an error.
+const MAX_EXECUTION_COUNT: usize = 250_000;
+const MAX_PRODUCED_BYTES: usize = 512 << 20;
+
+type Result<T> = std::result::Result<T, HarnessError>;
+
+/// A guest's trap is not an error, but the status of its result.
+#[derive(Debug, thiserror::Error)]
+pub enum HarnessError {
+    #[error(transparent)]
+    Load(#[from] LoadError),
+    /// A scheduler would refuse this message.
+    #[error(transparent)]
+    Refused(#[from] veract_protocol::Error),
+    #[error(transparent)]
+    Host(#[from] HostError),
+    #[error(
+        "the processes are still sending after {execution_count} messages and {byte_count} bytes"
+    )]
+    Unbounded { execution_count: usize, byte_count: usize },
+}
+
+/// A delivered message or timer, and its result.
+#[derive(Clone, Debug)]
+pub struct Execution {
+    pub message: Message,
+    pub result: ExecutionResult,
+}
+
+/// Returns the same public key for the same `name`.
+pub fn derive_public_key(name: &str) -> PublicKey {
+    SecretKey::from_seed(hash_object(name.as_bytes()).0).public_key()
+}
+
+/// A set of processes. Messages between them wait until [`Harness::deliver_next`] or
+/// [`Harness::deliver_all`], and time passes only in [`Harness::advance_time`].
+pub struct Harness {
+    vm: Vm,
+    shard_count: u16,
+    processes: BTreeMap<ProcessId, Process>,
+    channels: Channels,
+    /// The wake time of every process that has a timer.
+    timers: BTreeSet<(Timestamp, ProcessId)>,
+    time: Timestamp,
+    next_nonce: u64,
+    /// The size of all outputs and outboxes so far.
+    produced_bytes: usize,
+}
+
+impl Harness {
+    /// The initial value of [`Harness::time`].
+    pub const START_TIME: Timestamp = 1_800_000_000 * SECOND;
+
+    pub fn new() -> Result<Self> {
+        let parameters = Parameters::default();
+        Ok(Self {
+            vm: Vm::new(&parameters)?,
+            shard_count: parameters.shard_count,
+            processes: BTreeMap::new(),
+            channels: Channels::default(),
+            timers: BTreeSet::new(),
+            time: Self::START_TIME,
+            next_nonce: 0,
+            produced_bytes: 0,
+        })
+    }
+
+    /// The timestamp that the next entry gets.
+    pub fn time(&self) -> Timestamp {
+        self.time
+    }
+
+    /// Delivers in a seeded random order that a network could produce, instead of in send order.
+    pub fn shuffle_deliveries(&mut self, seed: u64) {
+        self.channels.set_seed(seed);
+    }
+
+    /// Validates and compiles a module, as an upload does.
+    pub fn load_module(&self, bytes: &[u8]) -> Result<Hash> {
+        Ok(self.vm.load_module(bytes)?)
+    }
+
+    /// Spawns a process with the default limits. The result's `process` is its id.
+    pub fn spawn_process(
+        &mut self,
+        creator: PublicKey,
+        module: Hash,
+        payload: impl Into<Bytes>,
+    ) -> Result<ExecutionResult> {
+        let (spawn, payload, nonce) =
+            (Spawn::new(module, creator), payload.into(), self.allocate_nonce());
+        let shard = ShardId((self.processes.len() % usize::from(self.shard_count)) as u16);
+        let target = spawn.derive_process_id(shard, Creator::Key { key: creator, nonce }, &payload);
+        self.submit_body(creator, target, nonce, Body { spawn: Some(Box::new(spawn)), payload })
+    }
+
+    /// Executes a client message from `sender`.
+    pub fn send_message(
+        &mut self,
+        sender: PublicKey,
+        target: ProcessId,
+        payload: impl Into<Bytes>,
+    ) -> Result<ExecutionResult> {
+        let nonce = self.allocate_nonce();
+        self.submit_body(sender, target, nonce, Body::from_payload(payload))
+    }
+
+    /// Executes any client message, such as a spawn with chosen limits, shard and nonce.
+    pub fn submit_body(
+        &mut self,
+        sender: PublicKey,
+        target: ProcessId,
+        nonce: u64,
+        body: Body,
+    ) -> Result<ExecutionResult> {
+        // Guests cannot observe signatures, so the harness needs no secret keys.
+        let signature = Signature([0; 64]);
+        let message = Message::from(ClientMessage {
+            sender,
+            target,
+            nonce,
+            expires_at: self.time,
+            body,
+            signature,
+        });
+        message.validate(self.shard_count)?;
+        if message.spawn().is_none() {
+            self.get_process(target)?;
+        }
+        Ok(self.execute_message(message)?.result)
+    }
+
+    /// Runs the query handler of `process`.
+    pub fn query_process(&self, process: ProcessId, payload: impl AsRef<[u8]>) -> Result<Outcome> {
+        Ok(self.vm.query(self.get_process(process)?, payload.as_ref())?)
+    }
+
+    /// Returns the current state of `process`.
+    pub fn get_process(&self, process: ProcessId) -> Result<&Process> {
+        Ok(self.processes.get(&process).ok_or(veract_protocol::Error::UnknownProcess(process))?)
+    }
+
+    /// Delivers one waiting message, if there is any.
+    pub fn deliver_next(&mut self) -> Result<Option<Execution>> {
+        self.channels
+            .take_delivery()
+            .map(|delivery| self.execute_message(Message::Delivery(delivery)))
+            .transpose()
+    }
+
+    /// Delivers messages and due timers until none is left.
+    pub fn deliver_all(&mut self) -> Result<Vec<Execution>> {
+        self.advance_time(0)
+    }
+
+    /// Lets `duration_us` pass. Messages take no time, and each timer fires at its wake time.
+    pub fn advance_time(&mut self, duration_us: u64) -> Result<Vec<Execution>> {
+        let (end_time, initial_bytes) =
+            (self.time.saturating_add(duration_us), self.produced_bytes);
+        let mut executions = Vec::new();
+        while let Some(message) = self
+            .channels
+            .take_delivery()
+            .map(Message::Delivery)
+            .or_else(|| self.reach_next_timer(end_time))
+        {
+            executions.push(self.execute_message(message)?);
+            let (execution_count, byte_count) =
+                (executions.len(), self.produced_bytes - initial_bytes);
+            if execution_count > MAX_EXECUTION_COUNT || byte_count > MAX_PRODUCED_BYTES {
+                return Err(HarnessError::Unbounded { execution_count, byte_count });
+            }
+        }
+        self.time = end_time;
+        Ok(executions)
+    }
+
+    /// Lets `duration_us` pass and delivers nothing, as in an outage.
+    pub fn skip_time(&mut self, duration_us: u64) {
+        self.time = self.time.saturating_add(duration_us);
+    }
+
+    /// Moves the clock to the earliest timer, unless that is after `end_time`.
+    fn reach_next_timer(&mut self, end_time: Timestamp) -> Option<Message> {
+        let &(wake_time, process) =
+            self.timers.first().filter(|(wake_time, _)| *wake_time <= end_time)?;
+        self.time = self.time.max(wake_time);
+        self.processes[&process].timer().map(Message::Timer)
+    }
+
+    fn execute_message(&mut self, message: Message) -> Result<Execution> {
+        let id = message.target();
+        let process = self
+            .processes
+            .entry(id)
+            .or_insert_with(|| Process::new(NETWORK_ID, self.shard_count, id));
+        let entry = HashedEntry::new(Entry {
+            previous: process.log_hash(),
+            slot: process.slot() + 1,
+            timestamp: self.time,
+            is_module_missing: message
+                .spawn()
+                .is_some_and(|spawn| !self.vm.has_module(spawn.module)),
+            message,
+        });
+        let previous_timer = process.timer();
+        let applied = self.vm.apply(process, &entry)?;
+        if let Some(timer) = previous_timer {
+            self.timers.remove(&(timer.wake_time, id));
+        }
+        self.timers.extend(process.timer().map(|timer| (timer.wake_time, id)));
+        self.produced_bytes += applied.result.outcome.output.len();
+        for (_, delivery) in applied.deliveries {
+            self.produced_bytes += size_of_val(&delivery) + delivery.body.payload.len();
+            self.channels.queue.push_back(delivery);
+        }
+        Ok(Execution { message: entry.into_entry().message, result: applied.result })
+    }
+
+    fn allocate_nonce(&mut self) -> u64 {
+        self.next_nonce += 1;
+        self.next_nonce - 1
+    }
+}

@@ -1,0 +1,235 @@
+//! Scenario files: spawns, messages, queries and delays, with their expected results.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use veract_protocol::{Bytes, MILLISECOND, Outcome, ProcessId, Status};
+
+use crate::{Harness, HarnessError, derive_public_key};
+
+const DEFAULT_SENDER: &str = "default";
+
+/// A parsed scenario file. `docs/guests.md` describes the format.
+#[derive(Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Scenario {
+    /// The path of each module, by name.
+    pub modules: BTreeMap<String, String>,
+    steps: Vec<Step>,
+}
+
+/// Exactly one of `spawn`, `send`, `query` and `advance_ms` is set.
+#[derive(Debug, Default, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+struct Step {
+    spawn: Option<String>,
+    send: Option<String>,
+    query: Option<String>,
+    advance_ms: Option<u64>,
+    module: Option<String>,
+    sender: Option<String>,
+    data: String,
+    expect_output: Option<String>,
+    expect_trap: Option<String>,
+}
+
+/// A scenario that cannot be run. A result that differs from the expected one is not an error.
+#[derive(Debug, thiserror::Error)]
+pub enum ScenarioError {
+    #[error(transparent)]
+    Syntax(#[from] toml::de::Error),
+    #[error("module {name}: {cause}")]
+    Module { name: String, cause: HarnessError },
+    #[error("step {number}: {cause}")]
+    Step { number: usize, cause: StepError },
+}
+
+type StepError = Box<dyn std::error::Error + Send + Sync>;
+
+#[derive(Clone, Debug, Serialize)]
+pub struct StepReport {
+    pub description: String,
+    pub output: String,
+    /// The messages and timers that ran after the step's own call.
+    pub delivery_count: usize,
+    /// How the step differs from its expectations.
+    pub failure: Option<String>,
+}
+
+impl Scenario {
+    pub fn parse(file: &[u8]) -> Result<Self, ScenarioError> {
+        Ok(toml::from_slice(file)?)
+    }
+
+    /// Runs the steps up to the first that fails. `modules` has the bytes of [`Self::modules`].
+    pub fn run_steps(
+        &self,
+        modules: &BTreeMap<String, Bytes>,
+    ) -> Result<Vec<StepReport>, ScenarioError> {
+        let harness = Harness::new()
+            .map_err(|cause| ScenarioError::Step { number: 1, cause: cause.into() })?;
+        let mut runner = Runner { harness, variables: BTreeMap::new() };
+        for (name, bytes) in modules {
+            let hash = runner
+                .harness
+                .load_module(bytes)
+                .map_err(|cause| ScenarioError::Module { name: name.clone(), cause })?;
+            runner.variables.insert(format!("module:{name}"), hash.to_string());
+        }
+        let mut reports = Vec::new();
+        for (number, step) in (1..).zip(&self.steps) {
+            let report =
+                runner.run_step(step).map_err(|cause| ScenarioError::Step { number, cause })?;
+            if reports.push_mut(report).failure.is_some() {
+                break;
+            }
+        }
+        Ok(reports)
+    }
+}
+
+struct Runner {
+    harness: Harness,
+    /// Process ids and module hashes, in hexadecimal.
+    variables: BTreeMap<String, String>,
+}
+
+impl Runner {
+    fn run_step(&mut self, step: &Step) -> Result<StepReport, StepError> {
+        let (description, outcome) = self.run_call(step)?;
+        let executions =
+            self.harness.advance_time(step.advance_ms.unwrap_or(0).saturating_mul(MILLISECOND))?;
+        let outcomes: Vec<_> = outcome
+            .iter()
+            .chain(executions.iter().map(|execution| &execution.result.outcome))
+            .collect();
+        let format_output =
+            |outcome: &Outcome| String::from_utf8_lossy(&outcome.output).into_owned();
+        let output = outcomes.first().map(|outcome| format_output(outcome)).unwrap_or_default();
+        let trap = outcomes.iter().find(|outcome| outcome.status != Status::Success);
+        let trap = trap.map(|outcome| format!("{:?}: {}", outcome.status, format_output(outcome)));
+        let expand = |text: &Option<String>| {
+            text.as_deref().map(|text| self.expand_variables(text)).transpose()
+        };
+        let failure = match (trap, expand(&step.expect_trap)?, expand(&step.expect_output)?) {
+            (Some(trap), None, _) => Some(format!("unexpected trap: {trap}")),
+            (None, Some(expected), _) => Some(format!("no trap, expected one with {expected:?}")),
+            (Some(trap), Some(expected), _) if !trap.contains(&expected) => {
+                Some(format!("trap {trap:?} lacks {expected:?}"))
+            }
+            (_, _, Some(expected)) if output != expected => {
+                Some(format!("output is {output:?}, expected {expected:?}"))
+            }
+            _ => None,
+        };
+        Ok(StepReport { description, output, delivery_count: executions.len(), failure })
+    }
+
+    /// Returns a description of the step, and the outcome of its own call if it has one.
+    fn run_call(&mut self, step: &Step) -> Result<(String, Option<Outcome>), StepError> {
+        let sender = derive_public_key(step.sender.as_deref().unwrap_or(DEFAULT_SENDER));
+        let data = self.expand_variables(&step.data)?;
+        let (action, name, outcome) =
+            match (&step.spawn, &step.module, &step.send, &step.query, step.advance_ms) {
+                (Some(name), Some(module), None, None, None) => {
+                    let module = self.get_variable(&format!("module:{module}"))?.parse()?;
+                    let result = self.harness.spawn_process(sender, module, data)?;
+                    self.variables.insert(name.clone(), result.process.to_string());
+                    ("spawn", name, result.outcome)
+                }
+                (None, None, Some(name), None, None) => (
+                    "send",
+                    name,
+                    self.harness.send_message(sender, self.get_process(name)?, data)?.outcome,
+                ),
+                (None, None, None, Some(name), None) => {
+                    ("query", name, self.harness.query_process(self.get_process(name)?, data)?)
+                }
+                (None, None, None, None, Some(duration_ms)) => {
+                    return Ok((format!("advance {duration_ms} ms"), None));
+                }
+                _ => {
+                    return Err(
+                        "expected exactly one of spawn (with module), send, query and advance_ms"
+                            .into(),
+                    );
+                }
+            };
+        Ok((format!("{action} {name} {:?}", step.data), Some(outcome)))
+    }
+
+    fn get_process(&self, name: &str) -> Result<ProcessId, StepError> {
+        Ok(self.get_variable(name)?.parse()?)
+    }
+
+    fn get_variable(&self, name: &str) -> Result<String, StepError> {
+        match name.strip_prefix("key:") {
+            Some(sender) => Ok(derive_public_key(sender).to_string()),
+            None => Ok(self
+                .variables
+                .get(name)
+                .ok_or_else(|| format!("unknown name {name:?}"))?
+                .clone()),
+        }
+    }
+
+    /// Replaces each `${name}`.
+    fn expand_variables(&self, mut text: &str) -> Result<String, StepError> {
+        let mut expanded = String::new();
+        while let Some((prefix, reference)) = text.split_once("${")
+            && let Some((name, remainder)) = reference.split_once('}')
+        {
+            expanded.extend([prefix, &self.get_variable(name)?]);
+            text = remainder;
+        }
+        Ok(expanded + text)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the error or failure of `steps`, which follow the spawns of `a` and `b`.
+    fn find_problem(steps: &str) -> Option<String> {
+        let file = format!(
+            "modules = {{}}\nsteps = [{{spawn='a', module='m'}}, {{spawn='b', module='m'}}, {steps}]"
+        );
+        let modules =
+            BTreeMap::from([("m".to_owned(), Bytes::from(veract_examples::STRESS.bytes))]);
+        match Scenario::parse(file.as_bytes()).and_then(|scenario| scenario.run_steps(&modules)) {
+            Ok(mut reports) => reports.pop()?.failure,
+            Err(error) => Some(error.to_string()),
+        }
+    }
+
+    #[test]
+    fn variables_timers_and_expected_traps_pass() {
+        let steps = "{send='a', data='echo ${b} ${key:bob}', expect_output='${b} ${key:bob}'},
+            {send='a', data='spawn ${module:m} inherit trap child', expect_trap='child'},
+            {send='a', data='timer 5000 echo fired'},
+            {advance_ms=4, expect_output=''},
+            {advance_ms=1, expect_output='fired'}";
+        assert_eq!(find_problem(steps), None);
+    }
+
+    #[test]
+    fn problems_name_their_cause() {
+        let cases = [
+            ("{send='a', data='echo x', expect_output='y'}", "output is \"x\", expected \"y\""),
+            (
+                "{send='a', data='send ${b} trap downstream'}",
+                "unexpected trap: Aborted: panicked at",
+            ),
+            ("{send='a', expect_trap='x'}", "no trap"),
+            ("{send='c'}", "step 3: unknown name \"c\""),
+            ("{send='a', query='a'}", "exactly one of"),
+            ("{send='a', expect='1'}", "unknown field `expect`"),
+            ("{send='a', data='multiply 60'}", "still sending"),
+        ];
+        for (steps, expected) in cases {
+            let problem = find_problem(steps).unwrap_or_default();
+            assert!(problem.contains(expected), "{problem:?} lacks {expected:?}");
+        }
+    }
+}

@@ -1,0 +1,36 @@
+#!/usr/bin/env bash
+# Runs the `sh` blocks of docs/tutorial.md in an empty directory outside the checkout. The output of
+# a command that ends with `# prints: TEXT` must contain TEXT as whole words.
+#
+# VERACT_BINARY names the binary to test. By default the script builds it.
+set -euo pipefail
+repository=$(cd "$(dirname "$0")/.." && pwd)
+cd "$repository"
+
+if [[ -z "${VERACT_BINARY:-}" ]]; then
+  cargo build --quiet --package veract
+  VERACT_BINARY="${CARGO_TARGET_DIR:-target}/debug/veract"
+fi
+source scripts/guest-toolchain.sh
+
+work_directory=$(mktemp -d)
+mkdir "$work_directory/bin"
+cp "$VERACT_BINARY" "$work_directory/bin/veract"
+export PATH="$work_directory/bin:$PATH"
+unset VERACT_NETWORK VERACT_KEY CARGO_TARGET_DIR RUSTFLAGS
+trap 'veract cluster down --dir "$work_directory/tally/.veract/cluster" &> /dev/null || true; rm -rf "$work_directory"' EXIT
+
+expect_output() {
+  local output
+  output=$(cat)
+  echo "$output"
+  grep --quiet --fixed-strings --word-regexp -- "$1" <<< "$output" || {
+    echo "expected the output to contain: $1" >&2
+    return 1
+  }
+}
+
+commands=$(sed -n '/^```sh$/,/^```$/{/^```/!p;}' docs/tutorial.md | sed "s/ *# prints: \(.*\)/ | expect_output '\1'/")
+cd "$work_directory"
+eval "$commands"
+echo "The tutorial's commands succeeded."
