@@ -62,3 +62,8 @@ A saved copy must work from `file:`, where a page cannot load a worker from a se
 is therefore one file whose script starts itself as the worker, with its content security policy in a
 `meta` element. A proof file names its network but holds no genesis, so a network id alone cannot verify
 it. The node embeds its genesis in the page, and the user's id decides whether it counts.
+
+## Differential runs
+
+Beyond the test suite, both verifiers gave the same verdict on the bundles of the 60 busiest processes of
+one `bench market` run (12,374 slots), and both refused each of 340 single-bit changes to one of them.
