@@ -28,7 +28,9 @@ uniform run was too short to show that the subsets made the difference.
 
 **Signature cache.** Cargo unifies features across a workspace build, so a plain feature could reach
 the node. It is off by default, and the node has a compile-time assertion against it. The quick tests
-run without it. Its gain: @GAIN@
+run without it. Its gain: seeds 0 to 19 took 32 CPU-seconds with it and 38 without, start-up included
+(one run each, on a loaded machine, a few commits apart). That is less than expected, probably because
+bursts of messages share few signatures.
 
 ## Bugs
 
