@@ -33,6 +33,24 @@ The first version admitted, replayed and freed each round of blocks in turn. Ove
 took an audit of 2.5 million messages, 80% of them on one process, from 14.2, 13.6 and 13.8 s to 7.9,
 9.6 and 12.1 s (alternating runs, load average 60 to 70). That process's sequential replay is the limit.
 
+After a full-size market run on an idle machine, the audit checks 3.8 million slots in 3.5 to 4.2 s, at
+16 µs of user CPU a slot.
+
+## Cascades
+
+The first version read every entry with its signatures. Storage serves those by decoding whole blocks,
+which is costly for a process that is a small part of its lane. Now only the cascade's own entries come
+with signatures; the hash chain and certificate cover the others. After a full-size market run, in three
+alternating runs each:
+
+| Slots of the bid's auction | All signatures, s | The cascade's only, s |
+| --- | --- | --- |
+| 181,025 | 0.27 to 0.30 | 0.20 to 0.26 |
+| 47,481 | 0.38 to 0.41 | 0.24 to 0.28 |
+| 25,201 | 0.46 to 0.50 | 0.28 to 0.30 |
+
+I made the change expecting the first version to miss the 2 s target. It did not.
+
 ## Proof files
 
 Only the replay segment is compressed, so a statement's signatures are checked before anything
