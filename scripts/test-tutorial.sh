@@ -17,7 +17,9 @@ work_directory=$(mktemp -d)
 mkdir "$work_directory/bin"
 cp "$VERACT_BINARY" "$work_directory/bin/veract"
 export PATH="$work_directory/bin:$PATH"
-unset VERACT_NETWORK VERACT_KEY CARGO_TARGET_DIR RUSTFLAGS
+unset VERACT_NETWORK CARGO_TARGET_DIR RUSTFLAGS
+export VERACT_KEY="$work_directory/client.key"
+veract key generate --out "$VERACT_KEY" > /dev/null
 trap 'veract cluster down --dir "$work_directory/tally/.veract/cluster" &> /dev/null || true; rm -rf "$work_directory"' EXIT
 
 expect_output() {
