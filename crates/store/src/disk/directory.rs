@@ -6,6 +6,8 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use parking_lot::Mutex;
+
 use super::{Disk, DiskFile, Placement};
 
 const LOCK_FILE_NAME: &str = "store.lock";
@@ -15,6 +17,8 @@ pub struct DirectoryDisk {
     /// The data directory, then the added volumes.
     volumes: Vec<PathBuf>,
     _lock_files: Vec<File>,
+    /// Keeps one thread from using a new directory that another has not yet made durable.
+    directory_creation: Mutex<()>,
 }
 
 impl DirectoryDisk {
@@ -25,7 +29,7 @@ impl DirectoryDisk {
             .map(std::path::absolute)
             .collect::<io::Result<_>>()?;
         let lock_files = volumes.iter().map(|path| lock_volume(path)).collect::<io::Result<_>>()?;
-        Ok(Self { volumes, _lock_files: lock_files })
+        Ok(Self { volumes, _lock_files: lock_files, directory_creation: Mutex::default() })
     }
 
     /// Returns the volume for `placement` and its free bytes.
@@ -59,6 +63,7 @@ impl Disk for DirectoryDisk {
     fn create_file(&self, name: &str, placement: Placement) -> io::Result<Arc<dyn DiskFile>> {
         self.remove_file(name)?;
         let path = self.select_volume(placement)?.0.join(name);
+        let _creation_guard = self.directory_creation.lock();
         create_directory(get_parent(&path))?;
         Ok(Arc::new(File::create_new(path)?))
     }
@@ -79,10 +84,15 @@ impl Disk for DirectoryDisk {
     fn list_files(&self, directory: &str) -> io::Result<Vec<String>> {
         let mut names = Vec::new();
         for volume in &self.volumes {
-            let entries = match fs::read_dir(volume.join(directory)) {
+            let path = volume.join(directory);
+            let entries = match fs::read_dir(&path) {
                 Err(error) if error.kind() == ErrorKind::NotFound => continue,
                 result => result?,
             };
+            // A killed process leaves names that are visible but not durable.
+            for ancestor in path.ancestors().take_while(|ancestor| ancestor.starts_with(volume)) {
+                sync_directory(ancestor)?;
+            }
             for entry in entries {
                 let entry = entry?;
                 if !entry.file_type()?.is_dir() {
@@ -110,12 +120,20 @@ impl DiskFile for File {
     }
 
     fn sync_data(&self) -> io::Result<()> {
-        File::sync_data(self)
+        File::sync_data(self).inspect_err(|_| discard_clean_pages(self))
     }
 
     fn get_length(&self) -> io::Result<u64> {
         Ok(self.metadata()?.len())
     }
+}
+
+/// Linux marks a page clean even if its writeback failed. A restarted node would read that page
+/// from the cache, sync it without an error, and take it for durable.
+fn discard_clean_pages(_file: &File) {
+    // The fsync error is the one to report.
+    #[cfg(target_os = "linux")]
+    let _ = rustix::fs::fadvise(_file, 0, None, rustix::fs::Advice::DontNeed);
 }
 
 fn lock_volume(volume: &Path) -> io::Result<File> {
@@ -158,7 +176,11 @@ fn remove_path(path: &Path) -> io::Result<()> {
 }
 
 fn sync_parent(path: &Path) -> io::Result<()> {
-    File::open(get_parent(path))?.sync_all()
+    sync_directory(get_parent(path))
+}
+
+fn sync_directory(directory: &Path) -> io::Result<()> {
+    File::open(directory)?.sync_all()
 }
 
 fn get_parent(path: &Path) -> &Path {

@@ -34,6 +34,7 @@ pub trait Disk: Send + Sync {
     fn remove_file(&self, name: &str) -> io::Result<()>;
 
     /// Returns the sorted base names of the files directly in `directory`, which need not exist.
+    /// The names are durable on return.
     fn list_files(&self, directory: &str) -> io::Result<Vec<String>>;
 
     /// Returns the free space of the volume that `placement` selects.
