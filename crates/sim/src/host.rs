@@ -61,12 +61,16 @@ impl<M: Machine> AnyMachine for M {
                 Input::Packet(from, packet) => {
                     let request_id =
                         if let Packet::Request { id, .. } = packet { Some(id) } else { None };
+                    let is_proposal = matches!(packet, Packet::Propose(_));
                     match (M::prepare(&context.registry, round.lane, from, packet), request_id) {
                         (Ok(input), _) => self.handle_input(&mut context, from, input),
                         (Err(error), Some(id)) => context.send_response(from, id, Err(error)),
                         (Err(error), None) => {
                             tracing::debug!(?from, %error, "packet rejected");
                             context.count("sim_rejected_packets", 1);
+                            if is_proposal && !error.is_retryable() {
+                                context.count("sim_rejected_proposals", 1);
+                            }
                         }
                     }
                 }

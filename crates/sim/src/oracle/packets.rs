@@ -2,9 +2,9 @@
 //! fraud proof could use.
 
 use veract_protocol::{
-    Assignment, Attested, Checkpoint, ExecutionResult, Feed, FeedBlock, Hash, HashedBlock,
-    HashedEntry, Height, LaneId, LogPage, NodeId, ProcessId, Proposal, Slot, StateAnswer,
-    StateValue,
+    Assignment, Attestable, Attested, Checkpoint, ExecutionResult, Feed, FeedBlock, Hash,
+    HashedBlock, HashedEntry, Height, LaneId, LogPage, NodeId, ProcessId, Proposal, Slot,
+    StateAnswer, StateValue,
     wire::{Packet, Request, Response},
 };
 
@@ -29,12 +29,8 @@ impl Oracle {
         packet: &Packet,
     ) -> Verdict {
         match packet {
-            // A relayed attestation is the statement of its signer, and was checked when that node sent it.
-            Packet::Results(Attested { signer, .. }) | Packet::Deliver(Attested { signer, .. })
-                if *signer != sender =>
-            {
-                Ok(())
-            }
+            Packet::Results(results) if results.signer != sender => self.check_relayed(results),
+            Packet::Deliver(messages) if messages.signer != sender => self.check_relayed(messages),
             Packet::Propose(proposal) => self.check_proposal(proposal),
             Packet::Assigned(assignment) => self.check_assignment(assignment),
             Packet::Feed(feed) => self.check_feed(lane, feed),
@@ -112,6 +108,13 @@ impl Oracle {
             expected == Some(log_hash),
             "{promise}: slot {slot} of process {process} has log hash {log_hash}, expected {expected:?}"
         )
+    }
+
+    /// A relayed attestation was checked when its signer sent it. A valid signature shows that it
+    /// is that statement, and that the relay has not altered it.
+    fn check_relayed<T: Attestable>(&self, attested: &Attested<T>) -> Verdict {
+        let verification = attested.verify(&self.registry).map(drop);
+        verification.map_err(|error| format!("P5: a relayed attestation is altered: {error}"))
     }
 
     fn check_response(&self, lane: LaneId, response: &Response) -> Verdict {
