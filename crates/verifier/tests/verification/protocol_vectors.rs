@@ -1,9 +1,7 @@
 //! `docs/spec/vectors/protocol.json`: encodings, hashes, signatures, Merkle proofs and placement.
 
 use borsh::BorshSerialize;
-use curve25519_dalek::{EdwardsPoint, Scalar, constants::EIGHT_TORSION};
 use serde_json::{Value, json};
-use sha2::{Digest, Sha512};
 use veract_protocol::{
     merkle::{NodeSource, Tree},
     testing::{build_descriptor, build_genesis, derive_key},
@@ -66,64 +64,11 @@ fn build_value_vectors(network: &mut Network, process: ProcessId) -> Vec<Value> 
     vectors
 }
 
-/// Signs `message` with the scalar `secret`, after adding points of order 8 to its key and to `R`.
-fn sign_with_torsion(
-    network_id: NetworkId,
-    mut message: ClientMessage,
-    secret: u64,
-    torsion: [usize; 2],
-) -> ClientMessage {
-    let (secret, nonce) = (Scalar::from(secret), Scalar::from(77_u64));
-    let [key, commitment] = [(secret, torsion[0]), (nonce, torsion[1])].map(|(scalar, index)| {
-        (EdwardsPoint::mul_base(&scalar) + EIGHT_TORSION[index]).compress().0
-    });
-    message.sender = PublicKey(key);
-    let signed_bytes = build_signed_bytes(network_id, message.compute_id().into());
-    let challenge = Scalar::from_bytes_mod_order_wide(
-        &Sha512::digest([&commitment[..], &key, &signed_bytes].concat()).into(),
-    );
-    message.signature = Signature(
-        [commitment, (nonce + challenge * secret).to_bytes()].concat().try_into().unwrap(),
-    );
-    message
-}
-
-/// Returns messages whose signatures Ed25519 implementations judge differently, with the right verdict.
 fn build_edge_case_messages(
     network: &Network,
     target: ProcessId,
 ) -> [(&'static str, ClientMessage, bool); 5] {
-    let network_id = network.registry().network_id();
-    let message = ClientMessage::sign(
-        network_id,
-        &network.key,
-        target,
-        1 << 40,
-        network.chain.time + 60 * SECOND,
-        Body::from_payload("bid"),
-    );
-    let mut unreduced = message.clone();
-    let mut carry = 1;
-    for (byte, order_byte) in unreduced.signature.0[32..].iter_mut().zip((-Scalar::ONE).to_bytes())
-    {
-        let sum = u16::from(*byte) + u16::from(order_byte) + carry;
-        (*byte, carry) = (sum as u8, sum >> 8);
-    }
-    [
-        (
-            "key with a small-order component",
-            sign_with_torsion(network_id, message.clone(), 5, [1, 0]),
-            true,
-        ),
-        (
-            "R with a small-order component",
-            sign_with_torsion(network_id, message.clone(), 5, [0, 3]),
-            true,
-        ),
-        ("key of small order", sign_with_torsion(network_id, message.clone(), 0, [1, 0]), false),
-        ("S not reduced", unreduced, false),
-        ("ordinary", message, true),
-    ]
+    network.chain.sign_edge_case_messages(&network.key, target)
 }
 
 fn build_merkle_vector((leaf_count, indexes): (u8, &[u64])) -> Value {

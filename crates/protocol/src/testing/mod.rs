@@ -1,5 +1,7 @@
 //! An in-memory network with known keys, for tests. It signs whatever it is given.
 
+mod signatures;
+
 use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc};
 
 use crate::{
