@@ -70,8 +70,23 @@ impl<T> FairQueue<T> {
         }
     }
 
+    /// Like [`FairQueue::pop`], but serves a client only while no node has an item.
+    pub fn pop_nodes_first(&mut self) -> Option<T> {
+        let is_node = |peer: &Peer| matches!(peer, Peer::Node(_));
+        // Nodes sort before clients, so the rotation is searched only if it has one.
+        if !self.queues.keys().next().is_some_and(is_node) {
+            return self.pop();
+        }
+        self.pop_at(self.rotation.iter().rposition(is_node)?)
+    }
+
     pub fn pop(&mut self) -> Option<T> {
-        let peer = self.rotation.pop_front()?;
+        self.pop_at(0)
+    }
+
+    /// Takes the first item of the peer at `index` in the rotation.
+    fn pop_at(&mut self, index: usize) -> Option<T> {
+        let peer = self.rotation.remove(index)?;
         let queue = self.queues.get_mut(&peer)?;
         let (item, size) = queue.items.pop_front()?;
         queue.byte_count -= size;

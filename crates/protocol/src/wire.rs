@@ -72,12 +72,15 @@ pub enum Packet {
         shards: Vec<ShardId>,
     },
     /// Lane leader to scheduler. `part_count` packets of `Snapshot` hold the state as of the grant.
+    /// Each leader divides the state differently, so only the parts of one `term` fit together.
     Granted {
         grant: Box<CertifiedGrant>,
+        term: u64,
         part_count: u32,
     },
     Snapshot {
         grant: Hash,
+        term: u64,
         part_index: u32,
         shard: ShardId,
         part: ShardSnapshot,

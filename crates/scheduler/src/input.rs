@@ -1,6 +1,6 @@
 //! The checks on incoming packets that need no scheduler state.
 
-use veract_machine::Address;
+use veract_machine::{Address, Peer};
 use veract_protocol::{
     Attested, CascadeId, Error, ExecutionResult, Message, MessageId, NodeId, NodeRole, Registry,
     Result,
@@ -39,6 +39,10 @@ impl Input {
         };
         Ok(match packet {
             Packet::Submit { messages, watch } => {
+                // A node's messages have priority, which is only for the lane leader's escalations.
+                if matches!(from.peer, Peer::Node(_)) {
+                    from.peer.require_role(registry, NodeRole::Storage)?;
+                }
                 Self::Submit { messages: verify_client_messages(registry, messages)?, watch }
             }
             Packet::Watch(cascades) => Self::Watch(cascades),

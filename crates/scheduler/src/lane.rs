@@ -201,10 +201,12 @@ impl LaneScheduler {
                 context.send(leader, Packet::GrantRequest { nonce, shards });
                 self.send_heartbeat(context, leader);
             }
-            Packet::Granted { grant, part_count } => self.handle_grant(context, &grant, part_count),
-            Packet::Snapshot { grant, part_index, shard, part } => {
+            Packet::Granted { grant, term, part_count } => {
+                self.handle_grant(context, &grant, term, part_count)
+            }
+            Packet::Snapshot { grant, term, part_index, shard, part } => {
                 if let Some(sequencer) = self.find_sequencer(grant) {
-                    sequencer.load_snapshot(part_index, shard, part);
+                    sequencer.load_snapshot(term, part_index, shard, part);
                 }
             }
             Packet::Receipt { grant, sequence, proof } => {
@@ -221,7 +223,13 @@ impl LaneScheduler {
         }
     }
 
-    fn handle_grant(&mut self, context: &mut Context, certified: &CertifiedGrant, part_count: u32) {
+    fn handle_grant(
+        &mut self,
+        context: &mut Context,
+        certified: &CertifiedGrant,
+        term: u64,
+        part_count: u32,
+    ) {
         let grant = &certified.grant;
         let is_requester = |sequencer: &&mut Sequencer| {
             sequencer.nonce == grant.nonce && sequencer.shards().eq(grant.shards.iter().copied())
@@ -229,7 +237,7 @@ impl LaneScheduler {
         let Some(sequencer) = self.sequencers.iter_mut().find(is_requester) else { return };
         match certified.verify(&context.registry) {
             Ok(hash) if grant.scheduler == self.identity.node_id => {
-                sequencer.adopt_grant(hash, grant.epoch, part_count)
+                sequencer.adopt_grant(hash, grant.epoch, term, part_count)
             }
             result => {
                 tracing::warn!(lane = %self.lane, ?result, "ignoring an invalid or foreign grant")

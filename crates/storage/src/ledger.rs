@@ -52,6 +52,7 @@ pub struct Ledger {
     committed: BlockMetadata,
     tail: VecDeque<(Arc<HashedBlock>, BlockUndo)>,
     /// The latest committed proposals of each active grant, so that any leader can repeat a receipt.
+    /// It lacks those before the snapshot that this replica started from.
     recent_proposals: BTreeMap<Hash, VecDeque<ProposalLocation>>,
     /// False while a damaged block keeps `state` behind the log.
     is_current: bool,
@@ -151,6 +152,13 @@ impl Ledger {
             .iter()
             .find(|location| location.sequence == sequence)
             .copied()
+    }
+
+    pub fn is_proposal_in_tail(&self, grant: Hash, sequence: u64) -> bool {
+        let mut proposals = self.tail().flat_map(|block| block.proposals());
+        proposals.any(|(_, proposal)| {
+            (proposal.header.grant, proposal.header.sequence) == (grant, sequence)
+        })
     }
 
     /// Returns the task that writes a snapshot, when one is due.

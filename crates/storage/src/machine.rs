@@ -24,7 +24,7 @@ use crate::{
 
 const READ_WORKER_COUNT: usize = 16;
 const VALIDATION_WORKER_COUNT: usize = 2;
-/// Request bytes that may wait for certification. Clients may use half.
+/// Request and response bytes that may wait for certification. Clients may use half.
 const MAX_DEFERRED_BYTES: usize = 32 << 20;
 /// The size charged for a deferred request besides its own bytes.
 const DEFERRED_OVERHEAD_BYTES: usize = 1 << 10;
@@ -184,6 +184,11 @@ impl StorageMachine {
                     "{} requests wait for a certificate",
                     self.deferred_steps.len()
                 );
+                // A short request can have a long response, which is what stays in memory.
+                let request_size = match &*step {
+                    Step::Respond(response) => get_encoded_size(response),
+                    _ => request_size,
+                };
                 self.deferred_bytes += DEFERRED_OVERHEAD_BYTES + request_size;
                 let block = *self.ledger.state.metadata();
                 self.deferred_steps.push_back(DeferredStep {

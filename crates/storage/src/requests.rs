@@ -177,12 +177,11 @@ fn plan_checkpoint(
 /// Returns the objects for a prefix of `hashes` that fits one response.
 fn read_objects(store: &Store, hashes: &[Hash]) -> Result<Vec<Option<Bytes>>> {
     let (mut objects, mut byte_count) = (Vec::new(), 0);
-    for chunk in hashes.chunks(256) {
-        for object in store.get_objects(chunk).map_err(convert_store_error)? {
-            byte_count += objects.push_mut(object).as_ref().map_or(0, Bytes::len);
-            if byte_count >= 2 * TARGET_BATCH_BYTES {
-                return Ok(objects);
-            }
+    for object in store.read_objects(hashes) {
+        let object = objects.push_mut(object.map_err(convert_store_error)?);
+        byte_count += object.as_ref().map_or(0, Bytes::len);
+        if byte_count >= 2 * TARGET_BATCH_BYTES {
+            break;
         }
     }
     Ok(objects)

@@ -89,14 +89,14 @@ impl ObjectStore {
         if batch.is_empty() { Ok(()) } else { self.write_batch(&batch) }
     }
 
-    pub fn get_objects(&self, hashes: &[Hash]) -> io::Result<Vec<Option<Bytes>>> {
+    pub fn read_objects(&self, hashes: &[Hash]) -> impl Iterator<Item = io::Result<Option<Bytes>>> {
         let mut open_pack = None;
-        let get_object = |hash| {
+        let get_object = move |hash| {
             let Some(data) = self.read_compressed(hash, &mut open_pack)? else { return Ok(None) };
             let mut object = Vec::new();
             Ok(ignore_damage(decompress_into(&data, &mut object))?.map(|()| object.into()))
         };
-        hashes.iter().map(get_object).collect()
+        hashes.iter().map(get_object)
     }
 
     pub fn get_sealed_pack_count(&self) -> u32 {

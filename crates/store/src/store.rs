@@ -142,7 +142,12 @@ impl Store {
 
     /// Returns each object, or `None` if it is absent or damaged. Blocking.
     pub fn get_objects(&self, hashes: &[Hash]) -> Result<Vec<Option<Bytes>>> {
-        Ok(self.objects.get_objects(hashes)?)
+        self.read_objects(hashes).collect()
+    }
+
+    /// Like [`Self::get_objects`], but reads each object on demand, so that the caller can bound memory.
+    pub fn read_objects(&self, hashes: &[Hash]) -> impl Iterator<Item = Result<Option<Bytes>>> {
+        self.objects.read_objects(hashes).map(|object| Ok(object?))
     }
 
     /// Whether [`Self::run_maintenance`] has work, other than scrubbing, that no thread is doing.

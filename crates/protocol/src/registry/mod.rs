@@ -221,6 +221,10 @@ impl Registry {
         holders
     }
 
+    pub fn module_count(&self) -> usize {
+        self.modules.len()
+    }
+
     pub fn has_module(&self, module: Hash) -> bool {
         self.modules.contains_key(&module)
     }

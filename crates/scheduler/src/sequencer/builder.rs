@@ -70,8 +70,10 @@ impl Sequencer {
         divisor: usize,
         rejections: &mut Rejections,
     ) {
+        // A node's message is an escalation, whose deadline holds however many clients wait.
         while draft.has_capacity(divisor)
-            && let Some(Submission { client, message_id, message }) = self.client_queue.pop()
+            && let Some(Submission { client, message_id, message }) =
+                self.client_queue.pop_nodes_first()
         {
             match self.append_message(registry, view, draft, message, message_id) {
                 Ok(entry_index) => draft.clients.entry(client).or_default().push(entry_index),

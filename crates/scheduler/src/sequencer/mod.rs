@@ -43,6 +43,9 @@ pub struct LaneView {
 pub struct AdoptedGrant {
     pub hash: Hash,
     pub epoch: Height,
+    /// The term of the leader whose snapshot parts are loaded. A mixture of two leaders' parts may
+    /// lack heads, and to sign such a head's next slot would be fraud.
+    term: u64,
     part_count: usize,
     loaded_parts: BTreeSet<u32>,
 }
@@ -98,18 +101,26 @@ impl Sequencer {
         self.grant().is_some_and(|grant| grant.loaded_parts.len() == grant.part_count)
     }
 
-    pub fn adopt_grant(&mut self, hash: Hash, epoch: Height, part_count: u32) {
+    pub fn adopt_grant(&mut self, hash: Hash, epoch: Height, term: u64, part_count: u32) {
         let part_count = part_count as usize;
         self.grant.get_or_insert(AdoptedGrant {
             hash,
             epoch,
+            term,
             part_count,
             loaded_parts: BTreeSet::new(),
         });
     }
 
-    pub fn load_snapshot(&mut self, part_index: u32, shard: ShardId, part: ShardSnapshot) {
+    pub fn load_snapshot(
+        &mut self,
+        term: u64,
+        part_index: u32,
+        shard: ShardId,
+        part: ShardSnapshot,
+    ) {
         if let (Some(grant), Some(state)) = (&mut self.grant, self.shards.get_mut(&shard))
+            && term == grant.term
             && (part_index as usize) < grant.part_count
             && grant.loaded_parts.insert(part_index)
         {

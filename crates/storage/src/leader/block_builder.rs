@@ -8,7 +8,9 @@ use veract_protocol::{
     Registry, RegistryChange, RegistryVersion, Result, SECOND, ShardId,
     admission::{BlockUndo, LaneState},
     get_encoded_size,
-    limits::{MAX_BATCH_ITEMS, MAX_PROPOSAL_BYTES, TARGET_BATCH_BYTES},
+    limits::{
+        MAX_BATCH_ITEMS, MAX_MODULE_COUNT, MAX_PROPOSAL_BYTES, TARGET_BATCH_BYTES, check_limit,
+    },
     wire::{Packet, Response},
 };
 
@@ -215,7 +217,9 @@ impl Draft<'_> {
             return Ok(());
         }
         let record = self.registry.build_record(change);
-        self.registry = Arc::new(self.registry.apply_record(&record)?);
+        let registry = self.registry.apply_record(&record)?;
+        check_limit("module count", registry.module_count(), MAX_MODULE_COUNT)?;
+        self.registry = Arc::new(registry);
         blob.map(Record::Blob)
             .into_iter()
             .chain([Record::Registry(record)])
@@ -234,6 +238,10 @@ fn is_recorded(registry: &Registry, change: &RegistryChange) -> bool {
         RegistryChange::Liveness { suspended, resumed } => {
             have_status(suspended, NodeStatus::Suspended)
                 && have_status(resumed, NodeStatus::Active)
+        }
+        // A fork by storage names no culprit. It has countless proofs, so only the first is published.
+        RegistryChange::Conviction(Conviction { culprits, .. }) if culprits.is_empty() => {
+            registry.convictions().iter().any(|(_, earlier)| earlier.culprits.is_empty())
         }
         RegistryChange::Conviction(Conviction { culprits, revoked_checkpoint, .. }) => {
             // A convicted key can sign further false checkpoints, but alone it cannot have made one count.

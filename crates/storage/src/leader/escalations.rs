@@ -26,6 +26,10 @@ const RETENTION: u64 = 10 * SECOND;
 /// One ignored message is enough to replace a scheduler, so few are tracked.
 const MAX_ESCALATIONS_PER_PEER: usize = 4;
 const MAX_CLIENT_ESCALATIONS: usize = 64;
+/// Of those, only this many may exceed [`LARGE_MESSAGE_BYTES`], so that all fit in the 4 MiB that
+/// a scheduler queues for one peer. An honest scheduler would otherwise refuse some and be replaced.
+const MAX_LARGE_CLIENT_ESCALATIONS: usize = 2;
+const LARGE_MESSAGE_BYTES: usize = 16 << 10;
 
 struct Escalation {
     sender: Peer,
@@ -53,13 +57,8 @@ impl Escalations {
         messages: Vec<(MessageId, veract_protocol::Result<Message>)>,
     ) {
         for (message_id, message) in messages.into_iter().take(MAX_ESCALATIONS_PER_PEER) {
-            let client_count = self
-                .escalations
-                .values()
-                .filter(|escalation| escalation.attestations.is_empty())
-                .count();
             if let Ok(message) = message
-                && client_count < MAX_CLIENT_ESCALATIONS
+                && self.has_client_capacity(&message)
             {
                 self.track_message(now, sender, message_id, &message);
             }
@@ -136,6 +135,15 @@ impl Escalations {
             escalation.holder.is_none_or(|holder| !negligent.contains(&holder))
         });
         negligent
+    }
+
+    fn has_client_capacity(&self, message: &Message) -> bool {
+        let is_large = |message: &&Message| message.estimate_size() > LARGE_MESSAGE_BYTES;
+        let messages = self.escalations.values().map(|escalation| &escalation.message);
+        let tracked = messages.filter(|message| message.source().is_none());
+        tracked.clone().count() < MAX_CLIENT_ESCALATIONS
+            && (!is_large(&message)
+                || tracked.filter(is_large).count() < MAX_LARGE_CLIENT_ESCALATIONS)
     }
 
     fn track_message(

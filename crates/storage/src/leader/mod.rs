@@ -19,7 +19,7 @@ use veract_machine::{Address, Instant, Peer};
 use veract_protocol::{
     Block, Bytes, CertifiedGrant, Checkpoint, Cursor, Error, Grant, HashedBlock, LaneId,
     MILLISECOND, NodeId, Proposal, ProposalHeader, Record, RegistryChange, RegistryVersion, Result,
-    Signed, Timestamp,
+    Signed, Timestamp, ensure,
     wire::{Packet, Response},
 };
 
@@ -209,7 +209,7 @@ impl Leader {
                         send_receipt(context, reader, block, record_index, &proposal.header)
                     }
                     Record::Grant(grant) => {
-                        send_grant(context, ledger, reader, block, record_index, grant)
+                        send_grant(context, ledger, reader, self.term, block, record_index, grant)
                     }
                     _ => Ok(()),
                 };
@@ -293,6 +293,14 @@ impl Leader {
             })?;
             return send_receipt(context, reader, &block, location.record_index, &header);
         }
+        // Without its receipt the scheduler's window never advances, so it needs a new grant.
+        ensure!(
+            active.is_none_or(|active| header.sequence >= active.next_sequence)
+                || ledger.is_proposal_in_tail(header.grant, header.sequence),
+            Unavailable,
+            "the block of proposal {} is unknown to this leader",
+            header.sequence
+        );
         self.grants.confirm_grant(self.uptime, header.grant);
         self.escalations.record_attesters(&proposal);
         // A scheduler that exceeds its window loses the proposal and resends it.
@@ -322,6 +330,7 @@ fn send_grant(
     context: &mut Context,
     ledger: &Ledger,
     reader: &Reader,
+    term: u64,
     block: &HashedBlock,
     record_index: u16,
     grant: &Grant,
@@ -347,10 +356,10 @@ fn send_grant(
         CertifiedGrant { grant: grant.clone(), proof: reader.prove_record(block, record_index)? };
     context.send(
         scheduler,
-        Packet::Granted { grant: Box::new(certified), part_count: parts.len() as u32 },
+        Packet::Granted { grant: Box::new(certified), term, part_count: parts.len() as u32 },
     );
     for (part_index, (shard, part)) in (0..).zip(parts) {
-        context.send(scheduler, Packet::Snapshot { grant: hash, part_index, shard, part });
+        context.send(scheduler, Packet::Snapshot { grant: hash, term, part_index, shard, part });
     }
     Ok(())
 }

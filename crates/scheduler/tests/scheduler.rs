@@ -1,0 +1,184 @@
+//! One scheduler, driven packet by packet. The simulator tests schedulers in a whole network.
+
+use std::sync::Arc;
+
+use veract_machine::{Address, Context, Effect, Machine, Peer, Role};
+use veract_protocol::{
+    admission::{ShardSnapshot, ShardState, verify_proposal},
+    testing::{TestNetwork, derive_key},
+    wire::{LaneStatus, Packet},
+    *,
+};
+use veract_scheduler::{SchedulerMachine, SchedulerRole};
+
+const LANE: LaneId = LaneId(0);
+const SHARD: ShardId = ShardId(0);
+const SCHEDULER: NodeId = NodeId(1);
+
+/// A scheduler that has requested a grant for a shard with one spawned process.
+struct Harness {
+    network: TestNetwork,
+    machine: SchedulerMachine,
+    leader: Peer,
+    process: ProcessId,
+    /// The shard's heads, then its client messages.
+    snapshot_parts: Vec<ShardSnapshot>,
+}
+
+impl Harness {
+    fn request_grant() -> (Self, CertifiedGrant) {
+        let mut network = TestNetwork::new(Parameters::default());
+        let module = network.upload_module(b"module");
+        let spawn = network.sign_spawn(&derive_key("client"), SHARD, module, b"");
+        let (process, mut state) = (spawn.target, ShardState::new(network.registry.network_id()));
+        for entry in network.append_messages(vec![spawn.into()]).entries() {
+            state.admit_entry(entry, network.time).unwrap();
+        }
+        let role = SchedulerRole::new(network.get_identity(SCHEDULER));
+        let machine = role.create_machine(LANE, &network.registry, 0).unwrap();
+        let leader = network.registry.get_replicas(LANE)[0];
+        let status = LaneStatus {
+            leader: Some(leader),
+            height: 0,
+            certified_time: network.time,
+            time: network.time,
+            registry_version: network.registry.version(),
+            holders: Vec::new(),
+        };
+        let (leader, snapshot_parts) = (Peer::Node(leader), state.export_snapshot());
+        let mut harness = Self { network, machine, leader, process, snapshot_parts };
+        let packets = harness
+            .run_round([(leader, Packet::Status(status)), (leader, Packet::Offer(vec![SHARD]))]);
+        let Some(Packet::GrantRequest { nonce, shards }) = packets.into_iter().next() else {
+            panic!("expected a grant request");
+        };
+        let epoch = harness.network.get_height(LANE) + 1;
+        let grant = Grant { lane: LANE, epoch, scheduler: SCHEDULER, nonce, shards };
+        let proof = harness.network.append_block(LANE, vec![Record::Grant(grant.clone())]);
+        (harness, CertifiedGrant { grant, proof })
+    }
+
+    fn with_active_grant() -> Self {
+        let (mut harness, grant) = Self::request_grant();
+        harness.send_grant(&grant, 1, &[(0, 0), (1, 1)]);
+        harness
+    }
+
+    /// Announces `grant` in `term`. Each of `parts` is a part index and an index in `snapshot_parts`.
+    fn send_grant(
+        &mut self,
+        grant: &CertifiedGrant,
+        term: u64,
+        parts: &[(u32, usize)],
+    ) -> Vec<Packet> {
+        let mut packets =
+            vec![Packet::Granted { grant: grant.clone().into(), term, part_count: 2 }];
+        packets.extend(parts.iter().map(|&(part_index, content_index)| Packet::Snapshot {
+            grant: grant.grant.compute_hash(),
+            term,
+            part_index,
+            shard: SHARD,
+            part: self.snapshot_parts[content_index].clone(),
+        }));
+        self.run_round(std::iter::repeat(self.leader).zip(packets))
+    }
+
+    fn build_submission(&mut self, message_count: usize) -> Packet {
+        let key = derive_key("client");
+        let messages =
+            (0..message_count).map(|_| self.network.sign_message(&key, self.process, b""));
+        Packet::Submit { messages: messages.collect(), watch: false }
+    }
+
+    /// Handles `inputs`, flushes, and returns the packets that the scheduler sends.
+    fn run_round(&mut self, inputs: impl IntoIterator<Item = (Peer, Packet)>) -> Vec<Packet> {
+        let mut context =
+            Context::new(0, self.network.time, Arc::new(self.network.registry.clone()));
+        for (peer, packet) in inputs {
+            let from = Address { peer, lane: LANE };
+            if let Ok(input) = SchedulerMachine::prepare(&context.registry, LANE, from, packet) {
+                self.machine.handle_input(&mut context, from, input);
+            }
+        }
+        self.machine.flush(&mut context);
+        let select_packet =
+            |effect| if let Effect::Send(_, packet) = effect { Some(packet) } else { None };
+        context.effects.into_iter().filter_map(select_packet).collect()
+    }
+}
+
+fn find_proposal(packets: &[Packet]) -> Option<&Proposal> {
+    packets.iter().find_map(|packet| {
+        if let Packet::Propose(proposal) = packet { Some(&**proposal) } else { None }
+    })
+}
+
+/// Together the two leaders supply both part indexes, but not the heads. A delivery would then take
+/// slot 1 again, which is a fraud proof against the scheduler.
+#[test]
+fn snapshot_parts_of_two_leaders_do_not_activate_a_grant() {
+    let (mut harness, grant) = Harness::request_grant();
+    harness.send_grant(&grant, 1, &[(1, 1)]);
+    harness.send_grant(&grant, 2, &[(0, 1)]);
+    let delivery = Message::Delivery(Delivery {
+        source: harness.process,
+        source_slot: 1,
+        outbox_index: 0,
+        target: harness.process,
+        sequence: 1,
+        cascade: CascadeId([0; 16]),
+        body: Body::from_payload(""),
+    });
+    let attest_delivery = |unit: &NodeId| {
+        let attested = Attested::sign(&harness.network.get_identity(*unit), vec![delivery.clone()]);
+        (Peer::Node(*unit), Packet::Deliver(attested))
+    };
+    let inputs =
+        Vec::from_iter(harness.network.registry.get_committee(SHARD).iter().map(attest_delivery));
+    let get_proposed_slot = |packets: Vec<Packet>| Some(find_proposal(&packets)?.entries[0].slot);
+    assert_eq!(get_proposed_slot(harness.run_round(inputs)), None);
+    assert_eq!(get_proposed_slot(harness.send_grant(&grant, 1, &[(0, 0)])), Some(2));
+}
+
+#[test]
+fn only_escalations_from_storage_precede_waiting_clients() {
+    let mut harness = Harness::with_active_grant();
+    let unit = Peer::Node(harness.network.registry.get_committee(SHARD)[0]);
+    let peers = (0..10).map(Peer::Client).chain([unit, harness.leader]);
+    let inputs: Vec<_> = peers.map(|peer| (peer, harness.build_submission(3))).collect();
+    let Packet::Submit { messages: escalated, .. } = inputs[11].1.clone() else { unreachable!() };
+    let packets = harness.run_round(inputs);
+    let entries = &find_proposal(&packets).unwrap().entries;
+    assert_eq!(entries.len(), 33);
+    assert!(
+        entries[..3]
+            .iter()
+            .map(HashedEntry::message_id)
+            .eq(escalated.iter().map(ClientMessage::compute_id))
+    );
+}
+
+/// A batch with an invalid signature is verified one by one, so both kinds of batch are submitted.
+#[test]
+fn signatures_with_small_order_components_get_the_verdict_of_storage() {
+    for includes_invalid in [false, true] {
+        let mut harness = Harness::with_active_grant();
+        let cases = harness.network.sign_edge_case_messages(&derive_key("client"), harness.process);
+        let cases = cases.iter().filter(|(.., is_valid)| *is_valid || includes_invalid);
+        let messages = cases.clone().map(|(_, message, _)| message.clone()).collect();
+        let packets =
+            harness.run_round([(Peer::Client(0), Packet::Submit { messages, watch: false })]);
+        let proposal = find_proposal(&packets).unwrap();
+        assert_eq!(verify_proposal(&harness.network.registry, proposal), Ok(()));
+        let (valid, invalid): (Vec<_>, Vec<_>) = cases.partition(|(.., is_valid)| *is_valid);
+        let proposed = proposal.entries.iter().map(|entry| entry.message.clone());
+        assert!(proposed.eq(valid.iter().map(|(_, message, _)| message.clone().into())));
+        let rejections = packets.iter().flat_map(|packet| match packet {
+            Packet::Rejected(rejections) => rejections.as_slice(),
+            _ => &[],
+        });
+        let verdicts =
+            rejections.map(|(id, error)| (*id, matches!(error, Error::InvalidSignature(_))));
+        assert!(verdicts.eq(invalid.iter().map(|(_, message, _)| (message.compute_id(), true))));
+    }
+}

@@ -1,0 +1,74 @@
+//! Proposals, receipts and fraud proofs.
+
+use veract_protocol::{
+    limits::MAX_PAYLOAD_BYTES,
+    testing::derive_key,
+    wire::{Packet, Request, Response},
+    *,
+};
+use veract_verifier::{FraudProof, Proof, ProofFile};
+
+use crate::harness::{CLIENT, Harness, LANE, SCHEDULER, build_network, build_proposal};
+
+#[test]
+fn proposal_with_a_small_order_component_is_certified_only_if_valid() {
+    let (network, process) = build_network();
+    let key = derive_key("client");
+    for (name, message, is_valid) in network.sign_edge_case_messages(&key, process) {
+        let (mut harness, mut network) = (Harness::new(&network, LANE), network.clone());
+        let messages = [network.sign_message(&key, process, b""), message];
+        let result = harness.send_packet(SCHEDULER, build_proposal(&mut network, messages));
+        harness.run_for(5 * MILLISECOND);
+        let has_receipt =
+            harness.sent_packets.iter().any(|packet| matches!(packet, Packet::Receipt { .. }));
+        let is_refused = matches!(result, Err(Error::InvalidSignature(_)));
+        assert_eq!((has_receipt, is_refused), (is_valid, !is_valid), "{name}");
+    }
+}
+
+/// A scheduler that gets neither a receipt nor a refusal resends for ever, and its window fills.
+#[test]
+fn resent_proposal_is_answered_after_a_restart_from_a_snapshot() {
+    let (mut network, process) = build_network();
+    let mut harness = Harness::new(&network, LANE);
+    let mut last_proposal = None;
+    while harness.store.open_lane(LANE).read_snapshot().unwrap().is_none() {
+        let message =
+            network.sign_message(&derive_key("client"), process, &vec![0; MAX_PAYLOAD_BYTES]);
+        let proposal = last_proposal.insert(build_proposal(&mut network, [message]));
+        // The copy that arrives while the block is uncertified must not cause a refusal.
+        for _ in 0..2 {
+            harness.send_packet(SCHEDULER, proposal.clone()).unwrap();
+            harness.flush_machine();
+        }
+        harness.run_for(5 * MILLISECOND);
+        assert!(matches!(harness.sent_packets.drain(..).as_slice(), [Packet::Receipt { .. }]));
+    }
+    let mut harness = Harness::start_leader(harness.store, &network.registry, LANE);
+    harness.send_packet(SCHEDULER, last_proposal.unwrap()).unwrap();
+    harness.run_for(5 * MILLISECOND);
+    assert!(matches!(harness.sent_packets[..], [Packet::Receipt { .. } | Packet::Refused { .. }]));
+}
+
+#[test]
+fn first_proof_of_a_fork_is_published_although_it_names_no_culprit() {
+    let (network, process) = build_network();
+    let [first, second] = [b"a", b"b"].map(|payload| {
+        let mut fork = network.clone();
+        if payload == b"b" {
+            fork.grant_lane(LANE, NodeId(0));
+        }
+        let message = fork.sign_message(&derive_key("client"), process, payload);
+        fork.append_messages(vec![message.into()])
+    });
+    let mut harness = Harness::new(&network, LaneId::CONTROL);
+    for (left, right, is_published) in [(&first, &second, true), (&second, &first, false)] {
+        let proof = Proof::Fraud(FraudProof::from_conflict(left, right).unwrap().into());
+        let network_id = network.registry.network_id();
+        let file = Bytes::from(ProofFile { network_id, registry_update: None, proof }.encode());
+        let response = harness.fetch_response(CLIENT, Request::SubmitFraudProof(file.clone()));
+        assert!(matches!(response, Ok(Response::Registered(2))), "{response:?}");
+        let blob = harness.fetch_response(CLIENT, Request::GetBlob(hash_object(&file)));
+        assert_eq!(blob.is_ok(), is_published);
+    }
+}

@@ -1,0 +1,121 @@
+//! Hosts one lane of the only storage node of a network.
+
+use std::{mem, sync::Arc};
+
+use veract_machine::{Address, Context, Effect, Instant, Machine, Peer, Role};
+use veract_protocol::{
+    testing::{TestNetwork, build_genesis, derive_key},
+    wire::{Packet, Request, Response},
+    *,
+};
+use veract_storage::{Completion, StorageMachine, StorageRole};
+use veract_store::{MemoryDisk, Store, StoreOptions};
+
+pub const LANE: LaneId = LaneId(0);
+pub const CLIENT: Peer = Peer::Client(0);
+pub const SCHEDULER: Peer = Peer::Node(NodeId(0));
+
+/// Returns a network with one storage node, in which [`SCHEDULER`] has spawned one process.
+pub fn build_network() -> (TestNetwork, ProcessId) {
+    let parameters = Parameters { lane_count: 1, shard_count: 1, ..Parameters::default() };
+    let mut network = TestNetwork::from_genesis(build_genesis(parameters, 1, 3, 1));
+    let module = network.upload_module(b"module");
+    let spawn = network.sign_spawn(&derive_key("client"), ShardId(0), module, b"");
+    network.append_messages(vec![spawn.clone().into()]);
+    (network, spawn.target)
+}
+
+pub fn build_proposal(
+    network: &mut TestNetwork,
+    messages: impl IntoIterator<Item = ClientMessage>,
+) -> Packet {
+    let entries = messages.into_iter().map(|message| network.build_entry(message.into())).collect();
+    Packet::Propose(network.build_proposal(entries).into())
+}
+
+pub struct Harness {
+    pub store: Arc<Store>,
+    pub context: Context<Completion>,
+    /// Every packet that the machine has sent.
+    pub sent_packets: Vec<Packet>,
+    lane: LaneId,
+    machine: StorageMachine,
+    tasks: Vec<Box<dyn FnOnce() -> Completion + Send>>,
+}
+
+impl Harness {
+    /// Starts from a store that holds the blocks of `lane` in `network`.
+    pub fn new(network: &TestNetwork, lane: LaneId) -> Self {
+        let disk = Arc::new(MemoryDisk::new(0));
+        let store =
+            Store::open(disk, network.registry.network_id(), StoreOptions::default()).unwrap();
+        network.lanes[&lane].iter().for_each(|block| store.open_lane(lane).append(block.clone()));
+        Self::start_leader(store, &network.registry, lane)
+    }
+
+    /// Starts the machine, and returns once it leads and has certified its log.
+    pub fn start_leader(store: Arc<Store>, registry: &Registry, lane: LaneId) -> Self {
+        let identity = testing::build_identity(registry, registry.get_replicas(lane)[0]);
+        let machine =
+            StorageRole::new(identity, store.clone()).create_machine(lane, registry, 0).unwrap();
+        let context = Context::new(0, testing::START_TIME, Arc::new(registry.clone()));
+        let mut harness =
+            Self { store, context, sent_packets: Vec::new(), lane, machine, tasks: Vec::new() };
+        harness.run_for(300 * MILLISECOND);
+        assert_eq!(harness.machine.get_status().unready_reason, None);
+        harness.sent_packets.clear();
+        harness
+    }
+
+    /// Handles `packet` without a flush. An error is a failed check of its sender or signatures.
+    pub fn send_packet(&mut self, peer: Peer, packet: Packet) -> Result<()> {
+        let from = Address { peer, lane: self.lane };
+        let input = StorageMachine::prepare(&self.context.registry, self.lane, from, packet)?;
+        self.machine.handle_input(&mut self.context, from, input);
+        Ok(())
+    }
+
+    pub fn send_request(&mut self, peer: Peer, request: Request) {
+        self.send_packet(peer, Packet::Request { id: 0, request: request.into() }).unwrap();
+    }
+
+    pub fn fetch_response(&mut self, peer: Peer, request: Request) -> Result<Response> {
+        self.send_request(peer, request);
+        self.run_for(5 * MILLISECOND);
+        self.take_responses().pop().expect("the request has a response")
+    }
+
+    pub fn take_responses(&mut self) -> Vec<Result<Response>> {
+        let select_response = |packet| {
+            if let Packet::Response { response, .. } = packet { Some(*response) } else { None }
+        };
+        self.sent_packets.drain(..).filter_map(select_response).collect()
+    }
+
+    /// Flushes the machine but runs none of its tasks, so new blocks stay uncertified.
+    pub fn flush_machine(&mut self) {
+        self.machine.flush(&mut self.context);
+        for effect in self.context.effects.drain(..) {
+            match effect {
+                Effect::Send(_, packet) => self.sent_packets.push(packet),
+                Effect::Spawn(_, task) => self.tasks.push(task),
+                Effect::Halt(reason) => panic!("the node halted: {reason}"),
+                _ => {}
+            }
+        }
+    }
+
+    /// Advances the monotonic clock by `duration`. Tasks take no time, and the wall clock stands still.
+    pub fn run_for(&mut self, duration: u64) {
+        let end: Instant = self.context.now + duration;
+        while self.context.now < end {
+            self.flush_machine();
+            if self.tasks.is_empty() {
+                self.context.now += MILLISECOND;
+            }
+            for task in mem::take(&mut self.tasks) {
+                self.machine.handle_completion(&mut self.context, task());
+            }
+        }
+    }
+}

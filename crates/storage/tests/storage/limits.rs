@@ -1,0 +1,73 @@
+//! What an anonymous client can make a storage node hold or forward.
+
+use veract_machine::Peer;
+use veract_protocol::{
+    limits::{MAX_BLOB_BYTES, MAX_MODULE_COUNT, MAX_PAYLOAD_BYTES},
+    testing::derive_key,
+    wire::{Packet, Request},
+    *,
+};
+
+use crate::harness::{CLIENT, Harness, LANE, SCHEDULER, build_network, build_proposal};
+
+#[test]
+fn module_uploads_cannot_grow_the_registry_beyond_one_frame() {
+    let mut harness = Harness::new(&build_network().0, LaneId::CONTROL);
+    let text =
+        r#"(module (memory (export "memory") 1) (func (export "veract_handle") (param i32 i32)))"#;
+    let module = wat::parse_str(text).unwrap();
+    // The suffix is a custom section with an empty name.
+    let build_upload = |index: usize| {
+        Request::UploadModule(
+            [&module, &[0, 5, 0][..], &(index as u32).to_le_bytes()].concat().into(),
+        )
+    };
+    for index in 1..MAX_MODULE_COUNT {
+        harness.send_request(CLIENT, build_upload(index));
+        if index % 1_000 == 999 {
+            harness.run_for(5 * MILLISECOND);
+            assert!(harness.take_responses().iter().all(Result::is_ok));
+        }
+    }
+    let refusal = harness.fetch_response(CLIENT, build_upload(0));
+    assert!(matches!(refusal, Err(Error::LimitExceeded { .. })), "{refusal:?}");
+    assert!(harness.fetch_response(CLIENT, build_upload(1)).is_ok());
+    let update = harness.fetch_response(CLIENT, Request::GetRegistry { after_version: 0 });
+    // A fraud proof includes the registry, and must fit in a blob together with its segment.
+    assert!(get_encoded_size(&update.unwrap()) < MAX_BLOB_BYTES / 3);
+}
+
+#[test]
+fn responses_that_await_a_certificate_count_against_the_memory_limit() {
+    let (mut network, _) = build_network();
+    let mut harness = Harness::new(&network, LANE);
+    let (key, module) = (derive_key("client"), hash_object(b"module"));
+    let spawns =
+        Vec::from_iter((0..1_000).map(|_| network.sign_spawn(&key, ShardId(0), module, b"")));
+    harness.send_packet(SCHEDULER, build_proposal(&mut network, spawns)).unwrap();
+    harness.flush_machine();
+    (0..1_000).for_each(|_| harness.send_request(CLIENT, Request::ListProcesses { count: 1_000 }));
+    harness.run_for(5 * MILLISECOND);
+    let held_bytes: usize = harness.take_responses().iter().flatten().map(get_encoded_size).sum();
+    assert!((15 << 20..17 << 20).contains(&held_bytes), "responses held {held_bytes} bytes");
+}
+
+#[test]
+fn large_escalations_fit_in_a_scheduler_queue_and_displace_no_small_one() {
+    let (mut network, process) = build_network();
+    let mut harness = Harness::new(&network, LANE);
+    for (client, payload_bytes) in (0..).zip([MAX_PAYLOAD_BYTES; 8].into_iter().chain([1])) {
+        let message = network.sign_message(&derive_key("client"), process, &vec![0; payload_bytes]);
+        let escalation = Packet::Submit { messages: vec![message], watch: false };
+        harness.send_packet(Peer::Client(client), escalation).unwrap();
+    }
+    harness.run_for(100 * MILLISECOND);
+    let get_payload_size = |packet: &Packet| match packet {
+        Packet::Submit { messages, .. } => Some(messages[0].body.payload.len()),
+        _ => None,
+    };
+    let mut forwarded_sizes =
+        Vec::from_iter(harness.sent_packets.iter().filter_map(get_payload_size));
+    forwarded_sizes.sort_unstable();
+    assert_eq!(forwarded_sizes, [1, MAX_PAYLOAD_BYTES, MAX_PAYLOAD_BYTES]);
+}

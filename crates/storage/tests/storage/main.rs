@@ -1,0 +1,5 @@
+//! One storage node, driven packet by packet. The simulator tests storage in a whole network.
+
+mod admission;
+mod harness;
+mod limits;
