@@ -12,8 +12,10 @@ use veract_protocol::{NodeRole, Registry};
 
 use crate::{BenchError, Environment, Result};
 
-/// Upper estimates for the free-space check.
-pub const BYTES_PER_MESSAGE: u64 = 300;
+/// Upper estimates for the free-space check. Messages take more space until they are compressed.
+pub const BYTES_PER_MESSAGE: u64 = 160;
+const EXTRA_BYTES_PER_RECENT_MESSAGE: u64 = 250;
+const MAX_RECENT_MESSAGE_COUNT: u64 = 4_000_000;
 const BYTES_PER_IDLE_REPLICA: u64 = 256 << 20;
 
 pub struct Network {
@@ -135,8 +137,10 @@ fn check_disk(
         BenchError::from_io(format!("read the free space of {path}"))(error.into())
     })?;
     let free_bytes = statistics.f_bavail.saturating_mul(statistics.f_frsize);
-    let required_bytes = (message_count * BYTES_PER_MESSAGE + BYTES_PER_IDLE_REPLICA)
-        .saturating_mul(replica_count as u64);
+    let replica_bytes = BYTES_PER_IDLE_REPLICA
+        + message_count * BYTES_PER_MESSAGE
+        + message_count.min(MAX_RECENT_MESSAGE_COUNT) * EXTRA_BYTES_PER_RECENT_MESSAGE;
+    let required_bytes = replica_bytes.saturating_mul(replica_count as u64);
     if free_bytes < required_bytes {
         let [required_gb, free_gb] = [required_bytes, free_bytes].map(|bytes| bytes as f64 / 1e9);
         return Err(BenchError::InvalidInput(format!(
