@@ -11,11 +11,11 @@ use std::{
 };
 
 use rand::{RngExt, SeedableRng};
-use veract_machine::{Instant, Peer};
+use veract_machine::{Address, Instant, Peer};
 use veract_protocol::{
     LaneId, NodeId, NodeRole, Registry, SECOND, Timestamp,
     testing::{START_TIME, build_genesis},
-    wire::Request,
+    wire::{Packet, Request},
 };
 
 pub(crate) use self::node::Node;
@@ -55,6 +55,8 @@ pub struct World {
     pub oracle: Oracle,
     pub client: Client,
     pub counters: Counters,
+    /// If present, collects the sender, receiver and packet of every send.
+    pub recorded_packets: Option<Vec<(Address, Address, Packet)>>,
     pub(crate) now: Instant,
     pub(crate) layout: Layout,
     pub(crate) nodes: BTreeMap<NodeId, Node>,
@@ -79,6 +81,7 @@ impl World {
             oracle: Oracle::new(registry, virtual_machines.oracle.clone()),
             client: Client::default(),
             counters: Counters::new(),
+            recorded_packets: None,
             now: 0,
             layout,
             nodes: BTreeMap::new(),

@@ -31,7 +31,11 @@ impl World {
         self.send_packet(Address::for_node(id, lane), to, packet);
     }
 
-    pub(crate) fn send_packet(&mut self, from: Address, to: Address, packet: Packet) {
+    /// Sends `packet` as `from`, without the oracle's check of that sender.
+    pub fn send_packet(&mut self, from: Address, to: Address, packet: Packet) {
+        if let Some(packets) = &mut self.recorded_packets {
+            packets.push((from, to, packet.clone()));
+        }
         let generation = match to.peer {
             Peer::Node(id) => self.nodes[&id].generation,
             _ => 0,

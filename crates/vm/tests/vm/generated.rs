@@ -4,6 +4,7 @@ use rand::prelude::*;
 use veract_protocol::{ProcessLimits, Status};
 use veract_vm::{HostError, ModuleError, validate_module};
 
+use crate::generator::generate_module;
 use crate::harness::{SHARED_VM, TestProcess};
 use crate::script::{Command, PAGE, encode_script};
 use crate::state::restore_from_objects;
@@ -14,45 +15,13 @@ fn get_seed_count(default_count: u64) -> u64 {
     std::env::var("VERACT_SEED_COUNT").map_or(default_count, |text| text.parse().unwrap())
 }
 
-fn generate_module(random: &mut StdRng) -> Vec<u8> {
-    let config = wasm_smith::Config {
-        exports: Some(build_module("", "")),
-        max_imports: 0,
-        max_memories: 0,
-        min_types: 2,
-        max_types: 8,
-        min_funcs: 3,
-        max_funcs: 8,
-        max_globals: 6,
-        max_instructions: 1_000,
-        max_table_elements: 100,
-        disallow_traps: random.random_bool(0.7),
-        memory_offset_choices: wasm_smith::MemoryOffsetChoices(98, 1, 1),
-        bulk_memory_enabled: false,
-        exceptions_enabled: false,
-        extended_const_enabled: false,
-        gc_enabled: false,
-        memory64_enabled: false,
-        multi_value_enabled: false,
-        reference_types_enabled: false,
-        relaxed_simd_enabled: false,
-        simd_enabled: false,
-        tail_call_enabled: false,
-        threads_enabled: false,
-        ..Default::default()
-    };
-    let mut entropy = vec![0; 32 << 10];
-    random.fill_bytes(&mut entropy);
-    wasm_smith::Module::new(config, &mut arbitrary::Unstructured::new(&entropy)).unwrap().to_bytes()
-}
-
 #[test]
 fn engines_agree_on_generated_modules() {
     let mut statuses = Vec::new();
     for seed in 0..get_seed_count(300) {
         println!("seed {seed}");
         let mut random = StdRng::seed_from_u64(seed);
-        let module = generate_module(&mut random);
+        let module = generate_module(&mut random, build_module("", ""));
         if matches!(validate_module(&module), Err(ModuleError::SegmentOutOfBounds { .. })) {
             continue;
         }

@@ -3,6 +3,7 @@
 
 mod determinism;
 mod generated;
+mod generator;
 mod golden;
 mod harness;
 mod host_calls;
