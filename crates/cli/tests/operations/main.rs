@@ -3,6 +3,7 @@
 mod authorization;
 mod benchmarks;
 mod cluster_commands;
+mod compatibility;
 mod guest_project;
 mod load;
 mod membership;

@@ -1,0 +1,96 @@
+//! The files that earlier releases wrote. Every release must pass these tests with the fixtures
+//! unchanged; see docs/formats.md.
+
+use std::fs::{self, File, Permissions};
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+use std::time::UNIX_EPOCH;
+
+use serde::Deserialize;
+use serde_json::Value;
+use veract_protocol::{Hash, ProcessId, SECOND, Slot, limits::DEFAULT_TTL};
+
+use crate::support::{ClusterDirectory, run_json};
+
+/// A fixture's `expected.json`.
+#[derive(Deserialize)]
+struct Expected {
+    /// Seconds since the Unix epoch.
+    created_at: u64,
+    /// The first is also the state in `process.bundle`.
+    states: Vec<State>,
+}
+
+#[derive(Debug, PartialEq, Deserialize)]
+struct State {
+    process: ProcessId,
+    slot: Slot,
+    state_root: Hash,
+}
+
+fn list_fixtures() -> [(PathBuf, Expected); 1] {
+    ["v1"].map(|name| {
+        let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures").join(name);
+        let expected = serde_json::from_slice(&fs::read(directory.join("expected.json")).unwrap());
+        (directory, expected.unwrap())
+    })
+}
+
+/// Git does not keep the mode that key files need, so every copy is private.
+fn copy_directory(source: &Path, destination: &Path) {
+    for entry in fs::read_dir(source).unwrap().map(Result::unwrap) {
+        let target = destination.join(entry.file_name());
+        if entry.path().is_dir() {
+            fs::create_dir(&target).unwrap();
+            copy_directory(&entry.path(), &target);
+        } else {
+            fs::copy(entry.path(), &target).unwrap();
+            fs::set_permissions(target, Permissions::from_mode(0o600)).unwrap();
+        }
+    }
+}
+
+/// Runs a command that must print `expected`, and returns its whole result.
+fn assert_state(directory: &Path, arguments: &str, expected: &State) -> Value {
+    let result = run_json(directory, arguments);
+    assert_eq!(State::deserialize(&result).unwrap(), *expected, "veract {arguments}");
+    result
+}
+
+#[test]
+fn stored_proof_files_verify_offline() {
+    for (fixture, expected) in list_fixtures() {
+        assert_state(&fixture, "verify --file process.bundle", &expected.states[0]);
+        assert_eq!(run_json(&fixture, "verify --file message.assignment")["valid"], true);
+    }
+}
+
+#[test]
+fn stored_network_starts_replays_to_its_state_roots_and_continues() {
+    // A genesis file fixes the ports, so concurrent test runs on one machine take turns.
+    let port_lock = File::create(std::env::temp_dir().join("veract-fixture-ports.lock")).unwrap();
+    port_lock.lock().unwrap();
+    for (fixture, expected) in list_fixtures() {
+        let cluster_directory = ClusterDirectory::new();
+        let directory = cluster_directory.path();
+        copy_directory(&fixture, directory);
+        run_json(directory, "cluster up --dir .");
+        for state @ State { process, .. } in &expected.states {
+            // Without readable checkpoint objects, `segment` would fall back to `full`.
+            for level in ["full", "segment", "attested"] {
+                let result =
+                    assert_state(directory, &format!("verify {process} --level {level}"), state);
+                assert_eq!(result["level"], level);
+            }
+        }
+        run_json(directory, "key generate --out client.key");
+        // Block time never decreases, even if this machine's clock is behind the fixture's.
+        let block_time = UNIX_EPOCH.elapsed().unwrap().as_secs().max(expected.created_at) * SECOND;
+        let options =
+            format!("--key client.key --wait --nonce 0 --expires-at {}", block_time + DEFAULT_TTL);
+        for State { process, slot, .. } in &expected.states {
+            assert_eq!(run_json(directory, &format!("send {process} {options}"))["slot"], slot + 1);
+        }
+        run_json(directory, "audit");
+    }
+}
