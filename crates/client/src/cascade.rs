@@ -17,7 +17,7 @@ use crate::attestation::{AttestedResult, find_quorum};
 pub const MAX_CASCADE_MESSAGES: usize = 100_000;
 /// It also stops once the outputs of a cascade exceed this many bytes in total.
 pub const MAX_CASCADE_OUTPUT_BYTES: usize = 64 << 20;
-/// Messages for which a new cascade allocates room.
+/// The initial capacity of a cascade, in messages.
 const INITIAL_CAPACITY: usize = 14;
 
 type Attestations = SmallVec<[AttestedResult; 3]>;

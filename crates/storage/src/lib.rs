@@ -2,6 +2,7 @@
 //!
 //! `veract-replication` orders and certifies a lane's blocks, and `veract-store` keeps them on disk.
 
+mod deferred_steps;
 mod input;
 mod jobs;
 mod leader;

@@ -1,11 +1,11 @@
 //! One lane on one storage node: connects the replica, the ledger, the leader's duties and requests.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::sync::Arc;
 
 use veract_machine::{Address, Instant, Machine, MachineStatus, Peer, TaskKind};
 use veract_protocol::{
-    BlockMetadata, Error, Identity, LaneId, MILLISECOND, NodeId, Registry, RegistryUpdate,
-    RegistryVersion, Result, SECOND, ensure, get_encoded_size,
+    Error, Identity, LaneId, MILLISECOND, NodeId, Registry, RegistryUpdate, RegistryVersion,
+    Result, SECOND, ensure, get_encoded_size,
     wire::{Holder, LaneStatus, Packet, Request, Response},
 };
 use veract_replication::Replica;
@@ -13,6 +13,7 @@ use veract_store::{Store, StoreError};
 
 use crate::{
     Context, Input,
+    deferred_steps::{DeferredStep, DeferredSteps},
     input::LeaderInput,
     jobs::{Caller, JobQueue, Step},
     leader::Leader,
@@ -24,10 +25,6 @@ use crate::{
 
 const READ_WORKER_COUNT: usize = 16;
 const VALIDATION_WORKER_COUNT: usize = 2;
-/// Request and response bytes that may wait for certification. Clients may use half.
-const MAX_DEFERRED_BYTES: usize = 32 << 20;
-/// The size charged for a deferred request besides its own bytes.
-const DEFERRED_OVERHEAD_BYTES: usize = 1 << 10;
 const MAINTENANCE_POLL_INTERVAL: u64 = 100 * MILLISECOND;
 
 pub enum Completion {
@@ -43,14 +40,6 @@ impl From<veract_replication::Completion> for Completion {
     }
 }
 
-/// A step that continues once `block` is certified.
-struct DeferredStep {
-    block: BlockMetadata,
-    caller: Caller,
-    request_size: usize,
-    step: Step,
-}
-
 pub struct StorageMachine {
     node_id: NodeId,
     lane: LaneId,
@@ -61,8 +50,7 @@ pub struct StorageMachine {
     registry_fetcher: RegistryFetcher,
     reads: JobQueue,
     validations: JobQueue,
-    deferred_steps: VecDeque<DeferredStep>,
-    deferred_bytes: usize,
+    deferred_steps: DeferredSteps,
     next_poll: Instant,
     /// When maintenance last ended; `None` while it runs.
     last_maintenance: Option<Instant>,
@@ -90,8 +78,7 @@ impl StorageMachine {
             leader: None,
             reads: JobQueue::new(TaskKind::Read, READ_WORKER_COUNT),
             validations: JobQueue::new(TaskKind::Compute, VALIDATION_WORKER_COUNT),
-            deferred_steps: VecDeque::new(),
-            deferred_bytes: 0,
+            deferred_steps: DeferredSteps::default(),
             next_poll: 0,
             last_maintenance: Some(0),
         })
@@ -176,27 +163,9 @@ impl StorageMachine {
         match step {
             Step::Respond(response) => caller.send_response(context, Ok(*response)),
             Step::AfterCertification(step) => {
-                let is_client = matches!(caller.address.peer, Peer::Client(_));
-                let limit = if is_client { MAX_DEFERRED_BYTES / 2 } else { MAX_DEFERRED_BYTES };
-                ensure!(
-                    self.deferred_bytes < limit,
-                    Overloaded,
-                    "{} requests wait for a certificate",
-                    self.deferred_steps.len()
-                );
-                // A short request can have a long response, which is what stays in memory.
-                let request_size = match &*step {
-                    Step::Respond(response) => get_encoded_size(response),
-                    _ => request_size,
-                };
-                self.deferred_bytes += DEFERRED_OVERHEAD_BYTES + request_size;
+                self.deferred_steps.check_capacity(caller.address.peer)?;
                 let block = *self.ledger.state.metadata();
-                self.deferred_steps.push_back(DeferredStep {
-                    block,
-                    caller,
-                    request_size,
-                    step: *step,
-                });
+                self.deferred_steps.push(DeferredStep { block, caller, request_size, step: *step });
             }
             Step::Read(read) => {
                 let reader = self.get_reader()?;
@@ -271,14 +240,10 @@ impl StorageMachine {
     }
 
     fn resume_deferred_steps(&mut self, context: &mut Context, reader: &Reader) {
-        let is_replaced =
-            |block: &BlockMetadata| reader.log.get_term(block.height) != Some(block.term);
-        while let Some(deferred) = self.deferred_steps.pop_front_if(|deferred| {
-            deferred.block.height <= reader.height() || is_replaced(&deferred.block)
-        }) {
-            let DeferredStep { block, caller, request_size, step } = deferred;
-            self.deferred_bytes -= DEFERRED_OVERHEAD_BYTES + request_size;
-            let result = match is_replaced(&block) {
+        while let Some(deferred) = self.deferred_steps.pop_decided(reader) {
+            let is_replaced = deferred.is_replaced(reader);
+            let DeferredStep { caller, request_size, step, .. } = deferred;
+            let result = match is_replaced {
                 true => Err(Error::NotLeader { leader: self.get_leader_id() }),
                 false => self.run_step(context, caller, request_size, step),
             };
@@ -297,8 +262,7 @@ impl StorageMachine {
                 break;
             };
             for (caller, response) in responses {
-                self.deferred_bytes += DEFERRED_OVERHEAD_BYTES;
-                self.deferred_steps.push_back(DeferredStep {
+                self.deferred_steps.push(DeferredStep {
                     block: block.metadata,
                     caller,
                     request_size: 0,

@@ -125,7 +125,7 @@ impl Store {
     }
 
     /// Whether free space is below the reserve, so that new blocks should be refused. The reserve
-    /// leaves room for blocks in flight, elections and sealing. One atomic load unless it is full.
+    /// leaves space for blocks in flight, elections and sealing. One atomic load unless it is full.
     pub fn is_full(&self) -> bool {
         self.was_full.load(Ordering::Relaxed) && self.measure_fullness()
     }

@@ -92,7 +92,7 @@ impl QuotaSlot {
         self.connection.last_activity.lock().elapsed()
     }
 
-    /// Completes when the connection must close to make room for another.
+    /// Completes when the connection must close so that another is admitted.
     pub async fn wait_for_eviction(&self) {
         self.connection.eviction.notified().await;
     }

@@ -16,7 +16,7 @@ pub const CLOSING_PERIOD_US: u64 = 100 * 60 * SECOND;
 /// An auction gets no bid this close to its deadline.
 const DEADLINE_MARGIN_US: u64 = SECOND;
 /// An escrow agent receives up to 4 messages per bid of its owner, like an auction, plus its
-/// notices as a seller. This fraction of the auctions' cap leaves room for those.
+/// notices as a seller. This fraction of the auctions' cap leaves capacity for those.
 const BIDDER_CAP_FRACTION: f64 = 0.9;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

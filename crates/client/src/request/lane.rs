@@ -1,6 +1,6 @@
 //! Typed reads from the replicas of a lane.
 //!
-//! Heads, process lists, channels and slots have no proof. They come from a storage node that
+//! Heads, process lists and slots have no proof. They come from a storage node that
 //! proved its registered key, and may be stale.
 
 use std::collections::BTreeMap;
@@ -12,8 +12,8 @@ use veract_protocol::admission::Head;
 use veract_protocol::limits::MAX_BATCH_ITEMS;
 use veract_protocol::wire::{Request, Response};
 use veract_protocol::{
-    CertifiedGrant, CountedCheckpoint, Cursor, Error, Feed, Hash, HashedBlock, Height, LaneId,
-    MessageId, NodeId, ProcessId, Registry, ShardId, Signed, Slot, ensure,
+    CertifiedGrant, CountedCheckpoint, Error, Feed, Hash, HashedBlock, Height, LaneId, MessageId,
+    ProcessId, Registry, ShardId, Slot, ensure,
 };
 
 use super::{Requester, expect_response};
@@ -45,22 +45,6 @@ impl Requester {
         processes.sort_by_key(|(process, head)| (std::cmp::Reverse(head.timestamp), *process));
         processes.truncate(count.into());
         Ok(processes)
-    }
-
-    /// Returns the last scheduled sequence number from each source process to each target shard.
-    pub async fn get_channels(&self, channels: &[(ProcessId, ShardId)]) -> Result<Vec<u64>> {
-        let registry = self.registry();
-        let get_sequences = |response| match response {
-            Response::Channels { sequences, .. } => Ok(sequences),
-            _ => Err(Error::Malformed("response is not Channels".to_owned())),
-        };
-        self.request_items(
-            channels,
-            |(_, shard)| Ok(registry.get_lane(*shard)),
-            Request::GetChannels,
-            get_sequences,
-        )
-        .await
     }
 
     /// Returns the slot of each message at its target. `None` means unknown, not absent.
@@ -181,29 +165,6 @@ impl Requester {
             .await?;
         let registry = self.get_recent_registry().await;
         Ok(checkpoints.pop().filter(|counted| !registry.is_revoked(counted)))
-    }
-
-    /// Returns a prefix of the current delivery cursors of `unit` above `after_height`.
-    pub async fn get_cursors(
-        &self,
-        lane: LaneId,
-        unit: NodeId,
-        after_height: Height,
-    ) -> Result<Vec<(Height, Signed<Cursor>)>> {
-        let verify = |registry: &Registry, response| {
-            let cursors = expect_response!(response, Cursors)?;
-            for (_, cursor) in &cursors {
-                let is_expected = cursor.signer == unit && cursor.statement.lane == lane;
-                ensure!(
-                    is_expected,
-                    InvalidProof,
-                    "cursor is not from node {unit} for lane {lane}"
-                );
-                cursor.verify(registry)?;
-            }
-            Ok(cursors)
-        };
-        self.request_leader_first(lane, Request::GetCursors { unit, after_height }, verify).await
     }
 
     async fn request_checkpoints(

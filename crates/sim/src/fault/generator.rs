@@ -17,7 +17,7 @@ pub(super) const ROLES: [NodeRole; 3] = [NodeRole::Scheduler, NodeRole::Compute,
 
 pub(crate) struct FaultGenerator {
     /// The one storage node whose clock jumps, which is a minority of every replica set.
-    clock_victim: NodeId,
+    skewed_clock_node: NodeId,
     /// The storage nodes with corrupted files. The damage may stay undetected for the whole run.
     corrupted: BTreeSet<NodeId>,
     /// What this run draws from. A run with few options repeats them, and so reaches the deep
@@ -30,7 +30,7 @@ pub(crate) struct FaultGenerator {
 impl FaultGenerator {
     pub fn new(world: &mut World) -> Self {
         Self {
-            clock_victim: choose_victim(world, NodeRole::Storage),
+            skewed_clock_node: choose_target_node(world, NodeRole::Storage),
             corrupted: BTreeSet::new(),
             fault_kinds: draw_subset(&mut world.random, 0..23, 5),
             side_events: draw_subset(&mut world.random, 0..20, 6),
@@ -40,7 +40,7 @@ impl FaultGenerator {
 
     /// Injects one fault. It may first change the membership or make a node dishonest.
     pub fn inject_random_fault(&mut self, world: &mut World) {
-        let storage_node = choose_victim(world, NodeRole::Storage);
+        let storage_node = choose_target_node(world, NodeRole::Storage);
         match choose_value(&mut world.random, &self.side_events) {
             0..=5 => world.back_up_disk(storage_node),
             6..=7 => world.change_random_membership(),
@@ -61,7 +61,7 @@ impl FaultGenerator {
     fn draw_fault(&mut self, world: &mut World) -> Fault {
         let role = choose_value(&mut world.random, &self.roles);
         let (node, storage_node) =
-            (choose_victim(world, role), choose_victim(world, NodeRole::Storage));
+            (choose_target_node(world, role), choose_target_node(world, NodeRole::Storage));
         let random = &mut world.random;
         match choose_value(random, &self.fault_kinds) {
             0..=2 => Fault::Kill(choose_group(world, role)),
@@ -79,7 +79,7 @@ impl FaultGenerator {
                 let offset = choose_value(random, &[YEAR, 60 * SECOND as i64, SECOND as i64])
                     * choose_value(random, &[1, -1]);
                 Fault::ClockJump(
-                    if role == NodeRole::Storage { self.clock_victim } else { node },
+                    if role == NodeRole::Storage { self.skewed_clock_node } else { node },
                     offset,
                 )
             }
@@ -96,7 +96,7 @@ impl FaultGenerator {
     }
 
     /// Returns `None` if the loss would exceed the restart gate's tolerance.
-    fn draw_data_loss(&mut self, world: &mut World, victim: NodeId) -> Option<Fault> {
+    fn draw_data_loss(&mut self, world: &mut World, target_node: NodeId) -> Option<Fault> {
         let mut suspects = self.corrupted.clone();
         for (id, node) in world.nodes.iter_mut().filter(|(_, node)| node.is_rolled_back) {
             let version = node.process.as_ref().map(|process| process.registry.version());
@@ -104,7 +104,7 @@ impl FaultGenerator {
                 || version != Some(world.oracle.registry().version());
             suspects.extend(node.is_rolled_back.then_some(*id));
         }
-        suspects.insert(victim);
+        suspects.insert(target_node);
         let registry = world.oracle.registry();
         let lanes = registry.parameters().lanes().chain([LaneId::CONTROL]);
         let member_count =
@@ -114,13 +114,13 @@ impl FaultGenerator {
             return None;
         }
         let fault = match world.random.random_range(0..9) {
-            0..=2 => return Some(Fault::DiskDamage(victim, DiskDamage::Empty)),
-            3..=5 => return Some(Fault::DiskDamage(victim, DiskDamage::Rollback)),
-            6 => Fault::DiskDamage(victim, DiskDamage::FlippedBits),
-            7 => Fault::DiskDamage(victim, DiskDamage::TruncatedFile),
-            _ => Fault::BitRot(victim),
+            0..=2 => return Some(Fault::DiskDamage(target_node, DiskDamage::Empty)),
+            3..=5 => return Some(Fault::DiskDamage(target_node, DiskDamage::Rollback)),
+            6 => Fault::DiskDamage(target_node, DiskDamage::FlippedBits),
+            7 => Fault::DiskDamage(target_node, DiskDamage::TruncatedFile),
+            _ => Fault::BitRot(target_node),
         };
-        self.corrupted.insert(victim);
+        self.corrupted.insert(target_node);
         Some(fault)
     }
 }
@@ -140,7 +140,7 @@ fn draw_subset<T: Copy>(
 }
 
 /// Prefers the nodes with work: lane leaders, and the schedulers and committees of processes.
-fn choose_victim(world: &mut World, role: NodeRole) -> NodeId {
+fn choose_target_node(world: &mut World, role: NodeRole) -> NodeId {
     let shard = choose_value(&mut world.random, &world.oracle.list_processes()).shard();
     let registry = world.oracle.registry().clone();
     let preferred = match role {
@@ -156,15 +156,15 @@ fn choose_victim(world: &mut World, role: NodeRole) -> NodeId {
 
 /// Returns one node of `role`, some or all of them, or every node of the network.
 fn choose_group(world: &mut World, role: NodeRole) -> Vec<NodeId> {
-    let (victim, nodes) = (choose_victim(world, role), world.list_nodes(role));
+    let (target_node, nodes) = (choose_target_node(world, role), world.list_nodes(role));
     match world.random.random_range(0..12) {
         0 => world.nodes.keys().copied().collect(),
         1..=2 => nodes,
         3..=5 => nodes
             .into_iter()
-            .filter(|node| *node == victim || world.random.random_bool(0.3))
+            .filter(|node| *node == target_node || world.random.random_bool(0.3))
             .collect(),
-        _ => vec![victim],
+        _ => vec![target_node],
     }
 }
 
@@ -190,7 +190,7 @@ fn draw_partition(world: &mut World, node: NodeId) -> Fault {
 /// Each role has at most one dishonest node, so no committee has a dishonest threshold.
 fn add_liar(world: &mut World, role: NodeRole, lies: &[Lie]) {
     if world.nodes.values().all(|node| node.role != role || node.lie.is_none()) {
-        let (node, lie) = (choose_victim(world, role), choose_value(&mut world.random, lies));
+        let (node, lie) = (choose_target_node(world, role), choose_value(&mut world.random, lies));
         world.set_lie(node, lie);
     }
 }

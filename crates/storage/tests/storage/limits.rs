@@ -71,3 +71,18 @@ fn large_escalations_fit_in_a_scheduler_queue_and_displace_no_small_one() {
     forwarded_sizes.sort_unstable();
     assert_eq!(forwarded_sizes, [1, MAX_PAYLOAD_BYTES, MAX_PAYLOAD_BYTES]);
 }
+
+#[test]
+#[cfg(target_os = "linux")]
+fn request_for_many_large_objects_reads_only_those_in_its_response() {
+    let mut harness = Harness::new(&build_network().0, LaneId::CONTROL);
+    let object = Bytes::from(vec![0; 16 << 20]);
+    let unit = Peer::Node(harness.context.registry.get_committee(ShardId(0))[0]);
+    harness.fetch_response(unit, Request::PutObjects(vec![object.clone()])).unwrap();
+    let response =
+        harness.fetch_response(CLIENT, Request::GetObjects(vec![hash_object(&object); 256]));
+    assert!(matches!(response, Ok(wire::Response::Objects(objects)) if objects == [Some(object)]));
+    let status = std::fs::read_to_string("/proc/self/status").unwrap();
+    let peak_kib = status.split_whitespace().skip_while(|word| *word != "VmHWM:").nth(1).unwrap();
+    assert!(peak_kib.parse::<u64>().unwrap() < 2 << 20, "peak memory is {peak_kib} KiB");
+}

@@ -78,7 +78,7 @@ impl FinalState<'_> {
 
 impl Verifier<'_> {
     /// Audits every lane up to its current height. `visit_state` receives each final state, on any
-    /// thread. A broken promise is a violation in the report; an error means that no audit took place.
+    /// thread. A broken promise is a violation in the report; an error means that the audit did not run.
     pub fn audit(
         &self,
         options: &AuditOptions,

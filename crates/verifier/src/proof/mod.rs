@@ -31,7 +31,7 @@ use crate::{Result, Verifier};
 /// The first bytes of every proof file.
 pub const FILE_MAGIC: [u8; 8] = *b"VERACTPF";
 pub const FILE_VERSION: u8 = 1;
-/// The largest proof file: room for 1 GiB of process memory and its log segment.
+/// The largest proof file: enough for 1 GiB of process memory and its log segment.
 pub const MAX_FILE_BYTES: u64 = 2_000_000_000;
 /// The fuel after which the offline replay of a file is abandoned, unless the caller allows more.
 pub const DEFAULT_MAX_FUEL: u64 = 100_000_000_000;
