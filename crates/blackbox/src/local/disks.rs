@@ -10,22 +10,22 @@ fn get_saved_directory(node: &LocalNode) -> PathBuf {
     node.data_directory.with_extension("saved")
 }
 
-/// Saves a copy of the data of `node`, which must be paused.
-pub(super) fn copy_disk(node: &LocalNode) -> io::Result<()> {
+/// Saves a copy of the data of `node`, which must be paused or stopped.
+pub fn copy_disk(node: &LocalNode) -> io::Result<()> {
     copy_directory(&node.data_directory, &get_saved_directory(node))
 }
 
 /// Saves the data of the stopped `node`, and leaves it with an empty disk.
-pub(super) fn detach_disk(node: &LocalNode) -> io::Result<()> {
+pub fn detach_disk(node: &LocalNode) -> io::Result<()> {
     fs::rename(&node.data_directory, get_saved_directory(node))
 }
 
-pub(super) fn erase_disk(node: &LocalNode) -> io::Result<()> {
+pub fn erase_disk(node: &LocalNode) -> io::Result<()> {
     fs::remove_dir_all(&node.data_directory)
 }
 
 /// Replaces the data of the stopped `node` with what was saved.
-pub(super) fn restore_disk(node: &LocalNode) -> io::Result<()> {
+pub fn restore_disk(node: &LocalNode) -> io::Result<()> {
     erase_disk(node)?;
     fs::rename(get_saved_directory(node), &node.data_directory)
 }

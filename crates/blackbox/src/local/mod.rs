@@ -1,6 +1,6 @@
 //! A temporary standard cluster, and the injection of faults into it. All calls block.
 
-mod disks;
+pub mod disks;
 mod plan;
 
 use std::fs::OpenOptions;

@@ -5,8 +5,11 @@ use std::time::Duration;
 use veract_blackbox::check::{Promise, check_history};
 use veract_blackbox::collect::collect_final_state;
 use veract_blackbox::load::Load;
-use veract_blackbox::local::FaultPlan;
+use veract_blackbox::local::{FaultPlan, disks};
 use veract_blackbox::run::{connect_client, evaluate_run, record_local_run};
+use veract_client::ErrorKind;
+use veract_examples::COUNTER;
+use veract_protocol::{NodeRole, SecretKey};
 
 use crate::{LOAD, start_cluster};
 
@@ -51,4 +54,35 @@ async fn loss_of_every_disk_is_reported() {
     collect_final_state(&client, &mut history).await.unwrap();
     let verdict = check_history(&history).unwrap();
     assert!(verdict[&Promise::P1].count >= history.submissions.len(), "{verdict:#?}");
+}
+
+/// Storage cannot detect a rollback of all its disks, and binds the lost slots again. Compute units
+/// that kept running still hold states of the lost log.
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn state_of_a_lost_log_is_refused_after_every_disk_is_rolled_back() {
+    let cluster = &start_cluster().cluster;
+    let client = connect_client(&cluster.network_file()).await.unwrap();
+    let (key, module) = (SecretKey::generate(), client.upload_module(COUNTER.bytes).await.unwrap());
+    let process = client.spawn(&key, module, None, "").await.unwrap();
+    let restart_storage = |change_disk: fn(&_) -> std::io::Result<()>| {
+        let mut nodes = cluster.nodes();
+        nodes.retain(|node| node.role == NodeRole::Storage);
+        cluster.stop_nodes(&nodes).unwrap();
+        nodes.iter().try_for_each(change_disk).unwrap();
+        cluster.start_all_nodes().unwrap();
+    };
+
+    restart_storage(disks::copy_disk);
+    client.settle(client.sign_message(&key, process, "lost")).await.unwrap();
+    restart_storage(disks::restore_disk);
+
+    // Slot 2 is first the head, and then an earlier slot.
+    for expected_slot in [2, 3] {
+        assert_eq!(client.send(&key, process, "new").await.unwrap().slot(), expected_slot);
+        let log_hash = client.read_log(process, 2..=2, false).await.unwrap().entries[0].log_hash();
+        match client.with_timeout(Duration::from_secs(5)).read_state(process, Some(2)).await {
+            Ok(answer) => assert_eq!(answer.log_hash, log_hash),
+            Err(error) => assert_ne!(error.kind(), ErrorKind::InvalidInput, "{error}"),
+        }
+    }
 }

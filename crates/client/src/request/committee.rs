@@ -4,8 +4,8 @@ use bytes::Bytes;
 use veract_protocol::limits::{MAX_PAYLOAD_BYTES, check_limit};
 use veract_protocol::wire::{Request, Response};
 use veract_protocol::{
-    Body, DryRunAnswer, Error, Hash, NodeId, Outcome, ProcessId, PublicKey, Registry, Signed, Slot,
-    StateAnswer, StateValue, Statement, ensure, hash_object,
+    Body, DryRunAnswer, Error, Hash, HashedEntry, NodeId, Outcome, ProcessId, PublicKey, Registry,
+    Signed, Slot, StateAnswer, StateValue, Statement, ensure, hash_object,
 };
 
 use super::failover::Failover;
@@ -87,15 +87,14 @@ type Reply<T, S> = (Signed<S>, T);
 impl Requester {
     /// Returns the state root of `process` after `slot`, by default its last certified slot.
     pub async fn read_state(&self, process: ProcessId, slot: Option<Slot>) -> Result<Answer<Hash>> {
-        let slot = self.pin_slot(process, slot).await?;
         let get_root = |answer: &StateAnswer| match answer.value {
             StateValue::Root(root) => Some(root),
             StateValue::Query { .. } => None,
         };
-        self.request_committee(
+        self.read_at_slot(
             process,
             slot,
-            Request::ReadState { process, slot, query: None },
+            |slot| Request::ReadState { process, slot, query: None },
             get_root,
         )
         .await
@@ -109,15 +108,14 @@ impl Requester {
         payload: impl Into<Bytes>,
     ) -> Result<Answer<Outcome>> {
         let (payload, payload_hash) = check_payload(payload.into())?;
-        let slot = self.pin_slot(process, slot).await?;
         let get_outcome = |answer: &StateAnswer| match &answer.value {
             StateValue::Query { query, outcome } if *query == payload_hash => Some(outcome.clone()),
             _ => None,
         };
-        self.request_committee(
+        self.read_at_slot(
             process,
             slot,
-            Request::ReadState { process, slot, query: Some(payload) },
+            |slot| Request::ReadState { process, slot, query: Some(payload) },
             get_outcome,
         )
         .await
@@ -132,16 +130,15 @@ impl Requester {
         payload: impl Into<Bytes>,
     ) -> Result<Answer<DryRun, DryRunAnswer>> {
         let (payload, payload_hash) = check_payload(payload.into())?;
-        let slot = self.pin_slot(process, slot).await?;
         let get_effects = |answer: &DryRunAnswer| {
             let is_expected = answer.sender == sender && answer.payload == payload_hash;
             is_expected
                 .then(|| DryRun { outcome: answer.outcome.clone(), outbox: answer.outbox.clone() })
         };
-        self.request_committee(
+        self.read_at_slot(
             process,
             slot,
-            Request::DryRun { process, slot, sender, payload },
+            |slot| Request::DryRun { process, slot, sender, payload },
             get_effects,
         )
         .await
@@ -149,14 +146,38 @@ impl Requester {
 
     /// Returns `slot`, by default the last certified one, and refuses a slot beyond the head.
     pub async fn pin_slot(&self, process: ProcessId, slot: Option<Slot>) -> Result<Slot> {
-        let last_slot = self.get_head(process).await?.slot;
-        match slot.unwrap_or(last_slot) {
-            slot if slot > last_slot => {
-                Err(ClientError::Rejected(Error::SlotBeyondHead { slot, last_slot }))
+        resolve_slot(slot, self.get_head(process).await?.slot)
+    }
+
+    /// Pins `slot`, and returns the committee's answer if it is about the log that storage holds.
+    /// The two differ only beyond the fault assumptions, such as after a rollback of every replica.
+    async fn read_at_slot<T: PartialEq, S: ReadStatement>(
+        &self,
+        process: ProcessId,
+        slot: Option<Slot>,
+        build_request: impl FnOnce(Slot) -> Request,
+        get_value: impl Fn(&S) -> Option<T>,
+    ) -> Result<Answer<T, S>> {
+        let head = self.get_head(process).await?;
+        let slot = resolve_slot(slot, head.slot)?;
+        let read_log_hash = async {
+            if slot == head.slot {
+                return Ok(head.log_hash);
             }
-            0 => Err(ClientError::Rejected(Error::Malformed("slots start at 1".to_owned()))),
-            slot => Ok(slot),
+            let page = self.read_log(process, slot..=slot, false).await?;
+            let log_hash = page.entries.first().map(HashedEntry::log_hash);
+            log_hash
+                .ok_or_else(|| ClientError::NotFound(format!("slot {slot} of process {process}")))
+        };
+        let request_answer = self.request_committee(process, slot, build_request(slot), get_value);
+        let (answer, log_hash) = tokio::try_join!(request_answer, read_log_hash)?;
+        if answer.log_hash != log_hash {
+            return Err(ClientError::InvalidAnswer(Error::InvalidProof(format!(
+                "the committee signed log hash {} for slot {slot}, but storage has {log_hash}",
+                answer.log_hash
+            ))));
         }
+        Ok(answer)
     }
 
     /// Asks threshold members, and further ones when a member is slow, fails or disagrees.
@@ -233,6 +254,16 @@ impl Requester {
             };
             failover.record_failure(member, error);
         }
+    }
+}
+
+fn resolve_slot(slot: Option<Slot>, last_slot: Slot) -> Result<Slot> {
+    match slot.unwrap_or(last_slot) {
+        slot if slot > last_slot => {
+            Err(ClientError::Rejected(Error::SlotBeyondHead { slot, last_slot }))
+        }
+        0 => Err(ClientError::Rejected(Error::Malformed("slots start at 1".to_owned()))),
+        slot => Ok(slot),
     }
 }
 

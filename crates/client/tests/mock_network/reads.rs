@@ -104,6 +104,21 @@ async fn state_needs_threshold_matching_answers() {
 }
 
 #[tokio::test]
+async fn state_of_another_log_than_the_stored_one_is_refused() {
+    let (network, client) = MockNetwork::start();
+    client.submit(sign_tree(&client, 1)).await.unwrap();
+    network.update(|model| {
+        model.alter_response = |_, response| {
+            if let Response::Heads(heads) = response {
+                heads[0].log_hash.0[0] ^= 1;
+            }
+        }
+    });
+    let error = client.read_state(build_process(0), None).await.unwrap_err();
+    assert_eq!(error.kind(), ErrorKind::CheckFailed, "{error}");
+}
+
+#[tokio::test]
 async fn answer_to_another_request_is_refused() {
     let (_network, client) = MockNetwork::start();
     client.submit(sign_tree(&client, 1)).await.unwrap();
