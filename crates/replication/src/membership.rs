@@ -36,6 +36,8 @@ pub(crate) struct Membership {
     pub members: BTreeSet<NodeId>,
     /// The latest set, most preferred leader first.
     pub ranking: Vec<NodeId>,
+    /// The nodes of the latest set that are no lane's preferred leader, in ascending order.
+    pub relay_candidates: Vec<NodeId>,
 }
 
 impl Membership {
@@ -51,11 +53,20 @@ impl Membership {
         let next_set = sets.get(active.end() + 1).cloned();
         let first_known =
             sets.len().saturating_sub(1).min((announced as usize).max(*active.start()));
+        let leaders = select_preferred_leaders(registry);
+        let mut ranking = registry.get_replicas(lane).to_vec();
+        let is_candidate = |node: &NodeId| leaders.values().all(|leader| leader != node);
+        let relay_candidates = ranking.iter().copied().filter(is_candidate).collect();
+        // The other replicas follow in hash order, so that the lanes of a failed node spread out.
+        ranking.sort_by_cached_key(|node| {
+            (Some(node) != leaders.get(&lane), compute_short_hash(&(lane, *node)))
+        });
         Self {
             source: Some((active, announced, registry.version())),
             replicas: active_sets.iter().chain(&next_set).flatten().copied().collect(),
             members: sets[first_known..].iter().flatten().copied().collect(),
-            ranking: rank_leaders(registry, lane),
+            ranking,
+            relay_candidates,
             active_sets,
             next_set,
         }
@@ -94,23 +105,14 @@ pub(crate) fn has_majority(set: &[NodeId], is_counted: impl Fn(NodeId) -> bool) 
     set.iter().filter(|node| is_counted(**node)).count() >= raft::majority(set.len())
 }
 
-/// Gives each lane in turn to its replica with the fewest lanes so far. The other replicas follow
-/// in hash order, so that the lanes of a failed node spread out.
-fn rank_leaders(registry: &Registry, lane: LaneId) -> Vec<NodeId> {
+/// Gives each lane in turn to its replica with the fewest lanes so far.
+fn select_preferred_leaders(registry: &Registry) -> BTreeMap<LaneId, NodeId> {
     let mut lane_counts = BTreeMap::<NodeId, usize>::new();
-    let mut preferred = None;
-    for current in registry.parameters().lanes().filter(|other| *other < lane).chain([lane]) {
-        preferred = registry
-            .get_replicas(current)
-            .iter()
-            .copied()
-            .min_by_key(|node| lane_counts.get(node).copied());
-        if let Some(node) = preferred {
-            *lane_counts.entry(node).or_default() += 1;
-        }
-    }
-    let mut ranking = registry.get_replicas(lane).to_vec();
-    ranking
-        .sort_by_cached_key(|node| (Some(*node) != preferred, compute_short_hash(&(lane, *node))));
-    ranking
+    let select_leader = |lane| {
+        let replicas = registry.get_replicas(lane).iter().copied();
+        let leader = replicas.min_by_key(|node| lane_counts.get(node).copied())?;
+        *lane_counts.entry(leader).or_default() += 1;
+        Some((lane, leader))
+    };
+    registry.parameters().lanes().chain([LaneId::CONTROL]).filter_map(select_leader).collect()
 }

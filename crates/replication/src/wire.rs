@@ -5,8 +5,8 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use veract_protocol::{
-    Certificate, Error, HashedBlock, Height, LaneId, Result, Signature, Timestamp, encode, ensure,
-    limits::check_limit,
+    Certificate, Error, HashedBlock, Height, LaneId, NodeId, Result, Signature, Timestamp, encode,
+    ensure, limits::check_limit,
 };
 
 use crate::{
@@ -107,6 +107,23 @@ pub(crate) enum Body {
     },
     /// The message's blocks are a prefix of the requested range.
     RepairResponse,
+    /// The message encloses encoded messages instead of blocks, and its own header is unused.
+    Relay(RelayBody),
+}
+
+/// A step on the path of an append or acknowledgement through a relay.
+#[derive(Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) enum RelayBody {
+    /// Leader to relay: one append, for the relay and for `recipients`.
+    Forward { recipients: Vec<NodeId>, required_count: u16 },
+    /// Follower to relay: one acknowledgement for `leader`.
+    Collect { leader: NodeId },
+    /// From a relay: one message of each of `senders`.
+    Forwarded { senders: Vec<NodeId> },
+}
+
+impl RelayBody {
+    pub const MAX_ENCLOSED_MESSAGES: usize = 64;
 }
 
 /// A decoded and validated message, with its blocks hashed.
@@ -115,6 +132,8 @@ pub struct Prepared {
     pub(crate) header: Header,
     pub(crate) body: Body,
     pub(crate) blocks: Vec<Arc<HashedBlock>>,
+    /// The messages inside a [`Body::Relay`], encoded and decoded.
+    pub(crate) enclosed: Vec<(Bytes, Prepared)>,
 }
 
 pub(crate) fn encode_message(header: &Header, body: &Body, blocks: &[Bytes]) -> Bytes {
@@ -125,7 +144,11 @@ pub(crate) fn encode_message(header: &Header, body: &Body, blocks: &[Bytes]) -> 
     bytes.into()
 }
 
-pub(crate) fn decode_message(lane: LaneId, mut bytes: Bytes) -> Result<Prepared> {
+pub(crate) fn decode_message(lane: LaneId, bytes: Bytes) -> Result<Prepared> {
+    decode_layer(lane, bytes, false)
+}
+
+fn decode_layer(lane: LaneId, mut bytes: Bytes, is_enclosed: bool) -> Result<Prepared> {
     let version = bytes.first();
     ensure!(
         version == Some(&FORMAT_VERSION),
@@ -135,6 +158,15 @@ pub(crate) fn decode_message(lane: LaneId, mut bytes: Bytes) -> Result<Prepared>
     let mut remainder = &bytes[1..];
     let (header, body, lengths) = <(Header, Body, Vec<u32>)>::deserialize(&mut remainder)
         .map_err(|error| Error::Malformed(error.to_string()))?;
+    let is_relayable = matches!(
+        body,
+        Body::Raft { body: RaftBody::Append { .. } | RaftBody::Acknowledgement { .. }, .. }
+    );
+    ensure!(
+        is_relayable || !is_enclosed,
+        Malformed,
+        "an enclosed message is neither an append nor an acknowledgement"
+    );
     check_limit("block count", lengths.len(), MAX_BATCH_BLOCKS)?;
     let declared_bytes: u64 = lengths.iter().copied().map(u64::from).sum();
     let block_bytes = remainder.len();
@@ -145,10 +177,15 @@ pub(crate) fn decode_message(lane: LaneId, mut bytes: Bytes) -> Result<Prepared>
     );
 
     bytes = bytes.slice(bytes.len() - block_bytes..);
-    let blocks = lengths
-        .into_iter()
-        .map(|length| HashedBlock::decode(bytes.split_to(length as usize)).map(Arc::new));
-    let message = Prepared { header, body, blocks: blocks.collect::<Result<_>>()? };
+    let mut message = Prepared { header, body, blocks: Vec::new(), enclosed: Vec::new() };
+    for part in lengths.into_iter().map(|length| bytes.split_to(length as usize)) {
+        match message.body {
+            Body::Relay(_) => {
+                message.enclosed.push((part.clone(), decode_layer(lane, part, true)?))
+            }
+            _ => message.blocks.push(Arc::new(HashedBlock::decode(part)?)),
+        }
+    }
     message.validate(lane)?;
     Ok(message)
 }

@@ -37,7 +37,7 @@ pub(super) struct Balancer {
     transfer_retry_at: Uptime,
 }
 
-fn is_slow(latency: u32, reference: u32) -> bool {
+pub(super) fn is_slow(latency: u32, reference: u32) -> bool {
     u64::from(latency) > SLOW_FACTOR * u64::from(reference) + SLOW_MARGIN
 }
 
@@ -50,7 +50,7 @@ impl Replica {
             && self.clock.uptime >= self.balancer.demoted_until
     }
 
-    fn get_median_peer_latency(&self) -> u32 {
+    pub(super) fn get_median_peer_latency(&self) -> u32 {
         let peers =
             self.membership.get_voters().iter().filter_map(|node| self.get_responsive_peer(*node));
         let mut latencies: Vec<_> = peers.map(|peer| peer.header.sync_latency).collect();

@@ -10,7 +10,10 @@ use veract_protocol::{
 use super::{
     Completion, Replica, TaskResult, durability::Acknowledgement, leader::MAX_UNCERTIFIED_BLOCKS,
 };
-use crate::{gate::Gate, wire::RaftBody};
+use crate::{
+    gate::Gate,
+    wire::{Body, RaftBody},
+};
 
 /// Up to this many signatures verify faster on the lane's thread than through a worker.
 const MAX_INLINE_SIGNATURES: usize = 5;
@@ -77,11 +80,9 @@ impl Replica {
         if leader == self.identity.node_id {
             self.count_votes(context, leader, votes);
         } else {
-            self.send_raft_message(
-                context,
-                vec![leader],
-                RaftBody::Acknowledgement { height: last_height, votes },
-            );
+            let body = RaftBody::Acknowledgement { height: last_height, votes };
+            let message = self.encode_for(context, &[leader], &Body::Raft { term, body }, &[]);
+            self.route_acknowledgement(context, leader, last_height, message);
         }
     }
 
@@ -149,6 +150,9 @@ impl Replica {
         }
         if invalid_signers.is_empty() {
             self.adopt_certificate(&certificate);
+            if let Some(leadership) = &mut self.leadership {
+                leadership.record_commit(context, self.clock.uptime, certificate.vote.height);
+            }
             if self.membership.is_changing() {
                 // The last message to a removed replica tells it that its removal is committed.
                 self.announce_certificate(context);

@@ -1,7 +1,7 @@
 //! A term of leadership: block production, pacing, block time and timers.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     sync::Arc,
 };
 
@@ -19,9 +19,14 @@ const QUORUM_TIMEOUT: u64 = 700 * MILLISECOND;
 pub(super) const MAX_UNCERTIFIED_BLOCKS: u64 = 4;
 /// Microseconds between blocks, for each block that is still uncertified.
 const INTERVAL_PER_UNCERTIFIED_BLOCK: u64 = 250;
+/// While a block is uncertified, the next waits this percentage of the average commit latency.
+/// Otherwise a long round trip fills the pipeline in a burst, and then stalls it.
+const INTERVAL_LATENCY_PERCENT: u64 = 30;
+/// Limits the effect of one stall on that average.
+const MAX_LATENCY_SAMPLE: u64 = 40 * MILLISECOND;
 /// Microseconds between blocks, for each voter beyond `UNPACED_VOTER_COUNT`. Packets, not bytes,
 /// limit a wide quorum (journal/replication-pipeline.md).
-const INTERVAL_PER_VOTER: u64 = 110;
+const INTERVAL_PER_VOTER: u64 = 220;
 const UNPACED_VOTER_COUNT: usize = 9;
 /// How long a new certificate waits for an append that can carry it.
 const ANNOUNCEMENT_DELAY: u64 = MILLISECOND;
@@ -38,6 +43,10 @@ pub(super) struct Leadership {
     pub refill_reads: BTreeSet<Height>,
     pub refill_retry_at: Uptime,
     last_block_at: Uptime,
+    /// When each uncertified block was proposed.
+    proposal_times: VecDeque<(Height, Uptime)>,
+    /// The moving average of the time from a block's proposal to its certificate.
+    commit_latency: u64,
     has_unsent_blocks: bool,
     /// When pacing admits the block that `begin_block` refused.
     paced_block_at: Option<Uptime>,
@@ -48,6 +57,23 @@ pub(super) struct Leadership {
 }
 
 impl Leadership {
+    /// Measures the commit latency of the blocks up to `certified_height`.
+    pub fn record_commit<C>(
+        &mut self,
+        context: &mut Context<C>,
+        now: Uptime,
+        certified_height: Height,
+    ) {
+        while let Some((_, proposed_at)) =
+            self.proposal_times.pop_front_if(|(height, _)| *height <= certified_height)
+        {
+            let latency = now - proposed_at;
+            self.commit_latency = (7 * self.commit_latency + latency.min(MAX_LATENCY_SAMPLE)) / 8;
+            context.count("replication_committed_blocks", 1);
+            context.count("replication_commit_microseconds", latency);
+        }
+    }
+
     pub fn get_deadline(&self) -> Uptime {
         let deadlines =
             [self.has_unsent_blocks.then_some(0), self.paced_block_at, self.announcement_at];
@@ -61,10 +87,13 @@ impl Replica {
     pub fn begin_block<C>(&mut self, context: &Context<C>) -> Option<Block> {
         self.observe_context(context);
         let uncertified_count = self.get_uncertified_count();
-        let interval =
+        let mut interval =
             self.get_block_interval().max(uncertified_count * INTERVAL_PER_UNCERTIFIED_BLOCK);
         let can_write = self.can_write_blocks(true);
         let leadership = self.leadership.as_mut()?;
+        if uncertified_count > 0 {
+            interval = interval.max(leadership.commit_latency * INTERVAL_LATENCY_PERCENT / 100);
+        }
         if uncertified_count >= MAX_UNCERTIFIED_BLOCKS
             || leadership.transfer.is_some()
             || !can_write
@@ -95,6 +124,7 @@ impl Replica {
         self.acknowledge_after_sync(self.identity.node_id, height, height);
         if let Some(leadership) = &mut self.leadership {
             leadership.last_block_at = self.clock.uptime;
+            leadership.proposal_times.push_back((height, self.clock.uptime));
             leadership.has_unsent_blocks = true;
         }
     }

@@ -94,6 +94,22 @@ impl Replica {
         if recipients.is_empty() {
             return;
         }
+        let message = self.encode_for(context, &recipients, &body, blocks);
+        if matches!(body, Body::Raft { body: RaftBody::Append { .. }, .. }) && !blocks.is_empty() {
+            self.distribute_append(context, recipients, message);
+        } else {
+            context.broadcast(recipients, Packet::Replication(message));
+        }
+    }
+
+    /// Encodes a message with the header that `recipients` need.
+    pub(super) fn encode_for<C>(
+        &self,
+        context: &Context<C>,
+        recipients: &[NodeId],
+        body: &Body,
+        blocks: &[Bytes],
+    ) -> Bytes {
         let digest = self.incarnations.digest();
         let needs_incarnations = match body {
             Body::Raft { body: RaftBody::Append { .. }, .. } | Body::Poll { .. } => false,
@@ -116,7 +132,7 @@ impl Replica {
             can_lead: self.can_lead(),
             sync_latency: self.sync_queue.get_latency(self.clock.uptime),
         };
-        context.broadcast(recipients, Packet::Replication(encode_message(&header, &body, blocks)));
+        encode_message(&header, body, blocks)
     }
 
     /// Sends a message of the current term.

@@ -11,6 +11,7 @@ mod polling;
 mod progress;
 mod reconfiguration;
 mod refill;
+mod relay;
 mod repair;
 
 use std::{collections::BTreeMap, sync::Arc};
@@ -27,6 +28,7 @@ use self::{
     election::Election,
     leader::Leadership,
     messaging::Peer,
+    relay::Relay,
     repair::Repair,
 };
 use crate::{
@@ -37,7 +39,7 @@ use crate::{
     log::Log,
     membership::Membership,
     sync_queue::{SyncQueue, WriteOffset},
-    wire::{Body, decode_message},
+    wire::{Body, RaftBody, decode_message},
 };
 
 /// Unacknowledged appends per follower.
@@ -94,6 +96,7 @@ pub struct Replica {
     /// The highest certified replica set that a peer reported in order to exclude this node.
     announced_membership: u32,
     balancer: Balancer,
+    relay: Relay,
     repair: Repair,
 }
 
@@ -152,6 +155,7 @@ impl Replica {
             pending_certificate: None,
             announced_membership: 0,
             balancer: Balancer::default(),
+            relay: Relay::default(),
             repair: Repair::default(),
         };
         replica.refresh_membership(registry);
@@ -172,20 +176,38 @@ impl Replica {
         message: Prepared,
     ) {
         self.observe_context(context);
+        self.handle_message_via(context, application, from, None, message);
+    }
+
+    /// Handles a message of `from` that arrived directly or through `relay`.
+    fn handle_message_via<C: From<Completion>>(
+        &mut self,
+        context: &mut Context<C>,
+        application: &mut impl Application,
+        from: NodeId,
+        relay: Option<NodeId>,
+        message: Prepared,
+    ) {
         if from == self.identity.node_id
             || context.registry.get_key(from, NodeRole::Storage).is_err()
         {
             return;
         }
-        let Prepared { header, body, blocks } = message;
-        if !self.accept_header(context, from, header) {
+        let Prepared { header, body, blocks, enclosed } = message;
+        if !matches!(body, Body::Relay(_)) && !self.accept_header(context, from, header) {
             if !matches!(body, Body::Superseded) {
                 self.send(context, vec![from], Body::Superseded, &[]);
             }
             return;
         }
         match body {
+            Body::Relay(body) => {
+                self.handle_relay_message(context, application, from, body, enclosed)
+            }
             Body::Raft { term, body } => {
+                if matches!(body, RaftBody::Append { .. }) {
+                    self.relay.collector = relay;
+                }
                 self.handle_raft_message(context, application, from, term, body, &blocks)
             }
             Body::Poll { round } => self.handle_poll(context, from, round),
@@ -257,6 +279,9 @@ impl Replica {
         self.run_leader(context, application);
         self.run_repair(context);
         self.flush_writes(context);
+        if self.clock.uptime >= self.relay.get_deadline() {
+            self.relay.send_buffer(context);
+        }
         self.advance_gate(context);
     }
 
@@ -269,7 +294,9 @@ impl Replica {
             None => self.election.deadline,
         };
         let poll_deadline = self.poll.as_ref().map_or(Uptime::MAX, |poll| poll.retry_at);
-        Some(self.clock.get_wake_instant(deadline.min(poll_deadline)))
+        Some(
+            self.clock.get_wake_instant(deadline.min(poll_deadline).min(self.relay.get_deadline())),
+        )
     }
 
     /// Returns the leader of the current term, unless it is unknown or suspected.

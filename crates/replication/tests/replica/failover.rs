@@ -156,11 +156,12 @@ fn hundred_replicas_use_two_messages_per_block_and_follower() {
     cluster.commit_blocks(50);
     println!("50 blocks in {} µs: {:?}", cluster.now - start, cluster.counters);
     assert!(
-        (450..550).contains(&((cluster.now - start) / MILLISECOND)),
-        "the rate is 100 blocks per second"
+        (950..1_050).contains(&((cluster.now - start) / MILLISECOND)),
+        "the rate is 50 blocks per second"
     );
     assert!(cluster.get_count("messages") <= 51 * 2 * 99);
-    assert!(cluster.get_count("encodings") <= 51 * 100);
+    // Per block: 99 acknowledgements or batches of them, and an append to and from each of 10 relays.
+    assert!(cluster.get_count("encodings") <= 51 * (99 + 2 * 10));
 }
 
 #[test]

@@ -7,5 +7,6 @@ mod input;
 mod membership;
 mod node;
 mod random_faults;
+mod relay;
 mod restart_gate;
 mod storage_faults;
