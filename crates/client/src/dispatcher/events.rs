@@ -8,6 +8,7 @@ use veract_protocol::{CascadeId, ClientMessage, Error, MessageId, Slot};
 use super::resolution::{Resolution, resolve_message};
 use super::routing::{FAST_POLL_INTERVAL, SLOW_POLL_INTERVAL};
 use super::submission::{ResolutionState, Submission};
+use super::timers::update_average;
 use super::{Dispatcher, Input};
 use crate::attestation::ResultBatch;
 use crate::request::Conflict;
@@ -86,9 +87,11 @@ impl Dispatcher {
         let cascade = CascadeId::new(assigned.entry().process(), message_id);
         if let Some(submission) = self.find_unassigned(cascade, message_id) {
             submission.set_assigned(assigned, now);
+            let latency = now - submission.submitted_at;
             if submission.is_complete() {
                 self.complete_submission(cascade);
             }
+            self.assignment_latency = update_average(self.assignment_latency, latency);
         }
     }
 

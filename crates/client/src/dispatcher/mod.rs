@@ -96,6 +96,8 @@ struct Dispatcher {
     polled_at: Option<Instant>,
     next_escalation_at: Instant,
     next_scan_at: Instant,
+    /// The moving average of the time from a submission to its assignment.
+    assignment_latency: std::time::Duration,
 }
 
 impl Dispatcher {
@@ -118,6 +120,7 @@ impl Dispatcher {
             is_polling: false,
             polled_at: None,
             next_escalation_at: Instant::now(),
+            assignment_latency: Default::default(),
             next_scan_at: Instant::now(),
         }
     }

@@ -12,10 +12,17 @@ use crate::Result;
 
 /// Time between status polls while messages are in flight and none is overdue.
 pub(super) const SLOW_POLL_INTERVAL: Duration = Duration::from_millis(500);
-/// The age at which a message is overdue, and the time between status polls while one is.
+/// Time without an assignment after which a message is overdue, and between status polls while one is.
 pub(super) const FAST_POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// Lengthens `FAST_POLL_INTERVAL` on a wide lane, where a normal hop takes longer than that.
+const POLL_INTERVAL_PER_REPLICA: Duration = Duration::from_millis(1);
 
 impl Dispatcher {
+    pub(super) fn get_fast_poll_interval(&self) -> Duration {
+        let replica_count = self.registry.get_replicas(self.lane).len() as u32;
+        FAST_POLL_INTERVAL.max(POLL_INTERVAL_PER_REPLICA * replica_count)
+    }
+
     /// Asks the lane leader for the holders, unless the last poll started within `interval`.
     pub(super) fn poll_status(&mut self, interval: Duration, now: Instant) {
         if self.is_polling || self.polled_at.is_some_and(|polled_at| now - polled_at < interval) {

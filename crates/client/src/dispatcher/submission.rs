@@ -15,6 +15,9 @@ pub(super) const ESCALATION_DELAY: Duration = Duration::from_secs(1);
 const PULL_DELAY: Duration = Duration::from_millis(150);
 /// Replaces `PULL_DELAY` once pushed packets are known to be missing.
 const LOSSY_PULL_DELAY: Duration = Duration::from_millis(20);
+/// The two delays above are at least these multiples of the recent assignment latency.
+const PULL_LATENCY_FACTOR: u32 = 16;
+const LOSSY_PULL_LATENCY_FACTOR: u32 = 2;
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(10);
 /// Upper bound of the pauses between retries and pulls, which grow with the time without progress.
 const MAX_BACKOFF: Duration = Duration::from_secs(1);
@@ -99,6 +102,22 @@ impl Submission {
     pub fn record_loss(&mut self, now: Instant) {
         self.has_lost_packets = true;
         self.record_progress(now);
+    }
+
+    /// Whether an assignment is missing after `assignment_timeout`, or results have stopped arriving.
+    pub fn is_overdue(&self, now: Instant, assignment_timeout: Duration) -> bool {
+        match self.assigned {
+            None => now - self.submitted_at >= assignment_timeout,
+            Some(_) => now - self.progressed_at >= PULL_DELAY,
+        }
+    }
+
+    /// Whether to ask for what is missing. A slow network has lost nothing and would only become
+    /// slower, so the delay grows with the lane's recent `assignment_latency`.
+    pub fn is_pull_due(&self, now: Instant, assignment_latency: Duration) -> bool {
+        let factor =
+            if self.has_lost_packets { LOSSY_PULL_LATENCY_FACTOR } else { PULL_LATENCY_FACTOR };
+        now >= self.pull_at.max(self.progressed_at + assignment_latency * factor)
     }
 
     pub fn schedule_pull(&mut self, now: Instant) {

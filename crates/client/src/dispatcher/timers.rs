@@ -7,7 +7,6 @@ use veract_protocol::limits::TARGET_BATCH_BYTES;
 
 use super::Dispatcher;
 use super::events::MAX_RESOLUTIONS;
-use super::routing::FAST_POLL_INTERVAL;
 use super::submission::{ESCALATION_DELAY, ResolutionState};
 
 const MIN_SCAN_INTERVAL: Duration = Duration::from_millis(5);
@@ -19,10 +18,19 @@ const ESCALATION_INTERVAL: Duration = Duration::from_millis(100);
 /// The submission table keeps at least this capacity after a burst.
 const RETAINED_CAPACITY: usize = 1_024;
 
+/// Limits the effect of a failover on the average assignment latency.
+const MAX_LATENCY_SAMPLE: Duration = Duration::from_millis(200);
+
+/// Adds `latency` to an exponential moving `average`.
+pub(super) fn update_average(average: Duration, latency: Duration) -> Duration {
+    (average * 31 + latency.min(MAX_LATENCY_SAMPLE)) / 32
+}
+
 impl Dispatcher {
     pub(super) fn scan_submissions(&mut self, now: Instant) {
         let [mut completed, mut retried, mut unresolved] = [const { Vec::new() }; 3];
         let (mut ignored, mut has_overdue) = (Vec::new(), false);
+        let poll_interval = self.get_fast_poll_interval();
         for (cascade, submission) in &mut self.submissions {
             let item = (submission.submitted_at, *cascade);
             submission.expire_subscribers(now, self.routing_error.as_deref());
@@ -30,9 +38,9 @@ impl Dispatcher {
                 completed.push(item);
                 continue;
             }
-            has_overdue |= now - submission.submitted_at >= FAST_POLL_INTERVAL;
+            has_overdue |= submission.is_overdue(now, poll_interval);
             // A refused message is looked up only once its escalation may have stored it.
-            if now >= submission.pull_at
+            if submission.is_pull_due(now, self.assignment_latency)
                 && (submission.retry_at.is_none()
                     || now - submission.submitted_at >= ESCALATION_DELAY)
             {
@@ -54,7 +62,7 @@ impl Dispatcher {
             .for_each(|cascade| self.start_resolution(cascade));
         self.escalate_messages(sort_by_time(ignored), now);
         if has_overdue {
-            self.poll_status(FAST_POLL_INTERVAL, now);
+            self.poll_status(poll_interval, now);
         }
         self.links.values_mut().for_each(|link| link.end_watches(&self.submissions));
         self.submissions.shrink_to(RETAINED_CAPACITY.max(4 * self.submissions.len()));
