@@ -137,12 +137,13 @@ impl Channel {
     }
 
     /// Adapts the window after a poll. `is_lane_shared` tells whether other channels use the target lane.
-    pub fn resize_window(&mut self, is_lane_shared: bool) {
+    /// `window_scale` multiplies the message limit.
+    pub fn resize_window(&mut self, is_lane_shared: bool, window_scale: usize) {
         self.backlogged_poll_count =
             if self.has_unsent() { self.backlogged_poll_count.saturating_add(1) } else { 0 };
         let is_flooding = self.backlogged_poll_count >= FLOOD_POLL_COUNT;
-        self.window_messages =
-            if is_flooding && is_lane_shared { SHARED_WINDOW_MESSAGES } else { WINDOW_MESSAGES };
+        self.window_messages = window_scale
+            * if is_flooding && is_lane_shared { SHARED_WINDOW_MESSAGES } else { WINDOW_MESSAGES };
     }
 
     /// Treats every message as unsent.

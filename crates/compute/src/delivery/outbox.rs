@@ -15,7 +15,7 @@ use veract_protocol::{
 use super::{
     channel::{Backoff, Channel, PendingDelivery},
     estimate_delivery_size,
-    route::{ChannelId, Poll, PollAnswer, Route, compute_poll_interval},
+    route::{ChannelId, Poll, PollAnswer, Route, compute_poll_interval, compute_window_scale},
     split_batches,
     timers::Timers,
 };
@@ -310,7 +310,10 @@ impl Outbox {
         let mut retry_count = 0;
         for id @ (_, shard) in polled {
             let Some(channel) = channels.get_mut(id) else { continue };
-            channel.resize_window(context.now < *shared_until);
+            channel.resize_window(
+                context.now < *shared_until,
+                compute_window_scale(self.poll_interval),
+            );
             if channel.backoff.is_overdue(context.now, *confirmation_latency)
                 && channel.backoff.start_retry(context.now)
             {

@@ -14,13 +14,14 @@ use crate::{
 };
 
 const MIN_POLL_INTERVAL: u64 = 40 * MILLISECOND;
-const MAX_POLL_INTERVAL: u64 = 500 * MILLISECOND;
+const MAX_POLL_INTERVAL: u64 = 2 * SECOND;
+const MAX_FAILURE_BACKOFF: u64 = 500 * MILLISECOND;
 /// The polls per second that one storage node receives when every unit sends to every lane.
 const POLL_RATE_PER_STORAGE_NODE: u64 = 400;
 /// Polls are this many times more frequent while a message waits for a window or a route.
 const URGENT_POLL_FACTOR: u64 = 4;
 const POLL_TIMEOUT: u64 = 250 * MILLISECOND;
-/// Routes of this age are refreshed as soon as they are used.
+/// Routes of this age, and of at least two poll intervals, are refreshed as soon as they are used.
 const MAX_ROUTE_AGE: u64 = SECOND;
 /// A replica whose height stands still for this long while messages wait may be cut off.
 const STALL_TIMEOUT: u64 = 200 * MILLISECOND;
@@ -53,6 +54,12 @@ pub fn compute_poll_interval(registry: &Registry) -> u64 {
     let polls_per_round = poller_count as u64 * u64::from(registry.parameters().lane_count);
     (polls_per_round * SECOND / (storage_count as u64 * POLL_RATE_PER_STORAGE_NODE))
         .clamp(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL)
+}
+
+/// Returns the factor for channel windows. A window must hold the messages of one confirmation
+/// time, which grows with the network as `poll_interval` does.
+pub fn compute_window_scale(poll_interval: u64) -> usize {
+    (poll_interval / MIN_POLL_INTERVAL) as usize
 }
 
 pub struct Route {
@@ -138,14 +145,17 @@ impl Route {
 
     /// Makes sure that a poll follows within `interval`, or sooner if there is a reason.
     pub fn schedule_poll(&mut self, now: Instant, interval: u64, is_urgent: bool) {
-        let is_outdated =
-            self.updated_at.is_none_or(|updated_at| now >= updated_at + MAX_ROUTE_AGE);
+        let is_outdated = self
+            .updated_at
+            .is_none_or(|updated_at| now >= updated_at + MAX_ROUTE_AGE.max(2 * interval));
         let was_idle = self.next_poll.is_none() && !self.is_polling;
         let delay = if is_outdated && was_idle {
             0
         } else if self.consecutive_failure_count > 1 {
-            MAX_POLL_INTERVAL.min(interval << (self.consecutive_failure_count / 4).min(4))
-        } else if is_urgent || now < self.failover_expected_until {
+            MAX_FAILURE_BACKOFF.min(interval << (self.consecutive_failure_count / 4).min(4))
+        } else if is_urgent {
+            MIN_POLL_INTERVAL.min(interval / URGENT_POLL_FACTOR)
+        } else if now < self.failover_expected_until {
             interval / URGENT_POLL_FACTOR
         } else {
             interval
