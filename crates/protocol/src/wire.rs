@@ -91,7 +91,8 @@ pub enum Packet {
     Receipt {
         grant: Hash,
         sequence: u64,
-        proof: Box<RecordProof>,
+        /// Present if the proposal has a client's message, which needs an assignment.
+        proof: Option<Box<RecordProof>>,
     },
     /// Lane leader to scheduler: abandon this grant.
     Refused {

@@ -13,6 +13,7 @@ use crate::{
     Context, Input,
     delivery_pool::VerifiedDeliveries,
     relay::Relay,
+    result_buffer::ResultBuffer,
     sequencer::{LaneView, Rejections, Sequencer, Submission},
 };
 
@@ -33,6 +34,7 @@ pub struct LaneScheduler {
     /// No two share a shard.
     sequencers: Vec<Sequencer>,
     relay: Relay,
+    result_buffer: ResultBuffer,
     rejections: Rejections,
     /// The shards of this lane whose home this scheduler is.
     home_shards: Vec<ShardId>,
@@ -50,6 +52,7 @@ impl LaneScheduler {
             status: None,
             sequencers: Vec::new(),
             relay: Relay::default(),
+            result_buffer: ResultBuffer::default(),
             rejections: Rejections::new(),
             home_shards: Vec::new(),
             next_heartbeat: 0,
@@ -76,7 +79,9 @@ impl LaneScheduler {
             }
             Input::Results(results) => {
                 for (peer, results) in self.relay.split_results(results) {
-                    context.send(Address { peer, lane: self.lane }, Packet::Results(results));
+                    for results in self.result_buffer.push_results(context.now, peer, results) {
+                        context.send(Address { peer, lane: self.lane }, Packet::Results(results));
+                    }
                 }
             }
             Input::Deliver(deliveries) => self.route_deliveries(context, deliveries),
@@ -95,6 +100,9 @@ impl LaneScheduler {
                 sequencer.propose_entries(context, &self.identity, view, &mut self.rejections);
             }
         }
+        for (peer, results) in self.result_buffer.take_due(context.now) {
+            context.send(Address { peer, lane: self.lane }, Packet::Results(results));
+        }
         if context.now >= self.next_heartbeat {
             self.next_heartbeat = context.now + SCHEDULER_HEARTBEAT_INTERVAL;
             self.run_timers(context);
@@ -109,7 +117,11 @@ impl LaneScheduler {
 
     pub fn get_deadline(&self) -> Option<Instant> {
         let proposals = self.sequencers.iter().filter_map(Sequencer::get_deadline);
-        proposals.filter(|_| self.tracker.get_leader().is_some()).chain([self.next_heartbeat]).min()
+        proposals
+            .filter(|_| self.tracker.get_leader().is_some())
+            .chain([self.next_heartbeat])
+            .chain(self.result_buffer.get_deadline())
+            .min()
     }
 
     pub fn get_status(&self) -> MachineStatus {
@@ -211,7 +223,7 @@ impl LaneScheduler {
             }
             Packet::Receipt { grant, sequence, proof } => {
                 if let Some(sequencer) = self.find_sequencer(grant) {
-                    sequencer.pipeline.handle_receipt(context, sequence, &proof);
+                    sequencer.pipeline.handle_receipt(context, sequence, proof.as_deref());
                 }
             }
             Packet::Refused { grant, error } if self.find_sequencer(grant).is_some() => {

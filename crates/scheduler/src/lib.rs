@@ -7,6 +7,7 @@ mod input;
 mod lane;
 mod pipeline;
 mod relay;
+mod result_buffer;
 mod role;
 mod sequencer;
 

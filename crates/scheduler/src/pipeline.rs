@@ -99,7 +99,12 @@ impl Pipeline {
     }
 
     /// Sends the assignments of the certified proposal `sequence`.
-    pub fn handle_receipt(&mut self, context: &mut Context, sequence: u64, proof: &RecordProof) {
+    pub fn handle_receipt(
+        &mut self,
+        context: &mut Context,
+        sequence: u64,
+        proof: Option<&RecordProof>,
+    ) {
         let index =
             self.pending.iter().position(|pending| pending.proposal.header.sequence == sequence);
         let Some(pending) = index.and_then(|index| self.pending.remove(index)) else { return };
@@ -107,9 +112,7 @@ impl Pipeline {
             self.resend_at = context.now + RESEND_TIMEOUT;
         }
         context.count("scheduler_assigned_messages", pending.proposal.entries.len() as u64);
-        if pending.clients.is_empty() {
-            return;
-        }
+        let Some(proof) = proof else { return };
         let evidence_hash = pending.proposal.compute_evidence_hash();
         for (client, indexes) in pending.clients {
             let slice = pending.proposal.build_slice(&pending.tree, evidence_hash, &indexes);

@@ -18,7 +18,7 @@ use subscriptions::Subscriptions;
 use veract_machine::{Address, Instant, Peer};
 use veract_protocol::{
     Block, Bytes, CertifiedGrant, Checkpoint, Cursor, Error, Grant, HashedBlock, LaneId,
-    MILLISECOND, NodeId, Proposal, ProposalHeader, Record, RegistryChange, RegistryVersion, Result,
+    MILLISECOND, Message, NodeId, Proposal, Record, RegistryChange, RegistryVersion, Result,
     Signed, Timestamp, ensure,
     wire::{Packet, Response},
 };
@@ -206,7 +206,7 @@ impl Leader {
             for (record_index, record) in (0..=u16::MAX).zip(&block.records) {
                 let result = match record {
                     Record::Proposal(proposal) => {
-                        send_receipt(context, reader, block, record_index, &proposal.header)
+                        send_receipt(context, reader, block, record_index, proposal)
                     }
                     Record::Grant(grant) => {
                         send_grant(context, ledger, reader, self.term, block, record_index, grant)
@@ -291,7 +291,7 @@ impl Leader {
             let block = block.ok_or_else(|| {
                 Error::Unavailable(format!("block {} is too old for a receipt", location.height))
             })?;
-            return send_receipt(context, reader, &block, location.record_index, &header);
+            return send_receipt(context, reader, &block, location.record_index, &proposal);
         }
         // Without its receipt the scheduler's window never advances, so it needs a new grant.
         ensure!(
@@ -316,9 +316,12 @@ fn send_receipt(
     reader: &Reader,
     block: &HashedBlock,
     record_index: u16,
-    header: &ProposalHeader,
+    proposal: &Proposal,
 ) -> Result<()> {
-    let proof = Box::new(reader.prove_record(block, record_index)?);
+    let Proposal { header, entries, .. } = proposal;
+    let has_client = entries.iter().any(|entry| matches!(entry.message, Message::Client(_)));
+    let proof =
+        has_client.then(|| reader.prove_record(block, record_index).map(Box::new)).transpose()?;
     let scheduler = Address::for_node(header.scheduler, block.metadata.lane);
     context
         .send(scheduler, Packet::Receipt { grant: header.grant, sequence: header.sequence, proof });
