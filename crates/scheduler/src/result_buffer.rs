@@ -67,3 +67,57 @@ impl ResultBuffer {
         due
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use veract_protocol::{
+        Bytes, CascadeId, NodeId, Outcome, Parameters, ShardId, Status,
+        testing::{TestNetwork, derive_key},
+    };
+
+    use super::*;
+
+    const CLIENT: Peer = Peer::Operator;
+
+    fn build_results(child_count: usize, output_bytes: usize) -> Results {
+        let mut network = TestNetwork::new(Parameters::default());
+        let module = network.upload_module(b"module");
+        let spawn = network.sign_spawn(&derive_key("client"), ShardId(0), module, b"");
+        let (process, message_id) = (spawn.target, spawn.compute_id());
+        let output = Bytes::from(vec![0; output_bytes]);
+        let result = ExecutionResult {
+            process,
+            slot: 1,
+            log_hash: module,
+            message_id,
+            cascade: CascadeId::new(process, message_id),
+            outcome: Outcome { status: Status::Success, fuel_used: 0, output },
+            outbox: vec![(process, message_id); child_count],
+        };
+        Attested::sign(&network.get_identity(NodeId(0)), vec![result])
+    }
+
+    #[test]
+    fn parents_are_sent_with_the_next_leaf_and_shortly_after_it() {
+        let mut buffer = ResultBuffer::default();
+        assert_eq!(buffer.push_results(1, CLIENT, build_results(1, 0)).len(), 0);
+        assert_eq!(buffer.push_results(2, CLIENT, build_results(0, 0)).len(), 2);
+        assert_eq!(buffer.push_results(3, CLIENT, build_results(1, 0)).len(), 1);
+        assert_eq!(
+            buffer.push_results(2 + UNBUFFERED_PERIOD, CLIENT, build_results(1, 0)).len(),
+            0
+        );
+    }
+
+    #[test]
+    fn delay_and_size_of_a_buffer_are_bounded() {
+        let mut buffer = ResultBuffer::default();
+        buffer.push_results(0, CLIENT, build_results(1, 0));
+        assert_eq!(buffer.get_deadline(), Some(MAX_RESULT_DELAY));
+        assert_eq!(buffer.take_due(MAX_RESULT_DELAY - 1).len(), 0);
+        assert_eq!(buffer.take_due(MAX_RESULT_DELAY).len(), 1);
+        assert_eq!(buffer.get_deadline(), None);
+        let large = build_results(1, MAX_BUFFERED_BYTES_PER_CLIENT);
+        assert_eq!(buffer.push_results(MAX_RESULT_DELAY, CLIENT, large).len(), 1);
+    }
+}

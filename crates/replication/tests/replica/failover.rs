@@ -159,9 +159,9 @@ fn hundred_replicas_use_two_messages_per_block_and_follower() {
         (950..1_050).contains(&((cluster.now - start) / MILLISECOND)),
         "the rate is 50 blocks per second"
     );
-    assert!(cluster.get_count("messages") <= 51 * 2 * 99);
-    // Per block: 99 acknowledgements or batches of them, and an append to and from each of 10 relays.
-    assert!(cluster.get_count("encodings") <= 51 * (99 + 2 * 10));
+    // Each of the 10 relays adds one batch of late acknowledgements, and two encodings of the append.
+    assert!(cluster.get_count("messages") <= 51 * (2 * 99 + 10));
+    assert!(cluster.get_count("encodings") <= 51 * (99 + 3 * 10));
 }
 
 #[test]

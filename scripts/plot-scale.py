@@ -1,0 +1,56 @@
+#!/usr/bin/env python3
+"""Draws docs/scale.svg from docs/scale.csv, with the standard library only."""
+
+import csv
+import math
+from pathlib import Path
+
+DOCS_DIRECTORY = Path(__file__).resolve().parent.parent / "docs"
+SERIES = {"all": ("Full replication", "#1f6fb2"), "5": ("replication_factor = 5", "#c2571a")}
+WIDTH, HEIGHT = 640, 360
+LEFT, RIGHT, TOP, BOTTOM = 70, 620, 60, 320
+BAR_WIDTH = 64
+GRID_STEP = 50_000
+
+
+def format_text(x, y, text, anchor="middle", color="#222"):
+    return f'<text x="{x:.0f}" y="{y:.0f}" text-anchor="{anchor}" fill="{color}">{text}</text>'
+
+
+def draw_elements(rows):
+    """Yields the SVG elements of a bar chart with one group per node count."""
+    node_counts = sorted({int(row["node_count"]) for row in rows})
+    step_count = math.ceil(max(int(row["settled_rate"]) for row in rows) / GRID_STEP)
+    pixels_per_message = (BOTTOM - TOP) / (step_count * GRID_STEP)
+    centers = {
+        count: LEFT + (RIGHT - LEFT) * (index + 0.5) / len(node_counts)
+        for index, count in enumerate(node_counts)
+    }
+    yield f'<rect width="{WIDTH}" height="{HEIGHT}" fill="white"/>'
+    yield format_text(10, 24, "Settled messages/s in short runs", "start")
+    for rate in range(0, step_count * GRID_STEP + 1, GRID_STEP):
+        y = BOTTOM - rate * pixels_per_message
+        yield f'<path d="M{LEFT} {y:.0f}H{RIGHT}" stroke="#ddd"/>'
+        yield format_text(LEFT - 8, y + 4, f"{rate:,}", "end")
+    for count, x in centers.items():
+        yield format_text(x, BOTTOM + 22, f"{count:,} nodes")
+    for index, (replication, (label, color)) in enumerate(SERIES.items()):
+        yield format_text(RIGHT, 24 + 18 * index, f"&#9632; {label}", "end", color)
+        for row in (row for row in rows if row["replication"] == replication):
+            rate = int(row["settled_rate"])
+            x = centers[int(row["node_count"])] + (index - 1) * BAR_WIDTH
+            y = BOTTOM - rate * pixels_per_message
+            yield f'<path d="M{x:.0f} {BOTTOM}V{y:.0f}h{BAR_WIDTH - 2}V{BOTTOM}" fill="{color}"/>'
+            yield format_text(x + BAR_WIDTH / 2, y - 5, f"{rate:,}")
+
+
+def main():
+    with open(DOCS_DIRECTORY / "scale.csv", newline="", encoding="utf-8") as file:
+        elements = "\n".join(draw_elements(list(csv.DictReader(file))))
+    attributes = f'viewBox="0 0 {WIDTH} {HEIGHT}" font-family="sans-serif" font-size="13"'
+    svg = f'<svg xmlns="http://www.w3.org/2000/svg" {attributes}>\n{elements}\n</svg>\n'
+    (DOCS_DIRECTORY / "scale.svg").write_text(svg, encoding="utf-8")
+
+
+if __name__ == "__main__":
+    main()
