@@ -1,0 +1,81 @@
+# From one machine to 1,000 nodes
+
+[docs/scale.md](../docs/scale.md) has the machines and the final figures. Every comparison here is one
+run per side, not three, on hosts whose noise alone moved p50 by about a factor of two. Packet counts
+are more reliable than latencies.
+
+The first run at 1,000 nodes and 60,000 messages/s had a settlement p50 of 2.4 s and left 1.7% of
+bids unsettled after 10 s. Together the changes gave about 0.6 s and none in runs of up to 25 s.
+
+## Changes
+
+| Change | Evidence | Gain |
+| --- | --- | --- |
+| Pace blocks by 30% of the commit latency | Four blocks 250 µs apart fill the pipeline long before a 2 ms round trip ends | Alone, at 400 nodes with five replicas: settlement p50 214 to 193 ms, assignment 24 to 20 ms |
+| [Relay tree](relay-tree.md) | Leaders sent 104 MB/s | Alone: 19 MB/s; commit 46 to 36 ms |
+| 20 ms between wide blocks instead of 10 | Leaders managed only 55 blocks/s | Commit 59 to 29 ms, together with the next two rows |
+| Clients wait 16 assignment latencies before they fetch results | Fetches after a fixed 150 ms added to the overload | Packets per generator 9,600 to 3,500/s |
+| Channel windows grow with the poll interval, and a full window polls within 40 ms | Bids stuck at 11 of 12 messages: 192 messages per poll was less than the hot auction sends | Unsettled bids 1.7 to 2.2% before, none after; not isolated |
+| Schedulers hold results until a leaf of a cascade arrives | One packet per result and committee member | Not isolated. It can delay a reordered result by 50 ms. |
+| Receipts carry a proof only for client messages | 11 of 12 messages need none, and it holds 3.4 kB of votes | Not isolated |
+| Clients poll a leader only for unassigned or stalled messages | Every cascade took longer than the 20 ms threshold | Not isolated |
+
+A bug in the generator also surfaced: two clock reads made start times differ by a microsecond
+between generators, and process ids depend on that time, so a few bids went to unknown processes.
+
+## What did not help
+
+- Allocator settings. Zeroing new pages took 7% of a storage machine's time, but disabling huge pages
+  and purging moved p50 only from 664 to 616 ms.
+- At 100 nodes: one thread per pool, 2 ms between blocks, and result batches every 20 ms gave p50 of
+  254, 174 and 158 ms against 110 ms. Host contention rose during the series, so this ranks nothing.
+- 8 ms between a scheduler's proposals instead of 1 ms: commit 29 to 22 ms, p50 664 to 606 ms. It is
+  not adopted, since a constant that large would cost the standard cluster more.
+
+## What remains
+
+I tuned on 14 s runs with 20,000 processes, and they hid the main fault. In the 180 s run with 200,000
+processes a few leaders fell behind within seconds, refused up to 79 proposals/s and failed over
+healthy schedulers. Each failover adds a snapshot and resends, so those lanes stayed overloaded. My
+reading of the counters, not confirmed by an experiment, is that heartbeats and proposals waited in
+the leader's own queue until they counted as missing or too old. The next steps are:
+
+1. Stop grant timeouts while the leader's queue is behind.
+2. Space proposals by the receipt latency, so that a hot scheduler costs its leader fewer signatures.
+3. Give the hottest shards a lane of their own, and shed client load by lane latency.
+4. Speculative cascades. Without them, ten hops of 30 ms cannot meet 250 ms on this network.
+
+## The two replication settings
+
+1,000 nodes at 60,000 messages/s; medians over machines.
+
+| | Full, 20 lanes | Five replicas, 100 lanes |
+| --- | --- | --- |
+| Commit latency | 29 ms | 3.9 ms |
+| Assignment and settlement p50 | 63 and 664 ms | 17 and 167 ms |
+| Disk growth per storage node | About 19 MB/s | About 1 MB/s by arithmetic; 1.8 MB/s measured while log files were still being preallocated |
+| Received and sent per storage node | 25 and 28 MB/s | 2.7 and 4.1 MB/s |
+| Memory per storage node | 2.1 GB | 0.4 GB |
+| Votes in a certificate | 3.4 kB | 0.2 kB |
+| Failures that every lane survives | Any 49 | Any 2 |
+| Ten random storage nodes fail | No lane stops | Each lane stops with probability 0.66%; at least one of 100 in about half of the cases |
+| A random 60 to 40 split | The larger side serves every lane | The smaller side serves about 31% of the lanes |
+
+Full replication stays the default, because only it stores an assignment on a majority of all
+storage nodes.
+
+## What breaks first at 10,000 nodes
+
+On paper, for 4,000 schedulers, 5,000 compute units, 1,000 storage nodes and 600,000 messages/s:
+
+1. **Full replication.** Each storage node would write 190 MB/s, or 16 TB per day, and need about ten
+   cores. A 501-vote certificate has 33 kB and takes 11 ms to check. Pacing gives 218 ms per block.
+2. **Connections**, with either setting. Any unit sends to any scheduler: 20 million connections that
+   each carry a packet every 6 s, so keepalives rival the traffic and no batch exceeds one message.
+   Deliveries would have to pass through a few nodes per lane.
+3. **Confirmation polls.** With 1,000 lanes, nearly every delivery causes a poll of its own, which is
+   about 2,000 or more per second and storage node. Lanes would have to push confirmations.
+4. **The control lane.** Its leader would answer 36,000 heartbeats per second, about twice the packet
+   rate that saturated a leader here, and it has 1,000 replicas under either setting.
+
+Node and shard ids have 16 bits, which suffices.
