@@ -20,7 +20,7 @@ certified entry is under its shard's last grant.
 | Restart gate | caught | 1 |
 
 **Model who may connect.** Nodes restart with the genesis registry and refuse peers that it lacks, as
-real ones do. Without this detail, bug 1 is invisible.
+real ones with an empty disk do. Without this detail, bug 1 is invisible.
 
 **Subsets of faults.** After bug 1, 600 seeds with a uniform mix of faults passed. Half the seeds now
 draw from five fault kinds only. The next 1,531 seeds had three failures, bugs 2 and 3. At that rate the
@@ -52,8 +52,8 @@ Seed numbers belong to the commit before the fix.
    lane. They are now tried in turn.
    Test: `lane_without_a_home_recovers_while_every_scheduler_is_in_backoff`.
 
-Still open: nodes do not store the registry. A node whose network file lists no surviving storage node
-cannot start.
+Nodes did not store the registry then, so one whose network file listed no surviving storage node could not
+start. They now [cache it](code-review.md); the simulator still restarts them without that cache.
 
 ## Mistakes in the simulator
 

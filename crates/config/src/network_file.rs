@@ -23,27 +23,35 @@ pub fn read_genesis_registry(network_file: &Path) -> Result<Registry> {
 
 /// Reads the genesis file, and applies the registry file beside it if there is one.
 pub fn read_registry(network_file: &Path) -> Result<Registry> {
-    let registry = read_genesis_registry(network_file)?;
-    let path = get_registry_path(network_file);
-    let bytes = match std::fs::read(&path) {
+    apply_registry_file(read_genesis_registry(network_file)?, &get_registry_path(network_file))
+}
+
+/// Verifies and applies the registry file at `path`, if it exists. It may overlap `registry`.
+pub fn apply_registry_file(registry: Registry, path: &Path) -> Result<Registry> {
+    let bytes = match std::fs::read(path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(registry),
-        result => result.map_err(ConfigError::from_io("read", &path))?,
+        result => result.map_err(ConfigError::from_io("read", path))?,
     };
     let (&version, body) = bytes.split_first().unwrap_or((&0, &[]));
-    check_version(&path, version.into(), REGISTRY_FILE_VERSION.into())?;
+    check_version(path, version.into(), REGISTRY_FILE_VERSION.into())?;
     let apply_updates = |updates: Vec<RegistryUpdate>| {
         updates.iter().try_fold(registry, |registry, update| registry.apply_update(update))
     };
     decode(body).and_then(apply_updates).map_err(|error| {
-        ConfigError::invalid_file(&path, format_args!("{error}; the file can be deleted"))
+        ConfigError::invalid_file(path, format_args!("{error}; the file can be deleted"))
     })
 }
 
 /// Replaces the registry file beside `network_file` with `updates`, which start at version 0.
 pub fn write_registry_updates(network_file: &Path, updates: &[RegistryUpdate]) -> Result<PathBuf> {
     let path = get_registry_path(network_file);
-    write_file(&path, &encode(&(REGISTRY_FILE_VERSION, updates)), WriteMode::Replace)?;
+    write_registry_file(&path, updates)?;
     Ok(path)
+}
+
+/// Like [`write_registry_updates`], for a registry file at any `path`.
+pub fn write_registry_file(path: &Path, updates: &[RegistryUpdate]) -> Result<()> {
+    write_file(path, &encode(&(REGISTRY_FILE_VERSION, updates)), WriteMode::Replace)
 }
 
 pub(crate) fn create_genesis_file(path: &Path, genesis: &Genesis) -> Result<()> {

@@ -7,6 +7,7 @@ mod logging;
 mod node;
 mod operator;
 mod pid_file;
+mod registry_cache;
 mod resources;
 mod roles;
 

@@ -20,6 +20,7 @@ use veract_transport::bind_listener;
 use crate::http::{create_monitoring_router, serve_http};
 use crate::logging::initialize_logging;
 use crate::pid_file::{lock_pid_file, retry_while_busy};
+use crate::registry_cache::{apply_cached_registry, maintain_registry_cache};
 use crate::resources::Resources;
 use crate::{Host, HostOptions, NodeError};
 
@@ -49,6 +50,7 @@ impl Node {
         let client_runtime = start_runtime("client-io", resources.thread_count)?;
 
         let public_key = secret_key.public_key();
+        let registry = apply_cached_registry(registry, &config.data_directory, &public_key);
         let registry = client_runtime.block_on(complete_registry(registry, public_key));
         let node = registry.find_node_by_key(&public_key);
         let node = node.ok_or(NodeError::Unregistered(public_key))?.clone();
@@ -82,6 +84,11 @@ impl Node {
         let http_listener = bind_with_retry(http_listen_address, bind_listener)?;
         bind_with_retry(listen_address, |address| host.endpoint().listen(address))?;
         host.start_lanes();
+        tokio::spawn(maintain_registry_cache(
+            self.registry.clone(),
+            host.subscribe_registry(),
+            self.config.data_directory.clone(),
+        ));
         let router = create_monitoring_router(host.clone()).merge(start_gateway(&host));
         tokio::spawn(serve_http(http_listener, router, self.resources.max_http_connections));
         let NodeDescriptor { name, role, .. } = &self.descriptor;

@@ -17,7 +17,7 @@ use crate::{Node, NodeError};
 pub fn run_node(config_file: &Path) -> Result<(), NodeError> {
     let node = Node::open(config_file)?;
     let (config, identity) = (&node.config, node.identity.clone());
-    // Every role creates and locks its data directory, although only storage writes to it.
+    // Every role creates and locks its data directory, which also holds the cached registry.
     let disk =
         retry_while_busy(|| DirectoryDisk::open(&config.data_directory, &config.added_volumes))
             .map_err(|error| describe_disk_error(config, error))?;

@@ -1,6 +1,8 @@
 //! Replacing nodes under load.
 
 use veract_cluster::Layout;
+use veract_config::{apply_registry_file, read_key_file};
+use veract_transport::{Connector, TransportError};
 
 use crate::load::Load;
 use crate::support::*;
@@ -83,4 +85,31 @@ fn invalid_changes_name_their_cause_and_change_nothing() {
         .unwrap()
         .block_on(veract_client::Client::new(cluster.registry().clone()).refresh_registry());
     assert_eq!(registry.unwrap().command_count(), 0);
+}
+
+#[test]
+fn restarted_node_refuses_a_removed_key_while_storage_is_down() {
+    let cluster = start_cluster(SMALL_LAYOUT);
+    let directory = cluster.directory();
+    run_json(&directory.0, "network remove-node scheduler-1 --no-wait");
+    std::fs::remove_file(directory.0.join("network.registry")).unwrap();
+    let cache_file =
+        cluster.find_node("compute-0").unwrap().data_directory.join("network.registry");
+    wait_until("the removal is cached", || {
+        let registry = apply_registry_file(cluster.registry().clone(), &cache_file).unwrap();
+        !registry.find_node_by_name("scheduler-1").unwrap().can_connect()
+    });
+    cluster.kill_all_nodes().unwrap();
+    cluster.start_node("compute-0").unwrap();
+
+    let (runtime, registry) = (tokio::runtime::Runtime::new().unwrap(), cluster.registry());
+    let unit = registry.find_node_by_name("compute-0").unwrap();
+    let connect_as = |name| {
+        let key = read_key_file(&directory.node_key_file(name)).unwrap();
+        let connector = Connector::authenticated(registry.network_id(), &key);
+        runtime
+            .block_on(async { connector.connect(&unit.address, unit.public_key).await.map(drop) })
+    };
+    wait_until("the unit listens", || connect_as("scheduler-0").is_ok());
+    assert!(matches!(connect_as("scheduler-1"), Err(TransportError::Refused(_))));
 }

@@ -96,6 +96,23 @@ impl Requester {
             .await
     }
 
+    /// Returns the updates that lead from genesis to `minimum_version` or beyond.
+    pub async fn get_registry_history(
+        &self,
+        minimum_version: RegistryVersion,
+    ) -> Result<Vec<RegistryUpdate>> {
+        let (mut updates, mut version) = (Vec::new(), 0);
+        while version < minimum_version {
+            let update = self.get_registry_update(version).await?;
+            let update = update.ok_or_else(|| {
+                ClientError::NotFound(format!("registry update after version {version}"))
+            })?;
+            version = update.base_version + update.records.len() as u64;
+            updates.push(update);
+        }
+        Ok(updates)
+    }
+
     /// Stores `module`, unless the registry has it, and returns its hash.
     pub async fn upload_module(&self, module: impl Into<Bytes>) -> Result<Hash> {
         let module = module.into();

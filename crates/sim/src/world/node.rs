@@ -34,7 +34,7 @@ pub(crate) struct Node {
     pub is_rolled_back: bool,
     /// The highest certificate with this node's vote, since its disk last lost durable data.
     pub voted_heights: BTreeMap<LaneId, Height>,
-    /// Nodes do not store the registry, so every start begins with this one.
+    /// Every start begins with this one, as if the node had lost its cached registry.
     initial_registry: Arc<Registry>,
 }
 

@@ -77,14 +77,7 @@ impl Administrator {
     }
 
     async fn save_registry(&self, minimum_version: RegistryVersion) -> CommandResult {
-        let (mut updates, mut version) = (Vec::new(), 0);
-        while version < minimum_version {
-            let update = self.client.get_registry_update(version).await?;
-            let update =
-                update.ok_or(anyhow!("no update follows version {version}")).or_unavailable()?;
-            version = update.base_version + update.records.len() as u64;
-            updates.push(update);
-        }
+        let updates = self.client.get_registry_history(minimum_version).await?;
         write_registry_updates(&self.network_file, &updates)?;
         Ok(())
     }
