@@ -8,22 +8,22 @@ second with p99 of at most 100 ms.
 
 ## Options
 
-`ComputeOptions::standby_mode` selects the design; a node reads it from `VERACT_STANDBY_MODE`. The
-standby member of a shard probes the other two every 20 ms, and works for 5 s after a failed probe
-or a lost connection.
+Commit `c4df6b7` has all three. A standby member probed the other two every 20 ms, and worked for 5 s
+after a failed probe or a lost connection.
 
-| Mode | The standby member | Saves | On a failure |
-| --- | --- | --- | --- |
-| `active` (default) | Executes and attests | Nothing | Nothing changes. |
-| `silent` | Executes only | A third of attestations | It resends its unconfirmed messages. |
-| `idle` | Does neither | A third of execution, memory, feeds and attestations | It recovers the shard and loads each process from storage. |
+Each figure is one 5 s run of `bench market` at 60,000 messages/s on an idle 32-core machine. To give
+the standby its best case, each lane had one committee and one standby, so that it saved whole
+packets, and proposals were paced at 3 ms.
+
+| Mode | The standby member | On a failure | Settlement p50 / p99 | CPU per message |
+| --- | --- | --- | --- | --- |
+| Active | Executes and attests | Nothing changes. | 64 / 92 ms | 196 µs |
+| Silent | Executes only | It resends its unconfirmed messages. | 66 / 101 ms | 182 µs |
+| Idle | Does neither | It recovers the shard and loads each process from storage. | 65 / 114 ms | 166 µs |
 
 ## Decision
 
-`active` is the default for a reason that does not depend on speed: probes detect a dead member but
-not a dishonest one. With a standby, a member that answers probes and attests nothing stalls its
-shards. The lazy modes exist only to measure their gain and are not for production.
-
-The modes have not been timed on an idle machine. To compare them, run this alternately for each:
-
-    VERACT_STANDBY_MODE=silent veract bench market --fault kill-compute
+Three executors. We expected a third less CPU and got 7% to 15%, because storage and schedulers use
+most of it. Latency did not improve: a hop waits for the slower of two members instead of the second
+of three. Probes also detect a dead member but not a dishonest one, which could answer them, attest
+nothing and stall its shards. The lazy modes are removed.

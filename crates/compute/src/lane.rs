@@ -16,7 +16,6 @@ use crate::{
     options::LaneBudget,
     reads::{FinishedRead, Reads},
     role::{list_served_lanes, list_served_shards},
-    standby::{self, StandbyMode},
     subscription::Subscription,
     tasks::{Io, Tasks},
 };
@@ -32,7 +31,6 @@ pub enum Event {
     /// The recovery of the shards that were joined at this registry version has ended.
     Recovered(RegistryVersion, Recovery),
     CursorAppended,
-    MemberFailed(veract_protocol::NodeId),
     PeersChecked(PeerMonitor),
     ReadFinished(Box<FinishedRead>),
 }
@@ -46,8 +44,6 @@ impl From<ExecutionEvent> for Event {
 pub struct LaneUnit {
     io: Io,
     memory_budget_bytes: usize,
-    standby_mode: StandbyMode,
-    suspected_until: BTreeMap<veract_protocol::NodeId, Instant>,
     /// The version to which the served shards were last adapted.
     registry_version: Option<RegistryVersion>,
     /// The shards in recovery, with the version at which each was joined.
@@ -77,12 +73,7 @@ fn build_sink(
 
 impl LaneUnit {
     pub(crate) fn new(io: Io, options: ComputeOptions, seed: u64) -> Self {
-        if options.standby_mode != StandbyMode::Active {
-            io.start_task(standby::probe_members);
-        }
         Self {
-            standby_mode: options.standby_mode,
-            suspected_until: BTreeMap::new(),
             memory_budget_bytes: options.memory_budget_bytes,
             registry_version: None,
             recovering: BTreeMap::new(),
@@ -127,7 +118,6 @@ impl LaneUnit {
     pub(crate) fn handle_disconnect(&mut self, context: &mut Context, peer: Peer) {
         self.reads.handle_disconnect(peer);
         if let Peer::Node(node) = peer {
-            self.suspected_until.insert(node, context.now + standby::ACTIVATION_PERIOD);
             self.tasks.handle_disconnect(peer);
             self.subscription.handle_disconnect(context.now, peer);
             self.executor.outbox.handle_disconnect(context.now, node);
@@ -135,8 +125,7 @@ impl LaneUnit {
     }
 
     pub(crate) fn flush(&mut self, context: &mut Context) {
-        if self.update_standby(context) || self.registry_version != Some(context.registry.version())
-        {
+        if self.registry_version != Some(context.registry.version()) {
             self.apply_registry(context.now, &context.registry);
         }
         self.poll_tasks(context);
@@ -197,9 +186,7 @@ impl LaneUnit {
             context.count("compute_executed_slots", log.slots.len() as u64);
         }
         for (entry, result) in log.slots.drain(..) {
-            if !self.executor.outbox.muted.contains(&result.process.shard()) {
-                self.results.push_result(result.clone());
-            }
+            self.results.push_result(result.clone());
             self.reads.cache_slot(entry, result);
         }
         log.forks.drain(..).for_each(|fork| self.reads.cache_fork(fork));
@@ -211,16 +198,7 @@ impl LaneUnit {
         self.executor.evict_states(context.now);
         self.cursors.flush(context.now, &self.subscription, &mut self.executor);
         if let Some(monitor) = self.monitor.take_if(|monitor| monitor.next_check <= context.now) {
-            self.io.start_task(|io| {
-                monitor.check_peers(
-                    io,
-                    if self.standby_mode == StandbyMode::Idle {
-                        BTreeMap::new()
-                    } else {
-                        self.cursors.entry_heights.clone()
-                    },
-                )
-            });
+            self.io.start_task(|io| monitor.check_peers(io, self.cursors.entry_heights.clone()));
         }
         self.poll_tasks(context);
     }
@@ -238,9 +216,6 @@ impl LaneUnit {
                 Event::Recovered(version, recovery) => {
                     self.finish_recovery(context, version, recovery)
                 }
-                Event::MemberFailed(unit) => {
-                    self.suspected_until.insert(unit, context.now + standby::ACTIVATION_PERIOD);
-                }
                 Event::CursorAppended => self.cursors.finish_append(context.now),
                 Event::PeersChecked(monitor) => self.monitor = Some(monitor),
                 Event::ReadFinished(read) => {
@@ -250,37 +225,12 @@ impl LaneUnit {
         }
     }
 
-    /// Returns whether the set of shards in which this unit stands by has changed.
-    fn update_standby(&mut self, context: &Context) -> bool {
-        let (registry, outbox) = (&context.registry, &mut self.executor.outbox);
-        self.suspected_until.retain(|_, until| context.now < *until);
-        let mut has_changed = false;
-        for shard in registry.parameters().get_shards(self.io.lane) {
-            if self.standby_mode != StandbyMode::Active
-                && standby::is_standby(registry, self.io.identity.node_id, shard)
-                && !registry
-                    .get_committee(shard)
-                    .iter()
-                    .any(|member| self.suspected_until.contains_key(member))
-            {
-                has_changed |= outbox.muted.insert(shard);
-            } else if outbox.muted.remove(&shard) {
-                has_changed = true;
-                outbox.resend_from_shard(shard);
-            }
-        }
-        has_changed
-    }
-
     /// Adapts the served shards and the budget to `registry`.
     fn apply_registry(&mut self, now: Instant, registry: &Registry) {
         let (unit, version) = (self.io.identity.node_id, registry.version());
         let previous_version = self.registry_version.replace(version);
-        let (previous, mut served) =
+        let (previous, served) =
             (self.subscription.list_shards(), list_served_shards(registry, unit, self.io.lane));
-        served.retain(|shard| {
-            self.standby_mode != StandbyMode::Idle || !self.executor.outbox.muted.contains(shard)
-        });
         for &shard in &previous {
             if !served.contains(&shard) {
                 self.leave_shard(now, shard);

@@ -12,14 +12,12 @@ mod options;
 mod reads;
 mod replay;
 mod role;
-mod standby;
 mod storage;
 mod subscription;
 mod tasks;
 
 pub use options::ComputeOptions;
 pub use role::{ComputeMachine, ComputeRole};
-pub use standby::StandbyMode;
 pub use tasks::Completion;
 
 type Context = veract_machine::Context<Completion>;

@@ -8,20 +8,11 @@ pub struct ComputeOptions {
     pub max_concurrent_loads: usize,
     /// Worker tasks that the slow messages of one owner may occupy in one lane.
     pub max_workers_per_owner: usize,
-    /// The lazy modes save up to a third of compute CPU. They are off because a failover then takes
-    /// time and a dishonest member can stall its shards; use them only to measure that gain. See
-    /// `journal/lazy-third-executor.md`.
-    pub standby_mode: crate::StandbyMode,
 }
 
 impl Default for ComputeOptions {
     fn default() -> Self {
-        Self {
-            memory_budget_bytes: 4 << 30,
-            max_concurrent_loads: 32,
-            max_workers_per_owner: 2,
-            standby_mode: crate::StandbyMode::Active,
-        }
+        Self { memory_budget_bytes: 4 << 30, max_concurrent_loads: 32, max_workers_per_owner: 2 }
     }
 }
 

@@ -76,7 +76,7 @@ impl Machine for ComputeMachine {
 
     fn prepare(registry: &Registry, lane: LaneId, from: Address, packet: Packet) -> Result<Packet> {
         match packet {
-            Packet::Request { .. } | Packet::Response { .. } => {}
+            Packet::Request { .. } => {}
             Packet::RequestAttestations(_) => {
                 _ = from.peer.require_role(registry, NodeRole::Compute)?
             }

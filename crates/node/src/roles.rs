@@ -25,13 +25,7 @@ pub fn run_node(config_file: &Path) -> Result<(), NodeError> {
         NodeRole::Scheduler => node.serve(SchedulerRole::new(identity)),
         NodeRole::Compute => {
             let memory_budget_bytes = node.resources.compute_memory_bytes;
-            let standby_mode = match std::env::var("VERACT_STANDBY_MODE").as_deref() {
-                Ok("silent") => veract_compute::StandbyMode::Silent,
-                Ok("idle") => veract_compute::StandbyMode::Idle,
-                _ => veract_compute::StandbyMode::Active,
-            };
-            let options =
-                ComputeOptions { memory_budget_bytes, standby_mode, ..ComputeOptions::default() };
+            let options = ComputeOptions { memory_budget_bytes, ..ComputeOptions::default() };
             node.serve(ComputeRole::new(identity, options))
         }
         NodeRole::Storage => {

@@ -50,8 +50,6 @@ pub struct Outbox {
     /// Indexed by lane.
     targets: Vec<TargetLane>,
     pub timers: Timers,
-    /// The shards in which this unit stands by.
-    pub muted: BTreeSet<ShardId>,
     batches: Batches,
     poll_interval: u64,
     /// The holders whose connection failed since the last resend to them.
@@ -76,7 +74,6 @@ impl Outbox {
             parameters,
             targets: parameters.lanes().map(create_target).collect(),
             timers: Timers::default(),
-            muted: BTreeSet::new(),
             batches: Batches::new(),
             poll_interval: compute_poll_interval(&registry),
             disconnected: BTreeSet::new(),
@@ -239,10 +236,7 @@ impl Outbox {
             self.resend_after_disconnect(context);
         }
         let has_batches = !self.batches.is_empty();
-        while let Some((address, mut messages)) = self.batches.pop_first() {
-            messages.retain(|(_, message)| {
-                message.source().is_none_or(|source| !self.muted.contains(&source.shard()))
-            });
+        while let Some((address, messages)) = self.batches.pop_first() {
             for batch in split_batches(messages, |(_, message)| message.estimate_size()) {
                 let (leaves, messages): (Vec<_>, _) = batch.into_iter().unzip();
                 context.send(
