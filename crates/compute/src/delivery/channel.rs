@@ -8,12 +8,12 @@ use veract_protocol::{
 };
 
 use super::estimate_delivery_size;
-use crate::execution::ProcessKey;
+use crate::execution::{OwnerKey, ProcessKey};
 
 /// Limits of what is sent and not yet confirmed.
-const WINDOW_MESSAGES: usize = 1_024;
+const WINDOW_MESSAGES: usize = 4_096;
 const WINDOW_BYTES: usize = 2 << 20;
-/// The window of a channel that floods a lane which others use too. Their messages share blocks
+/// The window of a channel that floods a lane which other owners use. Their messages share blocks
 /// with its batches, so the size of a batch adds to their latency.
 const SHARED_WINDOW_MESSAGES: usize = 192;
 /// A channel floods once this many consecutive polls have left messages outside its window.
@@ -74,6 +74,7 @@ impl PendingDelivery {
 
 pub struct Channel {
     pub source: ProcessKey,
+    pub owner: OwnerKey,
     pub backoff: Backoff,
     /// In sequence order. The first `sent_count` are in flight.
     messages: VecDeque<PendingDelivery>,
@@ -84,11 +85,12 @@ pub struct Channel {
 }
 
 impl Channel {
-    pub fn new(source: ProcessKey, now: Instant) -> Self {
+    pub fn new(source: ProcessKey, owner: OwnerKey, now: Instant) -> Self {
         // Most channels close before they get a second message.
         let messages = VecDeque::with_capacity(1);
         Self {
             source,
+            owner,
             backoff: Backoff::new(now),
             messages,
             sent_count: 0,
@@ -136,7 +138,7 @@ impl Channel {
         }
     }
 
-    /// Adapts the window after a poll. `is_lane_shared` tells whether other channels use the target lane.
+    /// Adapts the window after a poll. `is_lane_shared` tells whether other owners use the target lane.
     /// `window_scale` multiplies the message limit.
     pub fn resize_window(&mut self, is_lane_shared: bool, window_scale: usize) {
         self.backlogged_poll_count =

@@ -19,7 +19,12 @@ use super::{
     split_batches,
     timers::Timers,
 };
-use crate::{Context, execution::ProcessKey, storage, tasks::Io};
+use crate::{
+    Context,
+    execution::{OwnerKey, ProcessKey},
+    storage,
+    tasks::Io,
+};
 
 /// The shortest time between two resends that disconnections cause. A send to a dead scheduler
 /// causes another disconnection.
@@ -40,8 +45,9 @@ pub(super) struct TargetLane {
     pub next_escalation: Instant,
     /// The moving average of the longest wait among the messages that a poll confirms.
     confirmation_latency: u64,
-    /// A flooding channel stays open, so a new channel shows that others use the lane.
-    shared_until: Instant,
+    /// The last two distinct owners that opened a channel, latest first, and until when each counts
+    /// as a user of the lane.
+    recent_owners: [(OwnerKey, Instant); 2],
 }
 
 pub struct Outbox {
@@ -67,7 +73,7 @@ impl Outbox {
             poll_offset: 0,
             next_escalation: 0,
             confirmation_latency: 0,
-            shared_until: 0,
+            recent_owners: Default::default(),
         };
         Self {
             io,
@@ -94,6 +100,7 @@ impl Outbox {
         &mut self,
         now: Instant,
         source: ProcessKey,
+        owner: OwnerKey,
         height: Height,
         message_id: MessageId,
         delivery: Delivery,
@@ -101,8 +108,11 @@ impl Outbox {
         let (shard, size) = (delivery.target.shard(), estimate_delivery_size(&delivery));
         let target = &mut self.targets[usize::from(self.parameters.get_lane(shard).0)];
         let channel = target.channels.entry((delivery.source, shard)).or_insert_with(|| {
-            target.shared_until = now + SHARING_PERIOD;
-            Channel::new(source, now)
+            if target.recent_owners[0].0 != owner {
+                target.recent_owners.swap(0, 1);
+            }
+            target.recent_owners[0] = (owner, now + SHARING_PERIOD);
+            Channel::new(source, owner, now)
         });
         channel.push_message(PendingDelivery { message_id, delivery, height });
         send_window(
@@ -299,13 +309,16 @@ impl Outbox {
 
     /// Refills the windows of the `polled` channels, and resends those that make no progress.
     fn retry_channels(&mut self, context: &mut Context, lane: LaneId, polled: &[ChannelId]) {
-        let TargetLane { route, channels, confirmation_latency, shared_until, .. } =
+        let TargetLane { route, channels, confirmation_latency, recent_owners, .. } =
             &mut self.targets[usize::from(lane.0)];
         let mut retry_count = 0;
         for id @ (_, shard) in polled {
             let Some(channel) = channels.get_mut(id) else { continue };
+            let is_other_user = |(owner, until): &(OwnerKey, Instant)| {
+                *owner != channel.owner && context.now < *until
+            };
             channel.resize_window(
-                context.now < *shared_until,
+                recent_owners.iter().any(is_other_user),
                 compute_window_scale(self.poll_interval),
             );
             if channel.backoff.is_overdue(context.now, *confirmation_latency)

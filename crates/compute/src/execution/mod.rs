@@ -13,6 +13,7 @@ use std::collections::VecDeque;
 
 use foldhash::HashMap;
 use loading::{Loaded, Loader};
+pub use owners::OwnerKey;
 use owners::Owners;
 pub use record::ProcessKey;
 use record::{Activity, ProcessRecord};

@@ -49,6 +49,7 @@ pub struct WorkerOutput {
 /// Routes the effects of one slice, and sums their sizes.
 struct SliceEffects {
     key: ProcessKey,
+    owner: OwnerKey,
     height: Height,
     now: Instant,
     entry_bytes: usize,
@@ -56,8 +57,8 @@ struct SliceEffects {
 }
 
 impl SliceEffects {
-    fn new(key: ProcessKey, height: Height, now: Instant) -> Self {
-        Self { key, height, now, entry_bytes: 0, delivery_bytes: 0 }
+    fn new(key: ProcessKey, owner: OwnerKey, height: Height, now: Instant) -> Self {
+        Self { key, owner, height, now, entry_bytes: 0, delivery_bytes: 0 }
     }
 
     fn add_slot(
@@ -69,8 +70,14 @@ impl SliceEffects {
     ) {
         self.entry_bytes += entry.message.estimate_size();
         for (message_id, delivery) in applied.deliveries {
-            self.delivery_bytes +=
-                outbox.add_delivery(self.now, self.key, self.height, message_id, delivery);
+            self.delivery_bytes += outbox.add_delivery(
+                self.now,
+                self.key,
+                self.owner,
+                self.height,
+                message_id,
+                delivery,
+            );
         }
         log.slots.push((entry, applied.result));
     }
@@ -106,7 +113,7 @@ impl Executor {
             }
             return 0;
         }
-        let mut effects = SliceEffects::new(key, record.backlog_height, now);
+        let mut effects = SliceEffects::new(key, record.owner, record.backlog_height, now);
         let sink =
             |entry, applied| effects.add_slot(&mut self.outbox, &mut self.log, entry, applied);
         let slice = run_slice(
@@ -151,7 +158,7 @@ impl Executor {
         let Some(record) = self.records.get_mut(key) else { return };
         record.snapshot.as_mut().expect("a waiting process is not evicted").state = state;
         unexecuted.into_iter().rev().for_each(|entry| record.queue.push_front(entry));
-        let mut effects = SliceEffects::new(key, record.backlog_height, now);
+        let mut effects = SliceEffects::new(key, record.owner, record.backlog_height, now);
         for (entry, applied) in executed {
             effects.add_slot(&mut self.outbox, &mut self.log, entry, applied);
         }
