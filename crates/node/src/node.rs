@@ -46,7 +46,7 @@ impl Node {
         initialize_logging(&config.settings)?;
         config.pid_file.as_deref().map_or(Ok(()), lock_pid_file)?;
         let resources = Resources::acquire(&config.settings);
-        let node_runtime = start_runtime("node-io", resources.thread_count)?;
+        let node_runtime = start_runtime("node-io", resources.node_connection_thread_count)?;
         let client_runtime = start_runtime("client-io", resources.thread_count)?;
 
         let public_key = secret_key.public_key();

@@ -18,6 +18,8 @@ const DEFAULT_MAX_HTTP_CONNECTIONS: usize = 1024;
 pub(crate) struct Resources {
     /// Threads in each CPU-bound pool: 10 for 14 nodes on 32 cores, 2 for 25 nodes on 8.
     pub thread_count: usize,
+    /// Threads for connections to nodes. Their tasks are short, and idle threads only add wake-ups.
+    pub node_connection_thread_count: usize,
     pub compute_memory_bytes: usize,
     pub transport_limits: Limits,
     pub max_http_connections: usize,
@@ -41,6 +43,7 @@ impl Resources {
         let defaults = Limits::default();
         Self {
             thread_count,
+            node_connection_thread_count: (thread_count / 4).max(3).min(thread_count),
             compute_memory_bytes: match settings.compute_memory_mib {
                 Some(mebibytes) => (mebibytes.get() as usize) << 20,
                 None => query_memory_bytes() / 2 / node_count.div_ceil(ROLE_COUNT),

@@ -15,10 +15,9 @@ use veract_protocol::{
 
 use crate::Context;
 
-/// With fewer proposals in flight, the next one goes out at once.
-const UNPACED_PROPOSAL_COUNT: usize = 2;
-/// The least time between further proposals. It bounds the signatures per second under load.
-const PROPOSAL_INTERVAL: u64 = MILLISECOND;
+/// The least time between proposals while one is in flight. Each proposal costs the network dozens of
+/// packets and signatures (journal/batch-overhead.md).
+const PROPOSAL_INTERVAL: u64 = 3 * MILLISECOND / 2;
 const MAX_BYTES_IN_FLIGHT: usize = 4 * TARGET_BATCH_BYTES;
 /// Time without a receipt after which everything in flight is sent again.
 const RESEND_TIMEOUT: u64 = 400 * MILLISECOND;
@@ -60,11 +59,7 @@ impl Pipeline {
         if window >= MAX_PROPOSALS_IN_FLIGHT || byte_count >= MAX_BYTES_IN_FLIGHT {
             return None;
         }
-        Some(if self.pending.len() < UNPACED_PROPOSAL_COUNT {
-            0
-        } else {
-            self.last_proposed_at + PROPOSAL_INTERVAL
-        })
+        Some(if self.pending.is_empty() { 0 } else { self.last_proposed_at + PROPOSAL_INTERVAL })
     }
 
     pub fn send_proposal(

@@ -10,7 +10,7 @@ use super::{Outbox, estimate_result_size, split_batches};
 use crate::Context;
 
 /// The shortest time between two batches. Clients verify one signature for each.
-const MIN_BATCH_INTERVAL: u64 = 2 * MILLISECOND;
+const MIN_BATCH_INTERVAL: u64 = 4 * MILLISECOND;
 /// Time between attempts to send results whose lane has not reported its holders.
 const ROUTE_WAIT_INTERVAL: u64 = 5 * MILLISECOND;
 const MAX_ROUTE_WAIT: u64 = 1_000 * MILLISECOND;
