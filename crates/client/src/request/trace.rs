@@ -17,6 +17,10 @@ use crate::attestation::ResultBatch;
 use crate::cascade::CascadeTracker;
 use crate::{AssignedMessage, Cascade, ClientError, Result};
 
+/// Time without an answer after which all members are asked again, so that a silent member does
+/// not prevent the retry of one that failed. It exceeds a unit's replay time for one read.
+const RESULT_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(6);
+
 impl Requester {
     /// Returns the cascade of `root` as far as it is scheduled; see [`Cascade::is_settled`].
     pub async fn trace(&self, root: &AssignedMessage) -> Result<Cascade> {
@@ -134,7 +138,7 @@ impl Requester {
         for ((unit, lane), slots) in requests {
             batches.push(self.fetch_results(unit, lane, slots));
         }
-        while let Some(batch) = batches.next().await {
+        while let Ok(Some(batch)) = tokio::time::timeout(RESULT_TIMEOUT, batches.next()).await {
             for result in batch.results() {
                 if tracker.find_pending(result.message_id).is_some()
                     && let Some(earlier) = tracker.add_result(&registry, &result)
