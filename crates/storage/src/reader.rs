@@ -116,27 +116,11 @@ impl Reader {
         assignment.ok_or_else(|| Error::NotFound(format!("message {message_id}")))
     }
 
-    /// Returns the slot of each message, reading each block once.
+    /// Returns the slot of each message that is certified.
     pub fn find_slots(&self, messages: &[(ProcessId, MessageId)]) -> Result<Vec<Option<Slot>>> {
-        let mut locations = Vec::new();
-        for (index, (process, message_id)) in messages.iter().enumerate() {
-            locations.extend(
-                self.find_message_height(*message_id, Some(*process))?
-                    .map(|height| (height, index)),
-            );
-        }
-        locations.sort_unstable();
-        let mut slots = vec![None; messages.len()];
-        for group in locations.chunk_by(|left, right| left.0 == right.0) {
-            let block = self.read_block(group[0].0)?;
-            for (_, index) in group {
-                slots[*index] = block
-                    .entries()
-                    .find(|entry| entry.message_id() == messages[*index].1)
-                    .map(|entry| entry.slot);
-            }
-        }
-        Ok(slots)
+        let locations = self.log.find_slots(messages).map_err(convert_store_error)?;
+        let get_slot = |(height, slot)| (height <= self.height()).then_some(slot);
+        Ok(locations.into_iter().map(|location| location.and_then(get_slot)).collect())
     }
 
     pub fn read_grant(&self, hash: Hash) -> Result<CertifiedGrant> {

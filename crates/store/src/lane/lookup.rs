@@ -9,10 +9,7 @@ use veract_protocol::{HashedEntry, Height, MessageId, ProcessId, RecordKey};
 use super::LaneLog;
 use crate::error::{Result, StoreError, ignore_damage};
 use crate::index::Run;
-use crate::segment::tables::{
-    MESSAGE_PREFIX_BYTES, MESSAGE_TABLE, RECORD_TABLE, decode_message_height, decode_record_row,
-    encode_record_row,
-};
+use crate::segment::tables::{RECORD_TABLE, decode_record_row, encode_record_row};
 
 type RecordRow = (RecordKey, Height);
 
@@ -24,10 +21,7 @@ impl LaneLog {
         message_id: MessageId,
         process: Option<ProcessId>,
     ) -> Result<Option<Height>> {
-        let state = self.0.state.read();
-        let segment_count = state.manifest.get_segment_count();
-        let tail_heights = state.tail.find_message_heights(message_id);
-        drop(state);
+        let tail_heights = self.0.state.read().tail.find_message_heights(message_id);
         let is_match = |entry: &HashedEntry| {
             entry.message_id() == message_id && process.is_none_or(|id| id == entry.process())
         };
@@ -37,13 +31,9 @@ impl LaneLog {
                 return Ok(Some(height));
             }
         }
-        let prefix = &message_id.0[..MESSAGE_PREFIX_BYTES];
-        for run in self.get_index_runs(segment_count)?.iter().rev() {
-            for row in self.check_index(run.scan_prefix(MESSAGE_TABLE, prefix, prefix))? {
-                let height = decode_message_height(&self.check_index(row)?);
-                if self.read_block(height)?.entries().any(is_match) {
-                    return Ok(Some(height));
-                }
+        for height in self.find_sealed_heights(message_id)? {
+            if self.read_block(height)?.entries().any(is_match) {
+                return Ok(Some(height));
             }
         }
         Ok(None)

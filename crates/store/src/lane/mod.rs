@@ -9,6 +9,7 @@ mod proofs;
 mod repair;
 mod scrub;
 mod sealing;
+mod slots;
 mod snapshot;
 mod state;
 mod tail;

@@ -146,6 +146,20 @@ impl Tail {
             .collect()
     }
 
+    /// Returns the height and process of each entry whose fingerprint is that of one of `messages`.
+    pub fn find_message_candidates(
+        &self,
+        messages: &[(ProcessId, MessageId)],
+    ) -> BTreeSet<(Height, ProcessId)> {
+        let expected: foldhash::HashSet<u32> =
+            messages.iter().map(|(_, message_id)| get_message_prefix(*message_id) as u32).collect();
+        (self.message_fingerprints.iter().enumerate())
+            .filter(|(_, fingerprint)| expected.contains(fingerprint))
+            .map(|(index, _)| self.locate_entry(index))
+            .map(|(block, entry_index)| (block.height, block.entries[entry_index].process))
+            .collect()
+    }
+
     /// Maps a fingerprint's index to its block and its index in that block.
     fn locate_entry(&self, index: usize) -> (&Arc<IndexedBlock>, usize) {
         let ordinal = self.removed.entry_count + index;

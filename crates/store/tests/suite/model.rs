@@ -143,6 +143,14 @@ impl LaneModel {
                 let mut colliding_id = message_id;
                 colliding_id.0[31] ^= 1;
                 errors.compare(log.find_message(colliding_id, None), None);
+                let absent = [(entry.process(), colliding_id), (ProcessId([0; 24]), message_id)];
+                let (messages, expected): (Vec<_>, Vec<_>) = (block.entries())
+                    .map(|entry| {
+                        ((entry.process(), entry.message_id()), Some((height, entry.slot)))
+                    })
+                    .chain(absent.map(|message| (message, None)))
+                    .unzip();
+                errors.compare(log.find_slots(&messages), expected);
             }
         }
         assert_eq!((log.get_term(0), log.get_term(last_height + 1)), (Some(0), None));
