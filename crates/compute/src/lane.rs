@@ -186,8 +186,8 @@ impl LaneUnit {
             context.count("compute_executed_slots", log.slots.len() as u64);
         }
         for (entry, result) in log.slots.drain(..) {
-            self.results.push_result(result.clone());
-            self.reads.cache_slot(entry, result);
+            self.reads.cache_slot(&entry, &result);
+            self.results.push_result(result);
         }
         log.forks.drain(..).for_each(|fork| self.reads.cache_fork(fork));
         self.results.flush(context, &self.io.identity, &mut self.executor.outbox);

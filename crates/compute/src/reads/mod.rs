@@ -96,8 +96,8 @@ impl Reads {
         ]
     }
 
-    pub fn cache_slot(&mut self, entry: HashedEntry, result: ExecutionResult) {
-        self.recent.insert_slot((entry, result));
+    pub fn cache_slot(&mut self, entry: &HashedEntry, result: &ExecutionResult) {
+        self.recent.insert_slot(entry, result);
     }
 
     pub fn cache_fork(&mut self, fork: Snapshot) {

@@ -19,6 +19,7 @@ use crate::{
 const MAX_REPLAYS_PER_REQUEST: usize = 16;
 /// The cached entries that the lane's thread copies for one replay.
 const MAX_COPIED_ENTRIES: usize = 2_048;
+const MAX_COPIED_PAYLOAD_BYTES: usize = 4 << 20;
 /// The slots that one request for attestations covers after its first.
 const MAX_ATTESTED_SLOTS: u64 = 1_024;
 const REQUEST_OVERHEAD_BYTES: usize = 1_024;
@@ -165,9 +166,13 @@ impl ReadSources<'_> {
         let base = candidates.max_by_key(|snapshot| snapshot.slot()).cloned();
         let base = base.unwrap_or_else(|| Snapshot::new(self.registry, process));
         let cached =
-            (base.slot() + 1..=last_slot).map_while(|slot| self.recent.get_slot(process, slot));
+            (base.slot() + 1..=last_slot).map_while(|slot| self.recent.get_entry(process, slot));
         let mut replay = Replay::new(base, TaskKind::Read);
-        replay.entries.extend(cached.take(MAX_COPIED_ENTRIES).map(|(entry, _)| entry.clone()));
+        let mut byte_count = 0;
+        replay.entries.extend(cached.take(MAX_COPIED_ENTRIES).take_while(|entry| {
+            byte_count += entry.message.payload().len();
+            byte_count <= MAX_COPIED_PAYLOAD_BYTES
+        }));
         replay
     }
 
@@ -176,8 +181,11 @@ impl ReadSources<'_> {
         let mut cached = ResultCollector::default();
         let mut missing = BTreeMap::<ProcessId, BTreeSet<Slot>>::new();
         for &(process, slot) in slots {
-            if let Some((_, result)) = self.recent.get_slot(process, slot) {
-                cached.add_result(result.clone());
+            if let Some(result) = self.recent.get_result(process, slot) {
+                cached.add_result(result);
+                if cached.is_full() {
+                    break;
+                }
             } else if cached.results.is_empty()
                 && self.executor.get_backlog_status(process, slot)
                     != Some(BacklogStatus::Progressing)
