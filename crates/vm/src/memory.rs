@@ -103,9 +103,8 @@ impl Leaf {
                 -1
             }
             (Err(rank), Some(contents)) => {
-                // Capacity doubles from 1: most leaves of a small process hold one or two chunks.
-                let length = self.chunks.len();
-                self.chunks.reserve_exact((length + 1).next_power_of_two() - length);
+                // Spare capacity would be multiplied by the number of processes.
+                self.chunks.reserve_exact(1);
                 self.chunks.insert(rank, *contents);
                 self.mask ^= 1 << position;
                 1

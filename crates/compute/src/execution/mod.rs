@@ -149,6 +149,8 @@ impl Executor {
         if has_room {
             self.owners
                 .set_queued_bytes(record, record.queued_bytes + entry.message.estimate_size());
+            // Most queues are freed before they get a second entry.
+            record.queue.reserve_exact(record.queue.is_empty().into());
             record.queue.push_back(entry);
         }
         if record.activity == Activity::Idle {
