@@ -1,13 +1,13 @@
 # Independent code review
 
 A model that wrote none of the code read `protocol`, `storage` and `scheduler` in full, looking for ways to
-break a promise or convict an honest node. It also read the fraud rules and the code that calls `raft`,
+break a promise or convict an honest node. It also read the fraud rules, the relay tree and the code that calls `raft`,
 Wasmtime, rustls and the file system. It did not review `compute`, `client`, the gateway or the TypeScript
 verifier. The random simulations had passed 2,000 seeds, and had found none of these faults.
 
 ## Faults
 
-The tests of 1 to 8 were run with their fixes disabled, and failed.
+The tests of 1 to 9 were run with their fixes disabled, and failed.
 
 | | Fault | Fix | Test |
 | --- | --- | --- | --- |
@@ -42,6 +42,7 @@ Both [corrections](simulator.md#mistakes-in-the-simulator) were justified, and b
 
 - The oracle skipped relayed attestations, and so no longer saw a relay that alters one. With a scheduler
   changed to alter results, a failover test still passed. The oracle now verifies the signer's signature, and that test fails.
+  Seeds 0 to 299 pass with the stricter oracle and all fixes.
 - The test of forged entries counted rejected packets of any kind, from any node. It now counts only
   proposals that were rejected with a permanent error. Its threshold and seed are unchanged.
 

@@ -5,7 +5,7 @@ use crate::{Error, Result, SECOND};
 pub const MAX_PAYLOAD_BYTES: usize = 1 << 20;
 pub const MAX_OUTPUT_BYTES: usize = 1 << 20;
 pub const MAX_MODULE_BYTES: usize = 8 << 20;
-/// Modules in one network. Each is a registry record, and a starting node needs all records in one frame.
+/// Modules in one network. Each is a registry record, and a published fraud proof holds all records.
 pub const MAX_MODULE_COUNT: usize = 100_000;
 /// 1 GiB in WebAssembly pages of 64 KiB.
 pub const MAX_MEMORY_PAGES: u32 = 16_384;
