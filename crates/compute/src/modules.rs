@@ -11,7 +11,7 @@ use veract_protocol::{
     Error, Hash, LaneId, Result, ensure, hash_object,
     wire::{Request, Response},
 };
-use veract_vm::Vm;
+use veract_vm::{Vm, is_slow_to_compile};
 
 use crate::{
     storage::{self, unpack_response},
@@ -20,12 +20,12 @@ use crate::{
 
 /// Above either limit, the module that was compiled first is unloaded.
 const MAX_MODULE_COUNT: usize = 4_096;
-const MAX_TOTAL_MODULE_BYTES: usize = 256 << 20;
+const MAX_TOTAL_MODULE_BYTES: usize = 1 << 30;
 
 /// A node's VM, with the bound on its compiled modules.
 pub struct ModuleCache {
     vm: Arc<Vm>,
-    /// The hash and source size of each module, in order of compilation.
+    /// The hash and compiled size of each module, in order of compilation.
     compiled: Mutex<VecDeque<(Hash, usize)>>,
 }
 
@@ -43,7 +43,7 @@ impl ModuleCache {
         self.vm.load_module(bytes).map_err(|error| Error::Unavailable(error.to_string()))?;
         let mut compiled = self.compiled.lock();
         compiled.retain(|(other, _)| *other != hash);
-        compiled.push_back((hash, bytes.len()));
+        compiled.push_back((hash, self.vm.get_module_bytes(hash)));
         while (compiled.len() > MAX_MODULE_COUNT
             || compiled.iter().map(|(_, size)| size).sum::<usize>() > MAX_TOTAL_MODULE_BYTES)
             && let Some((oldest, _)) = compiled.pop_front()
@@ -79,5 +79,8 @@ pub async fn load_module(io: &Io, hash: Hash) -> Result<()> {
         storage::request_from_replicas(io, LaneId::CONTROL, Request::GetBlob(hash)).await?;
     let bytes = unpack_response!(response, Response::Blob(bytes) => bytes)?;
     io.count("compute_module_loads", 1);
-    io.run_on_worker(TaskKind::Compute, move |io| io.modules.compile_module(hash, &bytes)).await
+    let module = bytes.clone();
+    let is_slow = io.run_on_worker(TaskKind::Compute, move |_| is_slow_to_compile(&module)).await;
+    let kind = if is_slow { TaskKind::SlowCompilation } else { TaskKind::Compute };
+    io.run_on_worker(kind, move |io| io.modules.compile_module(hash, &bytes)).await
 }

@@ -99,7 +99,7 @@ pub struct Replay {
     pub rebuilds_checkpoints: bool,
     pub collector: ResultCollector,
     pub deadline: Instant,
-    kind: TaskKind,
+    pub kind: TaskKind,
     next_search: Instant,
 }
 

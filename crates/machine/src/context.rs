@@ -53,6 +53,10 @@ pub enum TaskKind {
     Compute,
     /// Work for which nobody waits: sealing, snapshots, checkpoints.
     Background,
+    /// A read whose cost an anonymous caller chooses.
+    ExpensiveRead,
+    /// The compilation of a module for which that takes seconds.
+    SlowCompilation,
 }
 
 pub enum Effect<C> {

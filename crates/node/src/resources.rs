@@ -32,7 +32,7 @@ impl Resources {
         let node_count = settings.colocated_node_count.map_or(1, |count| count.get().into());
         let core_share = (core_count * CORE_OVERSUBSCRIPTION).div_ceil(node_count).min(core_count);
         let thread_count = settings.thread_count.map_or(core_share, |count| count.get().into());
-        // Module compilation uses this pool. It is already built only if a test embeds the node.
+        // Signature verification uses this pool. It is already built only if a test embeds the node.
         let _ = rayon::ThreadPoolBuilder::new().num_threads(thread_count).build_global();
         // Each of the three kinds of anonymous connection gets a sixth of the descriptors, which
         // leaves half for the disk and for other nodes.

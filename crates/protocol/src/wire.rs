@@ -174,7 +174,8 @@ pub enum Request {
     GetStatus,
     /// `Heads`, at slot 0 for an empty log.
     GetHeads(Vec<ProcessId>),
-    /// `Processes`: the `count` processes of the lane with the latest entries.
+    /// `Processes`: the `count` processes of the lane with the latest entries. In a large lane the
+    /// selection may be 5 microseconds old per process.
     ListProcesses { count: u16 },
     /// `Channels`: the last scheduled sequence number from each source to each shard.
     GetChannels(Vec<(ProcessId, ShardId)>),

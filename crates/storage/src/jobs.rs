@@ -1,6 +1,6 @@
 //! Runs the slow part of requests on workers, with bounded concurrency and fairness between peers.
 
-use veract_machine::{Address, FairQueue, TaskKind};
+use veract_machine::{Address, FairQueue, Peer, TaskKind};
 use veract_protocol::{Result, wire::Response};
 
 use crate::{Completion, Context, leader::Append};
@@ -82,6 +82,11 @@ impl JobQueue {
             let kind = self.kind;
             context.spawn(kind, move || Completion::Job { kind, caller, step: job() });
         }
+    }
+
+    /// Drops the jobs of `peer` that have not started.
+    pub fn remove_peer(&mut self, peer: Peer) {
+        self.queue.remove_peer(peer);
     }
 
     pub fn release_worker(&mut self) {

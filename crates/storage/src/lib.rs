@@ -8,6 +8,7 @@ mod jobs;
 mod leader;
 mod ledger;
 mod machine;
+mod process_ranking;
 mod reader;
 mod registry_fetcher;
 mod registry_log;

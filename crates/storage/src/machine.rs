@@ -18,9 +18,10 @@ use crate::{
     jobs::{Caller, JobQueue, Step},
     leader::Leader,
     ledger::Ledger,
+    process_ranking::ProcessRanking,
     reader::Reader,
     registry_fetcher::RegistryFetcher,
-    requests::plan_request,
+    requests::{defer_step, plan_request},
 };
 
 const READ_WORKER_COUNT: usize = 16;
@@ -48,7 +49,10 @@ pub struct StorageMachine {
     ledger: Ledger,
     leader: Option<Leader>,
     registry_fetcher: RegistryFetcher,
-    reads: JobQueue,
+    /// Separate, so that clients cannot delay the feeds, cursors and checkpoints of compute units.
+    node_reads: JobQueue,
+    client_reads: JobQueue,
+    process_ranking: ProcessRanking,
     validations: JobQueue,
     deferred_steps: DeferredSteps,
     next_poll: Instant,
@@ -76,7 +80,9 @@ impl StorageMachine {
             store,
             ledger,
             leader: None,
-            reads: JobQueue::new(TaskKind::Read, READ_WORKER_COUNT),
+            node_reads: JobQueue::new(TaskKind::Read, READ_WORKER_COUNT),
+            client_reads: JobQueue::new(TaskKind::ExpensiveRead, READ_WORKER_COUNT),
+            process_ranking: ProcessRanking::default(),
             validations: JobQueue::new(TaskKind::Compute, VALIDATION_WORKER_COUNT),
             deferred_steps: DeferredSteps::default(),
             next_poll: 0,
@@ -143,13 +149,21 @@ impl StorageMachine {
         }
         self.get_reader()?;
         let request_size = get_encoded_size(&request);
-        let step = plan_request(
-            request,
-            context.registry.clone(),
-            self.store.clone(),
-            &self.ledger,
-            || self.build_lane_status(context),
-        )?;
+        let step = match request {
+            Request::ListProcesses { count } => {
+                let state = &self.ledger.state;
+                let processes =
+                    self.process_ranking.list_processes(state.shards(), context.now, count.into());
+                defer_step(Response::Processes(processes))
+            }
+            request => plan_request(
+                request,
+                context.registry.clone(),
+                self.store.clone(),
+                &self.ledger,
+                || self.build_lane_status(context),
+            )?,
+        };
         self.run_step(context, caller, request_size, step)
     }
 
@@ -169,7 +183,11 @@ impl StorageMachine {
             }
             Step::Read(read) => {
                 let reader = self.get_reader()?;
-                self.reads.push(caller, request_size, Box::new(|| read(reader)))?;
+                let queue = match caller.address.peer {
+                    Peer::Client(_) => &mut self.client_reads,
+                    _ => &mut self.node_reads,
+                };
+                queue.push(caller, request_size, Box::new(|| read(reader)))?;
             }
             Step::Validate(job) => self.validations.push(caller, request_size, job)?,
             Step::Append(append) => {
@@ -329,8 +347,11 @@ impl Machine for StorageMachine {
                 self.replica.handle_completion(context, &mut self.ledger, completion)
             }
             Completion::Job { kind, caller, step } => {
-                let queue =
-                    if kind == TaskKind::Read { &mut self.reads } else { &mut self.validations };
+                let queue = match kind {
+                    TaskKind::Read => &mut self.node_reads,
+                    TaskKind::ExpensiveRead => &mut self.client_reads,
+                    _ => &mut self.validations,
+                };
                 queue.release_worker();
                 let result = step.and_then(|step| self.run_step(context, caller, 0, step));
                 caller.report_error(context, result);
@@ -344,7 +365,7 @@ impl Machine for StorageMachine {
     }
 
     fn handle_disconnect(&mut self, context: &mut Context, peer: Peer) {
-        let Peer::Node(node) = peer else { return };
+        let Peer::Node(node) = peer else { return self.client_reads.remove_peer(peer) };
         self.replica.handle_disconnect(context, &mut self.ledger, node);
         if let Some(leader) = &mut self.leader {
             leader.handle_disconnect(&self.ledger, node);
@@ -356,7 +377,8 @@ impl Machine for StorageMachine {
         self.run_leader(context);
         self.replica.flush(context, &mut self.ledger);
         self.follow_replica(context);
-        self.reads.start_jobs(context);
+        self.node_reads.start_jobs(context);
+        self.client_reads.start_jobs(context);
         self.validations.start_jobs(context);
         if let Some(write_snapshot) = self.ledger.take_snapshot_task() {
             context.spawn(TaskKind::Background, || Completion::Snapshot(write_snapshot()));

@@ -11,7 +11,7 @@ use veract_protocol::{
 };
 use veract_store::{LaneLog, StoreError};
 
-use crate::registry_log::RegistryLog;
+use crate::registry_log::{RegistryLog, select_update_prefix};
 
 /// One request decodes about this many block bytes at most.
 const MAX_SCANNED_BYTES: usize = 16 << 20;
@@ -227,6 +227,7 @@ impl Reader {
         let later = registry_log.get_records_after(base_version);
         let certified =
             &later[..later.partition_point(|located| located.location.height() <= self.height())];
+        let certified = select_update_prefix(certified);
         let Some(last) = certified.last() else { return Ok(None) };
         let height = last.location.height();
         let proof = last.location.clone().into_proof(self.prove_blocks(height..=height)?);

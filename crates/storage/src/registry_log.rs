@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use veract_protocol::{
-    HashedBlock, Record, RecordLocation, Registry, RegistryRecord, RegistryVersion, Result,
+    HashedBlock, Record, RecordLocation, Registry, RegistryChange, RegistryRecord, RegistryVersion,
+    Result, limits::MAX_BATCH_ITEMS,
 };
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -50,4 +51,13 @@ impl RegistryLog {
         }
         Ok(())
     }
+}
+
+/// Returns the prefix of `records` for one update. It exceeds [`MAX_BATCH_ITEMS`] only to reach the
+/// last membership change, without which its receiver may not know the signers of the certificate.
+pub fn select_update_prefix(records: &[LocatedRecord]) -> &[LocatedRecord] {
+    let is_membership =
+        |located: &LocatedRecord| matches!(located.record.change, RegistryChange::Membership(_));
+    let required_count = records.iter().rposition(is_membership).map_or(0, |index| index + 1);
+    &records[..records.len().min(MAX_BATCH_ITEMS).max(required_count)]
 }

@@ -1,12 +1,10 @@
 //! Translates each request into the steps that answer it.
 
-use std::{cmp::Reverse, sync::Arc};
+use std::sync::Arc;
 
 use veract_protocol::{
     Bytes, Checkpoint, Error, Hash, LaneId, Parent, ProcessId, Registry, RegistryChange, Result,
-    Signed,
-    admission::{Head, LaneState},
-    ensure, hash_object,
+    Signed, ensure, hash_object,
     limits::TARGET_BATCH_BYTES,
     wire::{LaneStatus, Request, Response},
 };
@@ -23,7 +21,7 @@ fn read_response(read: impl FnOnce(Reader) -> Result<Response> + Send + 'static)
     Step::Read(Box::new(|reader| read(reader).map(Step::from)))
 }
 
-fn defer_step(step: impl Into<Step>) -> Step {
+pub fn defer_step(step: impl Into<Step>) -> Step {
     Step::AfterCertification(Box::new(step.into()))
 }
 
@@ -40,9 +38,6 @@ pub fn plan_request(
         Request::GetStatus => Response::Status(get_status()).into(),
         Request::GetHeads(processes) => {
             defer_step(Response::Heads(processes.into_iter().map(get_head).collect::<Result<_>>()?))
-        }
-        Request::ListProcesses { count } => {
-            defer_step(Response::Processes(list_processes(state, count.into())))
         }
         Request::GetChannels(channels) => {
             let sequences = channels
@@ -185,16 +180,4 @@ fn read_objects(store: &Store, hashes: &[Hash]) -> Result<Vec<Option<Bytes>>> {
         }
     }
     Ok(objects)
-}
-
-/// Returns the `count` processes with the latest entries, latest first.
-fn list_processes(state: &LaneState, count: usize) -> Vec<(ProcessId, Head)> {
-    let mut heads: Vec<_> = state.shards().iter().flat_map(|shard| shard.heads()).collect();
-    let get_order = |(process, head): &(&ProcessId, &Head)| (Reverse(head.timestamp), **process);
-    if count < heads.len() {
-        heads.select_nth_unstable_by_key(count, get_order);
-        heads.truncate(count);
-    }
-    heads.sort_unstable_by_key(get_order);
-    heads.into_iter().map(|(process, head)| (*process, *head)).collect()
 }

@@ -14,6 +14,7 @@ mod slot;
 mod state;
 mod vm;
 
+pub use engine::is_slow_to_compile;
 pub use error::{HostError, LoadError};
 pub use process::Process;
 pub use rewrite::{ModuleError, exports, limits, rewrite_module, validate_module};

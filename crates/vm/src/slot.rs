@@ -12,6 +12,13 @@ use crate::host::{Call, CallKind, Failure, Sender, SlotContext, Transaction};
 use crate::process::{Channels, GuestState, HostRecord};
 use crate::{HostError, Process, Vm};
 
+/// The host's cost of a written chunk, in fuel: a page fault, and a commit or rollback.
+const WRITE_COST_PER_CHUNK: u64 = 1_000;
+/// Fuel does not price page faults, and a running call cannot count them. So a guest with more pages
+/// than this (32 MiB) gets only a part of a node-local budget.
+const LARGE_MEMORY_PAGE_COUNT: u32 = 512;
+const LARGE_MEMORY_BUDGET_DIVISOR: u64 = 16;
+
 /// The effects of one slot.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Applied {
@@ -36,7 +43,7 @@ pub(crate) fn apply_entry(
     process: &mut Process,
     entry: &HashedEntry,
     fuel_budget: u64,
-) -> Result<Applied, HostError> {
+) -> Result<(Applied, u64), HostError> {
     check_continuity(&process.record, entry)?;
     let mut executor = Executor::new(vm, &process.record, entry.slot, entry.timestamp, fuel_budget);
     executor.is_module_missing = entry.is_module_missing;
@@ -47,6 +54,7 @@ pub(crate) fn apply_entry(
     };
     let outcome = executor.run_slot(&mut process.guest, input)?;
     let total_fuel = executor.total_fuel;
+    let cost = total_fuel + executor.written_chunk_count * WRITE_COST_PER_CHUNK;
     let is_checkpoint_slot = advance_record(&mut process.record, entry, total_fuel, &vm.parameters);
     let cascade = entry.message.get_cascade(entry.message_id());
     let deliveries = match &mut process.guest {
@@ -62,7 +70,7 @@ pub(crate) fn apply_entry(
         outcome,
         outbox: deliveries.iter().map(|(id, delivery)| (delivery.target, *id)).collect(),
     };
-    Ok(Applied { result, deliveries, total_fuel, is_checkpoint_slot })
+    Ok((Applied { result, deliveries, total_fuel, is_checkpoint_slot }, cost))
 }
 
 pub(crate) fn run_query(
@@ -74,7 +82,7 @@ pub(crate) fn run_query(
     let Some(guest) = &process.guest else {
         return Ok(build_outcome(Status::NotSpawned.into(), 0));
     };
-    let executor =
+    let mut executor =
         Executor::new(vm, &process.record, process.slot(), process.timestamp(), fuel_budget);
     let call = Call { kind: CallKind::Query, sender: Sender::None, payload };
     let (outcome, uncommitted) = executor.run_call(guest, call)?;
@@ -147,6 +155,7 @@ struct Executor<'a> {
     is_module_missing: bool,
     outbox: Vec<(ProcessId, Body)>,
     total_fuel: u64,
+    written_chunk_count: u64,
 }
 
 impl<'a> Executor<'a> {
@@ -170,6 +179,7 @@ impl<'a> Executor<'a> {
             is_module_missing: false,
             outbox: Vec::new(),
             total_fuel: 0,
+            written_chunk_count: 0,
         }
     }
 
@@ -259,7 +269,7 @@ impl<'a> Executor<'a> {
 
     /// Runs `call`. A call that fails is rolled back here, and returns no [`Uncommitted`].
     fn run_call(
-        &self,
+        &mut self,
         guest: &GuestState,
         call: Call,
     ) -> Result<(Outcome, Option<Uncommitted>), HostError> {
@@ -270,12 +280,18 @@ impl<'a> Executor<'a> {
             });
         }
         let fuel_limit = guest.spawn.limits.fuel_per_message;
-        let available_fuel = fuel_limit.min(self.fuel_budget);
+        let divisor = if guest.page_count > LARGE_MEMORY_PAGE_COUNT {
+            LARGE_MEMORY_BUDGET_DIVISOR
+        } else {
+            1
+        };
+        let available_fuel = fuel_limit.min(self.fuel_budget / divisor);
         let mut instance = self.vm.acquire_instance(guest, self.fuel_budget)?;
         let transaction =
             Transaction::new(self.context, call, guest.spawn.clone(), self.outbox.len());
         let (mut transaction, fuel_used) =
             instance.run_transaction(guest, transaction, available_fuel)?;
+        self.written_chunk_count += instance.count_dirty_chunks() as u64;
         let result = match transaction.failure.take() {
             _ if fuel_used > fuel_limit => Ok(build_outcome(Status::OutOfFuel.into(), fuel_limit)),
             _ if fuel_used > available_fuel => Err(HostError::BudgetExceeded),

@@ -24,6 +24,7 @@ type ModuleCell = OnceLock<Result<Arc<CompiledModule>, LoadError>>;
 pub struct Vm {
     pub(crate) parameters: Parameters,
     compiler: Compiler,
+    max_memory_bytes: usize,
     modules: RwLock<BTreeMap<Hash, Arc<ModuleCell>>>,
     pub(crate) instances: InstanceCache,
 }
@@ -34,9 +35,20 @@ impl Vm {
         Ok(Self {
             parameters: *parameters,
             compiler: Compiler::new()?,
+            max_memory_bytes: usize::MAX,
             modules: RwLock::default(),
             instances: InstanceCache::new(MAX_RESIDENT_PROCESS_COUNT),
         })
+    }
+
+    /// Makes a guest memory above `max_memory_bytes` a failure of this host, which is never a result.
+    pub fn with_memory_limit(self, max_memory_bytes: usize) -> Self {
+        Self { max_memory_bytes, ..self }
+    }
+
+    /// The largest guest memory that this VM runs.
+    pub fn max_memory_bytes(&self) -> usize {
+        self.max_memory_bytes
     }
 
     /// Validates, rewrites and compiles the module `bytes` unless it is cached, and returns its
@@ -58,9 +70,15 @@ impl Vm {
         self.get_module(hash).is_ok()
     }
 
-    /// Removes a module from the cache. Its code is freed with its last idle instance.
+    /// Returns the memory that a cached module occupies, which can be 200 times its file size.
+    pub fn get_module_bytes(&self, hash: Hash) -> usize {
+        self.get_module(hash).map_or(0, |module| module.get_byte_count())
+    }
+
+    /// Removes a module and its idle instances from the cache.
     pub fn unload_module(&self, hash: Hash) {
         self.modules.write().remove(&hash);
+        self.instances.remove_module(hash);
     }
 
     /// Executes `entry`, which must be the next slot of `process`, after firing a due timer.
@@ -68,18 +86,20 @@ impl Vm {
     /// A failure of the guest is a result and takes the slot. An error leaves `process` unchanged.
     /// Signatures and admission rules are the caller's to check.
     pub fn apply(&self, process: &mut Process, entry: &HashedEntry) -> Result<Applied, HostError> {
-        self.apply_with_budget(process, entry, u64::MAX)
+        self.apply_with_budget(process, entry, u64::MAX).map(|(applied, _)| applied)
     }
 
     /// Like [`Vm::apply`], but fails with [`HostError::BudgetExceeded`] if a transaction, or loading
     /// a large state for it, needs more than `fuel_budget`. The budget never changes a result.
     /// 1,000,000 fuel is typically 0.1 to 0.3 ms.
+    ///
+    /// Also returns the cost on this host: the fuel, plus a charge for each written chunk.
     pub fn apply_with_budget(
         &self,
         process: &mut Process,
         entry: &HashedEntry,
         fuel_budget: u64,
-    ) -> Result<Applied, HostError> {
+    ) -> Result<(Applied, u64), HostError> {
         slot::apply_entry(self, process, entry, fuel_budget)
     }
 
@@ -139,7 +159,9 @@ impl Vm {
         let hash = guest.spawn.module;
         match self.instances.take_pooled_instance(guest) {
             Some(instance) => Ok(instance),
-            None => Instance::new(hash, self.get_module(hash)?).map(Box::new),
+            None => {
+                Instance::new(hash, self.get_module(hash)?, self.max_memory_bytes).map(Box::new)
+            }
         }
     }
 }

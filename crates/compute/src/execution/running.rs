@@ -174,7 +174,7 @@ impl Executor {
 
         record.unconfirmed_bytes += delivery_bytes;
         self.owners.add_unconfirmed(record.owner, delivery_bytes);
-        record.is_slow = slice.peak_fuel > INLINE_ENTRY_FUEL
+        record.is_slow = slice.peak_cost > INLINE_ENTRY_FUEL
             || matches!(slice.end, SliceEnd::Error(HostError::BudgetExceeded));
         if is_fork_due(
             snapshot.slot() - record.last_fork.0,

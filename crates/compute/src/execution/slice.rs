@@ -32,8 +32,8 @@ pub struct Slice {
     pub end: SliceEnd,
     /// The fuel used, with the host's overhead.
     pub cost: u64,
-    /// The most fuel that one slot used.
-    pub peak_fuel: u64,
+    /// The highest cost of one slot: its fuel and its written chunks.
+    pub peak_cost: u64,
 }
 
 /// Applies entries from the front of `entries` to `state`, up to `last_slot`, and passes each to `sink`.
@@ -45,7 +45,7 @@ pub fn run_slice(
     limits: &SliceLimits,
     mut sink: impl FnMut(HashedEntry, Applied),
 ) -> Slice {
-    let (mut cost, mut peak_fuel, mut output_bytes) = (0, 0, 0);
+    let (mut cost, mut peak_cost, mut output_bytes) = (0, 0, 0);
     let end = loop {
         if cost >= limits.total_fuel
             || output_bytes >= limits.output_bytes
@@ -57,8 +57,8 @@ pub fn run_slice(
             break SliceEnd::Limit;
         };
         let budget = if cost == 0 { limits.first_entry_fuel } else { limits.entry_fuel };
-        let applied = match vm.apply_with_budget(state, &entry, budget) {
-            Ok(applied) => applied,
+        let (applied, entry_cost) = match vm.apply_with_budget(state, &entry, budget) {
+            Ok(output) => output,
             Err(error) => {
                 if error == HostError::BudgetExceeded {
                     cost += budget;
@@ -67,9 +67,9 @@ pub fn run_slice(
                 break SliceEnd::Error(error);
             }
         };
-        let (fuel_used, is_checkpoint_slot) = (applied.total_fuel, applied.is_checkpoint_slot);
-        cost += fuel_used + MESSAGE_OVERHEAD_FUEL * (1 + applied.deliveries.len() as u64);
-        peak_fuel = fuel_used.max(peak_fuel);
+        let is_checkpoint_slot = applied.is_checkpoint_slot;
+        cost += entry_cost + MESSAGE_OVERHEAD_FUEL * (1 + applied.deliveries.len() as u64);
+        peak_cost = entry_cost.max(peak_cost);
         output_bytes += estimate_result_size(&applied.result);
         output_bytes += applied
             .deliveries
@@ -81,5 +81,5 @@ pub fn run_slice(
             break SliceEnd::Checkpoint;
         }
     };
-    Slice { end, cost, peak_fuel }
+    Slice { end, cost, peak_cost }
 }

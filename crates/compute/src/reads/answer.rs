@@ -30,12 +30,12 @@ pub struct ReadOutput {
     pub snapshots: Vec<Snapshot>,
 }
 
-pub async fn execute_plan(io: &Io, plan: ReadPlan, query_fuel: u64) -> ReadOutput {
+pub async fn execute_plan(io: &Io, plan: ReadPlan, kind: TaskKind, query_fuel: u64) -> ReadOutput {
     let deadline = io.now() + MAX_REPLAY_TIME;
     match plan {
         ReadPlan::State { mut replay, slot, question } => {
             let base_slot = replay.snapshot.slot();
-            replay.deadline = deadline;
+            (replay.deadline, replay.kind) = (deadline, kind);
             let response =
                 answer_question(io, &mut replay, slot, question, query_fuel).await.transpose();
             let snapshot = Some(replay.snapshot).filter(|snapshot| snapshot.slot() > base_slot);
@@ -48,7 +48,7 @@ pub async fn execute_plan(io: &Io, plan: ReadPlan, query_fuel: u64) -> ReadOutpu
         }
         ReadPlan::Deliveries(Some(mut replay)) => {
             let last_slot = replay.collector.slots.last().copied().unwrap_or(0);
-            replay.deadline = deadline;
+            (replay.deadline, replay.kind) = (deadline, kind);
             // The requester repeats its request, so a failed replay only yields fewer messages.
             _ = replay.advance_to(io, last_slot, last_slot).await;
             ReadOutput {
@@ -57,9 +57,9 @@ pub async fn execute_plan(io: &Io, plan: ReadPlan, query_fuel: u64) -> ReadOutpu
             }
         }
         ReadPlan::Results { cached, mut replays } => {
-            replays.iter_mut().for_each(|replay| replay.deadline = deadline);
+            replays.iter_mut().for_each(|replay| (replay.deadline, replay.kind) = (deadline, kind));
             let outcome =
-                ReadOutcome::Answered(answer_results(io, cached, &mut replays).await.into());
+                ReadOutcome::Answered(answer_results(io, kind, cached, &mut replays).await.into());
             let snapshots = replays.into_iter().map(|replay| replay.snapshot);
             ReadOutput {
                 outcome,
@@ -84,7 +84,7 @@ async fn answer_question(
         load_module(io, module).await?;
     }
     match io
-        .run_on_worker(TaskKind::Read, move |io| sign_answer(io, snapshot, question, query_fuel))
+        .run_on_worker(replay.kind, move |io| sign_answer(io, snapshot, question, query_fuel))
         .await
     {
         Ok(response) => Ok(Some(response)),
@@ -129,6 +129,7 @@ fn sign_answer(
 /// Adds the results that `replays` collect to `collector`, and signs them if there are any.
 async fn answer_results(
     io: &Io,
+    kind: TaskKind,
     mut collector: ResultCollector,
     replays: &mut [Replay],
 ) -> Result<Response> {
@@ -148,5 +149,5 @@ async fn answer_results(
         return Err(failure);
     }
     let sign_results = |io: &Io| Response::Results(Attested::sign(&io.identity, collector.results));
-    Ok(io.run_on_worker(TaskKind::Read, sign_results).await)
+    Ok(io.run_on_worker(kind, sign_results).await)
 }

@@ -10,7 +10,7 @@ use plan::{Question, ReadPlan, ReadRequest, ReadSources};
 use recent::RecentSlots;
 pub use snapshots::is_fork_due;
 use snapshots::{Origin, SnapshotCache};
-use veract_machine::{Address, FairQueue, Peer};
+use veract_machine::{Address, FairQueue, Peer, TaskKind};
 use veract_protocol::{
     Error, ExecutionResult, HashedEntry, Message, ProcessId,
     wire::{ChannelRange, Request},
@@ -27,7 +27,7 @@ const MAX_WAITING_BYTES_PER_PEER: usize = 4 << 20;
 /// The fuel budget of a cheap read's query: a few milliseconds.
 const CHEAP_QUERY_FUEL: u64 = 20_000_000;
 
-/// Each class has its own queue and concurrency, so that expensive reads do not delay cheap ones.
+/// Each class has its own queue and worker pool, so that expensive reads do not delay cheap ones.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum ReadClass {
     /// Answered from memory within a fuel budget. A read that is not moves to `Expensive`.
@@ -198,15 +198,15 @@ impl Reads {
     }
 
     fn start_read(&mut self, class: ReadClass, read: Read, plan: ReadPlan) {
-        let (counter, query_fuel) = match class {
-            ReadClass::Cheap => ("compute_cheap_reads", CHEAP_QUERY_FUEL),
-            ReadClass::Expensive => ("compute_expensive_reads", u64::MAX),
+        let (counter, kind, query_fuel) = match class {
+            ReadClass::Cheap => ("compute_cheap_reads", TaskKind::Read, CHEAP_QUERY_FUEL),
+            ReadClass::Expensive => ("compute_expensive_reads", TaskKind::ExpensiveRead, u64::MAX),
         };
         let revocation_count = self.revocation_count;
         self.queues[class as usize].active_count += 1;
         self.io.count(counter, 1);
         self.io.start_task(async move |io| {
-            let output = execute_plan(&io, plan, query_fuel).await;
+            let output = execute_plan(&io, plan, kind, query_fuel).await;
             io.emit_event(Event::ReadFinished(Box::new(FinishedRead {
                 read,
                 class,

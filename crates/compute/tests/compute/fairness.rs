@@ -1,4 +1,5 @@
 use veract_compute::ComputeOptions;
+use veract_machine::TaskKind;
 use veract_protocol::*;
 
 use crate::harness::Harness;
@@ -102,4 +103,38 @@ fn members_whose_budgets_hold_different_messages_do_not_deadlock() {
     harness.drop_deliveries(false);
     harness.run_until(15 * SECOND, |harness| harness.get_head_slot(target) == 19);
     harness.check_exactly_once();
+}
+
+#[test]
+fn scattered_stores_move_a_process_to_a_worker() {
+    let mut harness = Harness::new();
+    let process = harness.spawn_process("owner", 0);
+    for command in ["grow 4096", "", ""] {
+        harness.send_command(process, command);
+        harness.run_for(100 * MILLISECOND);
+    }
+    let slice_count = harness.get_counter("compute_worker_slices");
+    harness.send_commands(process, "dirty 1000", 2);
+    harness.run_for(100 * MILLISECOND);
+    assert!(harness.replay_log(process, 6).1.last().unwrap().total_fuel < 500_000);
+    assert!(harness.get_counter("compute_worker_slices") > slice_count);
+}
+
+#[test]
+fn only_expensive_reads_use_their_worker_pool() {
+    let mut harness = Harness::new();
+    let process = harness.spawn_process("owner", 0);
+    harness.run_for(100 * MILLISECOND);
+    let (unit, sender) = (harness.list_members(process)[0], PublicKey([1; 32]));
+    for (request, expected_kind) in [
+        (wire::Request::ReadState { process, slot: 1, query: None }, TaskKind::Read),
+        (
+            wire::Request::DryRun { process, slot: 1, sender, payload: "spin 9".into() },
+            TaskKind::ExpensiveRead,
+        ),
+    ] {
+        harness.task_kinds.clear();
+        harness.send_read(unit, process, request).unwrap();
+        assert_eq!(harness.task_kinds, [expected_kind]);
+    }
 }

@@ -57,7 +57,7 @@ pub struct Host<R: Role> {
 pub(crate) struct Snapshot {
     pub report: NodeReport,
     pub transport: EndpointStatistics,
-    pub queued_tasks: [(&'static str, usize); 4],
+    pub queued_tasks: [(&'static str, usize); pool::POOL_COUNT],
     pub rejected_packet_count: u64,
 }
 

@@ -11,11 +11,14 @@ const MAX_SYNC_THREADS: usize = 128;
 /// Keeps one long read or slow guest from occupying a whole pool on a small machine.
 const MIN_FOREGROUND_THREADS: usize = 4;
 const MIN_BACKGROUND_THREADS: usize = 2;
+/// One slow compilation already uses several threads of the VM.
+const SLOW_COMPILATION_THREADS: usize = 1;
+pub(super) const POOL_COUNT: usize = 6;
 
 type Task = Box<dyn FnOnce() + Send>;
 
 /// One pool per [`TaskKind`], so that tasks of one kind never wait for those of another.
-pub(super) struct Pools([Arc<Pool>; 4]);
+pub(super) struct Pools([Arc<Pool>; POOL_COUNT]);
 
 impl Pools {
     pub fn new(thread_count: usize) -> Self {
@@ -24,22 +27,26 @@ impl Pools {
             Pool::new("read", thread_count.max(MIN_FOREGROUND_THREADS)),
             Pool::new("compute", thread_count.max(MIN_FOREGROUND_THREADS)),
             Pool::new("background", (thread_count / 2).max(MIN_BACKGROUND_THREADS)),
+            Pool::new("expensive-read", thread_count.max(MIN_FOREGROUND_THREADS)),
+            Pool::new("slow-compilation", SLOW_COMPILATION_THREADS),
         ])
     }
 
     pub fn spawn_task(&self, kind: TaskKind, task: Task) {
-        let [sync, read, compute, background] = &self.0;
+        let [sync, read, compute, background, expensive_read, slow_compilation] = &self.0;
         let pool = match kind {
             TaskKind::Sync => sync,
             TaskKind::Read => read,
             TaskKind::Compute => compute,
             TaskKind::Background => background,
+            TaskKind::ExpensiveRead => expensive_read,
+            TaskKind::SlowCompilation => slow_compilation,
         };
         pool.spawn_task(task);
     }
 
     /// Returns each pool's name and the number of tasks that wait for a thread.
-    pub fn count_queued_tasks(&self) -> [(&'static str, usize); 4] {
+    pub fn count_queued_tasks(&self) -> [(&'static str, usize); POOL_COUNT] {
         self.0.each_ref().map(|pool| (pool.name, pool.state.lock().tasks.len()))
     }
 }

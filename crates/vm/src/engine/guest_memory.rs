@@ -6,6 +6,7 @@
 #![allow(unsafe_code)]
 
 use rustix::mm::{MprotectFlags, mprotect};
+use veract_protocol::limits::check_limit;
 use wasmtime::{Memory, StoreContextMut};
 
 use super::imports::StoreData;
@@ -17,13 +18,27 @@ use crate::limits::PAGE_BYTES;
 pub struct GuestMemory {
     memory: Option<Memory>,
     page_count: u32,
+    max_bytes: usize,
 }
 
 impl GuestMemory {
     /// Adopts the newly instantiated `memory` of `store`.
-    pub fn attach(mut store: StoreContextMut<'_, StoreData>, memory: Memory) {
+    pub fn attach(
+        mut store: StoreContextMut<'_, StoreData>,
+        memory: Memory,
+        max_bytes: usize,
+    ) -> wasmtime::Result<()> {
         let page_count = memory.size(&store) as u32;
-        store.data_mut().memory = Self { memory: Some(memory), page_count };
+        store.data_mut().memory = Self { memory: Some(memory), page_count, max_bytes };
+        store.data().memory.check_size(page_count)
+    }
+
+    fn check_size(&self, page_count: u32) -> wasmtime::Result<()> {
+        Ok(check_limit(
+            "process memory in bytes",
+            page_count as usize * PAGE_BYTES,
+            self.max_bytes,
+        )?)
     }
 
     pub fn get_page_count(&self) -> u32 {
@@ -49,6 +64,7 @@ impl GuestMemory {
         if page_count == previous_page_count {
             return Ok(());
         }
+        store.data().memory.check_size(page_count)?;
         let memory = store.data().memory.get_handle();
         let engine_page_count = memory.size(&store) as u32;
         let (pages, protection) = if page_count < previous_page_count {

@@ -38,7 +38,11 @@ pub struct Instance {
 }
 
 impl Instance {
-    pub fn new(module_hash: Hash, module: Arc<CompiledModule>) -> Result<Self, HostError> {
+    pub fn new(
+        module_hash: Hash,
+        module: Arc<CompiledModule>,
+        max_memory_bytes: usize,
+    ) -> Result<Self, HostError> {
         let template = &module.instance_template;
         let mut store = Store::new(template.module().engine(), StoreData::default());
         let instance = template.instantiate(&mut store)?;
@@ -63,7 +67,7 @@ impl Instance {
         let resize_function = Func::wrap(&mut store, resize_guest_memory);
         resize_table.set(&mut store, 0, Ref::Func(Some(resize_function)))?;
         store.data_mut().control_memory = Some(control_memory);
-        GuestMemory::attach(store.as_context_mut(), memory);
+        GuestMemory::attach(store.as_context_mut(), memory, max_memory_bytes)?;
         module.image.write_to(access_chunks(&mut store));
         let (view, dirty_chunks) = Default::default();
         Ok(Self {
@@ -86,6 +90,11 @@ impl Instance {
     /// Returns an upper bound of the physical memory that the linear memory occupies.
     pub fn get_physical_bytes(&self) -> usize {
         self.module.image.get_byte_count() + self.view.get_written_bytes()
+    }
+
+    /// Returns the number of chunks that the last transaction wrote.
+    pub fn count_dirty_chunks(&self) -> usize {
+        self.dirty_chunks.len()
     }
 
     pub fn is_loaded_with(&self, guest: &GuestState) -> bool {

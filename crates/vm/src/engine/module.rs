@@ -5,6 +5,7 @@ use std::collections::HashMap;
 use veract_protocol::Spawn;
 use wasmtime::{Config, Engine, InstancePre, Linker, Module, OptLevel};
 
+use super::compile_pools::select_pool;
 use super::imports::{StoreData, define_imports};
 use super::stack::MAX_GUEST_STACK_BYTES;
 use crate::error::{HostError, LoadError};
@@ -60,6 +61,12 @@ pub struct CompiledModule {
 }
 
 impl CompiledModule {
+    /// Returns the size of the machine code and the memory image.
+    pub fn get_byte_count(&self) -> usize {
+        let code = self.instance_template.module().image_range();
+        code.end.addr() - code.start.addr() + self.image.get_byte_count()
+    }
+
     /// Returns the page count that a process with the parameters `spawn` may reach.
     pub fn get_page_limit(&self, spawn: &Spawn) -> u32 {
         self.max_page_count.min(spawn.limits.memory_pages)
@@ -118,8 +125,9 @@ impl Compiler {
     pub fn compile_module(&self, bytes: &[u8]) -> Result<CompiledModule, LoadError> {
         let info = analyze_module(bytes)?;
         let rewritten = encode_module(&info, Target::NodeLocal)?;
-        let module =
-            Module::from_binary(self.linker.engine(), &rewritten).map_err(HostError::from)?;
+        let module = select_pool(&info)?
+            .install(|| Module::from_binary(self.linker.engine(), &rewritten))
+            .map_err(HostError::from)?;
         Ok(CompiledModule {
             instance_template: self.linker.instantiate_pre(&module).map_err(HostError::from)?,
             image: MemoryImage::from_segments(&info.data_segments),

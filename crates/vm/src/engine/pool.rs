@@ -9,6 +9,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
+use veract_protocol::Hash;
 
 use super::instance::Instance;
 use crate::memory::{CHUNK_BYTES, CHUNKS_PER_LEAF};
@@ -137,6 +138,22 @@ impl InstanceCache {
         if !std::mem::replace(&mut state.is_promoted, true) {
             drop(state);
             self.register_residence(residence);
+        }
+    }
+
+    /// Drops the idle instances of the module with `hash`.
+    pub fn remove_module(&self, hash: Hash) {
+        for pool in &self.pools {
+            let mut pool = pool.lock();
+            while let Some(index) =
+                pool.instances.iter().position(|instance| instance.module_hash == hash)
+            {
+                pool.remove_instance(index);
+            }
+        }
+        let residences: Vec<_> = self.residences.lock().iter().filter_map(Weak::upgrade).collect();
+        for residence in residences {
+            residence.0.lock().instances.retain(|instance| instance.module_hash != hash);
         }
     }
 

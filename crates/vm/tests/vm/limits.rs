@@ -1,9 +1,9 @@
 //! Every documented run-time limit is reachable, and one more is refused.
 
 use veract_protocol::{Body, ProcessLimits, Status};
-use veract_vm::HostError;
+use veract_vm::{HostError, Vm};
 
-use crate::harness::{SHARED_VM, TEST_LIMITS, TestProcess};
+use crate::harness::{PARAMETERS, SHARED_VM, TEST_LIMITS, TestProcess};
 use crate::script::Command::*;
 use crate::script::*;
 
@@ -116,4 +116,41 @@ fn more_hot_processes_than_resident_instances_keep_their_own_state() {
             assert_eq!(SHARED_VM.query(process, &query).unwrap().output, &value.to_le_bytes()[..]);
         }
     }
+}
+
+#[test]
+fn large_memory_gets_a_smaller_part_of_the_node_local_budget() {
+    let mut process = TestProcess::spawn_large_script();
+    for (growth, expected) in [(1, Ok(())), (512, Err(HostError::BudgetExceeded))] {
+        process.run_script(&[Grow(growth)]);
+        let entry = process.build_script_entry(&[Spin(20_000)]);
+        let result = SHARED_VM.apply_with_budget(&mut process.process.fork(), &entry, 500_000);
+        assert_eq!(result.map(drop), expected);
+    }
+}
+
+#[test]
+fn growth_beyond_the_memory_limit_of_the_host_is_not_a_result() {
+    let vm = Vm::new(&PARAMETERS).unwrap().with_memory_limit(2 << 20);
+    vm.load_module(&SCRIPT_MODULE).unwrap();
+    let process = TestProcess::spawn_large_script();
+    let grow_memory = |page_count| vm.query(&process.process, &encode_script(&[Grow(page_count)]));
+    assert_eq!(grow_memory(16).unwrap().status, Status::Success);
+    assert!(grow_memory(32).unwrap_err().to_string().contains("process memory in bytes"));
+}
+
+#[test]
+fn module_size_includes_its_image_and_unloading_frees_its_instances() {
+    let vm = Vm::new(&PARAMETERS).unwrap();
+    let segments: String = (1..=10_000)
+        .map(|index| format!(r#"(data (i32.const {}) "ab")"#, index * 2_048 - 1))
+        .collect();
+    let text = r#"(memory (export "memory") 400) (func (export "veract_handle") (param i32 i32))"#;
+    let module = wat::parse_str(format!("{text} {segments}")).unwrap();
+    let hash = vm.load_module(&module).unwrap();
+    assert!(vm.get_module_bytes(hash) > 200 * module.len());
+    let process = TestProcess::spawn_module(&module, ProcessLimits::default()).process;
+    vm.query(&process, &[]).unwrap();
+    vm.unload_module(hash);
+    assert_eq!(vm.query(&process, &[]), Err(HostError::ModuleNotLoaded(hash)));
 }

@@ -32,6 +32,7 @@ pub struct Harness {
     pub now: Instant,
     pub is_lost: PacketFilter,
     pub is_feed_pushed: bool,
+    pub task_kinds: Vec<veract_machine::TaskKind>,
     /// The results, escalations and peer reports that units sent.
     pub recorded: Vec<(NodeId, Packet)>,
     options: ComputeOptions,
@@ -56,6 +57,7 @@ impl Harness {
             now: 0,
             is_lost: Box::new(|_, _, _| false),
             is_feed_pushed: true,
+            task_kinds: Vec::new(),
             recorded: Vec::new(),
             options,
             vm: Arc::new(Vm::new(&parameters).unwrap()),
@@ -217,7 +219,10 @@ impl Harness {
             match effect {
                 Effect::Send(to, packet) if (self.is_lost)(id.0, to, &packet) => {}
                 Effect::Send(to, packet) => self.handle_packet(id, to, packet),
-                Effect::Spawn(_, task) => self.push_input(id, Input::Completion(task())),
+                Effect::Spawn(kind, task) => {
+                    self.task_kinds.push(kind);
+                    self.push_input(id, Input::Completion(task()))
+                }
                 Effect::Count(name, amount) => *self.counters.entry(name).or_default() += amount,
                 _ => panic!("a lane's machine has no other effects"),
             }
