@@ -9,8 +9,8 @@ use axum::http::StatusCode;
 use axum::middleware::{self, Next};
 use axum::response::Response;
 use http_body_util::BodyExt;
-use tokio::sync::Semaphore;
-use tower_http::timeout::RequestBodyTimeoutLayer;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::Instant;
 use utoipa_axum::router::OpenApiRouter;
 use veract_client::Client;
 use veract_protocol::limits::check_limit;
@@ -21,7 +21,8 @@ use crate::error::{ApiError, ApiResult};
 const CLASS_BUDGET_BYTES: usize = 256 << 20;
 /// Time that a request waits for its share of the budget before it is refused.
 const ADMISSION_TIMEOUT: Duration = Duration::from_secs(2);
-/// The longest pause inside a request body.
+const MIN_BODY_BYTES_PER_SECOND: u32 = 32 << 10;
+/// The time by which a request body may fall behind that rate.
 const BODY_READ_TIMEOUT: Duration = Duration::from_secs(10);
 /// The longest time from admission to the response's headers.
 const HANDLER_TIMEOUT: Duration = Duration::from_secs(120);
@@ -39,7 +40,6 @@ impl RouteClass {
         let budget = Arc::new(Semaphore::new(CLASS_BUDGET_BYTES));
         routes
             .route_layer(DefaultBodyLimit::max(self.max_body_bytes))
-            .route_layer(RequestBodyTimeoutLayer::new(BODY_READ_TIMEOUT))
             .route_layer(middleware::from_fn_with_state((self, budget), admit_request))
     }
 }
@@ -49,17 +49,10 @@ async fn admit_request(
     request: Request,
     next: Next,
 ) -> ApiResult<Response> {
-    let max_body_bytes = class.max_body_bytes as u64;
-    let body_bytes = request.body().size_hint().upper().unwrap_or(max_body_bytes);
-    check_limit("request body size in bytes", body_bytes, max_body_bytes)
-        .map_err(|error| ApiError::new(StatusCode::PAYLOAD_TOO_LARGE, error))?;
-    let reservation =
-        budget.clone().acquire_many_owned(body_bytes as u32 + class.overhead_bytes as u32);
-    let Ok(Ok(mut reservation)) = tokio::time::timeout(ADMISSION_TIMEOUT, reservation).await else {
-        return Err(ApiError::from_unavailable(
-            "overloaded: too many concurrent requests of this kind",
-        ));
-    };
+    let (parts, body) = request.into_parts();
+    let (bytes, mut reservation) = read_body(body, class.max_body_bytes, &budget).await?;
+    reservation.merge(reserve_bytes(&budget, class.overhead_bytes).await?);
+    let request = Request::from_parts(parts, bytes.into());
     let response = tokio::time::timeout(HANDLER_TIMEOUT, next.run(request)).await;
     let response = response
         .map_err(|_| ApiError::from_unavailable(format!("no answer within {HANDLER_TIMEOUT:?}")))?;
@@ -77,4 +70,44 @@ async fn admit_request(
         error
     };
     Ok(response.map(|body| Body::new(body.map_err(hold_reservation))))
+}
+
+/// Charges `budget` only for the bytes that have arrived, so that a stalled request holds none of it.
+async fn read_body(
+    mut body: Body,
+    max_bytes: usize,
+    budget: &Arc<Semaphore>,
+) -> ApiResult<(Vec<u8>, OwnedSemaphorePermit)> {
+    let (mut bytes, mut reservation) = (Vec::new(), reserve_bytes(budget, 0).await?);
+    let mut deadline = Instant::now() + BODY_READ_TIMEOUT;
+    loop {
+        let total_bytes = body.size_hint().lower().saturating_add(bytes.len() as u64);
+        check_limit("request body size in bytes", total_bytes, max_bytes as u64)
+            .map_err(|error| ApiError::new(StatusCode::PAYLOAD_TOO_LARGE, error))?;
+        let frame = tokio::time::timeout_at(deadline, body.frame()).await.map_err(|_| {
+            let reason =
+                format!("the request body is slower than {MIN_BODY_BYTES_PER_SECOND} bytes/s");
+            ApiError::new(StatusCode::REQUEST_TIMEOUT, reason)
+        })?;
+        let Some(frame) = frame else { return Ok((bytes, reservation)) };
+        let frame = frame.map_err(|error| ApiError::new(StatusCode::BAD_REQUEST, error))?;
+        let data = frame.into_data().unwrap_or_default();
+        reservation.merge(reserve_bytes(budget, data.len()).await?);
+        bytes.extend_from_slice(&data);
+        let extension = Duration::from_secs(data.len() as u64) / MIN_BODY_BYTES_PER_SECOND;
+        deadline = (deadline + extension).min(Instant::now() + BODY_READ_TIMEOUT);
+    }
+}
+
+async fn reserve_bytes(
+    budget: &Arc<Semaphore>,
+    byte_count: usize,
+) -> ApiResult<OwnedSemaphorePermit> {
+    let reservation = budget.clone().acquire_many_owned(byte_count as u32);
+    match tokio::time::timeout(ADMISSION_TIMEOUT, reservation).await {
+        Ok(Ok(reservation)) => Ok(reservation),
+        _ => {
+            Err(ApiError::from_unavailable("overloaded: too many concurrent requests of this kind"))
+        }
+    }
 }

@@ -2,6 +2,7 @@
 
 use veract_protocol::{
     CountedCheckpoint, Hash, HashedEntry, Outcome, Parent, ProcessId, Registry, Slot, ensure,
+    limits::check_limit,
 };
 use veract_vm::{Applied, HostError, Process, StateRestore, Vm};
 
@@ -102,8 +103,10 @@ impl Verifier<'_> {
     ) -> Result<(Process, Option<&'c CountedCheckpoint>)> {
         for counted in checkpoints.iter().rev() {
             self.verify_checkpoint(counted)?;
-            if let Ok(state) = self.restore_state(process, get_checkpoint_state(counted)) {
-                return Ok((state, Some(counted)));
+            match self.restore_state(process, get_checkpoint_state(counted)) {
+                Ok(state) => return Ok((state, Some(counted))),
+                Err(error @ Error::Host(_)) => return Err(error),
+                Err(_) => {}
             }
         }
         Ok((create_empty_state(&self.get_registry(), process), None))
@@ -118,7 +121,7 @@ impl Verifier<'_> {
         let fetch_objects =
             |hashes: &[Hash]| self.source.get_objects(process, hashes).map_err(Error::Source);
         let mut restore = StateRestore::new(state_root);
-        let mut has_progress = true;
+        let (mut has_progress, mut state_bytes) = (true, 0);
         while std::mem::take(&mut has_progress) {
             for hashes in
                 restore.list_missing_hashes().chunks(OBJECTS_PER_REQUEST * OBJECT_REQUEST_COUNT)
@@ -129,9 +132,14 @@ impl Verifier<'_> {
                     fetch_objects,
                 ) {
                     for object in objects? {
-                        has_progress |= restore.insert_object(&object)?;
+                        if restore.insert_object(&object)? {
+                            has_progress = true;
+                            state_bytes += object.len();
+                        }
                     }
                 }
+                check_limit("state size in bytes", state_bytes, self.vm.max_memory_bytes())
+                    .map_err(|error| Error::Host(error.to_string()))?;
             }
         }
         check_position(restore.finish()?, process, slot)

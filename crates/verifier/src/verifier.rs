@@ -9,7 +9,7 @@ use veract_protocol::{
 };
 use veract_vm::Vm;
 
-use crate::{DataSource, Error, LogDetail, Result, error::build_invalid_proof};
+use crate::{DataSource, Error, ExportLimits, LogDetail, Result, error::build_invalid_proof};
 
 /// Receives the completed and the total amount of work, in slots or blocks, from many threads.
 pub type ProgressCallback<'a> = &'a (dyn Fn(u64, u64) + Sync);
@@ -19,6 +19,7 @@ pub struct Verifier<'a> {
     pub(crate) source: &'a dyn DataSource,
     pub(crate) vm: &'a Vm,
     pub(crate) thread_count: usize,
+    pub(crate) export_limits: ExportLimits,
     /// The latest registry, and the update that leads to it from genesis.
     registry: RwLock<(Registry, Option<RegistryUpdate>)>,
 }
@@ -30,6 +31,7 @@ impl<'a> Verifier<'a> {
             source,
             vm,
             thread_count: std::thread::available_parallelism().map_or(1, usize::from),
+            export_limits: ExportLimits::default(),
             registry: RwLock::new((Registry::new(genesis)?, None)),
         };
         verifier.refresh_registry()?;
@@ -39,6 +41,11 @@ impl<'a> Verifier<'a> {
     /// Sets the parallelism. With 1, all reads and replays run on the calling thread, in a fixed order.
     pub fn set_thread_count(&mut self, thread_count: usize) {
         self.thread_count = thread_count.max(1);
+    }
+
+    /// Bounds the proofs that this verifier builds.
+    pub fn set_export_limits(&mut self, limits: ExportLimits) {
+        self.export_limits = limits;
     }
 
     /// Returns the latest registry that this verifier has checked.

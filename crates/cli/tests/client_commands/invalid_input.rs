@@ -1,5 +1,8 @@
 //! Invalid input gets an error that names the cause, and stores nothing.
 
+use std::io::Write;
+use std::net::TcpStream;
+
 use veract_client::{ClientError, get_wall_time};
 use veract_examples::COUNTER;
 use veract_protocol::limits::{MAX_MODULE_BYTES, MAX_PAYLOAD_BYTES, MAX_TTL};
@@ -77,4 +80,19 @@ async fn invalid_input_names_its_cause_and_stores_nothing() {
     fixture.assert_failure(&["trace", &"11".repeat(32)], 3, "does not prove absence");
     fixture.cluster.kill_all_nodes().unwrap();
     fixture.assert_failure(&["send", process], 3, "cannot reach the network");
+}
+
+#[test]
+fn stalled_request_bodies_do_not_block_other_requests() {
+    let fixture = Fixture::start();
+    let url = &fixture.client.registry().nodes()[0].http_url.clone();
+    let start_request = |_| {
+        let mut stream = TcpStream::connect(url.trim_start_matches("http://")).unwrap();
+        let headers = "host: node\r\ncontent-type: application/json\r\ncontent-length: 8323072";
+        write!(stream, "POST /v1/messages/batch HTTP/1.1\r\n{headers}\r\n\r\n ").unwrap();
+        stream
+    };
+    let _streams: Vec<_> = (0..100).map(start_request).collect();
+    let request = ureq::post(format!("{url}/v1/messages/batch")).content_type("application/json");
+    assert_eq!(request.send(r#"{"messages":[]}"#).unwrap().status(), 200);
 }

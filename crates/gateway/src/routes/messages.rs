@@ -7,10 +7,10 @@ use axum::extract::{Path, Query, State};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 use veract_client::{AssignedMessage, Cascade, Client, Completion, EventKind, StreamOptions};
-use veract_protocol::limits::{MAX_BATCH_ITEMS, check_limit};
+use veract_protocol::limits::check_limit;
 use veract_protocol::{ClientMessage, MessageId, ProcessId, decode};
 
-use crate::encoding::Base64;
+use crate::encoding::{Base64, deserialize_batch};
 use crate::error::{ApiError, ApiResult, ErrorBody};
 use crate::view::{AssignmentView, CascadeView, EntryView};
 
@@ -79,6 +79,7 @@ pub(super) async fn submit_message(
 #[serde(deny_unknown_fields)]
 pub(super) struct BatchRequest {
     /// At most 4,096 signed `ClientMessage`s. They may take slots in any order.
+    #[serde(deserialize_with = "deserialize_batch")]
     messages: Vec<Base64>,
 }
 
@@ -110,8 +111,6 @@ pub(super) async fn submit_batch(
     Query(parameters): Query<SubmitParameters>,
     Json(request): Json<BatchRequest>,
 ) -> ApiResult<Json<BatchResponse>> {
-    check_limit("message count", request.messages.len(), MAX_BATCH_ITEMS)
-        .map_err(ApiError::from_invalid_input)?;
     let messages: Vec<_> =
         request.messages.into_iter().map(decode_message).collect::<ApiResult<_>>()?;
     let (submitter, mut events) = client.open_stream(StreamOptions {

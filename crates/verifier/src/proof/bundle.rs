@@ -6,7 +6,7 @@ use veract_protocol::{
     CountedCheckpoint, ExecutionResult, Hash, MessageId, ProcessId, Slot, Status, ensure,
 };
 
-use super::{Compressed, Context, segment::SegmentBounds};
+use super::{Compressed, Context, MAX_EXPANDED_BYTES, segment::SegmentBounds};
 use crate::{
     Level, LogDetail, Result, Verifier, error::build_invalid_proof, execution::get_checkpoint_state,
 };
@@ -36,6 +36,19 @@ pub struct BundleVerdict {
     pub status: Status,
     /// The guest's output, with invalid UTF-8 replaced.
     pub output: String,
+}
+
+/// Bounds of one export, besides the memory limit of the verifier's VM.
+#[derive(Clone, Copy, Debug)]
+pub struct ExportLimits {
+    pub max_log_bytes: u64,
+    pub max_fuel: u64,
+}
+
+impl Default for ExportLimits {
+    fn default() -> Self {
+        Self { max_log_bytes: MAX_EXPANDED_BYTES, max_fuel: u64::MAX }
+    }
 }
 
 impl Bundle {

@@ -16,7 +16,7 @@ use veract_protocol::{
 use veract_vm::Vm;
 
 pub use self::{
-    bundle::{Bundle, BundleVerdict},
+    bundle::{Bundle, BundleVerdict, ExportLimits},
     compressed::{Compressed, MAX_EXPANDED_BYTES},
     fraud::{FraudProof, FraudVerdict},
     segment::Segment,

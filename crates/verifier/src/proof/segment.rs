@@ -114,7 +114,7 @@ impl Verifier<'_> {
             );
             slots.start += page.entries.len() as u64;
             size += get_encoded_size(&page) as u64;
-            check_limit("expanded segment size in bytes", size, MAX_EXPANDED_BYTES)
+            check_limit("log segment size in bytes", size, self.export_limits.max_log_bytes)
                 .map_err(Error::Source)?;
             log.entries.extend(page.entries);
             log.provenance.extend(page.provenance);
@@ -135,7 +135,7 @@ impl Verifier<'_> {
         check(Context {
             registry,
             vm: self.vm,
-            max_fuel: u64::MAX,
+            max_fuel: self.export_limits.max_fuel,
             max_expanded_bytes: MAX_EXPANDED_BYTES,
         })
     }

@@ -133,3 +133,20 @@ fn no_change_to_a_bundle_yields_another_accepted_result() {
     }
     assert!(refused_count > 15_000, "only {refused_count} changes were refused");
 }
+
+#[test]
+fn export_stops_at_each_limit() {
+    let (network, process) = Network::with_log(15);
+    let (genesis, source) = (network.registry().genesis(), network.build_source());
+    let default = ExportLimits::default();
+    for (max_memory_bytes, limits, cause) in [
+        (10, default, "state size"),
+        (usize::MAX, ExportLimits { max_log_bytes: 100, ..default }, "log segment size"),
+        (usize::MAX, ExportLimits { max_fuel: 1, ..default }, "fuel"),
+    ] {
+        let vm = Vm::new(&genesis.parameters).unwrap().with_memory_limit(max_memory_bytes);
+        let mut verifier = Verifier::new(genesis.clone(), &vm, &source).unwrap();
+        verifier.set_export_limits(limits);
+        assert_error(verifier.export_bundle(process, None, Level::Segment), cause);
+    }
+}
