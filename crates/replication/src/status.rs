@@ -91,6 +91,7 @@ impl From<Status> for MachineStatus {
             ("replication_is_changing_membership", status.is_changing_membership.into()),
             ("replication_damaged_ranges", status.damaged_range_count as u64),
         ];
-        Self { unready_reason: is_gated.then(|| status.gate.to_string()), gauges }
+        let disk_note = if status.is_disk_full { "; the disk is full" } else { "" };
+        Self { unready_reason: is_gated.then(|| format!("{}{disk_note}", status.gate)), gauges }
     }
 }

@@ -6,6 +6,7 @@ use veract_protocol::{
     Result,
     admission::{verify_client_messages, verify_deliveries},
     ensure,
+    limits::{MAX_BATCH_ITEMS, check_limit},
     wire::Packet,
 };
 
@@ -45,8 +46,8 @@ impl Input {
                 }
                 Self::Submit { messages: verify_client_messages(registry, messages)?, watch }
             }
-            Packet::Watch(cascades) => Self::Watch(cascades),
-            Packet::Unwatch(cascades) => Self::Unwatch(cascades),
+            Packet::Watch(cascades) => Self::Watch(check_cascades(cascades)?),
+            Packet::Unwatch(cascades) => Self::Unwatch(check_cascades(cascades)?),
             Packet::Results(results) => {
                 require_signer(results.signer)?;
                 Self::Results(results)
@@ -68,4 +69,8 @@ impl Input {
             packet => Self::Storage(from.peer.require_role(registry, NodeRole::Storage)?, packet),
         })
     }
+}
+
+fn check_cascades(cascades: Vec<CascadeId>) -> Result<Vec<CascadeId>> {
+    check_limit("cascade count", cascades.len(), MAX_BATCH_ITEMS).map(|()| cascades)
 }

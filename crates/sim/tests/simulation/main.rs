@@ -3,6 +3,7 @@
 mod delivery;
 mod dishonest;
 mod failover;
+mod limits;
 mod seeds;
 mod storage;
 mod support;
