@@ -82,7 +82,8 @@ pub fn read_proof_file(path: &Path) -> CommandResult<Vec<u8>> {
             path.display()
         )));
     }
-    let mut bytes = Vec::with_capacity(size as usize);
+    let mut bytes = Vec::new();
+    bytes.try_reserve_exact(size as usize).with_context(describe_error).or_unavailable()?;
     file.take(MAX_FILE_BYTES + 1)
         .read_to_end(&mut bytes)
         .with_context(describe_error)

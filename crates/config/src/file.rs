@@ -10,8 +10,9 @@ use serde::de::DeserializeOwned;
 
 use crate::{ConfigError, Result};
 
-/// A genesis file with the largest permitted node count is about 5 MiB.
-const MAX_TEXT_BYTES: u64 = 32 << 20;
+/// A genesis file with the largest permitted node count is about 5 MiB. Parsing can take many
+/// times the size of a file in memory.
+const MAX_TEXT_BYTES: u64 = 8 << 20;
 
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum WriteMode {

@@ -6,6 +6,7 @@ use std::num::NonZeroU16;
 use std::path::{Path, PathBuf};
 
 use serde::Deserialize;
+use veract_protocol::limits::MAX_NODE_COUNT;
 use veract_protocol::{NodeDescriptor, NodeRole, PublicKey, SecretKey};
 
 use crate::file::{check_version, read_toml};
@@ -101,6 +102,8 @@ struct Planner {
     used_names: BTreeSet<String>,
     /// `host:port` of every TLS and HTTP listener.
     used_addresses: BTreeSet<String>,
+    /// For each host, the last default port. No pair below it is free.
+    last_default_ports: BTreeMap<String, u16>,
 }
 
 impl Planner {
@@ -109,6 +112,12 @@ impl Planner {
         let node_count = group.hosts.len() * usize::from(count_per_host);
         if node_count == 0 {
             return refuse(format!("a {} group has no hosts", group.role));
+        }
+        let total_count = self.nodes.len() + node_count;
+        if total_count > MAX_NODE_COUNT {
+            return refuse(format!(
+                "node count is {total_count}, above the limit of {MAX_NODE_COUNT}"
+            ));
         }
         if node_count > 1 && (group.name.is_some() || group.public_key.is_some()) {
             return refuse(format!(
@@ -125,6 +134,9 @@ impl Planner {
     fn add_node(&mut self, group: &NodeGroup, host: &str, index: u16) -> Result<()> {
         let (host, listen_ip) = parse_host(host)?;
         let port = self.select_port(&host, group.port, index)?;
+        if group.port.is_none() {
+            self.last_default_ports.insert(host.clone(), port);
+        }
         let secret_key = SecretKey::generate();
         let descriptor = NodeDescriptor {
             name: self.select_name(group)?,
@@ -174,7 +186,9 @@ impl Planner {
         let port = match first_port {
             Some(first_port) => first_port.get().saturating_add(index.saturating_mul(2)),
             None => {
-                (DEFAULT_FIRST_PORT..u16::MAX).step_by(2).find(is_pair_free).unwrap_or(u16::MAX)
+                let start =
+                    self.last_default_ports.get(host).copied().unwrap_or(DEFAULT_FIRST_PORT);
+                (start..u16::MAX).step_by(2).find(is_pair_free).unwrap_or(u16::MAX)
             }
         };
         if is_pair_free(&port) {

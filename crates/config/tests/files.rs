@@ -72,6 +72,7 @@ fn invalid_inventory_names_the_cause_and_writes_nothing() {
         ("prot = 1", "line 14: unknown field `prot`"),
         ("port = 7401", "port 7401 of a.example"),
         ("port = 65535", "out of range"),
+        ("count = 60000", "node count is 60006, above the limit of 20000"),
         ("name = '../escape'", "must start with a letter or digit"),
         ("name = 'Storage-0'", "name Storage-0 is in use"),
         ("name = 'x'\ncount = 2", "need a group of one node"),

@@ -2,11 +2,11 @@
 //!
 //! Exports from real systems are accepted as they are: columns in any order and case, further
 //! columns, a byte order mark, quotes, padding, unsorted rows, absolute times, any text as a bidder
-//! or auction, and decimal amounts.
+//! or auction, decimal amounts, and commas, semicolons or tabs between fields.
 
 use std::collections::HashMap;
 use std::fs::File;
-use std::io::Read;
+use std::io::{BufRead, BufReader, Read};
 use std::path::Path;
 
 use csv::{ByteRecord, ReaderBuilder, Trim};
@@ -14,12 +14,16 @@ use rust_decimal::Decimal;
 use rust_decimal::prelude::ToPrimitive;
 use veract_examples::market::MESSAGES_PER_BID;
 use veract_protocol::SECOND;
+use veract_protocol::limits::check_limit;
 
 use super::bids::Bid;
 use crate::options::MAX_DURATION_US;
 use crate::{BenchError, Result};
 
 const COLUMN_NAMES: [&str; 4] = ["time_us", "bidder", "auction", "amount"];
+const MAX_ROW_BYTES: u64 = 1 << 20;
+/// The reader holds every row, to sort them.
+const MAX_ROW_COUNT: usize = 20_000_000;
 
 #[derive(Debug)]
 pub struct Trace {
@@ -67,17 +71,33 @@ impl Trace {
     }
 
     fn parse(input: impl Read, speed: f64, end_us: Option<u64>) -> Result<Self, String> {
-        let mut reader = ReaderBuilder::new().trim(Trim::All).flexible(true).from_reader(input);
-        let columns = find_columns(reader.byte_headers().map_err(|error| error.to_string())?)?;
-        let mut parser =
-            RowParser { columns, bidders: NameTable::default(), auctions: NameTable::default() };
+        let mut input = BufReader::new(input);
+        let delimiter = detect_delimiter(input.fill_buf().map_err(|error| error.to_string())?);
+        let mut reader = ReaderBuilder::new()
+            .delimiter(delimiter)
+            .trim(Trim::All)
+            .flexible(true)
+            .from_reader(input.take(MAX_ROW_BYTES));
+        let header = reader.byte_headers().map_err(|error| error.to_string())?;
+        let mut parser = RowParser {
+            columns: find_columns(header)?,
+            field_count: header.len(),
+            bidders: NameTable::default(),
+            auctions: NameTable::default(),
+        };
         let (mut rows, mut record) = (Vec::new(), ByteRecord::new());
         while reader.read_byte_record(&mut record).map_err(|error| error.to_string())? {
+            let line = record.position().map_or(0, csv::Position::line);
+            if reader.get_ref().limit() == 0 {
+                return Err(format!("line {line}: the row is longer than {MAX_ROW_BYTES} bytes"));
+            }
+            reader.get_mut().set_limit(MAX_ROW_BYTES);
             if !record.as_slice().is_empty() {
-                let line = record.position().map_or(0, csv::Position::line);
                 rows.push(
                     parser.parse_row(&record).map_err(|cause| format!("line {line}: {cause}"))?,
                 );
+                check_limit("row count", rows.len(), MAX_ROW_COUNT)
+                    .map_err(|error| error.to_string())?;
             }
         }
         let bids = convert_rows(rows, speed, end_us)?;
@@ -94,6 +114,11 @@ impl Trace {
     }
 }
 
+/// Returns the first comma, semicolon or tab of the header.
+fn detect_delimiter(prefix: &[u8]) -> u8 {
+    prefix.iter().copied().find(|byte| b",;\t".contains(byte)).unwrap_or(b',')
+}
+
 /// Returns the index of each of [`COLUMN_NAMES`].
 fn find_columns(header: &ByteRecord) -> Result<[usize; 4], String> {
     let mut columns = [0; 4];
@@ -108,12 +133,21 @@ fn find_columns(header: &ByteRecord) -> Result<[usize; 4], String> {
 
 struct RowParser {
     columns: [usize; 4],
+    field_count: usize,
     bidders: NameTable,
     auctions: NameTable,
 }
 
 impl RowParser {
     fn parse_row(&mut self, record: &ByteRecord) -> Result<Row, String> {
+        // An unquoted `1,200` would otherwise be read as 1.
+        if record.iter().skip(self.field_count).any(|field| !field.is_empty()) {
+            return Err(format!(
+                "{} fields, and the header has {}",
+                record.len(),
+                self.field_count
+            ));
+        }
         let fields = self.columns.map(|column| record.get(column).unwrap_or_default());
         if let Some(index) = fields.iter().position(|field| field.is_empty()) {
             return Err(format!("{} is missing", COLUMN_NAMES[index]));
@@ -201,6 +235,14 @@ mod tests {
     }
 
     #[test]
+    fn semicolons_and_tabs_separate_fields() {
+        for delimiter in [";", "\t"] {
+            let text = format!("{HEADER}0,a,x,7\n").replace(',', delimiter);
+            assert_eq!(parse_bids(&text, 1.0, None), [(0, 0, 0, 7)]);
+        }
+    }
+
+    #[test]
     fn speed_applies_before_the_duration() {
         let text = format!("{HEADER}0,a,x,1\n1000,a,x,2\n9000,a,x,3\n");
         assert_eq!(parse_bids(&text, 10.0, Some(500)), [(0, 0, 0, 1), (100, 0, 0, 2)]);
@@ -223,6 +265,8 @@ mod tests {
             (format!("{HEADER}0,a,x,1\n1,a,x,-5\n"), "line 3: amount is '-5'"),
             (format!("{HEADER}soon,a,x,1\n"), "line 2: time_us is 'soon'"),
             (format!("{HEADER}0,a\n"), "line 2: auction is missing"),
+            (format!("{HEADER}0,a,x,1,200\n"), "line 2: 5 fields"),
+            (format!("{HEADER}0,a,x,{}", "1".repeat(2 << 20)), "line 2: the row is longer"),
             (format!("{HEADER}0,a,x,1\n9e12,a,x,2\n"), "--trace-speed"),
         ];
         for (text, expected) in cases {

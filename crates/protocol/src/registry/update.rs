@@ -8,10 +8,10 @@ use super::{
 };
 use crate::{
     Genesis, Hash, LaneId, NodeDescriptor, NodeId, NodeRole, PROTOCOL_VERSION, Record, Result,
-    ensure, limits::check_limit,
+    ensure,
+    limits::{MAX_NODE_COUNT, check_limit},
 };
 
-const MAX_NODE_COUNT: usize = 20_000;
 const VERIFIED_QUORUM_CAPACITY: usize = 4_096;
 
 impl Registry {
