@@ -38,8 +38,8 @@ fn write_seed(target: &str, input: &[u8]) {
 }
 
 fn write_frames() {
-    let (mut world, mut workload) = start_network(|world| world.recorded_packets = Some(vec![]));
-    for packet in build_client_packets(&mut world, &mut workload) {
+    let (mut world, workload) = start_network(|world| world.recorded_packets = Some(vec![]));
+    for packet in build_client_packets(&world, &workload) {
         for node in world.oracle.registry().clone().nodes() {
             for lane in [LaneId::CONTROL, LaneId(0), LaneId(1)] {
                 let from = Address { peer: Peer::Client(u64::MAX), lane };
@@ -69,12 +69,10 @@ fn write_frames() {
 }
 
 /// Returns one packet of each kind that a client may send.
-fn build_client_packets(world: &mut World, workload: &mut Workload) -> Vec<Packet> {
+fn build_client_packets(world: &World, workload: &Workload) -> Vec<Packet> {
     let process = workload.stress[1];
-    let message = workload.sign_message(world, process, "echo");
-    let (message_id, sender) = (message.compute_id(), message.sender);
-    world.submit_messages([message]);
-    world.run_for(SECOND);
+    let message_id = world.oracle.get_entry(process, 2).unwrap().message_id();
+    let sender = world.oracle.registry().genesis().administrator;
     let (shard, unit) = (process.shard(), world.list_nodes(NodeRole::Compute)[0]);
     let requests = [
         Request::GetStatus,
@@ -104,7 +102,7 @@ fn build_client_packets(world: &mut World, workload: &mut Workload) -> Vec<Packe
             change: MembershipChange::Drain(unit),
             signature: Signature([0; 64]),
         }),
-        Request::ReadState { process, slot: 66, query: Some("echo".into()) },
+        Request::ReadState { process, slot: 66, query: Some(veract_sim::QUERY.into()) },
         Request::DryRun { process, slot: 3, sender, payload: "dirty 1".into() },
         Request::GetResults(vec![(process, 2), (process, 65)]),
     ];

@@ -8,7 +8,10 @@
 use std::cell::RefCell;
 
 use veract_fuzz::frames::{decode_input, start_network};
-use veract_protocol::{MILLISECOND, NodeRole, SECOND};
+use veract_protocol::{
+    MILLISECOND, NodeRole, SECOND,
+    wire::{Packet, Request},
+};
 use veract_sim::World;
 
 /// Virtual time after which the network is replaced, which bounds the size of its logs.
@@ -21,9 +24,10 @@ thread_local! {
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     WORLD.with_borrow_mut(|world| {
         let registry = world.oracle.registry();
-        if let Some((from, to, packet)) = decode_input(registry, input)
+        if let Some((from, to, mut packet)) = decode_input(registry, input)
             && from.peer.require_role(registry, NodeRole::Storage).is_err()
         {
+            restrict_read(&mut packet);
             world.send_packet(from, to, packet);
             world.run_for(3 * MILLISECOND);
         }
@@ -32,3 +36,14 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
         }
     });
 });
+
+/// The oracle knows only one query, and no state before slot 1.
+fn restrict_read(packet: &mut Packet) {
+    let Packet::Request { request, .. } = packet else { return };
+    if let Request::ReadState { query: Some(query), .. } = &mut **request {
+        *query = veract_sim::QUERY.into();
+    }
+    if let Request::ReadState { slot, .. } | Request::DryRun { slot, .. } = &mut **request {
+        *slot = (*slot).max(1);
+    }
+}

@@ -15,7 +15,7 @@ mod virtual_machines;
 mod workload;
 mod world;
 
-pub use client::Client;
+pub use client::{Client, QUERY};
 pub use dishonest::Lie;
 pub use fault::{DiskDamage, Fault, FaultId};
 pub use layout::Layout;

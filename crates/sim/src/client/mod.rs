@@ -15,7 +15,7 @@ use veract_protocol::{
 use crate::{World, layout::choose_value, world::Event};
 
 /// The payload of every query.
-pub(crate) const QUERY: &[u8] = veract_examples::market::STATUS_QUERY;
+pub const QUERY: &[u8] = veract_examples::market::STATUS_QUERY;
 pub(crate) const CONNECTION_COUNT: u64 = 2;
 const TICK_INTERVAL: u64 = 50 * MILLISECOND;
 const RETRY_INTERVAL: u64 = 300 * MILLISECOND;
