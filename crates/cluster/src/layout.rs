@@ -1,13 +1,20 @@
 //! The size of a new cluster.
 
 use std::iter::repeat_n;
+use std::num::NonZeroU16;
+use std::ops::RangeInclusive;
 use std::path::Path;
 
 use veract_config::{Inventory, NodeGroup, ParameterOverrides};
-use veract_protocol::NodeRole;
+use veract_protocol::{NodeRole, Parameters};
 
 use crate::Result;
 use crate::ports::reserve_port_pairs;
+
+/// Nodes on one machine share its cores and its disk, and packets grow with the square of the lane
+/// count. So a small cluster gets fewer lanes than schedulers (journal/batch-overhead.md).
+const SMALL_CLUSTER_LANE_COUNT: NonZeroU16 = NonZeroU16::new(2).unwrap();
+const SMALL_CLUSTER_SCHEDULER_COUNTS: RangeInclusive<usize> = 3..=4;
 
 /// Node counts and genesis parameters. The default is the standard cluster.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -32,8 +39,11 @@ impl Layout {
             .chain(repeat_n(NodeRole::Scheduler, self.scheduler_count))
             .chain(repeat_n(NodeRole::Compute, self.compute_count))
             .collect();
+        let is_small = SMALL_CLUSTER_SCHEDULER_COUNTS.contains(&self.scheduler_count);
         let parameters = ParameterOverrides {
             replication_factor: self.replication_factor,
+            lane_count: is_small.then_some(SMALL_CLUSTER_LANE_COUNT),
+            shard_count: is_small.then(|| Parameters::default().shard_count),
             ..Default::default()
         };
         let nodes = build_loopback_groups(directory, &roles)?;
