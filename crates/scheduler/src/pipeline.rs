@@ -18,6 +18,10 @@ use crate::Context;
 /// The least time between proposals while one is in flight. Each proposal costs the network dozens of
 /// packets and signatures (journal/batch-overhead.md).
 const PROPOSAL_INTERVAL: u64 = 3 * MILLISECOND / 2;
+/// Proposals are also spaced by this fraction of the time for which the oldest has waited. A slow
+/// leader then gets fewer, larger proposals instead of a queue whose timestamps go out of date.
+const WAIT_DIVISOR: u64 = 3;
+const MAX_PROPOSAL_INTERVAL: u64 = 100 * MILLISECOND;
 const MAX_BYTES_IN_FLIGHT: usize = 4 * TARGET_BATCH_BYTES;
 /// Time without a receipt after which everything in flight is sent again.
 const RESEND_TIMEOUT: u64 = 400 * MILLISECOND;
@@ -29,6 +33,7 @@ pub struct PendingProposal {
     /// The indexes of each client's entries.
     pub clients: BTreeMap<Address, Vec<u16>>,
     pub byte_count: usize,
+    pub signed_at: Instant,
 }
 
 #[derive(Default)]
@@ -36,7 +41,7 @@ pub struct Pipeline {
     /// In sequence order.
     pending: VecDeque<PendingProposal>,
     next_sequence: u64,
-    last_proposed_at: Instant,
+    next_proposal_at: Instant,
     resend_at: Instant,
 }
 
@@ -59,7 +64,7 @@ impl Pipeline {
         if window >= MAX_PROPOSALS_IN_FLIGHT || byte_count >= MAX_BYTES_IN_FLIGHT {
             return None;
         }
-        Some(if self.pending.is_empty() { 0 } else { self.last_proposed_at + PROPOSAL_INTERVAL })
+        Some(if self.pending.is_empty() { 0 } else { self.next_proposal_at })
     }
 
     pub fn send_proposal(
@@ -72,7 +77,9 @@ impl Pipeline {
             self.resend_at = context.now + RESEND_TIMEOUT;
         }
         context.send(leader, Packet::Propose(pending.proposal.clone()));
-        self.last_proposed_at = context.now;
+        let oldest_wait = context.now - self.pending.front().unwrap_or(&pending).signed_at;
+        self.next_proposal_at = context.now
+            + (oldest_wait / WAIT_DIVISOR).clamp(PROPOSAL_INTERVAL, MAX_PROPOSAL_INTERVAL);
         self.next_sequence += 1;
         self.pending.push_back(pending);
     }

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use veract_machine::Address;
+use veract_machine::{Address, Instant};
 use veract_protocol::{
     ChannelPosition, Entry, Error, HashedEntry, Identity, Message, MessageId, Proposal,
     ProposalHeader, Registry, Result,
@@ -40,6 +40,7 @@ impl Sequencer {
         registry: &Registry,
         identity: &Identity,
         view: LaneView,
+        signed_at: Instant,
         rejections: &mut Rejections,
     ) -> Option<PendingProposal> {
         let header = ProposalHeader {
@@ -59,7 +60,7 @@ impl Sequencer {
         let Draft { entries, evidence, clients, byte_count } = draft;
         entries.first()?;
         let (proposal, tree) = Proposal::sign(identity, header, entries, evidence.build());
-        Some(PendingProposal { proposal: Arc::new(proposal), tree, clients, byte_count })
+        Some(PendingProposal { proposal: Arc::new(proposal), tree, clients, byte_count, signed_at })
     }
 
     fn append_client_messages(

@@ -154,7 +154,7 @@ impl Sequencer {
     ) {
         while self.get_deadline().is_some_and(|deadline| deadline <= context.now) {
             if let Some(pending) =
-                self.build_proposal(&context.registry, identity, view, rejections)
+                self.build_proposal(&context.registry, identity, view, context.now, rejections)
             {
                 self.pipeline.send_proposal(context, view.leader, pending);
             }

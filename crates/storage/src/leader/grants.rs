@@ -16,6 +16,10 @@ use crate::Context;
 
 /// Time without a heartbeat or proposal after which a grant's shards are offered again.
 const GRANT_TIMEOUT: u64 = 6 * SCHEDULER_HEARTBEAT_INTERVAL;
+/// Repeated timeouts suggest that the leader is the slow party, and each failover adds to its load.
+/// So each timeout within this period of the last lengthens the next, up to a limit.
+const TIMEOUT_MEMORY: u64 = 10 * SECOND;
+const MAX_TIMEOUT_EXTENSION: u64 = 5 * GRANT_TIMEOUT;
 /// Time that a scheduler has to find a new leader, or to load the state of a new grant.
 const GRACE_PERIOD: u64 = SECOND;
 const OFFER_TIMEOUT: u64 = 400 * MILLISECOND;
@@ -60,6 +64,8 @@ pub struct GrantManager {
     /// When each active grant times out; `None` once it has ended.
     deadlines: BTreeMap<Hash, Option<Uptime>>,
     offers: Vec<Offer>,
+    timeout_extension: u64,
+    last_timeout: Uptime,
 }
 
 impl GrantManager {
@@ -202,16 +208,26 @@ impl GrantManager {
         state: &LaneState,
     ) -> BTreeMap<ShardId, NodeId> {
         self.deadlines.retain(|hash, _| state.grants().contains_key(hash));
-        let mut holders = BTreeMap::new();
+        if now >= self.last_timeout + TIMEOUT_MEMORY {
+            self.timeout_extension = 0;
+        }
+        let (mut holders, mut has_timed_out) = (BTreeMap::new(), false);
         for (hash, active) in state.grants() {
             let Grant { scheduler, shards, .. } = &active.grant;
             let is_active =
                 registry.get_node(*scheduler).is_ok_and(|node| node.status == NodeStatus::Active);
             let deadline = self.deadlines.entry(*hash).or_insert(Some(GRACE_PERIOD));
-            deadline.take_if(|deadline| now >= *deadline || !is_active);
+            deadline.take_if(|_| !is_active);
+            has_timed_out |=
+                deadline.take_if(|deadline| now >= *deadline + self.timeout_extension).is_some();
             if deadline.is_some() {
                 holders.extend(shards.iter().map(|shard| (*shard, *scheduler)));
             }
+        }
+        if has_timed_out {
+            self.last_timeout = now;
+            self.timeout_extension =
+                MAX_TIMEOUT_EXTENSION.min(self.timeout_extension + GRANT_TIMEOUT);
         }
         holders
     }
