@@ -11,7 +11,9 @@ use crate::{
 };
 
 /// Signatures per thread in a large batch. Larger chunks barely lower the cost per signature.
-const PARALLEL_CHUNK_SIZE: usize = 128;
+const MIN_CHUNK_SIZE: usize = 32;
+const MAX_CHUNK_SIZE: usize = 256;
+const TARGET_CHUNK_COUNT: usize = 8;
 
 define_byte_array!(
     /// An Ed25519 public key.
@@ -128,11 +130,18 @@ impl SignatureBatch {
                 self.verify_chunk(items)
             });
         }
-        if self.items.len() < 2 * PARALLEL_CHUNK_SIZE {
-            return self.verify_chunk(&self.items);
+        if self.items.len() < 2 * MIN_CHUNK_SIZE {
+            return self.verify_on_this_thread();
         }
-        let chunks = self.items.par_chunks(PARALLEL_CHUNK_SIZE);
+        let chunk_size =
+            (self.items.len() / TARGET_CHUNK_COUNT).clamp(MIN_CHUNK_SIZE, MAX_CHUNK_SIZE);
+        let chunks = self.items.par_chunks(chunk_size);
         chunks.find_map_first(|chunk| self.verify_chunk(chunk).err()).map_or(Ok(()), Err)
+    }
+
+    /// For a caller that holds a lock: a pool thread runs other jobs while it waits for its own.
+    pub(crate) fn verify_on_this_thread(self) -> Result<()> {
+        self.verify_chunk(&self.items)
     }
 
     fn verify_chunk(&self, items: &[(PublicKey, Hash, Signature)]) -> Result<()> {

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
 use tokio::sync::mpsc;
@@ -23,6 +23,10 @@ use crate::request::{dial_node, encode_frame};
 const RECONNECT_INTERVAL: Duration = Duration::from_millis(25);
 /// Messages stay in the link's queue while the connection holds this much.
 const MAX_QUEUED_BYTES: usize = 8 << 20;
+/// Packets are spaced by the time that one scheduler thread needs for their signatures. At higher
+/// rates they therefore grow until the scheduler verifies each on several threads.
+const VERIFICATION_TIME: Duration = Duration::from_micros(25);
+const MAX_SUBMIT_INTERVAL: Duration = Duration::from_millis(3);
 /// The scheduler checks a packet's signatures before it assigns any of them, so packets stay small.
 const MAX_MESSAGES_PER_PACKET: usize = 256;
 
@@ -36,6 +40,7 @@ pub(super) struct Link {
     pub queue: VecDeque<CascadeId>,
     pub new_watches: Vec<CascadeId>,
     pub finished_watches: Vec<CascadeId>,
+    next_submit_at: Instant,
     task: AbortHandle,
 }
 
@@ -56,7 +61,15 @@ impl Link {
             let _ = inputs.send(Input::Disconnected(scheduler, error)).await;
         });
         let (queue, new_watches, finished_watches) = Default::default();
-        Self { lane, sender: None, queue, new_watches, finished_watches, task: task.abort_handle() }
+        Self {
+            lane,
+            sender: None,
+            queue,
+            new_watches,
+            finished_watches,
+            next_submit_at: Instant::now(),
+            task: task.abort_handle(),
+        }
     }
 
     pub fn has_backlog(&self) -> bool {
@@ -73,11 +86,16 @@ impl Link {
         for cascades in std::mem::take(&mut self.new_watches).chunks(MAX_BATCH_ITEMS) {
             self.enqueue_packet(Packet::Watch(cascades.to_vec()));
         }
-        while sender.get_queued_bytes() < MAX_QUEUED_BYTES
+        let (now, queued_count) = (Instant::now(), self.queue.len());
+        while now >= self.next_submit_at
+            && sender.get_queued_bytes() < MAX_QUEUED_BYTES
             && let Some(packet) = self.build_submit_packet(submissions)
         {
             self.enqueue_packet(packet);
         }
+        let verification_time = VERIFICATION_TIME * (queued_count - self.queue.len()) as u32;
+        self.next_submit_at =
+            self.next_submit_at.max(now + verification_time.min(MAX_SUBMIT_INTERVAL));
         sender.flush();
     }
 

@@ -253,7 +253,7 @@ impl Registry {
         self.verified_quorums.get_or_insert_with(&cache_key, || {
             let mut batch = SignatureBatch::new(self.network_id);
             queue(&mut batch)?;
-            batch.verify()
+            batch.verify_on_this_thread()
         })
     }
 }
