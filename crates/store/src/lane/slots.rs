@@ -14,7 +14,7 @@ use crate::error::Result;
 use crate::segment::tables::{
     MESSAGE_PREFIX_BYTES, MESSAGE_TABLE, PROCESS_TABLE, SlotRangeRow, decode_message_height,
 };
-use crate::segment::{POSTING_BYTES, Segment};
+use crate::segment::{IndexedBlock, POSTING_BYTES, Segment};
 
 type Locations = BTreeMap<(ProcessId, MessageId), Option<(Height, Slot)>>;
 
@@ -27,29 +27,21 @@ impl LaneLog {
         let mut locations: Locations = messages.iter().map(|key| (*key, None)).collect();
         // The tail comes first, so that a block which is sealed in between is not missed.
         let candidates = self.0.state.read().tail.find_message_candidates(messages);
-        self.confirm_candidates(candidates, &mut locations)?;
+        for (block, entry_index) in candidates {
+            let entry = decode_entry(&block, block.entries[entry_index].offset)?;
+            record_location(&mut locations, block.height, &entry);
+        }
         let mut candidates = BTreeSet::new();
         for ((process, message_id), _) in locations.iter().filter(|item| item.1.is_none()) {
             let heights = self.find_sealed_heights(*message_id)?;
             candidates.extend(heights.into_iter().map(|height| (height, *process)));
         }
-        self.confirm_candidates(candidates, &mut locations)?;
-        Ok(messages.iter().map(|key| locations[key]).collect())
-    }
-
-    /// Fills in the `locations` of the messages that each candidate process has at its height.
-    fn confirm_candidates(
-        &self,
-        candidates: BTreeSet<(Height, ProcessId)>,
-        locations: &mut Locations,
-    ) -> Result<()> {
         for (height, process) in candidates {
             for entry in self.read_entries_at(process, height)? {
-                let key = (entry.process(), entry.message.compute_id());
-                locations.entry(key).and_modify(|value| *value = Some((height, entry.slot)));
+                record_location(&mut locations, height, &entry);
             }
         }
-        Ok(())
+        Ok(messages.iter().map(|key| locations[key]).collect())
     }
 
     /// Returns the heights of the sealed blocks with a message whose id starts like `message_id`.
@@ -74,7 +66,7 @@ impl LaneLog {
             let block = state.tail.get_block(index as usize).clone();
             drop(state);
             let entries = (block.entries.iter().filter(|entry| entry.process == process))
-                .map(|entry| Entry::deserialize(&mut &block.bytes[entry.offset as usize..]));
+                .map(|entry| decode_entry(&block, entry.offset));
             return Ok(entries.collect::<io::Result<_>>()?);
         }
         let segment_count = state.manifest.get_segment_count();
@@ -97,6 +89,16 @@ impl LaneLog {
         }
         Ok(entries)
     }
+}
+
+/// Sets the location of `entry`'s message if it is a key of `locations`.
+fn record_location(locations: &mut Locations, height: Height, entry: &Entry) {
+    let key = (entry.process(), entry.message.compute_id());
+    locations.entry(key).and_modify(|location| *location = Some((height, entry.slot)));
+}
+
+fn decode_entry(block: &IndexedBlock, offset: u32) -> io::Result<Entry> {
+    Entry::deserialize(&mut &block.bytes[offset as usize..])
 }
 
 /// Returns the entries of `row` at `height`, which a binary search of its postings finds.

@@ -146,17 +146,17 @@ impl Tail {
             .collect()
     }
 
-    /// Returns the height and process of each entry whose fingerprint is that of one of `messages`.
+    /// Returns the block and index of each entry whose fingerprint is that of one of `messages`.
     pub fn find_message_candidates(
         &self,
         messages: &[(ProcessId, MessageId)],
-    ) -> BTreeSet<(Height, ProcessId)> {
+    ) -> Vec<(Arc<IndexedBlock>, usize)> {
         let expected: foldhash::HashSet<u32> =
             messages.iter().map(|(_, message_id)| get_message_prefix(*message_id) as u32).collect();
         (self.message_fingerprints.iter().enumerate())
             .filter(|(_, fingerprint)| expected.contains(fingerprint))
             .map(|(index, _)| self.locate_entry(index))
-            .map(|(block, entry_index)| (block.height, block.entries[entry_index].process))
+            .map(|(block, entry_index)| (block.clone(), entry_index))
             .collect()
     }
 
