@@ -78,6 +78,12 @@ impl LaneScheduler {
                 cascades.into_iter().for_each(|cascade| self.relay.remove_watch(from.peer, cascade))
             }
             Input::Results(results) => {
+                for sequencer in &mut self.sequencers {
+                    results
+                        .batch
+                        .values()
+                        .for_each(|result| sequencer.throttle.record_result(result.cascade));
+                }
                 for (peer, results) in self.relay.split_results(results) {
                     for results in self.result_buffer.push_results(context.now, peer, results) {
                         context.send(Address { peer, lane: self.lane }, Packet::Results(results));

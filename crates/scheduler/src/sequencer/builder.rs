@@ -23,6 +23,8 @@ struct Draft {
     evidence: EvidenceBuilder,
     clients: BTreeMap<Address, Vec<u16>>,
     byte_count: usize,
+    /// How many more client messages the throttle allows.
+    client_quota: usize,
 }
 
 impl Draft {
@@ -49,7 +51,8 @@ impl Sequencer {
             sequence: self.pipeline.next_sequence(),
             registry_version: view.registry_version,
         };
-        let mut draft = Draft::default();
+        let mut draft =
+            Draft { client_quota: self.throttle.get_quota(signed_at), ..Draft::default() };
         self.append_client_messages(registry, view, &mut draft, CLIENT_SHARE_DIVISOR, rejections);
         while draft.has_capacity(1)
             && let Some(position) = self.pool.pop_candidate()
@@ -57,8 +60,12 @@ impl Sequencer {
             self.append_delivery(registry, view, &mut draft, position);
         }
         self.append_client_messages(registry, view, &mut draft, 1, rejections);
-        let Draft { entries, evidence, clients, byte_count } = draft;
+        let Draft { entries, evidence, clients, byte_count, .. } = draft;
         entries.first()?;
+        if let Some(entry) = entries.iter().find(|entry| entry.message.source().is_none()) {
+            self.throttle
+                .record_admission(signed_at, entry.message.get_cascade(entry.message_id()));
+        }
         let (proposal, tree) = Proposal::sign(identity, header, entries, evidence.build());
         Some(PendingProposal { proposal: Arc::new(proposal), tree, clients, byte_count, signed_at })
     }
@@ -72,12 +79,16 @@ impl Sequencer {
         rejections: &mut Rejections,
     ) {
         // A node's message is an escalation, whose deadline holds however many clients wait.
-        while draft.has_capacity(divisor)
+        while draft.client_quota > 0
+            && draft.has_capacity(divisor)
             && let Some(Submission { client, message_id, message }) =
                 self.client_queue.pop_nodes_first()
         {
             match self.append_message(registry, view, draft, message, message_id) {
-                Ok(entry_index) => draft.clients.entry(client).or_default().push(entry_index),
+                Ok(entry_index) => {
+                    draft.client_quota -= 1;
+                    draft.clients.entry(client).or_default().push(entry_index);
+                }
                 Err(error) => rejections.entry(client).or_default().push((message_id, error)),
             }
         }

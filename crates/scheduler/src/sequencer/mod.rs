@@ -15,6 +15,7 @@ use crate::{
     Context,
     delivery_pool::{DeliveryPool, VerifiedDeliveries},
     pipeline::Pipeline,
+    throttle::ClientThrottle,
 };
 
 const MAX_QUEUED_BYTES_PER_CLIENT: usize = 4 << 20;
@@ -58,6 +59,7 @@ pub struct Sequencer {
     pub nonce: u128,
     pub requested_at: Instant,
     pub client_queue: FairQueue<Submission>,
+    pub throttle: ClientThrottle,
     pub pool: DeliveryPool,
     pub pipeline: Pipeline,
     grant: Option<AdoptedGrant>,
@@ -72,6 +74,7 @@ impl Sequencer {
             nonce,
             requested_at: now,
             client_queue: FairQueue::new(MAX_QUEUED_BYTES_PER_CLIENT),
+            throttle: ClientThrottle::default(),
             pool: DeliveryPool::default(),
             pipeline: Pipeline::default(),
             grant: None,
@@ -141,7 +144,9 @@ impl Sequencer {
     /// Returns when a proposal is next due.
     pub fn get_deadline(&self) -> Option<Instant> {
         let has_work = self.pool.has_candidates() || !self.client_queue.is_empty();
-        (has_work && self.is_active()).then(|| self.pipeline.get_next_proposal_time())?
+        let work_time = if self.pool.has_candidates() { 0 } else { self.throttle.next_admission() };
+        let proposal_time = self.pipeline.get_next_proposal_time()?;
+        (has_work && self.is_active()).then_some(proposal_time.max(work_time))
     }
 
     /// Signs and sends the proposals that are due.
