@@ -30,6 +30,9 @@ const MAX_SUBMIT_INTERVAL: Duration = Duration::from_millis(3);
 /// The scheduler checks a packet's signatures before it assigns any of them, so packets stay small.
 const MAX_MESSAGES_PER_PACKET: usize = 256;
 
+/// Further messages wait in the client. A scheduler would verify and refuse them on every retry.
+const MAX_UNASSIGNED_MESSAGES: usize = 8_192;
+
 type Submissions = HashMap<CascadeId, Box<Submission>>;
 
 pub(super) struct Link {
@@ -40,6 +43,8 @@ pub(super) struct Link {
     pub queue: VecDeque<CascadeId>,
     pub new_watches: Vec<CascadeId>,
     pub finished_watches: Vec<CascadeId>,
+    /// Sent messages, from the oldest that awaits its answer.
+    unanswered: VecDeque<CascadeId>,
     next_submit_at: Instant,
     task: AbortHandle,
 }
@@ -67,6 +72,7 @@ impl Link {
             queue,
             new_watches,
             finished_watches,
+            unanswered: VecDeque::new(),
             next_submit_at: Instant::now(),
             task: task.abort_handle(),
         }
@@ -86,8 +92,17 @@ impl Link {
         for cascades in std::mem::take(&mut self.new_watches).chunks(MAX_BATCH_ITEMS) {
             self.enqueue_packet(Packet::Watch(cascades.to_vec()));
         }
+        let is_answered = |cascade: &mut CascadeId| {
+            submissions.get(cascade).is_none_or(|submission| {
+                submission.assigned.is_some()
+                    || submission.is_queued
+                    || submission.retry_at.is_some()
+            })
+        };
+        while self.unanswered.pop_front_if(is_answered).is_some() {}
         let (now, queued_count) = (Instant::now(), self.queue.len());
         while now >= self.next_submit_at
+            && self.unanswered.len() < MAX_UNASSIGNED_MESSAGES
             && sender.get_queued_bytes() < MAX_QUEUED_BYTES
             && let Some(packet) = self.build_submit_packet(submissions)
         {
@@ -124,7 +139,8 @@ impl Link {
                 if *watch.get_or_insert(is_watched) != is_watched {
                     break;
                 }
-                submission.is_queued = false;
+                (submission.is_queued, submission.was_sent) = (false, true);
+                self.unanswered.push_back(*cascade);
                 byte_count += submission.message.body.payload.len();
                 messages.push(submission.message.clone());
             }

@@ -35,6 +35,8 @@ pub(super) struct Submission {
     pub rejection: Option<Error>,
     /// Whether the message is in a link's send queue.
     pub is_queued: bool,
+    /// Whether the message has left this client, so that storage may have it.
+    pub was_sent: bool,
     pub resolution: ResolutionState,
     pub retry_at: Option<Instant>,
     pub escalate_at: Instant,
@@ -64,6 +66,7 @@ impl Submission {
             tracker: None,
             rejection: None,
             is_queued: false,
+            was_sent: false,
             resolution: ResolutionState::Idle,
             retry_at: None,
             escalate_at: now + ESCALATION_DELAY,

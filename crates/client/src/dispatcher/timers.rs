@@ -41,6 +41,7 @@ impl Dispatcher {
             has_overdue |= submission.is_overdue(now, poll_interval);
             // A refused message is looked up only once its escalation may have stored it.
             if submission.is_pull_due(now, self.assignment_latency)
+                && submission.was_sent
                 && (submission.retry_at.is_none()
                     || now - submission.submitted_at >= ESCALATION_DELAY)
             {
@@ -80,6 +81,7 @@ impl Dispatcher {
                 break;
             };
             submission.escalate_at = now + ESCALATION_DELAY;
+            submission.was_sent = true;
             byte_count += submission.message.body.payload.len();
             messages.push(submission.message.clone());
             self.queue_message(cascade);
