@@ -301,8 +301,8 @@ impl LaneUnit {
         context.count("compute_recovered_shards", shards.len() as u64);
         context.count("compute_recovered_processes", obligations.len() as u64);
         self.cursors.adopt_cursors(context.now, own_cursors);
-        for (process, obligation, head_slot) in obligations {
-            self.executor.add_obligation(process, obligation, head_slot);
+        for (process, obligation, head) in obligations {
+            self.executor.add_obligation(process, obligation, head);
         }
         for shard in shards {
             self.subscription.start_shard(

@@ -7,8 +7,8 @@ use std::{
 
 use veract_machine::{Instant, TaskKind};
 use veract_protocol::{
-    Delivery, Error, ExecutionResult, HashedEntry, MessageId, Parent, ProcessId, Registry, Result,
-    SECOND, Slot, ensure, limits::TARGET_BATCH_BYTES, wire::ChannelRange,
+    Delivery, Error, ExecutionResult, Hash, HashedEntry, MessageId, Parent, ProcessId, Registry,
+    Result, SECOND, Slot, ensure, limits::TARGET_BATCH_BYTES, wire::ChannelRange,
 };
 use veract_vm::{Applied, HostError, Process};
 
@@ -99,6 +99,8 @@ pub struct Replay {
     pub rebuilds_checkpoints: bool,
     pub collector: ResultCollector,
     pub deadline: Instant,
+    /// The certified log hash at the `prefetch_slot` of [`Self::advance_to`], if it is known.
+    pub prefetch_hash: Option<Hash>,
     pub kind: TaskKind,
     next_search: Instant,
 }
@@ -113,6 +115,7 @@ impl Replay {
             rebuilds_checkpoints: false,
             collector: ResultCollector::default(),
             deadline: Instant::MAX,
+            prefetch_hash: None,
             kind,
             next_search: 0,
         }
@@ -142,10 +145,15 @@ impl Replay {
                 self.restore_checkpoint(io, restore_limit).await?;
                 self.next_search = io.now() + CHECKPOINT_SEARCH_INTERVAL;
             } else if self.entries.is_empty() {
-                self.entries =
-                    storage::read_entries(io, self.kind, process, next_slot..=prefetch_slot)
-                        .await?
-                        .into();
+                self.entries = storage::read_entries_to_hash(
+                    io,
+                    self.kind,
+                    process,
+                    next_slot..=prefetch_slot,
+                    self.prefetch_hash,
+                )
+                .await?
+                .into();
             } else {
                 should_search = self.apply_entries(io, slot).await?;
             }

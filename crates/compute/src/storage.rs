@@ -4,8 +4,8 @@ use std::{collections::BTreeMap, ops::RangeInclusive};
 
 use veract_machine::{Address, Instant, TaskKind};
 use veract_protocol::{
-    Error, Feed, HashedEntry, Height, LaneId, MILLISECOND, NodeId, ProcessId, Result, SECOND,
-    ShardId, Slot, ensure,
+    Error, Feed, Hash, HashedEntry, Height, LaneId, MILLISECOND, NodeId, ProcessId, Result, SECOND,
+    ShardId, Slot, ensure, verify_entries,
     wire::{LaneStatus, Request, Response},
 };
 
@@ -20,6 +20,8 @@ const MAX_ATTEMPT_COUNT: u32 = 4;
 const AVOIDANCE_PERIOD: u64 = 10 * SECOND;
 /// Limits the memory and the worker time of one log page.
 const MAX_PAGE_SLOTS: u64 = 8_192;
+/// The replicas from which one unit loads processes.
+const LOAD_REPLICA_COUNT: usize = 5;
 
 /// Evaluates to `Ok($value)` if `$response` matches `$pattern`, and otherwise to an error.
 macro_rules! unpack_response {
@@ -64,9 +66,15 @@ impl ReplicaSelector {
 
 /// Returns the preferred replica of `lane`; if all have failed, the one that failed first.
 pub fn select_replica(io: &Io, lane: LaneId) -> Result<NodeId> {
+    select_replica_from(io, lane, 0)
+}
+
+/// Like [`select_replica`], but starts `offset` positions into the order of preference.
+fn select_replica_from(io: &Io, lane: LaneId, offset: usize) -> Result<NodeId> {
     let (registry, now) = (io.registry(), io.now());
     let selector = io.replicas.lock();
-    let replicas = selector.rotate_nodes(registry.get_replicas(lane));
+    let list_replicas = || selector.rotate_nodes(registry.get_replicas(lane));
+    let replicas = list_replicas().skip(offset).chain(list_replicas().take(offset));
     let replica = replicas.min_by_key(|node| selector.get_penalty(lane, *node, now));
     replica.ok_or_else(|| Error::Malformed(format!("lane {lane} does not exist")))
 }
@@ -99,9 +107,18 @@ pub async fn request_from_node(
 
 /// Sends `request` to replicas of `lane` until one answers or the attempts are used up.
 pub async fn request_from_replicas(io: &Io, lane: LaneId, request: Request) -> Result<Response> {
+    request_from_replicas_at(io, lane, 0, request).await
+}
+
+async fn request_from_replicas_at(
+    io: &Io,
+    lane: LaneId,
+    offset: usize,
+    request: Request,
+) -> Result<Response> {
     let mut attempt = 0;
     loop {
-        let replica = select_replica(io, lane)?;
+        let replica = select_replica_from(io, lane, offset)?;
         let response =
             request_from_node(io, lane, replica, request.clone(), REQUEST_TIMEOUT << attempt).await;
         attempt += 1;
@@ -173,6 +190,33 @@ pub async fn read_entries(
         "storage omitted slot {first_slot} of process {process}"
     );
     Ok(entries)
+}
+
+/// Like [`read_entries`], but needs no proof from storage if `slots` fit one page and `last_hash`
+/// is the certified log hash at their end. A unit that takes over a shard makes this request for
+/// each active process, so it spreads them over several replicas.
+pub async fn read_entries_to_hash(
+    io: &Io,
+    kind: TaskKind,
+    process: ProcessId,
+    slots: RangeInclusive<Slot>,
+    last_hash: Option<Hash>,
+) -> Result<Vec<HashedEntry>> {
+    let (first_slot, last_slot) = slots.clone().into_inner();
+    let is_one_page = last_slot.saturating_sub(first_slot) < MAX_PAGE_SLOTS;
+    if let Some(log_hash) = last_hash.filter(|_| is_one_page) {
+        let request = Request::ReadEntries { process, first_slot, last_slot, log_hash };
+        let offset = usize::from(process.0[2]) % LOAD_REPLICA_COUNT;
+        let response = request_from_replicas_at(io, io.lane, offset, request).await?;
+        let entries = unpack_response!(response, Response::Entries(entries) => entries)?;
+        let registry = io.registry();
+        let verify =
+            move |_: &Io| verify_entries(&registry, process, first_slot, entries, log_hash);
+        if let Ok(entries) = io.run_on_worker(kind, verify).await {
+            return Ok(entries);
+        }
+    }
+    read_entries(io, kind, process, slots).await
 }
 
 /// Returns a verified, non-empty prefix of the feed of the ascending `shards` in `heights`.

@@ -125,6 +125,24 @@ impl LogPage {
     }
 }
 
+/// Checks that `entries` lead from `first_slot` to `log_hash`, which the caller knows to be certified.
+pub fn verify_entries(
+    registry: &Registry,
+    process: ProcessId,
+    first_slot: Slot,
+    entries: Vec<Entry>,
+    log_hash: crate::Hash,
+) -> Result<Vec<HashedEntry>> {
+    let entries: Vec<_> = entries.into_iter().map(HashedEntry::new).collect();
+    check_chain(registry, process, first_slot, &entries)?;
+    ensure!(
+        entries.last().map(HashedEntry::log_hash) == Some(log_hash),
+        InvalidProof,
+        "entries of process {process} do not end at log hash {log_hash}"
+    );
+    Ok(entries)
+}
+
 fn check_chain(
     registry: &Registry,
     process: ProcessId,

@@ -7,8 +7,8 @@ use bytes::Bytes;
 
 use crate::{
     AdministratorCommand, Assignment, Attested, BlockRange, CascadeId, CertifiedGrant, Checkpoint,
-    ClientMessage, CountedCheckpoint, Cursor, DryRunAnswer, Error, ExecutionResult, Feed, Hash,
-    Height, LaneId, LogPage, Message, MessageId, NodeId, ProcessId, Proposal, PublicKey,
+    ClientMessage, CountedCheckpoint, Cursor, DryRunAnswer, Entry, Error, ExecutionResult, Feed,
+    Hash, Height, LaneId, LogPage, Message, MessageId, NodeId, ProcessId, Proposal, PublicKey,
     RecordProof, RegistryUpdate, RegistryVersion, ShardId, Signed, Slot, StateAnswer, Timestamp,
     admission::{Head, ShardSnapshot},
 };
@@ -181,6 +181,10 @@ pub enum Request {
     GetChannels(Vec<(ProcessId, ShardId)>),
     /// `Log`: a prefix of the range; empty if `first_slot` is beyond the head.
     ReadLog { process: ProcessId, first_slot: Slot, last_slot: Slot, with_provenance: bool },
+    /// `Entries`, for a caller that knows the certified `log_hash` at `last_slot`. It spares the
+    /// replica a proof, for which it would decode and hash a whole block. The answer is the whole
+    /// range, or empty if the replica lacks it or it exceeds one page.
+    ReadEntries { process: ProcessId, first_slot: Slot, last_slot: Slot, log_hash: Hash },
     /// `Feed`: a prefix of the range; `None` if `first_height` is beyond the certified height.
     ReadFeed { shards: Vec<ShardId>, first_height: Height, last_height: Height },
     /// `Blocks`, in the same way as `ReadFeed`.
@@ -241,6 +245,7 @@ pub enum Response {
         status: LaneStatus,
     },
     Log(Box<LogPage>),
+    Entries(Vec<Entry>),
     Feed(Option<Feed>),
     Blocks(Option<BlockRange>),
     Assignment(Box<Assignment>),

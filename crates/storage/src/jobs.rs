@@ -1,7 +1,7 @@
 //! Runs the slow part of requests on workers, with bounded concurrency and fairness between peers.
 
-use veract_machine::{Address, FairQueue, Peer, TaskKind};
-use veract_protocol::{Result, wire::Response};
+use veract_machine::{Address, FairQueue, Instant, Peer, TaskKind};
+use veract_protocol::{Error, Result, wire::Response};
 
 use crate::{Completion, Context, leader::Append};
 
@@ -58,7 +58,7 @@ impl From<Append> for Step {
 pub struct JobQueue {
     kind: TaskKind,
     free_worker_count: usize,
-    queue: FairQueue<(Caller, Job)>,
+    queue: FairQueue<(Caller, Instant, Job)>,
 }
 
 impl JobQueue {
@@ -70,14 +70,31 @@ impl JobQueue {
         }
     }
 
-    pub fn push(&mut self, caller: Caller, request_size: usize, job: Job) -> Result<()> {
-        self.queue.push(caller.address.peer, JOB_OVERHEAD_BYTES + request_size, (caller, job))
+    /// Queues `job`. It is refused with `Overloaded` if no worker is free before `deadline`.
+    pub fn push(
+        &mut self,
+        caller: Caller,
+        request_size: usize,
+        deadline: Instant,
+        job: Job,
+    ) -> Result<()> {
+        self.queue.push(
+            caller.address.peer,
+            JOB_OVERHEAD_BYTES + request_size,
+            (caller, deadline, job),
+        )
     }
 
     pub fn start_jobs(&mut self, context: &mut Context) {
         while self.free_worker_count > 0
-            && let Some((caller, job)) = self.queue.pop()
+            && let Some((caller, deadline, job)) = self.queue.pop()
         {
+            if context.now > deadline {
+                context.count("storage_expired_reads", 1);
+                let reason = "no worker was free before the request's deadline".to_owned();
+                caller.send_response(context, Err(Error::Overloaded(reason)));
+                continue;
+            }
             self.free_worker_count -= 1;
             let kind = self.kind;
             context.spawn(kind, move || Completion::Job { kind, caller, step: job() });

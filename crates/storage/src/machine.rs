@@ -26,6 +26,9 @@ use crate::{
 
 const READ_WORKER_COUNT: usize = 16;
 const VALIDATION_WORKER_COUNT: usize = 2;
+/// Callers ask another replica after a second. Without this limit, a full queue would serve only
+/// reads for which nobody waits any more.
+const MAX_READ_QUEUE_DELAY: u64 = 500 * veract_protocol::MILLISECOND;
 const MAINTENANCE_POLL_INTERVAL: u64 = 100 * MILLISECOND;
 
 pub enum Completion {
@@ -187,9 +190,16 @@ impl StorageMachine {
                     Peer::Client(_) => &mut self.client_reads,
                     _ => &mut self.node_reads,
                 };
-                queue.push(caller, request_size, Box::new(|| read(reader)))?;
+                queue.push(
+                    caller,
+                    request_size,
+                    context.now + MAX_READ_QUEUE_DELAY,
+                    Box::new(|| read(reader)),
+                )?;
             }
-            Step::Validate(job) => self.validations.push(caller, request_size, job)?,
+            Step::Validate(job) => {
+                self.validations.push(caller, request_size, Instant::MAX, job)?
+            }
             Step::Append(append) => {
                 ensure!(
                     !self.store.is_full(),

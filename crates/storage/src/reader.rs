@@ -3,10 +3,10 @@
 use std::{ops::RangeInclusive, sync::Arc};
 
 use veract_protocol::{
-    Assignment, BlockRange, Bytes, Certificate, CertifiedGrant, CountedCheckpoint, Cursor, Error,
-    Feed, FeedBlock, Hash, HashedBlock, HashedEntry, Height, LaneProof, LogPage, MessageId, NodeId,
-    ProcessId, Record, RecordKey, RecordProof, Registry, RegistryUpdate, RegistryVersion, Result,
-    ShardId, Signed, Slot,
+    Assignment, BlockRange, Bytes, Certificate, CertifiedGrant, CountedCheckpoint, Cursor, Entry,
+    Error, Feed, FeedBlock, Hash, HashedBlock, HashedEntry, Height, LaneProof, LogPage, MessageId,
+    NodeId, ProcessId, Record, RecordKey, RecordProof, Registry, RegistryUpdate, RegistryVersion,
+    Result, ShardId, Signed, Slot,
     limits::{MAX_BATCH_ITEMS, TARGET_BATCH_BYTES},
 };
 use veract_store::{LaneLog, StoreError};
@@ -78,6 +78,23 @@ impl Reader {
         page.anchor =
             Some(anchor.ok_or_else(|| Error::Unavailable(format!("slot {slot} is not indexed")))?);
         Ok(page)
+    }
+
+    /// Returns the entries in `slots` if they fit one page and end at `log_hash`, and otherwise none.
+    pub fn read_entries(
+        &self,
+        process: ProcessId,
+        slots: RangeInclusive<Slot>,
+        log_hash: Hash,
+    ) -> Result<Vec<Entry>> {
+        if slots.is_empty() {
+            return Ok(Vec::new());
+        }
+        let entries =
+            self.log.read_entries(process, *slots.start(), *slots.end(), TARGET_BATCH_BYTES);
+        let entries = entries.map_err(convert_store_error)?;
+        let last_hash = entries.last().map(|entry| HashedEntry::new(entry.clone()).log_hash());
+        Ok(if last_hash == Some(log_hash) { entries } else { Vec::new() })
     }
 
     pub fn read_feed(

@@ -27,13 +27,15 @@ const MAX_CURSOR_BYTES: usize = 256 << 20;
 /// The cost of one record's signature check, counted against `MAX_CURSOR_BYTES`.
 const RECORD_OVERHEAD_BYTES: usize = 64 << 10;
 
+/// A process's last slot, and its log hash if a verified feed has shown it.
+type KnownHead = (Slot, Option<veract_protocol::Hash>);
 type UnitCursors = BTreeMap<ShardId, ShardCursor>;
 
 pub struct Recovery {
     /// `obligations` cover every entry of the shards up to this height.
     pub height: Height,
-    /// Each process with unfinished work, and its last slot as of `height`.
-    pub obligations: Vec<(ProcessId, Obligation, Slot)>,
+    /// Each process with unfinished work, and its head as of `height`.
+    pub obligations: Vec<(ProcessId, Obligation, KnownHead)>,
     /// What this unit had logged.
     pub own_cursors: UnitCursors,
 }
@@ -64,7 +66,7 @@ pub async fn recover_shards(io: &Io, shards: &[ShardId]) -> Recovery {
         let scan_feed = move |_: &Io| {
             for block in &feed.blocks {
                 for entry in &block.entries {
-                    head_slots.insert(entry.process(), entry.slot);
+                    head_slots.insert(entry.process(), (entry.slot, Some(entry.log_hash())));
                     if let Some(merge) = merges.get_mut(&entry.process().shard()) {
                         merge.add_entry(block.header.metadata.height, entry.process(), entry.slot);
                     }
@@ -193,7 +195,7 @@ async fn fetch_head_slots(
     io: &Io,
     processes: &[ProcessId],
     required_height: Height,
-) -> Result<(BTreeMap<ProcessId, Slot>, Height)> {
+) -> Result<(BTreeMap<ProcessId, KnownHead>, Height)> {
     let replica = storage::select_replica(io, io.lane)?;
     fetch_height(io, replica, required_height).await?;
     let mut head_slots = BTreeMap::new();
@@ -214,7 +216,8 @@ async fn fetch_head_slots(
             heads.len(),
             chunk.len()
         );
-        head_slots.extend(chunk.iter().zip(heads).map(|(process, head)| (*process, head.slot)));
+        head_slots
+            .extend(chunk.iter().zip(heads).map(|(process, head)| (*process, (head.slot, None))));
     }
     Ok((head_slots, fetch_height(io, replica, required_height).await?))
 }

@@ -88,9 +88,11 @@ impl Executor {
             let (process, needs_state, next_slot) =
                 (record.id, record.snapshot.is_none(), record.next_slot);
             let gap_end = record.get_gap_end().min(next_slot + slot_count - 1);
+            let end_hash = record.get_gap_end_hash().filter(|_| gap_end == record.get_gap_end());
             self.loader.active_count += 1;
             self.io.start_task(async move |io| {
-                let loaded = load_process(&io, process, needs_state, next_slot, gap_end).await;
+                let loaded =
+                    load_process(&io, process, needs_state, next_slot, gap_end, end_hash).await;
                 if let Err(error) = &loaded {
                     tracing::debug!(%process, %error, "load failed");
                     io.count("compute_load_failures", 1);
@@ -155,21 +157,30 @@ impl Executor {
 }
 
 /// Fetches the state before `next_slot` if `needs_state`, and a prefix of `next_slot..=gap_end`.
+/// `end_hash` is the certified log hash at `gap_end`, if it is known.
 async fn load_process(
     io: &Io,
     process: ProcessId,
     needs_state: bool,
     next_slot: Slot,
     gap_end: Slot,
+    end_hash: Option<Hash>,
 ) -> Result<Loaded> {
     if !needs_state {
         io.count("compute_backlog_reads", 1);
-        let entries =
-            storage::read_entries(io, TaskKind::Compute, process, next_slot..=gap_end).await?;
+        let entries = storage::read_entries_to_hash(
+            io,
+            TaskKind::Compute,
+            process,
+            next_slot..=gap_end,
+            end_hash,
+        )
+        .await?;
         return Ok(Loaded { state: None, entries: entries.into() });
     }
     let mut replay = Replay::new(Snapshot::new(&io.registry(), process), TaskKind::Compute);
     replay.rebuilds_checkpoints = true;
+    replay.prefetch_hash = end_hash;
     let mut reached_slot = 0;
     // A long replay keeps its progress across the failure of a storage node.
     while let Err(error) = replay.advance_to(io, next_slot - 1, gap_end).await {

@@ -145,7 +145,7 @@ impl Executor {
         if !record.has_backlog() {
             record.backlog_height = height;
         }
-        record.head_slot = entry.slot;
+        (record.head_slot, record.head_hash) = (entry.slot, Some(entry.log_hash()));
         if has_room {
             self.owners
                 .set_queued_bytes(record, record.queued_bytes + entry.message.estimate_size());

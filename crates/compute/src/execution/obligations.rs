@@ -2,14 +2,19 @@
 
 use std::collections::BTreeMap;
 
-use veract_protocol::{Height, ProcessId, ShardId, Slot};
+use veract_protocol::{Hash, Height, ProcessId, ShardId, Slot};
 
 use super::{Executor, record::Activity};
 use crate::{cursor::Obligation, delivery::build_timer_hint};
 
 impl Executor {
     /// Takes over the recovered `obligation` of a process that has no record, at its `head_slot`.
-    pub fn add_obligation(&mut self, process: ProcessId, obligation: Obligation, head_slot: Slot) {
+    pub fn add_obligation(
+        &mut self,
+        process: ProcessId,
+        obligation: Obligation,
+        (head_slot, head_hash): (Slot, Option<Hash>),
+    ) {
         if head_slot == 0 {
             return;
         }
@@ -19,6 +24,7 @@ impl Executor {
                 let key = self.find_or_insert_record(process, first_slot.clamp(1, head_slot) - 1);
                 let record = &mut self.records[key];
                 (record.head_slot, record.activity) = (head_slot, Activity::Waiting);
+                record.head_hash = head_hash;
                 self.loader.enqueue_recovery_load(key);
             }
             Obligation::Wake(wake_time) => {

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use veract_machine::Instant;
-use veract_protocol::{HashedEntry, Height, ProcessId, PublicKey, Slot, Timer};
+use veract_protocol::{Hash, HashedEntry, Height, ProcessId, PublicKey, Slot, Timer};
 use veract_vm::Process;
 
 use super::owners::OwnerKey;
@@ -56,6 +56,8 @@ pub struct ProcessRecord {
     pub next_slot: Slot,
     /// The last slot known to be certified.
     pub head_slot: Slot,
+    /// The log hash at `head_slot`, if a verified feed has shown it.
+    pub head_hash: Option<Hash>,
     /// A lower bound of the height of `next_slot`, while there is a backlog.
     pub backlog_height: Height,
     /// Some of the backlog, in ascending slot order. The rest waits in the log.
@@ -89,6 +91,7 @@ impl ProcessRecord {
             origin_slot: 0,
             next_slot: head_slot + 1,
             head_slot,
+            head_hash: None,
             backlog_height: 0,
             queue: VecDeque::new(),
             queued_bytes: 0,
@@ -110,6 +113,11 @@ impl ProcessRecord {
     /// Returns the last slot before the queued entries; `next_slot - 1` if none is missing.
     pub fn get_gap_end(&self) -> Slot {
         self.queue.front().map_or(self.head_slot, |entry| entry.slot - 1)
+    }
+
+    /// Returns the certified log hash at [`Self::get_gap_end`], if it is known.
+    pub fn get_gap_end_hash(&self) -> Option<Hash> {
+        self.queue.front().map(|entry| entry.previous).or(self.head_hash)
     }
 
     /// Whether the state or the next entry has to come from storage.

@@ -96,7 +96,8 @@ fn members_whose_budgets_hold_different_messages_do_not_deadlock() {
     harness.restart_unit(members[1]);
     harness.is_lost = Box::new(move |_, _, packet| {
         matches!(packet, wire::Packet::Request { request, .. }
-            if matches!(**request, wire::Request::ReadLog { process, .. } if process == sources[1]))
+            if matches!(**request, wire::Request::ReadLog { process, .. }
+                | wire::Request::ReadEntries { process, .. } if process == sources[1]))
     });
     harness.run_for(500 * MILLISECOND);
     assert_eq!(harness.get_head_slot(target), 1);

@@ -114,3 +114,20 @@ fn both_peers_report_a_member_whose_cursor_stands_still() {
     reporters.dedup();
     assert_eq!(reporters, members[1..]);
 }
+
+/// A proof costs storage the hashing of a whole block, which starved recovery under load.
+#[test]
+fn active_process_is_loaded_without_a_proof_from_storage() {
+    let mut harness = Harness::new();
+    let process = harness.spawn_process("owner", 0);
+    harness.send_command(process, "relay 2");
+    harness.run_for(3 * SECOND);
+    harness.restart_all_units();
+    harness.is_lost = Box::new(
+        |_, _, packet| matches!(packet, Packet::Request { request, .. } if matches!(**request, Request::ReadLog { .. })),
+    );
+    let expected_slot = harness.get_head_slot(process) + 3;
+    harness.send_command(process, "relay 2");
+    harness.run_until(3 * SECOND, |harness| harness.get_head_slot(process) == expected_slot);
+    harness.check_exactly_once();
+}

@@ -159,6 +159,9 @@ impl Backend {
             Request::ReadLog { process, first_slot, last_slot, .. } => {
                 Response::Log(self.network.read_log(process, first_slot..=last_slot).into())
             }
+            Request::ReadEntries { process, first_slot, last_slot, .. } => {
+                Response::Entries(self.network.read_log(process, first_slot..=last_slot).entries)
+            }
             Request::ReadFeed { shards, first_height, last_height } => {
                 Response::Feed(self.read_feed(lane, shards, first_height..=last_height))
             }
