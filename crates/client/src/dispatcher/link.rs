@@ -30,8 +30,8 @@ const MAX_SUBMIT_INTERVAL: Duration = Duration::from_millis(3);
 /// The scheduler checks a packet's signatures before it assigns any of them, so packets stay small.
 const MAX_MESSAGES_PER_PACKET: usize = 256;
 
-/// Further messages wait in the client. A scheduler would verify and refuse them on every retry.
-const MAX_UNASSIGNED_MESSAGES: usize = 8_192;
+/// Further messages wait in the client. More cascades in progress would only slow each other.
+const MAX_INCOMPLETE_MESSAGES: usize = 8_192;
 
 type Submissions = HashMap<CascadeId, Box<Submission>>;
 
@@ -82,6 +82,11 @@ impl Link {
         self.sender.is_some() && !self.queue.is_empty()
     }
 
+    /// Whether the scheduler has messages to answer before the queued ones are due.
+    pub fn has_unanswered(&self) -> bool {
+        !self.unanswered.is_empty()
+    }
+
     pub fn has_finished_watches(&self) -> bool {
         !self.finished_watches.is_empty()
     }
@@ -92,17 +97,10 @@ impl Link {
         for cascades in std::mem::take(&mut self.new_watches).chunks(MAX_BATCH_ITEMS) {
             self.enqueue_packet(Packet::Watch(cascades.to_vec()));
         }
-        let is_answered = |cascade: &mut CascadeId| {
-            submissions.get(cascade).is_none_or(|submission| {
-                submission.assigned.is_some()
-                    || submission.is_queued
-                    || submission.retry_at.is_some()
-            })
-        };
-        while self.unanswered.pop_front_if(is_answered).is_some() {}
+        while self.unanswered.pop_front_if(|cascade| is_answered(submissions, cascade)).is_some() {}
         let (now, queued_count) = (Instant::now(), self.queue.len());
         while now >= self.next_submit_at
-            && self.unanswered.len() < MAX_UNASSIGNED_MESSAGES
+            && self.unanswered.len() < MAX_INCOMPLETE_MESSAGES
             && sender.get_queued_bytes() < MAX_QUEUED_BYTES
             && let Some(packet) = self.build_submit_packet(submissions)
         {
@@ -116,6 +114,8 @@ impl Link {
 
     /// Ends the finished watches, except those of messages that were submitted again.
     pub fn end_watches(&mut self, submissions: &Submissions) {
+        // One long cascade at the front must not keep completed ones in the window.
+        self.unanswered.retain(|cascade| !is_answered(submissions, cascade));
         let mut finished = std::mem::take(&mut self.finished_watches);
         finished.retain(|cascade| {
             submissions.get(cascade).is_none_or(|submission| submission.tracker.is_none())
@@ -155,6 +155,13 @@ impl Link {
             let _ = sender.enqueue(encode_frame(self.lane, packet));
         }
     }
+}
+
+/// Whether a sent message has completed, or is about to be sent again.
+fn is_answered(submissions: &Submissions, cascade: &CascadeId) -> bool {
+    submissions
+        .get(cascade)
+        .is_none_or(|submission| submission.is_queued || submission.retry_at.is_some())
 }
 
 impl Drop for Link {

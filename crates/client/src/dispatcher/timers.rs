@@ -31,6 +31,8 @@ impl Dispatcher {
         let [mut completed, mut retried, mut unresolved] = [const { Vec::new() }; 3];
         let (mut ignored, mut has_overdue) = (Vec::new(), false);
         let poll_interval = self.get_fast_poll_interval();
+        let is_sending =
+            self.links.values().all(|link| link.queue.is_empty() || link.has_unanswered());
         for (cascade, submission) in &mut self.submissions {
             let item = (submission.submitted_at, *cascade);
             submission.expire_subscribers(now, self.routing_error.as_deref());
@@ -52,7 +54,10 @@ impl Dispatcher {
                 retried
                     .extend(submission.retry_at.take_if(|retry_at| now >= *retry_at).map(|_| item));
                 unresolved.extend((submission.resolution == ResolutionState::Due).then_some(item));
-                let is_ignored = now >= submission.escalate_at.max(self.next_escalation_at);
+                // An escalated message has no watch, so all its results would have to be fetched.
+                let is_held_back = is_sending && submission.is_queued && !submission.was_sent;
+                let is_ignored =
+                    !is_held_back && now >= submission.escalate_at.max(self.next_escalation_at);
                 ignored.extend(is_ignored.then_some((submission.escalate_at, *cascade)));
             }
         }
