@@ -119,3 +119,22 @@ fn timer_is_admitted_once_and_not_early() {
         assert!(refuse_last_block(&network, process).contains(expected));
     }
 }
+
+#[test]
+fn entries_without_a_proof_must_lead_to_the_known_log_hash() {
+    let (mut network, process) = start_process();
+    let messages = vec![sign_message(&mut network, process), sign_message(&mut network, process)];
+    network.append_messages(messages);
+    let entries = network.read_log(process, 2..=3).entries;
+    let log_hash = HashedEntry::new(entries[1].clone()).log_hash();
+    let is_valid = |entries: &[Entry]| {
+        verify_entries(&network.registry, process, 2, entries.to_vec(), log_hash).is_ok()
+    };
+    assert!(is_valid(&entries));
+    assert!(!is_valid(&[]) && !is_valid(&entries[..1]) && !is_valid(&entries[1..]));
+    for index in 0..entries.len() {
+        let mut altered = entries.clone();
+        altered[index].timestamp += 1;
+        assert!(!is_valid(&altered));
+    }
+}
