@@ -3,6 +3,7 @@
 
 import csv
 import math
+from collections.abc import Iterator
 from pathlib import Path
 
 DOCS_DIRECTORY = Path(__file__).resolve().parent.parent / "docs"
@@ -13,11 +14,11 @@ BAR_WIDTH = 64
 GRID_STEP = 50_000
 
 
-def format_text(x, y, text, anchor="middle", color="#222"):
+def format_text(x: float, y: float, text: str, anchor: str = "middle", color: str = "#222") -> str:
     return f'<text x="{x:.0f}" y="{y:.0f}" text-anchor="{anchor}" fill="{color}">{text}</text>'
 
 
-def draw_elements(rows):
+def draw_elements(rows: list[dict[str, str]]) -> Iterator[str]:
     """Yields the SVG elements of a bar chart with one group per node count."""
     node_counts = sorted({int(row["node_count"]) for row in rows})
     step_count = math.ceil(max(int(row["settled_rate"]) for row in rows) / GRID_STEP)
@@ -44,7 +45,7 @@ def draw_elements(rows):
             yield format_text(x + BAR_WIDTH / 2, y - 5, f"{rate:,}")
 
 
-def main():
+def main() -> None:
     with open(DOCS_DIRECTORY / "scale.csv", newline="", encoding="utf-8") as file:
         elements = "\n".join(draw_elements(list(csv.DictReader(file))))
     attributes = f'viewBox="0 0 {WIDTH} {HEIGHT}" font-family="sans-serif" font-size="13"'
