@@ -63,3 +63,120 @@ start. They now [cache it](code-review.md); the simulator still restarts them wi
   in its signature checks, so the test counts rejected packets for them.
 - Only 1 of the first 30 passing seeds suspended a compute unit, because few outages lasted 5 s. With a
   dedicated fault, 621 of 2,000 do.
+
+## Counters of 10,000 seeds
+
+Commit `c9063f1`. The last column is the number of seeds that reached the path.
+
+```
+
+counter                                                total    seeds
+compute_assisted_deliveries                            18725      493
+compute_backlog_reads                                1784303     8686
+compute_cheap_reads                                   697680    10000
+compute_checkpoint_bytes                         25779661228    10000
+compute_checkpoint_fallbacks                            6620     1432
+compute_checkpoint_rebuilds                           458874     8488
+compute_checkpoint_restores                           353259     8868
+compute_checkpoints_counted                          2140585    10000
+compute_checkpoints_stored                           2215769    10000
+compute_checkpoints_unstored                            2058      676
+compute_committee_changes                              75337     5152
+compute_cursor_bytes                                94749607    10000
+compute_cursor_records                               1500948    10000
+compute_delivery_retries                              506610     9649
+compute_disconnect_resends                            429490     5997
+compute_escalations                                   208275     7829
+compute_evictions                                     753483     3299
+compute_executed_slots                              52397341    10000
+compute_expensive_reads                               637892     9919
+compute_feed_gap_reads                                205437     9198
+compute_load_failures                                  52342      976
+compute_module_loads                                   76367    10000
+compute_peer_reports                                     720       83
+compute_polls                                       15587520    10000
+compute_process_loads                                1092147     9214
+compute_recovered_processes                           441115     8800
+compute_recovered_shards                              266875    10000
+compute_recovered_timers                                2316      948
+compute_recovery_scanned_blocks                      6174709    10000
+compute_replayed_slots                              33302399     9985
+compute_result_replays                                123638     9743
+compute_route_changes                                 792572    10000
+compute_shards_left                                    26046     3679
+compute_timers_sent                                  1110632    10000
+compute_worker_slices                                 300295     9923
+fault_clock_jump                                        7535     3606
+fault_disk_corruption                                   8210     5758
+fault_disk_rollback                                     8249     5113
+fault_empty_disk                                        8379     5173
+fault_failing_disk                                      7430     3601
+fault_full_disk                                         7514     3620
+fault_kill                                             22560     6969
+fault_loss_delay_duplication_reordering                15078     5665
+fault_one_way_partition                                15170     6626
+fault_partition                                        14883     6554
+fault_pause                                            14884     5629
+fault_power_loss                                       42928     9104
+fault_slow_tasks                                        7443     3587
+lie_equivocate                                          7559      458
+lie_false_execution                                   390725     1080
+lie_false_log_hash                                    128189     1088
+lie_forge_message                                       8439      506
+lie_hide_leaf                                           7812      473
+lie_hide_outbox                                       327645     1030
+lie_ignore_clients                                    118020      523
+lie_ignore_deliveries                                  93678      511
+lie_ignore_storage                                    289750     1036
+lie_repeat_message                                      5828      459
+lie_shift_timestamp                                     6684      508
+lie_skip_slot                                           6164      483
+replication_campaigns                                 455821    10000
+replication_commit_microseconds                 112003504076    10000
+replication_committed_blocks                         6151555    10000
+replication_direct_appends                          18752041    10000
+replication_elections                                 133119    10000
+replication_full_disk_syncs                              742       29
+replication_gate_passes                               341332    10000
+replication_leader_transfers                           28877     8739
+replication_membership_changes                         15445     3705
+replication_polls                                     343285    10000
+replication_quorum_losses                               7976     3925
+replication_refill_reads                              159817     9475
+replication_refused_appends                           213614     2456
+replication_repairs                                     7522     4107
+replication_repeated_polls                               351      198
+replication_retractions                                 9788     2724
+replication_slow_leader_demotions                        919      740
+replication_superseded_incarnations                    28367     6558
+replication_truncations                                 3264     1915
+scheduler_assigned_messages                         16618503    10000
+scheduler_grants_refused                               24251     4544
+scheduler_proposals_resent                            274409     9258
+scheduler_rejected_messages                          9372530     9646
+sim_audited_checkpoints                               576352    10000
+sim_audited_deliveries                               6269971    10000
+sim_audited_slots                                   16796620    10000
+sim_client_messages                                 10328132    10000
+sim_convictions                                         1851     1770
+sim_faults                                            180263    10000
+sim_halts                                               4297     2589
+sim_log_reads                                         288044     9987
+sim_membership_changes                                 15954     6473
+sim_rejected_packets                                  159888     8281
+sim_rejected_proposals                                 16052      979
+sim_state_reads                                      1075713    10000
+sim_virtual_milliseconds                           295018878    10000
+storage_escalations_forwarded                         543619     7971
+storage_expired_reads                                   9381      131
+storage_failover_offers                                71860     8106
+storage_home_offers                                   115343    10000
+storage_proposals_refused                              45169     5849
+storage_receipts_repeated                              23408     4593
+storage_replays_after_repair                            4037     2749
+storage_schedulers_replaced_by_escalation               4743     1909
+storage_units_resumed                                   7978     2826
+storage_units_suspended                                 8242     2899
+
+10000 of 10000 seeds passed in 634s; failed: []
+```
