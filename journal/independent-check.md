@@ -53,12 +53,16 @@ ten-hop cascades. `veract audit` runs afterwards.
 In B the replacement delayed the later faults by 32 s. That left 50 s without a new fault, and moved a last
 partition and kill past the end of the load.
 
-On commit `c9063f1`:
+On commit `c9063f1`, **11 of 12 runs passed** (33 minutes). The twelfth missed the liveness limit, which is
+[not fixed](#open-slow-recovery-after-power-loss-on-every-node). In all twelve, 132 million slots, neither the checker nor
+the audit found a wrong answer or a lost or repeated message, no fraud proof named an honest node, and no node exited by
+itself. The later client change `848c8c1` has not run on separate machines.
 
 | Schedule | Passed | Messages/s | Settlement p50 | p99 | Maximum | Convicted |
 | --- | --- | --- | --- | --- | --- | --- |
 | A | 4 of 4 | 58,784 to 60,119 | 0.21 to 0.30 s | 8.7 to 14.2 s | 32.8 s | Both liars |
 | B | 4 of 4 | 59,841 to 60,083 | 0.29 to 0.49 s | 3.8 to 5.9 s | 8.4 s | The unit; a refused proposal is no fraud |
+| C | **3 of 4** | 57,741 to 60,085 | 0.41 to 1.03 s | 48 to 61 s | Over 120 s | The unit |
 
 Pauses of the hot process on these machines **miss the 500 ms target** at times. A killed scheduler cost up to
 0.3 s in A. In B, where a dishonest scheduler was among the successors, it cost several pauses of up to 1.4 s. A
@@ -74,6 +78,18 @@ beyond the assumptions: three of five storage nodes down, a tier that restarts w
 on empty disks. The network assigned nothing during any of them.
 
 ## Failures found
+
+### Open: slow recovery after power loss on every node
+
+In one run of schedule C (seed 43), 15 of 1.47 million messages were not settled within 120 s. The ten that the
+report lists were sent within 25 s of the power loss. All their cascades were complete in the final logs. The run was not repeated.
+
+The other three came close, with maximums of 70 to 92 s. Two things were seen, and neither has a confirmed cause:
+
+- In all four, a backlog of about 200,000 unsettled messages lasted for a minute after the restart, while further
+  faults arrived. The likely reason is that every unit replays its processes from storage at the same time.
+- In both networks whose scheduler ignored deliveries, unassigned messages grew for most of the remaining load, to 152,000
+  and 205,000. In the failed run the hot process paused for up to 20 s, and was still receiving assignments 43 s after the load had ended.
 
 ### Congestion collapse after a compute restart and a storage outage
 
