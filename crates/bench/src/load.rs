@@ -100,6 +100,13 @@ impl<'a> Run<'a> {
             workload.get_duration_us() as f64 / SECOND as f64,
             self.identity.seed
         ));
+        let (hot_process, registry) = (workload.get_hot_process(0), self.network.client.registry());
+        if let Some(home) =
+            registry.get_home(hot_process.shard()).and_then(|id| registry.get_node(id).ok())
+        {
+            self.environment
+                .report_progress(format!("the hot process {hot_process} is on {}", home.name));
+        }
         let report =
             self.measure_resources(|| self.run_load(&workload, neighbor.as_ref(), clock))?;
         let mut report = LoadReport { seed: self.identity.seed, process_count, setup_s, ..report };

@@ -83,6 +83,10 @@ impl Node {
         let NodeConfig { listen_address, http_listen_address, .. } = self.config;
         let http_listener = bind_with_retry(http_listen_address, bind_listener)?;
         bind_with_retry(listen_address, |address| host.endpoint().listen(address))?;
+        let send_datagrams = self.config.settings.send_datagrams.unwrap_or(false);
+        bind_with_retry(listen_address, |address| {
+            host.endpoint().listen_udp(address, send_datagrams)
+        })?;
         host.start_lanes();
         tokio::spawn(maintain_registry_cache(
             self.registry.clone(),

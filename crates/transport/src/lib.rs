@@ -9,6 +9,7 @@
 //!   quotas, and reports frames and disconnects to a [`Handler`].
 
 mod budget;
+mod datagram;
 mod endpoint;
 mod error;
 mod frame;

@@ -1,7 +1,7 @@
-//! TCP options. The kernel detects dead connections, so an idle one costs no timer or wake-up.
+//! Socket options. The kernel detects dead connections, so an idle one costs no timer or wake-up.
 
 use std::io;
-use std::net::SocketAddr;
+use std::net::{SocketAddr, UdpSocket};
 use std::time::Duration;
 
 use socket2::{SockRef, TcpKeepalive};
@@ -17,6 +17,8 @@ pub(crate) const CLIENT_STALL_TIMEOUT: Duration = Duration::from_secs(15);
 const KEEPALIVE_IDLE_TIME: Duration = Duration::from_secs(5);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
 
+/// The kernel lowers this to `net.core.rmem_max`.
+const UDP_RECEIVE_BUFFER_BYTES: usize = 4 << 20;
 const LISTEN_BACKLOG: u32 = 4096;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
@@ -27,6 +29,21 @@ pub fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
     socket.set_reuseaddr(true)?;
     socket.bind(address)?;
     socket.listen(LISTEN_BACKLOG)
+}
+
+/// Binds a socket whose sends fail instead of fragmenting.
+pub(crate) fn bind_udp_socket(address: SocketAddr) -> io::Result<UdpSocket> {
+    let socket = UdpSocket::bind(address)?;
+    SockRef::from(&socket).set_recv_buffer_size(UDP_RECEIVE_BUFFER_BYTES)?;
+    #[cfg(target_os = "linux")]
+    {
+        use rustix::net::sockopt::{self, Ipv4PathMtuDiscovery, Ipv6PathMtuDiscovery};
+        match address {
+            SocketAddr::V4(_) => sockopt::set_ip_mtu_discover(&socket, Ipv4PathMtuDiscovery::DO)?,
+            SocketAddr::V6(_) => sockopt::set_ipv6_mtu_discover(&socket, Ipv6PathMtuDiscovery::DO)?,
+        }
+    }
+    Ok(socket)
 }
 
 /// Returns the next connection, configured for a client. Failures are retried.

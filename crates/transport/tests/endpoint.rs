@@ -24,6 +24,7 @@ type Registry = Arc<Mutex<HashMap<NodeId, Contact>>>;
 #[derive(Debug, PartialEq)]
 enum Event {
     Frame(Peer, Bytes),
+    Datagram(NodeId, Bytes),
     Disconnect(Peer),
 }
 
@@ -50,6 +51,12 @@ impl Handler for RecordingHandler {
             let _ = self.events.send(Event::Frame(source, frame));
         }
         Box::pin(async { Ok(()) })
+    }
+
+    fn handle_datagrams(&self, frames: Vec<(NodeId, Bytes)>) {
+        for (sender, frame) in frames {
+            let _ = self.events.send(Event::Datagram(sender, frame));
+        }
     }
 
     fn handle_disconnect(&self, peer: Peer) {
@@ -294,4 +301,28 @@ async fn holder_of_the_nodes_own_key_is_its_operator() {
     let (sender, _receiver) = node.connect(connector).await.unwrap();
     sender.send("command".into()).unwrap();
     assert_eq!(node.receive_event().await, Event::Frame(Peer::Operator, "command".into()));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn datagrams_need_no_connection_and_come_only_from_registered_nodes() {
+    let (registry, first, mut second) = start_pair();
+    let removed = TestNode::start(&registry, 3, Limits::default());
+    for (node, is_sending_enabled) in [(&first, true), (&second, false), (&removed, true)] {
+        let address = node.contact.address.parse().unwrap();
+        node.endpoint.listen_udp(address, is_sending_enabled).unwrap();
+    }
+    for (node, id) in [(&first, NodeId(1)), (&removed, NodeId(3))] {
+        assert!(node.endpoint.send_datagram(NodeId(2), b"before"));
+        assert_eq!(second.receive_event().await, Event::Datagram(id, "before".into()));
+    }
+    registry.lock().remove(&NodeId(3));
+    assert!(removed.endpoint.send_datagram(NodeId(2), b"after"));
+    assert!(first.endpoint.send_datagram(NodeId(2), b"after"));
+    assert_eq!(second.receive_event().await, Event::Datagram(NodeId(1), "after".into()));
+    let statistics = second.endpoint.get_statistics();
+    assert_eq!((statistics.invalid_datagram_count, statistics.node_connection_count), (1, 0));
+
+    assert!(!first.endpoint.send_datagram(NodeId(2), &[0; 16 << 10]));
+    assert!(!first.endpoint.send_datagram(NodeId(3), b"unregistered"));
+    assert!(!second.endpoint.send_datagram(NodeId(1), b"disabled"));
 }

@@ -41,6 +41,23 @@ impl<R: Role> Handler for Dispatcher<R> {
         Box::pin(self.dispatch_frames(source, frames))
     }
 
+    fn handle_datagrams(&self, frames: Vec<(NodeId, Bytes)>) {
+        let mut pending = PendingLanes(Vec::new());
+        for (node, frame) in frames {
+            let peer = Peer::Node(node);
+            if let Ok(Envelope { source_lane, target_lane, packet }) = decode_envelope(peer, &frame)
+                && let Some(lane) = self.0.get_or_start_lane(target_lane)
+                && let Some(permit) = lane.capacity.try_reserve(peer, frame.len())
+            {
+                lane.accept_packet(Address { peer, lane: source_lane }, packet, Some(permit));
+                pending.insert(lane);
+            } else {
+                self.0.rejected_packet_count.fetch_add(1, Ordering::Relaxed);
+            }
+        }
+        pending.run_or_wake();
+    }
+
     fn handle_disconnect(&self, peer: Peer) {
         self.0.notify_lanes(|| Event::Disconnect(peer));
     }

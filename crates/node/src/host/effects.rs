@@ -5,13 +5,24 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use veract_machine::{Address, Effect, Machine, Peer, Role, TaskKind};
-use veract_protocol::wire::{Envelope, Packet};
+use veract_protocol::wire::{Envelope, Packet, Request, Response};
 use veract_protocol::{LaneId, encode};
 
 use super::inbox::Event;
 use super::lane::Lane;
 
 type Completion<R> = <<R as Role>::Machine as Machine>::Completion;
+
+/// Whether `packet` belongs to the sparse traffic between all compute units and all other nodes. Such
+/// packets are public, harmless if repeated or reordered, and retried or fetched if lost.
+fn is_datagram_packet(packet: &Packet) -> bool {
+    match packet {
+        Packet::Deliver(_) | Packet::Results(_) => true,
+        Packet::Request { request, .. } => matches!(**request, Request::GetChannels(_)),
+        Packet::Response { response, .. } => matches!(**response, Ok(Response::Channels { .. })),
+        _ => false,
+    }
+}
 
 impl<R: Role> Lane<R> {
     /// Frames are written last, so each peer costs one system call and tasks overlap with the writes.
@@ -55,7 +66,14 @@ impl<R: Role> Lane<R> {
     ) {
         let envelope = Envelope { source_lane: self.id, target_lane, packet };
         let frame = Bytes::from(encode(&envelope));
+        let is_datagram = is_datagram_packet(&envelope.packet);
         for peer in peers {
+            if let Peer::Node(node) = peer
+                && is_datagram
+                && self.host.endpoint().send_datagram(node, &frame)
+            {
+                continue;
+            }
             if peer != Peer::Node(self.host.node_id) {
                 frames.push((peer, frame.clone()));
             } else if let Some(lane) = self.host.get_or_start_lane(target_lane) {

@@ -3,9 +3,10 @@
 mod client;
 mod link;
 mod listener;
+mod udp;
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -17,7 +18,9 @@ use veract_machine::Peer;
 use veract_protocol::{NetworkId, NodeId, PublicKey, SecretKey};
 
 use self::link::Link;
+use self::udp::UdpEndpoint;
 use crate::budget::BufferBudget;
+use crate::datagram::DatagramIdentity;
 use crate::error::TransportError;
 use crate::handshake::{Acceptor, Connector};
 use crate::quota::Quota;
@@ -33,7 +36,7 @@ pub struct Contact {
 
 /// The endpoint's owner.
 ///
-/// Calls about one peer never overlap. Between two disconnects, each side receives a prefix of what
+/// Calls about one connection never overlap. Between two disconnects, each side receives a prefix of what
 /// the other sent, in order. A side that loses outgoing frames is told of a disconnect afterwards.
 pub trait Handler: Send + Sync + 'static {
     /// Returns the registered node that holds `key`.
@@ -47,6 +50,9 @@ pub trait Handler: Send + Sync + 'static {
         source: Peer,
         frames: Vec<Bytes>,
     ) -> BoxFuture<'_, Result<(), TransportError>>;
+    /// Takes the frames of datagrams, with their senders. They have no order relative to any other
+    /// frame, and no backpressure: the handler drops what it has no room for.
+    fn handle_datagrams(&self, _frames: Vec<(NodeId, Bytes)>) {}
     /// Reports that a connection ended or a dial failed.
     fn handle_disconnect(&self, peer: Peer);
 }
@@ -112,6 +118,9 @@ pub struct EndpointStatistics {
     pub received_bytes: u64,
     pub node_disconnect_count: u64,
     pub failed_handshake_count: u64,
+    pub sent_datagram_count: u64,
+    pub received_datagram_count: u64,
+    pub invalid_datagram_count: u64,
 }
 
 #[derive(Default)]
@@ -123,6 +132,9 @@ struct Counters {
     node_disconnects: AtomicU64,
     failed_handshakes: AtomicU64,
     accepted_clients: AtomicU64,
+    sent_datagrams: AtomicU64,
+    received_datagrams: AtomicU64,
+    invalid_datagrams: AtomicU64,
 }
 
 /// All connections of one node. It runs until its runtimes shut down.
@@ -132,6 +144,8 @@ pub struct Endpoint {
     limits: Limits,
     connector: Connector,
     acceptor: Acceptor,
+    datagram_identity: DatagramIdentity,
+    udp: OnceLock<Arc<UdpEndpoint>>,
     node_runtime: Handle,
     client_runtime: Handle,
     links: RwLock<HashMap<NodeId, Arc<Link>>>,
@@ -155,6 +169,8 @@ impl Endpoint {
             acceptor: Acceptor::new(network_id, key, node_runtime.clone()),
             node_runtime,
             client_runtime,
+            datagram_identity: DatagramIdentity::new(network_id, node, key),
+            udp: OnceLock::new(),
             links: RwLock::default(),
             clients: RwLock::default(),
             client_quota: Quota::new(limits.max_clients),
@@ -216,6 +232,9 @@ impl Endpoint {
             received_bytes: load(&self.counters.received_bytes),
             node_disconnect_count: load(&self.counters.node_disconnects),
             failed_handshake_count: load(&self.counters.failed_handshakes),
+            sent_datagram_count: load(&self.counters.sent_datagrams),
+            received_datagram_count: load(&self.counters.received_datagrams),
+            invalid_datagram_count: load(&self.counters.invalid_datagrams),
         }
     }
 
