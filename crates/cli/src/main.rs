@@ -1,5 +1,6 @@
 //! The `veract` binary. Each subcommand is one file in [`commands`].
 
+mod allocator;
 mod commands;
 mod connection;
 mod display;
@@ -13,9 +14,6 @@ mod verification;
 use std::process::ExitCode;
 
 use clap::Parser;
-
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const EXIT_CODES: &str = "Exit codes: 0 success, 1 a verification or check failed, \
                           2 bad usage or input, 3 unavailable or outcome unknown.";
@@ -31,6 +29,7 @@ struct Cli {
 }
 
 fn main() -> ExitCode {
+    allocator::start_purge_thread();
     let Cli { options, command } = Cli::parse();
     match command.run(&options) {
         Ok(()) => ExitCode::SUCCESS,

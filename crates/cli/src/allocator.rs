@@ -1,0 +1,49 @@
+//! The global allocator, configured so that an allocation never takes milliseconds.
+//!
+//! - Transparent huge pages are off (`no_thp` in Cargo.toml). In a virtual machine whose host
+//!   supplies memory on demand, the first touch of one takes up to 8 ms.
+//! - A thread of its own returns free memory to the operating system. By default, whichever thread
+//!   next frees memory does that, once a second.
+//!
+//! See journal/pauses.md.
+#![allow(unsafe_code)]
+
+use std::ffi::c_long;
+use std::thread;
+use std::time::Duration;
+
+use libmimalloc_sys::{mi_collect, mi_option_set_default, mi_option_t};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// `mi_option_purge_delay` of mimalloc.h, which the bindings do not name.
+const PURGE_DELAY_OPTION: mi_option_t = 15;
+const PURGE_INTERVAL: Duration = Duration::from_secs(20);
+/// Other threads purge only memory that has been free for this long.
+const FALLBACK_PURGE_DELAY_MS: c_long = 3_600_000;
+
+/// Starts the thread that returns free memory to the operating system.
+pub fn start_purge_thread() {
+    let purge_periodically = || {
+        loop {
+            thread::sleep(PURGE_INTERVAL);
+            // SAFETY: `mi_collect` has no preconditions and is thread-safe.
+            unsafe { mi_collect(true) };
+        }
+    };
+    // SAFETY: `main` calls this function before it starts any thread that could read the option.
+    unsafe { mi_option_set_default(PURGE_DELAY_OPTION, FALLBACK_PURGE_DELAY_MS) };
+    // If the thread cannot start, `FALLBACK_PURGE_DELAY_MS` applies.
+    _ = thread::Builder::new().name("purge".to_owned()).spawn(purge_periodically);
+}
+
+#[cfg(test)]
+mod tests {
+    /// Fails if a new version of mimalloc renumbers its options.
+    #[test]
+    fn purge_delay_option_has_the_documented_default() {
+        // SAFETY: no test sets an option.
+        assert_eq!(unsafe { libmimalloc_sys::mi_option_get(super::PURGE_DELAY_OPTION) }, 1_000);
+    }
+}
