@@ -15,6 +15,7 @@ use veract_machine::{Context, Instant, Machine, MachineStatus, Role};
 use veract_protocol::LaneId;
 
 use super::inbox::{Event, Inbox, InboxCapacity};
+use super::round_statistics::RoundStatistics;
 use super::{Host, read_wall_clock, spawn_thread};
 
 /// Rounds move to the lane's thread while they average more microseconds than this.
@@ -49,8 +50,7 @@ struct Runner<M: Machine> {
     machine: M,
     events: Vec<Event<M>>,
     counters: BTreeMap<&'static str, u64>,
-    round_count: u64,
-    busy_time: u64,
+    statistics: RoundStatistics,
 }
 
 type ScheduleGuard<'a, R> = MutexGuard<'a, Schedule<<R as Role>::Machine>>;
@@ -126,9 +126,8 @@ impl<R: Role> Lane<R> {
     fn create_machine(&self) -> veract_protocol::Result<()> {
         let registry = self.host.get_registry();
         let machine = self.host.role.create_machine(self.id, &registry, rand::random())?;
-        let (events, counters) = Default::default();
-        *self.runner.lock() =
-            Some(Runner { machine, events, counters, round_count: 0, busy_time: 0 });
+        let (events, counters, statistics) = Default::default();
+        *self.runner.lock() = Some(Runner { machine, events, counters, statistics });
         Ok(())
     }
 
@@ -162,13 +161,13 @@ impl<R: Role> Lane<R> {
             self.schedule.lock().inbox.take_round(&mut runner.events);
             // Read after the events, so that it is at least as new as the one that prepared them.
             let registry = self.host.get_registry();
+            runner.statistics.begin_round();
             let start_time = self.host.read_clock();
             let mut context = Context::new(start_time, read_wall_clock(), registry);
             runner.handle_events(&mut context);
             self.perform_effects(context.effects, &mut runner.counters);
             let round_time = self.host.read_clock() - start_time;
-            runner.round_count += 1;
-            runner.busy_time += round_time;
+            runner.statistics.end_round(self.id, round_time);
             (runner.machine.get_deadline(), round_time)
         });
         schedule.is_running = false;
@@ -191,8 +190,7 @@ impl<M: Machine> Runner<M> {
     }
 
     fn list_counters(&self) -> BTreeMap<String, u64> {
-        let host_counters = [("rounds", self.round_count), ("busy_microseconds", self.busy_time)];
-        let counters = self.counters.clone().into_iter().chain(host_counters);
+        let counters = self.counters.clone().into_iter().chain(self.statistics.list_counters());
         counters.map(|(name, value)| (name.to_owned(), value)).collect()
     }
 }

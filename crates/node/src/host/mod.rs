@@ -6,6 +6,7 @@ mod effects;
 mod inbox;
 mod lane;
 mod pool;
+mod round_statistics;
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering};

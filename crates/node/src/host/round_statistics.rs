@@ -1,0 +1,53 @@
+//! Counts a machine's rounds by duration, and logs slow ones.
+
+use std::time::Duration;
+
+use rustix::time::{ClockId, clock_gettime};
+use veract_protocol::{LaneId, MILLISECOND};
+
+/// Each counter's name, and the microseconds above which it counts a round.
+const SLOW_ROUND_COUNTERS: [(&str, u64); 3] = [
+    ("rounds_over_1ms", MILLISECOND),
+    ("rounds_over_5ms", 5 * MILLISECOND),
+    ("rounds_over_25ms", 25 * MILLISECOND),
+];
+const MIN_LOGGED_ROUND_TIME: u64 = 2 * MILLISECOND;
+
+#[derive(Default)]
+pub(super) struct RoundStatistics {
+    round_count: u64,
+    busy_time: u64,
+    slow_round_counts: [u64; SLOW_ROUND_COUNTERS.len()],
+    /// Reading it is a system call, so it is `None` unless slow rounds are logged.
+    start_cpu_time: Option<Duration>,
+}
+
+impl RoundStatistics {
+    pub fn begin_round(&mut self) {
+        let is_logged = tracing::enabled!(target: "pauses", tracing::Level::DEBUG);
+        self.start_cpu_time = is_logged.then(read_thread_cpu_time);
+    }
+
+    /// Records a round of `wall_us` microseconds, which began on the calling thread.
+    pub fn end_round(&mut self, lane: LaneId, wall_us: u64) {
+        self.round_count += 1;
+        self.busy_time += wall_us;
+        for (count, (_, threshold)) in self.slow_round_counts.iter_mut().zip(SLOW_ROUND_COUNTERS) {
+            *count += u64::from(wall_us > threshold);
+        }
+        if let Some(start) = self.start_cpu_time.filter(|_| wall_us > MIN_LOGGED_ROUND_TIME) {
+            let cpu_us = (read_thread_cpu_time() - start).as_micros() as u64;
+            tracing::debug!(target: "pauses", %lane, wall_us, cpu_us, "slow round");
+        }
+    }
+
+    pub fn list_counters(&self) -> impl Iterator<Item = (&'static str, u64)> + use<> {
+        let names = SLOW_ROUND_COUNTERS.map(|(name, _)| name);
+        let totals = [("rounds", self.round_count), ("busy_microseconds", self.busy_time)];
+        totals.into_iter().chain(names.into_iter().zip(self.slow_round_counts))
+    }
+}
+
+fn read_thread_cpu_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
+}
