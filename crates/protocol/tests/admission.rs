@@ -39,9 +39,11 @@ fn refuse_last_block(network: &TestNetwork, process: ProcessId) -> String {
     let mut state = LaneState::new(&network.registry, LANE);
     let (last, earlier) = network.lanes[&LANE].split_last().unwrap();
     earlier.iter().for_each(|block| drop(state.apply_block(block).unwrap()));
+    let mut copy = state.begin_copy();
+    while !state.advance_copy(&mut copy, 1) {}
     let mut state = LaneState::from_snapshot(
         &network.registry,
-        decode(&encode(&state.export_snapshot())).unwrap(),
+        decode(&encode(&copy.into_snapshot())).unwrap(),
     );
     let expected = (
         *state.metadata(),

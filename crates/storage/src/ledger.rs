@@ -8,7 +8,7 @@ use std::{
 use borsh::{BorshDeserialize, BorshSerialize};
 use veract_protocol::{
     BlockMetadata, Hash, HashedBlock, Height, LaneId, Registry, Result,
-    admission::{BlockUndo, LaneSnapshot, LaneState, ShardState},
+    admission::{BlockUndo, LaneCopy, LaneSnapshot, LaneState, ShardState},
     decode, encode,
     limits::MAX_PROPOSALS_IN_FLIGHT,
 };
@@ -26,6 +26,10 @@ const SNAPSHOT_VERSION: u8 = 1;
 /// So a restart replays in proportion to the state, and snapshots add under a tenth to the writes.
 const SNAPSHOT_INTERVAL_BYTES: usize = 32 << 20;
 const SNAPSHOT_BYTES_PER_ITEM: usize = 500;
+/// One flush copies this many items for a snapshot, in tens of microseconds.
+const MIN_COPIED_ITEM_COUNT: usize = 400;
+/// It copies one more for this many new block bytes, so that the copy outpaces the changes.
+const BLOCK_BYTES_PER_COPIED_ITEM: usize = 32;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Snapshot {
@@ -34,6 +38,13 @@ struct Snapshot {
     root: Hash,
     state: LaneSnapshot,
     registry_records: Vec<LocatedRecord>,
+}
+
+/// A copy of the state, to write once it is complete and its last block is committed.
+struct PendingSnapshot {
+    copy: LaneCopy,
+    /// The value of `bytes_since_snapshot` when the copy last advanced.
+    accounted_bytes: usize,
 }
 
 /// Where a committed proposal is.
@@ -57,8 +68,7 @@ pub struct Ledger {
     /// False while a damaged block keeps `state` behind the log.
     is_current: bool,
     bytes_since_snapshot: usize,
-    /// A copy of `state` to write once its last block is committed.
-    pending_snapshot: Option<LaneState>,
+    pending_snapshot: Option<PendingSnapshot>,
 }
 
 impl Ledger {
@@ -169,11 +179,16 @@ impl Ledger {
         if self.bytes_since_snapshot
             > SNAPSHOT_INTERVAL_BYTES + SNAPSHOT_BYTES_PER_ITEM * item_count()
         {
-            (self.bytes_since_snapshot, self.pending_snapshot) = (0, Some(self.state.clone()));
+            self.begin_snapshot();
         }
-        let state = self
-            .pending_snapshot
-            .take_if(|state| state.metadata().height <= self.committed.height)?;
+        let is_writable = |PendingSnapshot { copy, accounted_bytes }: &mut PendingSnapshot| {
+            let new_bytes = self.bytes_since_snapshot - *accounted_bytes;
+            *accounted_bytes = self.bytes_since_snapshot;
+            let item_count = MIN_COPIED_ITEM_COUNT + new_bytes / BLOCK_BYTES_PER_COPIED_ITEM;
+            self.state.advance_copy(copy, item_count)
+                && copy.metadata().height <= self.committed.height
+        };
+        let state = self.pending_snapshot.take_if(is_writable)?.copy;
         let (log, registry_log) = (self.log.clone(), self.registry_log.clone());
         Some(move || {
             let height = state.metadata().height;
@@ -185,11 +200,17 @@ impl Ledger {
             let snapshot = Snapshot {
                 version: SNAPSHOT_VERSION,
                 root: log.get_root(height)?,
-                state: state.export_snapshot(),
+                state: state.into_snapshot(),
                 registry_records,
             };
             log.write_snapshot(height, &encode(&snapshot))
         })
+    }
+
+    fn begin_snapshot(&mut self) {
+        self.bytes_since_snapshot = 0;
+        self.pending_snapshot =
+            Some(PendingSnapshot { copy: self.state.begin_copy(), accounted_bytes: 0 });
     }
 }
 
@@ -204,10 +225,16 @@ impl Application for Ledger {
     }
 
     fn revert_after(&mut self, height: Height) {
-        self.pending_snapshot.take_if(|state| state.metadata().height > height);
         while let Some((block, undo)) = self.tail.pop_back_if(|(block, _)| block.height() > height)
         {
             self.state.revert_block(&block, undo);
+        }
+        if self
+            .pending_snapshot
+            .as_ref()
+            .is_some_and(|pending| pending.copy.metadata().height > height)
+        {
+            self.begin_snapshot();
         }
     }
 }

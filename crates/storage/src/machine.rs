@@ -420,7 +420,7 @@ impl Machine for StorageMachine {
             status.unready_reason = Some("waiting for the repair of damaged blocks".to_owned());
         }
         let process_count =
-            self.ledger.state.shards().iter().map(|shard| shard.heads().len() as u64).sum();
+            self.ledger.state.shards().iter().map(|shard| shard.process_count() as u64).sum();
         let backlog_bytes = self.leader.as_ref().map_or(0, Leader::queued_bytes) as u64;
         status.gauges.extend([
             ("storage_processes", process_count),

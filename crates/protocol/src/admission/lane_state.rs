@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::{Head, ShardSnapshot, ShardState};
+use super::{
+    Head, ShardSnapshot, ShardState, partitioned_map::PARTITION_ITEM_COUNT, shard_state::ShardCopy,
+};
 use crate::{
     Block, BlockMetadata, Error, Grant, Hash, LaneId, Parameters, Proposal, Record, Registry,
     Result, ShardId, ensure,
@@ -40,6 +42,27 @@ pub struct LaneSnapshot {
     metadata: BlockMetadata,
     grants: Grants,
     shards: Vec<Vec<ShardSnapshot>>,
+}
+
+/// A [`LaneState`] as of [`LaneState::begin_copy`].
+pub struct LaneCopy {
+    metadata: BlockMetadata,
+    grants: Grants,
+    /// Empty until [`LaneState::advance_copy`] returns true.
+    shards: Vec<ShardCopy>,
+}
+
+impl LaneCopy {
+    /// The metadata of the last block in the copy.
+    pub fn metadata(&self) -> &BlockMetadata {
+        &self.metadata
+    }
+
+    /// Converts a complete copy. It takes time in proportion to the size of the state.
+    pub fn into_snapshot(self) -> LaneSnapshot {
+        let shards = self.shards.into_iter().map(ShardCopy::into_snapshot).collect();
+        LaneSnapshot { metadata: self.metadata, grants: self.grants, shards }
+    }
 }
 
 /// What admission needs to know about one lane's log. It checks no signatures.
@@ -138,9 +161,21 @@ impl LaneState {
         self.shards.iter_mut().for_each(|shard| shard.remove_expired(certified_time));
     }
 
-    pub fn export_snapshot(&self) -> LaneSnapshot {
-        let shards = self.shards.iter().map(ShardState::export_snapshot).collect();
-        LaneSnapshot { metadata: self.metadata, grants: self.grants.clone(), shards }
+    /// Starts a copy of the current state, in place of any incomplete one. The state may change
+    /// while [`LaneState::advance_copy`] completes the copy.
+    pub fn begin_copy(&mut self) -> LaneCopy {
+        self.shards.iter_mut().for_each(ShardState::begin_copy);
+        LaneCopy { metadata: self.metadata, grants: self.grants.clone(), shards: Vec::new() }
+    }
+
+    /// Adds about `item_count` items to the latest `copy`, and returns whether it is complete.
+    pub fn advance_copy(&mut self, copy: &mut LaneCopy, item_count: usize) -> bool {
+        let is_complete = (0..item_count.div_ceil(PARTITION_ITEM_COUNT))
+            .any(|_| !self.shards.iter_mut().any(ShardState::copy_partition));
+        if is_complete {
+            copy.shards.extend(self.shards.iter_mut().filter_map(ShardState::finish_copy));
+        }
+        is_complete
     }
 
     pub fn from_snapshot(registry: &Registry, snapshot: LaneSnapshot) -> Self {

@@ -5,6 +5,7 @@
 
 mod authorization;
 mod lane_state;
+mod partitioned_map;
 mod shard_state;
 mod submission;
 

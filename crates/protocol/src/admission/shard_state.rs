@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use foldhash::HashMap;
 
+use super::partitioned_map::{MapCopy, PartitionedMap};
 use crate::{
     ChannelPosition, Error, Hash, HashedEntry, Message, MessageId, NetworkId, ProcessId, Result,
     SECOND, Slot, Timestamp, compute_initial_log_hash, ensure,
@@ -13,6 +13,8 @@ use crate::{
 
 /// Items in one [`ShardSnapshot`], which keeps its encoding near 2 MiB.
 const SNAPSHOT_PART_ITEMS: usize = 25_000;
+/// Expired messages that one [`ShardState::remove_expired`] forgets if none was added since the last.
+const MIN_EXPIRY_BUDGET: usize = 32;
 
 /// The end of one process's log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -38,19 +40,50 @@ pub enum ShardSnapshot {
 #[derive(Clone, Debug)]
 pub struct ShardState {
     network_id: NetworkId,
-    heads: HashMap<ProcessId, Head>,
+    heads: PartitionedMap<ProcessId, Head>,
     /// The last admitted sequence number from each source process.
-    channels: HashMap<ProcessId, u64>,
+    channels: PartitionedMap<ProcessId, u64>,
     /// Slot and expiry time of the client messages that have not expired.
-    client_messages: HashMap<MessageId, (Slot, Timestamp)>,
+    client_messages: PartitionedMap<MessageId, (Slot, Timestamp)>,
     /// The keys of `client_messages` by expiry second.
     expiry_queue: BTreeMap<u64, Vec<MessageId>>,
+    /// Client messages appended since the last [`ShardState::remove_expired`].
+    new_message_count: usize,
+}
+
+/// A [`ShardState`] as of [`ShardState::begin_copy`].
+pub(super) struct ShardCopy {
+    heads: MapCopy<ProcessId, Head>,
+    channels: MapCopy<ProcessId, u64>,
+    client_messages: MapCopy<MessageId, (Slot, Timestamp)>,
+}
+
+impl ShardCopy {
+    pub fn into_snapshot(self) -> Vec<ShardSnapshot> {
+        let Self { heads, channels, client_messages } = self;
+        build_snapshot(heads.into_items(), channels.into_items(), client_messages.into_items())
+    }
+}
+
+fn build_snapshot(
+    heads: impl Iterator<Item = (ProcessId, Head)>,
+    channels: impl Iterator<Item = (ProcessId, u64)>,
+    client_messages: impl Iterator<Item = (MessageId, (Slot, Timestamp))>,
+) -> Vec<ShardSnapshot> {
+    fn split_items<T>(mut items: impl Iterator<Item = T>) -> impl Iterator<Item = Vec<T>> {
+        std::iter::repeat_with(move || Vec::from_iter(items.by_ref().take(SNAPSHOT_PART_ITEMS)))
+            .take_while(|part| !part.is_empty())
+    }
+    (split_items(heads).map(ShardSnapshot::Heads))
+        .chain(split_items(channels).map(ShardSnapshot::Channels))
+        .chain(split_items(client_messages).map(ShardSnapshot::ClientMessages))
+        .collect()
 }
 
 impl ShardState {
     pub fn new(network_id: NetworkId) -> Self {
         let (heads, channels, client_messages, expiry_queue) = Default::default();
-        Self { network_id, heads, channels, client_messages, expiry_queue }
+        Self { network_id, heads, channels, client_messages, expiry_queue, new_message_count: 0 }
     }
 
     /// Returns the head of `process`, at slot 0 if its log is empty.
@@ -65,8 +98,13 @@ impl ShardState {
     }
 
     /// The processes with entries, in unspecified order.
-    pub fn heads(&self) -> impl ExactSizeIterator<Item = (&ProcessId, &Head)> {
+    pub fn heads(&self) -> impl Iterator<Item = (&ProcessId, &Head)> {
         self.heads.iter()
+    }
+
+    /// The number of processes with entries.
+    pub fn process_count(&self) -> usize {
+        self.heads.len()
     }
 
     /// The number of heads, channels and client messages held.
@@ -162,6 +200,7 @@ impl ShardState {
     pub fn append_entry(&mut self, entry: &HashedEntry, mut head: Head) {
         match &entry.message {
             Message::Client(message) => {
+                self.new_message_count += 1;
                 self.insert_client_message(entry.message_id(), (entry.slot, message.expires_at))
             }
             Message::Delivery(delivery) => {
@@ -190,28 +229,55 @@ impl ShardState {
         };
     }
 
-    /// Forgets the client messages that no block after one with `certified_time` can admit.
+    /// Forgets client messages that no block after one with `certified_time` can admit.
+    ///
+    /// One call forgets a limited number, which exceeds that of the messages added since the last.
+    /// A remaining one is refused as a duplicate instead of as expired.
     pub fn remove_expired(&mut self, certified_time: Timestamp) {
-        while let Some(bucket) = self.expiry_queue.first_entry()
+        let mut budget = MIN_EXPIRY_BUDGET + 2 * std::mem::take(&mut self.new_message_count);
+        while budget > 0
+            && let Some(mut bucket) = self.expiry_queue.first_entry()
             && *bucket.key() < certified_time / SECOND
         {
-            for message_id in bucket.remove() {
-                self.client_messages.remove(&message_id);
+            match bucket.get_mut().pop() {
+                Some(message_id) => _ = self.client_messages.remove(&message_id),
+                None => _ = bucket.remove(),
             }
+            budget -= 1;
         }
     }
 
     /// Returns parts from which [`ShardState::import_snapshot`] rebuilds this state.
     pub fn export_snapshot(&self) -> Vec<ShardSnapshot> {
-        fn split_map<K: Copy, V: Copy>(map: &HashMap<K, V>) -> impl Iterator<Item = Vec<(K, V)>> {
-            let mut items = map.iter().map(|(key, value)| (*key, *value));
-            let part_count = map.len().div_ceil(SNAPSHOT_PART_ITEMS);
-            (0..part_count).map(move |_| items.by_ref().take(SNAPSHOT_PART_ITEMS).collect())
+        fn copy_item<K: Copy, V: Copy>((key, value): (&K, &V)) -> (K, V) {
+            (*key, *value)
         }
-        (split_map(&self.heads).map(ShardSnapshot::Heads))
-            .chain(split_map(&self.channels).map(ShardSnapshot::Channels))
-            .chain(split_map(&self.client_messages).map(ShardSnapshot::ClientMessages))
-            .collect()
+        build_snapshot(
+            self.heads.iter().map(copy_item),
+            self.channels.iter().map(copy_item),
+            self.client_messages.iter().map(copy_item),
+        )
+    }
+
+    pub(super) fn begin_copy(&mut self) {
+        self.heads.begin_copy();
+        self.channels.begin_copy();
+        self.client_messages.begin_copy();
+    }
+
+    /// Copies one more partition of a map, and returns whether there was one.
+    pub(super) fn copy_partition(&mut self) -> bool {
+        self.heads.copy_partition()
+            || self.channels.copy_partition()
+            || self.client_messages.copy_partition()
+    }
+
+    pub(super) fn finish_copy(&mut self) -> Option<ShardCopy> {
+        Some(ShardCopy {
+            heads: self.heads.finish_copy()?,
+            channels: self.channels.finish_copy()?,
+            client_messages: self.client_messages.finish_copy()?,
+        })
     }
 
     pub fn import_snapshot(&mut self, part: ShardSnapshot) {
