@@ -6,7 +6,7 @@ use std::sync::Arc;
 use smallvec::SmallVec;
 use veract_protocol::{
     Attestable, Attested, ExecutionResult, Hash, NodeId, NodeRole, NodeStatus, PublicKey, Registry,
-    RegistryVersion, Result, ShardId, Signature, SignatureBatch, compute_attestation_digest,
+    RegistryVersion, Result, ShardId, Signature, SignatureBatch,
 };
 
 use crate::budget::Reservation;
@@ -139,10 +139,7 @@ fn hash_batch(
     attested: &Attested<ExecutionResult>,
 ) -> Result<(Vec<Hash>, SignedDigest)> {
     let leaves: Vec<_> = attested.batch.values().map(Attestable::compute_leaf).collect();
-    let digest = compute_attestation_digest(
-        attested.batch.leaf_count,
-        attested.batch.compute_root(&leaves)?,
-    );
+    let digest = attested.compute_digest(attested.batch.compute_root(&leaves)?);
     Ok((
         leaves,
         (registry.get_key(attested.signer, NodeRole::Compute)?, digest, attested.signature),

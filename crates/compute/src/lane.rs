@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 
 use veract_machine::{Address, Instant, MachineStatus, Peer};
 use veract_protocol::{
-    Feed, HashedEntry, Height, MILLISECOND, Registry, RegistryVersion, ShardId, wire::Packet,
+    BlockId, Feed, HashedEntry, Height, MILLISECOND, Registry, RegistryVersion, ShardId,
+    wire::Packet,
 };
 
 use crate::{
@@ -96,6 +97,18 @@ impl LaneUnit {
                 self.subscription
                     .handle_feed(*feed, &mut build_sink(&mut self.executor, &mut self.cursors));
             }
+            (Packet::TentativeBlock { shards, block }, _)
+                if block.height() > self.subscription.certified_height() =>
+            {
+                if let Some(block) = self.subscription.tentative_blocks.insert_block(shards, *block)
+                {
+                    self.executor.speculate_on_block(
+                        context.now,
+                        BlockId::new(&block.header),
+                        &block.entries,
+                    );
+                }
+            }
             (Packet::Request { id, request }, _) => {
                 self.reads.handle_request(context, from, id, *request)
             }
@@ -128,16 +141,19 @@ impl LaneUnit {
         if self.registry_version != Some(context.registry.version()) {
             self.apply_registry(context.now, &context.registry);
         }
+        if self.yield_to_deliveries(context) {
+            return;
+        }
         self.poll_tasks(context);
-        self.executor.run_ready_processes(context.now);
+        if self.executor.has_ready_processes() {
+            self.executor.run_ready_processes(context.now);
+            self.executor.resume_speculation(context.now, self.subscription.certified_height());
+        }
         let time = self.subscription.get_time(context);
         for process in self.executor.outbox.send_due_timers(context, time) {
             self.executor.resolve_timer_hint(process);
         }
-        // The host sends nothing before this call returns, and the next hop waits for deliveries.
-        if self.executor.outbox.send_batches(context)
-            && context.now < *self.deferred_since.get_or_insert(context.now) + MAX_DEFERRAL
-        {
+        if self.yield_to_deliveries(context) {
             return;
         }
         self.deferred_since = None;
@@ -180,10 +196,19 @@ impl LaneUnit {
         MachineStatus { unready_reason, gauges }
     }
 
+    /// Sends the queued deliveries, and returns whether the flush should end for them: the host sends
+    /// nothing before it does, and the next hop waits.
+    fn yield_to_deliveries(&mut self, context: &mut Context) -> bool {
+        self.executor.outbox.send_batches(context)
+            && context.now < *self.deferred_since.get_or_insert(context.now) + MAX_DEFERRAL
+    }
+
     fn flush_deferred_work(&mut self, context: &mut Context) {
         let log = &mut self.executor.log;
         if !log.slots.is_empty() {
             context.count("compute_executed_slots", log.slots.len() as u64);
+            context
+                .count("compute_speculated_slots", std::mem::take(&mut log.speculated_slot_count));
         }
         for (entry, result) in log.slots.drain(..) {
             self.reads.cache_slot(&entry, &result);

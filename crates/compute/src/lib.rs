@@ -15,6 +15,7 @@ mod role;
 mod storage;
 mod subscription;
 mod tasks;
+mod tentative_blocks;
 
 pub use options::ComputeOptions;
 pub use role::{ComputeMachine, ComputeRole};

@@ -82,8 +82,10 @@ impl Machine for ComputeMachine {
             }
             _ => _ = from.peer.require_role(registry, NodeRole::Storage)?,
         }
-        if let Packet::Feed(feed) = &packet {
-            feed.verify(registry, lane)?;
+        match &packet {
+            Packet::Feed(feed) => feed.verify(registry, lane)?,
+            Packet::TentativeBlock { shards, block } => block.verify_entries(shards)?,
+            _ => {}
         }
         Ok(packet)
     }

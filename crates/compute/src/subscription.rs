@@ -4,11 +4,11 @@ use std::collections::{BTreeMap, VecDeque};
 
 use veract_machine::{Address, Instant, LeaderTracker, Peer};
 use veract_protocol::{
-    Feed, HashedEntry, Height, MILLISECOND, NodeId, ShardId, Timestamp,
+    Feed, FeedBlock, HashedEntry, Height, MILLISECOND, NodeId, ShardId, Timestamp,
     wire::{LaneStatus, Packet},
 };
 
-use crate::{Context, lane::Event, storage, tasks::Io};
+use crate::{Context, lane::Event, storage, tasks::Io, tentative_blocks::TentativeBlocks};
 
 /// Renewals also detect a silent leader and a lost feed packet.
 const RENEWAL_INTERVAL: u64 = 100 * MILLISECOND;
@@ -16,7 +16,6 @@ const RENEWAL_INTERVAL: u64 = 100 * MILLISECOND;
 const PROBE_INTERVAL: u64 = 25 * MILLISECOND;
 /// Limit of the pushed feeds that wait for a gap to be filled.
 const MAX_BUFFERED_BYTES: usize = 32 << 20;
-const BLOCK_OVERHEAD_BYTES: usize = 1_024;
 
 pub struct Subscription {
     io: Io,
@@ -34,6 +33,7 @@ pub struct Subscription {
     reported_time: Option<(Timestamp, Instant)>,
     next_renewal: Instant,
     is_filling_gap: bool,
+    pub tentative_blocks: TentativeBlocks,
 }
 
 impl Subscription {
@@ -49,7 +49,13 @@ impl Subscription {
             reported_time: None,
             next_renewal: 0,
             is_filling_gap: false,
+            tentative_blocks: TentativeBlocks::default(),
         }
+    }
+
+    /// The highest height that is known to be certified.
+    pub fn certified_height(&self) -> Height {
+        self.expected_height
     }
 
     pub fn list_shards(&self) -> Vec<ShardId> {
@@ -101,14 +107,14 @@ impl Subscription {
 
     /// Passes the new entries of the verified `feed` to `sink`, or keeps them until a gap is filled.
     pub fn handle_feed(&mut self, mut feed: Feed, sink: &mut impl FnMut(Height, HashedEntry)) {
-        self.expected_height = self.expected_height.max(get_last_height(&feed));
+        self.expected_height = self.expected_height.max(feed.last_height());
+        let shards = self.list_shards();
+        self.tentative_blocks.complete_feed(&mut feed, shards);
         consume_feed(&mut self.heights, &mut feed, sink);
         if feed.shards.is_empty() {
             return;
         }
-        let entries = feed.blocks.iter().flat_map(|block| &block.entries);
-        let entry_bytes: usize = entries.map(|entry| entry.message.estimate_size()).sum();
-        let size = entry_bytes + feed.blocks.len() * BLOCK_OVERHEAD_BYTES;
+        let size = feed.blocks.iter().map(FeedBlock::estimate_size).sum();
         self.buffered_bytes += size;
         self.buffered.push_back((feed, size));
         while self.buffered_bytes > MAX_BUFFERED_BYTES
@@ -211,17 +217,13 @@ impl Subscription {
     }
 }
 
-pub fn get_last_height(feed: &Feed) -> Height {
-    feed.blocks.last().map_or(0, |block| block.header.metadata.height)
-}
-
 /// Advances each shard that `feed` continues, and leaves in `feed` only the shards that are behind it.
 fn consume_feed(
     heights: &mut BTreeMap<ShardId, Option<Height>>,
     feed: &mut Feed,
     sink: &mut impl FnMut(Height, HashedEntry),
 ) {
-    let (first_height, last_height) = (feed.first_height(), get_last_height(feed));
+    let (first_height, last_height) = (feed.first_height(), feed.last_height());
     let is_behind = |height: &Option<Height>| height.is_none_or(|height| height + 1 < first_height);
     if feed.shards.iter().all(|shard| heights.get(shard).is_some_and(is_behind)) {
         return;

@@ -3,7 +3,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    Domain, Hash, Identity, Message, NodeId, NodeRole, Registry, Result, Signature, hash_value,
+    BlockId, Domain, Hash, Identity, Message, NodeId, NodeRole, Registry, Result, Signature,
+    hash_value,
     merkle::{self, Pruned},
 };
 
@@ -23,6 +24,8 @@ impl Attestable for Message {
 pub struct Attested<T> {
     pub signer: NodeId,
     pub signature: Signature,
+    /// If set, the signer attests the messages only on condition that this block is certified.
+    pub premise: Option<BlockId>,
     pub batch: Pruned<T>,
 }
 
@@ -30,21 +33,36 @@ pub struct Attested<T> {
 pub type Evidence = Attested<u16>;
 
 /// Returns the digest that an attestation's signature covers.
-pub fn compute_attestation_digest(leaf_count: u16, root: Hash) -> Hash {
-    hash_value(Domain::Attestation, &(leaf_count, root))
+pub fn compute_attestation_digest(premise: Option<BlockId>, leaf_count: u16, root: Hash) -> Hash {
+    hash_value(Domain::Attestation, &(premise, leaf_count, root))
 }
 
 impl<T> Attested<T> {
     /// Signs 1 to `MAX_BATCH_ITEMS` `values`, whose leaf hashes are `leaves`.
     pub fn sign_leaves(identity: &Identity, values: Vec<T>, leaves: &[Hash]) -> Self {
+        Self::sign_with_premise(identity, None, values, leaves)
+    }
+
+    pub fn sign_with_premise(
+        identity: &Identity,
+        premise: Option<BlockId>,
+        values: Vec<T>,
+        leaves: &[Hash],
+    ) -> Self {
         let batch = Pruned::from_values(values);
-        let digest = compute_attestation_digest(batch.leaf_count, merkle::compute_root(leaves));
-        Self { signer: identity.node_id, signature: identity.sign(digest), batch }
+        let digest =
+            compute_attestation_digest(premise, batch.leaf_count, merkle::compute_root(leaves));
+        Self { signer: identity.node_id, signature: identity.sign(digest), premise, batch }
+    }
+
+    /// Returns the signed digest, given the `root` of the batch.
+    pub fn compute_digest(&self, root: Hash) -> Hash {
+        compute_attestation_digest(self.premise, self.batch.leaf_count, root)
     }
 
     /// Checks that the signer is a compute unit that signed `root`. Committees are not checked.
     pub fn verify_root(&self, registry: &Registry, root: Hash) -> Result<()> {
-        let digest = compute_attestation_digest(self.batch.leaf_count, root);
+        let digest = self.compute_digest(root);
         let key = registry.get_key(self.signer, NodeRole::Compute)?;
         key.verify(registry.network_id(), digest, &self.signature)
     }
@@ -54,7 +72,7 @@ impl<T> Attested<T> {
         let items = self.batch.items.iter().map(|(leaf_index, _)| *leaf_index).zip(0..).collect();
         let batch =
             Pruned { leaf_count: self.batch.leaf_count, items, proof: self.batch.proof.clone() };
-        Attested { signer: self.signer, signature: self.signature, batch }
+        Attested { signer: self.signer, signature: self.signature, premise: self.premise, batch }
     }
 
     /// See [`Pruned::filter_map`].
@@ -64,7 +82,12 @@ impl<T> Attested<T> {
         convert: impl FnMut(&T) -> Option<U>,
     ) -> Option<Attested<U>> {
         let batch = self.batch.filter_map(get_leaf, convert)?;
-        Some(Attested { signer: self.signer, signature: self.signature, batch })
+        Some(Attested {
+            signer: self.signer,
+            signature: self.signature,
+            premise: self.premise,
+            batch,
+        })
     }
 }
 

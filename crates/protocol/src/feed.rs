@@ -22,6 +22,36 @@ impl FeedBlock {
         let entries = block.entries().filter(is_selected).cloned().collect();
         Self { header: block.header().clone(), entries }
     }
+
+    pub fn height(&self) -> Height {
+        self.header.metadata.height
+    }
+
+    /// Returns the approximate size in memory, for buffer budgets.
+    pub fn estimate_size(&self) -> usize {
+        1_024 + self.entries.iter().map(|entry| entry.message.estimate_size()).sum::<usize>()
+    }
+
+    /// Checks that the entries are exactly those that the header has for `shards`.
+    pub fn verify_entries(&self, shards: &[ShardId]) -> Result<()> {
+        ensure!(shards.is_sorted(), InvalidProof, "feed shards are not in ascending order");
+        let digests = self.header.shard_digests.iter();
+        let expected = digests.filter(|(shard, _)| shards.binary_search(shard).is_ok());
+        ensure!(
+            expected.eq(&compute_shard_digests(&self.entries)),
+            InvalidProof,
+            "entries of block {} differ from its shard digests",
+            self.height()
+        );
+        Ok(())
+    }
+}
+
+impl BlockHeader {
+    /// Whether the block has an entry of one of the ascending `shards`.
+    pub fn has_entries_of(&self, shards: &[ShardId]) -> bool {
+        self.shard_digests.iter().any(|(shard, _)| shards.binary_search(shard).is_ok())
+    }
 }
 
 /// Every entry of `shards` in one or more consecutive blocks.
@@ -36,22 +66,16 @@ pub struct Feed {
 impl Feed {
     /// The height of the first block; 0 for an empty feed, which does not verify.
     pub fn first_height(&self) -> Height {
-        self.blocks.first().map_or(0, |block| block.header.metadata.height)
+        self.blocks.first().map_or(0, FeedBlock::height)
+    }
+
+    pub fn last_height(&self) -> Height {
+        self.blocks.last().map_or(0, FeedBlock::height)
     }
 
     /// Checks that the blocks are certified in `lane` and that no entry of `shards` is missing.
     pub fn verify(&self, registry: &Registry, lane: LaneId) -> Result<()> {
-        ensure!(self.shards.is_sorted(), InvalidProof, "feed shards are not in ascending order");
-        for FeedBlock { header, entries } in &self.blocks {
-            let digests = header.shard_digests.iter();
-            let expected = digests.filter(|(shard, _)| self.shards.binary_search(shard).is_ok());
-            ensure!(
-                expected.eq(&compute_shard_digests(entries)),
-                InvalidProof,
-                "entries of block {} differ from its shard digests",
-                header.metadata.height
-            );
-        }
+        self.blocks.iter().try_for_each(|block| block.verify_entries(&self.shards))?;
         let headers = self.blocks.iter().map(|block| &block.header);
         self.proof.verify(registry, lane, self.first_height(), headers)
     }

@@ -8,8 +8,9 @@ use bytes::Bytes;
 use crate::{
     AdministratorCommand, Assignment, Attested, BlockRange, CascadeId, CertifiedGrant, Checkpoint,
     ClientMessage, CountedCheckpoint, Cursor, DryRunAnswer, Entry, Error, ExecutionResult, Feed,
-    Hash, Height, LaneId, LogPage, Message, MessageId, NodeId, ProcessId, Proposal, PublicKey,
-    RecordProof, RegistryUpdate, RegistryVersion, ShardId, Signed, Slot, StateAnswer, Timestamp,
+    FeedBlock, Hash, Height, LaneId, LogPage, Message, MessageId, NodeId, ProcessId, Proposal,
+    PublicKey, RecordProof, RegistryUpdate, RegistryVersion, ShardId, Signed, Slot, StateAnswer,
+    Timestamp,
     admission::{Head, ShardSnapshot},
 };
 
@@ -109,7 +110,24 @@ pub enum Packet {
         shards: Vec<ShardId>,
         after_height: Height,
     },
+    /// Lane leader to subscriber: the entries of `shards` in a block that is not certified yet.
+    TentativeBlock {
+        shards: Vec<ShardId>,
+        block: Box<FeedBlock>,
+    },
+    /// A feed without shards certifies tentative blocks, and does not repeat their entries.
     Feed(Box<Feed>),
+
+    /// Lane leader to the leader of another lane: push `CertifiedBlocks` for those of these heights
+    /// that are within [`MAX_WATCHED_BLOCKS`] of the certified one. The reply is `Status`.
+    WatchBlocks {
+        first_height: Height,
+        last_height: Height,
+    },
+    CertifiedBlocks {
+        first_height: Height,
+        hashes: Vec<Hash>,
+    },
 
     /// Between the replicas of a lane.
     Replication(Bytes),
@@ -142,6 +160,9 @@ pub const SCHEDULER_HEARTBEAT_INTERVAL: u64 = 50 * crate::MILLISECOND;
 
 /// Time after which a subscription that is not renewed ends.
 pub const SUBSCRIPTION_LEASE: u64 = 2 * crate::SECOND;
+
+/// See [`Packet::WatchBlocks`].
+pub const MAX_WATCHED_BLOCKS: Height = 4_096;
 
 /// The current grant of a shard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, serde::Serialize)]

@@ -12,7 +12,7 @@ use foldhash::HashMap;
 use smallvec::SmallVec;
 use veract_machine::Instant;
 use veract_protocol::{
-    Attested, ChannelPosition, Evidence, Hash, Message, MessageId, NodeId, SECOND,
+    Attested, BlockId, ChannelPosition, Evidence, Hash, Message, MessageId, NodeId, SECOND,
 };
 
 /// Messages that are not scheduled within this time are dropped; their senders retry.
@@ -58,6 +58,10 @@ impl Attestation {
 
     pub fn message_id(&self) -> MessageId {
         MessageId(self.batch.message_ids[self.item_index].0)
+    }
+
+    fn get_claim(&self) -> (MessageId, &Option<BlockId>) {
+        (self.message_id(), &self.batch.attested.premise)
     }
 
     fn signer(&self) -> NodeId {
@@ -140,6 +144,7 @@ impl DeliveryPool {
     }
 
     /// Returns `threshold` attestations of one message at `position` by members of `committee`.
+    /// Their premises are equal, so one unit cannot make a proposal depend on a block that does not exist.
     pub fn find_quorum(
         &self,
         position: &ChannelPosition,
@@ -149,7 +154,7 @@ impl DeliveryPool {
         let valid =
             self.positions.get(position)?.iter().filter(|item| committee.contains(&item.signer()));
         valid.clone().find_map(|first| {
-            let matching = valid.clone().filter(|other| other.message_id() == first.message_id());
+            let matching = valid.clone().filter(|other| other.get_claim() == first.get_claim());
             Some(matching.take(threshold).cloned().collect::<Attestations>())
                 .filter(|quorum| quorum.len() == threshold)
         })

@@ -1,6 +1,6 @@
 //! The checks on incoming packets that need no lane state. They run off the lane's thread.
 
-use std::sync::Arc;
+use std::{ops::RangeInclusive, sync::Arc};
 
 use veract_machine::{Address, Peer};
 use veract_protocol::{
@@ -18,9 +18,17 @@ pub enum Input {
     Replication(NodeId, Prepared),
     Request(u64, Result<Box<Request>>),
     Leader(LeaderInput),
+    /// From a replica of the sender's lane.
+    Notice(NodeId, LaneNotice),
     /// The registry that results from a verified update, if the peer had one.
     Registry(Option<Arc<Registry>>),
     AcceptDataLoss,
+}
+
+/// An answer to [`Packet::WatchBlocks`].
+pub enum LaneNotice {
+    Leader(Option<NodeId>),
+    CertifiedBlocks { first_height: Height, hashes: Vec<Hash> },
 }
 
 /// A packet that only the lane's leader acts on.
@@ -29,6 +37,7 @@ pub enum LeaderInput {
     GrantRequest { scheduler: NodeId, nonce: u128, shards: Vec<ShardId> },
     Propose(Proposal),
     Subscribe { unit: NodeId, shards: Vec<ShardId>, after_height: Height },
+    WatchBlocks(RangeInclusive<Height>),
     EscalateMessages(Vec<(MessageId, Result<Message>)>),
     EscalateDeliveries(Attested<Message>, Vec<Hash>),
     ReportPeer { reporter: NodeId, shard: ShardId, unit: NodeId },
@@ -41,6 +50,11 @@ impl Input {
         from: Address,
         packet: Packet,
     ) -> Result<Self> {
+        let build_notice = |notice| {
+            from.peer
+                .require_role(registry, NodeRole::Storage)
+                .map(|node| Self::Notice(node, notice))
+        };
         Ok(match packet {
             Packet::Replication(bytes) => {
                 let replica = from.peer.require_role(registry, NodeRole::Storage)?;
@@ -58,6 +72,10 @@ impl Input {
                     }
                     _ => None,
                 })
+            }
+            Packet::Status(status) => build_notice(LaneNotice::Leader(status.leader))?,
+            Packet::CertifiedBlocks { first_height, hashes } => {
+                build_notice(LaneNotice::CertifiedBlocks { first_height, hashes })?
             }
             Packet::AcceptDataLoss if from.peer == Peer::Operator => Self::AcceptDataLoss,
             packet => Self::Leader(LeaderInput::from_packet(registry, lane, from.peer, packet)?),
@@ -90,11 +108,16 @@ impl LeaderInput {
                     after_height,
                 }
             }
+            (Packet::WatchBlocks { first_height, last_height }, _) => {
+                peer.require_role(registry, NodeRole::Storage)?;
+                Self::WatchBlocks(first_height..=last_height)
+            }
             (Packet::Submit { messages, .. }, _) => {
                 Self::EscalateMessages(verify_client_messages(registry, messages)?)
             }
             (Packet::Deliver(deliveries), _) => {
                 require_sender(peer, deliveries.signer)?;
+                ensure!(deliveries.premise.is_none(), Malformed, "an escalation has a premise");
                 let message_ids = verify_deliveries(registry, &deliveries)?;
                 Self::EscalateDeliveries(deliveries, message_ids)
             }

@@ -51,6 +51,7 @@ pub struct StorageMachine {
     replica: Replica,
     ledger: Ledger,
     leader: Option<Leader>,
+    is_speculative: bool,
     registry_fetcher: RegistryFetcher,
     /// Separate, so that clients cannot delay the feeds, cursors and checkpoints of compute units.
     node_reads: JobQueue,
@@ -70,6 +71,7 @@ impl StorageMachine {
         registry: &Registry,
         lane: LaneId,
         seed: u64,
+        is_speculative: bool,
     ) -> Result<Self> {
         let mut ledger = Ledger::open(store.open_lane(lane), registry, lane)?;
         if let Err(error) = ledger.replay_log() {
@@ -83,6 +85,7 @@ impl StorageMachine {
             store,
             ledger,
             leader: None,
+            is_speculative,
             node_reads: JobQueue::new(TaskKind::Read, READ_WORKER_COUNT),
             client_reads: JobQueue::new(TaskKind::ExpensiveRead, READ_WORKER_COUNT),
             process_ranking: ProcessRanking::default(),
@@ -220,8 +223,12 @@ impl StorageMachine {
         {
             context.send(from, Packet::Registry(update.into()));
         }
-        let expects_status =
-            matches!(input, LeaderInput::Heartbeat { .. } | LeaderInput::Subscribe { .. });
+        let expects_status = matches!(
+            input,
+            LeaderInput::Heartbeat { .. }
+                | LeaderInput::Subscribe { .. }
+                | LeaderInput::WatchBlocks(_)
+        );
         let reader = self.get_reader();
         match (&mut self.leader, reader) {
             (Some(leader), Ok(reader)) => {
@@ -261,8 +268,10 @@ impl StorageMachine {
             context.publish_registry(self.ledger.registry_log.registry().clone());
         }
         let Some(reader) = reader else { return };
-        if let Some(leader) = self.leader.as_mut().filter(|_| !blocks.is_empty()) {
-            leader.announce_blocks(context, &self.ledger, &reader, &blocks);
+        match &mut self.leader {
+            Some(leader) if blocks.is_empty() => leader.send_due_feeds(context, &reader),
+            Some(leader) => leader.announce_blocks(context, &self.ledger, &reader, &blocks),
+            None => {}
         }
         self.resume_deferred_steps(context, &reader);
     }
@@ -282,6 +291,7 @@ impl StorageMachine {
     fn run_leader(&mut self, context: &mut Context) {
         let Some(leader) = &mut self.leader else { return };
         leader.run_timers(context, &self.ledger, self.replica.get_block_time(context));
+        leader.release_proposals(context, &self.ledger);
         while leader.has_queued_records(&self.ledger)
             && let Some(block) = self.replica.begin_block(context)
         {
@@ -296,6 +306,9 @@ impl StorageMachine {
                     request_size: 0,
                     step: response.into(),
                 });
+            }
+            if self.is_speculative {
+                leader.send_tentative_block(context, &block);
             }
             self.replica.propose(block);
         }
@@ -344,6 +357,11 @@ impl Machine for StorageMachine {
                 caller.report_error(context, result);
             }
             Input::Leader(input) => self.handle_leader_input(context, from, input),
+            Input::Notice(replica, notice) => {
+                if let Some(leader) = &mut self.leader {
+                    leader.handle_notice(context, replica, from.lane, notice)
+                }
+            }
             Input::Registry(registry) => {
                 registry.into_iter().for_each(|registry| context.publish_registry(registry))
             }

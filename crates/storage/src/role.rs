@@ -11,11 +11,18 @@ use crate::StorageMachine;
 pub struct StorageRole {
     identity: Identity,
     store: Arc<Store>,
+    is_speculative: bool,
 }
 
 impl StorageRole {
     pub fn new(identity: Identity, store: Arc<Store>) -> Self {
-        Self { identity, store }
+        Self { identity, store, is_speculative: true }
+    }
+
+    /// Sets whether this node, as a lane's leader, sends blocks to compute units before they are
+    /// certified. That is the default (journal/speculation.md).
+    pub fn with_speculation(self, is_speculative: bool) -> Self {
+        Self { is_speculative, ..self }
     }
 }
 
@@ -33,6 +40,13 @@ impl Role for StorageRole {
         registry: &Registry,
         seed: u64,
     ) -> Result<StorageMachine> {
-        StorageMachine::new(self.identity.clone(), self.store.clone(), registry, lane, seed)
+        StorageMachine::new(
+            self.identity.clone(),
+            self.store.clone(),
+            registry,
+            lane,
+            seed,
+            self.is_speculative,
+        )
     }
 }

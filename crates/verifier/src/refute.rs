@@ -2,8 +2,8 @@
 
 use serde::Serialize;
 use veract_protocol::{
-    self as protocol, CountedCheckpoint, ExecutionResult, Hash, MessageId, NodeId, Parent,
-    ProcessId, ProposalSlice, Signed, Slot, StateAnswer, StateValue,
+    self as protocol, BlockId, BlockProof, CountedCheckpoint, ExecutionResult, Hash, MessageId,
+    NodeId, Parent, ProcessId, ProposalSlice, Signed, Slot, StateAnswer, StateValue,
 };
 use veract_vm::Process;
 
@@ -41,8 +41,17 @@ impl Verifier<'_> {
             Basis::Unbound => self.choose_start(&statement, process, slot)?,
         };
         let segment = self.build_segment(&start, slot, LogDetail::Entries)?;
-        let refutation =
-            self.finish_proof(FraudProof::FalseExecution { statement, checkpoint, segment })?;
+        let premises = statement
+            .list_premises()
+            .into_iter()
+            .map(|id| self.prove_block(id))
+            .collect::<Result<_>>()?;
+        let refutation = self.finish_proof(FraudProof::FalseExecution {
+            statement,
+            premises,
+            checkpoint,
+            segment,
+        })?;
         let options = ReplayOptions { slot: Some(slot), ..Default::default() };
         if matches!(basis, Basis::Unbound)
             && let Some(first) = self.verify_process(process, &options)?.false_checkpoints.first()
@@ -80,6 +89,15 @@ impl Verifier<'_> {
             }
         }
         Err(build_invalid_proof("no certified entry contradicts the proposal"))
+    }
+
+    /// Returns the proof of the certified block at the lane and height of `id`.
+    fn prove_block(&self, id: BlockId) -> Result<BlockProof> {
+        let range =
+            self.source.read_blocks(id.lane, id.height, id.height).map_err(Error::Source)?;
+        let blocks = self
+            .with_registry(|registry| Ok(range.clone().verify(registry, id.lane, id.height)?))?;
+        Ok(BlockProof { header: blocks[0].header().clone(), lane_proof: range.proof })
     }
 
     fn finish_proof(&self, proof: FraudProof) -> Result<Refutation> {

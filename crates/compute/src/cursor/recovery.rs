@@ -16,7 +16,6 @@ use super::{
 };
 use crate::{
     storage::{self, REQUEST_TIMEOUT, RETRY_DELAY, unpack_response},
-    subscription::get_last_height,
     tasks::Io,
 };
 
@@ -62,7 +61,7 @@ pub async fn recover_shards(io: &Io, shards: &[ShardId]) -> Recovery {
             .await
         };
         let feed = retry_until_success(io, read_feed).await;
-        scanned_height = get_last_height(&feed);
+        scanned_height = feed.last_height();
         let scan_feed = move |_: &Io| {
             for block in &feed.blocks {
                 for entry in &block.entries {

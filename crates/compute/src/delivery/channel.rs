@@ -18,6 +18,7 @@ const WINDOW_BYTES: usize = 2 << 20;
 const SHARED_WINDOW_MESSAGES: usize = 192;
 /// A channel floods once this many consecutive polls have left messages outside its window.
 const FLOOD_POLL_COUNT: u32 = 8;
+const MIN_SPECULATION_TIMEOUT: u64 = 30 * MILLISECOND;
 const MIN_RETRY_DELAY: u64 = 300 * MILLISECOND;
 /// Below the time for which a scheduler keeps one member's attestation, so that retries meet there.
 const MAX_RETRY_DELAY: u64 = 2 * SECOND;
@@ -80,6 +81,8 @@ pub struct Channel {
     messages: VecDeque<PendingDelivery>,
     sent_count: usize,
     sent_bytes: usize,
+    /// Whether a message in flight may have been attested only with a premise.
+    is_speculative: bool,
     backlogged_poll_count: u32,
     window_messages: usize,
 }
@@ -95,6 +98,7 @@ impl Channel {
             messages,
             sent_count: 0,
             sent_bytes: 0,
+            is_speculative: false,
             backlogged_poll_count: 0,
             window_messages: WINDOW_MESSAGES,
         }
@@ -122,7 +126,13 @@ impl Channel {
         self.sent_count < self.messages.len()
     }
 
-    pub fn push_message(&mut self, message: PendingDelivery) {
+    /// `is_sent` tells that `message` was sent with a premise, which has turned out to be true.
+    pub fn push_message(&mut self, message: PendingDelivery, is_sent: bool) {
+        if is_sent && !self.has_unsent() {
+            self.sent_count += 1;
+            self.sent_bytes += estimate_delivery_size(&message.delivery);
+            self.is_speculative = true;
+        }
         self.messages.push_back(message);
     }
 
@@ -150,7 +160,13 @@ impl Channel {
 
     /// Treats every message as unsent.
     pub fn reset_window(&mut self) {
-        (self.sent_count, self.sent_bytes) = (0, 0);
+        (self.sent_count, self.sent_bytes, self.is_speculative) = (0, 0, false);
+    }
+
+    /// Whether a speculative message has waited longer than others, which took `latency`. The other
+    /// members may have attested it without a premise, and a quorum needs equal premises.
+    pub fn is_speculation_overdue(&self, now: Instant, latency: u64) -> bool {
+        self.is_speculative && now >= self.backoff.started_at + latency.max(MIN_SPECULATION_TIMEOUT)
     }
 
     /// Drops the messages up to `sequence`, and returns their size.

@@ -7,6 +7,7 @@ mod results;
 mod route;
 mod timers;
 
+pub use channel::PendingDelivery;
 pub use outbox::Outbox;
 pub use results::ResultSender;
 pub use route::Poll;

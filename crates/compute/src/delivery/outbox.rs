@@ -6,8 +6,8 @@ use foldhash::{HashMap, fast::RandomState};
 use indexmap::IndexMap;
 use veract_machine::{Address, Instant};
 use veract_protocol::{
-    Attested, Delivery, Hash, Height, LaneId, MILLISECOND, Message, MessageId, NodeId, Parameters,
-    ProcessId, Registry, ShardId, Slot, Timestamp,
+    Attested, BlockId, Delivery, Hash, Height, LaneId, MILLISECOND, Message, MessageId, NodeId,
+    Parameters, ProcessId, Registry, ShardId, Slot, Timestamp,
     limits::MAX_BATCH_ITEMS,
     wire::{LaneStatus, Packet},
 };
@@ -33,8 +33,8 @@ const MIN_RECONNECT_INTERVAL: u64 = 150 * MILLISECOND;
 /// Time after the opening of a channel for which its target lane counts as shared.
 const SHARING_PERIOD: u64 = 250 * MILLISECOND;
 
-/// The messages of the next `Deliver` packet to each address, with their ids.
-type Batches = BTreeMap<Address, Vec<(Hash, Message)>>;
+/// The messages of the next `Deliver` packet for each premise and address, with their ids.
+type Batches = BTreeMap<(Option<BlockId>, Address), Vec<(Hash, Message)>>;
 
 pub(super) struct TargetLane {
     pub route: Route,
@@ -95,17 +95,18 @@ impl Outbox {
         self.targets.iter().map(|target| target.channels.len()).sum()
     }
 
-    /// Queues the next message of its channel, from a slot at or above `height`, and returns its size.
+    /// Queues the next message of its channel, and returns its size. `is_sent` tells that
+    /// [`Self::send_speculative`] has sent it.
     pub fn add_delivery(
         &mut self,
         now: Instant,
         source: ProcessKey,
         owner: OwnerKey,
-        height: Height,
-        message_id: MessageId,
-        delivery: Delivery,
+        message: PendingDelivery,
+        is_sent: bool,
     ) -> usize {
-        let (shard, size) = (delivery.target.shard(), estimate_delivery_size(&delivery));
+        let delivery = &message.delivery;
+        let (shard, size) = (delivery.target.shard(), estimate_delivery_size(delivery));
         let target = &mut self.targets[usize::from(self.parameters.get_lane(shard).0)];
         let channel = target.channels.entry((delivery.source, shard)).or_insert_with(|| {
             if target.recent_owners[0].0 != owner {
@@ -114,7 +115,7 @@ impl Outbox {
             target.recent_owners[0] = (owner, now + SHARING_PERIOD);
             Channel::new(source, owner, now)
         });
-        channel.push_message(PendingDelivery { message_id, delivery, height });
+        channel.push_message(message, is_sent);
         send_window(
             &mut self.batches,
             target.route.get_holder(self.parameters.get_shard_index(shard)),
@@ -127,8 +128,24 @@ impl Outbox {
     /// Sends `message` to its target's scheduler, if that is known, without tracking it.
     pub fn send_once(&mut self, now: Instant, message_id: MessageId, message: Message) {
         if let Some(holder) = self.find_holder(now, message.target().shard()) {
-            self.batches.entry(holder).or_default().push((message_id.into(), message));
+            self.batches.entry((None, holder)).or_default().push((message_id.into(), message));
         }
+    }
+
+    /// Sends `deliveries` once, on condition that the block `premise` is certified. Returns false if
+    /// the scheduler of one of them is unknown.
+    pub fn send_speculative(
+        &mut self,
+        now: Instant,
+        premise: BlockId,
+        deliveries: &[(MessageId, Delivery)],
+    ) -> bool {
+        deliveries.iter().all(|(message_id, delivery)| {
+            let Some(holder) = self.find_holder(now, delivery.target.shard()) else { return false };
+            let batch = self.batches.entry((Some(premise), holder)).or_default();
+            batch.push(((*message_id).into(), Message::Delivery(delivery.clone())));
+            true
+        })
     }
 
     /// Returns the scheduler of `shard`, and makes sure that the route is refreshed.
@@ -246,12 +263,17 @@ impl Outbox {
             self.resend_after_disconnect(context);
         }
         let has_batches = !self.batches.is_empty();
-        while let Some((address, messages)) = self.batches.pop_first() {
+        while let Some(((premise, address), messages)) = self.batches.pop_first() {
             for batch in split_batches(messages, |(_, message)| message.estimate_size()) {
                 let (leaves, messages): (Vec<_>, _) = batch.into_iter().unzip();
                 context.send(
                     address,
-                    Packet::Deliver(Attested::sign_leaves(&self.io.identity, messages, &leaves)),
+                    Packet::Deliver(Attested::sign_with_premise(
+                        &self.io.identity,
+                        premise,
+                        messages,
+                        &leaves,
+                    )),
                 );
             }
         }
@@ -321,8 +343,9 @@ impl Outbox {
                 recent_owners.iter().any(is_other_user),
                 compute_window_scale(self.poll_interval),
             );
-            if channel.backoff.is_overdue(context.now, *confirmation_latency)
-                && channel.backoff.start_retry(context.now)
+            if (channel.backoff.is_overdue(context.now, *confirmation_latency)
+                && channel.backoff.start_retry(context.now))
+                || channel.is_speculation_overdue(context.now, *confirmation_latency)
             {
                 retry_count += 1;
                 channel.reset_window();
@@ -389,6 +412,8 @@ impl Outbox {
 
 fn send_window(batches: &mut Batches, holder: Option<Address>, channel: &mut Channel) {
     if let Some(holder) = holder {
-        channel.fill_window(|message| batches.entry(holder).or_default().push(message.to_leaf()));
+        channel.fill_window(|message| {
+            batches.entry((None, holder)).or_default().push(message.to_leaf())
+        });
     }
 }

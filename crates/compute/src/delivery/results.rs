@@ -66,12 +66,15 @@ impl ResultSender {
 /// Signs `batch`, which is sorted by holder, once, and sends each holder its part.
 fn send_batch(context: &mut Context, identity: &Identity, batch: Vec<(Address, ExecutionResult)>) {
     let tree = Tree::new(batch.iter().map(|(_, result)| result.compute_leaf()).collect());
-    let signature = identity.sign(compute_attestation_digest(batch.len() as u16, tree.root()));
+    let signature =
+        identity.sign(compute_attestation_digest(None, batch.len() as u16, tree.root()));
     let mut items = (0..).zip(batch).peekable();
     while let Some(&(_, (holder, _))) = items.peek() {
         let part = std::iter::from_fn(|| items.next_if(|(_, (other, _))| *other == holder));
         let batch = tree.prune(part.map(|(index, (_, result))| (index, result)).collect());
-        context
-            .send(holder, Packet::Results(Attested { signer: identity.node_id, signature, batch }));
+        context.send(
+            holder,
+            Packet::Results(Attested { signer: identity.node_id, signature, premise: None, batch }),
+        );
     }
 }

@@ -47,7 +47,7 @@ impl Executor {
             };
             let record = &mut self.records[key];
             if is_unused && record.eviction_credit == 0 && !record.is_publishing_checkpoint() {
-                (record.snapshot, record.checkpoints) = (None, None);
+                (record.snapshot, record.checkpoints, record.forks) = Default::default();
                 self.state_bytes -= std::mem::take(&mut record.state_bytes);
                 evicted_count += 1;
             } else {

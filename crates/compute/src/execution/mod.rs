@@ -8,6 +8,7 @@ mod owners;
 mod record;
 mod running;
 mod slice;
+mod speculation;
 
 use std::collections::VecDeque;
 
@@ -20,6 +21,7 @@ use record::{Activity, ProcessRecord};
 use running::WorkerOutput;
 pub use slice::{SliceEnd, SliceLimits, run_slice};
 use slotmap::SlotMap;
+use speculation::WaitingEntries;
 use veract_machine::Instant;
 use veract_protocol::{
     ExecutionResult, Hash, HashedEntry, Height, Parent, ProcessId, ShardId, Slot,
@@ -65,6 +67,8 @@ pub struct ExecutionLog {
     pub slots: Vec<(HashedEntry, ExecutionResult)>,
     /// Forks of busy processes, from which reads of recent slots start.
     pub forks: Vec<Snapshot>,
+    /// How many of `slots` were executed before their certification.
+    pub speculated_slot_count: u64,
 }
 
 pub struct Executor {
@@ -80,6 +84,7 @@ pub struct Executor {
     next_eviction: Instant,
     state_bytes: usize,
 
+    waiting_entries: WaitingEntries,
     pub outbox: Outbox,
     pub log: ExecutionLog,
 }
@@ -99,6 +104,7 @@ impl Executor {
             next_eviction: 0,
             state_bytes: 0,
 
+            waiting_entries: WaitingEntries::new(),
             log: ExecutionLog::default(),
         }
     }

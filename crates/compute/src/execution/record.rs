@@ -6,7 +6,7 @@ use veract_machine::Instant;
 use veract_protocol::{Hash, HashedEntry, Height, ProcessId, PublicKey, Slot, Timer};
 use veract_vm::Process;
 
-use super::owners::OwnerKey;
+use super::{owners::OwnerKey, speculation::SpeculativeFork};
 use crate::{checkpoint::ChainLink, cursor::Obligation, replay::Snapshot};
 
 /// A process with this many bytes of unconfirmed deliveries is not executed.
@@ -50,6 +50,8 @@ pub struct ProcessRecord {
     pub activity: Activity,
     /// The state at `next_slot - 1`, if it is in memory.
     pub snapshot: Option<Box<Snapshot>>,
+    /// Successive continuations of `snapshot`, by entries that were not certified at the time.
+    pub forks: VecDeque<SpeculativeFork>,
     /// The slot of the checkpoint from which `snapshot` was restored, or 0.
     pub origin_slot: Slot,
     /// The outbox of every earlier slot is scheduled or held by a channel.
@@ -88,6 +90,7 @@ impl ProcessRecord {
             owner,
             activity: Activity::Idle,
             snapshot: None,
+            forks: VecDeque::new(),
             origin_slot: 0,
             next_slot: head_slot + 1,
             head_slot,

@@ -11,11 +11,16 @@ use super::{
     owners::OwnerKey,
     record::Activity,
     slice::{Slice, SliceEnd, SliceLimits, run_slice},
+    speculation::SpeculativeFork,
 };
-use crate::{delivery::Outbox, reads::is_fork_due, tasks::Io};
+use crate::{
+    delivery::{Outbox, PendingDelivery},
+    reads::is_fork_due,
+    tasks::Io,
+};
 
 /// A message that needs more fuel than this, about 0.1 ms, is executed again on a worker.
-const INLINE_ENTRY_FUEL: u64 = 500_000;
+pub(super) const INLINE_ENTRY_FUEL: u64 = 500_000;
 /// One owner's turn on the lane's thread.
 const INLINE_SLICE: SliceLimits = SliceLimits {
     first_entry_fuel: INLINE_ENTRY_FUEL,
@@ -32,7 +37,7 @@ const WORKER_SLICE: SliceLimits = SliceLimits {
 };
 const MAX_WORKER_ENTRIES: usize = 256;
 /// Inline execution after which the machine sends its deliveries and takes new input.
-const FLUSH_FUEL: u64 = 8_000_000;
+pub(super) const FLUSH_FUEL: u64 = 8_000_000;
 /// The cost of a turn that executes nothing.
 const TURN_OVERHEAD_FUEL: u64 = 1_000;
 const HOST_FAILURE_RETRY_DELAY: u64 = SECOND;
@@ -67,6 +72,7 @@ impl SliceEffects {
         log: &mut ExecutionLog,
         entry: HashedEntry,
         applied: Applied,
+        is_sent: bool,
     ) {
         self.entry_bytes += entry.message.estimate_size();
         for (message_id, delivery) in applied.deliveries {
@@ -74,9 +80,8 @@ impl SliceEffects {
                 self.now,
                 self.key,
                 self.owner,
-                self.height,
-                message_id,
-                delivery,
+                PendingDelivery { message_id, delivery, height: self.height },
+                is_sent,
             );
         }
         log.slots.push((entry, applied.result));
@@ -102,11 +107,19 @@ impl Executor {
     fn run_turn(&mut self, now: Instant, key: ProcessKey) -> u64 {
         let Some(record) = self.records.get_mut(key) else { return 0 };
         record.activity = Activity::Waiting;
-        let needs_load = record.needs_load();
-        let Some(snapshot) = record.snapshot.as_mut().filter(|_| !needs_load) else {
+        if record.needs_load() {
             self.loader.enqueue_live_load(key);
             return 0;
-        };
+        }
+        if !record.forks.is_empty() {
+            match record.take_confirmed_fork() {
+                Some(fork) => {
+                    self.adopt_fork(now, key, fork);
+                    return 0;
+                }
+                None => self.io.count("compute_discarded_speculations", 1),
+            }
+        }
         if record.is_slow {
             if self.owners.acquire_worker(record.owner, key, self.options.max_workers_per_owner) {
                 self.start_worker(key);
@@ -114,11 +127,12 @@ impl Executor {
             return 0;
         }
         let mut effects = SliceEffects::new(key, record.owner, record.backlog_height, now);
-        let sink =
-            |entry, applied| effects.add_slot(&mut self.outbox, &mut self.log, entry, applied);
+        let sink = |entry, applied| {
+            effects.add_slot(&mut self.outbox, &mut self.log, entry, applied, false)
+        };
         let slice = run_slice(
             self.io.vm(),
-            &mut snapshot.state,
+            &mut record.snapshot.as_mut().expect("the state needs no load").state,
             &mut record.queue,
             Slot::MAX,
             &INLINE_SLICE,
@@ -127,6 +141,18 @@ impl Executor {
         let cost = slice.cost;
         self.finish_slice(effects, slice);
         cost
+    }
+
+    /// Takes the effects of the next queued entries from `fork`, which has executed them.
+    fn adopt_fork(&mut self, now: Instant, key: ProcessKey, fork: SpeculativeFork) {
+        let record = &mut self.records[key];
+        record.snapshot.as_mut().expect("the state needs no load").state = fork.state;
+        self.log.speculated_slot_count += fork.slots.len() as u64;
+        let mut effects = SliceEffects::new(key, record.owner, record.backlog_height, now);
+        for (entry, slot) in record.queue.drain(..fork.slots.len()).zip(fork.slots) {
+            effects.add_slot(&mut self.outbox, &mut self.log, entry, slot.applied, slot.is_sent);
+        }
+        self.finish_slice(effects, fork.slice);
     }
 
     /// Runs the next entries of a process on a fork of its state; `None` if it was removed.
@@ -160,7 +186,7 @@ impl Executor {
         unexecuted.into_iter().rev().for_each(|entry| record.queue.push_front(entry));
         let mut effects = SliceEffects::new(key, record.owner, record.backlog_height, now);
         for (entry, applied) in executed {
-            effects.add_slot(&mut self.outbox, &mut self.log, entry, applied);
+            effects.add_slot(&mut self.outbox, &mut self.log, entry, applied, false);
         }
         self.finish_slice(effects, slice);
     }

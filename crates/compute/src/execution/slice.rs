@@ -8,7 +8,7 @@ use veract_vm::{Applied, HostError, Process, Vm};
 use crate::delivery::{estimate_delivery_size, estimate_result_size};
 
 /// The host's cost of one entry or outbox message, in fuel.
-const MESSAGE_OVERHEAD_FUEL: u64 = 5_000;
+pub(super) const MESSAGE_OVERHEAD_FUEL: u64 = 5_000;
 
 /// A slice ends after the entry with which it reaches `total_fuel` or `output_bytes`.
 pub struct SliceLimits {

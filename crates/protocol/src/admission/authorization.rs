@@ -2,7 +2,7 @@
 
 use crate::{
     Error, Evidence, Hash, HashedEntry, Message, NodeRole, Proposal, Registry, RegistryVersion,
-    Result, SignatureBatch, compute_attestation_digest, ensure, get_encoded_size,
+    Result, SignatureBatch, ensure, get_encoded_size,
     limits::{MAX_BATCH_ITEMS, MAX_PROPOSAL_BYTES, check_limit},
 };
 
@@ -55,7 +55,7 @@ pub fn check_authorization(
     for attestation in evidence {
         let leaves = count_attestation(registry, version, entries, attestation, &mut member_masks)?;
         let root = attestation.batch.compute_root(&leaves)?;
-        let digest = compute_attestation_digest(attestation.batch.leaf_count, root);
+        let digest = attestation.compute_digest(root);
         batch.push(
             registry.get_key(attestation.signer, NodeRole::Compute)?,
             digest,

@@ -5,7 +5,9 @@ mod checkpoints;
 mod control;
 mod escalations;
 mod grants;
+mod premises;
 mod subscriptions;
+mod watchers;
 
 use std::sync::Arc;
 
@@ -14,16 +16,24 @@ use checkpoints::CheckpointCollector;
 use control::ControlLeader;
 use escalations::Escalations;
 use grants::{Fault, GrantManager};
+use premises::PremiseGate;
 use subscriptions::Subscriptions;
 use veract_machine::{Address, Instant, Peer};
 use veract_protocol::{
     Block, Bytes, CertifiedGrant, Checkpoint, Cursor, Error, Grant, HashedBlock, LaneId,
-    MILLISECOND, Message, NodeId, Proposal, Record, RegistryChange, RegistryVersion, Result,
-    Signed, Timestamp, ensure,
+    MILLISECOND, Message, NodeId, Proposal, ProposalHeader, Record, RegistryChange,
+    RegistryVersion, Result, Signed, Timestamp, ensure,
     wire::{Packet, Response},
 };
+use watchers::Watchers;
 
-use crate::{Context, input::LeaderInput, jobs::Caller, ledger::Ledger, reader::Reader};
+use crate::{
+    Context,
+    input::{LaneNotice, LeaderInput},
+    jobs::Caller,
+    ledger::Ledger,
+    reader::Reader,
+};
 
 const TICK_INTERVAL: u64 = 20 * MILLISECOND;
 
@@ -46,6 +56,8 @@ pub struct Leader {
     grants: GrantManager,
     escalations: Escalations,
     subscriptions: Subscriptions,
+    premises: PremiseGate,
+    watchers: Watchers,
     checkpoints: CheckpointCollector,
     control: ControlLeader,
     uptime: Uptime,
@@ -64,6 +76,8 @@ impl Leader {
             grants: GrantManager::default(),
             escalations: Escalations::default(),
             subscriptions: Subscriptions::default(),
+            premises: PremiseGate::default(),
+            watchers: Watchers::default(),
             checkpoints: CheckpointCollector::default(),
             control: ControlLeader::default(),
             uptime: 0,
@@ -78,7 +92,10 @@ impl Leader {
     }
 
     pub fn get_deadline(&self) -> Instant {
-        self.last_tick + TICK_INTERVAL
+        self.subscriptions
+            .get_deadline()
+            .unwrap_or(Instant::MAX)
+            .min(self.last_tick + TICK_INTERVAL)
     }
 
     pub fn queued_bytes(&self) -> usize {
@@ -109,14 +126,16 @@ impl Leader {
                 }
             }
             LeaderInput::Propose(proposal) => {
-                let grant = proposal.header.grant;
+                let header = proposal.header;
                 if let Err(error) = self.handle_proposal(context, ledger, reader, proposal) {
-                    self.grants.end_grant(grant);
-                    context.send(from, Packet::Refused { grant, error });
+                    self.refuse_proposal(context, header, error);
                 }
             }
             LeaderInput::Subscribe { unit, shards, after_height } => {
                 self.subscriptions.renew_subscription(context, reader, unit, shards, after_height)
+            }
+            LeaderInput::WatchBlocks(heights) => {
+                self.watchers.add_watch(context, reader, from, heights)
             }
             LeaderInput::EscalateMessages(messages) => {
                 self.escalations.add_client_messages(self.uptime, from.peer, messages)
@@ -133,6 +152,41 @@ impl Leader {
     pub fn handle_disconnect(&mut self, ledger: &Ledger, node: NodeId) {
         self.grants.handle_disconnect(self.uptime, &ledger.state, node);
         self.subscriptions.remove_subscription(node);
+        self.premises.handle_disconnect(node);
+    }
+
+    pub fn handle_notice(
+        &mut self,
+        context: &mut Context,
+        replica: NodeId,
+        lane: LaneId,
+        notice: LaneNotice,
+    ) {
+        self.premises.handle_notice(context, replica, lane, notice);
+    }
+
+    /// Queues the proposals whose premises are true, and refuses those with a false one.
+    pub fn release_proposals(&mut self, context: &mut Context, ledger: &Ledger) {
+        for decision in self.premises.take_decided(context, ledger) {
+            match decision {
+                // A scheduler that exceeds its window loses the proposal and resends it.
+                Ok(proposal) => {
+                    let scheduler = Peer::Node(proposal.header.scheduler);
+                    _ = self
+                        .builder
+                        .push(scheduler, Pending::Record(Record::Proposal(proposal), None));
+                }
+                Err((header, error)) => self.refuse_proposal(context, header, error),
+            }
+        }
+    }
+
+    pub fn send_tentative_block(&mut self, context: &mut Context, block: &HashedBlock) {
+        self.subscriptions.send_tentative_block(context, block);
+    }
+
+    pub fn send_due_feeds(&mut self, context: &mut Context, reader: &Reader) {
+        self.subscriptions.send_due_feeds(context, reader);
     }
 
     pub fn queue_append(
@@ -201,7 +255,9 @@ impl Leader {
         reader: &Reader,
         blocks: &[Arc<HashedBlock>],
     ) {
-        self.subscriptions.send_feeds(context, reader, blocks);
+        self.watchers.send_hashes(context, reader);
+        self.subscriptions.record_certified(context.now, blocks);
+        self.subscriptions.send_due_feeds(context, reader);
         for block in blocks {
             for (record_index, record) in (0..=u16::MAX).zip(&block.records) {
                 let result = match record {
@@ -226,7 +282,7 @@ impl Leader {
             (self.announced_version, self.has_new_status) = (context.registry.version(), true);
             self.builder.announce_registry_version(context.now, self.announced_version);
         }
-        if context.now < self.get_deadline() {
+        if context.now < self.last_tick + TICK_INTERVAL {
             return;
         }
         let elapsed = (context.now - self.last_tick).min(2 * TICK_INTERVAL);
@@ -271,7 +327,13 @@ impl Leader {
         }
     }
 
-    /// Queues a new proposal, or repeats the receipt of a certified one.
+    fn refuse_proposal(&mut self, context: &mut Context, header: ProposalHeader, error: Error) {
+        let ProposalHeader { scheduler, grant, .. } = header;
+        self.grants.end_grant(grant);
+        context.send(Address::for_node(scheduler, self.lane), Packet::Refused { grant, error });
+    }
+
+    /// Accepts a new proposal, or repeats the receipt of a certified one.
     fn handle_proposal(
         &mut self,
         context: &mut Context,
@@ -303,10 +365,10 @@ impl Leader {
         );
         self.grants.confirm_grant(self.uptime, header.grant);
         self.escalations.record_attesters(&proposal);
-        // A scheduler that exceeds its window loses the proposal and resends it.
-        _ = self
-            .builder
-            .push(Peer::Node(header.scheduler), Pending::Record(Record::Proposal(proposal), None));
+        // A proposal in the tail gets its receipt at certification.
+        if active.is_none_or(|active| header.sequence >= active.next_sequence) {
+            self.premises.hold_proposal(context.now, proposal);
+        }
         Ok(())
     }
 }

@@ -1,10 +1,11 @@
-//! Pushes certified entries to the compute units that subscribe to their shards.
+//! Pushes entries to the compute units that subscribe to their shards: each block when it is built,
+//! if speculation is on, and the certified ones afterwards.
 
 use std::{collections::BTreeMap, sync::Arc};
 
 use veract_machine::{Address, Instant};
 use veract_protocol::{
-    HashedBlock, Height, NodeId, ShardId,
+    FeedBlock, HashedBlock, Height, MILLISECOND, NodeId, ShardId,
     wire::{Packet, SUBSCRIPTION_LEASE},
 };
 
@@ -12,16 +13,24 @@ use crate::{Context, reader::Reader};
 
 /// The most blocks that a new subscriber is sent, or that are held back for lack of relevant entries.
 const MAX_BLOCK_LAG: Height = 64;
+/// The least time between the feeds that only certify tentative blocks. A cascade waits for one of
+/// them, after its last hop.
+const CERTIFICATE_INTERVAL: u64 = 3 * MILLISECOND;
 
 struct Subscription {
     shards: Vec<ShardId>,
     sent_height: Height,
+    /// The subscriber was sent the entries of this block and all later ones as tentative blocks.
+    first_tentative_height: Option<Height>,
+    /// Whether a certified block above `sent_height` has entries of `shards`.
+    has_unsent_entries: bool,
     expires_at: Instant,
 }
 
 #[derive(Default)]
 pub struct Subscriptions {
     subscriptions: BTreeMap<NodeId, Subscription>,
+    next_certificate_at: Instant,
 }
 
 impl Subscriptions {
@@ -37,14 +46,22 @@ impl Subscriptions {
         shards: Vec<ShardId>,
         after_height: Height,
     ) {
-        let sent_height = match self.subscriptions.remove(&unit) {
+        let (sent_height, first_tentative_height) = match self.subscriptions.remove(&unit) {
             _ if shards.is_empty() => return,
-            Some(previous) if previous.shards == shards => previous.sent_height,
-            _ if after_height.abs_diff(reader.height()) <= MAX_BLOCK_LAG => after_height,
-            _ => reader.height(),
+            Some(previous) if previous.shards == shards => {
+                (previous.sent_height, previous.first_tentative_height)
+            }
+            _ if after_height.abs_diff(reader.height()) <= MAX_BLOCK_LAG => (after_height, None),
+            _ => (reader.height(), None),
         };
-        let mut subscription =
-            Subscription { shards, sent_height, expires_at: context.now + SUBSCRIPTION_LEASE };
+        let expires_at = context.now + SUBSCRIPTION_LEASE;
+        let mut subscription = Subscription {
+            shards,
+            sent_height,
+            first_tentative_height,
+            has_unsent_entries: false,
+            expires_at,
+        };
         subscription.send_feed(context, reader, unit);
         self.subscriptions.insert(unit, subscription);
     }
@@ -53,17 +70,43 @@ impl Subscriptions {
         self.subscriptions.remove(&unit);
     }
 
-    /// Sends a feed to each subscriber with entries in the newly certified `blocks`.
-    pub fn send_feeds(
-        &mut self,
-        context: &mut Context,
-        reader: &Reader,
-        blocks: &[Arc<HashedBlock>],
-    ) {
-        self.subscriptions.retain(|_, subscription| context.now < subscription.expires_at);
+    /// Sends the uncertified `block` to each subscriber with entries in it.
+    pub fn send_tentative_block(&mut self, context: &mut Context, block: &HashedBlock) {
+        for (unit, Subscription { shards, first_tentative_height, .. }) in &mut self.subscriptions {
+            first_tentative_height.get_or_insert(block.height());
+            if block.header().has_entries_of(shards) {
+                let packet = Packet::TentativeBlock {
+                    block: FeedBlock::new(block, shards).into(),
+                    shards: shards.clone(),
+                };
+                context.send(Address::for_node(*unit, block.metadata.lane), packet);
+            }
+        }
+    }
+
+    /// Makes a feed due for each subscriber with entries in the newly certified `blocks`.
+    pub fn record_certified(&mut self, now: Instant, blocks: &[Arc<HashedBlock>]) {
+        self.subscriptions.retain(|_, subscription| now < subscription.expires_at);
+        for Subscription { shards, has_unsent_entries, .. } in self.subscriptions.values_mut() {
+            *has_unsent_entries |= blocks.iter().any(|block| block.header().has_entries_of(shards));
+        }
+    }
+
+    pub fn get_deadline(&self) -> Option<Instant> {
+        let is_due =
+            self.subscriptions.values().any(|subscription| subscription.has_unsent_entries);
+        is_due.then_some(self.next_certificate_at)
+    }
+
+    pub fn send_due_feeds(&mut self, context: &mut Context, reader: &Reader) {
+        let is_certificate_due =
+            self.get_deadline().is_some_and(|deadline| deadline <= context.now);
+        if is_certificate_due {
+            self.next_certificate_at = context.now + CERTIFICATE_INTERVAL;
+        }
         for (unit, subscription) in &mut self.subscriptions {
-            let mut digests = blocks.iter().flat_map(|block| &block.header().shard_digests);
-            if digests.any(|(shard, _)| subscription.shards.binary_search(shard).is_ok())
+            if (subscription.has_unsent_entries
+                && (is_certificate_due || subscription.needs_entries()))
                 || subscription.sent_height + MAX_BLOCK_LAG <= reader.height()
             {
                 subscription.send_feed(context, reader, *unit);
@@ -73,15 +116,21 @@ impl Subscriptions {
 }
 
 impl Subscription {
+    /// Whether the subscriber lacks the entries of the block after `sent_height`.
+    fn needs_entries(&self) -> bool {
+        self.first_tentative_height.is_none_or(|height| self.sent_height + 1 < height)
+    }
+
     /// Sends the unsent blocks that are still in memory. The subscriber requests any others.
     fn send_feed(&mut self, context: &mut Context, reader: &Reader, unit: NodeId) {
+        self.has_unsent_entries = false;
         while self.sent_height < reader.height() {
+            let shards = if self.needs_entries() { self.shards.clone() } else { Vec::new() };
             self.sent_height += 1;
             if reader.log.get_cached_block(self.sent_height).is_some()
-                && let Ok(Some(feed)) =
-                    reader.read_feed(self.shards.clone(), self.sent_height..=reader.height())
+                && let Ok(Some(feed)) = reader.read_feed(shards, self.sent_height..=reader.height())
             {
-                self.sent_height += feed.blocks.len() as Height - 1;
+                self.sent_height = feed.last_height();
                 context.send(
                     Address::for_node(unit, reader.certificate.vote.lane),
                     Packet::Feed(Box::new(feed)),

@@ -32,6 +32,13 @@ impl NodeSource for StoredTree<'_> {
 }
 
 impl LaneLog {
+    /// Returns the hash of the block at `height`; `None` if there is none or that would need I/O.
+    pub fn get_resident_block_hash(&self, height: Height) -> Option<Hash> {
+        let state = self.0.state.read();
+        state.check_height(height).ok()?;
+        state.tree.get_node(0, height - 1).ok()
+    }
+
     /// Returns the root over blocks `1..=height`. Does no I/O from the last sealed block on.
     pub fn get_root(&self, height: Height) -> Result<Hash> {
         let state = self.0.state.read();

@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
 use veract_protocol::{
-    Assignment, CertifiedGrant, CountedCheckpoint, HashedEntry, NodeId, NodeStatus, ProcessId,
-    ProposalSlice, Registry, Slot, ensure,
+    Assignment, BlockProof, CertifiedGrant, CountedCheckpoint, HashedEntry, NodeId, NodeStatus,
+    ProcessId, ProposalSlice, Registry, Slot, ensure,
 };
 
 use super::{
@@ -30,6 +30,8 @@ pub enum FraudProof {
     /// replayed from it. Any other is replayed from `checkpoint`, or else from the empty state.
     FalseExecution {
         statement: ComputeStatement,
+        /// The premises of a message's attestations. An honest unit attests what a lost block sends.
+        premises: Vec<BlockProof>,
         checkpoint: Option<CountedCheckpoint>,
         segment: Compressed,
     },
@@ -95,7 +97,8 @@ impl FraudProof {
             Self::FalseLogHash { statement, assignment } => {
                 verify_false_log_hash(registry, statement, assignment)
             }
-            Self::FalseExecution { statement, checkpoint, segment } => {
+            Self::FalseExecution { statement, premises, checkpoint, segment } => {
+                statement.verify_premises(registry, premises)?;
                 verify_false_execution(context, statement, checkpoint.as_ref(), segment)
             }
         }

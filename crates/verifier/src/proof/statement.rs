@@ -1,10 +1,12 @@
 //! The signed statements of compute units that a fraud proof can refute.
 
+use std::collections::BTreeSet;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use veract_protocol::{
-    Attestable, Attested, Bytes, CountedCheckpoint, ExecutionResult, Hash, Message, NodeId,
-    NodeRole, Outcome, Parent, ProcessId, Registry, Signed, Slot, StateAnswer, StateValue,
-    Statement, ensure, hash_object, limits::check_limit,
+    Attestable, Attested, BlockId, BlockProof, Bytes, CountedCheckpoint, ExecutionResult, Hash,
+    Message, NodeId, NodeRole, Outcome, Parent, ProcessId, Registry, Signed, Slot, StateAnswer,
+    StateValue, Statement, ensure, hash_object, limits::check_limit,
 };
 use veract_vm::Vm;
 
@@ -87,6 +89,25 @@ impl ComputeStatement {
             Self::State { answer, .. } => vec![answer.signer],
             Self::Checkpoint(counted) => list_checkpoint_signers(counted),
         }
+    }
+
+    /// Returns the blocks on whose certification a message statement depends.
+    pub(crate) fn list_premises(&self) -> BTreeSet<BlockId> {
+        let Self::Message(cosigned) = self else { return BTreeSet::new() };
+        cosigned.attestations.iter().filter_map(|attestation| attestation.premise).collect()
+    }
+
+    /// Checks that `proofs` prove exactly the premises, in ascending order.
+    pub(crate) fn verify_premises(&self, registry: &Registry, proofs: &[BlockProof]) -> Result<()> {
+        check_limit("premise count", proofs.len(), MAX_SIGNER_COUNT)?;
+        let proven =
+            proofs.iter().map(|proof| Ok(proof.verify(registry)?)).collect::<Result<Vec<_>>>()?;
+        ensure!(
+            self.list_premises().into_iter().eq(proven),
+            InvalidProof,
+            "the proven blocks are not the premises of the statement"
+        );
+        Ok(())
     }
 
     /// Checks every signature. Any compute unit answers for its own, in a committee or not.

@@ -174,7 +174,12 @@ fn one_signer_cannot_pass_off_a_false_checkpoint() {
         {
             let (checkpoint, segment) = (bundle.checkpoint.clone(), bundle.segment.clone());
             assert_error(
-                network.verify_fraud(FraudProof::FalseExecution { statement, checkpoint, segment }),
+                network.verify_fraud(FraudProof::FalseExecution {
+                    statement,
+                    premises: Vec::new(),
+                    checkpoint,
+                    segment,
+                }),
                 cause,
             );
         }
@@ -221,6 +226,7 @@ fn revoked_checkpoint_starts_no_proof() {
         "is revoked",
     );
     let proof = FraudProof::FalseExecution {
+        premises: Vec::new(),
         statement,
         checkpoint: bundle.checkpoint,
         segment: bundle.segment,

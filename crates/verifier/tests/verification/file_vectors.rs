@@ -84,7 +84,8 @@ fn build_compute_files() -> Files {
     let [(_, statement), ..] = build_statements(&network, process, signer, 0);
     let Bundle { checkpoint, segment, .. } =
         export_bundle(&network, process, compute_fraud::SLOT, Level::Segment);
-    let accusation = FraudProof::FalseExecution { statement, checkpoint, segment };
+    let accusation =
+        FraudProof::FalseExecution { statement, premises: Vec::new(), checkpoint, segment };
     files.push((
         "refused: true result".to_owned(),
         network.encode_proof(Proof::Fraud(Box::new(accusation))),

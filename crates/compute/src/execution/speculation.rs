@@ -1,0 +1,167 @@
+//! Executes entries before their block is certified, so that the next hop overlaps the commit.
+//!
+//! Speculation runs on forks, and its only visible effect is an attestation of each outbox message
+//! with the block as its premise. Results, reads, timers, cursors and checkpoints see a fork only
+//! after certified entries with the same log hashes have arrived, so a lost block needs no rollback.
+
+use std::collections::VecDeque;
+
+use smallvec::SmallVec;
+use veract_machine::Instant;
+use veract_protocol::{BlockId, HashedEntry, Height};
+use veract_vm::{Applied, Process};
+
+use super::{
+    Executor, ProcessKey,
+    record::ProcessRecord,
+    running::{FLUSH_FUEL, INLINE_ENTRY_FUEL},
+    slice::{MESSAGE_OVERHEAD_FUEL, Slice, SliceEnd},
+};
+use crate::delivery::estimate_delivery_size;
+
+/// Speculative sends bypass the channel windows. A process with this many bytes of unconfirmed
+/// deliveries therefore waits for certificates.
+const MAX_UNCONFIRMED_BYTES: usize = 512 << 10;
+/// Far more than the blocks that are uncertified at one time.
+const MAX_FORKS_PER_PROCESS: usize = 64;
+
+/// Consecutive slots of one process and one block, executed before their certification.
+pub struct SpeculativeFork {
+    premise: BlockId,
+    /// The state after the last of `slots`.
+    pub state: Process,
+    pub slots: SmallVec<[SpeculativeSlot; 1]>,
+    pub slice: Slice,
+    delivery_bytes: usize,
+}
+
+pub struct SpeculativeSlot {
+    pub applied: Applied,
+    /// Whether the deliveries were sent with the premise.
+    pub is_sent: bool,
+}
+
+/// Uncertified entries whose predecessors are not executed yet, in log order.
+pub type WaitingEntries = VecDeque<(BlockId, HashedEntry)>;
+
+impl ProcessRecord {
+    /// Removes the oldest fork, and returns it if it holds exactly the next certified entries.
+    pub fn take_confirmed_fork(&mut self) -> Option<SpeculativeFork> {
+        let fork = self.forks.pop_front()?;
+        // A log hash covers its slot and every earlier entry.
+        let last_entry = self.queue.get(fork.slots.len() - 1);
+        let is_confirmed = last_entry
+            .is_some_and(|entry| entry.log_hash() == fork.state.log_hash())
+            && self.next_slot + fork.slots.len() as u64 == fork.state.slot() + 1;
+        if !is_confirmed || self.forks.is_empty() {
+            self.forks = VecDeque::new();
+        }
+        is_confirmed.then_some(fork)
+    }
+
+    /// Returns the fork that `entry` of the block `premise` extends; `None` if no state precedes it.
+    fn open_fork(&mut self, premise: BlockId, entry: &HashedEntry) -> Option<SpeculativeFork> {
+        let certified = &self.snapshot.as_ref()?.state;
+        if entry.previous == certified.log_hash() {
+            // Any forks are of a block that this one replaces.
+            self.forks.clear();
+        }
+        let latest = self.forks.back().map_or(certified, |fork| &fork.state);
+        if entry.previous != latest.log_hash() || self.forks.len() >= MAX_FORKS_PER_PROCESS {
+            return None;
+        }
+        let is_open = |fork: &SpeculativeFork| {
+            fork.premise == premise && matches!(fork.slice.end, SliceEnd::Limit)
+        };
+        if self.forks.back().is_some_and(is_open) {
+            return self.forks.pop_back();
+        }
+        let slice = Slice { end: SliceEnd::Limit, cost: 0, peak_cost: 0 };
+        Some(SpeculativeFork {
+            premise,
+            state: latest.fork(),
+            slots: SmallVec::new(),
+            slice,
+            delivery_bytes: 0,
+        })
+    }
+}
+
+impl Executor {
+    /// Executes the cheap ones of `entries`, which are in the uncertified block `premise`.
+    pub fn speculate_on_block(&mut self, now: Instant, premise: BlockId, entries: &[HashedEntry]) {
+        self.waiting_entries.retain(|(block, _)| block.height < premise.height);
+        let mut cost = 0;
+        for entry in entries {
+            self.speculate_on_entry(now, premise, entry, &mut cost);
+        }
+    }
+
+    /// Tries the waiting entries above `certified_height` again. Without this, a process that always
+    /// has an uncertified entry would never return to speculation.
+    pub fn resume_speculation(&mut self, now: Instant, certified_height: Height) {
+        let mut cost = 0;
+        for (premise, entry) in std::mem::take(&mut self.waiting_entries) {
+            if premise.height > certified_height {
+                self.speculate_on_entry(now, premise, &entry, &mut cost);
+            }
+        }
+    }
+
+    /// Adds the fuel that it uses to `cost`, and does nothing once that has reached the budget.
+    fn speculate_on_entry(
+        &mut self,
+        now: Instant,
+        premise: BlockId,
+        entry: &HashedEntry,
+        cost: &mut u64,
+    ) {
+        if *cost >= FLUSH_FUEL {
+            return;
+        }
+        let Some(&key) = self.keys.get(&entry.process()) else { return };
+        if self.records[key].is_slow || self.is_throttled(&self.records[key]) {
+            return;
+        }
+        let Some(mut fork) = self.records[key].open_fork(premise, entry) else {
+            return self.waiting_entries.push_back((premise, entry.clone()));
+        };
+        *cost += self.extend_fork(now, key, &mut fork, entry);
+        if !fork.slots.is_empty() {
+            let forks = &mut self.records[key].forks;
+            // Most processes have one fork at a time.
+            forks.reserve_exact(forks.is_empty().into());
+            forks.push_back(fork);
+        }
+    }
+
+    /// Executes `entry` on `fork`, sends its deliveries, and returns the fuel used. An entry that is
+    /// slow or fails on this host is left for its certification.
+    fn extend_fork(
+        &mut self,
+        now: Instant,
+        key: ProcessKey,
+        fork: &mut SpeculativeFork,
+        entry: &HashedEntry,
+    ) -> u64 {
+        let output = self.io.vm().apply_with_budget(&mut fork.state, entry, INLINE_ENTRY_FUEL);
+        let Ok((applied, cost)) = output else {
+            self.records[key].is_slow = true;
+            return INLINE_ENTRY_FUEL;
+        };
+        fork.slice.peak_cost = cost.max(fork.slice.peak_cost);
+        if applied.is_checkpoint_slot {
+            fork.slice.end = SliceEnd::Checkpoint;
+        }
+        let (record, deliveries) = (&self.records[key], &applied.deliveries);
+        fork.delivery_bytes +=
+            deliveries.iter().map(|(_, item)| estimate_delivery_size(item)).sum::<usize>();
+        let earlier_bytes: usize = record.forks.iter().map(|fork| fork.delivery_bytes).sum();
+        let is_sent = record.unconfirmed_bytes + earlier_bytes + fork.delivery_bytes
+            <= MAX_UNCONFIRMED_BYTES
+            && self.outbox.send_speculative(now, fork.premise, deliveries);
+        let overhead = MESSAGE_OVERHEAD_FUEL * (1 + deliveries.len() as u64);
+        fork.slots.push(SpeculativeSlot { applied, is_sent });
+        cost + overhead
+    }
+}

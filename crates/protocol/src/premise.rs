@@ -1,0 +1,44 @@
+//! Premises: the blocks on whose certification a speculative attestation depends.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{BlockHeader, Hash, Height, LaneId, LaneProof, Registry, Result};
+
+/// Identifies a block, whether or not it is certified.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct BlockId {
+    pub lane: LaneId,
+    pub height: Height,
+    pub hash: Hash,
+}
+
+impl BlockId {
+    pub fn new(header: &BlockHeader) -> Self {
+        Self {
+            lane: header.metadata.lane,
+            height: header.metadata.height,
+            hash: header.compute_hash(),
+        }
+    }
+}
+
+impl std::fmt::Display for BlockId {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "block {} of lane {} with hash {}", self.height, self.lane, self.hash)
+    }
+}
+
+/// Proves that one block is certified.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct BlockProof {
+    pub header: BlockHeader,
+    pub lane_proof: LaneProof,
+}
+
+impl BlockProof {
+    /// Returns the id of the proven block.
+    pub fn verify(&self, registry: &Registry) -> Result<BlockId> {
+        let id = BlockId::new(&self.header);
+        self.lane_proof.verify(registry, id.lane, id.height, [&self.header]).map(|()| id)
+    }
+}
