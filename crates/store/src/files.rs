@@ -8,10 +8,12 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::checksum::{append_record, parse_record};
 use crate::disk::{Disk, DiskFile, Placement};
 use crate::error::{Result, StoreError, create_damage_error, ignore_damage};
+use crate::pacing::Pacer;
+use crate::removed_files::RemovedFiles;
 
 /// A new file is synced each time this much is buffered, so that the write-ahead log's fsync never
-/// queues behind a large writeback. See journal/write-ahead-log.md.
-const WRITEBACK_BYTES: usize = 1 << 20;
+/// queues behind a large writeback. See journal/pauses.md.
+pub(crate) const WRITEBACK_BYTES: usize = 256 << 10;
 
 const TEMPORARY_SUFFIX: &str = ".tmp";
 
@@ -27,9 +29,20 @@ pub(crate) struct Format {
 pub(crate) struct Files {
     pub disk: Arc<dyn Disk>,
     pub network_id: [u8; 32],
+    pub pacer: Arc<Pacer>,
+    pub removed: Arc<RemovedFiles>,
 }
 
 impl Files {
+    pub fn new(disk: Arc<dyn Disk>, network_id: [u8; 32]) -> Self {
+        Self { disk, network_id, pacer: Arc::default(), removed: Arc::default() }
+    }
+
+    /// Leaves the disk to the message path between two steps of background work.
+    pub fn yield_disk(&self, seen_sync_count: &mut u64) {
+        self.disk.pause_thread(self.pacer.compute_pause(seen_sync_count));
+    }
+
     /// Appends an envelope: one record with the format, the network id and `body`.
     pub fn append_envelope(&self, output: &mut Vec<u8>, format: Format, body: impl BorshSerialize) {
         append_record(output, 0, |output| (format, self.network_id, body).serialize(output))
@@ -107,6 +120,7 @@ impl Files {
             temporary_name,
             buffer: Vec::new(),
             written_bytes: 0,
+            seen_sync_count: 0,
             is_committed: false,
         })
     }
@@ -133,6 +147,7 @@ pub(crate) struct FileWriter {
     temporary_name: String,
     buffer: Vec<u8>,
     written_bytes: u64,
+    seen_sync_count: u64,
     is_committed: bool,
 }
 
@@ -147,15 +162,13 @@ impl FileWriter {
         &mut self,
         write_bytes: impl FnOnce(&mut Vec<u8>) -> io::Result<()>,
     ) -> io::Result<()> {
-        if self.buffer.len() >= WRITEBACK_BYTES {
-            self.write_back()?;
-        }
+        self.write_back(self.buffer.len() - self.buffer.len() % WRITEBACK_BYTES)?;
         write_bytes(&mut self.buffer)
     }
 
     /// Makes the file durable under its final name.
     pub fn commit(mut self) -> io::Result<()> {
-        self.write_back()?;
+        self.write_back(self.buffer.len())?;
         self.files.disk.rename_file(&self.temporary_name, &self.name)?;
         self.is_committed = true;
         Ok(())
@@ -175,13 +188,17 @@ impl FileWriter {
         self.commit().map(|()| file_length)
     }
 
-    fn write_back(&mut self) -> io::Result<()> {
-        for chunk in self.buffer.chunks(2 * WRITEBACK_BYTES) {
+    /// Makes the first `length` bytes of the buffer durable.
+    fn write_back(&mut self, length: usize) -> io::Result<()> {
+        for chunk in self.buffer[..length].chunks(WRITEBACK_BYTES) {
+            if self.written_bytes > 0 {
+                self.files.yield_disk(&mut self.seen_sync_count);
+            }
             self.file.write_at(self.written_bytes, chunk)?;
             self.file.sync_data()?;
             self.written_bytes += chunk.len() as u64;
         }
-        self.buffer.clear();
+        self.buffer.drain(..length);
         Ok(())
     }
 }

@@ -14,6 +14,8 @@ mod index;
 mod lane;
 mod objects;
 mod options;
+mod pacing;
+mod removed_files;
 mod segment;
 mod store;
 mod wal;

@@ -14,7 +14,7 @@ use crate::checksum::{RECORD_HEADER_BYTES, append_record, parse_record, scan_rec
 use crate::compression::{Compression, compress_into, decompress_into};
 use crate::disk::{DiskFile, Placement};
 use crate::error::{Result, create_damage_error, ignore_damage};
-use crate::files::{Files, Format};
+use crate::files::{Files, Format, WRITEBACK_BYTES};
 use crate::index::{Index, PageCache, Table, join_fields};
 
 const PACK_FORMAT: Format = Format { magic: *b"VRCT-OBJ", version: 1 };
@@ -24,9 +24,6 @@ const PACK_SUFFIX: &str = ".pack";
 /// Rows of hash prefix (8), pack (4), offset (4) and length (4).
 const OBJECT_TABLE: Table<20> = Table(0);
 const HASH_PREFIX_BYTES: usize = 8;
-
-/// A large put is written and synced in parts of this size, to keep writeback gradual.
-const BATCH_BYTES: usize = 1 << 20;
 
 /// Where an object's record is: pack number, offset and length.
 type Location = (u32, u32, u32);
@@ -82,7 +79,7 @@ impl ObjectStore {
                 output.extend_from_slice(&hash.0);
                 compress_into(Compression::Zstd, object, output)
             })?;
-            if batch.len() >= BATCH_BYTES {
+            if batch.len() >= WRITEBACK_BYTES {
                 self.write_batch(&std::mem::take(&mut batch))?;
             }
         }

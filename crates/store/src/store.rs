@@ -64,7 +64,7 @@ impl Store {
         options: StoreOptions,
     ) -> Result<Arc<Self>> {
         options.validate()?;
-        let files = Files { disk, network_id: network_id.0 };
+        let files = Files::new(disk, network_id.0);
         let mut states = BTreeMap::new();
         for lane in list_sealed_lanes(&files)? {
             states.insert(lane, LaneState::load(&files, lane)?);
@@ -114,6 +114,9 @@ impl Store {
             self.checked_wal_bytes.store(written_bytes, Ordering::Relaxed);
             self.measure_fullness();
         }
+        let sealable_bytes = self.lanes.read().values().map(LaneLog::count_sealable_bytes).max();
+        let segment_bytes = self.shared.options.segment_bytes as u64;
+        self.shared.files.pacer.record_sync(sealable_bytes.unwrap_or(0), segment_bytes);
         if result.is_ok()
             && !self.is_full()
             && let Err(error) = self.list_lanes().iter().try_for_each(LaneLog::limit_backlog)
@@ -171,6 +174,7 @@ impl Store {
             results.extend([lane.run_maintenance(), self.maintain_wal()]);
         }
         results.push(self.maintain_objects());
+        results.push(self.shared.files.removed.free_space(&self.shared.files).map(|()| false));
         self.measure_fullness();
         let was_busy = results.into_iter().collect::<Result<Vec<_>>>()?.contains(&true);
         let divisor = lanes.len().max(1) * if was_busy { BUSY_SCRUB_DIVISOR } else { 1 };

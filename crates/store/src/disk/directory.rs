@@ -5,12 +5,14 @@ use std::io::{self, ErrorKind};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 
 use super::{Disk, DiskFile, Placement};
 
 const LOCK_FILE_NAME: &str = "store.lock";
+const MIN_LOGGED_SYNC_TIME: Duration = Duration::from_millis(5);
 
 /// Real directories, locked against other processes until this value is dropped.
 pub struct DirectoryDisk {
@@ -108,6 +110,10 @@ impl Disk for DirectoryDisk {
     fn get_available_bytes(&self, placement: Placement) -> io::Result<u64> {
         Ok(self.select_volume(placement)?.1)
     }
+
+    fn pause_thread(&self, duration: Duration) {
+        std::thread::sleep(duration);
+    }
 }
 
 impl DiskFile for File {
@@ -120,7 +126,17 @@ impl DiskFile for File {
     }
 
     fn sync_data(&self) -> io::Result<()> {
-        File::sync_data(self).inspect_err(|_| discard_clean_pages(self))
+        let start = Instant::now();
+        File::sync_data(self).inspect_err(|_| discard_clean_pages(self))?;
+        let elapsed = start.elapsed();
+        if elapsed > MIN_LOGGED_SYNC_TIME {
+            tracing::debug!(target: "pauses", wall_us = elapsed.as_micros() as u64, "slow fsync");
+        }
+        Ok(())
+    }
+
+    fn truncate(&self, length: u64) -> io::Result<()> {
+        self.set_len(length)
     }
 
     fn get_length(&self) -> io::Result<u64> {

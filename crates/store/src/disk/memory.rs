@@ -273,6 +273,11 @@ impl DiskFile for MemoryFile {
         Ok(())
     }
 
+    fn truncate(&self, length: u64) -> io::Result<()> {
+        self.state.lock().bytes.truncate(length as usize);
+        Ok(())
+    }
+
     fn get_length(&self) -> io::Result<u64> {
         Ok(self.state.lock().bytes.len() as u64)
     }

@@ -5,6 +5,7 @@ mod memory;
 
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 pub use directory::DirectoryDisk;
 pub use memory::{DiskSnapshot, MemoryDisk};
@@ -39,6 +40,9 @@ pub trait Disk: Send + Sync {
 
     /// Returns the free space of the volume that `placement` selects.
     fn get_available_bytes(&self, placement: Placement) -> io::Result<u64>;
+
+    /// Blocks the calling thread for `duration`, if operations on this disk take time.
+    fn pause_thread(&self, _duration: Duration) {}
 }
 
 /// An open file. Calls are positional, so threads can share one handle.
@@ -51,6 +55,9 @@ pub trait DiskFile: Send + Sync {
 
     /// Makes all earlier writes and the file length durable.
     fn sync_data(&self) -> io::Result<()>;
+
+    /// Shortens a removed file to `length` bytes.
+    fn truncate(&self, length: u64) -> io::Result<()>;
 
     /// Returns the length in bytes.
     fn get_length(&self) -> io::Result<u64>;

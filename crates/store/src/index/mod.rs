@@ -187,8 +187,11 @@ impl Index {
         kept_runs.sort_by_key(|run| run.sources.start);
         *runs = kept_runs.into();
         drop(runs);
-        (replaced_runs.iter().filter(|run| run.sources != sources))
-            .try_for_each(|run| self.files.disk.remove_file(&self.get_run_name(&run.sources)))
+        for run in replaced_runs.iter().filter(|run| run.sources != sources) {
+            self.files.disk.remove_file(&self.get_run_name(&run.sources))?;
+            self.files.removed.add_file(run.file.clone());
+        }
+        Ok(())
     }
 
     fn get_run_name(&self, sources: &Range<u32>) -> String {

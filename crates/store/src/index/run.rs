@@ -68,7 +68,7 @@ pub(crate) struct Run {
     pub(super) tables: Vec<TableExtent>,
     pub(super) file_bytes: u64,
     id: u64,
-    file: Arc<dyn DiskFile>,
+    pub(super) file: Arc<dyn DiskFile>,
     cache: Arc<PageCache>,
     is_damaged: AtomicBool,
 }

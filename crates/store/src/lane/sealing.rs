@@ -98,7 +98,8 @@ impl LaneLog {
             .or_else(|| index.needs_merge(segment_count).then_some(LaneTask::MergeRuns))
     }
 
-    fn count_sealable_bytes(&self) -> u64 {
+    /// Returns the size of the committed blocks that are not sealed.
+    pub(crate) fn count_sealable_bytes(&self) -> u64 {
         let state = self.0.state.read();
         state.tail.count_bytes(state.count_sealable_blocks())
     }

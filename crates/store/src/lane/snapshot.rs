@@ -19,12 +19,17 @@ impl LaneLog {
         // A crash must not leave a snapshot of blocks that were lost in place of a usable one.
         self.0.shared.wal.sync()?;
         let name = get_lane_path(self.0.id, SNAPSHOT_NAME);
-        self.0.shared.files.write_value(&name, SNAPSHOT_FORMAT, body)
+        let files = &self.0.shared.files;
+        let previous_file = files.disk.open_file(&name);
+        files.write_value(&name, SNAPSHOT_FORMAT, body)?;
+        previous_file.into_iter().for_each(|file| files.removed.add_file(file));
+        Ok(())
     }
 
     /// Returns the snapshot and its height, or `None` if it is absent, damaged, or of blocks that
     /// this log does not hold. Blocking.
     pub fn read_snapshot(&self) -> Result<Option<(Height, Bytes)>> {
+        let _snapshot_guard = self.0.snapshot_lock.lock();
         let name = get_lane_path(self.0.id, SNAPSHOT_NAME);
         let snapshot: Option<(Height, Hash, Vec<u8>)> =
             self.0.shared.files.read_value(&name, SNAPSHOT_FORMAT)?;

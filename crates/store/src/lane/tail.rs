@@ -153,8 +153,13 @@ impl Tail {
     ) -> Vec<(Arc<IndexedBlock>, usize)> {
         let expected: foldhash::HashSet<u32> =
             messages.iter().map(|(_, message_id)| get_message_prefix(*message_id) as u32).collect();
+        // The scan holds the lane's lock, and this table rejects several times faster than the set.
+        let mut has_low_bits = vec![false; 1 << u16::BITS];
+        expected.iter().for_each(|value| has_low_bits[usize::from(*value as u16)] = true);
         (self.message_fingerprints.iter().enumerate())
-            .filter(|(_, fingerprint)| expected.contains(fingerprint))
+            .filter(|(_, value)| {
+                has_low_bits[usize::from(**value as u16)] && expected.contains(value)
+            })
             .map(|(index, _)| self.locate_entry(index))
             .map(|(block, entry_index)| (block.clone(), entry_index))
             .collect()
