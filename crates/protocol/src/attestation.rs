@@ -11,11 +11,20 @@ use crate::{
 /// A value that can be a leaf of an attested batch.
 pub trait Attestable {
     fn compute_leaf(&self) -> Hash;
+
+    /// Returns the leaf of each of `values`, in less time than one by one.
+    fn compute_leaves<'a>(values: impl ExactSizeIterator<Item = &'a Self>) -> Vec<Hash>
+    where
+        Self: 'a;
 }
 
 impl Attestable for Message {
     fn compute_leaf(&self) -> Hash {
         self.compute_id().into()
+    }
+
+    fn compute_leaves<'a>(values: impl ExactSizeIterator<Item = &'a Self>) -> Vec<Hash> {
+        Self::compute_ids(values)
     }
 }
 
@@ -93,13 +102,13 @@ impl<T> Attested<T> {
 
 impl<T: Attestable> Attested<T> {
     pub fn sign(identity: &Identity, values: Vec<T>) -> Self {
-        let leaves: Vec<_> = values.iter().map(T::compute_leaf).collect();
+        let leaves = T::compute_leaves(values.iter());
         Self::sign_leaves(identity, values, &leaves)
     }
 
     /// Checks the signature and returns each item's leaf hash. Committees are not checked.
     pub fn verify(&self, registry: &Registry) -> Result<Vec<Hash>> {
-        let leaves: Vec<_> = self.batch.values().map(T::compute_leaf).collect();
+        let leaves = T::compute_leaves(self.batch.values());
         self.verify_root(registry, self.batch.compute_root(&leaves)?)?;
         Ok(leaves)
     }

@@ -4,7 +4,10 @@ use std::{io, ops::Deref};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Domain, Hash, Message, MessageId, NetworkId, ProcessId, Slot, Timestamp, hash_value};
+use crate::{
+    Domain, Hash, Message, MessageId, NetworkId, ProcessId, Slot, Timestamp, hash_value,
+    hash_values, limits::MAX_BATCH_ITEMS,
+};
 
 /// Returns the log hash of `process` at slot 0.
 pub fn compute_initial_log_hash(network_id: NetworkId, process: ProcessId) -> Hash {
@@ -28,6 +31,11 @@ impl Entry {
     pub fn process(&self) -> ProcessId {
         self.message.target()
     }
+
+    /// Returns what the log hash covers. `message_id` is that of the entry's message.
+    fn get_link(&self, message_id: MessageId) -> impl BorshSerialize {
+        (&self.previous, self.slot, self.timestamp, self.is_module_missing, message_id)
+    }
 }
 
 /// An entry with its hashes. It is encoded as the entry alone; decoding recomputes the hashes.
@@ -46,9 +54,28 @@ impl HashedEntry {
 
     /// Like [`HashedEntry::new`], for a caller that has computed `message_id` itself.
     pub fn with_message_id(entry: Entry, message_id: MessageId) -> Self {
-        let link =
-            (&entry.previous, entry.slot, entry.timestamp, entry.is_module_missing, message_id);
-        Self { log_hash: hash_value(Domain::LogLink, &link), message_id, entry }
+        let log_hash = hash_value(Domain::LogLink, &entry.get_link(message_id));
+        Self { log_hash, message_id, entry }
+    }
+
+    /// Decodes a `Vec<HashedEntry>`, and hashes its entries together.
+    pub fn deserialize_list<R: io::Read>(reader: &mut R) -> io::Result<Vec<Self>> {
+        let entry_count = u32::deserialize_reader(reader)? as usize;
+        let mut entries = Vec::with_capacity(entry_count.min(MAX_BATCH_ITEMS));
+        for _ in 0..entry_count {
+            let entry = Entry::deserialize_reader(reader)?;
+            entries.push(Self { entry, message_id: MessageId([0; 32]), log_hash: Hash::ZERO });
+        }
+        let message_ids = Message::compute_ids(entries.iter().map(|entry| &entry.message));
+        let links = entries
+            .iter()
+            .zip(&message_ids)
+            .map(|(entry, id)| (Domain::LogLink, entry.get_link(MessageId(id.0))));
+        let hashes = message_ids.iter().zip(hash_values(links));
+        for (entry, (message_id, log_hash)) in entries.iter_mut().zip(hashes) {
+            (entry.message_id, entry.log_hash) = (MessageId(message_id.0), log_hash);
+        }
+        Ok(entries)
     }
 
     pub fn message_id(&self) -> MessageId {

@@ -6,7 +6,7 @@ use serde::Serialize;
 
 use crate::{
     Attestable, Body, CascadeId, Domain, Hash, MessageId, NodeRole, Parent, ProcessId, PublicKey,
-    Slot, Statement, hash_value,
+    Slot, Statement, hash_value, hash_values,
 };
 
 /// How the execution of a message ended. Every status but `Success` leaves no effect of the message.
@@ -50,6 +50,10 @@ pub struct ExecutionResult {
 impl Attestable for ExecutionResult {
     fn compute_leaf(&self) -> Hash {
         hash_value(Domain::ExecutionResult, self)
+    }
+
+    fn compute_leaves<'a>(values: impl ExactSizeIterator<Item = &'a Self>) -> Vec<Hash> {
+        hash_values(values.map(|result| (Domain::ExecutionResult, result)))
     }
 }
 

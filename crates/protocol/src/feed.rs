@@ -11,6 +11,7 @@ use crate::{
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct FeedBlock {
     pub header: BlockHeader,
+    #[borsh(deserialize_with = "HashedEntry::deserialize_list")]
     pub entries: Vec<HashedEntry>,
 }
 

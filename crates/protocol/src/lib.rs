@@ -25,6 +25,8 @@ mod premise;
 mod proposal;
 mod record;
 mod registry;
+#[cfg(target_arch = "x86_64")]
+mod sha256_simd;
 mod signature_cache;
 mod signed;
 #[cfg(feature = "testing")]

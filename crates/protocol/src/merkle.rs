@@ -7,10 +7,18 @@ use std::{convert::Infallible, ops::Range};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Domain, Error, Hash, Result, ensure, hash_value};
+use crate::{Domain, Error, Hash, Result, ensure, hash_value, hash_values};
+
+/// A level with at least this many nodes is hashed as a batch.
+const MIN_BATCHED_NODE_COUNT: usize = 10;
 
 pub fn hash_node(left: &Hash, right: &Hash) -> Hash {
     hash_value(Domain::MerkleNode, &(left, right))
+}
+
+/// Returns the parent of each pair of `nodes`, without a last node that has no sibling.
+fn hash_pairs(nodes: &[Hash]) -> Vec<Hash> {
+    hash_values(nodes.as_chunks().0.iter().map(|[left, right]| (Domain::MerkleNode, (left, right))))
 }
 
 /// Returns the first leaf of the right subtree. `range` has at least two leaves.
@@ -22,6 +30,11 @@ pub fn compute_root(leaves: &[Hash]) -> Hash {
     match leaves {
         [] => Hash::ZERO,
         [leaf] => *leaf,
+        _ if leaves.len() >= MIN_BATCHED_NODE_COUNT => {
+            let mut parents = hash_pairs(leaves);
+            parents.extend_from_slice(leaves.as_chunks::<2>().1);
+            compute_root(&parents)
+        }
         _ => {
             let (left, right) = leaves.split_at(find_split(&(0..leaves.len() as u64)) as usize);
             hash_node(&compute_root(left), &compute_root(right))
@@ -78,6 +91,11 @@ pub fn compute_proven_root(
         match leaves {
             [] => proof.split_off_first().copied(),
             [(_, leaf)] if range.end - range.start == 1 => Some(*leaf),
+            _ if leaves.len() >= MIN_BATCHED_NODE_COUNT
+                && leaves.len() as u64 == range.end - range.start =>
+            {
+                Some(compute_root(&leaves.iter().map(|leaf| leaf.1).collect::<Vec<_>>()))
+            }
             _ => {
                 let split = find_split(&range);
                 let (left, right) = leaves.split_at(leaves.partition_point(|leaf| leaf.0 < split));
@@ -191,11 +209,7 @@ pub struct Tree {
 
 impl Tree {
     pub fn new(leaves: Vec<Hash>) -> Self {
-        let build_parents = |level: &Vec<Hash>| {
-            let pairs = level.as_chunks().0;
-            (!pairs.is_empty())
-                .then(|| pairs.iter().map(|[left, right]| hash_node(left, right)).collect())
-        };
+        let build_parents = |level: &Vec<Hash>| (level.len() > 1).then(|| hash_pairs(level));
         Self { levels: std::iter::successors(Some(leaves), build_parents).collect() }
     }
 

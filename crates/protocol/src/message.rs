@@ -5,7 +5,7 @@ use bytes::Bytes;
 
 use crate::{
     CascadeId, Domain, Hash, MessageId, NetworkId, ProcessId, PublicKey, Result, SecretKey,
-    ShardId, Signature, Slot, Timestamp, VM_VERSION, ensure, hash_value,
+    ShardId, Signature, Slot, Timestamp, VM_VERSION, ensure, hash_value, hash_values,
     limits::{MAX_FUEL_PER_MESSAGE, MAX_MEMORY_PAGES, MAX_PAYLOAD_BYTES, check_limit},
 };
 
@@ -109,8 +109,12 @@ impl ClientMessage {
     }
 
     pub fn compute_id(&self) -> MessageId {
-        let content = (&self.sender, &self.target, self.nonce, self.expires_at, &self.body);
-        MessageId(hash_value(Domain::ClientMessage, &content).0)
+        MessageId(hash_value(Domain::ClientMessage, &self.content()).0)
+    }
+
+    /// Everything but the signature.
+    fn content(&self) -> impl BorshSerialize {
+        (&self.sender, &self.target, self.nonce, self.expires_at, &self.body)
     }
 
     /// Checks the rules that need neither a signature nor any state.
@@ -224,10 +228,19 @@ impl Message {
     }
 
     pub fn compute_id(&self) -> MessageId {
+        MessageId(hash_value(self.domain(), &MessageContent(self)).0)
+    }
+
+    /// Returns [`Message::compute_id`] of each of `messages`, in less time.
+    pub fn compute_ids<'a>(messages: impl ExactSizeIterator<Item = &'a Self>) -> Vec<Hash> {
+        hash_values(messages.map(|message| (message.domain(), MessageContent(message))))
+    }
+
+    fn domain(&self) -> Domain {
         match self {
-            Self::Client(message) => message.compute_id(),
-            Self::Delivery(delivery) => MessageId(hash_value(Domain::Delivery, delivery).0),
-            Self::Timer(timer) => MessageId(hash_value(Domain::Timer, timer).0),
+            Self::Client(_) => Domain::ClientMessage,
+            Self::Delivery(_) => Domain::Delivery,
+            Self::Timer(_) => Domain::Timer,
         }
     }
 
@@ -253,6 +266,19 @@ impl Message {
                 body.validate(*target, Creator::Process { process, slot, outbox_index })
             }
             Self::Timer(_) => Ok(()),
+        }
+    }
+}
+
+/// Encodes what a message's id covers.
+struct MessageContent<'a>(&'a Message);
+
+impl BorshSerialize for MessageContent<'_> {
+    fn serialize<W: std::io::Write>(&self, writer: &mut W) -> std::io::Result<()> {
+        match self.0 {
+            Message::Client(message) => message.content().serialize(writer),
+            Message::Delivery(delivery) => delivery.serialize(writer),
+            Message::Timer(timer) => timer.serialize(writer),
         }
     }
 }

@@ -49,6 +49,7 @@ impl ProposalHeader {
 pub struct Proposal {
     pub header: ProposalHeader,
     pub signature: Signature,
+    #[borsh(deserialize_with = "HashedEntry::deserialize_list")]
     pub entries: Vec<HashedEntry>,
     pub evidence: Vec<Evidence>,
 }

@@ -73,7 +73,7 @@ impl Relay {
             }
             Some(_) => {}
         }
-        let leaves: Vec<_> = results.batch.values().map(Attestable::compute_leaf).collect();
+        let leaves = ExecutionResult::compute_leaves(results.batch.values());
         let indexed = results.to_item_indexes();
         let select_results = |client: Peer| {
             let select = |index: &usize| {
