@@ -138,7 +138,7 @@ fn hash_batch(
     registry: &Registry,
     attested: &Attested<ExecutionResult>,
 ) -> Result<(Vec<Hash>, SignedDigest)> {
-    let leaves: Vec<_> = attested.batch.values().map(Attestable::compute_leaf).collect();
+    let leaves = ExecutionResult::compute_leaves(attested.batch.values());
     let digest = attested.compute_digest(attested.batch.compute_root(&leaves)?);
     Ok((
         leaves,
@@ -226,7 +226,7 @@ mod tests {
             message_id: MessageId([0; 32]),
             cascade: CascadeId([0; 16]),
             outcome: Outcome { status: Status::Success, fuel_used: 0, output: "output".into() },
-            outbox: Vec::new(),
+            outbox: Default::default(),
         };
         let valid = Attested::sign(
             &network.get_identity(network.registry.get_committee(SHARD)[0]),

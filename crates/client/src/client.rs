@@ -77,7 +77,12 @@ impl Client {
         let (nonce, payload) = (rand::random(), payload.into());
         let target =
             spawn.derive_process_id(shard, Creator::Key { key: key.public_key(), nonce }, &payload);
-        self.sign_body(key, target, nonce, Body { spawn: Some(Box::new(spawn)), payload })
+        self.sign_body(
+            key,
+            target,
+            nonce,
+            Body { spawn: Some(Box::new(spawn)), payload: payload.into() },
+        )
     }
 
     /// Returns a random home shard of the scheduler named `scheduler`, or of any scheduler.

@@ -28,7 +28,7 @@ impl From<&Body> for BodyView {
     fn from(Body { spawn, payload }: &Body) -> Self {
         Self {
             payload: decode_text(payload).map(str::to_owned),
-            payload_base64: Base64(payload.clone()),
+            payload_base64: Base64(payload.to_vec().into()),
             module: spawn.as_ref().map(|spawn| spawn.module),
         }
     }

@@ -105,7 +105,12 @@ impl Harness {
             (Spawn::new(module, creator), payload.into(), self.allocate_nonce());
         let shard = ShardId((self.processes.len() % usize::from(self.shard_count)) as u16);
         let target = spawn.derive_process_id(shard, Creator::Key { key: creator, nonce }, &payload);
-        self.submit_body(creator, target, nonce, Body { spawn: Some(Box::new(spawn)), payload })
+        self.submit_body(
+            creator,
+            target,
+            nonce,
+            Body { spawn: Some(Box::new(spawn)), payload: payload.into() },
+        )
     }
 
     /// Executes a client message from `sender`.

@@ -1,8 +1,11 @@
 //! What compute units state about execution.
 
+use std::io;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use serde::Serialize;
+use smallvec::SmallVec;
 
 use crate::{
     Attestable, Body, CascadeId, Domain, Hash, MessageId, NodeRole, Parent, ProcessId, PublicKey,
@@ -44,7 +47,23 @@ pub struct ExecutionResult {
     pub cascade: CascadeId,
     pub outcome: Outcome,
     /// Target and id of every message that the slot sent, including those of a timer that fired first.
-    pub outbox: Vec<(ProcessId, MessageId)>,
+    #[borsh(serialize_with = "serialize_outbox", deserialize_with = "deserialize_outbox")]
+    pub outbox: SentMessages,
+}
+
+/// Targets and ids of messages. A single one needs no allocation.
+pub type SentMessages = SmallVec<[(ProcessId, MessageId); 1]>;
+
+fn serialize_outbox<W: io::Write>(outbox: &SentMessages, writer: &mut W) -> io::Result<()> {
+    BorshSerialize::serialize(outbox.as_slice(), writer)
+}
+
+fn deserialize_outbox<R: io::Read>(reader: &mut R) -> io::Result<SentMessages> {
+    let mut outbox = SentMessages::new();
+    for _ in 0..u32::deserialize_reader(reader)? {
+        outbox.push(BorshDeserialize::deserialize_reader(reader)?);
+    }
+    Ok(outbox)
 }
 
 impl Attestable for ExecutionResult {

@@ -1,11 +1,10 @@
 //! Messages: what clients, processes and timers send to a process.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use bytes::Bytes;
 
 use crate::{
-    CascadeId, Domain, Hash, MessageId, NetworkId, ProcessId, PublicKey, Result, SecretKey,
-    ShardId, Signature, Slot, Timestamp, VM_VERSION, ensure, hash_value, hash_values,
+    CascadeId, Domain, Hash, MessageId, NetworkId, Payload, ProcessId, PublicKey, Result,
+    SecretKey, ShardId, Signature, Slot, Timestamp, VM_VERSION, ensure, hash_value, hash_values,
     limits::{MAX_FUEL_PER_MESSAGE, MAX_MEMORY_PAGES, MAX_PAYLOAD_BYTES, check_limit},
 };
 
@@ -54,11 +53,11 @@ impl Spawn {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Body {
     pub spawn: Option<Box<Spawn>>,
-    pub payload: Bytes,
+    pub payload: Payload,
 }
 
 impl Body {
-    pub fn from_payload(payload: impl Into<Bytes>) -> Self {
+    pub fn from_payload(payload: impl Into<Payload>) -> Self {
         Self { spawn: None, payload: payload.into() }
     }
 

@@ -92,7 +92,7 @@ mod tests {
             message_id,
             cascade: CascadeId::new(process, message_id),
             outcome: Outcome { status: Status::Success, fuel_used: 0, output },
-            outbox: vec![(process, message_id); child_count],
+            outbox: vec![(process, message_id); child_count].into(),
         };
         Attested::sign(&network.get_identity(NodeId(0)), vec![result])
     }

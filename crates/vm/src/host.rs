@@ -7,7 +7,7 @@ use veract_protocol::limits::{
     MAX_OUTBOX_BYTES, MAX_OUTPUT_BYTES, MAX_PAYLOAD_BYTES, MAX_SENDS_PER_MESSAGE,
 };
 use veract_protocol::{
-    Body, Creator, Hash, ProcessId, PublicKey, ShardId, Slot, Spawn, Status, Timestamp,
+    Body, Creator, Hash, Payload, ProcessId, PublicKey, ShardId, Slot, Spawn, Status, Timestamp,
 };
 
 use crate::limits::{HOST_CALL_FUEL, MAX_ABORT_TEXT_BYTES};
@@ -45,7 +45,7 @@ pub struct SlotContext {
 pub struct Call {
     pub kind: CallKind,
     pub sender: Sender,
-    pub payload: Bytes,
+    pub payload: Payload,
 }
 
 /// Ends a transaction with `status`.
@@ -141,7 +141,7 @@ impl Transaction {
         let target = ProcessId(read_array(memory, target_pointer)?);
         let payload = read_bytes(memory, pointer, length as usize)?;
         self.check_shard(target.shard().0.into())?;
-        self.push_message(target, None, Bytes::copy_from_slice(payload));
+        self.push_message(target, None, Payload::copy_from_slice(payload));
         NOTHING_WRITTEN
     }
 
@@ -156,7 +156,7 @@ impl Transaction {
     ) -> HostCallResult {
         self.check_outbox_capacity(length as usize)?;
         let spawn = Spawn { module: Hash(read_array(memory, module_pointer)?), ..self.spawn };
-        let payload = Bytes::copy_from_slice(read_bytes(memory, pointer, length as usize)?);
+        let payload = Payload::copy_from_slice(read_bytes(memory, pointer, length as usize)?);
         let SlotContext { process, slot, .. } = self.context;
         let shard = if shard == INHERIT_SHARD { process.shard() } else { self.check_shard(shard)? };
         let outbox_index = (self.first_outbox_index + self.outbox.len()) as u16;
@@ -199,7 +199,7 @@ impl Transaction {
         Ok(ShardId(shard as u16))
     }
 
-    fn push_message(&mut self, target: ProcessId, spawn: Option<Box<Spawn>>, payload: Bytes) {
+    fn push_message(&mut self, target: ProcessId, spawn: Option<Box<Spawn>>, payload: Payload) {
         self.charge_fuel(payload.len());
         self.outbox_bytes += payload.len();
         self.outbox.push((target, Body { spawn, payload }));

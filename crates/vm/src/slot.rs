@@ -1,10 +1,10 @@
 //! The rules of one slot: which transactions run, and what each does to the state.
 
-use bytes::Bytes;
 use veract_protocol::limits::MAX_PAYLOAD_BYTES;
 use veract_protocol::{
     Body, CascadeId, Delivery, Domain, ExecutionResult, HashedEntry, Message, MessageId, Outcome,
-    Parameters, ProcessId, PublicKey, Spawn, Status, Timer, Timestamp, VM_VERSION, hash_value,
+    Parameters, Payload, ProcessId, PublicKey, Spawn, Status, Timer, Timestamp, VM_VERSION,
+    hash_value,
 };
 
 use crate::engine::Instance;
@@ -76,7 +76,7 @@ pub(crate) fn apply_entry(
 pub(crate) fn run_query(
     vm: &Vm,
     process: &Process,
-    payload: Bytes,
+    payload: Payload,
     fuel_budget: u64,
 ) -> Result<Outcome, HostError> {
     let Some(guest) = &process.guest else {
@@ -96,7 +96,7 @@ pub(crate) fn run_dry_run(
     vm: &Vm,
     process: &Process,
     sender: PublicKey,
-    payload: Bytes,
+    payload: Payload,
 ) -> Result<DryRun, HostError> {
     let slot = process.slot().saturating_add(1);
     let mut executor = Executor::new(vm, &process.record, slot, process.timestamp(), u64::MAX);
@@ -198,7 +198,8 @@ impl<'a> Executor<'a> {
         };
         // Both transactions run on a fork, so that a host error in the second undoes the first.
         let mut guest = GuestState { timer: None, ..guest.clone() };
-        let call = Call { kind: CallKind::Timer, sender: Sender::None, payload: Bytes::new() };
+        let call =
+            Call { kind: CallKind::Timer, sender: Sender::None, payload: Payload::default() };
         let mut outcome = self.run_and_commit(&mut guest, call)?;
         let mut next_state = Some(guest);
         if let Some((sender, body)) = input {

@@ -3,9 +3,8 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 
-use bytes::Bytes;
 use parking_lot::RwLock;
-use veract_protocol::{Hash, HashedEntry, Outcome, Parameters, PublicKey, hash_object};
+use veract_protocol::{Hash, HashedEntry, Outcome, Parameters, Payload, PublicKey, hash_object};
 
 use crate::engine::{CompiledModule, Compiler, Instance, InstanceCache, MAX_SMALL_CHUNK_COUNT};
 use crate::process::GuestState;
@@ -115,7 +114,7 @@ impl Vm {
         payload: &[u8],
         fuel_budget: u64,
     ) -> Result<Outcome, HostError> {
-        slot::run_query(self, process, Bytes::copy_from_slice(payload), fuel_budget)
+        slot::run_query(self, process, Payload::copy_from_slice(payload), fuel_budget)
     }
 
     /// Returns what a message from `sender` would do in the next slot, at the current timestamp.
@@ -125,7 +124,7 @@ impl Vm {
         sender: PublicKey,
         payload: &[u8],
     ) -> Result<DryRun, HostError> {
-        slot::run_dry_run(self, process, sender, Bytes::copy_from_slice(payload))
+        slot::run_dry_run(self, process, sender, Payload::copy_from_slice(payload))
     }
 
     pub(crate) fn get_module(&self, hash: Hash) -> Result<Arc<CompiledModule>, HostError> {

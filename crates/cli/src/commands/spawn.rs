@@ -62,7 +62,7 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> CommandResult {
             Spawn { limits, ..Spawn::new(client.upload_module(module).await?, key.public_key()) };
         let process =
             spawn.derive_process_id(shard, Creator::Key { key: spawn.owner, nonce }, &payload);
-        let body = Body { spawn: Some(Box::new(spawn)), payload };
+        let body = Body { spawn: Some(Box::new(spawn)), payload: payload.into() };
         let receipt = submission.submit_message(client, &key, process, nonce, body).await?;
         receipt.print(options.output, process.to_string());
         if let Some(cascade) = &receipt.cascade {

@@ -82,7 +82,7 @@ impl DishonestUnit {
         if let Request::GetResults(_) = request {
             return Response::Results(Attested::sign(
                 &self.identity,
-                vec![ExecutionResult { outbox: Vec::new(), ..self.result.clone() }],
+                vec![ExecutionResult { outbox: Default::default(), ..self.result.clone() }],
             ));
         }
         Response::State(Signed::new(

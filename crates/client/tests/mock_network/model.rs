@@ -120,7 +120,7 @@ impl Model {
         let entry = assignment.entries().next().unwrap();
         let (process, slot, cascade) =
             (entry.process(), entry.slot, entry.message.get_cascade(message_id));
-        let mut outbox = Vec::new();
+        let mut outbox = veract_protocol::SentMessages::new();
         if let [remaining @ (1..)] = entry.message.payload() {
             for outbox_index in 0..2 {
                 let (target, body) = (

@@ -65,7 +65,7 @@ impl ResultSender {
 
 /// Signs `batch`, which is sorted by holder, once, and sends each holder its part.
 fn send_batch(context: &mut Context, identity: &Identity, batch: Vec<(Address, ExecutionResult)>) {
-    let tree = Tree::new(batch.iter().map(|(_, result)| result.compute_leaf()).collect());
+    let tree = Tree::new(ExecutionResult::compute_leaves(batch.iter().map(|(_, result)| result)));
     let signature =
         identity.sign(compute_attestation_digest(None, batch.len() as u16, tree.root()));
     let mut items = (0..).zip(batch).peekable();

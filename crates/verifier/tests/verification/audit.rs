@@ -58,7 +58,7 @@ fn build_entry(network: &mut Network, process: ProcessId) -> HashedEntry {
 fn change_payload(entry: &HashedEntry) -> HashedEntry {
     let mut entry = Entry::clone(entry);
     let Message::Client(message) = &mut entry.message else { panic!("expected a client message") };
-    message.body.payload = Bytes::from_static(b"bid 9");
+    message.body.payload = Bytes::from_static(b"bid 9").into();
     HashedEntry::new(entry)
 }
 
