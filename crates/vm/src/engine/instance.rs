@@ -178,12 +178,9 @@ impl Instance {
         let (chunks, image) = (access_chunks(&mut self.store), &self.module.image);
         visit_written_chunks(&self.dirty_chunks, chunks.len(), |index, is_marked| {
             let current = &chunks[index];
-            let previous =
-                guest.memory.get_chunk(index).unwrap_or_else(|| image.get_chunk(index).into());
-            if is_marked
-                || current[..MAX_STORE_BYTES] != previous.get_first_line()[..MAX_STORE_BYTES]
-            {
-                if *current != previous.to_chunk() {
+            let previous = guest.memory.get_chunk(index).unwrap_or_else(|| image.get_chunk(index));
+            if is_marked || current[..MAX_STORE_BYTES] != previous[..MAX_STORE_BYTES] {
+                if current != previous {
                     let contents = (current != image.get_chunk(index)).then_some(current);
                     guest.memory.set_chunk(index, contents, version);
                 }
@@ -201,20 +198,18 @@ impl Instance {
     pub fn roll_back_writes(&mut self, guest: &GuestState) -> Result<(), HostError> {
         let (chunks, image) = (access_chunks(&mut self.store), &self.module.image);
         let get_previous =
-            |index| guest.memory.get_chunk(index).unwrap_or_else(|| image.get_chunk(index).into());
+            |index| guest.memory.get_chunk(index).unwrap_or_else(|| image.get_chunk(index));
         visit_written_chunks(&self.dirty_chunks, chunks.len(), |index, is_marked| {
             let previous = get_previous(index);
-            if is_marked
-                || chunks[index][..MAX_STORE_BYTES] != previous.get_first_line()[..MAX_STORE_BYTES]
-            {
-                previous.copy_to(&mut chunks[index]);
+            if is_marked || chunks[index][..MAX_STORE_BYTES] != previous[..MAX_STORE_BYTES] {
+                chunks[index].copy_from_slice(previous);
                 self.view.record_write(&guest.memory, index);
             }
         });
         // On some processors a store that crosses the end of the memory writes its in-bounds bytes
         // before it traps, and so before the barrier runs.
         if let Some((index, last_chunk)) = chunks.iter_mut().enumerate().next_back() {
-            get_previous(index).copy_to(last_chunk);
+            last_chunk.copy_from_slice(get_previous(index));
         }
         Ok(GuestMemory::resize(self.store.as_context_mut(), guest.page_count)?)
     }

@@ -53,8 +53,9 @@ impl GroupView {
             let current = LeafView::from_leaf(leaf);
             self.leaves[position] = current;
             let leaf_start = first_chunk + position * CHUNKS_PER_LEAF;
-            for (chunk, contents) in leaf.iter().flat_map(|leaf| leaf.node.iterate_chunks()) {
-                contents.copy_to(&mut chunks[leaf_start + chunk]);
+            let contents = leaf.map_or(&[][..], |leaf| &leaf.node.chunks);
+            for (chunk, contents) in iterate_bits(current.mask).zip(contents) {
+                chunks[leaf_start + chunk].copy_from_slice(contents);
             }
             for chunk in iterate_bits(previous.mask & !current.mask) {
                 chunks[leaf_start + chunk].copy_from_slice(image.get_chunk(leaf_start + chunk));

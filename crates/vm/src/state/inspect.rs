@@ -66,13 +66,9 @@ impl<'a> MemoryReader<'a> {
         }
     }
 
-    fn get_chunk(&self, index: usize) -> Chunk {
-        let Some((guest, module)) = &self.0 else { return [0; CHUNK_BYTES] };
-        guest
-            .memory
-            .get_chunk(index)
-            .unwrap_or_else(|| module.image.get_chunk(index).into())
-            .to_chunk()
+    fn get_chunk(&self, index: usize) -> &Chunk {
+        let Some((guest, module)) = &self.0 else { return &[0; CHUNK_BYTES] };
+        guest.memory.get_chunk(index).unwrap_or_else(|| module.image.get_chunk(index))
     }
 }
 
@@ -82,7 +78,7 @@ impl Vm {
         let reader = MemoryReader::new(self, process)?;
         let mut bytes = Vec::with_capacity(process.memory_bytes());
         for index in 0..process.memory_bytes() / CHUNK_BYTES {
-            bytes.extend_from_slice(&reader.get_chunk(index));
+            bytes.extend_from_slice(reader.get_chunk(index));
         }
         Ok(bytes)
     }

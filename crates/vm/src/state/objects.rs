@@ -1,6 +1,6 @@
 //! Encodings of the state DAG's leaf and group objects.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use veract_protocol::{Hash, hash_object};
 
@@ -12,23 +12,15 @@ const GROUP_TAG: u8 = b'G';
 const LEAF_TAG: u8 = b'L';
 
 pub fn encode_leaf(leaf: &Leaf) -> Vec<u8> {
-    let mut bytes = [&[LEAF_TAG][..], &leaf.mask.to_le_bytes()].concat();
-    let header_length = bytes.len();
-    bytes.resize(header_length + leaf.mask.count_ones() as usize * CHUNK_BYTES, 0);
-    for ((_, contents), chunk) in
-        leaf.iterate_chunks().zip(bytes[header_length..].as_chunks_mut().0)
-    {
-        contents.copy_to(chunk);
-    }
-    bytes
+    [&[LEAF_TAG][..], &leaf.mask.to_le_bytes(), leaf.chunks.as_flattened()].concat()
 }
 
 /// Decodes the leaf object `bytes`, whose hash is `hash`.
 pub fn decode_leaf(hash: Hash, bytes: &[u8]) -> Option<Leaf> {
     let (mask, body) = bytes.strip_prefix(&[LEAF_TAG])?.split_first_chunk()?;
     let mask = u16::from_le_bytes(*mask);
-    let chunks = split_children::<CHUNK_BYTES>(body, mask.count_ones())?;
-    Some(Leaf::from_chunks(mask, chunks, hash))
+    let chunks = split_children::<CHUNK_BYTES>(body, mask.count_ones())?.to_vec();
+    Some(Leaf { mask, chunks, hash: OnceLock::from(hash) })
 }
 
 pub fn encode_group(mask: u64, leaf_hashes: &[Hash]) -> Vec<u8> {

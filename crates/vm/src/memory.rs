@@ -1,16 +1,12 @@
 //! A process's linear memory, as a copy-on-write tree of the chunks that differ from the module's
 //! image. Each node of the tree is one object of the state DAG and caches that object's hash.
 
-mod leaf;
-
 use std::cell::Cell;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use smallvec::SmallVec;
 use veract_protocol::Hash;
-
-pub use self::leaf::{ChunkRef, Leaf};
 
 /// The unit of dirty tracking and of sparse storage.
 pub const CHUNK_BYTES: usize = 1 << 10;
@@ -84,6 +80,40 @@ pub fn locate_child(mask: impl Into<u64>, position: usize) -> Result<usize, usiz
     if mask & bit != 0 { Ok(rank) } else { Err(rank) }
 }
 
+/// Holds one chunk for each set bit of `mask`. A leaf in a tree is never empty.
+#[derive(Clone, Default)]
+pub struct Leaf {
+    pub mask: u16,
+    pub chunks: Vec<Chunk>,
+    pub hash: OnceLock<Hash>,
+}
+
+impl Leaf {
+    /// Returns the change in the chunk count.
+    fn set_chunk(&mut self, position: usize, contents: Option<&Chunk>) -> isize {
+        self.hash.take();
+        match (locate_child(self.mask, position), contents) {
+            (Ok(rank), Some(contents)) => {
+                self.chunks[rank].copy_from_slice(contents);
+                0
+            }
+            (Ok(rank), None) => {
+                self.chunks.remove(rank);
+                self.mask ^= 1 << position;
+                -1
+            }
+            (Err(rank), Some(contents)) => {
+                // Spare capacity would be multiplied by the number of processes.
+                self.chunks.reserve_exact(1);
+                self.chunks.insert(rank, *contents);
+                self.mask ^= 1 << position;
+                1
+            }
+            (Err(_), None) => 0,
+        }
+    }
+}
+
 /// A child pointer. The version is beside it, so a comparison does not load the child.
 #[derive(Clone, Default)]
 pub struct Versioned<T> {
@@ -142,7 +172,7 @@ impl SparseMemory {
     pub fn from_leaves(leaves: impl IntoIterator<Item = ((usize, usize), Arc<Leaf>)>) -> Self {
         let (mut memory, version) = (Self::default(), Version::allocate());
         for ((group_index, position), node) in leaves {
-            memory.chunk_count += node.mask.count_ones() as usize;
+            memory.chunk_count += node.chunks.len();
             let group = memory.get_group_for_update(group_index, version);
             group.mask |= 1 << position;
             group.leaves.push(Versioned { version, node });
@@ -173,9 +203,10 @@ impl SparseMemory {
     }
 
     /// Returns the chunk at `chunk_index`, or `None` if it equals the image.
-    pub fn get_chunk(&self, chunk_index: usize) -> Option<ChunkRef<'_>> {
+    pub fn get_chunk(&self, chunk_index: usize) -> Option<&Chunk> {
         let path = ChunkPath::from_index(chunk_index);
-        self.get_group(path.group)?.node.get_leaf(path.leaf)?.node.get_chunk(path.chunk)
+        let leaf = &self.get_group(path.group)?.node.get_leaf(path.leaf)?.node;
+        locate_child(leaf.mask, path.chunk).ok().map(|rank| &leaf.chunks[rank])
     }
 
     /// Stores `contents`, where `None` means "equal to the image". All calls that share `version`
