@@ -8,12 +8,15 @@ use rayon::prelude::*;
 
 use crate::{
     Error, Hash, NetworkId, NodeId, PROTOCOL_VERSION, Result, encoding::define_byte_array, ensure,
+    key_tables::verify_with_table,
 };
 
 /// Signatures per thread in a large batch. Larger chunks barely lower the cost per signature.
 const MIN_CHUNK_SIZE: usize = 32;
 const MAX_CHUNK_SIZE: usize = 256;
 const TARGET_CHUNK_COUNT: usize = 8;
+/// In a larger batch, one more signature costs no more than a check with a precomputed table.
+const MAX_TABLE_CHECK_COUNT: usize = 12;
 
 define_byte_array!(
     /// An Ed25519 public key.
@@ -146,6 +149,15 @@ impl SignatureBatch {
 
     fn verify_chunk(&self, items: &[(PublicKey, Hash, Signature)]) -> Result<()> {
         items.iter().try_for_each(|(key, ..)| key.validate())?;
+        let needs_check = |(key, digest, signature): &&(PublicKey, Hash, Signature)| {
+            items.len() > MAX_TABLE_CHECK_COUNT
+                || !verify_with_table(
+                    *key,
+                    &build_signed_bytes(self.network_id, *digest),
+                    signature,
+                )
+        };
+        let items: Vec<_> = items.iter().filter(needs_check).collect();
         let build_item = |(key, digest, signature): &(PublicKey, Hash, Signature)| {
             let signed_bytes = build_signed_bytes(self.network_id, *digest);
             batch::Item::from((key.0.into(), signature.0.into(), &signed_bytes))
