@@ -8,6 +8,7 @@ mod engine;
 mod error;
 mod host;
 mod memory;
+mod packed;
 mod process;
 mod rewrite;
 mod slot;

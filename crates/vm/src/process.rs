@@ -7,12 +7,13 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use smallvec::SmallVec;
 use veract_protocol::{
     Hash, NetworkId, ProcessId, PublicKey, ShardId, Slot, Spawn, Timer, Timestamp,
-    compute_initial_log_hash,
+    compute_initial_log_hash, prefetch_value,
 };
 
 use crate::engine::{MAX_SMALL_CHUNK_COUNT, Residence};
 use crate::limits::PAGE_BYTES;
-use crate::memory::{CHUNK_BYTES, SparseMemory};
+use crate::memory::CHUNK_BYTES;
+use crate::packed::ProcessMemory;
 
 /// The bits of a guest's mutable globals, in index order.
 pub(crate) type Globals = SmallVec<[u64; 2]>;
@@ -56,7 +57,7 @@ pub(crate) struct GuestState {
     pub timer: Option<Timer>,
     pub channels: Channels,
     /// Holds no chunk beyond `page_count`.
-    pub memory: SparseMemory,
+    pub memory: ProcessMemory,
     /// A cache, and not part of the state.
     pub residence: Option<Arc<Residence>>,
 }
@@ -64,7 +65,7 @@ pub(crate) struct GuestState {
 impl GuestState {
     /// Makes a process that is no longer small eligible for an instance of its own.
     pub fn update_residence(&mut self) {
-        if self.memory.get_chunk_count() > MAX_SMALL_CHUNK_COUNT {
+        if self.memory.tree.get_chunk_count() > MAX_SMALL_CHUNK_COUNT {
             self.residence.get_or_insert_default();
         }
     }
@@ -96,6 +97,14 @@ impl Process {
     /// state. Hashes that either copy computes for shared memory also serve the other.
     pub fn fork(&self) -> Self {
         self.clone()
+    }
+
+    /// Starts loading into the CPU cache what the next message of a small process reads.
+    pub fn prefetch_state(&self) {
+        if let Some(guest) = &self.guest {
+            guest.memory.prefetch_packed();
+            guest.channels.0.first().into_iter().for_each(prefetch_value);
+        }
     }
 
     pub fn id(&self) -> ProcessId {
@@ -152,7 +161,8 @@ impl Process {
         const CHUNK_OVERHEAD_BYTES: usize = CHUNK_BYTES / 8;
         let guest_bytes = self.guest.as_ref().map_or(0, |guest| {
             let copy_count = 1 + usize::from(guest.residence.is_some());
-            guest.memory.get_chunk_count() * (copy_count * CHUNK_BYTES + CHUNK_OVERHEAD_BYTES)
+            guest.memory.tree.get_chunk_count() * (copy_count * CHUNK_BYTES + CHUNK_OVERHEAD_BYTES)
+                + guest.memory.get_packed_bytes()
                 + size_of_val(guest.channels.0.as_slice())
                 + size_of_val(guest.globals.as_slice())
         });

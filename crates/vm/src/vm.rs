@@ -151,7 +151,7 @@ impl Vm {
         guest: &GuestState,
         fuel_budget: u64,
     ) -> Result<Box<Instance>, HostError> {
-        let chunk_count = guest.memory.get_chunk_count().saturating_sub(MAX_SMALL_CHUNK_COUNT);
+        let chunk_count = guest.memory.tree.get_chunk_count().saturating_sub(MAX_SMALL_CHUNK_COUNT);
         if chunk_count as u64 * LOAD_FUEL_PER_CHUNK > fuel_budget {
             return Err(HostError::BudgetExceeded);
         }

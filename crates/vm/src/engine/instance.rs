@@ -14,7 +14,8 @@ use super::view::MemoryView;
 use crate::error::HostError;
 use crate::exports;
 use crate::host::Transaction;
-use crate::memory::{CHUNKS_PER_PAGE, Chunk, Version};
+use crate::memory::{CHUNKS_PER_PAGE, Chunk, SparseMemory, Version};
+use crate::packed::ProcessMemory;
 use crate::process::GuestState;
 use crate::rewrite::node_local;
 
@@ -98,7 +99,7 @@ impl Instance {
     }
 
     pub fn is_loaded_with(&self, guest: &GuestState) -> bool {
-        self.view.get_version() == guest.memory.get_version()
+        self.view.get_version() == guest.memory.tree.get_version()
     }
 
     /// Makes the memory, its size and the globals equal to those of `guest`.
@@ -174,19 +175,11 @@ impl Instance {
 
     /// Copies the changes of the last transaction to `guest`.
     pub fn commit_writes(&mut self, guest: &mut GuestState) {
-        let version = Version::allocate();
-        let (chunks, image) = (access_chunks(&mut self.store), &self.module.image);
-        visit_written_chunks(&self.dirty_chunks, chunks.len(), |index, is_marked| {
-            let current = &chunks[index];
-            let previous = guest.memory.get_chunk(index).unwrap_or_else(|| image.get_chunk(index));
-            if is_marked || current[..MAX_STORE_BYTES] != previous[..MAX_STORE_BYTES] {
-                if current != previous {
-                    let contents = (current != image.get_chunk(index)).then_some(current);
-                    guest.memory.set_chunk(index, contents, version);
-                }
-                self.view.record_write(&guest.memory, index);
-            }
-        });
+        if guest.memory.is_packed() {
+            self.commit_packed(&mut guest.memory);
+        } else {
+            self.commit_tree(&mut guest.memory.tree);
+        }
         for (bits, bytes) in guest.globals.iter_mut().zip(self.access_globals()) {
             *bits = u64::from_le_bytes(*bytes);
         }
@@ -194,16 +187,59 @@ impl Instance {
         guest.update_residence();
     }
 
-    /// Reverts the changes of the last transaction, so that the instance holds `guest` again.
+    fn commit_tree(&mut self, tree: &mut SparseMemory) {
+        let version = Version::allocate();
+        let (chunks, image) = (access_chunks(&mut self.store), &self.module.image);
+        visit_written_chunks(&self.dirty_chunks, chunks.len(), |index, is_marked| {
+            let current = &chunks[index];
+            let previous = tree.get_chunk(index).unwrap_or_else(|| image.get_chunk(index));
+            if is_marked || current[..MAX_STORE_BYTES] != previous[..MAX_STORE_BYTES] {
+                if current != previous {
+                    let contents = (current != image.get_chunk(index)).then_some(current);
+                    tree.set_chunk(index, contents, version);
+                }
+                self.view.record_write(tree, index);
+            }
+        });
+    }
+
+    /// Packs every chunk that differs from the image, or moves them to the tree if they are too large.
+    fn commit_packed(&mut self, memory: &mut ProcessMemory) {
+        let (chunks, image) = (access_chunks(&mut self.store), &self.module.image);
+        let mut indexes = std::mem::take(&mut self.view.packed_indexes);
+        visit_written_chunks(&self.dirty_chunks, chunks.len(), |index, is_marked| {
+            if is_marked
+                || chunks[index][..MAX_STORE_BYTES] != image.get_chunk(index)[..MAX_STORE_BYTES]
+            {
+                indexes.push(index);
+                self.view.record_write(&memory.tree, index);
+            }
+        });
+        indexes.sort_unstable();
+        indexes.dedup();
+        indexes.retain(|index| chunks[*index] != *image.get_chunk(*index));
+        if !memory.pack_chunks(chunks, &indexes) {
+            let version = Version::allocate();
+            for index in indexes.drain(..) {
+                memory.tree.set_chunk(index, Some(&chunks[index]), version);
+                self.view.record_write(&memory.tree, index);
+            }
+            indexes.shrink_to_fit();
+        }
+        self.view.packed_indexes = indexes;
+    }
+
+    /// Reverts the changes of the last transaction, so that the instance holds the tree of `guest`
+    /// again. Packed chunks are left to the next load, which always writes them.
     pub fn roll_back_writes(&mut self, guest: &GuestState) -> Result<(), HostError> {
         let (chunks, image) = (access_chunks(&mut self.store), &self.module.image);
         let get_previous =
-            |index| guest.memory.get_chunk(index).unwrap_or_else(|| image.get_chunk(index));
+            |index| guest.memory.tree.get_chunk(index).unwrap_or_else(|| image.get_chunk(index));
         visit_written_chunks(&self.dirty_chunks, chunks.len(), |index, is_marked| {
             let previous = get_previous(index);
             if is_marked || chunks[index][..MAX_STORE_BYTES] != previous[..MAX_STORE_BYTES] {
                 chunks[index].copy_from_slice(previous);
-                self.view.record_write(&guest.memory, index);
+                self.view.record_write(&guest.memory.tree, index);
             }
         });
         // On some processors a store that crosses the end of the memory writes its in-bounds bytes

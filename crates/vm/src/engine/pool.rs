@@ -116,7 +116,7 @@ impl InstanceCache {
     /// Caches `instance`, which has just run a transaction of `guest`.
     pub fn release_instance(&self, guest: &GuestState, instance: Box<Instance>) {
         // Rolled-back writes also occupy physical memory, which only dropping the instance frees.
-        let max_state_bytes = guest.memory.get_chunk_count() * CHUNKS_PER_LEAF * CHUNK_BYTES;
+        let max_state_bytes = guest.memory.tree.get_chunk_count() * CHUNKS_PER_LEAF * CHUNK_BYTES;
         if instance.get_physical_bytes() > max_state_bytes + MAX_POOL_BYTES / 2 {
             return;
         }
@@ -125,7 +125,7 @@ impl InstanceCache {
         };
         let mut state = residence.0.lock();
         if !state.is_promoted {
-            state.reloaded_chunk_count += guest.memory.get_chunk_count();
+            state.reloaded_chunk_count += guest.memory.tree.get_chunk_count();
             if state.reloaded_chunk_count < PROMOTION_CHUNK_COUNT {
                 drop(state);
                 return self.get_thread_pool().lock().insert_instance(instance);

@@ -6,6 +6,7 @@ use crate::memory::{
     CHUNK_BYTES, CHUNKS_PER_GROUP, CHUNKS_PER_LEAF, Chunk, ChunkPath, Group, LEAVES_PER_GROUP,
     Leaf, SparseMemory, Version, Versioned, iterate_bits,
 };
+use crate::packed::ProcessMemory;
 
 #[derive(Clone, Copy, Default)]
 struct LeafView {
@@ -71,6 +72,8 @@ pub struct MemoryView {
     version: Version,
     groups: Vec<GroupView>,
     written_leaf_count: usize,
+    /// The chunks that a packed memory has changed. While there are any, the viewed tree is empty.
+    pub packed_indexes: Vec<usize>,
 }
 
 impl MemoryView {
@@ -86,10 +89,27 @@ impl MemoryView {
     /// Makes `chunks` equal to `memory`. `chunks` must cover both the old and the new state.
     pub fn load_memory(
         &mut self,
-        memory: &SparseMemory,
+        memory: &ProcessMemory,
         image: &MemoryImage,
         chunks: &mut [Chunk],
     ) {
+        let mut next_indexes = memory.iterate_packed().map(|packed| packed.index).peekable();
+        for index in self.packed_indexes.drain(..) {
+            while next_indexes.next_if(|next| *next < index).is_some() {}
+            if next_indexes.peek() != Some(&index) {
+                chunks[index].copy_from_slice(image.get_chunk(index));
+            }
+        }
+        self.load_tree(&memory.tree, image, chunks);
+        for packed in memory.iterate_packed() {
+            packed.write_to(&mut chunks[packed.index]);
+            self.packed_indexes.push(packed.index);
+            let path = ChunkPath::from_index(packed.index);
+            self.get_group_for_write(path.group, 1 << path.leaf);
+        }
+    }
+
+    fn load_tree(&mut self, memory: &SparseMemory, image: &MemoryImage, chunks: &mut [Chunk]) {
         if self.version == memory.get_version() {
             return;
         }

@@ -1,5 +1,6 @@
 //! State roots, and the objects that a checkpoint must store.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -8,7 +9,7 @@ use veract_protocol::{Hash, hash_object};
 use super::objects::{encode_group, encode_leaf, get_group_hashes};
 use super::root::RootObject;
 use crate::Process;
-use crate::memory::{Group, GroupHashes, iterate_bits, locate_child};
+use crate::memory::{Group, GroupHashes, SparseMemory, iterate_bits, locate_child};
 
 /// The hashes of one state's objects without their contents, at most 2 KiB per MiB of state. Keep
 /// the manifest of the last stored checkpoint to export only what is new. The default is empty.
@@ -34,8 +35,9 @@ impl Process {
 
     /// Returns the manifest of this state, at the cost of [`Process::get_state_root`].
     pub fn get_manifest(&self) -> StateManifest {
+        let tree = self.to_tree();
         let groups =
-            self.iterate_groups().map(|(index, group)| (index, get_group_hashes(group).clone()));
+            tree.iterate_groups().map(|(index, group)| (index, get_group_hashes(group).clone()));
         StateManifest { groups: groups.collect() }
     }
 
@@ -45,7 +47,10 @@ impl Process {
         &'a self,
         stored: Option<&'a StateManifest>,
     ) -> impl Iterator<Item = (Hash, Bytes)> + 'a {
-        let descendants = self.iterate_groups().flat_map(move |(index, group)| {
+        let tree = self.to_tree();
+        let groups = (0..tree.get_group_bound())
+            .filter_map(move |index| Some((index, tree.get_group(index)?.node.clone())));
+        let descendants = groups.flat_map(move |(index, group)| {
             export_group(group, stored.and_then(|manifest| manifest.get_group(index)))
         });
         descendants.chain(std::iter::once_with(|| {
@@ -54,24 +59,27 @@ impl Process {
         }))
     }
 
-    fn iterate_groups(&self) -> impl Iterator<Item = (usize, &Group)> {
-        self.guest.iter().flat_map(|guest| guest.memory.iterate_groups())
+    fn to_tree(&self) -> Cow<'_, SparseMemory> {
+        self.guest.as_ref().map(|guest| guest.memory.to_tree()).unwrap_or_default()
     }
 }
 
-fn export_group<'a>(
-    group: &'a Group,
-    stored: Option<&'a GroupHashes>,
-) -> impl Iterator<Item = (Hash, Bytes)> + 'a {
-    let hashes = get_group_hashes(group);
+fn export_group(
+    group: Arc<Group>,
+    stored: Option<&GroupHashes>,
+) -> impl Iterator<Item = (Hash, Bytes)> {
+    let hashes = get_group_hashes(&group).clone();
     let get_stored_leaf_hash = move |position| {
         stored
             .and_then(|stored| Some(stored.leaf_hashes[locate_child(stored.mask, position).ok()?]))
     };
-    let leaves = iterate_bits(group.mask)
-        .zip(hashes.leaf_hashes.iter().zip(&group.leaves))
-        .filter(move |(position, (hash, _))| get_stored_leaf_hash(*position) != Some(**hash))
-        .map(|(_, (hash, leaf))| (*hash, encode_leaf(&leaf.node).into()));
+    let new_leaves: Vec<_> = iterate_bits(group.mask)
+        .zip(hashes.leaf_hashes.iter().copied().enumerate())
+        .filter(|(position, (_, hash))| get_stored_leaf_hash(*position) != Some(*hash))
+        .collect();
+    let leaves = new_leaves
+        .into_iter()
+        .map(move |(_, (rank, hash))| (hash, encode_leaf(&group.leaves[rank].node).into()));
     let is_new = stored.is_none_or(|stored| stored.hash != hashes.hash);
     leaves
         .chain(is_new.then(|| (hashes.hash, encode_group(hashes.mask, &hashes.leaf_hashes).into())))

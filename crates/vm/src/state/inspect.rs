@@ -1,10 +1,10 @@
 //! Raw memory export and state comparison, for people who investigate a dispute.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
 use crate::engine::CompiledModule;
-use crate::memory::{CHUNK_BYTES, Chunk};
-use crate::process::GuestState;
+use crate::memory::{CHUNK_BYTES, Chunk, SparseMemory};
 use crate::{HostError, Process, Vm};
 
 const MAX_REPORTED_RANGE_COUNT: usize = 64;
@@ -56,19 +56,21 @@ impl StateDiff {
 }
 
 /// The full linear memory of a process: its chunks over its module's image.
-struct MemoryReader<'a>(Option<(&'a GuestState, Arc<CompiledModule>)>);
+struct MemoryReader<'a>(Option<(Cow<'a, SparseMemory>, Arc<CompiledModule>)>);
 
 impl<'a> MemoryReader<'a> {
     fn new(vm: &Vm, process: &'a Process) -> Result<Self, HostError> {
         match &process.guest {
-            Some(guest) => Ok(Self(Some((guest, vm.get_module(guest.spawn.module)?)))),
+            Some(guest) => {
+                Ok(Self(Some((guest.memory.to_tree(), vm.get_module(guest.spawn.module)?))))
+            }
             None => Ok(Self(None)),
         }
     }
 
     fn get_chunk(&self, index: usize) -> &Chunk {
-        let Some((guest, module)) = &self.0 else { return &[0; CHUNK_BYTES] };
-        guest.memory.get_chunk(index).unwrap_or_else(|| module.image.get_chunk(index))
+        let Some((tree, module)) = &self.0 else { return &[0; CHUNK_BYTES] };
+        tree.get_chunk(index).unwrap_or_else(|| module.image.get_chunk(index))
     }
 }
 

@@ -30,7 +30,8 @@ struct GuestRecord {
 impl RootObject {
     pub fn from_process(process: &Process) -> Self {
         let guest = process.guest.as_ref().map(|guest| {
-            let groups = guest.memory.iterate_groups();
+            let tree = guest.memory.to_tree();
+            let groups = tree.iterate_groups();
             GuestRecord {
                 spawn: guest.spawn.clone(),
                 page_count: guest.page_count,
@@ -56,7 +57,7 @@ impl RootObject {
                     globals,
                     timer,
                     channels,
-                    memory,
+                    memory: memory.into(),
                     residence: None,
                 };
                 guest.update_residence();

@@ -9,6 +9,7 @@ mod harness;
 mod host_calls;
 mod isolation;
 mod limits;
+mod packing;
 mod reference;
 mod script;
 mod state;
