@@ -37,6 +37,10 @@ impl ResultBatch {
         Arc::new(Self { attested, leaves, _reservation: reservation })
     }
 
+    pub fn values(&self) -> impl ExactSizeIterator<Item = &ExecutionResult> {
+        self.attested.batch.values()
+    }
+
     pub fn results(self: &Arc<Self>) -> impl Iterator<Item = AttestedResult> {
         let signer = self.attested.signer;
         (0..=u16::MAX).zip(&self.leaves).map(move |(index, leaf)| AttestedResult {

@@ -8,7 +8,7 @@ use smallvec::SmallVec;
 use veract_protocol::limits::check_limit;
 use veract_protocol::{
     Attested, ExecutionResult, HashedEntry, LaneId, MessageId, NodeId, ProcessId, Registry,
-    RegistryVersion, Result, ensure,
+    RegistryVersion, Result, ensure, prefetch_value,
 };
 
 use crate::attestation::{AttestedResult, find_quorum};
@@ -224,6 +224,11 @@ impl CascadeTracker {
     /// Whether `result` is already attested, so that another signature on it adds nothing.
     pub fn has_result(&self, result: &ExecutionResult) -> bool {
         self.find_message(result.message_id).and_then(CascadeMessage::result) == Some(result)
+    }
+
+    /// Starts loading into the CPU cache what [`Self::add_result`] changes for `message_id`.
+    pub fn prefetch_message(&self, message_id: MessageId) {
+        self.find_message(message_id).into_iter().for_each(prefetch_value);
     }
 
     /// Counts `result`, and returns an earlier result for the same message that contradicts it.

@@ -1,6 +1,6 @@
 //! Blocks: the unit of replication in a lane.
 
-use std::{collections::BTreeMap, ops::Deref};
+use std::ops::Deref;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -65,14 +65,16 @@ impl BlockHeader {
 pub(crate) fn compute_shard_digests<'a>(
     entries: impl IntoIterator<Item = &'a HashedEntry>,
 ) -> Vec<(ShardId, Hash)> {
-    let mut shards = BTreeMap::<ShardId, Vec<Hash>>::new();
-    for entry in entries {
-        shards.entry(entry.process().shard()).or_default().push(entry.log_hash());
-    }
-    shards
-        .into_iter()
-        .map(|(shard, hashes)| (shard, hash_value(Domain::ShardDigest, &hashes)))
-        .collect()
+    let mut leaves: Vec<_> =
+        entries.into_iter().map(|entry| (entry.process().shard(), entry)).collect();
+    leaves.sort_by_key(|(shard, _)| *shard);
+    let mut hashes = Vec::with_capacity(leaves.len());
+    let hash_shard = |leaves: &[(ShardId, &HashedEntry)]| {
+        hashes.clear();
+        hashes.extend(leaves.iter().map(|(_, entry)| entry.log_hash()));
+        (leaves[0].0, hash_value(Domain::ShardDigest, &hashes))
+    };
+    leaves.chunk_by(|left, right| left.0 == right.0).map(hash_shard).collect()
 }
 
 /// A block with its encoding, header and hash.

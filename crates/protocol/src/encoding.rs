@@ -1,8 +1,10 @@
 //! The canonical encoding (Borsh) and the hexadecimal text form of fixed-size values.
 
+use std::io;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Error, Result};
+use crate::{Error, Result, limits::MAX_BATCH_ITEMS};
 
 /// Returns the canonical encoding of `value`.
 pub fn encode<T: BorshSerialize + ?Sized>(value: &T) -> Vec<u8> {
@@ -19,6 +21,25 @@ pub fn get_encoded_size<T: BorshSerialize + ?Sized>(value: &T) -> usize {
 /// Decodes exactly one value; trailing bytes are an error.
 pub fn decode<T: BorshDeserialize>(bytes: &[u8]) -> Result<T> {
     borsh::from_slice(bytes).map_err(|error| Error::Malformed(error.to_string()))
+}
+
+/// Decodes a `Vec<T>` like Borsh, but allocates once for up to `MAX_BATCH_ITEMS` items.
+pub(crate) fn deserialize_batch<T: BorshDeserialize, R: io::Read>(
+    reader: &mut R,
+) -> io::Result<Vec<T>> {
+    deserialize_batch_with(reader, T::deserialize_reader)
+}
+
+pub(crate) fn deserialize_batch_with<T, R: io::Read>(
+    reader: &mut R,
+    deserialize_item: impl Fn(&mut R) -> io::Result<T>,
+) -> io::Result<Vec<T>> {
+    let item_count = u32::deserialize_reader(reader)? as usize;
+    let mut items = Vec::with_capacity(item_count.min(MAX_BATCH_ITEMS));
+    for _ in 0..item_count {
+        items.push(deserialize_item(reader)?);
+    }
+    Ok(items)
 }
 
 /// Defines a byte array type whose text and serde form is lowercase hexadecimal.

@@ -5,8 +5,8 @@ use std::{io, ops::Deref};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    Domain, Hash, Message, MessageId, NetworkId, ProcessId, Slot, Timestamp, hash_value,
-    hash_values, limits::MAX_BATCH_ITEMS,
+    Domain, Hash, Message, MessageId, NetworkId, ProcessId, Slot, Timestamp,
+    encoding::deserialize_batch_with, hash_value, hash_values,
 };
 
 /// Returns the log hash of `process` at slot 0.
@@ -60,12 +60,10 @@ impl HashedEntry {
 
     /// Decodes a `Vec<HashedEntry>`, and hashes its entries together.
     pub fn deserialize_list<R: io::Read>(reader: &mut R) -> io::Result<Vec<Self>> {
-        let entry_count = u32::deserialize_reader(reader)? as usize;
-        let mut entries = Vec::with_capacity(entry_count.min(MAX_BATCH_ITEMS));
-        for _ in 0..entry_count {
+        let mut entries = deserialize_batch_with(reader, |reader| {
             let entry = Entry::deserialize_reader(reader)?;
-            entries.push(Self { entry, message_id: MessageId([0; 32]), log_hash: Hash::ZERO });
-        }
+            Ok(Self { entry, message_id: MessageId([0; 32]), log_hash: Hash::ZERO })
+        })?;
         let message_ids = Message::compute_ids(entries.iter().map(|entry| &entry.message));
         let links = entries
             .iter()

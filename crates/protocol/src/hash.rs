@@ -46,13 +46,36 @@ pub enum Domain {
     AdministratorCommand = 22,
 }
 
-struct HashWriter(Sha256);
+/// Collects short fields before it hashes them, so that writing one is an inlined copy.
+struct HashWriter {
+    hasher: Sha256,
+    buffer: [u8; 256],
+    length: usize,
+}
+
+impl HashWriter {
+    #[inline(never)]
+    fn write_unbuffered(&mut self, bytes: &[u8]) {
+        self.hasher.update(&self.buffer[..std::mem::take(&mut self.length)]);
+        self.hasher.update(bytes);
+    }
+}
 
 impl io::Write for HashWriter {
-    #[inline]
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.0.update(bytes);
-        Ok(bytes.len())
+        self.write_all(bytes).map(|()| bytes.len())
+    }
+
+    #[inline]
+    fn write_all(&mut self, bytes: &[u8]) -> io::Result<()> {
+        match self.buffer.get_mut(self.length..self.length + bytes.len()) {
+            Some(destination) => {
+                destination.copy_from_slice(bytes);
+                self.length += bytes.len();
+            }
+            None => self.write_unbuffered(bytes),
+        }
+        Ok(())
     }
 
     fn flush(&mut self) -> io::Result<()> {
@@ -62,9 +85,9 @@ impl io::Write for HashWriter {
 
 /// Returns `SHA-256(domain || encode(value))`.
 pub fn hash_value<T: BorshSerialize + ?Sized>(domain: Domain, value: &T) -> Hash {
-    let mut writer = HashWriter(Sha256::new_with_prefix([domain as u8]));
-    value.serialize(&mut writer).expect("writing to a hasher cannot fail");
-    Hash(writer.0.finalize().into())
+    let mut writer = HashWriter { hasher: Sha256::new(), buffer: [0; _], length: 0 };
+    (domain as u8, value).serialize(&mut writer).expect("writing to a hasher cannot fail");
+    Hash(writer.hasher.chain_update(&writer.buffer[..writer.length]).finalize().into())
 }
 
 /// Returns the content address of a module, fraud proof, query or state object.

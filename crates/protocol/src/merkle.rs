@@ -7,7 +7,9 @@ use std::{convert::Infallible, ops::Range};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Domain, Error, Hash, Result, ensure, hash_value, hash_values};
+use crate::{
+    Domain, Error, Hash, Result, encoding::deserialize_batch, ensure, hash_value, hash_values,
+};
 
 /// A level with at least this many nodes is hashed as a batch.
 const MIN_BATCHED_NODE_COUNT: usize = 10;
@@ -122,6 +124,7 @@ pub fn compute_proven_root(
 pub struct Pruned<T> {
     pub leaf_count: u16,
     /// Leaf index and value, in ascending index order.
+    #[borsh(deserialize_with = "deserialize_batch")]
     pub items: Vec<(u16, T)>,
     pub proof: Vec<Hash>,
 }

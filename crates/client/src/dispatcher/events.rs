@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Instant;
 
-use veract_protocol::{CascadeId, ClientMessage, Error, MessageId, Slot};
+use veract_protocol::{CascadeId, ClientMessage, Error, MessageId, Slot, prefetch_value};
 
 use super::resolution::{Resolution, resolve_message};
 use super::routing::{FAST_POLL_INTERVAL, SLOW_POLL_INTERVAL};
@@ -95,7 +95,21 @@ impl Dispatcher {
         }
     }
 
+    /// Loads the cascades of `batch` in short loops, whose cache misses overlap.
+    fn prefetch_cascades(&self, batch: &ResultBatch) {
+        let mut found = Vec::with_capacity(batch.values().len());
+        for result in batch.values() {
+            let Some(submission) = self.submissions.get(&result.cascade) else { continue };
+            prefetch_value::<Submission>(submission);
+            found.push((&submission.tracker, result));
+        }
+        for (tracker, result) in found {
+            tracker.iter().for_each(|tracker| tracker.prefetch_message(result.message_id));
+        }
+    }
+
     pub(super) fn apply_results(&mut self, batch: &Arc<ResultBatch>, now: Instant) {
+        self.prefetch_cascades(batch);
         for result in batch.results() {
             let Some(submission) = self.submissions.get_mut(&result.cascade) else { continue };
             let Some(tracker) = &mut submission.tracker else { continue };
