@@ -1,9 +1,11 @@
 //! Ed25519 keys and signatures under the ZIP-215 rules.
 
-use std::sync::LazyLock;
+use std::sync::{Arc, LazyLock};
 
+use aws_lc_rs::encoding::AsBigEndian;
+use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
 use curve25519_dalek::constants::EIGHT_TORSION;
-use ed25519_zebra::{SigningKey, batch};
+use ed25519_zebra::batch;
 use rayon::prelude::*;
 
 use crate::{
@@ -56,8 +58,10 @@ impl PublicKey {
 }
 
 /// An Ed25519 private key. Its `Debug` form shows only the public key.
+///
+/// AWS-LC signs, because it is the faster library. It cannot verify under the ZIP-215 rules.
 #[derive(Clone)]
-pub struct SecretKey(SigningKey);
+pub struct SecretKey(Arc<Ed25519KeyPair>);
 
 impl SecretKey {
     pub fn generate() -> Self {
@@ -65,20 +69,22 @@ impl SecretKey {
     }
 
     pub fn from_seed(seed: [u8; 32]) -> Self {
-        Self(SigningKey::from_bytes(&seed))
+        Self(Ed25519KeyPair::from_seed_unchecked(&seed).expect("any 32 bytes are a seed").into())
     }
 
     pub fn to_seed(&self) -> [u8; 32] {
-        self.0.to_bytes()
+        let seed = self.0.seed().and_then(|seed| seed.as_be_bytes()).expect("the key has a seed");
+        seed.as_ref().try_into().expect("a seed has 32 bytes")
     }
 
     pub fn public_key(&self) -> PublicKey {
-        PublicKey(self.0.verification_key().into())
+        PublicKey(self.0.public_key().as_ref().try_into().expect("a public key has 32 bytes"))
     }
 
     /// Signs a domain-tagged `digest` for one network.
     pub fn sign(&self, network_id: NetworkId, digest: Hash) -> Signature {
-        Signature(self.0.sign(&build_signed_bytes(network_id, digest)).to_bytes())
+        let signature = self.0.sign(&build_signed_bytes(network_id, digest));
+        Signature(signature.as_ref().try_into().expect("a signature has 64 bytes"))
     }
 }
 
