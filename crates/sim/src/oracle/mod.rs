@@ -9,8 +9,9 @@ use std::{
 };
 
 use veract_protocol::{
-    Certificate, Delivery, Grant, Hash, HashedBlock, HashedEntry, Height, LaneId, Message,
-    MessageId, NodeId, ProcessId, Record, Registry, ShardId, Slot, limits::MAX_TIMESTAMP_SKEW,
+    Attested, BlockId, Certificate, Delivery, Grant, Hash, HashedBlock, HashedEntry, Height,
+    LaneId, Message, MessageId, NodeId, ProcessId, Record, Registry, ShardId, Slot,
+    limits::MAX_TIMESTAMP_SKEW,
 };
 use veract_store::LaneLog;
 use veract_verifier::{Verifier, testing::MemorySource};
@@ -41,6 +42,8 @@ pub struct Oracle {
     unscheduled: BTreeMap<(ProcessId, ShardId, u64), Delivery>,
     /// The log hash that production code signed, by grant, process and slot.
     signed_bindings: BTreeMap<(Hash, ProcessId, Slot), Hash>,
+    /// The attestations whose premise is not certified.
+    conditional_attestations: BTreeMap<BlockId, Vec<Attested<Message>>>,
 }
 
 impl Oracle {
@@ -66,6 +69,7 @@ impl Oracle {
             slots,
             unscheduled,
             signed_bindings,
+            conditional_attestations: BTreeMap::new(),
         }
     }
 
@@ -191,7 +195,16 @@ impl Oracle {
         }
         let (blocks, certificate) =
             (history.blocks[known_height as usize..].to_vec(), history.certificate.clone());
-        blocks.iter().for_each(|block| self.add_block(block));
+        for block in &blocks {
+            self.add_block(block);
+            for messages in self
+                .conditional_attestations
+                .remove(&BlockId::new(block.header()))
+                .unwrap_or_default()
+            {
+                self.check_deliveries(&messages).unwrap_or_else(|violation| panic!("{violation}"));
+            }
+        }
         certificate
     }
 

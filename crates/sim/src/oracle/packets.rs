@@ -3,7 +3,7 @@
 
 use veract_protocol::{
     Assignment, Attestable, Attested, Checkpoint, ExecutionResult, Feed, FeedBlock, Hash,
-    HashedBlock, HashedEntry, Height, LaneId, LogPage, NodeId, ProcessId, Proposal, Slot,
+    HashedBlock, HashedEntry, Height, LaneId, LogPage, Message, NodeId, ProcessId, Proposal, Slot,
     StateAnswer, StateValue,
     wire::{Packet, Request, Response},
 };
@@ -37,12 +37,7 @@ impl Oracle {
             Packet::Results(results) => {
                 results.batch.values().try_for_each(|result| self.check_result(result))
             }
-            Packet::Deliver(messages) => messages.batch.values().try_for_each(|message| {
-                require!(
-                    self.genuine_messages.contains(&message.compute_id()),
-                    "P3: replay does not emit {message:?}"
-                )
-            }),
+            Packet::Deliver(messages) => self.check_deliveries(messages),
             Packet::Request { request, .. } => match &**request {
                 Request::SubmitCheckpoint(signed) => self.check_checkpoint(&signed.statement),
                 _ => Ok(()),
@@ -52,6 +47,23 @@ impl Oracle {
             }
             _ => Ok(()),
         }
+    }
+
+    /// An attestation with a premise must be true once that block is certified.
+    pub(super) fn check_deliveries(&mut self, messages: &Attested<Message>) -> Verdict {
+        if let Some(premise) = messages.premise
+            && self.get_block(premise.lane, premise.height).map(HashedBlock::hash)
+                != Some(premise.hash)
+        {
+            self.conditional_attestations.entry(premise).or_default().push(messages.clone());
+            return Ok(());
+        }
+        messages.batch.values().try_for_each(|message| {
+            require!(
+                self.genuine_messages.contains(&message.compute_id()),
+                "P3: replay does not emit {message:?}"
+            )
+        })
     }
 
     pub(crate) fn check_assignment(&self, assignment: &Assignment) -> Verdict {

@@ -30,14 +30,21 @@ export const voteCodec = defineStruct({
   root: hashCodec,
   membership: u32,
 });
-export const recordProofCodec = defineStruct({
-  recordCount: u16,
-  recordIndex: u16,
-  recordPath: defineList(hashCodec),
+export const blockIdCodec = defineStruct({ lane: u16, height: u64, hash: hashCodec });
+export type BlockId = Decoded<typeof blockIdCodec>;
+const blockProofFields = {
   header: blockHeaderCodec,
   lanePath: defineList(hashCodec),
   vote: voteCodec,
   signatures: signaturesCodec,
+};
+export const blockProofCodec = defineStruct(blockProofFields);
+export type BlockProof = Decoded<typeof blockProofCodec>;
+export const recordProofCodec = defineStruct({
+  recordCount: u16,
+  recordIndex: u16,
+  recordPath: defineList(hashCodec),
+  ...blockProofFields,
 });
 export type RecordProof = Decoded<typeof recordProofCodec>;
 
@@ -59,23 +66,24 @@ export function checkRecordProof(
   recordHash: Hex,
   lane: number,
 ): void {
-  const { header, vote } = proof;
   const recordsRoot = computePathRoot(
     recordHash,
     proof.recordIndex,
     proof.recordCount,
     proof.recordPath,
   );
-  ensureEqual("proven records root", recordsRoot, header.recordsRoot);
-  ensureEqual("lane of the block", header.metadata.lane, lane);
+  ensureEqual("proven records root", recordsRoot, proof.header.recordsRoot);
+  ensureEqual("lane of the block", proof.header.metadata.lane, lane);
+  checkBlockProof(context, proof);
+}
+
+/** Returns the id of the certified block. */
+export function checkBlockProof(context: CheckContext, proof: BlockProof): BlockId {
+  const { header, vote } = proof;
+  const { lane, height } = header.metadata;
+  const hash = hashBlockHeader(header);
   ensureEqual("lane of the vote", vote.lane, lane);
-  const blockIndex = Number(header.metadata.height) - 1;
-  const laneRoot = computePathRoot(
-    hashBlockHeader(header),
-    blockIndex,
-    Number(vote.height),
-    proof.lanePath,
-  );
+  const laneRoot = computePathRoot(hash, Number(height) - 1, Number(vote.height), proof.lanePath);
   ensureEqual("proven lane root", laneRoot, vote.root);
   const replicas = context.registry.getReplicaSet(lane, vote.membership);
   context.requireQuorum(
@@ -85,4 +93,5 @@ export function checkRecordProof(
     replicas,
     Math.floor(replicas.length / 2) + 1,
   );
+  return { lane, height, hash };
 }

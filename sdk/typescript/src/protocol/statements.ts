@@ -2,6 +2,7 @@
 
 import { ensure } from "../errors.js";
 import type { Hex } from "./bytes.js";
+import { type BlockId, blockIdCodec } from "./certificate.js";
 import {
   bytes,
   type Codec,
@@ -38,6 +39,8 @@ export interface Signed<T> extends NodeSignature {
 
 /** Some of the values in a batch that one compute unit signed. */
 export interface Attested<T> extends NodeSignature {
+  /** If set, the messages are attested only on condition that this block is certified. */
+  premise: BlockId | null;
   batch: Pruned<T>;
 }
 
@@ -46,7 +49,11 @@ export function defineSigned<T>(statement: Codec<T>): Codec<Signed<T>> {
 }
 
 export function defineAttested<T>(value: Codec<T>): Codec<Attested<T>> {
-  return defineStruct({ ...signerFields, batch: definePruned(value) });
+  return defineStruct({
+    ...signerFields,
+    premise: defineOption(blockIdCodec),
+    batch: definePruned(value),
+  });
 }
 
 export const outcomeCodec = defineStruct({
@@ -113,7 +120,7 @@ export const hashDryRunAnswer = defineHash(HashTag.dryRun, dryRunAnswerCodec);
 export const hashCheckpoint = defineHash(HashTag.checkpoint, checkpointCodec);
 const hashAttestation = defineHash(
   HashTag.attestation,
-  defineStruct({ leafCount: u16, root: hashCodec }),
+  defineStruct({ premise: defineOption(blockIdCodec), leafCount: u16, root: hashCodec }),
 );
 
 export function checkAttestation<T>(
@@ -125,7 +132,7 @@ export function checkAttestation<T>(
   context.requireNodeSignature(
     "compute",
     attested,
-    hashAttestation({ leafCount: attested.batch.leafCount, root }),
+    hashAttestation({ premise: attested.premise, leafCount: attested.batch.leafCount, root }),
   );
 }
 

@@ -4,6 +4,12 @@ import { ensure, ensureEqual, VerificationError } from "../errors.js";
 import { assignmentCodec, checkAssignment } from "../protocol/assignment.js";
 import { areBytesEqual, type Hex } from "../protocol/bytes.js";
 import {
+  type BlockId,
+  type BlockProof,
+  blockProofCodec,
+  checkBlockProof,
+} from "../protocol/certificate.js";
+import {
   bytes,
   type Decoded,
   defineList,
@@ -59,6 +65,7 @@ export const falseLogHashCodec = defineStruct({
 });
 export const falseExecutionCodec = defineStruct({
   statement: statementCodec,
+  premises: defineList(blockProofCodec),
   checkpoint: defineOption(countedCheckpointCodec),
   segment: compressedCodec,
 });
@@ -132,6 +139,22 @@ function checkStatement(context: CheckContext, statement: Statement): Claim {
     case "checkpoint":
       return { ...statement.checkpoint, culprits: checkCheckpointSigners(context, statement) };
   }
+}
+
+/** Returns a text that sorts like the id. */
+function formatBlockId({ lane, height, hash }: BlockId): string {
+  return `${String(lane).padStart(5, "0")}/${String(height).padStart(20, "0")}/${hash}`;
+}
+
+/** An honest unit attests what a lost block sends, so each premise of a message needs a proof. */
+function checkPremises(context: CheckContext, statement: Statement, proofs: BlockProof[]): void {
+  const attestations = statement.kind === "message" ? statement.attestations : [];
+  const premises = new Set(
+    attestations.flatMap(({ premise }) => (premise ? [formatBlockId(premise)] : [])),
+  );
+  ensureEqual("count of proven premises", proofs.length, premises.size);
+  const proven = proofs.map((proof) => formatBlockId(checkBlockProof(context, proof)));
+  ensureEqual("list of proven premises", proven.join(), [...premises].sort().join());
 }
 
 /** Checks the start of a claim without a parent. Returns its slot if the verdict must trust it. */
@@ -234,10 +257,11 @@ export async function verifyFalseLogHash(
 
 export async function verifyFalseExecution(
   registry: Registry,
-  { statement, checkpoint, segment }: Decoded<typeof falseExecutionCodec>,
+  { statement, premises, checkpoint, segment }: Decoded<typeof falseExecutionCodec>,
   options: ReplayOptions,
 ): Promise<Finding> {
   const claim = await runChecks(registry, (context) => checkStatement(context, statement));
+  await runChecks(registry, (context) => checkPremises(context, statement, premises));
   const { process, slot, culprits } = claim;
   const trustedCheckpoint =
     checkpoint && (await runChecks(registry, (context) => checkStart(context, claim, checkpoint)));
