@@ -96,6 +96,7 @@ impl LaneUnit {
             (Packet::Feed(feed), _) => {
                 self.subscription
                     .handle_feed(*feed, &mut build_sink(&mut self.executor, &mut self.cursors));
+                self.executor.drop_waiting_entries(self.subscription.certified_height());
             }
             (Packet::TentativeBlock { shards, block }, _)
                 if block.height() > self.subscription.certified_height() =>
@@ -147,7 +148,7 @@ impl LaneUnit {
         self.poll_tasks(context);
         if self.executor.has_ready_processes() {
             self.executor.run_ready_processes(context.now);
-            self.executor.resume_speculation(context.now, self.subscription.certified_height());
+            self.executor.resume_speculation(context.now);
         }
         let time = self.subscription.get_time(context);
         for process in self.executor.outbox.send_due_timers(context, time) {

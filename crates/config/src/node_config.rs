@@ -40,6 +40,8 @@ pub struct Settings {
     pub thread_count: Option<NonZeroU16>,
     /// A compute unit's budget for process states, queues and caches.
     pub compute_memory_mib: Option<NonZeroU32>,
+    /// Whether a storage node sends blocks to compute units before their certification; on by default.
+    pub speculation: Option<bool>,
     pub max_client_connections: Option<NonZeroU32>,
     pub max_http_connections: Option<NonZeroU32>,
     /// Sends deliveries, results and confirmation polls over UDP, which saves packets and

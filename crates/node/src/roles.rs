@@ -31,7 +31,8 @@ pub fn run_node(config_file: &Path) -> Result<(), NodeError> {
         NodeRole::Storage => {
             let store = Store::open(Arc::new(disk), identity.network_id, StoreOptions::default())
                 .map_err(|error| describe_disk_error(config, error))?;
-            node.serve(StorageRole::new(identity, store))
+            let is_speculative = config.settings.speculation.unwrap_or(true);
+            node.serve(StorageRole::new(identity, store).with_speculation(is_speculative))
         }
     }
 }

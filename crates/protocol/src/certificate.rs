@@ -61,14 +61,7 @@ impl LaneProof {
         first_height: Height,
         headers: impl IntoIterator<Item = &'a BlockHeader>,
     ) -> Result<()> {
-        let vote = &self.certificate.vote;
-        ensure!(
-            vote.lane == lane,
-            InvalidProof,
-            "certificate is for lane {}, expected {lane}",
-            vote.lane
-        );
-        let mut leaves = Vec::new();
+        let mut hashes = Vec::new();
         for (offset, header) in (0..).zip(headers) {
             let height = header.metadata.height;
             ensure!(
@@ -76,8 +69,34 @@ impl LaneProof {
                 InvalidProof,
                 "block {height} is at offset {offset} of a range that starts at {first_height}"
             );
-            leaves.push((height - 1, header.compute_hash()));
+            hashes.push(header.compute_hash());
         }
+        self.verify_hashes(registry, lane, first_height, &hashes)
+    }
+
+    /// Checks that `hashes` are those of the certified blocks of `lane` from `first_height` on.
+    pub fn verify_hashes(
+        &self,
+        registry: &Registry,
+        lane: LaneId,
+        first_height: Height,
+        hashes: &[Hash],
+    ) -> Result<()> {
+        let vote = &self.certificate.vote;
+        ensure!(
+            vote.lane == lane,
+            InvalidProof,
+            "certificate is for lane {}, expected {lane}",
+            vote.lane
+        );
+        let leaves: Vec<_> =
+            (first_height.wrapping_sub(1)..vote.height).zip(hashes.iter().copied()).collect();
+        ensure!(
+            leaves.len() == hashes.len(),
+            InvalidProof,
+            "blocks from height {first_height} are outside the certified height {}",
+            vote.height
+        );
         ensure!(
             compute_proven_root(vote.height, &leaves, &self.path)? == vote.root,
             InvalidProof,

@@ -8,9 +8,9 @@ use bytes::Bytes;
 use crate::{
     AdministratorCommand, Assignment, Attested, BlockRange, CascadeId, CertifiedGrant, Checkpoint,
     ClientMessage, CountedCheckpoint, Cursor, DryRunAnswer, Entry, Error, ExecutionResult, Feed,
-    FeedBlock, Hash, Height, LaneId, LogPage, Message, MessageId, NodeId, ProcessId, Proposal,
-    PublicKey, RecordProof, RegistryUpdate, RegistryVersion, ShardId, Signed, Slot, StateAnswer,
-    Timestamp,
+    FeedBlock, Hash, Height, LaneId, LaneProof, LogPage, Message, MessageId, NodeId, ProcessId,
+    Proposal, PublicKey, RecordProof, RegistryUpdate, RegistryVersion, ShardId, Signed, Slot,
+    StateAnswer, Timestamp,
     admission::{Head, ShardSnapshot},
 };
 
@@ -127,6 +127,7 @@ pub enum Packet {
     CertifiedBlocks {
         first_height: Height,
         hashes: Vec<Hash>,
+        proof: LaneProof,
     },
 
     /// Between the replicas of a lane.

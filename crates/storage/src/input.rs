@@ -74,7 +74,8 @@ impl Input {
                 })
             }
             Packet::Status(status) => build_notice(LaneNotice::Leader(status.leader))?,
-            Packet::CertifiedBlocks { first_height, hashes } => {
+            Packet::CertifiedBlocks { first_height, hashes, proof } => {
+                proof.verify_hashes(registry, from.lane, first_height, &hashes)?;
                 build_notice(LaneNotice::CertifiedBlocks { first_height, hashes })?
             }
             Packet::AcceptDataLoss if from.peer == Peer::Operator => Self::AcceptDataLoss,

@@ -97,14 +97,20 @@ impl Executor {
         }
     }
 
-    /// Tries the waiting entries above `certified_height` again. Without this, a process that always
-    /// has an uncertified entry would never return to speculation.
-    pub fn resume_speculation(&mut self, now: Instant, certified_height: Height) {
+    pub fn drop_waiting_entries(&mut self, certified_height: Height) {
+        while self
+            .waiting_entries
+            .pop_front_if(|(block, _)| block.height <= certified_height)
+            .is_some()
+        {}
+    }
+
+    /// Tries the waiting entries again. Without this, a process that always has an uncertified entry
+    /// would never return to speculation.
+    pub fn resume_speculation(&mut self, now: Instant) {
         let mut cost = 0;
         for (premise, entry) in std::mem::take(&mut self.waiting_entries) {
-            if premise.height > certified_height {
-                self.speculate_on_entry(now, premise, &entry, &mut cost);
-            }
+            self.speculate_on_entry(now, premise, &entry, &mut cost);
         }
     }
 

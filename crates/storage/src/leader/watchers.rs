@@ -43,7 +43,9 @@ impl Watchers {
                     .collect();
                 hashes.reverse();
                 let first_height = last_height + 1 - hashes.len() as Height;
-                context.send(*watcher, Packet::CertifiedBlocks { first_height, hashes });
+                if let Ok(proof) = reader.prove_blocks(first_height..=last_height) {
+                    context.send(*watcher, Packet::CertifiedBlocks { first_height, hashes, proof });
+                }
                 *heights = last_height + 1..=*heights.end();
             }
             !RangeInclusive::is_empty(heights)
