@@ -26,6 +26,8 @@ const MAX_ACTIVE_READS: usize = 8;
 const MAX_WAITING_BYTES_PER_PEER: usize = 4 << 20;
 /// The fuel budget of a cheap read's query: a few milliseconds.
 const CHEAP_QUERY_FUEL: u64 = 20_000_000;
+/// A larger state is freed on a worker, because that takes time in proportion to its size.
+const MAX_INLINE_DROP_BYTES: usize = 4 << 20;
 
 /// Each class has its own queue and worker pool, so that expensive reads do not delay cheap ones.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -97,11 +99,11 @@ impl Reads {
     }
 
     pub fn cache_slot(&mut self, entry: &HashedEntry, result: &ExecutionResult) {
-        self.recent.insert_slot(entry, result);
+        self.recent.insert_slot(entry, result, || self.io.now());
     }
 
     pub fn cache_fork(&mut self, fork: Snapshot) {
-        self.snapshots.insert_snapshot(Origin::Execution, fork);
+        self.cache_snapshot(Origin::Execution, fork);
     }
 
     /// Forgets everything about `process`, of which a checkpoint was revoked.
@@ -176,7 +178,7 @@ impl Reads {
             return self.enqueue_read(context, ReadClass::Expensive, read);
         }
         for snapshot in output.snapshots {
-            self.snapshots.insert_snapshot(Origin::Read, snapshot);
+            self.cache_snapshot(Origin::Read, snapshot);
         }
         match output.outcome {
             ReadOutcome::Answered(response) => context.send_response(read.from, read.id, *response),
@@ -187,6 +189,16 @@ impl Reads {
                     outbox.send_once(context.now, message_id, Message::Delivery(delivery));
                 }
             }
+        }
+    }
+
+    fn cache_snapshot(&mut self, origin: Origin, snapshot: Snapshot) {
+        let mut removed = self.snapshots.insert_snapshot(self.io.now(), origin, snapshot);
+        removed.retain(|snapshot| snapshot.state.resident_bytes() > MAX_INLINE_DROP_BYTES);
+        if !removed.is_empty() {
+            self.io.start_task(async move |io| {
+                io.run_on_worker(TaskKind::Background, |_| drop(removed)).await
+            });
         }
     }
 

@@ -1,24 +1,32 @@
 //! The entries and results of the latest executed slots.
 //!
 //! Every slot is inserted and few are read, so they are kept encoded, in generations that are
-//! evicted whole. An insertion then allocates nothing and updates a table that is in the CPU cache.
+//! evicted whole and reused. An insertion then allocates nothing and updates a small table.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, hash::BuildHasher};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use foldhash::HashMap;
-use veract_protocol::{Entry, ExecutionResult, HashedEntry, ProcessId, Slot};
+use foldhash::{HashMap, quality::RandomState};
+use veract_machine::Instant;
+use veract_protocol::{Entry, ExecutionResult, HashedEntry, ProcessId, SECOND, Slot};
 
-/// A generation takes this part of the budget. A lookup searches up to this many tables.
-const GENERATION_COUNT: usize = 16;
+/// A generation takes at most this part of the budget.
+const MIN_GENERATION_COUNT: usize = 16;
+const MAX_GENERATION_BYTES: usize = 8 << 20;
+/// The capacity of a table of 256 KiB. It is reserved in advance, so no insertion rehashes.
+const MAX_GENERATION_SLOTS: usize = 14_336;
 /// The size charged for a slot's row in [`Generation::offsets`].
-const ROW_BYTES: usize = 64;
+const ROW_BYTES: usize = 32;
+/// A generation this old is evicted even within the budget. Clients ask for late results sooner.
+const RETENTION_PERIOD: u64 = 5 * SECOND;
 
 #[derive(Default)]
 struct Generation {
     /// The encoded result and entry of each slot.
     bytes: Vec<u8>,
-    offsets: HashMap<(ProcessId, Slot), usize>,
+    /// By the hash of the process and slot.
+    offsets: HashMap<u64, usize>,
+    closed_at: Instant,
 }
 
 impl Generation {
@@ -30,6 +38,7 @@ impl Generation {
 /// A first-in, first-out cache with a byte budget.
 #[derive(Default)]
 pub struct RecentSlots {
+    hasher: RandomState,
     current: Generation,
     /// Newest first.
     older: VecDeque<Generation>,
@@ -38,41 +47,56 @@ pub struct RecentSlots {
 
 impl RecentSlots {
     pub fn get_result(&self, process: ProcessId, slot: Slot) -> Option<ExecutionResult> {
-        self.decode_slot(process, slot)
+        self.find_slot(process, slot).map(|(result, _)| result)
     }
 
     pub fn get_entry(&self, process: ProcessId, slot: Slot) -> Option<HashedEntry> {
-        let (result, entry): (ExecutionResult, Entry) = self.decode_slot(process, slot)?;
-        Some(HashedEntry::with_message_id(entry, result.message_id))
+        let (result, mut bytes) = self.find_slot(process, slot)?;
+        Some(HashedEntry::with_message_id(decode_prefix::<Entry>(&mut bytes), result.message_id))
     }
 
-    pub fn insert_slot(&mut self, entry: &HashedEntry, result: &ExecutionResult) {
-        if self.current.get_size() >= self.budget / GENERATION_COUNT {
-            self.start_generation();
+    pub fn insert_slot(
+        &mut self,
+        entry: &HashedEntry,
+        result: &ExecutionResult,
+        read_clock: impl FnOnce() -> Instant,
+    ) {
+        if self.current.get_size() >= self.get_generation_bytes()
+            || self.current.offsets.len() >= MAX_GENERATION_SLOTS
+        {
+            self.start_generation(read_clock());
         }
-        let Generation { bytes, offsets } = &mut self.current;
-        offsets.insert((result.process, result.slot), bytes.len());
+        let Generation { bytes, offsets, .. } = &mut self.current;
+        offsets.insert(self.hasher.hash_one((result.process, result.slot)), bytes.len());
         (result, entry).serialize(bytes).expect("writing to a vector cannot fail");
     }
 
     pub fn remove_process(&mut self, process: ProcessId) {
-        for generation in self.older.iter_mut().chain([&mut self.current]) {
-            generation.offsets.retain(|(other, _), _| *other != process);
+        for Generation { bytes, offsets, .. } in self.older.iter_mut().chain([&mut self.current]) {
+            offsets.retain(|_, offset| {
+                decode_prefix::<ExecutionResult>(&mut &bytes[*offset..]).process != process
+            });
         }
     }
 
-    /// Evicts generations until a new one fits the budget, and reuses the memory of the last.
-    fn start_generation(&mut self) {
-        let generation_bytes = self.budget / GENERATION_COUNT;
-        self.older.push_front(std::mem::take(&mut self.current));
+    fn get_generation_bytes(&self) -> usize {
+        MAX_GENERATION_BYTES.min(self.budget / MIN_GENERATION_COUNT)
+    }
+
+    /// Evicts the generations that are too old or exceed the budget, and reuses the last of them.
+    fn start_generation(&mut self, now: Instant) {
+        let (generation_bytes, slot_count) =
+            (self.get_generation_bytes(), self.current.offsets.len());
+        self.older.push_front(Generation { closed_at: now, ..std::mem::take(&mut self.current) });
         let mut byte_count: usize = self.older.iter().map(Generation::get_size).sum();
-        while byte_count + generation_bytes > self.budget
-            && let Some(oldest) = self.older.pop_back()
-        {
+        while let Some(oldest) = self.older.pop_back_if(|oldest| {
+            byte_count + generation_bytes > self.budget || oldest.closed_at + RETENTION_PERIOD < now
+        }) {
             byte_count -= oldest.get_size();
             self.current = oldest;
         }
         self.current.offsets.clear();
+        self.current.offsets.reserve(slot_count);
         self.current.bytes.clear();
         // The margin holds the slot that crosses the limit, which would otherwise double the buffer.
         let capacity = generation_bytes + generation_bytes / 16;
@@ -80,12 +104,17 @@ impl RecentSlots {
         self.current.bytes.reserve_exact(capacity);
     }
 
-    /// Decodes a prefix of the slot's encoding.
-    fn decode_slot<T: BorshDeserialize>(&self, process: ProcessId, slot: Slot) -> Option<T> {
-        let mut generations = [&self.current].into_iter().chain(&self.older);
-        let mut bytes = generations.find_map(|generation| {
-            Some(&generation.bytes[*generation.offsets.get(&(process, slot))?..])
-        })?;
-        Some(T::deserialize(&mut bytes).expect("insert_slot encoded these bytes"))
+    /// Returns the result of a slot, and bytes that start with its entry.
+    fn find_slot(&self, process: ProcessId, slot: Slot) -> Option<(ExecutionResult, &[u8])> {
+        let hash = self.hasher.hash_one((process, slot));
+        [&self.current].into_iter().chain(&self.older).find_map(|generation| {
+            let mut bytes = &generation.bytes[*generation.offsets.get(&hash)?..];
+            let result: ExecutionResult = decode_prefix(&mut bytes);
+            ((result.process, result.slot) == (process, slot)).then_some((result, bytes))
+        })
     }
+}
+
+fn decode_prefix<T: BorshDeserialize>(bytes: &mut &[u8]) -> T {
+    T::deserialize(bytes).expect("insert_slot encoded these bytes")
 }
