@@ -8,23 +8,44 @@ use veract_protocol::{
 };
 use veract_vm::{Process, StateManifest};
 
-use super::{ChainLink, MAX_CONCURRENT_BATCHES, OBJECT_TIMEOUT, is_committee_member};
-use crate::{delivery::split_batches, execution::ExecutionEvent, storage, tasks::Io};
+use super::{ChainLink, OBJECT_TIMEOUT, is_committee_member};
+use crate::{execution::ExecutionEvent, storage, tasks::Io};
 
 const MIN_SUBMISSION_DELAY: u64 = 20 * MILLISECOND;
 const MAX_SUBMISSION_DELAY: u64 = 5 * SECOND;
 const MAX_STORE_ATTEMPTS: usize = 3;
+/// 256 KiB of full leaves, which occupy a connection and a disk for a fraction of a millisecond.
+const OBJECTS_PER_UPLOAD: usize = 16;
+const MAX_CONCURRENT_UPLOADS: usize = 16;
+/// The time between two uploads to a holder while no later checkpoint waits: about 40 MB/s.
+const UPLOAD_INTERVAL: u64 = 6 * MILLISECOND;
 
 /// Stores the checkpoint `state`, which follows `link`, and starts its submission.
-pub async fn publish_checkpoint(io: &Io, state: Process, mut link: ChainLink) -> ChainLink {
+pub async fn publish_checkpoint(io: &Io, state: Process, link: ChainLink) -> ChainLink {
+    link.publish_successor(io, state, 0).await
+}
+
+impl ChainLink {
+    /// Like [`publish_checkpoint`], but the upload rate doubles for each of `waiting_count` later ones.
+    pub async fn publish_successor(self, io: &Io, state: Process, waiting_count: u32) -> Self {
+        publish_with_interval(io, state, self, UPLOAD_INTERVAL.unbounded_shr(waiting_count)).await
+    }
+}
+
+async fn publish_with_interval(
+    io: &Io,
+    state: Process,
+    mut link: ChainLink,
+    interval: u64,
+) -> ChainLink {
     let (checkpoint, manifest) = hash_state(io, &state, link.checkpoint).await;
     for _ in 0..MAX_STORE_ATTEMPTS {
         let (current, outdated): (Vec<_>, Vec<_>) = list_available_holders(io, &state)
             .into_iter()
             .partition(|holder| link.holders.contains(holder));
         let (updated, refilled) = futures::join!(
-            store_objects(io, &state, Some(link.manifest.clone()), current),
-            store_objects(io, &state, None, outdated),
+            store_objects(io, &state, Some(link.manifest.clone()), current, interval),
+            store_objects(io, &state, None, outdated, interval),
         );
         let holders = [updated, refilled].concat();
         if !holders.is_empty() {
@@ -96,41 +117,52 @@ fn list_available_holders(io: &Io, state: &Process) -> Vec<NodeId> {
     if available.is_empty() { failed } else { available }
 }
 
-/// Sends `holders` the objects of `state` that `stored` lacks, and returns those that took them all.
+/// Sends `holders` the objects of `state` that `stored` lacks, in one upload per `interval`.
+/// Returns the holders that took them all.
 async fn store_objects(
     io: &Io,
     state: &Process,
     stored: Option<StateManifest>,
     holders: Vec<NodeId>,
+    interval: u64,
 ) -> Vec<NodeId> {
     if holders.is_empty() {
         return holders;
     }
     let state = state.fork();
-    let export_objects = move |_: &Io| {
-        let objects = state.export_objects(stored.as_ref()).map(|(_, bytes)| bytes).collect();
-        split_batches(objects, Bytes::len)
+    let export_objects =
+        move |_: &Io| Vec::from_iter(state.export_objects(stored.as_ref()).map(|(_, bytes)| bytes));
+    let objects = io.run_on_worker(TaskKind::Background, export_objects).await;
+    io.count("compute_checkpoint_bytes", objects.iter().map(|bytes| bytes.len() as u64).sum());
+    let uploads = holders.into_iter().map(|holder| upload_objects(io, holder, &objects, interval));
+    let holders = join_all(uploads).await.into_iter().flatten().collect();
+    if objects.len() > OBJECTS_PER_UPLOAD {
+        io.run_on_worker(TaskKind::Background, |_| drop(objects)).await;
+    }
+    holders
+}
+
+/// Returns `holder` if it has stored all `objects`.
+async fn upload_objects(
+    io: &Io,
+    holder: NodeId,
+    objects: &[Bytes],
+    interval: u64,
+) -> Option<NodeId> {
+    let build_delayed_request = |start: usize| async move {
+        if start > 0 && interval > 0 {
+            io.sleep(interval).await;
+        }
+        Request::PutObjects(objects[start..].iter().take(OBJECTS_PER_UPLOAD).cloned().collect())
     };
-    let batches = &io.run_on_worker(TaskKind::Background, export_objects).await;
-    io.count(
-        "compute_checkpoint_bytes",
-        batches.iter().flatten().map(|bytes| bytes.len() as u64).sum(),
-    );
-    let uploads = holders.into_iter().map(|holder| async move {
-        let put_batch = |batch| {
-            storage::request_from_node(
-                io,
-                LaneId::CONTROL,
-                holder,
-                Request::PutObjects(batch),
-                OBJECT_TIMEOUT,
-            )
-        };
-        let responses =
-            stream::iter(batches.clone()).map(put_batch).buffered(MAX_CONCURRENT_BATCHES);
-        responses.try_collect::<Vec<_>>().await.is_ok().then_some(holder)
-    });
-    join_all(uploads).await.into_iter().flatten().collect()
+    let responses = stream::iter((0..objects.len()).step_by(OBJECTS_PER_UPLOAD))
+        .then(build_delayed_request)
+        .map(|request| {
+            storage::request_from_node(io, LaneId::CONTROL, holder, request, OBJECT_TIMEOUT)
+        })
+        .buffered(MAX_CONCURRENT_UPLOADS)
+        .boxed();
+    responses.try_collect::<Vec<_>>().await.is_ok().then_some(holder)
 }
 
 /// Submits `checkpoint` until it is counted. A new committee or a rebuild after a revocation takes over.
