@@ -18,7 +18,7 @@ const MIN_CHUNK_SIZE: usize = 32;
 const MAX_CHUNK_SIZE: usize = 256;
 const TARGET_CHUNK_COUNT: usize = 8;
 /// In a larger batch, one more signature costs no more than a check with a precomputed table.
-const MAX_TABLE_CHECK_COUNT: usize = 12;
+const MAX_TABLE_CHECK_COUNT: usize = 8;
 
 define_byte_array!(
     /// An Ed25519 public key.

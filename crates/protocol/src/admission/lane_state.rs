@@ -209,6 +209,11 @@ impl LaneState {
     }
 
     fn admit_proposal(&mut self, proposal: &Proposal) -> Result<Vec<Head>> {
+        for entry in &proposal.entries {
+            if let Ok(state) = self.get_shard(entry.process().shard()) {
+                state.prefetch_message(&entry.message, entry.message_id());
+            }
+        }
         let (header, metadata) = (&proposal.header, self.metadata);
         let active = self
             .grants

@@ -6,10 +6,12 @@
 mod authorization;
 mod lane_state;
 mod partitioned_map;
+mod probing_table;
 mod shard_state;
 mod submission;
 
 pub use authorization::*;
 pub use lane_state::*;
+pub use partitioned_map::PartitionedMap;
 pub use shard_state::*;
 pub use submission::*;

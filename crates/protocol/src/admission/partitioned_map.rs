@@ -7,6 +7,8 @@ use std::hash::{BuildHasher, Hash};
 
 use foldhash::{HashMap, quality::RandomState};
 
+use super::probing_table::ProbingTable;
+
 /// The average number of items in a partition at which the next one splits.
 pub const PARTITION_ITEM_COUNT: usize = 400;
 
@@ -15,7 +17,7 @@ pub struct PartitionedMap<K, V> {
     /// Independent of the hashers of `partitions`.
     hasher: RandomState,
     /// Never empty.
-    partitions: Vec<HashMap<K, V>>,
+    partitions: Vec<ProbingTable<K, V>>,
     item_count: usize,
     /// While it is present no partition splits, so the copy visits each key at most once.
     copy: Option<MapCopy<K, V>>,
@@ -30,9 +32,9 @@ pub struct MapCopy<K, V> {
     undo_log: Vec<(K, Option<V>)>,
 }
 
-impl<K, V> Default for PartitionedMap<K, V> {
+impl<K: Copy + Eq + Hash, V: Copy> Default for PartitionedMap<K, V> {
     fn default() -> Self {
-        let partitions = vec![HashMap::default()];
+        let partitions = vec![ProbingTable::with_capacity(0)];
         Self { hasher: RandomState::default(), partitions, item_count: 0, copy: None }
     }
 }
@@ -42,13 +44,22 @@ impl<K: Copy + Eq + Hash, V: Copy> PartitionedMap<K, V> {
         self.item_count
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.item_count == 0
+    }
+
+    /// Starts loading the item with `key` into the CPU cache.
+    pub fn prefetch_key(&self, key: &K) {
+        self.partitions[self.find_partition(key)].prefetch_key(key);
+    }
+
     pub fn get(&self, key: &K) -> Option<&V> {
         self.partitions[self.find_partition(key)].get(key)
     }
 
     /// Iterates in unspecified order.
     pub fn iter(&self) -> impl Iterator<Item = (&K, &V)> {
-        self.partitions.iter().flatten()
+        self.partitions.iter().flat_map(ProbingTable::iter).map(|(key, value)| (key, value))
     }
 
     pub fn insert(&mut self, key: K, value: V) -> Option<V> {
@@ -64,11 +75,7 @@ impl<K: Copy + Eq + Hash, V: Copy> PartitionedMap<K, V> {
 
     pub fn remove(&mut self, key: &K) -> Option<V> {
         let index = self.find_partition(key);
-        let partition = &mut self.partitions[index];
-        let previous = partition.remove(key);
-        if partition.len() < partition.capacity() / 8 {
-            partition.shrink_to(2 * partition.len());
-        }
+        let previous = self.partitions[index].remove(key);
         self.item_count -= usize::from(previous.is_some());
         self.record_write(*key, previous);
         previous
@@ -83,7 +90,7 @@ impl<K: Copy + Eq + Hash, V: Copy> PartitionedMap<K, V> {
     pub fn copy_partition(&mut self) -> bool {
         let Some(copy) = &mut self.copy else { return false };
         let Some(partition) = self.partitions.get(copy.partitions.len()) else { return false };
-        copy.partitions.push(partition.iter().map(|(key, value)| (*key, *value)).collect());
+        copy.partitions.push(partition.iter().copied().collect());
         true
     }
 
@@ -110,9 +117,11 @@ impl<K: Copy + Eq + Hash, V: Copy> PartitionedMap<K, V> {
         let new_index = self.partitions.len();
         let source_index = new_index - (1 << new_index.ilog2());
         let capacity = self.partitions[source_index].len() / 2;
-        let create_half = || HashMap::with_capacity_and_hasher(capacity, Default::default());
+        let create_half = || ProbingTable::with_capacity(capacity);
         self.partitions.push(create_half());
-        for (key, value) in std::mem::replace(&mut self.partitions[source_index], create_half()) {
+        for &(key, value) in
+            std::mem::replace(&mut self.partitions[source_index], create_half()).iter()
+        {
             let index = self.find_partition(&key);
             self.partitions[index].insert(key, value);
         }

@@ -117,6 +117,21 @@ impl ShardState {
         self.channels.get(&source).copied().unwrap_or(0)
     }
 
+    /// Starts loading into the CPU cache what the admission of `message` reads.
+    pub fn prefetch_message(&self, message: &Message, message_id: MessageId) {
+        self.heads.prefetch_key(&message.target());
+        match message {
+            Message::Client(_) => self.client_messages.prefetch_key(&message_id),
+            Message::Delivery(delivery) => self.prefetch_channel(delivery.source),
+            Message::Timer(_) => {}
+        }
+    }
+
+    /// Starts loading into the CPU cache what [`ShardState::get_sequence`] reads.
+    pub fn prefetch_channel(&self, source: ProcessId) {
+        self.channels.prefetch_key(&source);
+    }
+
     /// Whether the log has filled or passed `position`.
     pub fn has_passed(&self, position: &ChannelPosition) -> bool {
         match position.is_timer {

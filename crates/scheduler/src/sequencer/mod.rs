@@ -132,6 +132,11 @@ impl Sequencer {
     }
 
     pub fn add_deliveries(&mut self, context: &mut Context, deliveries: VerifiedDeliveries) {
+        for (message, id) in deliveries.attested.batch.values().zip(&deliveries.message_ids) {
+            if let Some(state) = self.shards.get(&message.target().shard()) {
+                state.prefetch_message(message, MessageId(id.0));
+            }
+        }
         let is_needed = |position: &ChannelPosition| {
             self.shards.get(&position.target_shard).is_some_and(|state| !state.has_passed(position))
         };
