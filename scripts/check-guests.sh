@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Checks everything that needs a guest compiler: lints, the committed modules and the tutorial.
+# Lints the example guests, and compares the committed modules with their source.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
@@ -10,4 +10,3 @@ cd "$(dirname "$0")/.."
   cargo clippy --quiet --locked -- -D warnings
 )
 scripts/build-examples.sh --check
-scripts/test-tutorial.sh

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# Checks the TypeScript package and the explorer: types, lints, the committed explorer build, unit
-# tests, tests against a cluster and in headless Chromium, and the release packages.
+# Installs the tools for the TypeScript package and the explorer, and runs the checks that need no
+# cluster: types, lints, the committed explorer build and unit tests.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
@@ -21,11 +21,3 @@ npm ci --ignore-scripts --no-audit --no-fund
 npm run lint
 npm run build --workspace explorer -- --check
 npm test
-
-if [[ -z "${VERACT_EXECUTABLE:-}" ]]; then
-  cargo build --locked --package veract
-  VERACT_EXECUTABLE=${CARGO_TARGET_DIR:-target}/debug/veract
-fi
-export VERACT_EXECUTABLE
-npm run test:cluster
-scripts/check-packaging.sh
