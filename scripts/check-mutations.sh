@@ -6,15 +6,18 @@ set -euo pipefail
 cd "$(dirname "$0")/.."
 unset RUST_BACKTRACE
 
-# Mutated artifacts must never be mistaken for those of the real tree.
-export CARGO_TARGET_DIR="$PWD/target/mutations"
+# The dependencies are those that `cargo test --workspace` builds. Cargo hashes the wrapper into the
+# file names of workspace crates, so a mutated artifact is never mistaken for one of the real tree.
+export CARGO_BUILD_BUILD_DIR="$PWD/target" CARGO_TARGET_DIR="$PWD/target/mutations"
+export RUSTC_WORKSPACE_WRAPPER=/usr/bin/env
 copy_directory=$(mktemp --directory)
 trap 'rm -rf "$copy_directory"' EXIT
 git ls-files -z --cached --others --exclude-standard | xargs -0 cp --parents --target-directory "$copy_directory"
 cd "$copy_directory"
 
+# The tests are short, so optimization would cost more time than it saves.
 run_tests() {
-  cargo test --quiet --locked -p veract-sim --features signature-cache --test simulation -- "$@" 2>&1
+  cargo test --quiet --locked --config profile.dev.opt-level=0 --workspace --test simulation -- "$@" 2>&1
 }
 
 # Patch name, test name, and the pattern of the expected violation.
@@ -23,6 +26,7 @@ mutations=(
   "channel-deduplication storage_refuses_repeated P4: scheduled twice"
   "fsync-before-vote assignment_survives_immediate_power_loss P1: node .* lost it in a restart"
   "restart-gate empty_disk_and_lagging_replica P1: node .* committed a fork"
+  "premise-gate message_from_a_lost_block P4: certified before its premise"
 )
 
 mapfile -t test_names < <(printf '%s\n' "${mutations[@]}" | cut -d' ' -f2)

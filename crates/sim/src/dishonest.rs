@@ -2,8 +2,9 @@
 
 use rand::RngExt;
 use veract_protocol::{
-    Assignment, Attested, Cursor, Entry, Evidence, ExecutionResult, HashedEntry, Height, Identity,
-    Message, NodeId, ProcessId, Proposal, ShardId, Signed, StateValue, decode, encode,
+    Assignment, Attested, BlockId, Cursor, Entry, Evidence, ExecutionResult, Hash, HashedEntry,
+    Height, Identity, LaneId, Message, NodeId, NodeRole, ProcessId, Proposal, ShardId, Signed,
+    StateValue, decode, encode,
     limits::MAX_TIMESTAMP_SKEW,
     testing::build_identity,
     wire::{Packet, Request, Response},
@@ -33,10 +34,16 @@ pub enum Lie {
     /// A unit attests false messages, outputs, states and checkpoints.
     FalseExecution,
     FalseLogHash,
+    /// A unit attests true messages on condition of a block that does not exist.
+    FalsePremise,
     /// A unit attests empty outboxes and cursors without exceptions, and delivers nothing.
     HideOutbox,
     /// A unit sends heartbeats, but executes nothing.
     IgnoreStorage,
+    /// A unit is honest except in a [`Fault::AttestationFlood`](crate::Fault::AttestationFlood).
+    FloodAttestations,
+    /// A unit is honest except in a [`Fault::ForgedCheckpoint`](crate::Fault::ForgedCheckpoint).
+    ForgeCheckpoint,
 }
 
 impl Lie {
@@ -50,8 +57,13 @@ impl Lie {
         Self::ShiftTimestamp,
         Self::HideLeaf,
     ];
-    pub const COMPUTE_LIES: [Self; 4] =
-        [Self::IgnoreStorage, Self::FalseExecution, Self::FalseLogHash, Self::HideOutbox];
+    pub const COMPUTE_LIES: [Self; 5] = [
+        Self::FalsePremise,
+        Self::IgnoreStorage,
+        Self::FalseExecution,
+        Self::FalseLogHash,
+        Self::HideOutbox,
+    ];
 
     /// Returns the name of the counter of falsified or ignored packets.
     pub fn get_counter_name(self) -> &'static str {
@@ -66,8 +78,11 @@ impl Lie {
             Self::HideLeaf => "lie_hide_leaf",
             Self::FalseExecution => "lie_false_execution",
             Self::FalseLogHash => "lie_false_log_hash",
+            Self::FalsePremise => "lie_false_premise",
             Self::HideOutbox => "lie_hide_outbox",
             Self::IgnoreStorage => "lie_ignore_storage",
+            Self::FloodAttestations => "lie_flood_attestations",
+            Self::ForgeCheckpoint => "lie_forge_checkpoint",
         }
     }
 
@@ -88,6 +103,11 @@ impl World {
         tracing::info!(time = self.now, %node, ?lie, "node is dishonest");
         self.get_node_mut(node).lie = Some(lie);
     }
+
+    pub(crate) fn find_liar(&self, role: NodeRole) -> Option<NodeId> {
+        let mut nodes = self.nodes.iter();
+        nodes.find(|(_, node)| node.role == role && node.lie.is_some()).map(|(id, _)| *id)
+    }
 }
 
 pub(crate) struct Liar<'a> {
@@ -105,6 +125,8 @@ impl<'a> Liar<'a> {
     /// Returns `None` if it leaves the outgoing `packet` unchanged.
     pub fn falsify_packet(&mut self, packet: &mut Packet) -> Option<()> {
         match (self.lie, &mut *packet) {
+            (Lie::FalsePremise, Packet::Deliver(attested)) => self.falsify_premise(attested),
+            (Lie::FalsePremise | Lie::FloodAttestations | Lie::ForgeCheckpoint, _) => return None,
             (Lie::Equivocate, Packet::Assigned(assignment)) => self.falsify_assignment(assignment),
             (_, Packet::Propose(proposal)) if self.random.random_bool(PROPOSAL_LIE_PROBABILITY) => {
                 *proposal = self.falsify_proposal(Proposal::clone(proposal))?.into();
@@ -164,6 +186,14 @@ impl<'a> Liar<'a> {
         let (mut proposal, _) = Proposal::sign(&self.build_identity(), header, entries, evidence);
         proposal.entries.pop_if(|_| self.lie == Lie::HideLeaf);
         Some(proposal)
+    }
+
+    fn falsify_premise(&self, attested: &mut Attested<Message>) {
+        let premise = BlockId { lane: LaneId(0), height: Height::MAX, hash: Hash::ZERO };
+        let messages: Vec<_> = attested.batch.values().cloned().collect();
+        let leaves: Vec<_> = messages.iter().map(|message| message.compute_id().into()).collect();
+        *attested =
+            Attested::sign_with_premise(&self.build_identity(), Some(premise), messages, &leaves);
     }
 
     fn falsify_results(&self, attested: &mut Attested<ExecutionResult>) {

@@ -5,6 +5,10 @@ use veract_protocol::{MILLISECOND, Parameters};
 
 use crate::Random;
 
+/// One seed in this many has a lane that is wide enough for relays.
+const WIDE_LANE_PERIOD: u64 = 200;
+const WIDE_LANE_REPLICA_COUNT: usize = 37;
+
 #[derive(Clone, Debug)]
 pub struct Layout {
     pub scheduler_count: usize,
@@ -12,6 +16,8 @@ pub struct Layout {
     pub storage_count: usize,
     pub parameters: Parameters,
     pub compute_memory_bytes: usize,
+    /// Whether leaders send blocks to compute units before they are certified.
+    pub is_speculative: bool,
     /// Upper bounds, in microseconds, of a one-way trip, a worker task and the wait for a round.
     pub network_delay: u64,
     pub task_delay: u64,
@@ -31,6 +37,7 @@ impl Default for Layout {
                 ..Parameters::default()
             },
             compute_memory_bytes: 64 << 20,
+            is_speculative: true,
             network_delay: 300,
             task_delay: MILLISECOND,
             round_delay: 200,
@@ -39,12 +46,18 @@ impl Default for Layout {
 }
 
 impl Layout {
-    /// Draws a layout of 8 to 18 nodes.
+    /// Draws a layout of 8 to 18 nodes, or rarely one with a wide lane.
     pub fn from_seed(seed: u64) -> Self {
         let random = &mut Random::seed_from_u64(!seed);
-        let storage_count = choose_value(random, &[3, 3, 4, 5, 5, 5, 7]);
-        let lane_count = choose_value(random, &[1, 2, 2, 3]);
-        let replication_factor = choose_value(random, &[None, None, Some(3), Some(5)]);
+        let (storage_count, lane_count, replication_factor) =
+            match seed % WIDE_LANE_PERIOD == WIDE_LANE_PERIOD - 1 {
+                true => (WIDE_LANE_REPLICA_COUNT, 1, None),
+                false => (
+                    choose_value(random, &[3, 3, 4, 5, 5, 5, 7]),
+                    choose_value(random, &[1, 2, 2, 3]),
+                    choose_value(random, &[None, None, Some(3), Some(5)]),
+                ),
+            };
         Self {
             scheduler_count: random.random_range(2..=4),
             compute_count: random.random_range(3..=7),
@@ -61,6 +74,7 @@ impl Layout {
             network_delay: choose_value(random, &[300, 2 * MILLISECOND, 10 * MILLISECOND]),
             task_delay: choose_value(random, &[MILLISECOND, 4 * MILLISECOND, 15 * MILLISECOND]),
             round_delay: choose_value(random, &[500, 2 * MILLISECOND, 5 * MILLISECOND]),
+            is_speculative: random.random_bool(0.85),
         }
     }
 

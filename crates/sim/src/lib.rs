@@ -21,7 +21,7 @@ pub use fault::{DiskDamage, Fault, FaultId};
 pub use layout::Layout;
 pub use network::{Conditions, CutKind};
 pub use oracle::Oracle;
-pub use scenario::{Report, run_scenario};
+pub use scenario::{Report, list_unreached_counters, run_scenario};
 pub use workload::Workload;
 pub use world::World;
 

@@ -15,7 +15,10 @@ use std::{
 
 use clap::Parser;
 use tracing::level_filters::LevelFilter;
-use veract_sim::{Counters, Layout, Report, run_scenario};
+use veract_sim::{Counters, Layout, Report, list_unreached_counters, run_scenario};
+
+/// A run of this many seeds fails unless it reaches every counter of the roles.
+const FULL_COVERAGE_SEED_COUNT: u64 = 3_000;
 
 /// Runs the production protocol code under seeded faults, and checks every promise.
 #[derive(Parser)]
@@ -23,7 +26,7 @@ struct Arguments {
     /// The first seed.
     #[arg(long, default_value_t = 0)]
     seed: u64,
-    /// The number of consecutive seeds.
+    /// The number of consecutive seeds. With 3,000 or more, every counter must be reached.
     #[arg(long, default_value_t = 1)]
     count: u64,
     /// The number of threads [default: all cores].
@@ -94,6 +97,9 @@ fn main() -> ExitCode {
     totals
         .iter()
         .for_each(|(name, total)| println!("{name:<45} {total:>14} {:>8}", seed_counts[name]));
+    let unreached = list_unreached_counters(&totals);
+    println!("\nunreached counters: {unreached:?}");
+    let lacks_coverage = arguments.count >= FULL_COVERAGE_SEED_COUNT && !unreached.is_empty();
     failed_seeds.sort_unstable();
     let passed_count = arguments.count - failed_seeds.len() as u64;
     println!(
@@ -101,5 +107,5 @@ fn main() -> ExitCode {
         arguments.count,
         start_time.elapsed()
     );
-    ExitCode::from(u8::from(!failed_seeds.is_empty()))
+    ExitCode::from(u8::from(lacks_coverage || !failed_seeds.is_empty()))
 }

@@ -35,6 +35,7 @@ pub fn run_scenario(seed: u64, layout: Layout) -> Report {
     for burst_index in 0..fault_count * BURSTS_PER_FAULT {
         let messages: Vec<_> = (0..burst_size).map(|_| workload.draw_message(world)).collect();
         world.submit_messages(messages);
+        generator.inject_block_loss(world);
         run_for_random_time(world, 5 * hop_time);
         (0..READS_PER_BURST).for_each(|_| world.send_random_read());
         if burst_index % BURSTS_PER_FAULT == BURSTS_PER_FAULT - 1 {
@@ -60,6 +61,12 @@ pub fn run_scenario(seed: u64, layout: Layout) -> Report {
         fingerprint: world.compute_fingerprint(),
         counters: std::mem::take(&mut world.counters),
     }
+}
+
+/// Returns the counters in the source of the roles that are absent from `totals` or zero.
+pub fn list_unreached_counters(totals: &Counters) -> Vec<&'static str> {
+    let names = env!("ROLE_COUNTERS").split(' ');
+    names.filter(|name| totals.get(name).is_none_or(|total| *total == 0)).collect()
 }
 
 fn run_for_random_time(world: &mut World, max_duration: u64) {

@@ -13,6 +13,8 @@ mod process;
 mod rewrite;
 mod slot;
 mod state;
+#[cfg(feature = "testing")]
+mod testing;
 mod vm;
 
 pub use engine::is_slow_to_compile;

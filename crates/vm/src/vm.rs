@@ -26,6 +26,8 @@ pub struct Vm {
     max_memory_bytes: usize,
     modules: RwLock<BTreeMap<Hash, Arc<ModuleCell>>>,
     pub(crate) instances: InstanceCache,
+    #[cfg(feature = "testing")]
+    pub(crate) failure_mask: crate::testing::FailureMask,
 }
 
 impl Vm {
@@ -37,6 +39,8 @@ impl Vm {
             max_memory_bytes: usize::MAX,
             modules: RwLock::default(),
             instances: InstanceCache::new(MAX_RESIDENT_PROCESS_COUNT),
+            #[cfg(feature = "testing")]
+            failure_mask: Default::default(),
         })
     }
 
@@ -138,6 +142,8 @@ impl Vm {
         guest: &GuestState,
         fuel_budget: u64,
     ) -> Result<Box<Instance>, HostError> {
+        #[cfg(feature = "testing")]
+        self.failure_mask.check_transaction()?;
         let mut instance = match InstanceCache::take_resident_instance(guest) {
             Some(instance) => instance,
             None => self.acquire_shared_instance(guest, fuel_budget)?,

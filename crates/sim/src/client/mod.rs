@@ -164,6 +164,8 @@ impl World {
             return;
         }
         self.client.control_requests.retain(|request| !is_applied(request, &registry));
+        self.send_gate_overrides();
+        self.advance_collusion();
         if let Some(leader) =
             self.client.statuses.get(&LaneId::CONTROL).and_then(|status| status.leader)
         {
@@ -224,7 +226,7 @@ impl World {
     }
 
     /// Responses describe themselves, so requests need no distinct ids.
-    fn send_request(&mut self, node: NodeId, lane: LaneId, request: Request) {
+    pub(crate) fn send_request(&mut self, node: NodeId, lane: LaneId, request: Request) {
         self.send_from_client(node, lane, Packet::Request { id: 0, request: request.into() });
     }
 }

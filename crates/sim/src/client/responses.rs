@@ -72,7 +72,8 @@ impl World {
         let Signed { statement, signer, .. } = &answer;
         self.add_count("sim_state_reads", 1);
         self.client.required_reads.remove(&(*signer, statement.process, statement.slot));
-        if self.should_accuse(*signer) && self.oracle.check_state(statement).is_err() {
+        // The signer may not have known of any revocation.
+        if self.should_accuse(*signer) && self.oracle.check_state(statement, 0).is_err() {
             let query = if let StateValue::Root(_) = statement.value { &[] } else { QUERY };
             self.refute_statement(*signer, ComputeStatement::State { query: query.into(), answer });
         }

@@ -2,7 +2,10 @@
 
 use std::collections::BTreeSet;
 
-use rand::{RngExt, seq::IndexedRandom};
+use rand::{
+    RngExt,
+    seq::{IndexedRandom, SliceRandom},
+};
 use veract_machine::Peer;
 use veract_protocol::{LaneId, MILLISECOND, NodeId, NodeRole, SECOND};
 
@@ -13,6 +16,8 @@ const DURATIONS: [u64; 6] =
     [20 * MILLISECOND, 400 * MILLISECOND, SECOND, SECOND, 3 * SECOND, 9 * SECOND];
 /// Long enough for the registry to replace a compute unit.
 const SUSPENDING_OUTAGE: u64 = 7 * SECOND;
+/// A flood of attestations costs a tenth of the CPU time of a run.
+const FLOOD_PROBABILITY: f64 = 0.2;
 pub(super) const ROLES: [NodeRole; 3] = [NodeRole::Scheduler, NodeRole::Compute, NodeRole::Storage];
 
 pub(crate) struct FaultGenerator {
@@ -25,6 +30,7 @@ pub(crate) struct FaultGenerator {
     fault_kinds: Vec<u8>,
     side_events: Vec<u8>,
     roles: Vec<NodeRole>,
+    block_loss_probability: f64,
 }
 
 impl FaultGenerator {
@@ -32,10 +38,22 @@ impl FaultGenerator {
         Self {
             skewed_clock_node: choose_target_node(world, NodeRole::Storage),
             corrupted: BTreeSet::new(),
-            fault_kinds: draw_subset(&mut world.random, 0..23, 5),
-            side_events: draw_subset(&mut world.random, 0..20, 6),
+            fault_kinds: draw_subset(&mut world.random, 0..26, 5),
+            side_events: draw_subset(&mut world.random, 0..23, 6),
             roles: draw_subset(&mut world.random, ROLES, 2),
+            block_loss_probability: choose_value(&mut world.random, &[0.0, 0.05, 0.3]),
         }
+    }
+
+    /// Sometimes keeps a leader from certifying the blocks of the messages that are about to arrive.
+    pub fn inject_block_loss(&self, world: &mut World) {
+        let lane = LaneId(world.random.random_range(0..world.layout.parameters.lane_count));
+        if !world.random.random_bool(self.block_loss_probability) {
+            return;
+        }
+        let Some(leader) = world.find_leader(lane) else { return };
+        let duration = choose_value(&mut world.random, &[100, 600, 1_500]) * MILLISECOND;
+        world.inject_fault(Fault::ReplicationLoss(leader, lane), duration);
     }
 
     /// Injects one fault. It may first change the membership or make a node dishonest.
@@ -50,11 +68,13 @@ impl FaultGenerator {
                 let units = choose_group(world, NodeRole::Compute);
                 return world.inject_fault(Fault::PowerLoss(units), SUSPENDING_OUTAGE);
             }
+            11 => return restart_majority_with_override(world),
+            12 => add_collusion(world),
+            13 if world.random.random_bool(FLOOD_PROBABILITY) => add_attestation_flood(world),
             _ => {}
         }
         let fault = self.draw_fault(world);
-        let max_duration = choose_value(&mut world.random, &DURATIONS);
-        let duration = world.random.random_range(max_duration / 4..=max_duration);
+        let duration = draw_duration(&mut world.random);
         world.inject_fault(fault, duration);
     }
 
@@ -89,6 +109,9 @@ impl FaultGenerator {
             ),
             16 => Fault::FullDisk(storage_node, random.random_range(0..96 << 10)),
             17 => Fault::FailingDisk(storage_node, random.random_range(0..40)),
+            18 => Fault::InvalidVotes(storage_node),
+            19 => Fault::HostFailures(choose_group(world, NodeRole::Compute)),
+            20 => Fault::ReadFlood(choose_target_node(world, NodeRole::Compute)),
             _ => self
                 .draw_data_loss(world, storage_node)
                 .unwrap_or(Fault::PowerLoss(vec![storage_node])),
@@ -123,6 +146,11 @@ impl FaultGenerator {
         self.corrupted.insert(target_node);
         Some(fault)
     }
+}
+
+fn draw_duration(random: &mut Random) -> u64 {
+    let max_duration = choose_value(random, &DURATIONS);
+    random.random_range(max_duration / 4..=max_duration)
 }
 
 /// Returns all `values`, or with equal probability `count` draws from them.
@@ -187,9 +215,42 @@ fn draw_partition(world: &mut World, node: NodeId) -> Fault {
     Fault::Partition { sources, targets, is_symmetric: world.random.random(), kind }
 }
 
-/// Each role has at most one dishonest node, so no committee has a dishonest threshold.
+/// The storage tier loses power. One node stays down, and the operator does not wait for it.
+fn restart_majority_with_override(world: &mut World) {
+    let nodes = world.list_nodes(NodeRole::Storage);
+    let missing_node = choose_target_node(world, NodeRole::Storage);
+    let outage = 2 * SECOND + draw_duration(&mut world.random);
+    world.inject_fault(Fault::PowerLoss(vec![missing_node]), outage);
+    world.inject_fault(Fault::PowerLoss(nodes.clone()), 20 * MILLISECOND);
+    world.inject_fault(Fault::GateOverride(nodes), outage);
+}
+
+/// Two members forge a checkpoint. The third usually restarts, and so restores that checkpoint.
+fn add_collusion(world: &mut World) {
+    let processes = world.oracle.list_forgeable_processes();
+    if processes.is_empty() || !world.can_tolerate_collusion() {
+        return;
+    }
+    let process = choose_value(&mut world.random, &processes);
+    let mut members = world.oracle.registry().get_committee(process.shard()).to_vec();
+    members.shuffle(&mut world.random);
+    let duration = world.random.random_range(SECOND..8 * SECOND);
+    world.inject_fault(Fault::ForgedCheckpoint(process, [members[0], members[1]]), duration);
+    if world.random.random_bool(0.7) {
+        world.inject_fault(Fault::Kill(vec![members[2]]), 700 * MILLISECOND);
+    }
+}
+
+fn add_attestation_flood(world: &mut World) {
+    let liar = world.find_liar(NodeRole::Compute);
+    let unit = liar.unwrap_or_else(|| choose_target_node(world, NodeRole::Compute));
+    let target = choose_value(&mut world.random, &world.oracle.list_processes());
+    world.inject_fault(Fault::AttestationFlood(unit, target), 0);
+}
+
+/// Adds a dishonest node to a role that has none, so no committee attests a false message.
 fn add_liar(world: &mut World, role: NodeRole, lies: &[Lie]) {
-    if world.nodes.values().all(|node| node.role != role || node.lie.is_none()) {
+    if world.find_liar(role).is_none() {
         let (node, lie) = (choose_target_node(world, role), choose_value(&mut world.random, lies));
         world.set_lie(node, lie);
     }

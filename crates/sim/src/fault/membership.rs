@@ -8,7 +8,7 @@ use veract_protocol::{
 };
 
 use super::generator::ROLES;
-use crate::{World, layout::choose_value};
+use crate::{Lie, World, layout::choose_value};
 
 impl World {
     /// Submits `change` until it is certified. The previous change must be certified already.
@@ -60,6 +60,7 @@ impl World {
         let descriptor = build_descriptor(role, members.len());
         members.retain(|id| {
             self.oracle.registry().nodes()[usize::from(id.0)].status <= NodeStatus::Suspended
+                && self.nodes[id].lie != Some(Lie::ForgeCheckpoint)
         });
         // One scheduler and one compute unit may still be convicted.
         let minimum_count = match role {

@@ -1,17 +1,22 @@
 //! Faults: each has a start and an end, and any may overlap.
 
+mod collusion;
 mod generator;
 mod membership;
+mod overload;
+mod replicas;
 
 use std::{collections::BTreeSet, mem};
 
 use rand::RngExt;
 use veract_machine::Peer;
-use veract_protocol::NodeId;
+use veract_protocol::{LaneId, NodeId, ProcessId};
 use veract_store::DiskSnapshot;
 
 pub(crate) use self::generator::FaultGenerator;
-use crate::{Conditions, CutKind, World, client::CONNECTION_COUNT, network::Cut, world::Event};
+use crate::{
+    Conditions, CutKind, Lie, World, client::CONNECTION_COUNT, network::Cut, world::Event,
+};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct FaultId(u64);
@@ -43,6 +48,20 @@ pub enum Fault {
     FullDisk(NodeId, u64),
     /// The disk fails after this many operations. The node has lost power when the fault ends.
     FailingDisk(NodeId, u64),
+    /// One vote in each acknowledgement of the storage node has an invalid signature.
+    InvalidVotes(NodeId),
+    /// The node's packets to the other replicas of the lane are lost. Its other lanes make progress.
+    ReplicationLoss(NodeId, LaneId),
+    /// An operator keeps accepting data loss on those of the storage nodes whose disks are intact.
+    GateOverride(Vec<NodeId>),
+    /// The execution engine of the compute units fails in a quarter of their transactions.
+    HostFailures(Vec<NodeId>),
+    /// Clients exceed their read quota at the compute unit, once.
+    ReadFlood(NodeId),
+    /// The compute unit exceeds its quota at the scheduler of the process, once.
+    AttestationFlood(NodeId, ProcessId),
+    /// Two members sign a false checkpoint of the process. It is refuted when the fault ends.
+    ForgedCheckpoint(ProcessId, [NodeId; 2]),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -70,6 +89,13 @@ impl Fault {
             Self::DiskDamage(..) | Self::BitRot(_) => "fault_disk_corruption",
             Self::FullDisk(..) => "fault_full_disk",
             Self::FailingDisk(..) => "fault_failing_disk",
+            Self::InvalidVotes(_) => "fault_invalid_votes",
+            Self::ReplicationLoss(..) => "fault_replication_loss",
+            Self::GateOverride(_) => "fault_gate_override",
+            Self::HostFailures(_) => "fault_host_failures",
+            Self::ReadFlood(_) => "fault_read_flood",
+            Self::AttestationFlood(..) => Lie::FloodAttestations.get_counter_name(),
+            Self::ForgedCheckpoint(..) => Lie::ForgeCheckpoint.get_counter_name(),
         }
     }
 }
@@ -149,6 +175,19 @@ impl World {
             Fault::FailingDisk(node, operation_count) => {
                 self.nodes[&node].disk.fail_after_operations(operation_count)
             }
+            Fault::InvalidVotes(_)
+            | Fault::ReplicationLoss(..)
+            | Fault::GateOverride(_)
+            | Fault::HostFailures(_) => {}
+            Fault::ReadFlood(unit) => self.flood_reads(unit),
+            Fault::AttestationFlood(unit, target) => {
+                self.get_node_mut(unit).lie.get_or_insert(Lie::FloodAttestations);
+                self.flood_attestations(unit, target);
+            }
+            Fault::ForgedCheckpoint(process, colluders) => {
+                colluders.into_iter().for_each(|unit| self.set_lie(unit, Lie::ForgeCheckpoint));
+                self.oracle.forge_checkpoint(process);
+            }
         }
         self.faults.insert(id, fault);
         id
@@ -176,7 +215,14 @@ impl World {
             Fault::Network(_) => _ = self.network.conditions.remove(&id),
             Fault::ClockJump(node, offset) => self.get_node_mut(node).clock_offset -= offset,
             Fault::SlowTasks(node, delay) => self.get_node_mut(node).extra_task_delay -= delay,
-            Fault::BitRot(_) => {}
+            Fault::BitRot(_)
+            | Fault::InvalidVotes(_)
+            | Fault::ReplicationLoss(..)
+            | Fault::GateOverride(_)
+            | Fault::HostFailures(_)
+            | Fault::ReadFlood(_)
+            | Fault::AttestationFlood(..)
+            | Fault::ForgedCheckpoint(..) => {}
             Fault::FullDisk(node, _) => {
                 self.nodes[&node].disk.set_capacity(u64::MAX);
                 self.start_node(node);
@@ -193,15 +239,18 @@ impl World {
         Vec::from_iter(self.faults.keys().copied()).into_iter().for_each(|id| self.end_fault(id));
     }
 
+    /// Whether an active fault satisfies `predicate`.
+    pub(crate) fn has_fault(&self, predicate: impl Fn(&Fault) -> bool) -> bool {
+        self.faults.values().any(predicate)
+    }
+
     pub(crate) fn is_powered_off(&self, node: NodeId) -> bool {
-        self.faults
-            .values()
-            .any(|fault| matches!(fault, Fault::PowerLoss(nodes) if nodes.contains(&node)))
+        self.has_fault(|fault| matches!(fault, Fault::PowerLoss(nodes) if nodes.contains(&node)))
     }
 
     /// Whether an active fault justifies that `node` stops. A full disk may only prevent a start.
     pub(crate) fn is_halt_expected(&self, node: NodeId) -> bool {
-        self.faults.values().any(|fault| match *fault {
+        self.has_fault(|fault| match *fault {
             Fault::FailingDisk(faulty, _) => faulty == node,
             Fault::FullDisk(faulty, _) => faulty == node && self.nodes[&node].process.is_none(),
             _ => false,

@@ -1,6 +1,8 @@
 //! The true history, rebuilt from certified blocks without the production admission rules.
 
+mod forgery;
 mod packets;
+mod premises;
 mod process;
 
 use std::{
@@ -9,15 +11,15 @@ use std::{
 };
 
 use veract_protocol::{
-    Attested, BlockId, Certificate, Delivery, Grant, Hash, HashedBlock, HashedEntry, Height,
-    LaneId, Message, MessageId, NodeId, ProcessId, Record, Registry, ShardId, Slot,
-    limits::MAX_TIMESTAMP_SKEW,
+    Attested, BlockId, Certificate, CountedCheckpoint, Delivery, Grant, Hash, HashedBlock,
+    HashedEntry, Height, LaneId, Message, MessageId, NodeId, ProcessId, Record, Registry, ShardId,
+    Slot, limits::MAX_TIMESTAMP_SKEW,
 };
 use veract_store::LaneLog;
 use veract_verifier::{Verifier, testing::MemorySource};
 use veract_vm::Vm;
 
-use self::process::ProcessHistory;
+use self::{forgery::Forgery, process::ProcessHistory};
 
 #[derive(Default)]
 struct LaneHistory {
@@ -44,6 +46,7 @@ pub struct Oracle {
     signed_bindings: BTreeMap<(Hash, ProcessId, Slot), Hash>,
     /// The attestations whose premise is not certified.
     conditional_attestations: BTreeMap<BlockId, Vec<Attested<Message>>>,
+    forgery: Option<Forgery>,
 }
 
 impl Oracle {
@@ -70,6 +73,7 @@ impl Oracle {
             unscheduled,
             signed_bindings,
             conditional_attestations: BTreeMap::new(),
+            forgery: None,
         }
     }
 
@@ -196,14 +200,10 @@ impl Oracle {
         let (blocks, certificate) =
             (history.blocks[known_height as usize..].to_vec(), history.certificate.clone());
         for block in &blocks {
+            self.check_premises(block).unwrap_or_else(|violation| panic!("{violation}"));
             self.add_block(block);
-            for messages in self
-                .conditional_attestations
-                .remove(&BlockId::new(block.header()))
-                .unwrap_or_default()
-            {
-                self.check_deliveries(&messages).unwrap_or_else(|violation| panic!("{violation}"));
-            }
+            self.check_conditional_attestations(block)
+                .unwrap_or_else(|violation| panic!("{violation}"));
         }
         certificate
     }
@@ -226,10 +226,7 @@ impl Oracle {
                     self.shard_grants.extend(grant.shards.iter().map(|shard| (*shard, hash)));
                     self.grants.insert(hash, grant.clone());
                 }
-                Record::Checkpoint(counted) => {
-                    self.check_checkpoint(&counted.checkpoint)
-                        .unwrap_or_else(|violation| panic!("{violation}; it counted"));
-                }
+                Record::Checkpoint(counted) => self.add_checkpoint(counted),
                 Record::Registry(record) => {
                     tracing::info!(?record.change, "certified a registry change");
                     self.registry = self
@@ -241,6 +238,18 @@ impl Oracle {
                 Record::Cursor(_) | Record::Blob(_) => {}
             }
         }
+    }
+
+    fn add_checkpoint(&mut self, counted: &CountedCheckpoint) {
+        let checkpoint = counted.checkpoint;
+        match self.forgery.as_mut().filter(|forgery| forgery.checkpoint == checkpoint) {
+            Some(forgery) => forgery.counted = Some(counted.clone()),
+            None => self
+                .check_checkpoint(&checkpoint, counted.registry_version)
+                .unwrap_or_else(|violation| panic!("{violation}; it counted")),
+        }
+        let history = self.processes.get_mut(&checkpoint.process).expect("its log hash is true");
+        history.checkpoints.push(counted.clone());
     }
 
     fn add_entry(&mut self, block: &HashedBlock, entry: &HashedEntry) {

@@ -2,17 +2,18 @@
 //! fraud proof could use.
 
 use veract_protocol::{
-    Assignment, Attestable, Attested, Checkpoint, ExecutionResult, Feed, FeedBlock, Hash,
-    HashedBlock, HashedEntry, Height, LaneId, LogPage, Message, NodeId, ProcessId, Proposal, Slot,
-    StateAnswer, StateValue,
+    Assignment, Attestable, Attested, Checkpoint, DryRunAnswer, ExecutionResult, Feed, FeedBlock,
+    Hash, HashedBlock, HashedEntry, Height, LaneId, LogPage, NodeId, ProcessId, Proposal,
+    RegistryVersion, Slot, StateAnswer, StateValue,
     wire::{Packet, Request, Response},
 };
+use veract_vm::Process;
 
 use super::Oracle;
 use crate::client::QUERY;
 
 /// An error names the promise and describes the violation.
-type Verdict = Result<(), String>;
+pub(super) type Verdict = Result<(), String>;
 
 macro_rules! require {
     ($condition:expr, $($text:tt)+) => {
@@ -20,12 +21,15 @@ macro_rules! require {
     };
 }
 
+pub(super) use require;
+
 impl Oracle {
-    /// Checks a packet from the machine of `sender` for `lane`.
+    /// Checks a packet from the machine of `sender` for `lane`, which has registry `version`.
     pub(crate) fn check_packet(
         &mut self,
         sender: NodeId,
         lane: LaneId,
+        version: RegistryVersion,
         packet: &Packet,
     ) -> Verdict {
         match packet {
@@ -39,31 +43,16 @@ impl Oracle {
             }
             Packet::Deliver(messages) => self.check_deliveries(messages),
             Packet::Request { request, .. } => match &**request {
-                Request::SubmitCheckpoint(signed) => self.check_checkpoint(&signed.statement),
+                Request::SubmitCheckpoint(signed) => {
+                    self.check_checkpoint(&signed.statement, version)
+                }
                 _ => Ok(()),
             },
-            Packet::Response { response, .. } => {
-                response.iter().try_for_each(|response| self.check_response(lane, response))
-            }
+            Packet::Response { response, .. } => response
+                .iter()
+                .try_for_each(|response| self.check_response(lane, version, response)),
             _ => Ok(()),
         }
-    }
-
-    /// An attestation with a premise must be true once that block is certified.
-    pub(super) fn check_deliveries(&mut self, messages: &Attested<Message>) -> Verdict {
-        if let Some(premise) = messages.premise
-            && self.get_block(premise.lane, premise.height).map(HashedBlock::hash)
-                != Some(premise.hash)
-        {
-            self.conditional_attestations.entry(premise).or_default().push(messages.clone());
-            return Ok(());
-        }
-        messages.batch.values().try_for_each(|message| {
-            require!(
-                self.genuine_messages.contains(&message.compute_id()),
-                "P3: replay does not emit {message:?}"
-            )
-        })
     }
 
     pub(crate) fn check_assignment(&self, assignment: &Assignment) -> Verdict {
@@ -79,9 +68,23 @@ impl Oracle {
         require!(expected == Some(result), "P3: result is {result:?}, expected {expected:?}")
     }
 
-    pub(crate) fn check_state(&self, answer: &StateAnswer) -> Verdict {
+    /// Checks the `answer` of a unit that has registry `version`.
+    pub(crate) fn check_state(&self, answer: &StateAnswer, version: RegistryVersion) -> Verdict {
         self.check_log_hash("P3", answer.process, answer.slot, answer.log_hash)?;
-        let replay_state = |slot| self.processes[&answer.process].replay_state(&self.vm, slot);
+        let history = &self.processes[&answer.process];
+        self.compare_state(answer, |slot| history.replay_state(&self.vm, slot)).or_else(
+            |violation| {
+                let origin = self.find_forged_origin(answer, version).ok_or(violation)?;
+                self.compare_state(answer, |slot| history.replay_from(&self.vm, origin, slot))
+            },
+        )
+    }
+
+    fn compare_state(
+        &self,
+        answer: &StateAnswer,
+        replay_state: impl Fn(Slot) -> Process,
+    ) -> Verdict {
         let state = replay_state(answer.slot);
         let is_value_true = match &answer.value {
             StateValue::Root(root) => *root == state.get_state_root(),
@@ -96,15 +99,14 @@ impl Oracle {
         require!(is_value_true && is_parent_true, "P3: replay contradicts {answer:?}")
     }
 
-    pub(super) fn check_checkpoint(&self, checkpoint: &Checkpoint) -> Verdict {
+    pub(super) fn check_checkpoint(
+        &self,
+        checkpoint: &Checkpoint,
+        version: RegistryVersion,
+    ) -> Verdict {
         let Checkpoint { process, slot, log_hash, state_root, parent } = *checkpoint;
-        self.check_state(&StateAnswer {
-            process,
-            slot,
-            log_hash,
-            parent,
-            value: StateValue::Root(state_root),
-        })
+        let value = StateValue::Root(state_root);
+        self.check_state(&StateAnswer { process, slot, log_hash, parent, value }, version)
     }
 
     /// Requires that `slot` of `process` is certified with `log_hash`.
@@ -129,7 +131,12 @@ impl Oracle {
         verification.map_err(|error| format!("P5: a relayed attestation is altered: {error}"))
     }
 
-    fn check_response(&self, lane: LaneId, response: &Response) -> Verdict {
+    fn check_response(
+        &self,
+        lane: LaneId,
+        version: RegistryVersion,
+        response: &Response,
+    ) -> Verdict {
         match response {
             Response::Assignment(assignment) => self.check_assignment(assignment),
             Response::Feed(Some(feed)) => self.check_feed(lane, feed),
@@ -137,7 +144,11 @@ impl Oracle {
             Response::Processes(heads) => heads.iter().try_for_each(|(process, head)| {
                 self.check_log_hash("P5", *process, head.slot, head.log_hash)
             }),
-            Response::State(signed) => self.check_state(&signed.statement),
+            Response::State(signed) => self.check_state(&signed.statement, version),
+            Response::DryRun(signed) => {
+                let DryRunAnswer { process, slot, log_hash, .. } = signed.statement;
+                self.check_log_hash("P3", process, slot, log_hash)
+            }
             Response::Results(results) => {
                 results.batch.values().try_for_each(|result| self.check_result(result))
             }
@@ -198,7 +209,7 @@ impl Oracle {
         })
     }
 
-    fn get_block(&self, lane: LaneId, height: Height) -> Option<&HashedBlock> {
+    pub(super) fn get_block(&self, lane: LaneId, height: Height) -> Option<&HashedBlock> {
         Some(self.lanes.get(&lane)?.blocks.get(height.checked_sub(1)? as usize)?)
     }
 }

@@ -1,7 +1,8 @@
 //! The reference execution of one process: a sequential replay that trusts no checkpoint.
 
 use veract_protocol::{
-    Delivery, ExecutionResult, HashedEntry, Height, MessageId, ProcessId, Registry, Slot,
+    CountedCheckpoint, Delivery, ExecutionResult, HashedEntry, Height, MessageId, ProcessId,
+    Registry, Slot,
 };
 use veract_vm::{Process, Vm};
 
@@ -15,6 +16,8 @@ pub struct SlotRecord {
 
 pub struct ProcessHistory {
     pub state: Process,
+    /// In order of certification, revoked ones included.
+    pub checkpoints: Vec<CountedCheckpoint>,
     slots: Vec<SlotRecord>,
     /// The state at each multiple of `FORK_INTERVAL`.
     forks: Vec<Process>,
@@ -23,7 +26,7 @@ pub struct ProcessHistory {
 impl ProcessHistory {
     pub fn new(registry: &Registry, process: ProcessId) -> Self {
         let state = Process::new(registry.network_id(), registry.parameters().shard_count, process);
-        Self { forks: vec![state.fork()], state, slots: Vec::new() }
+        Self { forks: vec![state.fork()], state, checkpoints: Vec::new(), slots: Vec::new() }
     }
 
     pub fn get_slot(&self, slot: Slot) -> Option<&SlotRecord> {
@@ -55,7 +58,12 @@ impl ProcessHistory {
 
     /// Returns the state after the certified `slot`.
     pub fn replay_state(&self, vm: &Vm, slot: Slot) -> Process {
-        let mut state = self.forks[(slot / FORK_INTERVAL) as usize].fork();
+        self.replay_from(vm, &self.forks[(slot / FORK_INTERVAL) as usize], slot)
+    }
+
+    /// Applies the certified entries after `origin`, up to `slot`, to a fork of it.
+    pub fn replay_from(&self, vm: &Vm, origin: &Process, slot: Slot) -> Process {
+        let mut state = origin.fork();
         for record in &self.slots[state.slot() as usize..slot as usize] {
             vm.apply(&mut state, &record.entry).expect("the host does not fail");
         }

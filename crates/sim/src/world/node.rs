@@ -12,7 +12,7 @@ use veract_store::{DiskSnapshot, LaneLog, MemoryDisk, Store, StoreOptions};
 
 use super::{Event, LaneEvent, World};
 use crate::{
-    Lie,
+    Fault, Lie,
     host::{AnyMachine, AnyRole, Completion, Input, Round},
 };
 
@@ -135,7 +135,8 @@ impl World {
                 let options = StoreOptions::for_simulation();
                 match Store::open(Arc::new(node.disk.clone()), identity.network_id, options) {
                     Ok(opened) => {
-                        Box::new(StorageRole::new(identity, store.insert(opened).clone()))
+                        let role = StorageRole::new(identity, store.insert(opened).clone());
+                        Box::new(role.with_speculation(self.layout.is_speculative))
                     }
                     Err(error) => return self.halt_node(id, &error.to_string()),
                 }
@@ -197,6 +198,10 @@ impl World {
 
     pub(super) fn run_lane_event(&mut self, id: NodeId, lane: LaneId, event: LaneEvent) {
         let _span = tracing::error_span!("", time = self.now, node = %id).entered();
+        let is_failing = self
+            .has_fault(|fault| matches!(fault, Fault::HostFailures(nodes) if nodes.contains(&id)));
+        let mut draw_mask = || self.random.random::<u64>() & self.random.random::<u64>();
+        self.virtual_machines.units.inject_failures(if is_failing { draw_mask() } else { 0 });
         match event {
             LaneEvent::Round => self.run_round(id, lane),
             LaneEvent::Task(task) => {

@@ -18,7 +18,8 @@ impl World {
         to: Address,
         mut packet: Packet,
     ) {
-        if let Err(violation) = self.oracle.check_packet(id, lane, &packet) {
+        let version = self.get_registry_version(id).expect("the sender runs");
+        if let Err(violation) = self.oracle.check_packet(id, lane, version, &packet) {
             panic!("{violation}; sent by node {id} at time {}", self.now);
         }
         if let Some(lie) = self.nodes[&id].lie
@@ -28,7 +29,10 @@ impl World {
         {
             self.add_count(lie.get_counter_name(), 1);
         }
-        self.send_packet(Address::for_node(id, lane), to, packet);
+        self.apply_vote_fault(id, &mut packet);
+        if !self.is_replication_lost(id, lane, &packet) {
+            self.send_packet(Address::for_node(id, lane), to, packet);
+        }
     }
 
     /// Sends `packet` as `from`, without the oracle's check of that sender.

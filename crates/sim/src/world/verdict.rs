@@ -22,6 +22,7 @@ impl World {
         self.read_final_states();
         self.poll_until_clear(|world| {
             (world.find_unsettled_work())
+                .or_else(|| world.oracle.describe_missing_checkpoint())
                 .or_else(|| world.find_unready_node())
                 .or_else(|| world.find_incomplete_replica())
         });
@@ -42,7 +43,9 @@ impl World {
     }
 
     fn find_unsettled_work(&self) -> Option<String> {
-        self.client.describe_pending_work().or_else(|| self.oracle.describe_unscheduled_message())
+        (self.client.describe_pending_work())
+            .or_else(|| self.oracle.describe_unscheduled_message())
+            .or_else(|| Some(format!("{:?} is not revoked", self.oracle.find_unrevoked_forgery()?)))
     }
 
     fn find_unready_node(&self) -> Option<String> {
@@ -93,6 +96,7 @@ impl World {
                 && report.slot_count == self.oracle.count_slots(),
             "audit: {report:?}"
         );
+        self.add_count("sim_lost_premises", self.oracle.count_uncertified_premises());
         self.add_count("sim_audited_slots", report.slot_count);
         self.add_count("sim_audited_deliveries", report.delivery_count);
         self.add_count("sim_audited_checkpoints", report.checkpoint_count);

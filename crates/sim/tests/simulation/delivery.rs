@@ -1,7 +1,7 @@
 //! Outboxes, timers and reads while compute units and their targets fail.
 
 use veract_examples::market::MESSAGES_PER_BID;
-use veract_protocol::{MILLISECOND, NodeRole, Parameters, SECOND};
+use veract_protocol::{MILLISECOND, NodeRole, Parameters, ProcessId, SECOND, wire::Packet};
 use veract_sim::{Conditions, Fault, Layout};
 
 use crate::support::Simulation;
@@ -106,4 +106,31 @@ fn processes_that_flood_each_other_finish_within_a_small_memory_budget() {
         world.oracle.count_slots() == final_count
     });
     simulation.heal_and_verify();
+}
+
+#[test]
+fn message_from_a_lost_block_reaches_no_log() {
+    let mut simulation = Simulation::new(7);
+    let registry = simulation.world.oracle.registry().clone();
+    let is_remote = |process: &&ProcessId| registry.get_lane(process.shard()) != simulation.lane;
+    let target = *simulation.workload.stress.iter().find(is_remote).unwrap();
+    simulation.assign_command(&format!("send {target} echo first"), SECOND);
+    simulation.world.wait_until_settled();
+
+    let Simulation { world, workload, process, lane, home } = &mut simulation;
+    let leader = world.find_leader(*lane).unwrap();
+    world.start_fault(Fault::ReplicationLoss(leader, *lane));
+    let message = workload.sign_message(world, *process, format!("send {target} echo lost"));
+    world.send_from_client(*home, *lane, Packet::Submit { messages: vec![message], watch: false });
+    world.run_for(50 * MILLISECOND);
+    assert_eq!(world.oracle.count_uncertified_premises(), 1);
+    // The scheduler would propose the message again.
+    world.start_fault(Fault::Kill(vec![*home]));
+    world.run_for(3 * SECOND);
+
+    simulation.assign_command(&format!("send {target} echo second"), 5 * SECOND);
+    simulation.heal_and_verify();
+    let oracle = &simulation.world.oracle;
+    assert_eq!(oracle.get_last_slot(target), 3);
+    assert_eq!(oracle.get_entry(target, 3).unwrap().message.payload(), b"echo second");
 }

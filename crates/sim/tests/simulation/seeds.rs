@@ -2,7 +2,7 @@
 
 use std::thread;
 
-use veract_sim::{Layout, Report, run_scenario};
+use veract_sim::{Counters, Layout, Report, list_unreached_counters, run_scenario};
 
 fn run_seed(seed: u64) -> Report {
     run_scenario(seed, Layout::from_seed(seed))
@@ -33,4 +33,19 @@ fn seed_reproduces_its_run_on_any_thread_and_after_other_runs() {
     backward.reverse();
     assert_eq!(forward.join().unwrap(), backward);
     assert_ne!(backward[0].fingerprint, backward[1].fingerprint);
+}
+
+#[test]
+fn counter_of_a_role_is_unreached_until_it_is_positive() {
+    let totals = Counters::from([("compute_revoked_states", 0), ("replication_truncations", 1)]);
+    let unreached = list_unreached_counters(&totals);
+    assert!(!unreached.contains(&"replication_truncations"));
+    for name in [
+        "compute_revoked_states",
+        "replication_repairs",
+        "scheduler_proposals_resent",
+        "storage_failover_offers",
+    ] {
+        assert!(unreached.contains(&name), "{name}");
+    }
 }

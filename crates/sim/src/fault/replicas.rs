@@ -1,0 +1,66 @@
+//! Invalid votes, lost blocks, and the operator who overrides the restart gate.
+
+use veract_machine::{Address, Peer};
+use veract_protocol::{Bytes, Height, LaneId, NodeId, Signature, decode, wire::Packet};
+
+use crate::{Fault, World};
+
+/// Above the number of votes in any acknowledgement.
+const MAX_VOTE_COUNT: usize = 32;
+const LIST_PREFIX_BYTES: usize = size_of::<u32>();
+
+impl World {
+    pub(crate) fn is_replication_lost(
+        &self,
+        sender: NodeId,
+        lane: LaneId,
+        packet: &Packet,
+    ) -> bool {
+        matches!(packet, Packet::Replication(_)) && self.has_fault(|fault| {
+matches!(*fault, Fault::ReplicationLoss(node, faulty) if (node, faulty) == (sender, lane))
+})
+    }
+
+    /// Corrupts a vote in the outgoing `packet` if a fault of `sender` requires it.
+    pub(crate) fn apply_vote_fault(&self, sender: NodeId, packet: &mut Packet) {
+        if let Packet::Replication(message) = packet
+            && self.has_fault(|fault| matches!(fault, Fault::InvalidVotes(node) if *node == sender))
+            && ends_with_vote(message)
+        {
+            let mut bytes = message.to_vec();
+            bytes[message.len() - LIST_PREFIX_BYTES - size_of::<Signature>()] ^= 1;
+            *message = bytes.into();
+        }
+    }
+
+    /// Sends the operator's command to each lane of the nodes of every [`Fault::GateOverride`].
+    /// The operator skips a node that has lost data, so the promises still hold.
+    pub(crate) fn send_gate_overrides(&mut self) {
+        let mut targets = Vec::new();
+        for (id, node) in self.nodes.iter().filter(|(_, node)| !node.is_rolled_back) {
+            if let Some(process) = &node.process
+                && self.has_fault(
+                    |fault| matches!(fault, Fault::GateOverride(nodes) if nodes.contains(id)),
+                )
+            {
+                targets.extend(process.lanes.keys().map(|lane| Address::for_node(*id, *lane)));
+            }
+        }
+        for to in targets {
+            self.send_packet(Address { peer: Peer::Operator, ..to }, to, Packet::AcceptDataLoss);
+        }
+    }
+}
+
+/// An acknowledgement ends with its height, its votes from that height down, and no block lengths.
+fn ends_with_vote(message: &Bytes) -> bool {
+    type Suffix = (Height, Vec<(Height, Signature)>, Vec<u32>);
+    (1..=MAX_VOTE_COUNT).any(|vote_count| {
+        let length = size_of::<Height>()
+            + 2 * LIST_PREFIX_BYTES
+            + vote_count * size_of::<(Height, Signature)>();
+        let Some(offset) = message.len().checked_sub(length) else { return false };
+        decode::<Suffix>(&message[offset..])
+            .is_ok_and(|(height, votes, _)| votes.len() == vote_count && votes[0].0 == height)
+    })
+}
