@@ -69,7 +69,10 @@ impl Harness {
 
     /// Handles `packet` without a flush. An error is a failed check of its sender or signatures.
     pub fn send_packet(&mut self, peer: Peer, packet: Packet) -> Result<()> {
-        let from = Address { peer, lane: self.lane };
+        self.send_packet_from(Address { peer, lane: self.lane }, packet)
+    }
+
+    pub fn send_packet_from(&mut self, from: Address, packet: Packet) -> Result<()> {
         let input = StorageMachine::prepare(&self.context.registry, self.lane, from, packet)?;
         self.machine.handle_input(&mut self.context, from, input);
         Ok(())

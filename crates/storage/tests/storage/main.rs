@@ -3,3 +3,4 @@
 mod admission;
 mod harness;
 mod limits;
+mod premises;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use serde_json::{Value, json};
-use veract_protocol::{Genesis, Hash, Message, NodeId};
+use veract_protocol::{BlockProof, Genesis, Hash, Message, NodeId};
 use veract_verifier::*;
 
 use crate::{
@@ -11,6 +11,7 @@ use crate::{
     compute_fraud::{self, build_false_log_hash, build_statements, refute_statement},
     load_vectors,
     network::Network,
+    premises::LostBlock,
     scheduler_fraud::{build_rival_entries, certify_on_fork, fail_over},
 };
 
@@ -93,6 +94,26 @@ fn build_compute_files() -> Files {
     files
 }
 
+fn build_premise_files() -> Files {
+    let case = LostBlock::new();
+    let lost = &case.lost_header;
+    let replacement = case.prove_block(lost.metadata.height);
+    let false_proof = BlockProof { header: lost.clone(), ..replacement.clone() };
+    // These heights sort differently as decimal text.
+    let proofs = [9, 10].map(|height| case.prove_block(height));
+    let files = [
+        (
+            "false delivery with certified premises",
+            case.build_accusation(&[&proofs[1].header, &proofs[0].header], &proofs),
+        ),
+        ("refused: unproven premise", case.build_accusation(&[lost], &[])),
+        ("refused: replaced premise", case.build_accusation(&[lost], &[replacement])),
+        ("refused: uncertified premise", case.build_accusation(&[lost], &[false_proof])),
+    ];
+    let encode_fraud = |proof| case.network.encode_proof(Proof::Fraud(Box::new(proof)));
+    files.map(|(name, proof)| (name.to_owned(), encode_fraud(proof))).into()
+}
+
 fn build_bundle_files() -> Files {
     let (mut network, process) = Network::with_log(10);
     network.send_message(process, &process.0);
@@ -165,7 +186,13 @@ fn build_vector(genesis: &Genesis, name: &str, file: &[u8]) -> Value {
 fn committed_proof_files_keep_their_verdicts() {
     let vectors = load_vectors("proof-files.json", || {
         let genesis = Network::new().registry().genesis().clone();
-        let files = [build_scheduler_files(), build_bundle_files(), build_compute_files()].concat();
+        let files = [
+            build_scheduler_files(),
+            build_bundle_files(),
+            build_compute_files(),
+            build_premise_files(),
+        ]
+        .concat();
         let files: Vec<_> =
             files.iter().map(|(name, file)| build_vector(&genesis, name, file)).collect();
         json!({ "genesis": genesis, "files": files })

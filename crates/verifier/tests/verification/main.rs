@@ -7,6 +7,7 @@ mod compute_fraud;
 mod dispute;
 mod file_vectors;
 mod network;
+mod premises;
 mod protocol_vectors;
 mod replay;
 mod scheduler_fraud;
