@@ -6,9 +6,18 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, anyhow};
 use veract_protocol::limits::MAX_PAYLOAD_BYTES;
-use veract_protocol::{Bytes, SecretKey};
+use veract_protocol::{Bytes, ProcessId, SecretKey, Slot};
 
 use crate::failure::{Classify, CommandResult, Failure};
+
+#[derive(clap::Args)]
+pub struct StateArguments {
+    /// Id of the process
+    pub process: ProcessId,
+    /// Use the state after this slot [default: the last]
+    #[arg(long, value_parser = clap::value_parser!(u64).range(1..))]
+    pub slot: Option<Slot>,
+}
 
 #[derive(clap::Args)]
 #[group(multiple = false)]

@@ -4,11 +4,31 @@ use std::sync::Arc;
 
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use veract_protocol::{Error, Result};
+use veract_verifier::ExportLimits;
 
-/// Encoded bytes of pushed packets. Beyond it they are dropped, and the results are pulled.
-pub(crate) const PUSH_BUDGET_BYTES: usize = 1 << 30;
-/// Encoded bytes of pulled results. It is separate, so that a scheduler cannot exhaust it.
-pub(crate) const PULL_BUDGET_BYTES: usize = 512 << 20;
+/// The memory that guests and other nodes can make a client use.
+#[derive(Clone, Copy, Debug)]
+pub struct ClientLimits {
+    /// Encoded bytes of pushed packets. Beyond it they are dropped, and the results are pulled.
+    pub max_pushed_bytes: usize,
+    /// Encoded bytes of pulled results. It is separate, so that a scheduler cannot exhaust it.
+    pub max_pulled_bytes: usize,
+    /// The memory of a process that [`crate::Requester::run_verifier`] replays.
+    pub max_process_memory_bytes: usize,
+    /// The bounds of a bundle or fraud proof that the client builds.
+    pub export: ExportLimits,
+}
+
+impl Default for ClientLimits {
+    fn default() -> Self {
+        Self {
+            max_pushed_bytes: 1 << 30,
+            max_pulled_bytes: 512 << 20,
+            max_process_memory_bytes: usize::MAX,
+            export: ExportLimits::default(),
+        }
+    }
+}
 
 /// Returns its bytes to the budget when it is dropped.
 pub(crate) type Reservation = OwnedSemaphorePermit;

@@ -11,6 +11,7 @@ use veract_protocol::{
     SecretKey, ShardId, Spawn, Timestamp,
 };
 
+use crate::ClientLimits;
 use crate::dispatcher::DispatcherHandle;
 use crate::stream::Subscriber;
 use crate::{
@@ -43,9 +44,14 @@ impl Client {
 
     /// Creates a client from a trusted `registry` without any I/O. It connects on first use.
     pub fn new(registry: impl Into<Arc<Registry>>) -> Self {
+        Self::with_limits(registry, ClientLimits::default())
+    }
+
+    /// Like [`Self::new`], with other than the default `limits`.
+    pub fn with_limits(registry: impl Into<Arc<Registry>>, limits: ClientLimits) -> Self {
         let registry = registry.into();
         let dispatchers = registry.parameters().lanes().map(|_| OnceLock::new()).collect();
-        Self { requester: Requester::new(registry), dispatchers }
+        Self { requester: Requester::new(registry, limits), dispatchers }
     }
 
     /// Returns a clone whose calls fail after `timeout` instead of [`crate::DEFAULT_TIMEOUT`].

@@ -30,6 +30,7 @@ mod request;
 mod stream;
 
 pub use attestation::AttestedResult;
+pub use budget::ClientLimits;
 pub use cascade::{Cascade, CascadeMessage, MAX_CASCADE_MESSAGES, MAX_CASCADE_OUTPUT_BYTES};
 pub use client::{Client, get_wall_time};
 pub use error::{ClientError, ErrorKind, Result};

@@ -11,6 +11,7 @@ mod modules;
 mod options;
 mod reads;
 mod replay;
+mod replay_gate;
 mod role;
 mod storage;
 mod subscription;

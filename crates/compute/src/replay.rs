@@ -17,6 +17,7 @@ use crate::{
     delivery::{estimate_delivery_size, estimate_result_size},
     execution::{SliceEnd, SliceLimits, run_slice},
     modules::load_module,
+    replay_gate::{MAX_SMALL_ENTRY_FUEL, MAX_SMALL_REPLAY_BYTES, ReplayPermit},
     storage,
     tasks::Io,
 };
@@ -30,6 +31,13 @@ const REPLAY_SLICE: SliceLimits = SliceLimits {
     entry_fuel: u64::MAX,
     total_fuel: 100_000_000,
     output_bytes: usize::MAX,
+};
+/// The slice of a replay that has no [`ReplayPermit`].
+const SMALL_REPLAY_SLICE: SliceLimits = SliceLimits {
+    first_entry_fuel: MAX_SMALL_ENTRY_FUEL,
+    entry_fuel: MAX_SMALL_ENTRY_FUEL,
+    total_fuel: MAX_SMALL_ENTRY_FUEL,
+    ..REPLAY_SLICE
 };
 
 /// A state, with the counted checkpoint from which it follows.
@@ -131,7 +139,12 @@ impl Replay {
         let process = self.snapshot.state.id();
         let restore_limit = self.collector.slots.first().map_or(slot, |first| first - 1);
         let mut should_search = restore_limit > self.get_buffered_slot() + MAX_DIRECT_REPLAY_SLOTS;
+        let (mut permit, initial_bytes) =
+            (ReplayPermit::default(), self.snapshot.state.resident_bytes());
         while self.snapshot.slot() < slot && !self.collector.is_full() {
+            if self.snapshot.state.resident_bytes() > initial_bytes + MAX_SMALL_REPLAY_BYTES {
+                permit.acquire(&io.replay_gate, self.kind).await;
+            }
             let next_slot = self.snapshot.slot() + 1;
             ensure!(
                 io.now() < self.deadline,
@@ -142,7 +155,7 @@ impl Replay {
                 && next_slot <= restore_limit
                 && self.next_search <= io.now()
             {
-                self.restore_checkpoint(io, restore_limit).await?;
+                self.restore_checkpoint(io, restore_limit, &mut permit).await?;
                 self.next_search = io.now() + CHECKPOINT_SEARCH_INTERVAL;
             } else if self.entries.is_empty() {
                 self.entries = storage::read_entries_to_hash(
@@ -155,24 +168,30 @@ impl Replay {
                 .await?
                 .into();
             } else {
-                should_search = self.apply_entries(io, slot).await?;
+                should_search = self.apply_entries(io, slot, &mut permit).await?;
             }
         }
         Ok(())
     }
 
     /// Executes some of `entries` up to `last_slot`, and returns whether it stopped at a checkpoint slot.
-    async fn apply_entries(&mut self, io: &Io, last_slot: Slot) -> Result<bool> {
+    async fn apply_entries(
+        &mut self,
+        io: &Io,
+        last_slot: Slot,
+        permit: &mut ReplayPermit,
+    ) -> Result<bool> {
         let (first_slot, mut state) = (self.snapshot.slot(), self.snapshot.state.fork());
         let (mut entries, mut collector) =
             (mem::take(&mut self.entries), mem::take(&mut self.collector));
+        let limits = if permit.is_acquired() { &REPLAY_SLICE } else { &SMALL_REPLAY_SLICE };
         let work = move |io: &Io| {
             let slice = run_slice(
                 io.vm(),
                 &mut state,
                 &mut entries,
                 last_slot,
-                &REPLAY_SLICE,
+                limits,
                 |entry, applied| {
                     if collector.slots.contains(&entry.slot) {
                         collector.add_slot(applied);
@@ -199,15 +218,25 @@ impl Replay {
             SliceEnd::Error(HostError::ModuleNotLoaded(module)) => {
                 load_module(io, module).await.map(|()| false)
             }
+            SliceEnd::Error(HostError::BudgetExceeded) => {
+                permit.acquire(&io.replay_gate, self.kind).await;
+                Ok(false)
+            }
             SliceEnd::Error(error) => Err(Error::Unavailable(error.to_string())),
         }
     }
 
     /// Moves `snapshot` forward to a usable checkpoint at or before `last_slot`, if there is one.
-    async fn restore_checkpoint(&mut self, io: &Io, last_slot: Slot) -> Result<()> {
+    async fn restore_checkpoint(
+        &mut self,
+        io: &Io,
+        last_slot: Slot,
+        permit: &mut ReplayPermit,
+    ) -> Result<()> {
         let slots = self.snapshot.slot() + 1..=last_slot;
         let search =
-            checkpoint::restore_latest(io, self.kind, self.snapshot.state.id(), slots).await?;
+            checkpoint::restore_latest(io, self.kind, self.snapshot.state.id(), slots, permit)
+                .await?;
         self.rebuilds_checkpoints |= search.has_found_damage;
         if let Some((state, link)) = search.restored {
             self.entries.retain(|entry| entry.slot > state.slot());

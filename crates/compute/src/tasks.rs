@@ -26,6 +26,7 @@ use crate::{
     Context,
     lane::Event,
     modules::{ModuleCache, ModuleLocks},
+    replay_gate::ReplayGate,
     storage::ReplicaSelector,
 };
 
@@ -83,6 +84,7 @@ pub struct Environment {
     pub lane: LaneId,
     pub modules: Arc<ModuleCache>,
     pub module_locks: ModuleLocks,
+    pub replay_gate: ReplayGate,
     pub replicas: Mutex<ReplicaSelector>,
     mailbox: Mutex<Mailbox>,
 }
@@ -125,6 +127,7 @@ impl Io {
             lane,
             modules,
             module_locks,
+            replay_gate: ReplayGate::default(),
             replicas,
             mailbox: mailbox.into(),
         }))

@@ -22,6 +22,8 @@ use utoipa::OpenApi;
 use utoipa_axum::router::OpenApiRouter;
 use veract_client::Client;
 
+pub use crate::limits::CLIENT_LIMITS;
+
 const PREFLIGHT_MAX_AGE: Duration = Duration::from_secs(7_200);
 
 #[derive(OpenApi)]

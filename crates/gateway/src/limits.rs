@@ -3,19 +3,38 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::body::{Body, HttpBody};
+use axum::Json;
+use axum::body::{Body, Bytes, HttpBody};
 use axum::extract::{DefaultBodyLimit, Request, State};
 use axum::http::StatusCode;
 use axum::middleware::{self, Next};
-use axum::response::Response;
+use axum::response::{IntoResponse, Response};
+use futures::StreamExt;
 use http_body_util::BodyExt;
+use serde::Serialize;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
 use utoipa_axum::router::OpenApiRouter;
-use veract_client::Client;
+use veract_client::{Client, ClientLimits};
 use veract_protocol::limits::check_limit;
+use veract_verifier::{DEFAULT_MAX_FUEL, ExportLimits};
 
 use crate::error::{ApiError, ApiResult};
+
+/// The limits for a gateway's client, which shares the memory of a node and serves anonymous callers.
+pub const CLIENT_LIMITS: ClientLimits = ClientLimits {
+    max_pushed_bytes: 128 << 20,
+    max_pulled_bytes: 128 << 20,
+    max_process_memory_bytes: 64 << 20,
+    export: ExportLimits { max_log_bytes: 48 << 20, max_fuel: DEFAULT_MAX_FUEL },
+};
+
+/// JSON can take ten times the size of its content before a budget is charged for it. So a node
+/// converts only this much content at a time, or one larger response.
+const SERIALIZATION_BUDGET_BYTES: usize = 16 << 20;
+static SERIALIZATION_BUDGET: Semaphore = Semaphore::const_new(SERIALIZATION_BUDGET_BYTES);
+/// Less content is converted at once, on the thread of its connection.
+const MAX_INLINE_CONTENT_BYTES: usize = 256 << 10;
 
 /// The estimated memory of the requests of one class.
 const CLASS_BUDGET_BYTES: usize = 256 << 20;
@@ -56,20 +75,70 @@ async fn admit_request(
     let response = tokio::time::timeout(HANDLER_TIMEOUT, next.run(request)).await;
     let response = response
         .map_err(|_| ApiError::from_unavailable(format!("no answer within {HANDLER_TIMEOUT:?}")))?;
-    let response_bytes = u32::try_from(response.body().size_hint().lower()).unwrap_or(u32::MAX);
-    let extension = budget
-        .try_acquire_many_owned(response_bytes.saturating_sub(reservation.num_permits() as u32));
+    let (parts, body) = response.into_parts();
+    if body.size_hint().exact().is_some() {
+        let bytes = body.collect().await.map_err(ApiError::from_unavailable)?.to_bytes();
+        return Ok(Response::from_parts(parts, charge_bytes(bytes, reservation)?.into()));
+    }
+    // A stream keeps `reservation` while it lasts, and ends at an event that does not fit the budget.
+    let charge_event = move |event: Result<Bytes, axum::Error>| {
+        let empty = reservation.split(0).expect("a reservation has at least 0 permits");
+        charge_bytes(event?, empty).map_err(|_| axum::Error::new("no memory for an event"))
+    };
+    Ok(Response::from_parts(parts, Body::from_stream(body.into_data_stream().map(charge_event))))
+}
+
+/// The server drops a body as soon as it has queued the bytes, so the bytes own their reservation.
+struct ChargedBytes {
+    bytes: Bytes,
+    _reservation: OwnedSemaphorePermit,
+}
+
+impl AsRef<[u8]> for ChargedBytes {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
+/// Resizes `reservation` to the length of `bytes`, and keeps it until they are written or dropped.
+fn charge_bytes(bytes: Bytes, mut reservation: OwnedSemaphorePermit) -> ApiResult<Bytes> {
+    let (byte_count, reserved_count) = (bytes.len(), reservation.num_permits());
+    drop(reservation.split(reserved_count.saturating_sub(byte_count)));
+    let missing_count =
+        u32::try_from(byte_count.saturating_sub(reserved_count)).unwrap_or(u32::MAX);
+    let extension = reservation.semaphore().clone().try_acquire_many_owned(missing_count);
     reservation.merge(extension.map_err(|_| {
         ApiError::from_unavailable(format!(
-            "overloaded: no memory for a response of {response_bytes} bytes"
+            "overloaded: no memory for a response of {byte_count} bytes"
         ))
     })?);
-    // The closure holds the reservation until the body has been written or dropped.
-    let hold_reservation = move |error| {
-        let _reservation = &reservation;
-        error
-    };
-    Ok(response.map(|body| Body::new(body.map_err(hold_reservation))))
+    Ok(Bytes::from_owner(ChargedBytes { bytes, _reservation: reservation }))
+}
+
+/// Runs `serialize`, which converts `content_bytes` of encoded data to JSON.
+pub(crate) async fn run_serialization<T: Send + 'static>(
+    content_bytes: usize,
+    serialize: impl FnOnce() -> T + Send + 'static,
+) -> ApiResult<T> {
+    if content_bytes <= MAX_INLINE_CONTENT_BYTES {
+        return Ok(serialize());
+    }
+    let reservation = SERIALIZATION_BUDGET
+        .acquire_many(content_bytes.min(SERIALIZATION_BUDGET_BYTES) as u32)
+        .await;
+    let task = tokio::task::spawn_blocking(move || {
+        let _reservation = reservation;
+        serialize()
+    });
+    task.await.map_err(ApiError::from_unavailable)
+}
+
+/// Returns the JSON of the value that `build` makes from `content_bytes` of encoded data.
+pub(crate) async fn serialize_response<T: Serialize>(
+    content_bytes: usize,
+    build: impl FnOnce() -> T + Send + 'static,
+) -> ApiResult<Response> {
+    run_serialization(content_bytes, || Json(build()).into_response()).await
 }
 
 /// Charges `budget` only for the bytes that have arrived, so that a stalled request holds none of it.

@@ -118,7 +118,7 @@ async fn complete_registry(registry: Registry, key: PublicKey) -> Arc<Registry> 
 /// Returns the HTTP API, whose client follows the registry of `host`.
 fn start_gateway<R: Role>(host: &Host<R>) -> axum::Router {
     let mut registries = host.subscribe_registry();
-    let client = Client::new(host.get_registry());
+    let client = Client::with_limits(host.get_registry(), veract_gateway::CLIENT_LIMITS);
     let router = veract_gateway::create_router(client.clone());
     tokio::spawn(async move {
         while registries.changed().await.is_ok() {

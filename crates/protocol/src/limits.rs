@@ -1,5 +1,9 @@
 //! Limits that are part of the protocol.
 
+use std::io;
+
+use borsh::BorshDeserialize;
+
 use crate::{Error, Result, SECOND};
 
 pub const MAX_PAYLOAD_BYTES: usize = 1 << 20;
@@ -40,4 +44,13 @@ pub fn check_limit<T: PartialOrd + TryInto<u64>>(name: &str, value: T, limit: T)
     }
     let [value, limit] = [value, limit].map(|number| number.try_into().unwrap_or(u64::MAX));
     Err(Error::LimitExceeded { name: name.to_owned(), value, limit })
+}
+
+/// Decodes a list of at most `MAX_COUNT` items, for items that take many times their encoded size.
+pub fn deserialize_list<const MAX_COUNT: usize, T: BorshDeserialize>(
+    reader: &mut impl io::Read,
+) -> io::Result<Vec<T>> {
+    let count = u32::deserialize_reader(reader)? as usize;
+    check_limit("list length", count, MAX_COUNT).map_err(io::Error::other)?;
+    (0..count).map(|_| T::deserialize_reader(reader)).collect()
 }

@@ -8,6 +8,7 @@ export type { LogEntries, LogRange, SubscribeOptions } from "./client/log.js";
 export {
   type MessageOptions,
   OutcomeUnknownError,
+  getSignedMessage,
   signMessage,
   signSpawn,
   type SpawnOptions,

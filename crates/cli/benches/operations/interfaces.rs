@@ -16,10 +16,16 @@ pub const EXECUTABLE: &str = env!("CARGO_BIN_EXE_veract");
 
 pub enum Operation {
     Spawn,
-    Send { process: ProcessId, payload: Bytes, wait: bool },
+    Send {
+        process: ProcessId,
+        payload: Bytes,
+        wait: bool,
+    },
     Query(ProcessId),
     State(ProcessId),
     Log(ProcessId, Slot),
+    /// The head of a log, and then its last entry.
+    LastEntry(ProcessId),
     Trace(MessageId),
 }
 
@@ -48,6 +54,12 @@ impl Interfaces {
             Operation::Log(process, last_slot) => {
                 let mut reader = client.open_log(*process, 1..=*last_slot);
                 while reader.read_page().await?.is_some() {}
+            }
+            Operation::LastEntry(process) => {
+                let slot = client.get_head(*process).await?.slot;
+                anyhow::ensure!(
+                    client.read_log(*process, slot..=slot, false).await?.entries.len() == 1
+                );
             }
             Operation::Trace(message_id) => drop(
                 client.wait_for_settlement(&client.find_message(*message_id, None).await?).await?,
@@ -95,6 +107,11 @@ impl Interfaces {
                     slot += decode::<LogPage>(&proof.0)?.entries.len() as Slot;
                 }
             }
+            Operation::LastEntry(process) => {
+                let head: serde_json::Value =
+                    serde_json::from_slice(&get(format!("processes/{process}"))?)?;
+                get(format!("processes/{process}/log?from={}", head["last_slot"]))?;
+            }
             Operation::Trace(message_id) => {
                 drop(get(format!("messages/{message_id}/cascade?wait=true"))?)
             }
@@ -112,11 +129,10 @@ impl Interfaces {
             Operation::Query(process) => format!("query {process}"),
             Operation::State(process) => format!("state {process}"),
             Operation::Log(process, last_slot) => format!("log {process} --to {last_slot}"),
+            Operation::LastEntry(process) => format!("log {process}"),
             Operation::Trace(message_id) => format!("trace {message_id} --wait"),
         };
-        let mut command = Command::new(EXECUTABLE);
-        command.args(arguments.split_whitespace()).arg("--json").current_dir(&self.home_directory);
-        command.env("HOME", &self.home_directory).env("VERACT_NETWORK", &self.network_file);
+        let mut command = self.build_command(&arguments);
         anyhow::ensure!(
             command.stdout(Stdio::null()).status()?.success(),
             "`veract {arguments}` failed"
@@ -124,7 +140,14 @@ impl Interfaces {
         Ok(())
     }
 
-    fn sign_spawn(&self) -> ClientMessage {
+    pub fn build_command(&self, arguments: &str) -> Command {
+        let mut command = Command::new(EXECUTABLE);
+        command.args(arguments.split_whitespace()).arg("--json").current_dir(&self.home_directory);
+        command.env("HOME", &self.home_directory).env("VERACT_NETWORK", &self.network_file);
+        command
+    }
+
+    pub fn sign_spawn(&self) -> ClientMessage {
         self.client.sign_spawn(
             &self.key,
             ShardId(0),
@@ -134,6 +157,6 @@ impl Interfaces {
     }
 }
 
-fn read_body(response: ureq::http::Response<ureq::Body>) -> Result<Vec<u8>, ureq::Error> {
+pub fn read_body(response: ureq::http::Response<ureq::Body>) -> Result<Vec<u8>, ureq::Error> {
     response.into_body().into_with_config().limit(u64::MAX).read_to_vec()
 }

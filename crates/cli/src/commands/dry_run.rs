@@ -1,12 +1,12 @@
 //! `veract dry-run`.
 
 use veract_gateway::view::DryRunView;
-use veract_protocol::{ProcessId, PublicKey, Slot};
+use veract_protocol::PublicKey;
 
 use crate::connection::TimeoutArguments;
 use crate::display::{format_excerpt, format_outcome};
 use crate::failure::CommandResult;
-use crate::input::{KeyArguments, PayloadArguments};
+use crate::input::{KeyArguments, PayloadArguments, StateArguments};
 use crate::options::GlobalOptions;
 
 const EXAMPLES: &str = "Examples:
@@ -17,13 +17,10 @@ const EXAMPLES: &str = "Examples:
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
 pub struct Arguments {
-    /// Id of the process
-    process: ProcessId,
+    #[command(flatten)]
+    state: StateArguments,
     #[command(flatten)]
     payload: PayloadArguments,
-    /// Execute directly after this slot [default: the last]
-    #[arg(long, value_parser = clap::value_parser!(u64).range(1..))]
-    slot: Option<Slot>,
     /// Public key that the process sees as the sender [default: that of --key]
     #[arg(long, value_name = "PUBLIC_KEY")]
     sender: Option<PublicKey>,
@@ -34,13 +31,13 @@ pub struct Arguments {
 }
 
 pub fn run(
-    Arguments { process, payload, slot, sender, key, timeout }: Arguments,
+    Arguments { state, payload, sender, key, timeout }: Arguments,
     options: &GlobalOptions,
 ) -> CommandResult {
     let payload = payload.read_payload()?;
     let sender = sender.map_or_else(|| key.read_key().map(|key| key.public_key()), Ok)?;
     timeout.run_client(options, async |client| {
-        let answer = client.dry_run(process, slot, sender, payload).await?;
+        let answer = client.dry_run(state.process, state.slot, sender, payload).await?;
         options.output.print_result(&DryRunView::from(&answer), || {
             let mut lines = vec![format!(
                 "after slot {}: {}",

@@ -2,12 +2,12 @@
 
 use anyhow::anyhow;
 use veract_gateway::view::QueryView;
-use veract_protocol::{ProcessId, Slot, Status};
+use veract_protocol::Status;
 
 use crate::connection::TimeoutArguments;
 use crate::display::{format_bytes, format_status};
 use crate::failure::{CommandResult, Failure};
-use crate::input::PayloadArguments;
+use crate::input::{PayloadArguments, StateArguments};
 use crate::options::GlobalOptions;
 
 const EXAMPLES: &str = "Examples:
@@ -18,24 +18,21 @@ const EXAMPLES: &str = "Examples:
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
 pub struct Arguments {
-    /// Id of the process
-    process: ProcessId,
+    #[command(flatten)]
+    state: StateArguments,
     #[command(flatten)]
     payload: PayloadArguments,
-    /// Query the state after this slot [default: the last]
-    #[arg(long, value_parser = clap::value_parser!(u64).range(1..))]
-    slot: Option<Slot>,
     #[command(flatten)]
     timeout: TimeoutArguments,
 }
 
 pub fn run(
-    Arguments { process, payload, slot, timeout }: Arguments,
+    Arguments { state, payload, timeout }: Arguments,
     options: &GlobalOptions,
 ) -> CommandResult {
     let payload = payload.read_payload()?;
     timeout.run_client(options, async |client| {
-        let answer = client.query(process, slot, payload).await?;
+        let answer = client.query(state.process, state.slot, payload).await?;
         options
             .output
             .print_result(&QueryView::from(&answer), || format_bytes(&answer.value.output));

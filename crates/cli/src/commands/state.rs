@@ -1,10 +1,10 @@
 //! `veract state`.
 
 use veract_gateway::view::StateView;
-use veract_protocol::{ProcessId, Slot};
 
 use crate::connection::TimeoutArguments;
 use crate::failure::CommandResult;
+use crate::input::StateArguments;
 use crate::options::GlobalOptions;
 
 const EXAMPLES: &str = "Examples:
@@ -15,21 +15,15 @@ const EXAMPLES: &str = "Examples:
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
 pub struct Arguments {
-    /// Id of the process
-    process: ProcessId,
-    /// Read the state after this slot [default: the last]
-    #[arg(long, value_parser = clap::value_parser!(u64).range(1..))]
-    slot: Option<Slot>,
+    #[command(flatten)]
+    state: StateArguments,
     #[command(flatten)]
     timeout: TimeoutArguments,
 }
 
-pub fn run(
-    Arguments { process, slot, timeout }: Arguments,
-    options: &GlobalOptions,
-) -> CommandResult {
+pub fn run(Arguments { state, timeout }: Arguments, options: &GlobalOptions) -> CommandResult {
     timeout.run_client(options, async |client| {
-        let answer = client.read_state(process, slot).await?;
+        let answer = client.read_state(state.process, state.slot).await?;
         options.output.print_result(&StateView::from(&answer), || {
             let registry = client.registry();
             let signers =

@@ -30,7 +30,7 @@ use self::connection::ConnectionPool;
 use self::control::RegistryCache;
 use self::failover::SlowNodes;
 use crate::attestation::ResultVerifier;
-use crate::budget::{MemoryBudget, PULL_BUDGET_BYTES, PUSH_BUDGET_BYTES};
+use crate::budget::{ClientLimits, MemoryBudget};
 
 /// Time after which a call fails, unless [`crate::Client::with_timeout`] sets another.
 pub const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
@@ -67,19 +67,21 @@ struct Shared {
     result_verifier: ResultVerifier,
     push_budget: MemoryBudget,
     pull_budget: MemoryBudget,
+    limits: ClientLimits,
     conflict_reports: ConflictReports,
 }
 
 impl Requester {
-    pub(crate) fn new(registry: Arc<Registry>) -> Self {
+    pub(crate) fn new(registry: Arc<Registry>, limits: ClientLimits) -> Self {
         let shared = Shared {
             registry: RegistryCache::new(registry),
             connections: ConnectionPool::default(),
             leaders: Mutex::default(),
             slow_nodes: SlowNodes::default(),
             result_verifier: ResultVerifier::new(),
-            push_budget: MemoryBudget::new(PUSH_BUDGET_BYTES),
-            pull_budget: MemoryBudget::new(PULL_BUDGET_BYTES),
+            push_budget: MemoryBudget::new(limits.max_pushed_bytes),
+            pull_budget: MemoryBudget::new(limits.max_pulled_bytes),
+            limits,
             conflict_reports: ConflictReports::default(),
         };
         Self { shared: Arc::new(shared), timeout: DEFAULT_TIMEOUT }

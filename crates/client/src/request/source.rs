@@ -25,8 +25,12 @@ impl Requester {
         let source = NetworkSource::new(self.clone());
         let task = tokio::task::spawn_blocking(move || {
             let genesis = source.requester.registry().genesis().clone();
-            let vm = Vm::new(&genesis.parameters)?;
-            operation(&Verifier::new(genesis, &vm, &source)?)
+            let limits = source.requester.shared.limits;
+            let vm =
+                Vm::new(&genesis.parameters)?.with_memory_limit(limits.max_process_memory_bytes);
+            let mut verifier = Verifier::new(genesis, &vm, &source)?;
+            verifier.set_export_limits(limits.export);
+            operation(&verifier)
         });
         task.await.map_err(|error| veract_verifier::Error::Host(error.to_string()))?
     }

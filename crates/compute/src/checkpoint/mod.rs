@@ -55,6 +55,6 @@ async fn replay_to_head(io: &Io, replay: &mut Replay) -> Result<()> {
     replay.advance_to(io, head_slot, head_slot).await
 }
 
-fn is_committee_member(io: &Io, process: ProcessId) -> bool {
+pub fn is_committee_member(io: &Io, process: ProcessId) -> bool {
     io.registry().get_committee(process.shard()).contains(&io.identity.node_id)
 }

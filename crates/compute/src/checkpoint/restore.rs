@@ -13,12 +13,14 @@ use veract_vm::{Process, RestoreError, StateRestore};
 
 use super::{ChainLink, MAX_CONCURRENT_BATCHES, OBJECT_TIMEOUT};
 use crate::{
+    replay_gate::{MAX_SMALL_REPLAY_BYTES, ReplayPermit},
     storage::{self, unpack_response},
     tasks::Io,
 };
 
-/// 1 MiB of full leaves.
-const OBJECTS_PER_REQUEST: usize = 64;
+/// The memory in a full leaf object.
+const LEAF_BYTES: usize = 16 << 10;
+const OBJECTS_PER_REQUEST: usize = (1 << 20) / LEAF_BYTES;
 
 #[derive(Default)]
 pub struct CheckpointSearch {
@@ -33,6 +35,7 @@ pub async fn restore_latest(
     kind: TaskKind,
     process: ProcessId,
     slots: RangeInclusive<Slot>,
+    permit: &mut ReplayPermit,
 ) -> Result<CheckpointSearch> {
     let (first_slot, mut slot) = slots.into_inner();
     let (mut search, mut skipped_slots) = (CheckpointSearch::default(), 0_u64);
@@ -51,7 +54,7 @@ pub async fn restore_latest(
         let Checkpoint { slot: checkpoint_slot, state_root, .. } = counted.checkpoint;
         let entries =
             storage::read_entries(io, kind, process, checkpoint_slot..=checkpoint_slot).await?;
-        match restore_state(io, kind, counted, entries[0].log_hash()).await {
+        match restore_state(io, kind, counted, entries[0].log_hash(), permit).await {
             Ok((state, mut holders)) => {
                 io.count("compute_checkpoint_restores", 1);
                 if search.has_found_damage {
@@ -89,6 +92,7 @@ async fn restore_state(
     kind: TaskKind,
     counted: CountedCheckpoint,
     log_hash: Hash,
+    permit: &mut ReplayPermit,
 ) -> Result<(Process, Vec<NodeId>)> {
     let (registry, checkpoint) = (io.registry(), counted.checkpoint);
     let mut holders = rank_holders(io, checkpoint.process);
@@ -101,6 +105,9 @@ async fn restore_state(
     while !restore.is_complete()
         && let Some(holder) = candidates.pop_front()
     {
+        if restore.list_missing_hashes().len() > MAX_SMALL_REPLAY_BYTES / LEAF_BYTES {
+            permit.acquire(&io.replay_gate, kind).await;
+        }
         let level;
         (restore, level) = fetch_level(io, kind, holder, restore).await?;
         if level.has_progressed {

@@ -9,6 +9,8 @@ use veract_protocol::{
 
 const FORMAT_VERSION: u8 = 1;
 const MAX_FRAGMENT_BYTES: usize = 512 << 10;
+/// The records of one unit beyond this size are not read.
+pub const MAX_CURSOR_BYTES: usize = 256 << 20;
 
 /// What remains to be done for a process. A lower value demands more of a recovering unit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -84,7 +86,7 @@ pub struct CursorReader {
     /// The height of the block with the last record.
     pub last_height: Height,
     expected: Option<SeriesPosition>,
-    partial_update: Vec<u8>,
+    pub(super) partial_update: Vec<u8>,
 }
 
 impl CursorReader {
@@ -103,6 +105,10 @@ impl CursorReader {
         }
         self.expected =
             position.index.checked_add(1).map(|index| SeriesPosition { index, ..position });
+        if self.partial_update.len() + bytes.len() > MAX_CURSOR_BYTES {
+            (self.expected, self.partial_update) = (None, Vec::new());
+            return;
+        }
         self.partial_update.extend_from_slice(&bytes);
         if is_last {
             match decode(&std::mem::take(&mut self.partial_update)) {
@@ -110,6 +116,11 @@ impl CursorReader {
                 Err(_) => self.expected = None,
             }
         }
+    }
+
+    /// Keeps only the heights, so that a long-lived reader does not grow with what a unit lists.
+    pub fn discard_obligations(&mut self) {
+        self.shards.values_mut().for_each(|cursor| cursor.obligations.clear());
     }
 
     fn apply_update(&mut self, update: CursorUpdate) {

@@ -66,6 +66,7 @@ impl PeerMonitor {
             let mut reader = self.readers.remove(&unit).unwrap_or_default();
             if !list_lagging_shards(&reader).is_empty() {
                 reader = fetch_cursors(io, unit, reader).await?;
+                reader.discard_obligations();
             }
             reports.extend(list_lagging_shards(&reader).into_iter().map(|shard| (shard, unit)));
             self.readers.insert(unit, reader);

@@ -11,7 +11,7 @@ use veract_protocol::{
 };
 
 use super::{
-    format::{CursorReader, Obligation, ShardCursor},
+    format::{CursorReader, MAX_CURSOR_BYTES, Obligation, ShardCursor},
     merge::CursorMerge,
 };
 use crate::{
@@ -21,8 +21,6 @@ use crate::{
 
 /// The number of a shard's latest committees whose cursors are considered.
 const COMMITTEE_HISTORY_LENGTH: usize = 8;
-/// The records of one unit beyond this size are not read.
-const MAX_CURSOR_BYTES: usize = 256 << 20;
 /// The cost of one record's signature check, counted against `MAX_CURSOR_BYTES`.
 const RECORD_OVERHEAD_BYTES: usize = 64 << 10;
 

@@ -131,3 +131,18 @@ fn repeated_foreign_and_malformed_records_are_ignored() {
     assert_eq!(read_records(records)[&SHARD], build_cursor(2, Some(Wake(9))));
     assert_eq!(read_records(records.into_iter().chain([&third]))[&SHARD], build_cursor(3, None));
 }
+
+#[test]
+fn endless_update_is_abandoned() {
+    let update = veract_protocol::encode(&CursorUpdate {
+        heights: [(SHARD, 9)].into(),
+        changes: Vec::new(),
+    });
+    let (mut reader, padding) = (CursorReader::default(), vec![0_u8; 8 << 20]);
+    for (index, bytes) in (0..).zip([&update].into_iter().chain([&padding; 32])) {
+        let fragment = (1_u8, SeriesPosition { series: 1, index }, false, bytes);
+        let data = veract_protocol::encode(&fragment).into();
+        reader.add_record(&Cursor { lane: LaneId(0), is_full: index == 0, data });
+        assert_eq!(reader.partial_update.is_empty(), index == 32);
+    }
+}

@@ -9,6 +9,7 @@ use veract_vm::{DryRun, HostError};
 
 use super::plan::{Question, ReadPlan};
 use crate::{
+    checkpoint::is_committee_member,
     modules::load_module,
     replay::{Replay, ResultCollector, Snapshot},
     tasks::Io,
@@ -142,6 +143,15 @@ async fn answer_results(
         io.count("compute_result_replays", 1);
         if let Err(error) = replay.advance_to(io, last_slot, last_slot).await {
             failure = error;
+        }
+        // A result names no parent, so one that follows from a false checkpoint convicts its signer.
+        // No client counts the results of a unit outside the committee, which need not take that risk.
+        let process = replay.snapshot.state.id();
+        if replay.snapshot.parent.is_some() && !is_committee_member(io, process) {
+            failure = Error::Unavailable(format!(
+                "only the committee of process {process} signs results after a checkpoint"
+            ));
+            continue;
         }
         replay.collector.results.drain(..).for_each(|result| collector.add_result(result));
     }

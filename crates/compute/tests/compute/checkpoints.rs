@@ -159,3 +159,16 @@ fn revocation_discards_derived_states_and_rebuilds_the_chain() {
         harness.check_state_root(deceived, process, slot);
     }
 }
+
+/// Otherwise two colluders could collect a false result from every unit of the network.
+#[test]
+fn only_members_sign_results_that_follow_from_a_checkpoint() {
+    let (mut harness, process) = build_checkpointed_process();
+    harness.restart_all_units();
+    harness.run_for(SECOND);
+    for unit in harness.list_units() {
+        let request = wire::Request::GetResults(vec![(process, 900)]);
+        let is_member = harness.list_members(process).contains(&unit);
+        assert_eq!(harness.send_read(unit, process, request).is_ok(), is_member);
+    }
+}

@@ -1,10 +1,9 @@
 //! Log pages, and subscriptions as server-sent events.
 
-use axum::Json;
 use axum::extract::{Path, Query, State};
 use axum::http::HeaderMap;
-use axum::response::IntoResponse;
 use axum::response::sse::{Event, KeepAlive, Sse};
+use axum::response::{IntoResponse, Response};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 use veract_client::{Client, LogEntries, LogReader};
@@ -13,6 +12,7 @@ use veract_protocol::Slot;
 use super::processes::ProcessPath;
 use crate::encoding::Base64;
 use crate::error::{ApiError, ApiResult};
+use crate::limits::{run_serialization, serialize_response};
 use crate::view::EntryView;
 
 #[derive(Serialize, ToSchema)]
@@ -54,13 +54,16 @@ pub(super) async fn get_log(
     State(client): State<Client>,
     Path(path): Path<ProcessPath>,
     Query(parameters): Query<LogParameters>,
-) -> ApiResult<Json<LogResponse>> {
+) -> ApiResult<Response> {
     let slots = parameters.from.unwrap_or(1)..=parameters.to.unwrap_or(Slot::MAX);
     let page = client.read_log(path.process, slots, parameters.provenance).await?;
     if page.last_slot == 0 {
         client.get_head(path.process).await?;
     }
-    Ok(Json(LogResponse::new(page, parameters.proof_only)))
+    serialize_response(estimate_page_size(&page), move || {
+        LogResponse::new(page, parameters.proof_only)
+    })
+    .await
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -94,9 +97,16 @@ pub(super) async fn subscribe_log(
     let read_event = move |mut reader: LogReader| async move {
         let page = reader.wait_for_page().await.ok()??;
         let event = Event::default().id(page.entries.last()?.slot.to_string());
-        Some((event.json_data(LogResponse::new(page, parameters.proof_only)), reader))
+        let event = run_serialization(estimate_page_size(&page), move || {
+            event.json_data(LogResponse::new(page, parameters.proof_only))
+        });
+        Some((event.await.ok()?, reader))
     };
     let events =
         futures::stream::unfold(client.open_log(path.process, first_slot..=Slot::MAX), read_event);
     Ok(Sse::new(events).keep_alive(KeepAlive::default()))
+}
+
+fn estimate_page_size(page: &LogEntries) -> usize {
+    page.entries.iter().map(|entry| entry.message.estimate_size()).sum()
 }

@@ -4,17 +4,21 @@ use std::time::Duration;
 
 use axum::Json;
 use axum::extract::{Path, Query, State};
+use axum::response::{IntoResponse, Response};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 use veract_client::{AssignedMessage, Cascade, Client, Completion, EventKind, StreamOptions};
 use veract_protocol::limits::check_limit;
-use veract_protocol::{ClientMessage, MessageId, ProcessId, decode};
+use veract_protocol::{ClientMessage, MessageId, ProcessId, decode, get_encoded_size};
 
 use crate::encoding::{Base64, deserialize_batch};
 use crate::error::{ApiError, ApiResult, ErrorBody};
+use crate::limits::serialize_response;
 use crate::view::{AssignmentView, CascadeView, EntryView};
 
 const MAX_TIMEOUT_MS: u64 = 100_000;
+/// The signed results in one response. Their JSON then fits the memory budget of a route class.
+const MAX_RESULT_BYTES: usize = 48 << 20;
 
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
@@ -65,14 +69,14 @@ pub(super) async fn submit_message(
     State(client): State<Client>,
     Query(parameters): Query<SubmitParameters>,
     Json(request): Json<SubmitRequest>,
-) -> ApiResult<Json<MessageResponse>> {
+) -> ApiResult<Response> {
     let (client, message) =
         (apply_timeout(client, parameters.timeout_ms)?, decode_message(request.message)?);
     if parameters.wait {
         let (assigned, cascade) = client.settle(message).await?;
-        return Ok(Json(MessageResponse::new(&assigned, Some(&cascade))));
+        return serialize_cascade(assigned, cascade).await;
     }
-    Ok(Json(MessageResponse::new(&client.submit(message).await?, None)))
+    Ok(Json(MessageResponse::new(&client.submit(message).await?, None)).into_response())
 }
 
 #[derive(Deserialize, ToSchema)]
@@ -110,7 +114,7 @@ pub(super) async fn submit_batch(
     State(client): State<Client>,
     Query(parameters): Query<SubmitParameters>,
     Json(request): Json<BatchRequest>,
-) -> ApiResult<Json<BatchResponse>> {
+) -> ApiResult<Response> {
     let messages: Vec<_> =
         request.messages.into_iter().map(decode_message).collect::<ApiResult<_>>()?;
     let (submitter, mut events) = client.open_stream(StreamOptions {
@@ -129,22 +133,29 @@ pub(super) async fn submit_batch(
         });
     }
     drop(submitter);
-    let (mut assignments, mut cascades) = (Vec::new(), Vec::new());
+    let (mut assignments, mut cascades, mut result_bytes) = (Vec::new(), Vec::new(), 0);
     while let Some(event) = events.receive().await {
         let item = &mut items[event.tag as usize];
         match event.kind {
             EventKind::Assigned(assigned) => {
                 item.slot = Some(assignments.push_mut(assigned).slot())
             }
-            EventKind::Settled(cascade) => item.settled = cascades.push_mut(cascade).is_settled(),
+            EventKind::Settled(cascade) => match add_result_bytes(result_bytes, &cascade) {
+                Ok(total_bytes) => {
+                    (item.settled, result_bytes) = (true, total_bytes);
+                    cascades.push(cascade);
+                }
+                Err(error) => item.failure = Some(error.body),
+            },
             EventKind::Failed(error) => item.failure = Some(ApiError::from(error).body),
         }
     }
-    Ok(Json(BatchResponse {
+    let build_response = move || BatchResponse {
         messages: items,
         proof: Base64::encode(&AssignedMessage::build_proofs(&assignments)),
         results_proof: Base64::encode(&Cascade::build_proofs(&cascades)),
-    }))
+    };
+    serialize_response(result_bytes, build_response).await
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -205,7 +216,7 @@ pub(super) async fn get_cascade(
     State(client): State<Client>,
     Path(path): Path<MessagePath>,
     Query(parameters): Query<CascadeParameters>,
-) -> ApiResult<Json<MessageResponse>> {
+) -> ApiResult<Response> {
     let client = apply_timeout(client, parameters.timeout_ms)?;
     let assigned = client.find_message(path.message_id, parameters.process).await?;
     let cascade = if parameters.wait {
@@ -213,7 +224,22 @@ pub(super) async fn get_cascade(
     } else {
         client.trace(&assigned).await?
     };
-    Ok(Json(MessageResponse::new(&assigned, Some(&cascade))))
+    serialize_cascade(assigned, cascade).await
+}
+
+async fn serialize_cascade(assigned: AssignedMessage, cascade: Cascade) -> ApiResult<Response> {
+    let result_bytes = add_result_bytes(0, &cascade)?;
+    serialize_response(result_bytes, move || MessageResponse::new(&assigned, Some(&cascade))).await
+}
+
+/// Adds the size of the signed results of `cascade` to `byte_count`. The error is not that of
+/// invalid input, because the message has its slot.
+fn add_result_bytes(byte_count: usize, cascade: &Cascade) -> ApiResult<usize> {
+    let results = cascade.messages().iter().flat_map(|message| message.attestations());
+    let total_bytes = byte_count + results.map(|result| get_encoded_size(&**result)).sum::<usize>();
+    check_limit("size in bytes of the results in one response", total_bytes, MAX_RESULT_BYTES)
+        .map_err(ApiError::from_unavailable)?;
+    Ok(total_bytes)
 }
 
 fn decode_message(encoded: Base64) -> ApiResult<ClientMessage> {

@@ -10,7 +10,9 @@ mod processes;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 use veract_client::Client;
-use veract_protocol::limits::{MAX_BLOB_BYTES, MAX_PAYLOAD_BYTES};
+use veract_protocol::limits::{
+    MAX_BLOB_BYTES, MAX_MODULE_BYTES, MAX_OUTBOX_BYTES, MAX_PAYLOAD_BYTES,
+};
 
 use crate::limits::RouteClass;
 
@@ -19,7 +21,11 @@ const SMALL_READS: RouteClass =
 const LARGE_READS: RouteClass = RouteClass { max_body_bytes: 0, overhead_bytes: 8 << 20 };
 const SUBSCRIPTIONS: RouteClass = RouteClass { max_body_bytes: 0, overhead_bytes: 1 << 20 };
 const MESSAGES: RouteClass = RouteClass { max_body_bytes: 8 << 20, overhead_bytes: 64 << 10 };
-const UPLOADS: RouteClass = RouteClass { max_body_bytes: MAX_BLOB_BYTES, overhead_bytes: 8 << 20 };
+const DRY_RUNS: RouteClass =
+    RouteClass { max_body_bytes: MAX_PAYLOAD_BYTES, overhead_bytes: MAX_OUTBOX_BYTES };
+const MODULES: RouteClass =
+    RouteClass { max_body_bytes: MAX_MODULE_BYTES, overhead_bytes: 8 << 20 };
+const FRAUD_PROOFS: RouteClass = RouteClass { max_body_bytes: MAX_BLOB_BYTES, ..MODULES };
 
 /// Builds the router of one class from its handlers.
 macro_rules! define_class {
@@ -39,7 +45,6 @@ pub(crate) fn create_routes() -> OpenApiRouter<Client> {
             processes::get_process,
             processes::get_state,
             processes::run_query,
-            processes::run_dry_run,
             processes::list_checkpoints,
             messages::get_message,
             blobs::list_fraud_proofs
@@ -49,7 +54,9 @@ pub(crate) fn create_routes() -> OpenApiRouter<Client> {
         define_class!(SUBSCRIPTIONS, log::subscribe_log),
         define_class!(SUBSCRIPTIONS, messages::get_cascade),
         define_class!(MESSAGES, messages::submit_message, messages::submit_batch),
-        define_class!(UPLOADS, blobs::upload_module, blobs::submit_fraud_proof),
+        define_class!(DRY_RUNS, processes::run_dry_run),
+        define_class!(MODULES, blobs::upload_module),
+        define_class!(FRAUD_PROOFS, blobs::submit_fraud_proof),
     ];
     classes.into_iter().fold(OpenApiRouter::new(), OpenApiRouter::merge)
 }

@@ -2,15 +2,20 @@
 
 use axum::Json;
 use axum::extract::{Path, Query, State};
+use axum::response::Response;
+use borsh::BorshSerialize;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
-use veract_client::Client;
+use veract_client::{Answer, Client};
 use veract_protocol::admission::Head;
 use veract_protocol::limits::check_limit;
-use veract_protocol::{Bytes, CountedCheckpoint, Hash, ProcessId, PublicKey, Slot};
+use veract_protocol::{
+    Bytes, CountedCheckpoint, Hash, ProcessId, PublicKey, Slot, get_encoded_size,
+};
 
 use crate::encoding::{Base64, Binary};
 use crate::error::{ApiError, ApiResult};
+use crate::limits::serialize_response;
 use crate::view::{DryRunView, QueryView, StateView};
 
 const DEFAULT_PROCESS_COUNT: u16 = 50;
@@ -90,6 +95,15 @@ pub(super) struct AnswerResponse<T: ToSchema> {
     proof: Base64,
 }
 
+impl<T: ToSchema> AnswerResponse<T> {
+    fn new<'a, V, S: BorshSerialize>(answer: &'a Answer<V, S>) -> Self
+    where
+        T: From<&'a Answer<V, S>>,
+    {
+        Self { view: answer.into(), proof: Base64::encode(&answer.statements) }
+    }
+}
+
 /// Get the state root after a slot
 #[utoipa::path(get, path = "/v1/processes/{process}/state", tag = "processes", params(ProcessPath, SlotParameters),
     responses((status = OK, body = AnswerResponse<StateView>), ApiError))]
@@ -99,7 +113,7 @@ pub(super) async fn get_state(
     Query(parameters): Query<SlotParameters>,
 ) -> ApiResult<Json<AnswerResponse<StateView>>> {
     let answer = client.read_state(path.process, parameters.slot).await?;
-    Ok(Json(AnswerResponse { view: (&answer).into(), proof: Base64::encode(&answer.statements) }))
+    Ok(Json(AnswerResponse::new(&answer)))
 }
 
 /// Run a query, whose payload is the request body
@@ -113,7 +127,7 @@ pub(super) async fn run_query(
     payload: Bytes,
 ) -> ApiResult<Json<AnswerResponse<QueryView>>> {
     let answer = client.query(path.process, parameters.slot, payload).await?;
-    Ok(Json(AnswerResponse { view: (&answer).into(), proof: Base64::encode(&answer.statements) }))
+    Ok(Json(AnswerResponse::new(&answer)))
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -135,9 +149,10 @@ pub(super) async fn run_dry_run(
     Path(path): Path<ProcessPath>,
     Query(parameters): Query<DryRunParameters>,
     payload: Bytes,
-) -> ApiResult<Json<AnswerResponse<DryRunView>>> {
+) -> ApiResult<Response> {
     let answer = client.dry_run(path.process, parameters.slot, parameters.sender, payload).await?;
-    Ok(Json(AnswerResponse { view: (&answer).into(), proof: Base64::encode(&answer.statements) }))
+    let content_bytes = get_encoded_size(&answer.statements);
+    serialize_response(content_bytes, move || AnswerResponse::<DryRunView>::new(&answer)).await
 }
 
 #[derive(Deserialize, IntoParams)]

@@ -11,6 +11,11 @@ use veract_protocol::{LaneId, encode};
 /// An envelope's two lane ids precede the packet's variant tag.
 const TAG_OFFSET: usize = 2 * size_of::<LaneId>();
 
+/// The packet's tag and the request id precede a request's tag.
+const REQUEST_TAG_OFFSET: usize = TAG_OFFSET + 1 + size_of::<u64>();
+
+static PUT_OBJECTS_TAG: LazyLock<u8> =
+    LazyLock::new(|| encode(&Request::PutObjects(Vec::new()))[0]);
 static CLIENT_TAGS: LazyLock<[u8; 4]> = LazyLock::new(|| {
     let packets = [
         Packet::Request { id: 0, request: Box::new(Request::GetStatus) },
@@ -22,5 +27,9 @@ static CLIENT_TAGS: LazyLock<[u8; 4]> = LazyLock::new(|| {
 });
 
 pub(super) fn is_client_frame(frame: &[u8]) -> bool {
-    frame.get(TAG_OFFSET).is_some_and(|tag| CLIENT_TAGS.contains(tag))
+    let [request_tag, other_tags @ ..] = &*CLIENT_TAGS;
+    match frame.get(TAG_OFFSET) {
+        Some(tag) if tag == request_tag => frame.get(REQUEST_TAG_OFFSET) != Some(&PUT_OBJECTS_TAG),
+        tag => tag.is_some_and(|tag| other_tags.contains(tag)),
+    }
 }

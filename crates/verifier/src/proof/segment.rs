@@ -4,7 +4,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashMap;
 use veract_protocol::{
     Bytes, Entry, ExecutionResult, Hash, LogPage, Parent, ProcessId, Slot, ensure,
-    get_encoded_size, hash_object, limits::check_limit,
+    get_encoded_size, hash_object,
+    limits::{check_limit, deserialize_list},
 };
 use veract_vm::{Process, restore_process};
 
@@ -15,9 +16,13 @@ use crate::{
     execution::{check_position, create_empty_state},
 };
 
+/// Twice the leaves of the largest state.
+const MAX_OBJECT_COUNT: usize = 1 << 17;
+
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Segment {
     /// The objects of the start state, and the process's module as it was uploaded.
+    #[borsh(deserialize_with = "deserialize_list::<MAX_OBJECT_COUNT, _>")]
     pub objects: Vec<Bytes>,
     /// Every entry after the start state.
     pub log: LogPage,
@@ -138,5 +143,20 @@ impl Verifier<'_> {
             max_fuel: self.export_limits.max_fuel,
             max_expanded_bytes: MAX_EXPANDED_BYTES,
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use veract_protocol::{decode, encode};
+
+    use super::*;
+
+    #[test]
+    fn segment_with_more_objects_than_any_state_is_refused() {
+        for (count, is_valid) in [(MAX_OBJECT_COUNT, true), (MAX_OBJECT_COUNT + 1, false)] {
+            let segment = Segment { objects: vec![Bytes::new(); count], log: LogPage::new(0) };
+            assert_eq!(decode::<Segment>(&encode(&segment)).is_ok(), is_valid);
+        }
     }
 }

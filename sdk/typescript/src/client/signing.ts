@@ -51,11 +51,20 @@ export class OutcomeUnknownError extends UnavailableError {
   }
 }
 
-/** Waits for `submission`, and attaches `message` to a timeout so that the caller can retry. */
+/** Waits for `submission`, and attaches `message` to its error so that the caller can retry. */
 export function awaitSubmission<T>(message: ClientMessage, submission: Promise<T>): Promise<T> {
   return submission.catch((error: unknown) => {
-    throw error instanceof UnavailableError ? new OutcomeUnknownError(message, error) : error;
+    if (error instanceof UnavailableError) throw new OutcomeUnknownError(message, error);
+    throw error instanceof Error ? Object.assign(error, { signedMessage: message }) : error;
   });
+}
+
+/**
+ * Returns the message whose submission failed with `error`, if it reached a gateway. A gateway can
+ * store a message and then refuse it or answer falsely, so only submitting it again is safe.
+ */
+export function getSignedMessage(error: unknown): ClientMessage | undefined {
+  return (error as { signedMessage?: ClientMessage } | null | undefined)?.signedMessage;
 }
 
 function generateNonce(): bigint {

@@ -1,11 +1,20 @@
 /** Strict Borsh codecs, from which the TypeScript types of the formats are inferred. */
 
-import { ensure, ensureEqual } from "../errors.js";
+import { ensure, ensureAtMost, ensureEqual } from "../errors.js";
 import { decodeHexInto, decodeText, encodeHex, encodePayload, type Hex } from "./bytes.js";
+
+/**
+ * A list item of two bytes can become an object of a hundred. So an input may hold this many such
+ * objects, and one more for every `MIN_BYTES_PER_OBJECT`. No valid value is denser.
+ */
+const BASE_OBJECT_COUNT = 1 << 17;
+const MIN_BYTES_PER_OBJECT = 12;
 
 /** A cursor that refuses to read past the end of its bytes. */
 export class Reader {
   offset = 0;
+  /** The objects that lists have read so far. */
+  objectCount = 0;
   readonly view: DataView;
 
   constructor(readonly bytes: Uint8Array) {
@@ -162,12 +171,18 @@ export function defineOption<T>(codec: Codec<T>): Codec<T | null> {
   };
 }
 
-/** A list. Every item takes at least one byte, so the input's length bounds the allocation. */
-export function defineList<T>(codec: Codec<T>): Codec<T[]> {
+/** A list of at most `maxCount` items. */
+export function defineList<T>(codec: Codec<T>, maxCount = Infinity): Codec<T[]> {
   return {
     read(reader) {
-      const items: T[] = [];
-      for (let count = u32.read(reader); count > 0; count--) items.push(codec.read(reader));
+      const count = u32.read(reader);
+      ensureAtMost("list length", count, maxCount);
+      const maxObjectCount =
+        BASE_OBJECT_COUNT + Math.floor(reader.bytes.length / MIN_BYTES_PER_OBJECT);
+      const items: T[] = count > 0 ? [codec.read(reader)] : [];
+      if (typeof items[0] === "object") reader.objectCount += count;
+      ensureAtMost("count of list items", reader.objectCount, maxObjectCount);
+      while (items.length < count) items.push(codec.read(reader));
       return items;
     },
     write(writer, items) {

@@ -149,6 +149,12 @@ export function deriveProcessId(
   return shard.toString(16).padStart(4, "0") + hashSpawn({ creator, spawn, payload }).slice(0, 44);
 }
 
+export function checkSpawnLimits(spawn: Spawn): void {
+  ensureEqual("VM version", spawn.vmVersion, VM_VERSION);
+  ensureAtMost("memory page count", spawn.memoryPages, MAX_MEMORY_PAGES);
+  ensureAtMost("fuel per message", spawn.fuelPerMessage, MAX_FUEL_PER_MESSAGE);
+}
+
 export function checkWellFormed(message: Message, shardCount: number): void {
   ensureAtMost("target shard", getShard(message.target), shardCount - 1);
   if (message.kind === "timer") return;
@@ -157,9 +163,7 @@ export function checkWellFormed(message: Message, shardCount: number): void {
   const { spawn, payload } = message.body;
   ensureAtMost("payload size in bytes", payload.length, MAX_PAYLOAD_BYTES);
   if (!spawn) return;
-  ensureEqual("VM version", spawn.vmVersion, VM_VERSION);
-  ensureAtMost("memory page count", spawn.memoryPages, MAX_MEMORY_PAGES);
-  ensureAtMost("fuel per message", spawn.fuelPerMessage, MAX_FUEL_PER_MESSAGE);
+  checkSpawnLimits(spawn);
   ensureEqual(
     "spawn target",
     message.target,

@@ -15,9 +15,13 @@ import { createEnvironment, replayEntries, type ReplayOptions } from "./replay.j
 const MAX_EXPANDED_BYTES = 1_900_000_000;
 const EXPANSION_ALLOWANCE_BYTES = 1 << 26;
 const MAX_EXPANSION_RATIO = 64;
+const MAX_OBJECT_COUNT = 1 << 17;
 
 export const compressedCodec = defineStruct({ expandedSize: u64, data: bytes });
-export const segmentCodec = defineStruct({ objects: defineList(bytes), log: logPageCodec });
+export const segmentCodec = defineStruct({
+  objects: defineList(bytes, MAX_OBJECT_COUNT),
+  log: logPageCodec,
+});
 type Compressed = Decoded<typeof compressedCodec>;
 
 interface SegmentRange {

@@ -1,9 +1,8 @@
 /** A process as a function of its log. */
 
-import { ensure, ensureAtMost, ensureEqual } from "../errors.js";
+import { ensureAtMost, ensureEqual } from "../errors.js";
 import { EMPTY_BYTES, encodePayload, type Hex } from "../protocol/bytes.js";
 import type { NetworkParameters } from "../protocol/genesis.js";
-import { isStrictlyAscending } from "../protocol/merkle.js";
 import {
   type Body,
   getCascadeId,
@@ -11,7 +10,6 @@ import {
   hashDelivery,
   type HashedEntry,
   hashLogStart,
-  MAX_MEMORY_PAGES,
   type Spawn,
   type Timer,
 } from "../protocol/message.js";
@@ -92,17 +90,9 @@ export class Process {
 
     const { spawn, pageCount, globals, timer, channels, groups } = root.spawned;
     const module = await environment.loadModule(spawn.module);
-    ensureAtMost(
-      "page count of the state",
-      pageCount,
-      Math.min(spawn.memoryPages, module.maximumPages, MAX_MEMORY_PAGES),
-    );
+    ensureAtMost("page count of the state", pageCount, module.maximumPages);
     ensureAtMost("initial page count of the module", module.initialPages, pageCount);
     ensureEqual("global count of the state", globals.length, module.mutableGlobalCount);
-    ensure(
-      isStrictlyAscending(channels.map(({ shard }) => shard)),
-      "state channels are not strictly ascending",
-    );
     const guest = new Guest(module);
     const memory = new Uint8Array(pageCount * PAGE_BYTES);
     memory.set(guest.image);

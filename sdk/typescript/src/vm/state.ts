@@ -22,7 +22,7 @@ import {
 } from "../protocol/codec.js";
 import { hashCodec, hashObject, processIdCodec } from "../protocol/hash.js";
 import { isStrictlyAscending } from "../protocol/merkle.js";
-import { spawnCodec, timerCodec, VM_VERSION } from "../protocol/message.js";
+import { checkSpawnLimits, spawnCodec, timerCodec, VM_VERSION } from "../protocol/message.js";
 
 const CHUNK_BYTES = 1024;
 const ZERO_CHUNK = new Uint8Array(CHUNK_BYTES);
@@ -84,7 +84,23 @@ export function decodeRootObject(object: Uint8Array): RootObject {
     areBytesEqual(object.subarray(0, ROOT_PREFIX.length), ROOT_PREFIX),
     "the state root is not a root object of version 1",
   );
-  return decode(rootCodec, object.subarray(ROOT_PREFIX.length));
+  const root = decode(rootCodec, object.subarray(ROOT_PREFIX.length));
+  checkRootObject(root);
+  return root;
+}
+
+/** A compute unit chooses the start state of its statement, so no field is trusted. */
+function checkRootObject({ process, shardCount, position, checkpointSlot, spawned }: RootObject) {
+  ensureAtMost("checkpoint slot of the state", checkpointSlot, position.slot);
+  if (!spawned) return;
+  const { spawn, pageCount, timer, channels } = spawned;
+  checkSpawnLimits(spawn);
+  ensureAtMost("page count of the state", pageCount, spawn.memoryPages);
+  if (timer) ensureEqual("target of the state's timer", timer.target, process);
+  ensure(
+    isStrictlyAscending([...channels.map(({ shard }) => shard), shardCount]),
+    `state channels must be strictly ascending and below the shard count ${shardCount}`,
+  );
 }
 
 /** Hashes the object for the memory from `offset` on. Returns undefined if it has no children. */

@@ -2,6 +2,7 @@ import assert from "node:assert/strict";
 import { after, test, type TestContext } from "node:test";
 import {
   Client,
+  getSignedMessage,
   OutcomeUnknownError,
   decodeBase64,
   SecretKey,
@@ -165,4 +166,22 @@ test("a timeout returns the signed message, which is safe to submit again", asyn
   const error = await client.sendMessage(key, otherProcess, "").catch((error: unknown) => error);
   assert(error instanceof OutcomeUnknownError);
   assert.equal((await honestClient.submitSigned(error.signedMessage)).slot, slot + 1n);
+});
+
+test("a message that a gateway stores and then denies can be submitted again", async (context) => {
+  for (const response of [
+    { status: 400, json: { kind: "invalid_input", error: "refused" } },
+    { status: 200, json: { proof: "" } },
+  ]) {
+    const dishonestUrl = await startMockGateway(context, async (request) => {
+      const honestResponse = await forwardRequest(request, honestUrl);
+      return request.method === "POST" ? response : honestResponse;
+    });
+    const client = await cluster.connectClient([dishonestUrl]);
+    const { slot } = await honestClient.sendMessage(key, otherProcess, "before");
+    const error = await client.sendMessage(key, otherProcess, "").catch((error: unknown) => error);
+    const signedMessage = getSignedMessage(error);
+    assert(signedMessage);
+    assert.equal((await honestClient.submitSigned(signedMessage)).slot, slot + 1n);
+  }
 });
