@@ -118,6 +118,10 @@ impl LaneUnit {
             {
                 self.reads.handle_attestation_request(from, range)
             }
+            (Packet::RequestEscalation { source, target_shard }, _) => self
+                .executor
+                .outbox
+                .escalate_channel(context, &self.io, from, (source, target_shard)),
             (Packet::Response { id, response }, peer) => {
                 self.tasks.handle_response(peer, id, *response)
             }

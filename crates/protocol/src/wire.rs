@@ -92,12 +92,14 @@ pub enum Packet {
     Receipt {
         grant: Hash,
         sequence: u64,
-        /// Present if the proposal has a client's message, which needs an assignment.
+        /// Present if the proposal has a client's message, which needs an assignment, unless the
+        /// receipt is repeated and the leader no longer has the block in memory.
         proof: Option<Box<RecordProof>>,
     },
-    /// Lane leader to scheduler: abandon this grant.
+    /// Lane leader to scheduler: abandon this grant, unless the proposal has a receipt.
     Refused {
         grant: Hash,
+        sequence: u64,
         error: Error,
     },
 
@@ -143,6 +145,23 @@ pub enum Packet {
     /// Compute unit to the other members of a committee: attest these messages, even if a memory
     /// limit keeps their source from being executed. There is no reply.
     RequestAttestations(ChannelRange),
+    /// Lane leader to the committee of `source`: another member has escalated a message of this channel,
+    /// so escalate its first unconfirmed message too.
+    RequestEscalation {
+        source: ProcessId,
+        target_shard: ShardId,
+    },
+    /// Lane leader to the lane's replicas, every second while there are any.
+    Penalties(Vec<Penalty>),
+}
+
+/// The record of a scheduler that has ignored escalated messages.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Penalty {
+    pub scheduler: NodeId,
+    pub fault_count: u32,
+    /// Microseconds until the record is dropped.
+    pub remaining_time: u64,
 }
 
 /// The messages from `source` to `target_shard` that have `first_sequence` or a later number, and

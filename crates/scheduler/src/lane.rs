@@ -22,6 +22,8 @@ const ACTIVATION_TIMEOUT: u64 = 4 * SECOND;
 /// A scheduler that hears nothing for this long stops confirming its grants, so that a one-way
 /// partition also causes a failover.
 const STATUS_TIMEOUT: u64 = SECOND;
+/// Time after a status from the leader during which a replica that contradicts it counts as deposed.
+const LEADER_LEASE: u64 = 2 * SCHEDULER_HEARTBEAT_INTERVAL;
 const CLEANUP_INTERVAL: u64 = SECOND;
 
 pub struct LaneScheduler {
@@ -204,6 +206,7 @@ impl LaneScheduler {
     fn handle_storage_packet(&mut self, context: &mut Context, replica: NodeId, packet: Packet) {
         match packet {
             Packet::Status(status) => self.handle_status(context, replica, status),
+            Packet::Offer(_) if self.find_competing_status(context.now, replica).is_some() => {}
             Packet::Offer(shards) => {
                 self.abandon_sequencers(|sequencer| {
                     shards.iter().any(|shard| sequencer.has_shard(*shard))
@@ -232,7 +235,12 @@ impl LaneScheduler {
                     sequencer.pipeline.handle_receipt(context, sequence, proof.as_deref());
                 }
             }
-            Packet::Refused { grant, error } if self.find_sequencer(grant).is_some() => {
+            // A deposed leader that resumes from a pause refuses what its successor has certified.
+            Packet::Refused { grant, sequence, error }
+                if self
+                    .find_sequencer(grant)
+                    .is_some_and(|sequencer| sequencer.pipeline.is_pending(sequence)) =>
+            {
                 tracing::warn!(lane = %self.lane, %error, "abandoning a grant after a refusal");
                 context.count("scheduler_grants_refused", 1);
                 self.abandon_sequencers(|sequencer| sequencer.has_grant(grant));
@@ -263,7 +271,20 @@ impl LaneScheduler {
         }
     }
 
+    /// Returns the status of the current leader, if it is responsive and is not `replica`.
+    fn find_competing_status(&self, now: Instant, replica: NodeId) -> Option<&LaneStatus> {
+        let (status, received_at) = self.status.as_ref()?;
+        let is_other = self.tracker.get_leader()?.peer != Peer::Node(replica);
+        (is_other && now < received_at + LEADER_LEASE).then_some(status)
+    }
+
     fn handle_status(&mut self, context: &mut Context, replica: NodeId, status: LaneStatus) {
+        if self
+            .find_competing_status(context.now, replica)
+            .is_some_and(|current| status.height < current.height)
+        {
+            return;
+        }
         let previous_leader = self.tracker.get_leader();
         if let Some(hinted_leader) = self.tracker.handle_hint(replica, status.leader) {
             self.send_heartbeat(context, hinted_leader);

@@ -7,7 +7,7 @@ use std::{
 
 use veract_machine::{Address, Instant};
 use veract_protocol::{
-    Assignment, MILLISECOND, Proposal, RecordProof,
+    Assignment, Error, MILLISECOND, Proposal, RecordProof,
     limits::{MAX_PROPOSALS_IN_FLIGHT, TARGET_BATCH_BYTES},
     merkle::Tree,
     wire::Packet,
@@ -23,8 +23,11 @@ const PROPOSAL_INTERVAL: u64 = 3 * MILLISECOND / 2;
 const WAIT_DIVISOR: u64 = 3;
 const MAX_PROPOSAL_INTERVAL: u64 = 100 * MILLISECOND;
 const MAX_BYTES_IN_FLIGHT: usize = 4 * TARGET_BATCH_BYTES;
-/// Time without a receipt after which everything in flight is sent again.
-const RESEND_TIMEOUT: u64 = 400 * MILLISECOND;
+/// Bounds of the time without a receipt after which everything in flight is sent again. The leader
+/// verifies each copy, so the timeout is a multiple of the last receipt's latency, and grows with each resend.
+const MIN_RESEND_TIMEOUT: u64 = 200 * MILLISECOND;
+const MAX_RESEND_TIMEOUT: u64 = 1_000 * MILLISECOND;
+const RESEND_LATENCY_FACTOR: u64 = 4;
 
 /// A signed proposal, with what its assignments need.
 pub struct PendingProposal {
@@ -36,6 +39,20 @@ pub struct PendingProposal {
     pub signed_at: Instant,
 }
 
+impl PendingProposal {
+    /// Tells the clients to fetch their assignments from storage.
+    fn redirect_clients(self, context: &mut Context) {
+        let build_rejection = |index: u16| {
+            let entry = &self.proposal.entries[usize::from(index)];
+            (entry.message_id(), Error::DuplicateMessage { slot: entry.slot })
+        };
+        for (client, indexes) in self.clients {
+            context
+                .send(client, Packet::Rejected(indexes.into_iter().map(build_rejection).collect()));
+        }
+    }
+}
+
 #[derive(Default)]
 pub struct Pipeline {
     /// In sequence order.
@@ -43,6 +60,7 @@ pub struct Pipeline {
     next_sequence: u64,
     next_proposal_at: Instant,
     resend_at: Instant,
+    receipt_latency: u64,
 }
 
 impl Pipeline {
@@ -52,6 +70,10 @@ impl Pipeline {
 
     pub fn pending(&self) -> &VecDeque<PendingProposal> {
         &self.pending
+    }
+
+    pub fn is_pending(&self, sequence: u64) -> bool {
+        self.pending.iter().any(|pending| pending.proposal.header.sequence == sequence)
     }
 
     /// Returns when the next proposal may be signed; `None` while the window is full.
@@ -74,7 +96,7 @@ impl Pipeline {
         pending: PendingProposal,
     ) {
         if self.pending.is_empty() {
-            self.resend_at = context.now + RESEND_TIMEOUT;
+            self.schedule_resend(context.now);
         }
         context.send(leader, Packet::Propose(pending.proposal.clone()));
         let oldest_wait = context.now - self.pending.front().unwrap_or(&pending).signed_at;
@@ -92,7 +114,7 @@ impl Pipeline {
         is_leader_new: bool,
     ) {
         if is_leader_new || context.now >= self.resend_at {
-            self.resend_at = context.now + RESEND_TIMEOUT;
+            self.schedule_resend(context.now);
             for pending in &self.pending {
                 context.count("scheduler_proposals_resent", 1);
                 context.send(leader, Packet::Propose(pending.proposal.clone()));
@@ -111,10 +133,11 @@ impl Pipeline {
             self.pending.iter().position(|pending| pending.proposal.header.sequence == sequence);
         let Some(pending) = index.and_then(|index| self.pending.remove(index)) else { return };
         if index == Some(0) {
-            self.resend_at = context.now + RESEND_TIMEOUT;
+            self.receipt_latency = context.now - pending.signed_at;
+            self.schedule_resend(context.now);
         }
         context.count("scheduler_assigned_messages", pending.proposal.entries.len() as u64);
-        let Some(proof) = proof else { return };
+        let Some(proof) = proof else { return pending.redirect_clients(context) };
         let evidence_hash = pending.proposal.compute_evidence_hash();
         for (client, indexes) in pending.clients {
             let slice = pending.proposal.build_slice(&pending.tree, evidence_hash, &indexes);
@@ -123,5 +146,11 @@ impl Pipeline {
                 Packet::Assigned(Box::new(Assignment { slice, proof: proof.clone() })),
             );
         }
+    }
+
+    fn schedule_resend(&mut self, now: Instant) {
+        let oldest_wait = self.pending.front().map_or(0, |oldest| now - oldest.signed_at);
+        let timeout = oldest_wait.max(RESEND_LATENCY_FACTOR * self.receipt_latency);
+        self.resend_at = now + timeout.clamp(MIN_RESEND_TIMEOUT, MAX_RESEND_TIMEOUT);
     }
 }

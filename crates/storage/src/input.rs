@@ -9,9 +9,11 @@ use veract_protocol::{
     admission::{verify_client_messages, verify_deliveries, verify_proposal},
     ensure,
     limits::{MAX_BATCH_ITEMS, MAX_BLOB_BYTES, MAX_MODULE_BYTES, MAX_PROPOSAL_BYTES, check_limit},
-    wire::{Packet, Request, Response},
+    wire::{Packet, Penalty, Request, Response},
 };
 use veract_replication::{Prepared, Replica};
+
+use crate::leader::MAX_ESCALATIONS_PER_PEER;
 
 /// A packet whose sender's role and signatures are verified.
 pub enum Input {
@@ -20,6 +22,7 @@ pub enum Input {
     Leader(LeaderInput),
     /// From a replica of the sender's lane.
     Notice(NodeId, LaneNotice),
+    Penalties(Vec<Penalty>),
     /// The registry that results from a verified update, if the peer had one.
     Registry(Option<Arc<Registry>>),
     AcceptDataLoss,
@@ -78,6 +81,10 @@ impl Input {
                 proof.verify_hashes(registry, from.lane, first_height, &hashes)?;
                 build_notice(LaneNotice::CertifiedBlocks { first_height, hashes })?
             }
+            Packet::Penalties(penalties) => {
+                from.peer.require_role(registry, NodeRole::Storage)?;
+                Self::Penalties(penalties)
+            }
             Packet::AcceptDataLoss if from.peer == Peer::Operator => Self::AcceptDataLoss,
             packet => Self::Leader(LeaderInput::from_packet(registry, lane, from.peer, packet)?),
         })
@@ -113,7 +120,8 @@ impl LeaderInput {
                 peer.require_role(registry, NodeRole::Storage)?;
                 Self::WatchBlocks(first_height..=last_height)
             }
-            (Packet::Submit { messages, .. }, _) => {
+            (Packet::Submit { mut messages, .. }, _) => {
+                messages.truncate(MAX_ESCALATIONS_PER_PEER);
                 Self::EscalateMessages(verify_client_messages(registry, messages)?)
             }
             (Packet::Deliver(deliveries), _) => {

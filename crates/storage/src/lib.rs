@@ -8,6 +8,7 @@ mod jobs;
 mod leader;
 mod ledger;
 mod machine;
+mod penalties;
 mod process_ranking;
 mod reader;
 mod registry_fetcher;

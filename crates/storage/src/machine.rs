@@ -18,6 +18,7 @@ use crate::{
     jobs::{Caller, JobQueue, Step},
     leader::Leader,
     ledger::Ledger,
+    penalties::Penalties,
     process_ranking::ProcessRanking,
     reader::Reader,
     registry_fetcher::RegistryFetcher,
@@ -52,6 +53,7 @@ pub struct StorageMachine {
     ledger: Ledger,
     leader: Option<Leader>,
     is_speculative: bool,
+    penalties: Penalties,
     registry_fetcher: RegistryFetcher,
     /// Separate, so that clients cannot delay the feeds, cursors and checkpoints of compute units.
     node_reads: JobQueue,
@@ -86,6 +88,7 @@ impl StorageMachine {
             ledger,
             leader: None,
             is_speculative,
+            penalties: Penalties::default(),
             node_reads: JobQueue::new(TaskKind::Read, READ_WORKER_COUNT),
             client_reads: JobQueue::new(TaskKind::ExpensiveRead, READ_WORKER_COUNT),
             process_ranking: ProcessRanking::default(),
@@ -290,7 +293,8 @@ impl StorageMachine {
 
     fn run_leader(&mut self, context: &mut Context) {
         let Some(leader) = &mut self.leader else { return };
-        leader.run_timers(context, &self.ledger, self.replica.get_block_time(context));
+        let block_time = self.replica.get_block_time(context);
+        leader.run_timers(context, &self.ledger, &mut self.penalties, block_time);
         leader.release_proposals(context, &self.ledger);
         while leader.has_queued_records(&self.ledger)
             && let Some(block) = self.replica.begin_block(context)
@@ -362,6 +366,9 @@ impl Machine for StorageMachine {
                     leader.handle_notice(context, replica, from.lane, notice)
                 }
             }
+            // The transit time would extend a leader's own penalties with each announcement.
+            Input::Penalties(_) if from.peer == Peer::Node(self.node_id) => {}
+            Input::Penalties(penalties) => self.penalties.merge_penalties(context.now, penalties),
             Input::Registry(registry) => {
                 registry.into_iter().for_each(|registry| context.publish_registry(registry))
             }

@@ -3,7 +3,12 @@
 use veract_machine::Address;
 use veract_protocol::{Attested, MILLISECOND, Message, wire::Packet};
 
-use super::{channel::Channel, outbox::TargetLane, timers::Timers};
+use super::{
+    channel::Channel,
+    outbox::{Outbox, TargetLane},
+    route::ChannelId,
+    timers::Timers,
+};
 use crate::{Context, tasks::Io};
 
 const ESCALATION_INTERVAL: u64 = 500 * MILLISECOND;
@@ -13,8 +18,8 @@ const MAX_ESCALATED_CHANNELS: usize = 3;
 const MAX_ASSISTED_CHANNELS: usize = 512;
 
 impl TargetLane {
-    /// Sends the lane's leader a few of the messages that its schedulers seem to ignore. The choice
-    /// depends only on ids, so that the members of a committee escalate the same ones.
+    /// Sends the lane's leader a few of the messages that its schedulers seem to ignore. The leader
+    /// asks the other members for the same ones.
     ///
     /// If this unit `is_throttled`, the others may be too, and may not have executed these messages.
     pub(super) fn escalate_messages(
@@ -41,10 +46,29 @@ impl TargetLane {
         let timer = timers.ignored_timers().next().filter(|_| self.route.lane == io.lane);
         for message in first_messages.take(MAX_ESCALATED_CHANNELS).chain(timer.map(Message::Timer))
         {
-            context.count("compute_escalations", 1);
-            context.send(leader, Packet::Deliver(Attested::sign(&io.identity, vec![message])));
+            send_escalation(context, io, leader, message);
         }
     }
+}
+
+impl Outbox {
+    /// Sends `leader` the first unconfirmed message of `channel`, which another member has escalated.
+    pub fn escalate_channel(
+        &self,
+        context: &mut Context,
+        io: &Io,
+        leader: Address,
+        channel: ChannelId,
+    ) {
+        if let Some(first) = self.find_channel(channel).and_then(Channel::first) {
+            send_escalation(context, io, leader, first.to_leaf().1);
+        }
+    }
+}
+
+fn send_escalation(context: &mut Context, io: &Io, leader: Address, message: Message) {
+    context.count("compute_escalations", 1);
+    context.send(leader, Packet::Deliver(Attested::sign(&io.identity, vec![message])));
 }
 
 fn request_attestations<'a>(

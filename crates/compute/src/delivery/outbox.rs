@@ -91,6 +91,10 @@ impl Outbox {
         self.poll_interval = compute_poll_interval(registry);
     }
 
+    pub(super) fn find_channel(&self, id @ (_, shard): ChannelId) -> Option<&Channel> {
+        self.targets.get(usize::from(self.parameters.get_lane(shard).0))?.channels.get(&id)
+    }
+
     pub fn count_channels(&self) -> usize {
         self.targets.iter().map(|target| target.channels.len()).sum()
     }

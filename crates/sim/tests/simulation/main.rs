@@ -4,6 +4,7 @@ mod delivery;
 mod dishonest;
 mod failover;
 mod limits;
+mod recovery;
 mod seeds;
 mod storage;
 mod support;

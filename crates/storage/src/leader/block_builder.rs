@@ -4,8 +4,8 @@ use std::{collections::VecDeque, sync::Arc};
 
 use veract_machine::{Address, FairQueue, Instant, Peer};
 use veract_protocol::{
-    Block, Bytes, Conviction, Error, Grant, Hash, HashedBlock, NodeId, NodeStatus, Record,
-    Registry, RegistryChange, RegistryVersion, Result, SECOND, ShardId,
+    Block, Bytes, Conviction, Error, Grant, HashedBlock, NodeId, NodeStatus, ProposalHeader,
+    Record, Registry, RegistryChange, RegistryVersion, Result, SECOND, ShardId,
     admission::{BlockUndo, LaneState},
     get_encoded_size,
     limits::{
@@ -87,14 +87,14 @@ impl BlockBuilder {
         }
     }
 
-    /// Moves admissible records to `block` and applies it to `ledger`. Calls `end_grant` for the grant
-    /// of each refused proposal.
+    /// Moves admissible records to `block` and applies it to `ledger`. Calls `handle_refusal` for
+    /// each refused proposal.
     pub fn build_block(
         &mut self,
         context: &mut Context,
         ledger: &mut Ledger,
         mut block: Block,
-        mut end_grant: impl FnMut(Hash),
+        mut handle_refusal: impl FnMut(ProposalHeader),
     ) -> Option<(Arc<HashedBlock>, Responses)> {
         self.update_required_version(context.now);
         block.metadata.registry_version =
@@ -113,7 +113,7 @@ impl BlockBuilder {
             && draft.block.records.len() + 2 <= MAX_BATCH_ITEMS
             && let Some(pending) = self.queue.pop()
         {
-            draft.add_pending(context, pending, &mut end_grant);
+            draft.add_pending(context, pending, &mut handle_refusal);
         }
         let Draft { block, undo, responses, .. } = draft;
         if block.records.is_empty() {
@@ -151,7 +151,7 @@ impl Draft<'_> {
         &mut self,
         context: &mut Context,
         pending: Pending,
-        end_grant: &mut impl FnMut(Hash),
+        handle_refusal: &mut impl FnMut(ProposalHeader),
     ) {
         let (lane, epoch) = (self.block.metadata.lane, self.block.metadata.height);
         match pending {
@@ -166,10 +166,10 @@ impl Draft<'_> {
                     && let Err(error) = self.add_record(Record::Proposal(proposal))
                 {
                     context.count("storage_proposals_refused", 1);
-                    end_grant(header.grant);
+                    handle_refusal(header);
                     context.send(
                         Address::for_node(header.scheduler, lane),
-                        Packet::Refused { grant: header.grant, error },
+                        Packet::Refused { grant: header.grant, sequence: header.sequence, error },
                     );
                 }
             }

@@ -8,7 +8,7 @@ use veract_protocol::{
     wire::Packet,
 };
 
-use super::Uptime;
+use super::clock::Uptime;
 use crate::{Context, ledger::Ledger, reader::Reader};
 
 /// Time without a heartbeat after which a unit is replaced. The other members keep working

@@ -11,7 +11,7 @@ use veract_protocol::{
     wire::Packet,
 };
 
-use super::Uptime;
+use super::clock::Uptime;
 use crate::{Context, ledger::Ledger};
 
 /// Time that a scheduler has to order an escalated message.
@@ -20,11 +20,11 @@ const FORWARD_INTERVAL: u64 = 500 * MILLISECOND;
 /// A delivery is forwarded only once the scheduler has shown that it hears the escalating units.
 /// If it shows nothing for this long, it is cut off from them, and forwarding would only hide that.
 const ISOLATION_DEADLINE: u64 = 1_500 * MILLISECOND;
-/// While a block waits this long for its certificate, the delay is not the scheduler's.
-const STALL_THRESHOLD: u64 = 250 * MILLISECOND;
+/// A delivery without the committee's threshold occupies its sender's quota only for this long.
+const ATTESTATION_TIMEOUT: u64 = 2 * SECOND;
 const RETENTION: u64 = 10 * SECOND;
 /// One ignored message is enough to replace a scheduler, so few are tracked.
-const MAX_ESCALATIONS_PER_PEER: usize = 4;
+pub const MAX_ESCALATIONS_PER_PEER: usize = 4;
 const MAX_CLIENT_ESCALATIONS: usize = 64;
 /// Of those, only this many may exceed [`LARGE_MESSAGE_BYTES`], so that all fit in the 4 MiB that
 /// a scheduler queues for one peer. An honest scheduler would otherwise refuse some and be replaced.
@@ -36,6 +36,7 @@ struct Escalation {
     message: Message,
     attestations: BTreeMap<NodeId, Attested<Message>>,
     created_at: Uptime,
+    has_requested_attestations: bool,
     /// The scheduler against which `elapsed` counts.
     holder: Option<NodeId>,
     elapsed: u64,
@@ -110,10 +111,6 @@ impl Escalations {
         now: Uptime,
         elapsed: u64,
     ) -> BTreeSet<NodeId> {
-        let is_stalled = ledger
-            .tail()
-            .next()
-            .is_some_and(|block| block.metadata.time + STALL_THRESHOLD < block_time);
         let mut negligent = BTreeSet::new();
         self.escalations.retain(|message_id, escalation| {
             if now >= escalation.created_at + RETENTION
@@ -126,9 +123,11 @@ impl Escalations {
             {
                 return false;
             }
-            if !is_stalled && escalation.is_authorized(&context.registry) {
-                negligent.extend(escalation.advance_deadline(context, &ledger.state, elapsed));
+            if !escalation.is_authorized(&context.registry) {
+                escalation.request_attestations(context);
+                return now < escalation.created_at + ATTESTATION_TIMEOUT;
             }
+            negligent.extend(escalation.advance_deadline(context, &ledger.state, elapsed));
             true
         });
         self.escalations.retain(|_, escalation| {
@@ -163,6 +162,7 @@ impl Escalations {
             message: message.clone(),
             attestations: BTreeMap::new(),
             created_at: now,
+            has_requested_attestations: false,
             holder: None,
             elapsed: 0,
             next_forward: 0,
@@ -195,6 +195,22 @@ impl Escalation {
             committee.filter(|member| self.attestations.contains_key(member)).count()
                 >= registry.threshold()
         })
+    }
+
+    /// Asks the other members to escalate the same delivery. Under a backlog each has thousands to
+    /// choose from, and their choices rarely match.
+    fn request_attestations(&mut self, context: &mut Context) {
+        let Message::Delivery(delivery) = &self.message else { return };
+        if std::mem::replace(&mut self.has_requested_attestations, true) {
+            return;
+        }
+        let (source, target_shard) = (delivery.source, delivery.target.shard());
+        let registry = context.registry.clone();
+        let members = registry.get_committee(source.shard()).iter();
+        for member in members.filter(|member| !self.attestations.contains_key(member)) {
+            let unit = Address::for_node(*member, registry.get_lane(source.shard()));
+            context.send(unit, Packet::RequestEscalation { source, target_shard });
+        }
     }
 
     /// Forwards the message when due, and returns the holder if it has missed the deadline.

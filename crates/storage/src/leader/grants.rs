@@ -11,44 +11,34 @@ use veract_protocol::{
     wire::{Packet, SCHEDULER_HEARTBEAT_INTERVAL},
 };
 
-use super::Uptime;
-use crate::Context;
+use super::clock::Uptime;
+use crate::{Context, penalties::Penalties};
 
 /// Time without a heartbeat or proposal after which a grant's shards are offered again.
 const GRANT_TIMEOUT: u64 = 6 * SCHEDULER_HEARTBEAT_INTERVAL;
-/// Repeated timeouts suggest that the leader is the slow party, and each failover adds to its load.
-/// So each timeout within this period of the last lengthens the next, up to a limit.
-const TIMEOUT_MEMORY: u64 = 10 * SECOND;
-const MAX_TIMEOUT_EXTENSION: u64 = 5 * GRANT_TIMEOUT;
 /// Time that a scheduler has to find a new leader, or to load the state of a new grant.
 const GRACE_PERIOD: u64 = SECOND;
 const OFFER_TIMEOUT: u64 = 400 * MILLISECOND;
 /// A scheduler's backoff starts again from its minimum after this long without a fault.
 const FAULT_MEMORY: u64 = 60 * SECOND;
-
-#[derive(Clone, Copy)]
-pub enum Fault {
-    Unreachable,
-    IgnoredMessage,
-}
-
-impl Fault {
-    /// Returns the time for which a scheduler gets no shards after `earlier_count` recent faults.
-    fn get_backoff(self, earlier_count: u32) -> u64 {
-        match self {
-            Self::Unreachable => SECOND << earlier_count.min(3),
-            Self::IgnoredMessage => (10 * SECOND) << earlier_count.min(8),
-        }
-    }
-}
+const MIN_BACKOFF: u64 = SECOND;
+const MAX_DOUBLING_COUNT: u32 = 3;
+/// Time of uninterrupted heartbeats after which a home takes its shards back from a working holder.
+/// A scheduler that was paused first has to read the obsolete packets in its sockets.
+const FAILBACK_DELAY: u64 = SECOND;
 
 #[derive(Default)]
 struct SchedulerHealth {
+    /// The start of the current run of heartbeats.
+    live_since: Uptime,
+    /// Zero after a fault.
     live_until: Uptime,
     excluded_until: Uptime,
-    /// Recent faults, indexed by [`Fault`].
-    fault_counts: [u32; 2],
+    /// The number of recent outages.
+    fault_count: u32,
     last_fault_at: Uptime,
+    /// Until then, other substitutes are preferred.
+    suspected_until: Uptime,
 }
 
 struct Offer {
@@ -64,8 +54,6 @@ pub struct GrantManager {
     /// When each active grant times out; `None` once it has ended.
     deadlines: BTreeMap<Hash, Option<Uptime>>,
     offers: Vec<Offer>,
-    timeout_extension: u64,
-    last_timeout: Uptime,
 }
 
 impl GrantManager {
@@ -80,7 +68,11 @@ impl GrantManager {
         scheduler: NodeId,
         epochs: &[Height],
     ) {
-        self.schedulers.entry(scheduler).or_default().live_until = now + GRANT_TIMEOUT / 2;
+        let health = self.schedulers.entry(scheduler).or_default();
+        if health.live_until == 0 || now >= health.live_until + GRANT_TIMEOUT / 2 {
+            health.live_since = now;
+        }
+        health.live_until = now + GRANT_TIMEOUT / 2;
         let held =
             || state.grants().iter().filter(|(_, active)| active.grant.scheduler == scheduler);
         for (hash, active) in held() {
@@ -94,9 +86,9 @@ impl GrantManager {
     }
 
     pub fn handle_disconnect(&mut self, now: Uptime, state: &LaneState, node: NodeId) {
-        let is_live = self.schedulers.get(&node).is_some_and(|health| now < health.live_until);
-        if is_live || self.offers.iter().any(|offer| offer.scheduler == node) {
-            self.penalize_scheduler(now, state, node, Fault::Unreachable);
+        if self.is_live_for(now, node, 0) || self.offers.iter().any(|offer| offer.scheduler == node)
+        {
+            self.exclude_scheduler(now, state, node);
         }
     }
 
@@ -121,52 +113,60 @@ impl GrantManager {
         }
     }
 
-    /// Marks a grant that its scheduler can no longer use.
+    /// Marks a grant that its scheduler can no longer use, through no fault of its own.
     pub fn end_grant(&mut self, grant: Hash) {
         self.deadlines.insert(grant, None);
     }
 
-    /// Ends the grants and offers of `scheduler`, and gives it no others for a time.
-    pub fn penalize_scheduler(
-        &mut self,
-        now: Uptime,
-        state: &LaneState,
-        scheduler: NodeId,
-        fault: Fault,
-    ) {
-        let health = self.schedulers.entry(scheduler).or_default();
-        if now > health.excluded_until + FAULT_MEMORY {
-            health.fault_counts.fill(0);
-        }
-        // A fault during an exclusion continues the same outage, so it does not double the backoff.
-        let fault_count = &mut health.fault_counts[fault as usize];
-        *fault_count = (*fault_count + u32::from(now >= health.excluded_until)).max(1);
-        health.excluded_until =
-            health.excluded_until.max(now + fault.get_backoff(*fault_count - 1));
-        (health.live_until, health.last_fault_at) = (0, now);
-        self.offers.retain(|offer| offer.scheduler != scheduler);
-        for (hash, _) in
-            state.grants().iter().filter(|(_, active)| active.grant.scheduler == scheduler)
-        {
-            self.end_grant(*hash);
+    /// Ends a grant whose proposal is inadmissible. A late proposal is too, so a home keeps its
+    /// shards, but a substitute is replaced.
+    pub fn handle_refusal(&mut self, now: Uptime, grant: Hash, scheduler: NodeId) {
+        if self.deadlines.insert(grant, None).flatten().is_some() {
+            self.schedulers.entry(scheduler).or_default().suspected_until = now + FAULT_MEMORY;
         }
     }
 
+    /// Ends the grants and offers of `scheduler`.
+    pub fn revoke_grants(&mut self, now: Uptime, state: &LaneState, scheduler: NodeId) {
+        let health = self.schedulers.entry(scheduler).or_default();
+        (health.live_until, health.last_fault_at) = (0, now);
+        health.suspected_until = now + FAULT_MEMORY;
+        self.offers.retain(|offer| offer.scheduler != scheduler);
+        let held = state.grants().iter().filter(|(_, active)| active.grant.scheduler == scheduler);
+        self.deadlines.extend(held.map(|(hash, _)| (*hash, None)));
+    }
+
     /// Offers each shard that has no working holder, or whose home has returned.
-    pub fn send_offers(&mut self, context: &mut Context, now: Uptime, state: &LaneState) {
+    pub fn send_offers(
+        &mut self,
+        context: &mut Context,
+        now: Uptime,
+        state: &LaneState,
+        penalties: &Penalties,
+    ) {
         let (registry, lane) = (context.registry.clone(), state.metadata().lane);
         self.expire_offers(now, state);
         let holders = self.find_working_holders(&registry, now, state);
         let offered: BTreeSet<_> =
             self.offers.iter().flat_map(|offer| offer.shards.iter().copied()).collect();
+        let get_exclusion = |scheduler: &NodeId| {
+            let excluded_until =
+                self.schedulers.get(scheduler).map_or(0, |health| health.excluded_until);
+            excluded_until
+                .saturating_sub(now)
+                .max(penalties.get_remaining_exclusion(context.now, *scheduler))
+        };
         // A grant ends as a whole, so one never mixes the shards of two homes.
         let mut groups = BTreeMap::<(NodeId, Option<NodeId>), Vec<ShardId>>::new();
         for shard in registry.parameters().get_shards(lane).filter(|shard| !offered.contains(shard))
         {
             let (home, holder) = (registry.get_home(shard), holders.get(&shard).copied());
-            let available_home = home.filter(|home| self.is_available(now, *home));
-            let target =
-                available_home.or(holder).or_else(|| self.select_substitute(&registry, now, shard));
+            let delay = if holder.is_some() { FAILBACK_DELAY } else { 0 };
+            let available_home =
+                home.filter(|home| self.is_live_for(now, *home, delay) && get_exclusion(home) == 0);
+            let target = available_home
+                .or(holder)
+                .or_else(|| self.select_substitute(&registry, now, shard, get_exclusion));
             if let Some(target) = target.filter(|_| target != holder) {
                 groups.entry((target, home)).or_default().push(shard);
             }
@@ -188,15 +188,29 @@ impl GrantManager {
         }
     }
 
-    fn is_available(&self, now: Uptime, scheduler: NodeId) -> bool {
+    /// Revokes the grants of an unreachable `scheduler`, and gives it no others for a time.
+    fn exclude_scheduler(&mut self, now: Uptime, state: &LaneState, scheduler: NodeId) {
+        let health = self.schedulers.entry(scheduler).or_default();
+        if now > health.excluded_until + FAULT_MEMORY {
+            health.fault_count = 0;
+        }
+        // A fault during an exclusion continues the same outage, so it does not double the backoff.
+        health.fault_count += u32::from(now >= health.excluded_until);
+        health.excluded_until =
+            now + (MIN_BACKOFF << (health.fault_count - 1).min(MAX_DOUBLING_COUNT));
+        self.revoke_grants(now, state, scheduler);
+    }
+
+    /// Whether `scheduler` has sent heartbeats for the last `duration`.
+    fn is_live_for(&self, now: Uptime, scheduler: NodeId, duration: u64) -> bool {
         self.schedulers
             .get(&scheduler)
-            .is_some_and(|health| (health.excluded_until..health.live_until).contains(&now))
+            .is_some_and(|health| (health.live_since + duration..health.live_until).contains(&now))
     }
 
     fn expire_offers(&mut self, now: Uptime, state: &LaneState) {
         while let Some(offer) = self.offers.iter().find(|offer| now >= offer.expires_at) {
-            self.penalize_scheduler(now, state, offer.scheduler, Fault::Unreachable);
+            self.exclude_scheduler(now, state, offer.scheduler);
         }
     }
 
@@ -208,51 +222,45 @@ impl GrantManager {
         state: &LaneState,
     ) -> BTreeMap<ShardId, NodeId> {
         self.deadlines.retain(|hash, _| state.grants().contains_key(hash));
-        if now >= self.last_timeout + TIMEOUT_MEMORY {
-            self.timeout_extension = 0;
-        }
-        let (mut holders, mut has_timed_out) = (BTreeMap::new(), false);
+        let mut holders = BTreeMap::new();
         for (hash, active) in state.grants() {
             let Grant { scheduler, shards, .. } = &active.grant;
             let is_active =
                 registry.get_node(*scheduler).is_ok_and(|node| node.status == NodeStatus::Active);
             let deadline = self.deadlines.entry(*hash).or_insert(Some(GRACE_PERIOD));
-            deadline.take_if(|_| !is_active);
-            has_timed_out |=
-                deadline.take_if(|deadline| now >= *deadline + self.timeout_extension).is_some();
+            let has_ended = deadline.take_if(|deadline| !is_active || now >= *deadline).is_some();
             if deadline.is_some() {
                 holders.extend(shards.iter().map(|shard| (*shard, *scheduler)));
+            } else if has_ended && !self.is_live_for(now, *scheduler, 0) {
+                self.exclude_scheduler(now, state, *scheduler);
             }
-        }
-        if has_timed_out {
-            self.last_timeout = now;
-            self.timeout_extension =
-                MAX_TIMEOUT_EXTENSION.min(self.timeout_extension + GRANT_TIMEOUT);
         }
         holders
     }
 
-    /// Returns the first scheduler in the shard's ranking that is not excluded. If all are, returns
-    /// a live one whose exclusion ends first, since any scheduler is better than none. Only homes
-    /// and holders send heartbeats, so if none is live, all are tried in turn.
+    /// Returns the first scheduler in the shard's ranking that is not excluded, and if possible not
+    /// suspected. If all are excluded, returns a live one whose exclusion ends first, since any scheduler
+    /// is better than none. Only homes and holders send heartbeats, so if none is live, all are tried in turn.
     fn select_substitute(
         &self,
         registry: &Registry,
         now: Uptime,
         shard: ShardId,
+        get_exclusion: impl Fn(&NodeId) -> u64,
     ) -> Option<NodeId> {
         let home = registry.get_home(shard);
         if home.is_some_and(|home| now < GRACE_PERIOD && !self.schedulers.contains_key(&home)) {
             return None;
         }
         let ranking = registry.rank_schedulers(shard);
-        let get_exclusion = |scheduler: &NodeId| {
-            self.schedulers.get(scheduler).map_or(0, |health| health.excluded_until)
+        let is_suspected = |scheduler: &NodeId| {
+            self.schedulers.get(scheduler).is_some_and(|health| now < health.suspected_until)
         };
         let substitute = ranking
             .iter()
             .copied()
-            .find(|scheduler| Some(*scheduler) != home && get_exclusion(scheduler) <= now);
+            .filter(|scheduler| Some(*scheduler) != home && get_exclusion(scheduler) == 0)
+            .min_by_key(is_suspected);
         let live = self.list_live_schedulers(now).filter(|live| ranking.contains(live));
         substitute.or_else(|| live.min_by_key(get_exclusion)).or_else(|| {
             let faults =

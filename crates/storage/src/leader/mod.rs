@@ -2,6 +2,7 @@
 
 mod block_builder;
 mod checkpoints;
+mod clock;
 mod control;
 mod escalations;
 mod grants;
@@ -13,16 +14,18 @@ use std::sync::Arc;
 
 use block_builder::{BlockBuilder, Pending, Responses};
 use checkpoints::CheckpointCollector;
+use clock::Clock;
 use control::ControlLeader;
 use escalations::Escalations;
-use grants::{Fault, GrantManager};
+pub use escalations::MAX_ESCALATIONS_PER_PEER;
+use grants::GrantManager;
 use premises::PremiseGate;
 use subscriptions::Subscriptions;
 use veract_machine::{Address, Instant, Peer};
 use veract_protocol::{
-    Block, Bytes, CertifiedGrant, Checkpoint, Cursor, Error, Grant, HashedBlock, LaneId,
-    MILLISECOND, Message, NodeId, Proposal, ProposalHeader, Record, RegistryChange,
-    RegistryVersion, Result, Signed, Timestamp, ensure,
+    Block, Bytes, CertifiedGrant, Checkpoint, Cursor, Error, Grant, HashedBlock, LaneId, Message,
+    NodeId, Proposal, ProposalHeader, Record, RegistryChange, RegistryVersion, Result, Signed,
+    Timestamp,
     wire::{Packet, Response},
 };
 use watchers::Watchers;
@@ -32,14 +35,9 @@ use crate::{
     input::{LaneNotice, LeaderInput},
     jobs::Caller,
     ledger::Ledger,
+    penalties::Penalties,
     reader::Reader,
 };
-
-const TICK_INTERVAL: u64 = 20 * MILLISECOND;
-
-/// Microseconds for which this leader has been responsive. It nearly stops while the leader itself
-/// is paused, so that the leader does not blame its peers for its own delay.
-type Uptime = u64;
 
 /// Something that a caller asks the leader to record.
 pub enum Append {
@@ -60,8 +58,7 @@ pub struct Leader {
     watchers: Watchers,
     checkpoints: CheckpointCollector,
     control: ControlLeader,
-    uptime: Uptime,
-    last_tick: Instant,
+    clock: Clock,
     /// Whether the holders or the registry version changed since the last pushed status.
     has_new_status: bool,
     announced_version: RegistryVersion,
@@ -80,8 +77,7 @@ impl Leader {
             watchers: Watchers::default(),
             checkpoints: CheckpointCollector::default(),
             control: ControlLeader::default(),
-            uptime: 0,
-            last_tick: now,
+            clock: Clock::new(now),
             has_new_status: false,
             announced_version: 0,
         }
@@ -92,10 +88,7 @@ impl Leader {
     }
 
     pub fn get_deadline(&self) -> Instant {
-        self.subscriptions
-            .get_deadline()
-            .unwrap_or(Instant::MAX)
-            .min(self.last_tick + TICK_INTERVAL)
+        self.subscriptions.get_deadline().unwrap_or(Instant::MAX).min(self.clock.get_next_tick())
     }
 
     pub fn queued_bytes(&self) -> usize {
@@ -114,22 +107,19 @@ impl Leader {
             LeaderInput::Heartbeat { node, registry_version, .. }
                 if self.lane == LaneId::CONTROL =>
             {
-                self.control.handle_heartbeat(self.uptime, node, registry_version);
+                self.control.handle_heartbeat(self.clock.uptime(), node, registry_version);
             }
             LeaderInput::Heartbeat { node, epochs, .. } => {
-                self.grants.handle_heartbeat(self.uptime, &ledger.state, node, &epochs)
+                self.grants.handle_heartbeat(self.clock.uptime(), &ledger.state, node, &epochs)
             }
             LeaderInput::GrantRequest { scheduler, nonce, shards } => {
-                if self.grants.accept_request(self.uptime, scheduler, &shards) {
+                if self.grants.accept_request(self.clock.uptime(), scheduler, &shards) {
                     // If the queue is full, the offer expires and is repeated.
                     _ = self.builder.push(from.peer, Pending::Grant { scheduler, nonce, shards });
                 }
             }
             LeaderInput::Propose(proposal) => {
-                let header = proposal.header;
-                if let Err(error) = self.handle_proposal(context, ledger, reader, proposal) {
-                    self.refuse_proposal(context, header, error);
-                }
+                self.handle_proposal(context, ledger, reader, proposal)
             }
             LeaderInput::Subscribe { unit, shards, after_height } => {
                 self.subscriptions.renew_subscription(context, reader, unit, shards, after_height)
@@ -138,19 +128,23 @@ impl Leader {
                 self.watchers.add_watch(context, reader, from, heights)
             }
             LeaderInput::EscalateMessages(messages) => {
-                self.escalations.add_client_messages(self.uptime, from.peer, messages)
+                self.escalations.add_client_messages(self.clock.uptime(), from.peer, messages)
             }
             LeaderInput::EscalateDeliveries(attested, message_ids) => {
-                self.escalations.add_deliveries(self.uptime, &attested, &message_ids)
+                self.escalations.add_deliveries(self.clock.uptime(), &attested, &message_ids)
             }
-            LeaderInput::ReportPeer { reporter, shard, unit } => {
-                self.control.handle_report(&context.registry, self.uptime, reporter, shard, unit)
-            }
+            LeaderInput::ReportPeer { reporter, shard, unit } => self.control.handle_report(
+                &context.registry,
+                self.clock.uptime(),
+                reporter,
+                shard,
+                unit,
+            ),
         }
     }
 
     pub fn handle_disconnect(&mut self, ledger: &Ledger, node: NodeId) {
-        self.grants.handle_disconnect(self.uptime, &ledger.state, node);
+        self.grants.handle_disconnect(self.clock.uptime(), &ledger.state, node);
         self.subscriptions.remove_subscription(node);
         self.premises.handle_disconnect(node);
     }
@@ -235,12 +229,13 @@ impl Leader {
         ledger: &mut Ledger,
         block: Block,
     ) -> Option<(Arc<HashedBlock>, Responses)> {
-        let (block, responses) = self
-            .builder
-            .build_block(context, ledger, block, |grant| self.grants.end_grant(grant))?;
+        let (block, responses) = self.builder.build_block(context, ledger, block, |header| {
+            self.grants.handle_refusal(self.clock.uptime(), header.grant, header.scheduler)
+        })?;
+        self.clock.add_block(context.now, block.height());
         for record in &block.records {
             if let Record::Grant(grant) = record {
-                self.grants.begin_grant(self.uptime, grant);
+                self.grants.begin_grant(self.clock.uptime(), grant);
                 self.has_new_status = true;
             }
         }
@@ -274,22 +269,28 @@ impl Leader {
                 }
             }
         }
-        self.control.announce_registry(context, self.uptime, ledger, reader);
+        self.control.announce_registry(context, self.clock.uptime(), ledger, reader);
     }
 
-    pub fn run_timers(&mut self, context: &mut Context, ledger: &Ledger, block_time: Timestamp) {
+    pub fn run_timers(
+        &mut self,
+        context: &mut Context,
+        ledger: &Ledger,
+        penalties: &mut Penalties,
+        block_time: Timestamp,
+    ) {
         if context.registry.version() > self.announced_version {
             (self.announced_version, self.has_new_status) = (context.registry.version(), true);
             self.builder.announce_registry_version(context.now, self.announced_version);
         }
-        if context.now < self.last_tick + TICK_INTERVAL {
+        if context.now < self.clock.get_next_tick() {
             return;
         }
-        let elapsed = (context.now - self.last_tick).min(2 * TICK_INTERVAL);
-        (self.uptime, self.last_tick) = (self.uptime + elapsed, context.now);
+        let elapsed = self.clock.advance_to(context.now, ledger.committed().height);
         if self.lane == LaneId::CONTROL {
             if self.builder.is_empty()
-                && let Some(change) = self.control.find_liveness_change(context, self.uptime)
+                && let Some(change) =
+                    self.control.find_liveness_change(context, self.clock.uptime())
             {
                 _ = self
                     .builder
@@ -301,18 +302,15 @@ impl Leader {
             context,
             ledger,
             block_time,
-            self.uptime,
+            self.clock.uptime(),
             elapsed,
         ) {
             context.count("storage_schedulers_replaced_by_escalation", 1);
-            self.grants.penalize_scheduler(
-                self.uptime,
-                &ledger.state,
-                scheduler,
-                Fault::IgnoredMessage,
-            );
+            penalties.add_fault(context.now, scheduler);
+            self.grants.revoke_grants(self.clock.uptime(), &ledger.state, scheduler);
         }
-        self.grants.send_offers(context, self.uptime, &ledger.state);
+        penalties.announce_penalties(context, self.lane);
+        self.grants.send_offers(context, self.clock.uptime(), &ledger.state, penalties);
     }
 
     /// Returns the nodes to which a changed status is due.
@@ -321,16 +319,19 @@ impl Leader {
             true => self
                 .subscriptions
                 .units()
-                .chain(self.grants.list_live_schedulers(self.uptime))
+                .chain(self.grants.list_live_schedulers(self.clock.uptime()))
                 .collect(),
             false => Vec::new(),
         }
     }
 
     fn refuse_proposal(&mut self, context: &mut Context, header: ProposalHeader, error: Error) {
-        let ProposalHeader { scheduler, grant, .. } = header;
+        let ProposalHeader { scheduler, grant, sequence, .. } = header;
         self.grants.end_grant(grant);
-        context.send(Address::for_node(scheduler, self.lane), Packet::Refused { grant, error });
+        context.send(
+            Address::for_node(scheduler, self.lane),
+            Packet::Refused { grant, sequence, error },
+        );
     }
 
     /// Accepts a new proposal, or repeats the receipt of a certified one.
@@ -340,36 +341,39 @@ impl Leader {
         ledger: &Ledger,
         reader: &Reader,
         proposal: Proposal,
-    ) -> Result<()> {
+    ) {
         let header = proposal.header;
         let active = ledger.state.grants().get(&header.grant);
         if active.is_some_and(|active| active.grant.scheduler != header.scheduler) {
             // A refusal would let this scheduler end another's grant.
-            return Ok(());
+            return;
         }
-        if let Some(location) = ledger.find_proposal(header.grant, header.sequence) {
-            context.count("storage_receipts_repeated", 1);
-            let block = ledger.log.get_cached_block(location.height);
-            let block = block.ok_or_else(|| {
-                Error::Unavailable(format!("block {} is too old for a receipt", location.height))
-            })?;
-            return send_receipt(context, reader, &block, location.record_index, &proposal);
+        if active.is_some_and(|active| header.sequence < active.next_sequence)
+            && !ledger.is_proposal_in_tail(header.grant, header.sequence)
+        {
+            return repeat_receipt(context, ledger, reader, &proposal);
         }
-        // Without its receipt the scheduler's window never advances, so it needs a new grant.
-        ensure!(
-            active.is_none_or(|active| header.sequence >= active.next_sequence)
-                || ledger.is_proposal_in_tail(header.grant, header.sequence),
-            Unavailable,
-            "the block of proposal {} is unknown to this leader",
-            header.sequence
-        );
-        self.grants.confirm_grant(self.uptime, header.grant);
+        self.grants.confirm_grant(self.clock.uptime(), header.grant);
         self.escalations.record_attesters(&proposal);
         // A proposal in the tail gets its receipt at certification.
         if active.is_none_or(|active| header.sequence >= active.next_sequence) {
             self.premises.hold_proposal(context.now, proposal);
         }
-        Ok(())
+    }
+}
+
+/// Answers a resent proposal that is certified. Once its block has left the cache the receipt has no
+/// proof. A refusal would cost a new grant, just when the leader is behind.
+fn repeat_receipt(context: &mut Context, ledger: &Ledger, reader: &Reader, proposal: &Proposal) {
+    context.count("storage_receipts_repeated", 1);
+    let ProposalHeader { scheduler, grant, sequence, .. } = proposal.header;
+    let sent = ledger.find_proposal(grant, sequence).and_then(|location| {
+        let block = ledger.log.get_cached_block(location.height)?;
+        send_receipt(context, reader, &block, location.record_index, proposal).ok()
+    });
+    if sent.is_none() {
+        let scheduler = Address::for_node(scheduler, ledger.committed().lane);
+        context.send(scheduler, Packet::Receipt { grant, sequence, proof: None });
     }
 }
 

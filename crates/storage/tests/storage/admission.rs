@@ -26,7 +26,7 @@ fn proposal_with_a_small_order_component_is_certified_only_if_valid() {
     }
 }
 
-/// A scheduler that gets neither a receipt nor a refusal resends for ever, and its window fills.
+/// A scheduler that gets no receipt resends for ever, and its window fills.
 #[test]
 fn resent_proposal_is_answered_after_a_restart_from_a_snapshot() {
     let (mut network, process) = build_network();
@@ -47,7 +47,7 @@ fn resent_proposal_is_answered_after_a_restart_from_a_snapshot() {
     let mut harness = Harness::start_leader(harness.store, &network.registry, LANE);
     harness.send_packet(SCHEDULER, last_proposal.unwrap()).unwrap();
     harness.run_for(5 * MILLISECOND);
-    assert!(matches!(harness.sent_packets[..], [Packet::Receipt { .. } | Packet::Refused { .. }]));
+    assert!(matches!(harness.sent_packets[..], [Packet::Receipt { .. }]));
 }
 
 #[test]

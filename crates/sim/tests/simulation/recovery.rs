@@ -1,0 +1,88 @@
+//! Failover decisions under backlogs, slow leaders and leader changes.
+
+use veract_machine::Peer;
+use veract_protocol::{MILLISECOND, SECOND};
+use veract_sim::{CutKind, Fault, Lie};
+
+use crate::support::Simulation;
+
+fn count_offers(simulation: &Simulation) -> u64 {
+    let world = &simulation.world;
+    world.get_count("storage_home_offers") + world.get_count("storage_failover_offers")
+}
+
+#[test]
+fn exclusion_of_a_negligent_scheduler_outlasts_a_leader_change() {
+    let mut simulation = Simulation::new(1);
+    simulation.world.set_lie(simulation.home, Lie::IgnoreClients);
+    simulation.assign_command("", 6 * SECOND);
+    simulation.world.inject_fault(Fault::Kill(vec![simulation.get_leader()]), SECOND);
+    // Leadership moves away, and returns to the restarted replica.
+    for _ in 0..90 {
+        simulation.world.run_for(100 * MILLISECOND);
+        assert_ne!(simulation.get_holder(), simulation.home);
+    }
+    simulation.heal_and_verify();
+}
+
+#[test]
+fn resumed_scheduler_gets_its_shards_back_after_a_second_of_heartbeats() {
+    let mut simulation = Simulation::new(2);
+    simulation.world.inject_fault(Fault::Pause(simulation.home), 5 * SECOND);
+    simulation.world.run_for(5_900 * MILLISECOND);
+    assert_ne!(simulation.get_holder(), simulation.home);
+    simulation.world.run_for(300 * MILLISECOND);
+    assert_eq!(simulation.get_holder(), simulation.home);
+}
+
+#[test]
+fn substitute_is_replaced_after_its_first_invalid_proposal() {
+    let mut simulation = Simulation::new(3);
+    let ranking = simulation.world.oracle.registry().rank_schedulers(simulation.process.shard());
+    simulation.world.set_lie(ranking[1], Lie::SkipSlot);
+    simulation.world.start_fault(Fault::Kill(vec![simulation.home]));
+    let longest_gap = simulation.run_hot_load(SECOND);
+    assert!(longest_gap <= 500 * MILLISECOND, "longest gap is {longest_gap} us");
+    assert_eq!(simulation.world.get_count("scheduler_grants_refused"), 1);
+    assert_eq!(simulation.get_holder(), ranking[2]);
+    simulation.heal_and_verify();
+}
+
+#[test]
+fn deposed_leader_that_resumes_ends_no_grant() {
+    let mut simulation = Simulation::new(4);
+    let (leader, offer_count) = (simulation.get_leader(), count_offers(&simulation));
+    // The leader reads its schedulers' packets before it learns of the next term.
+    simulation.world.start_fault(Fault::Partition {
+        sources: [Peer::Node(leader)].into(),
+        targets: simulation.list_followers().into_iter().map(Peer::Node).collect(),
+        is_symmetric: true,
+        kind: CutKind::Stall,
+    });
+    simulation.world.inject_fault(Fault::Pause(leader), 3 * SECOND);
+    for _ in 0..40 {
+        simulation.send_command("");
+        simulation.world.run_for(100 * MILLISECOND);
+    }
+    assert!(simulation.world.get_count("storage_proposals_refused") > 0);
+    assert_eq!(count_offers(&simulation), offer_count);
+    simulation.heal_and_verify();
+}
+
+/// A block waits for its certificate for as long as the heartbeats are missing.
+#[test]
+fn leader_whose_inputs_are_late_replaces_no_scheduler() {
+    let mut simulation = Simulation::new(5);
+    let (leader, offer_count) = (simulation.get_leader(), count_offers(&simulation));
+    for follower in simulation.list_followers() {
+        simulation.world.inject_fault(Fault::Pause(follower), 360 * MILLISECOND);
+    }
+    simulation.send_command("");
+    simulation.world.run_for(10 * MILLISECOND);
+    let (sources, targets) = ([Peer::Node(simulation.home)].into(), [Peer::Node(leader)].into());
+    let delay = Fault::Partition { sources, targets, is_symmetric: false, kind: CutKind::Stall };
+    simulation.world.inject_fault(delay, 350 * MILLISECOND);
+    simulation.world.run_for(2 * SECOND);
+    assert_eq!((simulation.get_leader(), count_offers(&simulation)), (leader, offer_count));
+    simulation.heal_and_verify();
+}
