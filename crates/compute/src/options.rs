@@ -4,7 +4,7 @@
 pub struct ComputeOptions {
     /// Bytes for process states, queues and caches, shared equally by the unit's lanes.
     pub memory_budget_bytes: usize,
-    /// Processes that one lane loads from storage concurrently.
+    /// Processes with long logs, and processes with short ones, that one lane replays concurrently.
     pub max_concurrent_loads: usize,
     /// Worker tasks that the slow messages of one owner may occupy in one lane.
     pub max_workers_per_owner: usize,

@@ -6,7 +6,7 @@ use veract_machine::{Address, Instant, TaskKind};
 use veract_protocol::{
     Error, Feed, Hash, HashedEntry, Height, LaneId, MILLISECOND, NodeId, ProcessId, Result, SECOND,
     ShardId, Slot, ensure, verify_entries,
-    wire::{LaneStatus, Request, Response},
+    wire::{EntryRange, LaneStatus, Request, Response},
 };
 
 use crate::tasks::Io;
@@ -193,8 +193,7 @@ pub async fn read_entries(
 }
 
 /// Like [`read_entries`], but needs no proof from storage if `slots` fit one page and `last_hash`
-/// is the certified log hash at their end. A unit that takes over a shard makes this request for
-/// each active process, so it spreads them over several replicas.
+/// is the certified log hash at their end.
 pub async fn read_entries_to_hash(
     io: &Io,
     kind: TaskKind,
@@ -205,18 +204,36 @@ pub async fn read_entries_to_hash(
     let (first_slot, last_slot) = slots.clone().into_inner();
     let is_one_page = last_slot.saturating_sub(first_slot) < MAX_PAGE_SLOTS;
     if let Some(log_hash) = last_hash.filter(|_| is_one_page) {
-        let request = Request::ReadEntries { process, first_slot, last_slot, log_hash };
-        let offset = usize::from(process.0[2]) % LOAD_REPLICA_COUNT;
-        let response = request_from_replicas_at(io, io.lane, offset, request).await?;
-        let entries = unpack_response!(response, Response::Entries(entries) => entries)?;
-        let registry = io.registry();
-        let verify =
-            move |_: &Io| verify_entries(&registry, process, first_slot, entries, log_hash);
-        if let Ok(entries) = io.run_on_worker(kind, verify).await {
+        let range = EntryRange { process, first_slot, last_slot, log_hash };
+        if let Some(entries) =
+            read_ranges(io, kind, vec![range]).await?.pop_if(|entries| !entries.is_empty())
+        {
             return Ok(entries);
         }
     }
     read_entries(io, kind, process, slots).await
+}
+
+/// Returns the verified entries of a prefix of `ranges`, with none for a range that storage lacks.
+/// A unit that takes over a shard reads each active process, so it spreads the requests over several replicas.
+pub async fn read_ranges(
+    io: &Io,
+    kind: TaskKind,
+    ranges: Vec<EntryRange>,
+) -> Result<Vec<Vec<HashedEntry>>> {
+    let offset =
+        ranges.first().map_or(0, |range| usize::from(range.process.0[2]) % LOAD_REPLICA_COUNT);
+    let response =
+        request_from_replicas_at(io, io.lane, offset, Request::ReadEntries(ranges.clone())).await?;
+    let answers = unpack_response!(response, Response::Entries(answers) => answers)?;
+    let registry = io.registry();
+    let verify_range = move |(range, entries): (EntryRange, _)| {
+        verify_entries(&registry, range.process, range.first_slot, entries, range.log_hash)
+            .unwrap_or_default()
+    };
+    Ok(io
+        .run_on_worker(kind, |_| ranges.into_iter().zip(answers).map(verify_range).collect())
+        .await)
 }
 
 /// Returns a verified, non-empty prefix of the feed of the ascending `shards` in `heights`.

@@ -175,6 +175,15 @@ pub struct ChannelRange {
     pub last_slot: Slot,
 }
 
+/// Slots of one process, for a reader that knows the certified `log_hash` at `last_slot`.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct EntryRange {
+    pub process: ProcessId,
+    pub first_slot: Slot,
+    pub last_slot: Slot,
+    pub log_hash: Hash,
+}
+
 /// Time between the heartbeats of a scheduler to a lane leader.
 pub const SCHEDULER_HEARTBEAT_INTERVAL: u64 = 50 * crate::MILLISECOND;
 
@@ -222,10 +231,9 @@ pub enum Request {
     GetChannels(Vec<(ProcessId, ShardId)>),
     /// `Log`: a prefix of the range; empty if `first_slot` is beyond the head.
     ReadLog { process: ProcessId, first_slot: Slot, last_slot: Slot, with_provenance: bool },
-    /// `Entries`, for a caller that knows the certified `log_hash` at `last_slot`. It spares the
-    /// replica a proof, for which it would decode and hash a whole block. The answer is the whole
-    /// range, or empty if the replica lacks it or it exceeds one page.
-    ReadEntries { process: ProcessId, first_slot: Slot, last_slot: Slot, log_hash: Hash },
+    /// `Entries` of a prefix of the list, without a proof, for which the replica would decode and hash
+    /// a whole block. Each answer is the whole range, or empty if the replica lacks it or it exceeds one page.
+    ReadEntries(Vec<EntryRange>),
     /// `Feed`: a prefix of the range; `None` if `first_height` is beyond the certified height.
     ReadFeed { shards: Vec<ShardId>, first_height: Height, last_height: Height },
     /// `Blocks`, in the same way as `ReadFeed`.
@@ -286,7 +294,7 @@ pub enum Response {
         status: LaneStatus,
     },
     Log(Box<LogPage>),
-    Entries(Vec<Entry>),
+    Entries(Vec<Vec<Entry>>),
     Feed(Option<Feed>),
     Blocks(Option<BlockRange>),
     Assignment(Box<Assignment>),

@@ -160,6 +160,7 @@ fn check_request(registry: &Registry, lane: LaneId, peer: Peer, request: &Reques
     match request {
         Request::GetHeads(items) => check_item_count(items.len()),
         Request::GetChannels(items) => check_item_count(items.len()),
+        Request::ReadEntries(items) => check_item_count(items.len()),
         Request::FindSlots(items) => check_item_count(items.len()),
         Request::GetObjects(items) => check_item_count(items.len()),
         Request::ListProcesses { count } => check_item_count((*count).into()),

@@ -8,6 +8,7 @@ use veract_protocol::{
     NodeId, ProcessId, Record, RecordKey, RecordProof, Registry, RegistryUpdate, RegistryVersion,
     Result, ShardId, Signed, Slot,
     limits::{MAX_BATCH_ITEMS, TARGET_BATCH_BYTES},
+    wire::EntryRange,
 };
 use veract_store::{LaneLog, StoreError};
 
@@ -80,21 +81,20 @@ impl Reader {
         Ok(page)
     }
 
-    /// Returns the entries in `slots` if they fit one page and end at `log_hash`, and otherwise none.
-    pub fn read_entries(
-        &self,
-        process: ProcessId,
-        slots: RangeInclusive<Slot>,
-        log_hash: Hash,
-    ) -> Result<Vec<Entry>> {
-        if slots.is_empty() {
-            return Ok(Vec::new());
+    /// Reads a prefix of `ranges`. A range yields no entries unless they fit one page and end at its log hash.
+    pub fn read_ranges(&self, ranges: &[EntryRange]) -> Result<Vec<Vec<Entry>>> {
+        let (mut answers, mut byte_count) = (Vec::new(), 0);
+        for &EntryRange { process, first_slot, last_slot, log_hash } in ranges {
+            let entries = self.log.read_entries(process, first_slot, last_slot, TARGET_BATCH_BYTES);
+            let entries = entries.map_err(convert_store_error)?;
+            let last_hash = entries.last().map(|entry| HashedEntry::new(entry.clone()).log_hash());
+            byte_count += entries.iter().map(|entry| entry.message.estimate_size()).sum::<usize>();
+            answers.push(if last_hash == Some(log_hash) { entries } else { Vec::new() });
+            if byte_count >= TARGET_BATCH_BYTES {
+                break;
+            }
         }
-        let entries =
-            self.log.read_entries(process, *slots.start(), *slots.end(), TARGET_BATCH_BYTES);
-        let entries = entries.map_err(convert_store_error)?;
-        let last_hash = entries.last().map(|entry| HashedEntry::new(entry.clone()).log_hash());
-        Ok(if last_hash == Some(log_hash) { entries } else { Vec::new() })
+        Ok(answers)
     }
 
     pub fn read_feed(

@@ -57,11 +57,8 @@ pub fn plan_request(
                 ))
             }))
         }
-        Request::ReadEntries { process, first_slot, last_slot, log_hash } => {
-            let slots = first_slot.max(1)..=last_slot.min(get_head(process)?.slot);
-            read_response(move |reader| {
-                reader.read_entries(process, slots, log_hash).map(Response::Entries)
-            })
+        Request::ReadEntries(ranges) => {
+            read_response(move |reader| reader.read_ranges(&ranges).map(Response::Entries))
         }
         Request::ReadFeed { shards, first_height, last_height } => read_response(move |reader| {
             reader.read_feed(shards, first_height..=last_height).map(Response::Feed)

@@ -5,6 +5,7 @@ mod eviction;
 mod loading;
 mod obligations;
 mod owners;
+mod prefetch;
 mod record;
 mod running;
 mod slice;
@@ -13,7 +14,7 @@ mod speculation;
 use std::collections::VecDeque;
 
 use foldhash::HashMap;
-use loading::{Loaded, Loader};
+use loading::{Load, Loaded, Loader};
 pub use owners::OwnerKey;
 use owners::Owners;
 pub use record::ProcessKey;
@@ -43,6 +44,7 @@ const QUEUE_SHARE_COUNT: usize = 64;
 
 /// What tasks report to the executor.
 pub enum ExecutionEvent {
+    Prefetched(Vec<Load>),
     Loaded(ProcessKey, Option<Box<Loaded>>),
     /// An attempt to load the module has ended.
     ModuleLoaded(Hash),
@@ -168,6 +170,7 @@ impl Executor {
 
     pub fn handle_event(&mut self, context: &mut Context, event: ExecutionEvent) {
         match event {
+            ExecutionEvent::Prefetched(loads) => self.loader.prefetcher.finish_request(loads),
             ExecutionEvent::Loaded(key, loaded) => self.finish_load(key, loaded),
             ExecutionEvent::ModuleLoaded(module) => self.finish_module_load(module),
             ExecutionEvent::WorkerFinished(output) => self.finish_worker(context.now, *output),

@@ -95,9 +95,14 @@ fn members_whose_budgets_hold_different_messages_do_not_deadlock() {
     harness.stop_unit(members[0]);
     harness.restart_unit(members[1]);
     harness.is_lost = Box::new(move |_, _, packet| {
-        matches!(packet, wire::Packet::Request { request, .. }
-            if matches!(**request, wire::Request::ReadLog { process, .. }
-                | wire::Request::ReadEntries { process, .. } if process == sources[1]))
+        let wire::Packet::Request { request, .. } = packet else { return false };
+        match &**request {
+            wire::Request::ReadLog { process, .. } => *process == sources[1],
+            wire::Request::ReadEntries(ranges) => {
+                ranges.iter().any(|range| range.process == sources[1])
+            }
+            _ => false,
+        }
     });
     harness.run_for(500 * MILLISECOND);
     assert_eq!(harness.get_head_slot(target), 1);

@@ -1,3 +1,5 @@
+use std::{cell::Cell, rc::Rc};
+
 use veract_protocol::{
     wire::{Packet, Request},
     *,
@@ -129,5 +131,29 @@ fn active_process_is_loaded_without_a_proof_from_storage() {
     let expected_slot = harness.get_head_slot(process) + 3;
     harness.send_command(process, "relay 2");
     harness.run_until(3 * SECOND, |harness| harness.get_head_slot(process) == expected_slot);
+    harness.check_exactly_once();
+}
+
+#[test]
+fn short_logs_of_many_processes_are_read_with_few_requests() {
+    let mut harness = Harness::new();
+    let processes: Vec<_> = (0..200).map(|_| harness.spawn_process("owner", 0)).collect();
+    harness.run_for(3 * SECOND);
+    harness.restart_all_units();
+    let request_count = Rc::new(Cell::new(0));
+    let counter = request_count.clone();
+    harness.is_lost = Box::new(move |_, _, packet| {
+        if let Packet::Request { request, .. } = packet
+            && matches!(**request, Request::ReadLog { .. } | Request::ReadEntries(_))
+        {
+            counter.update(|count| count + 1);
+        }
+        false
+    });
+    processes.iter().for_each(|process| harness.send_command(*process, "relay 1"));
+    harness.run_until(SECOND, |harness| {
+        processes.iter().all(|process| harness.get_head_slot(*process) == 3)
+    });
+    assert!(request_count.get() <= 60, "three units sent {} requests", request_count.get());
     harness.check_exactly_once();
 }

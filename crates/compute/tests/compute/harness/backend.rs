@@ -159,8 +159,11 @@ impl Backend {
             Request::ReadLog { process, first_slot, last_slot, .. } => {
                 Response::Log(self.network.read_log(process, first_slot..=last_slot).into())
             }
-            Request::ReadEntries { process, first_slot, last_slot, .. } => {
-                Response::Entries(self.network.read_log(process, first_slot..=last_slot).entries)
+            Request::ReadEntries(ranges) => {
+                let pages = ranges.iter().map(|range| {
+                    self.network.read_log(range.process, range.first_slot..=range.last_slot)
+                });
+                Response::Entries(pages.map(|page| page.entries).collect())
             }
             Request::ReadFeed { shards, first_height, last_height } => {
                 Response::Feed(self.read_feed(lane, shards, first_height..=last_height))
