@@ -70,14 +70,24 @@ impl<T> FairQueue<T> {
         }
     }
 
-    /// Like [`FairQueue::pop`], but serves a client only while no node has an item.
-    pub fn pop_nodes_first(&mut self) -> Option<T> {
-        let is_node = |peer: &Peer| matches!(peer, Peer::Node(_));
-        // Nodes sort before clients, so the rotation is searched only if it has one.
-        if !self.queues.keys().next().is_some_and(is_node) {
-            return self.pop();
+    /// The peers that have items, nodes first.
+    pub fn peers(&self) -> impl Iterator<Item = Peer> {
+        self.queues.keys().copied()
+    }
+
+    /// Like [`FairQueue::pop`] among the peers that are `is_eligible`, but serves a client only
+    /// while no such node has an item.
+    pub fn pop_nodes_first(&mut self, is_eligible: impl Fn(Peer) -> bool) -> Option<T> {
+        let node = self
+            .peers()
+            .take_while(|peer| matches!(peer, Peer::Node(_)))
+            .find(|peer| is_eligible(*peer));
+        if let Some(node) = node {
+            return self.pop_at(self.rotation.iter().rposition(|peer| *peer == node)?);
         }
-        self.pop_at(self.rotation.iter().rposition(is_node)?)
+        // Skipped peers lose their turn, so that the next call does not examine them again.
+        self.rotation.rotate_left(self.rotation.iter().position(|peer| is_eligible(*peer))?);
+        self.pop()
     }
 
     pub fn pop(&mut self) -> Option<T> {

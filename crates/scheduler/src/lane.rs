@@ -15,6 +15,7 @@ use crate::{
     relay::Relay,
     result_buffer::ResultBuffer,
     sequencer::{LaneView, Rejections, Sequencer, Submission},
+    window::Report,
 };
 
 /// A sequencer that is not active this long after its request is abandoned.
@@ -81,10 +82,11 @@ impl LaneScheduler {
             }
             Input::Results(results) => {
                 for sequencer in &mut self.sequencers {
-                    results
-                        .batch
-                        .values()
-                        .for_each(|result| sequencer.throttle.record_result(result.cascade));
+                    for result in results.batch.values() {
+                        let (report, threshold) =
+                            (Report::new(results.signer, result), context.registry.threshold());
+                        sequencer.window.add_report(context.now, result.cascade, report, threshold);
+                    }
                 }
                 for (peer, results) in self.relay.split_results(results) {
                     for results in self.result_buffer.push_results(context.now, peer, results) {
@@ -147,6 +149,7 @@ impl LaneScheduler {
                     "scheduler_queued_client_bytes",
                     sum(|sequencer| sequencer.client_queue.byte_count()),
                 ),
+                ("scheduler_open_cascades", sum(|sequencer| sequencer.window.open_count())),
                 ("scheduler_waiting_deliveries", sum(|sequencer| sequencer.pool.position_count())),
                 (
                     "scheduler_proposals_in_flight",
@@ -317,7 +320,10 @@ impl LaneScheduler {
         self.abandon_sequencers(|sequencer| {
             !sequencer.is_active() && now >= sequencer.requested_at + ACTIVATION_TIMEOUT
         });
-        self.sequencers.iter_mut().for_each(Sequencer::retry_early_timers);
+        for sequencer in &mut self.sequencers {
+            sequencer.retry_early_timers();
+            sequencer.window.release_stalled(now);
+        }
         if let Some((status, _)) = self.status.as_ref().filter(|_| now >= self.next_cleanup) {
             self.next_cleanup = now + CLEANUP_INTERVAL;
             self.sequencers

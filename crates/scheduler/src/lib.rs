@@ -10,7 +10,7 @@ mod relay;
 mod result_buffer;
 mod role;
 mod sequencer;
-mod throttle;
+mod window;
 
 pub use input::Input;
 pub use role::{SchedulerMachine, SchedulerRole};

@@ -23,8 +23,7 @@ struct Draft {
     evidence: EvidenceBuilder,
     clients: BTreeMap<Address, Vec<u16>>,
     byte_count: usize,
-    /// How many more client messages the throttle allows.
-    client_quota: usize,
+    signed_at: Instant,
 }
 
 impl Draft {
@@ -51,8 +50,7 @@ impl Sequencer {
             sequence: self.pipeline.next_sequence(),
             registry_version: view.registry_version,
         };
-        let mut draft =
-            Draft { client_quota: self.throttle.get_quota(signed_at), ..Draft::default() };
+        let mut draft = Draft { signed_at, ..Draft::default() };
         self.append_client_messages(registry, view, &mut draft, CLIENT_SHARE_DIVISOR, rejections);
         while draft.has_capacity(1)
             && let Some(position) = self.pool.pop_candidate()
@@ -62,10 +60,7 @@ impl Sequencer {
         self.append_client_messages(registry, view, &mut draft, 1, rejections);
         let Draft { entries, evidence, clients, byte_count, .. } = draft;
         entries.first()?;
-        if let Some(entry) = entries.iter().find(|entry| entry.message.source().is_none()) {
-            self.throttle
-                .record_admission(signed_at, entry.message.get_cascade(entry.message_id()));
-        }
+
         let (proposal, tree) = Proposal::sign(identity, header, entries, evidence.build());
         Some(PendingProposal { proposal: Arc::new(proposal), tree, clients, byte_count, signed_at })
     }
@@ -79,14 +74,15 @@ impl Sequencer {
         rejections: &mut Rejections,
     ) {
         // A node's message is an escalation, whose deadline holds however many clients wait.
-        while draft.client_quota > 0
-            && draft.has_capacity(divisor)
-            && let Some(Submission { client, message_id, message }) =
-                self.client_queue.pop_nodes_first()
+        while draft.has_capacity(divisor)
+            && let Some(Submission { client, message_id, message }) = self
+                .client_queue
+                .pop_nodes_first(|peer| self.window.is_admitted(draft.signed_at, peer))
         {
+            let cascade = message.get_cascade(message_id);
             match self.append_message(registry, view, draft, message, message_id) {
                 Ok(entry_index) => {
-                    draft.client_quota -= 1;
+                    self.window.open_cascade(draft.signed_at, client.peer, cascade);
                     draft.clients.entry(client).or_default().push(entry_index);
                 }
                 Err(error) => rejections.entry(client).or_default().push((message_id, error)),

@@ -15,7 +15,7 @@ use crate::{
     Context,
     delivery_pool::{DeliveryPool, VerifiedDeliveries},
     pipeline::Pipeline,
-    throttle::ClientThrottle,
+    window::CascadeWindow,
 };
 
 const MAX_QUEUED_BYTES_PER_CLIENT: usize = 4 << 20;
@@ -59,7 +59,7 @@ pub struct Sequencer {
     pub nonce: u128,
     pub requested_at: Instant,
     pub client_queue: FairQueue<Submission>,
-    pub throttle: ClientThrottle,
+    pub window: CascadeWindow,
     pub pool: DeliveryPool,
     pub pipeline: Pipeline,
     grant: Option<AdoptedGrant>,
@@ -74,7 +74,7 @@ impl Sequencer {
             nonce,
             requested_at: now,
             client_queue: FairQueue::new(MAX_QUEUED_BYTES_PER_CLIENT),
-            throttle: ClientThrottle::default(),
+            window: CascadeWindow::default(),
             pool: DeliveryPool::default(),
             pipeline: Pipeline::default(),
             grant: None,
@@ -148,10 +148,16 @@ impl Sequencer {
 
     /// Returns when a proposal is next due.
     pub fn get_deadline(&self) -> Option<Instant> {
-        let has_work = self.pool.has_candidates() || !self.client_queue.is_empty();
-        let work_time = if self.pool.has_candidates() { 0 } else { self.throttle.next_admission() };
+        let work_time = if self.pool.has_candidates() { 0 } else { self.get_admission_time()? };
         let proposal_time = self.pipeline.get_next_proposal_time()?;
-        (has_work && self.is_active()).then_some(proposal_time.max(work_time))
+        self.is_active().then_some(proposal_time.max(work_time))
+    }
+
+    /// Returns when the window first admits a waiting client message.
+    fn get_admission_time(&self) -> Option<Instant> {
+        let list_times =
+            || self.client_queue.peers().filter_map(|peer| self.window.get_admission_time(peer));
+        list_times().find(|time| *time == 0).or_else(|| list_times().min())
     }
 
     /// Signs and sends the proposals that are due.

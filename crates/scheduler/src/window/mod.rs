@@ -1,0 +1,144 @@
+//! Bounds the cascades that one grant has started and that have not finished.
+//!
+//! If every client message is admitted under overload, each hop waits behind new cascades and few
+//! finish. A cascade whose committee is down adds no load, so it stops counting, and scheduling
+//! continues without execution (journal/overload.md).
+
+mod progress;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
+
+use foldhash::HashMap;
+use progress::Progress;
+pub use progress::Report;
+use veract_machine::{Instant, Peer};
+use veract_protocol::{CascadeId, MILLISECOND, SECOND};
+
+/// From this many open cascades on, only connections below an equal share of them are served.
+const SOFT_LIMIT: usize = 8_192;
+const HARD_LIMIT: usize = 2 * SOFT_LIMIT;
+/// Escalated messages pass a full window at this interval, which is well within their deadline.
+const ESCALATION_INTERVAL: u64 = 400 * MILLISECOND;
+/// A cascade is stalled once it has had no result for twice the longest recent hop, within these bounds.
+const MIN_STALL_TIMEOUT: u64 = 400 * MILLISECOND;
+const MAX_STALL_TIMEOUT: u64 = 10 * SECOND;
+/// Stalled cascades are kept for this time and up to this number. A result opens one again.
+const RETENTION: u64 = 30 * SECOND;
+const MAX_STALLED_CASCADES: usize = 4 * SOFT_LIMIT;
+const SCAN_INTERVAL: u64 = 100 * MILLISECOND;
+
+struct Cascade {
+    sender: Peer,
+    progressed_at: Instant,
+    is_stalled: bool,
+    progress: Box<Progress>,
+}
+
+/// The number of open cascades, in all and of each connection that has any.
+#[derive(Default)]
+struct OpenCounts {
+    total: usize,
+    senders: BTreeMap<Peer, usize>,
+}
+
+impl OpenCounts {
+    fn add_cascade(&mut self, sender: Peer) {
+        self.total += 1;
+        *self.senders.entry(sender).or_default() += 1;
+    }
+
+    fn remove_cascade(&mut self, sender: Peer) {
+        self.total -= 1;
+        match self.senders.get_mut(&sender) {
+            Some(count @ 2..) => *count -= 1,
+            _ => _ = self.senders.remove(&sender),
+        }
+    }
+}
+
+#[derive(Default)]
+pub struct CascadeWindow {
+    cascades: HashMap<CascadeId, Cascade>,
+    open: OpenCounts,
+    /// The longest time between two results of a cascade. It halves in about a second.
+    longest_hop: u64,
+    last_escalation: Instant,
+    next_scan: Instant,
+}
+
+impl CascadeWindow {
+    pub fn open_count(&self) -> usize {
+        self.open.total
+    }
+
+    /// Returns the time from which `sender` may start a cascade; `None` until others have finished.
+    pub fn get_admission_time(&self, sender: Peer) -> Option<Instant> {
+        let OpenCounts { total, senders } = &self.open;
+        if *total < SOFT_LIMIT {
+            return Some(0);
+        }
+        if let Peer::Node(_) = sender {
+            return Some(self.last_escalation + ESCALATION_INTERVAL);
+        }
+        let is_below_share =
+            senders.get(&sender).is_none_or(|count| count * senders.len() < SOFT_LIMIT);
+        (*total < HARD_LIMIT && is_below_share).then_some(0)
+    }
+
+    /// Whether `sender` may start a cascade at `now`. All escalations that wait pass together.
+    pub fn is_admitted(&self, now: Instant, sender: Peer) -> bool {
+        self.get_admission_time(sender)
+            .is_some_and(|time| time <= now || now == self.last_escalation)
+    }
+
+    pub fn open_cascade(&mut self, now: Instant, sender: Peer, id: CascadeId) {
+        if let Peer::Node(_) = sender {
+            self.last_escalation = now;
+        }
+        self.cascades.entry(id).or_insert_with(|| {
+            self.open.add_cascade(sender);
+            Cascade { sender, progressed_at: now, is_stalled: false, progress: Box::default() }
+        });
+    }
+
+    /// `threshold` is that of the network's committees.
+    pub fn add_report(&mut self, now: Instant, id: CascadeId, report: Report, threshold: usize) {
+        let Some(cascade) = self.cascades.get_mut(&id) else { return };
+        if cascade.progress.add_report(report, threshold) {
+            self.longest_hop = self.longest_hop.max(now - cascade.progressed_at);
+            cascade.progressed_at = now;
+            if std::mem::take(&mut cascade.is_stalled) {
+                self.open.add_cascade(cascade.sender);
+            }
+        }
+        if cascade.progress.is_finished() {
+            if !cascade.is_stalled {
+                self.open.remove_cascade(cascade.sender);
+            }
+            self.cascades.remove(&id);
+        }
+    }
+
+    /// Stops counting the cascades that have stalled, if a scan is due.
+    pub fn release_stalled(&mut self, now: Instant) {
+        if now < self.next_scan {
+            return;
+        }
+        self.next_scan = now + SCAN_INTERVAL;
+        let timeout = (2 * self.longest_hop).clamp(MIN_STALL_TIMEOUT, MAX_STALL_TIMEOUT);
+        self.longest_hop -= self.longest_hop / 16;
+        let has_capacity = self.cascades.len() - self.open.total < MAX_STALLED_CASCADES;
+        self.cascades.retain(|_, cascade| {
+            let idle_time = now - cascade.progressed_at;
+            if cascade.is_stalled || idle_time < timeout {
+                return idle_time < RETENTION;
+            }
+            cascade.is_stalled = true;
+            self.open.remove_cascade(cascade.sender);
+            has_capacity
+        });
+        self.cascades.shrink_to(4 * self.cascades.len().max(256));
+    }
+}
