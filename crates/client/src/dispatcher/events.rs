@@ -130,22 +130,21 @@ impl Dispatcher {
     /// Applies `batch`, and at once looks for the children that it reveals.
     pub(super) fn apply_pulled_results(&mut self, batch: &Arc<ResultBatch>, now: Instant) {
         let count_messages = |cascade| {
-            Some((
-                cascade,
-                self.submissions.get(&cascade)?.tracker.as_ref()?.cascade().messages().len(),
-            ))
+            let tracker = self.submissions.get(&cascade)?.tracker.as_ref()?;
+            Some((cascade, tracker.cascade().messages().len(), tracker.attested_count()))
         };
         let mut cascades: Vec<_> =
             batch.results().filter_map(|result| count_messages(result.cascade)).collect();
         cascades.sort_unstable();
         cascades.dedup();
         self.apply_results(batch, now);
-        for (cascade, known_count) in cascades {
-            let Some(tracker) =
-                self.submissions.get(&cascade).and_then(|submission| submission.tracker.as_ref())
-            else {
-                continue;
-            };
+        for (cascade, known_count, attested_count) in cascades {
+            let tracker =
+                self.submissions.get(&cascade).and_then(|submission| submission.tracker.as_ref());
+            if tracker.is_none_or(|tracker| tracker.attested_count() > attested_count) {
+                self.pull_budget.record_success();
+            }
+            let Some(tracker) = tracker else { continue };
             for child in tracker.cascade().messages()[known_count..]
                 .iter()
                 .filter(|child| child.result().is_none())
@@ -169,9 +168,13 @@ impl Dispatcher {
         };
         let Some(submission) = self.find_unassigned(cascade, message_id) else { return };
         let is_retryable = error.is_retryable();
+        let is_congested = matches!(error, Error::Overloaded(_) | Error::NotHolder(_));
         submission.rejection = Some(error);
         if is_retryable {
             submission.schedule_retry(now);
+            if is_congested && let Some(link) = self.find_link(cascade.shard()) {
+                link.record_refusal(now);
+            }
             self.poll_status(FAST_POLL_INTERVAL, now);
         } else {
             self.start_resolution(cascade);
@@ -225,6 +228,7 @@ impl Dispatcher {
         submission.resolution = ResolutionState::Idle;
         match resolution {
             Resolution::Assigned(assigned) => {
+                self.pull_budget.record_success();
                 submission.record_loss(now);
                 self.apply_assignment(assigned, now);
                 if let Some(submission) = self.submissions.get(&cascade) {

@@ -14,6 +14,7 @@ use veract_protocol::{CascadeId, Error, LaneId, NodeId, Registry, decode};
 use veract_transport::FrameSender;
 
 use super::Input;
+use super::congestion::SendWindow;
 use super::submission::Submission;
 use super::verification::{Content, Unverified};
 use crate::budget::MemoryBudget;
@@ -30,9 +31,6 @@ const MAX_SUBMIT_INTERVAL: Duration = Duration::from_millis(3);
 /// The scheduler checks a packet's signatures before it assigns any of them, so packets stay small.
 const MAX_MESSAGES_PER_PACKET: usize = 256;
 
-/// Further messages wait in the client. More cascades in progress would only slow each other.
-const MAX_INCOMPLETE_MESSAGES: usize = 8_192;
-
 type Submissions = HashMap<CascadeId, Box<Submission>>;
 
 pub(super) struct Link {
@@ -45,6 +43,7 @@ pub(super) struct Link {
     pub finished_watches: Vec<CascadeId>,
     /// Sent messages, from the oldest that awaits its answer.
     unanswered: VecDeque<CascadeId>,
+    window: SendWindow,
     next_submit_at: Instant,
     task: AbortHandle,
 }
@@ -73,6 +72,7 @@ impl Link {
             new_watches,
             finished_watches,
             unanswered: VecDeque::new(),
+            window: SendWindow::new(Instant::now()),
             next_submit_at: Instant::now(),
             task: task.abort_handle(),
         }
@@ -82,9 +82,14 @@ impl Link {
         self.sender.is_some() && !self.queue.is_empty()
     }
 
-    /// Whether the scheduler has messages to answer before the queued ones are due.
-    pub fn has_unanswered(&self) -> bool {
-        !self.unanswered.is_empty()
+    /// Slows down after the scheduler has refused a message for lack of capacity or of a grant.
+    pub fn record_refusal(&mut self, now: Instant) {
+        self.window.record_refusal(now, self.unanswered.len());
+    }
+
+    /// Forgets the refusals, since the scheduler has a new grant.
+    pub fn reset_window(&mut self, now: Instant) {
+        self.window = SendWindow::new(now);
     }
 
     pub fn has_finished_watches(&self) -> bool {
@@ -99,10 +104,10 @@ impl Link {
         }
         while self.unanswered.pop_front_if(|cascade| is_answered(submissions, cascade)).is_some() {}
         let (now, queued_count) = (Instant::now(), self.queue.len());
+        let window_size = self.window.update_size(now);
         while now >= self.next_submit_at
-            && self.unanswered.len() < MAX_INCOMPLETE_MESSAGES
             && sender.get_queued_bytes() < MAX_QUEUED_BYTES
-            && let Some(packet) = self.build_submit_packet(submissions)
+            && let Some(packet) = self.build_submit_packet(submissions, window_size)
         {
             self.enqueue_packet(packet);
         }
@@ -126,10 +131,15 @@ impl Link {
     }
 
     /// Takes the next run of unassigned messages that agree on `watch`.
-    fn build_submit_packet(&mut self, submissions: &mut Submissions) -> Option<Packet> {
+    fn build_submit_packet(
+        &mut self,
+        submissions: &mut Submissions,
+        window_size: usize,
+    ) -> Option<Packet> {
         let (mut messages, mut byte_count, mut watch) = (Vec::new(), 0, None);
         while messages.len() < MAX_MESSAGES_PER_PACKET
             && byte_count < TARGET_BATCH_BYTES
+            && self.unanswered.len() < window_size
             && let Some(cascade) = self.queue.front()
         {
             if let Some(submission) =

@@ -3,6 +3,7 @@
 //! The task owns all state. It drains its inputs and then sends, so batches grow with load. It never
 //! waits for the network: connections, polls and look-ups are other tasks that report as [`Input`].
 
+mod congestion;
 mod events;
 mod link;
 mod pull;
@@ -22,6 +23,7 @@ use veract_protocol::wire::{Holder, LaneStatus};
 use veract_protocol::{CascadeId, ClientMessage, Error, LaneId, MessageId, NodeId, Registry, Slot};
 use veract_transport::FrameSender;
 
+use self::congestion::PullBudget;
 use self::link::Link;
 use self::pull::Puller;
 use self::resolution::Resolution;
@@ -87,6 +89,7 @@ struct Dispatcher {
     /// Why messages could not be routed, for the error of one that times out.
     routing_error: Option<String>,
     puller: Puller,
+    pull_budget: PullBudget,
     unverified: Vec<Unverified>,
     verifications: JoinSet<Vec<Verified>>,
     /// Status polls, resolutions and escalations. Dropping the set cancels them.
@@ -106,6 +109,7 @@ impl Dispatcher {
         Self {
             holders: registry.parameters().get_shards(lane).map(|_| None).collect(),
             puller: Puller::new(requester.clone(), inputs.clone()),
+            pull_budget: PullBudget::new(Instant::now()),
             requester,
             registry,
             lane,

@@ -92,15 +92,17 @@ impl Dispatcher {
     }
 
     pub(super) fn end_watch(&mut self, cascade: CascadeId) {
-        if let Some(link) =
-            self.get_holder(cascade.shard()).and_then(|holder| self.links.get_mut(&holder))
-        {
+        if let Some(link) = self.find_link(cascade.shard()) {
             link.finished_watches.push(cascade);
         }
     }
 
     pub(super) fn flush_links(&mut self) {
         self.links.values_mut().for_each(|link| link.flush(&mut self.submissions));
+    }
+
+    pub(super) fn find_link(&mut self, shard: ShardId) -> Option<&mut Link> {
+        self.links.get_mut(&self.get_holder(shard)?)
     }
 
     fn get_holder(&self, shard: ShardId) -> Option<NodeId> {
@@ -127,6 +129,9 @@ impl Dispatcher {
     fn resend_shards(&mut self, shards: &[ShardId], now: Instant) {
         if shards.is_empty() {
             return;
+        }
+        for shard in shards {
+            self.find_link(*shard).into_iter().for_each(|link| link.reset_window(now));
         }
         let is_affected = |cascade: &CascadeId| shards.contains(&cascade.shard());
         self.links.values_mut().for_each(|link| link.queue.retain(|cascade| !is_affected(cascade)));

@@ -28,11 +28,10 @@ pub(super) fn update_average(average: Duration, latency: Duration) -> Duration {
 
 impl Dispatcher {
     pub(super) fn scan_submissions(&mut self, now: Instant) {
-        let [mut completed, mut retried, mut unresolved] = [const { Vec::new() }; 3];
+        let [mut completed, mut retried, mut unresolved, mut pulled] = [const { Vec::new() }; 4];
         let (mut ignored, mut has_overdue) = (Vec::new(), false);
         let poll_interval = self.get_fast_poll_interval();
-        let is_sending =
-            self.links.values().all(|link| link.queue.is_empty() || link.has_unanswered());
+
         for (cascade, submission) in &mut self.submissions {
             let item = (submission.submitted_at, *cascade);
             submission.expire_subscribers(now, self.routing_error.as_deref());
@@ -47,26 +46,23 @@ impl Dispatcher {
                 && (submission.retry_at.is_none()
                     || now - submission.submitted_at >= ESCALATION_DELAY)
             {
-                submission.schedule_pull(now);
-                self.puller.locate_pending(*cascade, submission);
+                pulled.push((submission.pull_at, *cascade));
             }
             if submission.assigned.is_none() {
                 retried
                     .extend(submission.retry_at.take_if(|retry_at| now >= *retry_at).map(|_| item));
                 unresolved.extend((submission.resolution == ResolutionState::Due).then_some(item));
-                // An escalated message has no watch, so all its results would have to be fetched.
-                let is_held_back = is_sending && submission.is_queued && !submission.was_sent;
-                let is_ignored =
-                    !is_held_back && now >= submission.escalate_at.max(self.next_escalation_at);
+
+                let is_ignored = now >= submission.escalate_at.max(self.next_escalation_at);
                 ignored.extend(is_ignored.then_some((submission.escalate_at, *cascade)));
             }
         }
         completed.into_iter().for_each(|(_, cascade)| self.complete_submission(cascade));
-        sort_by_time(retried).for_each(|cascade| self.queue_message(cascade));
-        sort_by_time(unresolved)
-            .take(MAX_RESOLUTIONS)
+        select_earliest(retried, usize::MAX).for_each(|cascade| self.queue_message(cascade));
+        self.pull_overdue(pulled, now);
+        select_earliest(unresolved, MAX_RESOLUTIONS)
             .for_each(|cascade| self.start_resolution(cascade));
-        self.escalate_messages(sort_by_time(ignored), now);
+        self.escalate_messages(select_earliest(ignored, MAX_ESCALATED_MESSAGES), now);
         if has_overdue {
             self.poll_status(poll_interval, now);
         }
@@ -76,10 +72,21 @@ impl Dispatcher {
             + MIN_SCAN_INTERVAL.max(SCAN_INTERVAL_PER_SUBMISSION * self.submissions.len() as u32);
     }
 
+    /// Asks storage about as many of the `overdue` submissions as the budget allows.
+    fn pull_overdue(&mut self, overdue: Vec<(Instant, CascadeId)>, now: Instant) {
+        let count = self.pull_budget.take_tokens(now, overdue.len());
+        for cascade in select_earliest(overdue, count) {
+            if let Some(submission) = self.submissions.get_mut(&cascade) {
+                submission.schedule_pull(now);
+                self.puller.locate_pending(cascade, submission);
+            }
+        }
+    }
+
     /// Sends the first of `cascades` to the lane leader, and again to their scheduler.
     fn escalate_messages(&mut self, cascades: impl Iterator<Item = CascadeId>, now: Instant) {
         let (mut messages, mut byte_count) = (Vec::new(), 0);
-        for cascade in cascades.take(MAX_ESCALATED_MESSAGES) {
+        for cascade in cascades {
             let Some(submission) =
                 self.submissions.get_mut(&cascade).filter(|_| byte_count < TARGET_BATCH_BYTES)
             else {
@@ -89,6 +96,10 @@ impl Dispatcher {
             submission.was_sent = true;
             byte_count += submission.message.body.payload.len();
             messages.push(submission.message.clone());
+            // The leader's copy starts no watch, and this client's copy may wait for the window.
+            if submission.tracker.is_some() {
+                self.start_watch(cascade);
+            }
             self.queue_message(cascade);
         }
         if !messages.is_empty() {
@@ -102,7 +113,15 @@ impl Dispatcher {
     }
 }
 
-fn sort_by_time(mut items: Vec<(Instant, CascadeId)>) -> impl Iterator<Item = CascadeId> {
+/// Returns up to `count` of `items` in the order of their times.
+fn select_earliest(
+    mut items: Vec<(Instant, CascadeId)>,
+    count: usize,
+) -> impl Iterator<Item = CascadeId> {
+    if count < items.len() {
+        items.select_nth_unstable(count);
+        items.truncate(count);
+    }
     items.sort_unstable();
     items.into_iter().map(|(_, cascade)| cascade)
 }

@@ -1,0 +1,99 @@
+//! Keeps a client's retries and look-ups from adding to an overload (journal/recovery.md).
+
+use std::time::{Duration, Instant};
+
+/// Further messages wait in the client, so that its queue at a scheduler stays within the limit.
+const MAX_WINDOW: usize = 8_192;
+const MIN_WINDOW: usize = 32;
+/// Without a refusal, the window grows by an eighth at this interval.
+const GROWTH_INTERVAL: Duration = Duration::from_millis(100);
+/// Sending pauses for this long after a refusal.
+const REFUSAL_PAUSE: Duration = Duration::from_millis(50);
+
+/// Limits look-ups that find nothing to 200 per second.
+const PULL_INTERVAL: Duration = Duration::from_millis(5);
+const MAX_PULL_BURST: u32 = 1_024;
+const PULLS_PER_SUCCESS: u32 = 8;
+
+/// The number of incomplete messages that one scheduler may have.
+pub(super) struct SendWindow {
+    size: usize,
+    paused_until: Instant,
+    next_growth: Instant,
+}
+
+impl SendWindow {
+    pub fn new(now: Instant) -> Self {
+        Self { size: MAX_WINDOW, paused_until: now, next_growth: now }
+    }
+
+    /// Lets the window grow, and returns its size at `now`.
+    pub fn update_size(&mut self, now: Instant) -> usize {
+        if now >= self.next_growth {
+            self.size = MAX_WINDOW.min(self.size + self.size / 8);
+            self.next_growth = now + GROWTH_INTERVAL;
+        }
+        if now < self.paused_until { 0 } else { self.size }
+    }
+
+    /// Shrinks the window to those of the `sent_count` incomplete messages that the scheduler has kept.
+    pub fn record_refusal(&mut self, now: Instant, sent_count: usize) {
+        self.size = self.size.min(sent_count).saturating_sub(1).max(MIN_WINDOW);
+        (self.paused_until, self.next_growth) = (now + REFUSAL_PAUSE, now + GROWTH_INTERVAL);
+    }
+}
+
+/// A token bucket for the look-ups of overdue messages. During a backlog all are overdue and few
+/// have lost a packet, so look-ups are frequent only while they find something.
+pub(super) struct PullBudget {
+    token_count: u32,
+    refilled_at: Instant,
+}
+
+impl PullBudget {
+    pub fn new(now: Instant) -> Self {
+        Self { token_count: MAX_PULL_BURST, refilled_at: now }
+    }
+
+    /// Returns how many of `count` look-ups may start at `now`.
+    pub fn take_tokens(&mut self, now: Instant, count: usize) -> usize {
+        let added_count = (now - self.refilled_at).div_duration_f64(PULL_INTERVAL) as u32;
+        self.refilled_at += PULL_INTERVAL * added_count;
+        self.add_tokens(added_count);
+        let taken_count = count.min(self.token_count as usize);
+        self.token_count -= taken_count as u32;
+        taken_count
+    }
+
+    pub fn record_success(&mut self) {
+        self.add_tokens(PULLS_PER_SUCCESS);
+    }
+
+    fn add_tokens(&mut self, count: u32) {
+        self.token_count = self.token_count.saturating_add(count).min(MAX_PULL_BURST);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn refusals_pause_and_shrink_the_window_until_they_end() {
+        let start = Instant::now();
+        let mut window = SendWindow::new(start);
+        (0..200).for_each(|_| window.record_refusal(start, 1_000));
+        let delays = [Duration::ZERO, REFUSAL_PAUSE, GROWTH_INTERVAL];
+        assert_eq!(delays.map(|delay| window.update_size(start + delay)), [0, 800, 900]);
+    }
+
+    #[test]
+    fn pulls_beyond_the_base_rate_need_successes() {
+        let start = Instant::now();
+        let (mut budget, later) = (PullBudget::new(start), start + Duration::from_secs(1));
+        assert_eq!(budget.take_tokens(start, 100_000), 1_024);
+        assert_eq!(budget.take_tokens(later, 100_000), 200);
+        budget.record_success();
+        assert_eq!(budget.take_tokens(later, 100_000), 8);
+    }
+}
