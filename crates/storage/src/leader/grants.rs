@@ -68,6 +68,7 @@ impl GrantManager {
         scheduler: NodeId,
         epochs: &[Height],
     ) {
+        let has_found_leader = now < GRACE_PERIOD && !self.schedulers.contains_key(&scheduler);
         let health = self.schedulers.entry(scheduler).or_default();
         if health.live_until == 0 || now >= health.live_until + GRANT_TIMEOUT / 2 {
             health.live_since = now;
@@ -76,6 +77,9 @@ impl GrantManager {
         let held =
             || state.grants().iter().filter(|(_, active)| active.grant.scheduler == scheduler);
         for (hash, active) in held() {
+            if has_found_leader {
+                self.deadlines.insert(*hash, Some(now + GRANT_TIMEOUT));
+            }
             // The grants of one block share an epoch, so a heartbeat confirms them only together.
             let epoch = active.grant.epoch;
             let grant_count = held().filter(|(_, other)| other.grant.epoch == epoch).count();

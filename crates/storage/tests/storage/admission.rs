@@ -72,3 +72,24 @@ fn first_proof_of_a_fork_is_published_although_it_names_no_culprit() {
         assert_eq!(blob.is_ok(), is_published);
     }
 }
+
+#[test]
+fn delivery_that_one_member_escalates_is_requested_once_from_the_others() {
+    let (network, process) = build_network();
+    let mut harness = Harness::new(&network, LANE);
+    let delivery = Delivery {
+        source: process,
+        source_slot: 1,
+        outbox_index: 0,
+        target: process,
+        sequence: 1,
+        cascade: CascadeId([0; _]),
+        body: Body::from_payload(""),
+    };
+    let unit = network.registry.get_committee(process.shard())[0];
+    let attested = Attested::sign(&network.get_identity(unit), vec![Message::Delivery(delivery)]);
+    harness.send_packet(veract_machine::Peer::Node(unit), Packet::Deliver(attested)).unwrap();
+    harness.run_for(100 * MILLISECOND);
+    let is_request = |packet: &&Packet| matches!(packet, Packet::RequestEscalation { source, .. } if *source == process);
+    assert_eq!(harness.sent_packets.iter().filter(is_request).count(), 2);
+}
