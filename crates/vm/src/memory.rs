@@ -202,6 +202,24 @@ impl SparseMemory {
         groups.filter_map(|(index, group)| Some((index, &*group.as_ref()?.node)))
     }
 
+    /// Returns the number of leaves that `other` does not share.
+    pub fn count_unshared_leaves(&self, other: &Self) -> usize {
+        let count_in_group = |(index, group): (usize, &Group)| {
+            let Some(other) = other.get_group(index) else { return group.leaves.len() };
+            if std::ptr::eq(group, &*other.node) {
+                return 0;
+            }
+            let is_unshared = |(position, leaf): &(usize, &Versioned<Leaf>)| {
+                other
+                    .node
+                    .get_leaf(*position)
+                    .is_none_or(|other| !Arc::ptr_eq(&leaf.node, &other.node))
+            };
+            iterate_bits(group.mask).zip(&group.leaves).filter(is_unshared).count()
+        };
+        self.iterate_groups().map(count_in_group).sum()
+    }
+
     /// Returns the chunk at `chunk_index`, or `None` if it equals the image.
     pub fn get_chunk(&self, chunk_index: usize) -> Option<&Chunk> {
         let path = ChunkPath::from_index(chunk_index);

@@ -156,6 +156,15 @@ impl Process {
         self.guest.as_ref().map_or(0, |guest| guest.page_count as usize * PAGE_BYTES)
     }
 
+    /// Estimates the bytes of memory that this state does not share with `other`.
+    pub fn estimate_unshared_bytes(&self, other: &Self) -> usize {
+        let Some((guest, other)) = self.guest.as_ref().zip(other.guest.as_ref()) else {
+            return self.resident_bytes();
+        };
+        let leaf_count = guest.memory.tree.count_unshared_leaves(&other.memory.tree);
+        self.resident_bytes().min(leaf_count * crate::memory::CHUNKS_PER_LEAF * CHUNK_BYTES)
+    }
+
     /// Estimates, in constant time, the bytes that dropping this process and its forks frees.
     pub fn resident_bytes(&self) -> usize {
         const CHUNK_OVERHEAD_BYTES: usize = CHUNK_BYTES / 8;

@@ -147,6 +147,10 @@ impl Reads {
     }
 
     pub fn start_reads(&mut self, context: &mut Context, executor: &Executor) {
+        let removed = self
+            .snapshots
+            .update_fork_weights(context.now, |process| executor.get_snapshot(process));
+        self.free_snapshots(removed);
         for class in [ReadClass::Cheap, ReadClass::Expensive] {
             for _ in self.queues[class as usize].active_count..MAX_ACTIVE_READS {
                 let Some(read) = self.queues[class as usize].waiting.pop() else { break };
@@ -193,7 +197,11 @@ impl Reads {
     }
 
     fn cache_snapshot(&mut self, origin: Origin, snapshot: Snapshot) {
-        let mut removed = self.snapshots.insert_snapshot(self.io.now(), origin, snapshot);
+        let removed = self.snapshots.insert_snapshot(self.io.now(), origin, snapshot);
+        self.free_snapshots(removed);
+    }
+
+    fn free_snapshots(&self, mut removed: Vec<Snapshot>) {
         removed.retain(|snapshot| snapshot.state.resident_bytes() > MAX_INLINE_DROP_BYTES);
         if !removed.is_empty() {
             self.io.start_task(async move |io| {

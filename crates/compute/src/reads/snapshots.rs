@@ -12,8 +12,11 @@ use crate::replay::Snapshot;
 /// next write to each memory leaf copy it.
 const MIN_FORK_SLOTS: u64 = 32;
 const MIN_FORK_INTERVAL: u64 = 50 * MILLISECOND;
-/// A fork shares most memory with the live state, so at most this much of it counts against the budget.
+/// A new fork shares its memory with the live state, so at most this much counts against the budget.
 const MAX_FORK_WEIGHT: usize = 1 << 20;
+/// Larger forks are compared with their live states in turn, this many in each interval.
+const FORKS_PER_COMPARISON: usize = 4;
+const COMPARISON_INTERVAL: u64 = 10 * MILLISECOND;
 /// Readers pin the head slot and read it at once, so only the latest fork is of use for longer.
 const SUPERSEDED_FORK_LIFETIME: u64 = 2 * SECOND;
 /// Makes the size of the cache follow the recent load and not the budget.
@@ -66,6 +69,9 @@ pub struct SnapshotCache {
     numbers: HashMap<(ProcessId, Origin), VecDeque<u64>>,
     /// The expiry time and insertion number of each fork that has a successor, earliest first.
     superseded: VecDeque<(Instant, u64)>,
+    /// The insertion numbers of the forks above [`MAX_FORK_WEIGHT`], in the order of comparison.
+    large_forks: VecDeque<u64>,
+    next_comparison: Instant,
     inserted_count: u64,
     pub byte_count: usize,
     pub budget: usize,
@@ -93,6 +99,9 @@ impl SnapshotCache {
         self.superseded.extend(predecessor.map(|number| (now + SUPERSEDED_FORK_LIFETIME, *number)));
         numbers.push_back(self.inserted_count);
         let displaced = numbers.front().copied().filter(|_| numbers.len() > origin.get_capacity());
+        if origin == Origin::Execution && snapshot.state.resident_bytes() > MAX_FORK_WEIGHT {
+            self.large_forks.push_back(self.inserted_count);
+        }
         // One oversized state fits beside some others, and two do not.
         let weight = origin.get_weight(&snapshot).min(self.budget / 3 * 2);
         let cached = CachedSnapshot { origin, snapshot, weight, expires_at: now + MAX_LIFETIME };
@@ -103,11 +112,38 @@ impl SnapshotCache {
         for _ in 0..MAX_EXPIRIES_PER_INSERTION {
             removed.extend(self.pop_expired(now).and_then(|number| self.remove_snapshot(number)));
         }
-        while self.byte_count > self.budget
-            && let Some((&oldest, _)) = self.snapshots.first_key_value()
-        {
-            removed.extend(self.remove_snapshot(oldest));
+        self.enforce_budget(&mut removed);
+        removed
+    }
+
+    /// Charges some forks for the memory that they no longer share, because their live state was
+    /// overwritten or evicted. Returns the snapshots that this displaces.
+    pub fn update_fork_weights<'a>(
+        &mut self,
+        now: Instant,
+        get_live: impl Fn(ProcessId) -> Option<&'a Snapshot>,
+    ) -> Vec<Snapshot> {
+        let mut removed = Vec::new();
+        if now < self.next_comparison {
+            return removed;
         }
+        self.next_comparison = now + COMPARISON_INTERVAL;
+        self.large_forks.retain(|number| self.snapshots.contains_key(number));
+        for _ in 0..self.large_forks.len().min(FORKS_PER_COMPARISON) {
+            let number = self.large_forks[0];
+            self.large_forks.rotate_left(1);
+            let Some(cached) = self.snapshots.get_mut(&number) else { continue };
+            let fork = &cached.snapshot.state;
+            let unshared_bytes = get_live(fork.id())
+                .map_or(fork.resident_bytes(), |live| fork.estimate_unshared_bytes(&live.state));
+            let increase = unshared_bytes.saturating_sub(cached.weight);
+            cached.weight += increase;
+            self.byte_count += increase;
+            if unshared_bytes > self.budget {
+                removed.extend(self.remove_snapshot(number));
+            }
+        }
+        self.enforce_budget(&mut removed);
         removed
     }
 
@@ -116,6 +152,14 @@ impl SnapshotCache {
             for number in self.numbers.remove(&(process, origin)).unwrap_or_default() {
                 self.remove_snapshot(number);
             }
+        }
+    }
+
+    fn enforce_budget(&mut self, removed: &mut Vec<Snapshot>) {
+        while self.byte_count > self.budget
+            && let Some((&oldest, _)) = self.snapshots.first_key_value()
+        {
+            removed.extend(self.remove_snapshot(oldest));
         }
     }
 

@@ -110,6 +110,29 @@ impl ProofFile {
         })?)
     }
 
+    /// Verifies this fraud proof, whose object hash is `hash`, within the limits for publication.
+    fn derive_conviction(
+        &self,
+        registry: &Registry,
+        vm: &Vm,
+        hash: Hash,
+    ) -> protocol::Result<Conviction> {
+        const MAX_SUBMITTED_EXPANDED_BYTES: u64 = 512 << 20;
+        let Proof::Fraud(proof) = &self.proof else {
+            return Err(protocol::Error::Malformed("the file is not a fraud proof".into()));
+        };
+        let max_fuel = registry.parameters().checkpoint_fuel.saturating_mul(2);
+        let verdict = proof.verify(Context {
+            registry,
+            vm,
+            max_fuel,
+            max_expanded_bytes: MAX_SUBMITTED_EXPANDED_BYTES,
+        })?;
+        let revoked_checkpoint =
+            verdict.revokes_checkpoint.then_some((verdict.process, verdict.slot));
+        Ok(Conviction { proof: hash, culprits: verdict.culprits, revoked_checkpoint })
+    }
+
     fn build_registry(&self, genesis: &Genesis) -> Result<Registry> {
         let registry = Registry::new(genesis.clone())?;
         Ok(match &self.registry_update {
@@ -151,31 +174,38 @@ pub fn verify_fraud_proof(
     vm: &Vm,
     bytes: &[u8],
 ) -> protocol::Result<Conviction> {
-    const MAX_SUBMITTED_EXPANDED_BYTES: u64 = 512 << 20;
-
     check_limit("fraud proof size in bytes", bytes.len(), MAX_BLOB_BYTES)?;
     let file = ProofFile::decode(bytes, registry.network_id())?;
-    let Proof::Fraud(proof) = &file.proof else {
-        return Err(protocol::Error::Malformed("the file is not a fraud proof".into()));
-    };
     registry.check_version(
         file.registry_update.as_ref().map_or(0, |update| update.records.len() as u64),
     )?;
-    let max_fuel = registry.parameters().checkpoint_fuel.saturating_mul(2);
-    let context =
-        Context { registry, vm, max_fuel, max_expanded_bytes: MAX_SUBMITTED_EXPANDED_BYTES };
-    let verdict = proof.verify(context)?;
+    let conviction = file.derive_conviction(registry, vm, hash_object(bytes))?;
     // Rebuilding a registry is costly, so only a valid proof gets this far.
     let file_registry = &file.build_registry(registry.genesis())?;
     if file_registry.version() < registry.version() {
-        proof.verify(Context { registry: file_registry, ..context }).map_err(|error| {
-            protocol::Error::InvalidProof(format!(
-                "the file's registry update does not support it: {error}"
-            ))
-        })?;
+        let offline =
+            file.derive_conviction(file_registry, vm, conviction.proof).map_err(|error| {
+                protocol::Error::InvalidProof(format!(
+                    "the file's registry update does not support it: {error}"
+                ))
+            })?;
+        ensure!(
+            offline == conviction,
+            InvalidProof,
+            "the file's registry update gives another verdict"
+        );
     }
-    let revoked_checkpoint = verdict.revokes_checkpoint.then_some((verdict.process, verdict.slot));
-    Ok(Conviction { proof: hash_object(bytes), culprits: verdict.culprits, revoked_checkpoint })
+    Ok(conviction)
+}
+
+/// Returns the conviction that [`verify_fraud_proof`] returned for `bytes`, at whatever registry version.
+pub fn verify_published_proof(
+    genesis: &Genesis,
+    vm: &Vm,
+    bytes: &[u8],
+) -> protocol::Result<Conviction> {
+    let file = ProofFile::decode(bytes, genesis.compute_network_id())?;
+    file.derive_conviction(&file.build_registry(genesis)?, vm, hash_object(bytes))
 }
 
 impl Verifier<'_> {
