@@ -24,11 +24,19 @@ pub struct Layout {
     pub storage_count: usize,
     /// `None` replicates every lane on every storage node.
     pub replication_factor: Option<u16>,
+    /// `None` selects the default of [`Parameters::checkpoint_slots`].
+    pub checkpoint_slots: Option<u64>,
 }
 
 impl Default for Layout {
     fn default() -> Self {
-        Self { scheduler_count: 4, compute_count: 5, storage_count: 5, replication_factor: None }
+        Self {
+            scheduler_count: 4,
+            compute_count: 5,
+            storage_count: 5,
+            replication_factor: None,
+            checkpoint_slots: None,
+        }
     }
 }
 
@@ -42,6 +50,7 @@ impl Layout {
         let is_small = SMALL_CLUSTER_SCHEDULER_COUNTS.contains(&self.scheduler_count);
         let parameters = ParameterOverrides {
             replication_factor: self.replication_factor,
+            checkpoint_slots: self.checkpoint_slots,
             lane_count: is_small.then_some(SMALL_CLUSTER_LANE_COUNT),
             shard_count: is_small.then(|| Parameters::default().shard_count),
             ..Default::default()

@@ -7,6 +7,7 @@ use veract_protocol::{
     hash_value,
 };
 
+use crate::checkpoint_rule::is_early_checkpoint;
 use crate::engine::Instance;
 use crate::host::{Call, CallKind, Failure, Sender, SlotContext, Transaction};
 use crate::process::{Channels, GuestState, HostRecord};
@@ -55,7 +56,7 @@ pub(crate) fn apply_entry(
     let outcome = executor.run_slot(&mut process.guest, input)?;
     let total_fuel = executor.total_fuel;
     let cost = total_fuel + executor.written_chunk_count * WRITE_COST_PER_CHUNK;
-    let is_checkpoint_slot = advance_record(&mut process.record, entry, total_fuel, &vm.parameters);
+    let is_checkpoint_slot = advance_record(process, entry, total_fuel, &vm.parameters);
     let cascade = entry.message.get_cascade(entry.message_id());
     let deliveries = match &mut process.guest {
         Some(guest) => executor.into_deliveries(&mut guest.channels, cascade),
@@ -121,18 +122,21 @@ fn check_continuity(record: &HostRecord, entry: &HashedEntry) -> Result<(), Host
     }
 }
 
-/// Moves `record` to `entry`, and returns whether that is a checkpoint slot.
+/// Moves the record of `process` to `entry`, and returns whether that is a checkpoint slot.
 fn advance_record(
-    record: &mut HostRecord,
+    Process { record, guest }: &mut Process,
     entry: &HashedEntry,
     fuel_used: u64,
     parameters: &Parameters,
 ) -> bool {
+    let previous_timestamp = record.timestamp;
+    let page_count = guest.as_ref().map_or(0, |guest| guest.page_count);
     (record.slot, record.log_hash, record.timestamp) =
         (entry.slot, entry.log_hash(), entry.timestamp);
     record.fuel_since_checkpoint = record.fuel_since_checkpoint.saturating_add(fuel_used);
     let is_checkpoint_slot = record.slot - record.checkpoint_slot >= parameters.checkpoint_slots
-        || record.fuel_since_checkpoint >= parameters.checkpoint_fuel;
+        || record.fuel_since_checkpoint >= parameters.checkpoint_fuel
+        || is_early_checkpoint(record, previous_timestamp, page_count);
     if is_checkpoint_slot {
         (record.checkpoint_slot, record.fuel_since_checkpoint) = (record.slot, 0);
     }

@@ -64,6 +64,7 @@ impl LayoutArguments {
             compute_count: self.compute.map_or(base.compute_count, usize::from),
             storage_count: self.storage.map_or(base.storage_count, usize::from),
             replication_factor: self.replication_factor.or(base.replication_factor),
+            ..base
         }
     }
 }
@@ -146,6 +147,7 @@ fn warn_about_ignored_layout(cluster: &Cluster, requested: &LayoutArguments, out
         compute_count: count_nodes(NodeRole::Compute),
         storage_count: count_nodes(NodeRole::Storage),
         replication_factor: cluster.registry().parameters().replication_factor,
+        checkpoint_slots: Some(cluster.registry().parameters().checkpoint_slots),
     };
     if requested.override_layout(actual) != actual {
         output.print_progress(

@@ -30,8 +30,17 @@ struct Fixture {
 
 impl Fixture {
     fn start() -> Self {
-        let layout =
-            Layout { scheduler_count: 2, compute_count: 4, storage_count: 3, ..Layout::default() };
+        Self::start_with_checkpoint_slots(None)
+    }
+
+    fn start_with_checkpoint_slots(checkpoint_slots: Option<u64>) -> Self {
+        let layout = Layout {
+            scheduler_count: 2,
+            compute_count: 4,
+            storage_count: 3,
+            checkpoint_slots,
+            ..Layout::default()
+        };
         let cluster = Cluster::start_temporary(
             Path::new(EXECUTABLE),
             Path::new(env!("CARGO_TARGET_TMPDIR")),

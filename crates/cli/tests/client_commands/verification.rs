@@ -171,6 +171,9 @@ async fn replay_dishonestly(
     states
 }
 
+/// Too few for an early checkpoint, so the checkpoint slots do not depend on timestamps.
+const FIXED_CHECKPOINT_SLOTS: u64 = 500;
+
 /// Returns a log of five checkpoint intervals and a quarter, and the interval. The last three
 /// checkpoints are false.
 async fn build_colluded_log(fixture: &Fixture) -> (ProcessId, u64) {
@@ -215,7 +218,7 @@ async fn assert_rebuilt(fixture: &Fixture, process: ProcessId, interval: u64, st
 
 #[tokio::test(flavor = "multi_thread")]
 async fn outsider_convicts_colluders_and_the_network_rebuilds_their_checkpoints() {
-    let fixture = Fixture::start();
+    let fixture = Fixture::start_with_checkpoint_slots(Some(FIXED_CHECKPOINT_SLOTS));
     let (process, interval) = build_colluded_log(&fixture).await;
     let process_text = &process.to_string();
     let report = run_failing_check(&fixture, &["verify", process_text, "--level", "full"]);
@@ -248,7 +251,7 @@ async fn outsider_convicts_colluders_and_the_network_rebuilds_their_checkpoints(
 
 #[tokio::test(flavor = "multi_thread")]
 async fn watcher_convicts_colluders_by_itself() {
-    let fixture = Fixture::start();
+    let fixture = Fixture::start_with_checkpoint_slots(Some(FIXED_CHECKPOINT_SLOTS));
     let (process, interval) = build_colluded_log(&fixture).await;
     let mut command = tokio::process::Command::from(fixture.build_command(&[
         "audit",

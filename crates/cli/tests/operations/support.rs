@@ -10,8 +10,13 @@ use veract_cluster::{Cluster, Layout};
 
 pub const EXECUTABLE: &str = env!("CARGO_BIN_EXE_veract");
 pub const TEST_TIMEOUT: Duration = Duration::from_secs(90);
-pub const SMALL_LAYOUT: Layout =
-    Layout { scheduler_count: 2, compute_count: 3, storage_count: 3, replication_factor: None };
+pub const SMALL_LAYOUT: Layout = Layout {
+    scheduler_count: 2,
+    compute_count: 3,
+    storage_count: 3,
+    replication_factor: None,
+    checkpoint_slots: None,
+};
 
 pub fn start_cluster(layout: Layout) -> Cluster {
     Cluster::start_temporary(Path::new(EXECUTABLE), &std::env::temp_dir(), &layout).unwrap()

@@ -3,7 +3,7 @@
 use futures::{FutureExt, StreamExt, TryStreamExt, channel::oneshot, future::join_all, stream};
 use veract_machine::TaskKind;
 use veract_protocol::{
-    Bytes, Checkpoint, LaneId, MILLISECOND, NodeId, Parent, ProcessId, SECOND, Signed,
+    Bytes, Checkpoint, LaneId, MILLISECOND, NodeId, Parent, ProcessId, Result, SECOND, Signed,
     wire::{Request, Response},
 };
 use veract_vm::{Process, StateManifest};
@@ -21,23 +21,14 @@ const MAX_CONCURRENT_UPLOADS: usize = 16;
 const UPLOAD_INTERVAL: u64 = 6 * MILLISECOND;
 
 /// Stores the checkpoint `state`, which follows `link`, and starts its submission.
-pub async fn publish_checkpoint(io: &Io, state: Process, link: ChainLink) -> ChainLink {
-    link.publish_successor(io, state, 0).await
-}
-
-impl ChainLink {
-    /// Like [`publish_checkpoint`], but the upload rate doubles for each of `waiting_count` later ones.
-    pub async fn publish_successor(self, io: &Io, state: Process, waiting_count: u32) -> Self {
-        publish_with_interval(io, state, self, UPLOAD_INTERVAL.unbounded_shr(waiting_count)).await
-    }
-}
-
-async fn publish_with_interval(
+/// The upload rate doubles with each of the `waiting_count` checkpoints that wait behind it.
+pub async fn publish_checkpoint(
     io: &Io,
     state: Process,
     mut link: ChainLink,
-    interval: u64,
+    waiting_count: u32,
 ) -> ChainLink {
+    let interval = UPLOAD_INTERVAL.unbounded_shr(waiting_count);
     let (checkpoint, manifest) = hash_state(io, &state, link.checkpoint).await;
     for _ in 0..MAX_STORE_ATTEMPTS {
         let (current, outdated): (Vec<_>, Vec<_>) = list_available_holders(io, &state)
@@ -126,43 +117,44 @@ async fn store_objects(
     holders: Vec<NodeId>,
     interval: u64,
 ) -> Vec<NodeId> {
-    if holders.is_empty() {
-        return holders;
-    }
-    let state = state.fork();
-    let export_objects =
-        move |_: &Io| Vec::from_iter(state.export_objects(stored.as_ref()).map(|(_, bytes)| bytes));
-    let objects = io.run_on_worker(TaskKind::Background, export_objects).await;
-    io.count("compute_checkpoint_bytes", objects.iter().map(|bytes| bytes.len() as u64).sum());
-    let uploads = holders.into_iter().map(|holder| upload_objects(io, holder, &objects, interval));
-    let holders = join_all(uploads).await.into_iter().flatten().collect();
-    if objects.len() > OBJECTS_PER_UPLOAD {
-        io.run_on_worker(TaskKind::Background, |_| drop(objects)).await;
-    }
+    let stored = stored.as_ref();
+    let uploads = holders.into_iter().map(|holder| async move {
+        Some((holder, upload_objects(io, holder, state, stored, interval).await.ok()?))
+    });
+    let (holders, byte_counts): (_, Vec<_>) = join_all(uploads).await.into_iter().flatten().unzip();
+    io.count("compute_checkpoint_bytes", byte_counts.first().copied().unwrap_or(0));
     holders
 }
 
-/// Returns `holder` if it has stored all `objects`.
+/// Encodes each batch when it is due, so the upload holds no second copy of `state`. The hashes of
+/// `state` are already computed. Returns the number of bytes uploaded.
 async fn upload_objects(
     io: &Io,
     holder: NodeId,
-    objects: &[Bytes],
+    state: &Process,
+    stored: Option<&StateManifest>,
     interval: u64,
-) -> Option<NodeId> {
-    let build_delayed_request = |start: usize| async move {
-        if start > 0 && interval > 0 {
+) -> Result<u64> {
+    let mut byte_count = 0;
+    let build_delayed_request = |(index, batch): (usize, Vec<Bytes>)| async move {
+        if index > 0 && interval > 0 {
             io.sleep(interval).await;
         }
-        Request::PutObjects(objects[start..].iter().take(OBJECTS_PER_UPLOAD).cloned().collect())
+        Request::PutObjects(batch)
     };
-    let responses = stream::iter((0..objects.len()).step_by(OBJECTS_PER_UPLOAD))
+    let responses = stream::iter(state.export_objects(stored).map(|(_, bytes)| bytes))
+        .inspect(|bytes| byte_count += bytes.len() as u64)
+        .chunks(OBJECTS_PER_UPLOAD)
+        .enumerate()
         .then(build_delayed_request)
         .map(|request| {
             storage::request_from_node(io, LaneId::CONTROL, holder, request, OBJECT_TIMEOUT)
         })
         .buffered(MAX_CONCURRENT_UPLOADS)
+        .map_ok(drop)
         .boxed();
-    responses.try_collect::<Vec<_>>().await.is_ok().then_some(holder)
+    responses.try_collect::<()>().await?;
+    Ok(byte_count)
 }
 
 /// Submits `checkpoint` until it is counted. A new committee or a rebuild after a revocation takes over.

@@ -7,7 +7,7 @@ use super::{
     record::{Activity, CheckpointQueue},
 };
 use crate::{
-    checkpoint::{ChainLink, publish_without_objects},
+    checkpoint::{ChainLink, publish_checkpoint, publish_without_objects},
     cursor::Obligation,
 };
 
@@ -39,7 +39,7 @@ impl Executor {
         self.io.start_task(async move |io| {
             let link = match waiting_count >= MAX_PUBLICATION_LAG {
                 true => publish_without_objects(&io, state, link).await,
-                false => link.publish_successor(&io, state, waiting_count as u32).await,
+                false => publish_checkpoint(&io, state, link, waiting_count as u32).await,
             };
             io.emit_event(ExecutionEvent::CheckpointPublished(key, link));
         });

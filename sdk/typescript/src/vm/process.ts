@@ -14,6 +14,7 @@ import {
   type Timer,
 } from "../protocol/message.js";
 import type { ExecutionResult, Outcome } from "../protocol/statements.js";
+import { isEarlyCheckpoint } from "./checkpoint-rule.js";
 import { Guest } from "./guest.js";
 import { SenderKind, type Transaction, TransactionKind } from "./host.js";
 import { type CompiledModule, PAGE_BYTES } from "./instance.js";
@@ -120,6 +121,7 @@ export class Process {
     const { slot, logHash, timestamp, messageId } = entry;
     ensureEqual("slot of the next entry", slot, this.position.slot + 1n);
     ensureEqual("previous log hash of the next entry", entry.previous, this.position.logHash);
+    const previousTimestamp = this.position.timestamp;
     this.position = { slot, logHash, timestamp };
     const timerOutcome = await this.#fireTimer();
     const outcome = (await this.#handleMessage(entry)) ?? timerOutcome ?? createOutcome("success");
@@ -141,9 +143,12 @@ export class Process {
       };
     });
     const { checkpointSlots, checkpointFuel } = this.environment.parameters;
+    const slotsSinceCheckpoint = slot - this.checkpointSlot;
+    const timing = { slotsSinceCheckpoint, previousTimestamp, timestamp };
     if (
-      slot - this.checkpointSlot >= checkpointSlots ||
-      this.#fuelSinceCheckpoint >= checkpointFuel
+      slotsSinceCheckpoint >= checkpointSlots ||
+      this.#fuelSinceCheckpoint >= checkpointFuel ||
+      (await isEarlyCheckpoint(this.id, timing, () => this.#getPageCount()))
     ) {
       this.checkpointSlot = slot;
       this.#fuelSinceCheckpoint = 0n;
@@ -155,6 +160,11 @@ export class Process {
   async runQuery(payload: Uint8Array): Promise<Outcome> {
     if (!this.#spawned) return createOutcome("not_spawned");
     return this.#runTransaction(this.#spawned, TransactionKind.query, { ...NO_INPUT, payload });
+  }
+
+  async #getPageCount(): Promise<number> {
+    const state = await this.#spawned?.guest.getState();
+    return (state?.memory.length ?? 0) / PAGE_BYTES;
   }
 
   async #exportGuest({ spawn, guest }: SpawnedGuest): Promise<RootObject["spawned"]> {
