@@ -65,10 +65,10 @@ pub struct LaneUnit {
 fn build_sink(
     executor: &mut Executor,
     cursors: &mut CursorWriter,
-) -> impl FnMut(Height, HashedEntry) {
-    |height, entry| {
-        cursors.entry_heights.insert(entry.process().shard(), height);
-        executor.add_entry(height, entry);
+) -> impl FnMut(Height, Vec<HashedEntry>) {
+    |height, entries| {
+        cursors.entry_heights.extend(entries.iter().map(|entry| (entry.process().shard(), height)));
+        executor.add_entries(height, entries);
     }
 }
 

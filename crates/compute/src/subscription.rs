@@ -99,14 +99,14 @@ impl Subscription {
         &mut self,
         shard: ShardId,
         height: Height,
-        sink: &mut impl FnMut(Height, HashedEntry),
+        sink: &mut impl FnMut(Height, Vec<HashedEntry>),
     ) {
         self.heights.insert(shard, Some(height));
         self.drain_buffer(sink);
     }
 
     /// Passes the new entries of the verified `feed` to `sink`, or keeps them until a gap is filled.
-    pub fn handle_feed(&mut self, mut feed: Feed, sink: &mut impl FnMut(Height, HashedEntry)) {
+    pub fn handle_feed(&mut self, mut feed: Feed, sink: &mut impl FnMut(Height, Vec<HashedEntry>)) {
         self.expected_height = self.expected_height.max(feed.last_height());
         let shards = self.list_shards();
         self.tentative_blocks.complete_feed(&mut feed, shards);
@@ -128,7 +128,7 @@ impl Subscription {
     pub fn handle_gap_read(
         &mut self,
         feed: Option<Feed>,
-        sink: &mut impl FnMut(Height, HashedEntry),
+        sink: &mut impl FnMut(Height, Vec<HashedEntry>),
     ) {
         self.is_filling_gap = false;
         if let Some(mut feed) = feed {
@@ -208,7 +208,7 @@ impl Subscription {
         });
     }
 
-    fn drain_buffer(&mut self, sink: &mut impl FnMut(Height, HashedEntry)) {
+    fn drain_buffer(&mut self, sink: &mut impl FnMut(Height, Vec<HashedEntry>)) {
         self.buffered.retain_mut(|(feed, _)| {
             consume_feed(&mut self.heights, feed, sink);
             !feed.shards.is_empty()
@@ -221,7 +221,7 @@ impl Subscription {
 fn consume_feed(
     heights: &mut BTreeMap<ShardId, Option<Height>>,
     feed: &mut Feed,
-    sink: &mut impl FnMut(Height, HashedEntry),
+    sink: &mut impl FnMut(Height, Vec<HashedEntry>),
 ) {
     let (first_height, last_height) = (feed.first_height(), feed.last_height());
     let is_behind = |height: &Option<Height>| height.is_none_or(|height| height + 1 < first_height);
@@ -230,13 +230,14 @@ fn consume_feed(
     }
     for block in &mut feed.blocks {
         let block_height = block.header.metadata.height;
-        for entry in std::mem::take(&mut block.entries) {
-            match heights.get(&entry.process().shard()) {
-                Some(height) if is_behind(height) => block.entries.push(entry),
-                Some(Some(height)) if *height < block_height => sink(block_height, entry),
-                _ => {}
-            }
-        }
+        let get_height = |entry: &HashedEntry| heights.get(&entry.process().shard());
+        let mut entries = std::mem::take(&mut block.entries);
+        block
+            .entries
+            .extend(entries.extract_if(.., |entry| get_height(entry).is_some_and(is_behind)));
+        entries
+            .retain(|entry| get_height(entry).is_some_and(|height| *height < Some(block_height)));
+        sink(block_height, entries);
     }
     feed.shards.retain(|shard| {
         let Some(height) = heights.get_mut(shard) else { return false };

@@ -76,6 +76,7 @@ impl Executor {
         self.log.forks.retain(|fork| fork.state.id() != process);
         self.io.count("compute_revoked_states", 1);
         self.add_obligation(process, Obligation::Replay(first_slot), (head_slot, None));
-        self.records[self.keys[&process]].logged_obligation = logged_obligation;
+        self.records[*self.keys.get(&process).expect("the process has a record")]
+            .logged_obligation = logged_obligation;
     }
 }

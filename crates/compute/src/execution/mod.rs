@@ -1,5 +1,6 @@
 //! Executes the entries of the served shards and hands their effects to the outbox.
 
+mod cache_hints;
 mod checkpointing;
 mod eviction;
 mod loading;
@@ -13,7 +14,6 @@ mod speculation;
 
 use std::collections::VecDeque;
 
-use foldhash::HashMap;
 use loading::{Load, Loaded, Loader};
 pub use owners::OwnerKey;
 use owners::Owners;
@@ -26,6 +26,7 @@ use speculation::WaitingEntries;
 use veract_machine::Instant;
 use veract_protocol::{
     ExecutionResult, Hash, HashedEntry, Height, Parent, ProcessId, ShardId, Slot,
+    admission::PartitionedMap,
 };
 
 use crate::{
@@ -78,7 +79,7 @@ pub struct Executor {
     options: ComputeOptions,
     budget: LaneBudget,
     records: SlotMap<ProcessKey, ProcessRecord>,
-    keys: HashMap<ProcessId, ProcessKey>,
+    keys: PartitionedMap<ProcessId, ProcessKey>,
     owners: Owners,
     loader: Loader,
     /// The processes with a state in memory, in the order in which eviction examines them.
@@ -99,7 +100,7 @@ impl Executor {
             options,
             budget: LaneBudget::default(),
             records: SlotMap::with_key(),
-            keys: HashMap::default(),
+            keys: PartitionedMap::default(),
             owners: Owners::new(),
             loader: Loader::default(),
             residents: VecDeque::new(),
@@ -145,8 +146,13 @@ impl Executor {
         gauges.map(|(name, value)| (name, value as u64)).into()
     }
 
-    /// Accepts the next `entry` of its process, which is in the block at `height`.
-    pub fn add_entry(&mut self, height: Height, entry: HashedEntry) {
+    /// Accepts the next `entries` of their processes, which are in the block at `height`.
+    pub fn add_entries(&mut self, height: Height, entries: Vec<HashedEntry>) {
+        self.prefetch_records(&entries);
+        entries.into_iter().for_each(|entry| self.add_entry(height, entry));
+    }
+
+    fn add_entry(&mut self, height: Height, entry: HashedEntry) {
         let key = self.find_or_insert_record(entry.process(), entry.slot - 1);
         let has_room = self.has_queue_capacity(&self.records[key]);
         let record = &mut self.records[key];
@@ -209,9 +215,12 @@ impl Executor {
     }
 
     fn find_or_insert_record(&mut self, process: ProcessId, head_slot: Slot) -> ProcessKey {
-        let create_record =
-            || self.records.insert(ProcessRecord::new(process, self.owners.unknown, head_slot));
-        *self.keys.entry(process).or_insert_with(create_record)
+        self.keys.get(&process).copied().unwrap_or_else(|| {
+            let key =
+                self.records.insert(ProcessRecord::new(process, self.owners.unknown, head_slot));
+            self.keys.insert(process, key);
+            key
+        })
     }
 
     /// The caller has removed the channels of the matching processes.

@@ -135,6 +135,12 @@ impl Owners {
         !self.rotation.is_empty() && !self.is_over_budget()
     }
 
+    /// Estimates which process [`Owners::pop_ready`] returns after `distance` others.
+    pub fn peek_ready(&self, distance: usize) -> Option<ProcessKey> {
+        let key = self.rotation[distance.checked_rem(self.rotation.len())?];
+        self.owners.get(key)?.ready.get(distance / self.rotation.len()).copied()
+    }
+
     /// Returns the next ready process of the next owner that is within its limits.
     pub fn pop_ready(&mut self) -> Option<ProcessKey> {
         while self.has_ready() {
