@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use veract_machine::{Address, Instant};
 use veract_protocol::{
-    FeedBlock, HashedBlock, Height, MILLISECOND, NodeId, ShardId,
+    FeedBlock, HashedBlock, Height, MILLISECOND, NodeId, SECOND, ShardId,
     wire::{Packet, SUBSCRIPTION_LEASE},
 };
 
@@ -16,6 +16,32 @@ const MAX_BLOCK_LAG: Height = 64;
 /// The least time between the feeds that only certify tentative blocks. A cascade waits for one of
 /// them, after its last hop.
 const CERTIFICATE_INTERVAL: u64 = 3 * MILLISECOND;
+
+/// Entries per second in one lane above which speculation pauses. It costs the compute units CPU
+/// time, which at such rates delays a cascade more than a commit does (journal/cpu-per-message.md).
+const MAX_SPECULATIVE_ENTRY_RATE: u64 = 80_000;
+const ENTRY_RATE_PERIOD: u64 = 100 * MILLISECOND;
+
+/// Decides from the lane's entry rate whether speculation pauses.
+#[derive(Default)]
+struct EntryRateMeter {
+    period_start: Instant,
+    entry_count: u64,
+    is_above_limit: bool,
+}
+
+impl EntryRateMeter {
+    /// Counts a block's entries. The limit is a quarter lower while the rate is above it.
+    fn record_entries(&mut self, now: Instant, entry_count: usize) {
+        let elapsed = now - self.period_start;
+        if elapsed >= ENTRY_RATE_PERIOD {
+            let limit = MAX_SPECULATIVE_ENTRY_RATE / 4 * if self.is_above_limit { 3 } else { 4 };
+            let is_above_limit = self.entry_count * SECOND / elapsed > limit;
+            *self = Self { period_start: now, entry_count: 0, is_above_limit };
+        }
+        self.entry_count += entry_count as u64;
+    }
+}
 
 struct Subscription {
     shards: Vec<ShardId>,
@@ -31,6 +57,7 @@ struct Subscription {
 pub struct Subscriptions {
     subscriptions: BTreeMap<NodeId, Subscription>,
     next_certificate_at: Instant,
+    entry_rate: EntryRateMeter,
 }
 
 impl Subscriptions {
@@ -70,8 +97,15 @@ impl Subscriptions {
         self.subscriptions.remove(&unit);
     }
 
-    /// Sends the uncertified `block` to each subscriber with entries in it.
+    /// Sends the uncertified `block` to each subscriber with entries in it, unless the lane is too busy.
     pub fn send_tentative_block(&mut self, context: &mut Context, block: &HashedBlock) {
+        self.entry_rate.record_entries(context.now, block.entries().count());
+        if self.entry_rate.is_above_limit {
+            return self
+                .subscriptions
+                .values_mut()
+                .for_each(|item| item.first_tentative_height = None);
+        }
         for (unit, Subscription { shards, first_tentative_height, .. }) in &mut self.subscriptions {
             first_tentative_height.get_or_insert(block.height());
             if block.header().has_entries_of(shards) {
@@ -136,6 +170,24 @@ impl Subscription {
                     Packet::Feed(Box::new(feed)),
                 );
             }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn speculation_pauses_above_the_rate_limit_and_resumes_well_below_it() {
+        let (mut meter, mut now) = (EntryRateMeter::default(), 0);
+        for (percent, expected) in [(90, false), (110, true), (90, true), (70, false)] {
+            for _ in 0..3 * ENTRY_RATE_PERIOD / MILLISECOND {
+                now += MILLISECOND;
+                meter
+                    .record_entries(now, (MAX_SPECULATIVE_ENTRY_RATE * percent / 100_000) as usize);
+            }
+            assert_eq!(meter.is_above_limit, expected, "at {percent}% of the limit");
         }
     }
 }
