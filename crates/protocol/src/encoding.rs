@@ -47,10 +47,20 @@ macro_rules! define_byte_array {
     ($(#[$attribute:meta])* $name:ident, $length:literal, $description:literal) => {
         $(#[$attribute])*
         #[derive(
-            Clone, Copy, PartialEq, Eq, PartialOrd, Ord, std::hash::Hash,
+            Clone, Copy, PartialEq, Eq, PartialOrd, Ord,
             borsh::BorshSerialize, borsh::BorshDeserialize,
         )]
         pub struct $name(pub [u8; $length]);
+
+        impl std::hash::Hash for $name {
+            /// Writes words, which hashers process inline, unlike a slice.
+            #[inline]
+            fn hash<H: std::hash::Hasher>(&self, state: &mut H) {
+                let (words, remainder) = self.0.as_chunks();
+                words.iter().for_each(|word| state.write_u64(u64::from_le_bytes(*word)));
+                remainder.iter().for_each(|byte| state.write_u8(*byte));
+            }
+        }
 
         impl std::fmt::Display for $name {
             fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {

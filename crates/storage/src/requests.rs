@@ -40,6 +40,9 @@ pub fn plan_request(
             defer_step(Response::Heads(processes.into_iter().map(get_head).collect::<Result<_>>()?))
         }
         Request::GetChannels(channels) => {
+            for (source, shard) in &channels {
+                state.get_shard(*shard)?.prefetch_channel(*source);
+            }
             let sequences = channels
                 .into_iter()
                 .map(|(source, shard)| Ok(state.get_shard(shard)?.get_sequence(source)));

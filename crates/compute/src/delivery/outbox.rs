@@ -9,6 +9,7 @@ use veract_protocol::{
     Attested, BlockId, Delivery, Hash, Height, LaneId, MILLISECOND, Message, MessageId, NodeId,
     Parameters, ProcessId, Registry, ShardId, Slot, Timestamp,
     limits::MAX_BATCH_ITEMS,
+    prefetch_value,
     wire::{LaneStatus, Packet},
 };
 
@@ -315,6 +316,7 @@ impl Outbox {
         let TargetLane { channels, confirmation_latency, .. } =
             &mut self.targets[usize::from(lane.0)];
         let (mut confirmed, mut longest_wait) = (Vec::with_capacity(polled.len()), None);
+        polled.iter().filter_map(|id| channels.get(id)?.first()).for_each(prefetch_value);
         for (id, sequence) in polled.iter().zip(&answer.sequences) {
             let Some((index, _, channel)) = channels.get_full_mut(id) else { continue };
             let byte_count = channel.confirm_messages(*sequence);

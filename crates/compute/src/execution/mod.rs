@@ -14,6 +14,7 @@ mod speculation;
 
 use std::collections::VecDeque;
 
+use cache_hints::RECORD_PREFETCH_COUNT;
 use loading::{Load, Loaded, Loader};
 pub use owners::OwnerKey;
 use owners::Owners;
@@ -148,8 +149,14 @@ impl Executor {
 
     /// Accepts the next `entries` of their processes, which are in the block at `height`.
     pub fn add_entries(&mut self, height: Height, entries: Vec<HashedEntry>) {
-        self.prefetch_records(&entries);
-        entries.into_iter().for_each(|entry| self.add_entry(height, entry));
+        let mut entries = entries.into_iter();
+        while entries.len() > 0 {
+            self.prefetch_records(entries.as_slice());
+            entries
+                .by_ref()
+                .take(RECORD_PREFETCH_COUNT)
+                .for_each(|entry| self.add_entry(height, entry));
+        }
     }
 
     fn add_entry(&mut self, height: Height, entry: HashedEntry) {
@@ -186,9 +193,9 @@ impl Executor {
                 self.set_counted_parent(process, parent)
             }
             ExecutionEvent::Polled(poll) => {
-                for (key, byte_count) in
-                    self.outbox.handle_poll(context, poll, self.owners.has_throttled())
-                {
+                let confirmed = self.outbox.handle_poll(context, poll, self.owners.has_throttled());
+                confirmed.iter().for_each(|(key, _)| self.prefetch_record(Some(*key)));
+                for (key, byte_count) in confirmed {
                     self.release_deliveries(key, byte_count);
                 }
             }

@@ -8,7 +8,6 @@ use veract_vm::{Applied, HostError, Process};
 
 use super::{
     ExecutionEvent, ExecutionLog, Executor, ProcessKey,
-    cache_hints::STATE_PREFETCH_DISTANCE,
     owners::OwnerKey,
     record::Activity,
     slice::{Slice, SliceEnd, SliceLimits, run_slice},
@@ -100,7 +99,7 @@ impl Executor {
         while cost < FLUSH_FUEL
             && let Some(key) = self.owners.pop_ready()
         {
-            self.prefetch_state(self.owners.peek_ready(STATE_PREFETCH_DISTANCE - 1));
+            self.prefetch_ready_processes();
             cost += TURN_OVERHEAD_FUEL + self.run_turn(now, key);
         }
     }

@@ -13,7 +13,7 @@ use veract_vm::{Applied, Process};
 
 use super::{
     Executor, ProcessKey,
-    cache_hints::STATE_PREFETCH_DISTANCE,
+    cache_hints::{RECORD_PREFETCH_COUNT, STATE_PREFETCH_DISTANCE},
     record::ProcessRecord,
     running::{FLUSH_FUEL, INLINE_ENTRY_FUEL},
     slice::{MESSAGE_OVERHEAD_FUEL, Slice, SliceEnd},
@@ -92,10 +92,14 @@ impl Executor {
     /// Executes the cheap ones of `entries`, which are in the uncertified block `premise`.
     pub fn speculate_on_block(&mut self, now: Instant, premise: BlockId, entries: &[HashedEntry]) {
         self.waiting_entries.retain(|(block, _)| block.height < premise.height);
-        let (keys, mut cost) = (self.prefetch_records(entries), 0);
-        for (index, entry) in entries.iter().enumerate() {
-            self.prefetch_state(keys.get(index + STATE_PREFETCH_DISTANCE).copied().flatten());
-            self.speculate_on_entry(now, premise, entry, &mut cost);
+        let mut cost = 0;
+        for entries in entries.chunks(RECORD_PREFETCH_COUNT) {
+            let keys = self.prefetch_records(entries);
+            keys.iter().for_each(|key| self.prefetch_snapshot(*key));
+            for (index, entry) in entries.iter().enumerate() {
+                self.prefetch_state(keys.get(index + STATE_PREFETCH_DISTANCE).copied().flatten());
+                self.speculate_on_entry(now, premise, entry, &mut cost);
+            }
         }
     }
 
