@@ -189,6 +189,12 @@ fn narrow_proof(
             Some(hash) => output.push(*hash),
             None => return Some(true),
         },
+        _ if leaves.len() >= MIN_BATCHED_NODE_COUNT
+            && leaves.len() as u64 == range.end - range.start
+            && leaves.iter().all(|leaf| leaf.1.is_some()) =>
+        {
+            output.push(compute_root(&leaves.iter().filter_map(|leaf| leaf.1).collect::<Vec<_>>()));
+        }
         _ => {
             let split = find_split(&range);
             let (left, right) = leaves.split_at(leaves.partition_point(|leaf| leaf.0 < split));

@@ -268,7 +268,12 @@ impl Outbox {
             self.resend_after_disconnect(context);
         }
         let has_batches = !self.batches.is_empty();
-        while let Some(((premise, address), messages)) = self.batches.pop_first() {
+        while let Some(((premise, address), mut messages)) = self.batches.pop_first() {
+            // A scheduler uses or drops the messages of one committee together. If they are adjacent
+            // leaves, the evidence in the log needs few proof hashes (journal/evidence-encoding.md).
+            messages.sort_by_cached_key(|(_, message)| {
+                Some(context.registry.get_committee(message.source()?.shard()))
+            });
             for batch in split_batches(messages, |(_, message)| message.estimate_size()) {
                 let (leaves, messages): (Vec<_>, _) = batch.into_iter().unzip();
                 context.send(
