@@ -3,7 +3,9 @@
 use veract_machine::{Address, Instant};
 use veract_protocol::{
     Attestable, Attested, ExecutionResult, Identity, MILLISECOND, compute_attestation_digest,
-    limits::TARGET_BATCH_BYTES, merkle::Tree, wire::Packet,
+    limits::{MAX_BATCH_ITEMS, TARGET_BATCH_BYTES},
+    merkle::Tree,
+    wire::Packet,
 };
 
 use super::{Outbox, estimate_result_size, split_batches};
@@ -40,7 +42,8 @@ impl ResultSender {
         }
         let may_wait = self.unrouted_since.is_none_or(|since| now < since + MAX_ROUTE_WAIT);
         let (mut routed, mut unrouted_bytes) = (Vec::with_capacity(self.pending.len()), 0);
-        for result in std::mem::take(&mut self.pending) {
+        let mut unrouted = Vec::new();
+        for result in &self.pending {
             let shard = result.cascade.shard();
             if let Some(holder) = outbox.find_holder(now, shard) {
                 routed.push((holder, result));
@@ -48,30 +51,33 @@ impl ResultSender {
                 && unrouted_bytes < TARGET_BATCH_BYTES
                 && !outbox.is_route_known(shard)
             {
-                unrouted_bytes += estimate_result_size(&result);
-                self.pending.push(result);
+                unrouted_bytes += estimate_result_size(result);
+                unrouted.push(result.clone());
             }
         }
-        self.unrouted_since =
-            (!self.pending.is_empty()).then(|| self.unrouted_since.unwrap_or(now));
+        self.unrouted_since = (!unrouted.is_empty()).then(|| self.unrouted_since.unwrap_or(now));
         self.next_batch =
             now + if routed.is_empty() { ROUTE_WAIT_INTERVAL } else { MIN_BATCH_INTERVAL };
-        routed.sort_by_cached_key(|(holder, _)| *holder);
+        routed.sort_by_key(|(holder, _)| *holder);
         for batch in split_batches(routed, |(_, result)| estimate_result_size(result)) {
-            send_batch(context, identity, batch);
+            send_batch(context, identity, &batch);
         }
+        self.pending.clear();
+        self.pending.shrink_to(MAX_BATCH_ITEMS);
+        self.pending.append(&mut unrouted);
     }
 }
 
 /// Signs `batch`, which is sorted by holder, once, and sends each holder its part.
-fn send_batch(context: &mut Context, identity: &Identity, batch: Vec<(Address, ExecutionResult)>) {
-    let tree = Tree::new(ExecutionResult::compute_leaves(batch.iter().map(|(_, result)| result)));
+fn send_batch(context: &mut Context, identity: &Identity, batch: &[(Address, &ExecutionResult)]) {
+    let tree = Tree::new(ExecutionResult::compute_leaves(batch.iter().map(|(_, result)| *result)));
     let signature =
         identity.sign(compute_attestation_digest(None, batch.len() as u16, tree.root()));
-    let mut items = (0..).zip(batch).peekable();
-    while let Some(&(_, (holder, _))) = items.peek() {
-        let part = std::iter::from_fn(|| items.next_if(|(_, (other, _))| *other == holder));
-        let batch = tree.prune(part.map(|(index, (_, result))| (index, result)).collect());
+    let mut indexes = 0..;
+    for part in batch.chunk_by(|left, right| left.0 == right.0) {
+        let items =
+            part.iter().zip(&mut indexes).map(|(&(_, result), index)| (index, result.clone()));
+        let (holder, batch) = (part[0].0, tree.prune(items.collect()));
         context.send(
             holder,
             Packet::Results(Attested { signer: identity.node_id, signature, premise: None, batch }),
