@@ -174,6 +174,10 @@ impl Cascade {
 /// Builds a [`Cascade`] from results that arrive in any order.
 pub(crate) struct CascadeTracker {
     cascade: Cascade,
+    /// The first id byte of each of the first messages. Searching them misses the cache less often
+    /// than a table does.
+    fingerprints: [u8; INITIAL_CAPACITY],
+    /// The index of each message that has no fingerprint.
     indexes: HashMap<MessageId, usize>,
     /// Results that no attested outbox names yet.
     orphans: HashMap<MessageId, Attestations>,
@@ -188,8 +192,9 @@ impl CascadeTracker {
             attested_count: 0,
             output_bytes: 0,
         };
-        let indexes = HashMap::with_capacity(INITIAL_CAPACITY);
-        let mut tracker = Self { cascade, indexes, orphans: HashMap::new(), since_version };
+        let (fingerprints, indexes) = Default::default();
+        let mut tracker =
+            Self { cascade, fingerprints, indexes, orphans: HashMap::new(), since_version };
         tracker.add_message(process, message_id, None);
         tracker
     }
@@ -228,7 +233,8 @@ impl CascadeTracker {
 
     /// Starts loading into the CPU cache what [`Self::add_result`] changes for `message_id`.
     pub fn prefetch_message(&self, message_id: MessageId) {
-        self.find_message(message_id).into_iter().for_each(prefetch_value);
+        self.list_candidates(message_id)
+            .for_each(|index| prefetch_value(&self.cascade.messages[index]));
     }
 
     /// Counts `result`, and returns an earlier result for the same message that contradicts it.
@@ -237,7 +243,7 @@ impl CascadeTracker {
         registry: &Registry,
         result: &AttestedResult,
     ) -> Option<AttestedResult> {
-        let index = self.indexes.get(&result.message_id).copied();
+        let index = self.find_index(result.message_id);
         let (attestations, is_attested) = match index.map(|index| &mut self.cascade.messages[index])
         {
             Some(message) => (&mut message.attestations, message.is_attested),
@@ -261,7 +267,19 @@ impl CascadeTracker {
     }
 
     fn find_message(&self, message_id: MessageId) -> Option<&CascadeMessage> {
-        self.indexes.get(&message_id).map(|index| &self.cascade.messages[*index])
+        self.find_index(message_id).map(|index| &self.cascade.messages[index])
+    }
+
+    fn find_index(&self, message_id: MessageId) -> Option<usize> {
+        (self.list_candidates(message_id))
+            .find(|index| self.cascade.messages[*index].message_id == message_id)
+            .or_else(|| self.indexes.get(&message_id).copied())
+    }
+
+    /// Returns the indexes of the messages with the fingerprint of `message_id`.
+    fn list_candidates(&self, message_id: MessageId) -> impl Iterator<Item = usize> {
+        (0..self.cascade.messages.len().min(INITIAL_CAPACITY))
+            .filter(move |index| self.fingerprints[*index] == message_id.0[0])
     }
 
     fn count_messages_from(&mut self, registry: &Registry, mut index: usize) {
@@ -287,7 +305,10 @@ impl CascadeTracker {
         let messages = &mut self.cascade.messages;
         let depth = parent.map_or(1, |parent| messages[parent].depth + 1);
         let attestations = self.orphans.remove(&message_id).unwrap_or_default();
-        self.indexes.insert(message_id, messages.len());
+        match self.fingerprints.get_mut(messages.len()) {
+            Some(fingerprint) => *fingerprint = message_id.0[0],
+            None => _ = self.indexes.insert(message_id, messages.len()),
+        }
         messages.push(CascadeMessage {
             message_id,
             process,
