@@ -88,8 +88,11 @@ impl LaneScheduler {
                         sequencer.window.add_report(context.now, result.cascade, report, threshold);
                     }
                 }
-                for (peer, results) in self.relay.split_results(results) {
-                    for results in self.result_buffer.push_results(context.now, peer, results) {
+                let threshold = context.registry.threshold();
+                for (peer, urgency, results) in self.relay.split_results(results, threshold) {
+                    for results in
+                        self.result_buffer.push_results(context.now, peer, urgency, results)
+                    {
                         context.send(Address { peer, lane: self.lane }, Packet::Results(results));
                     }
                 }

@@ -7,26 +7,34 @@ use smallvec::SmallVec;
 use veract_machine::Peer;
 use veract_protocol::{Attestable, Attested, CascadeId, ExecutionResult};
 
+use crate::cascade_progress::{CascadeProgress, Urgency};
+
 /// Watches past these limits are ignored, and the client fetches the results itself.
 const MAX_WATCHES_PER_CLIENT: usize = 200_000;
 const MAX_WATCHES: usize = 2_000_000;
 const MAX_WATCHERS_PER_CASCADE: usize = 8;
 
 #[derive(Default)]
+struct Watch {
+    clients: SmallVec<[Peer; 1]>,
+    progress: CascadeProgress,
+}
+
+#[derive(Default)]
 pub struct Relay {
-    watchers: HashMap<CascadeId, SmallVec<[Peer; 1]>>,
+    watches: HashMap<CascadeId, Watch>,
     cascades: BTreeMap<Peer, HashSet<CascadeId>>,
 }
 
 impl Relay {
     pub fn cascade_count(&self) -> usize {
-        self.watchers.len()
+        self.watches.len()
     }
 
     pub fn add_watch(&mut self, client: Peer, cascade: CascadeId) {
         let cascades = self.cascades.entry(client).or_default();
-        if cascades.len() < MAX_WATCHES_PER_CLIENT && self.watchers.len() < MAX_WATCHES {
-            let watchers = self.watchers.entry(cascade).or_default();
+        if cascades.len() < MAX_WATCHES_PER_CLIENT && self.watches.len() < MAX_WATCHES {
+            let watchers = &mut self.watches.entry(cascade).or_default().clients;
             if watchers.len() < MAX_WATCHERS_PER_CASCADE && cascades.insert(cascade) {
                 watchers.push(client);
             }
@@ -37,10 +45,10 @@ impl Relay {
         if let Some(cascades) = self.cascades.get_mut(&client) {
             cascades.remove(&cascade);
         }
-        if let Some(watchers) = self.watchers.get_mut(&cascade) {
+        if let Some(Watch { clients: watchers, .. }) = self.watches.get_mut(&cascade) {
             watchers.retain(|watcher| *watcher != client);
             if watchers.is_empty() {
-                self.watchers.remove(&cascade);
+                self.watches.remove(&cascade);
             }
         }
     }
@@ -51,37 +59,44 @@ impl Relay {
         }
     }
 
-    /// Returns each watching client's part of `results`.
+    /// Returns each watching client's part of `results`. `threshold` attestations complete a message.
     pub fn split_results(
-        &self,
+        &mut self,
         results: Attested<ExecutionResult>,
-    ) -> Vec<(Peer, Attested<ExecutionResult>)> {
-        let get_watchers = |result: &ExecutionResult| {
-            self.watchers.get(&result.cascade).map_or(&[][..], SmallVec::as_slice)
-        };
-        let mut result_counts = BTreeMap::<Peer, usize>::new();
-        for client in results.batch.values().flat_map(get_watchers) {
-            *result_counts.entry(*client).or_default() += 1;
+        threshold: usize,
+    ) -> Vec<(Peer, Urgency, Attested<ExecutionResult>)> {
+        let mut result_counts = BTreeMap::<Peer, (usize, Urgency)>::new();
+        for result in results.batch.values() {
+            let Some(watch) = self.watches.get_mut(&result.cascade) else { continue };
+            let urgency =
+                watch.progress.add_result(result.message_id, result.outbox.len(), threshold);
+            for client in &watch.clients {
+                let (count, highest_urgency) = result_counts.entry(*client).or_default();
+                (*count, *highest_urgency) = (*count + 1, urgency.max(*highest_urgency));
+            }
         }
+        let get_watchers = |result: &ExecutionResult| {
+            self.watches.get(&result.cascade).map_or(&[][..], |watch| &watch.clients)
+        };
         match result_counts.first_key_value() {
             None => return Vec::new(),
             // Results are public, and forwarding the whole batch saves hashing it.
-            Some((client, count))
+            Some((client, (count, urgency)))
                 if result_counts.len() == 1 && 2 * count >= results.batch.items.len() =>
             {
-                return vec![(*client, results)];
+                return vec![(*client, *urgency, results)];
             }
             Some(_) => {}
         }
         let leaves = ExecutionResult::compute_leaves(results.batch.values());
         let indexed = results.to_item_indexes();
-        let select_results = |client: Peer| {
+        let select_results = |(client, (_, urgency))| {
             let select = |index: &usize| {
                 let (_, result) = &results.batch.items[*index];
                 get_watchers(result).contains(&client).then(|| result.clone())
             };
-            Some((client, indexed.filter_map(|index| leaves[*index], select)?))
+            Some((client, urgency, indexed.filter_map(|index| leaves[*index], select)?))
         };
-        result_counts.into_keys().filter_map(select_results).collect()
+        result_counts.into_iter().filter_map(select_results).collect()
     }
 }

@@ -1,26 +1,28 @@
 //! Coalesces the results that are relayed to a client.
 //!
-//! A cascade cannot settle before the result of a leaf, which is a message without an outbox. Other
-//! results therefore wait for the next leaf, and share its network packet (journal/scale.md).
+//! Results wait for one that completes a cascade, and share its network packet (journal/scale.md).
 
 use std::collections::BTreeMap;
 
 use veract_machine::{Instant, Peer};
 use veract_protocol::{Attested, ExecutionResult, MILLISECOND};
 
+use crate::cascade_progress::Urgency;
+
 /// The longest wait of a result. It is well below the time after which a client fetches results.
 const MAX_RESULT_DELAY: u64 = 50 * MILLISECOND;
-/// Time after a leaf during which nothing waits, since a parent's result can arrive after it.
-const UNBUFFERED_PERIOD: u64 = 10 * MILLISECOND;
+/// The wait of a surplus result, which the client needs only if another member's was false.
+const SURPLUS_RESULT_DELAY: u64 = 10 * MILLISECOND;
+/// Bounds the signatures that a client has yet to verify when a cascade completes.
+const MAX_BUFFERED_BATCHES_PER_CLIENT: usize = 16;
 const MAX_BUFFERED_BYTES_PER_CLIENT: usize = 32 << 10;
 
 type Results = Attested<ExecutionResult>;
 
-#[derive(Default)]
 struct ClientBuffer {
     batches: Vec<Results>,
     byte_count: usize,
-    /// When `batches` are due, or, if there are none, when the unbuffered period ends.
+    /// When `batches` are due.
     deadline: Instant,
 }
 
@@ -33,28 +35,40 @@ pub struct ResultBuffer {
 
 impl ResultBuffer {
     /// Adds `results`, and returns the batches to send to `client` now.
-    pub fn push_results(&mut self, now: Instant, client: Peer, results: Results) -> Vec<Results> {
-        let buffer = self.clients.entry(client).or_default();
-        let mut is_due = true;
-        if results.batch.values().any(|result| result.outbox.is_empty()) {
-            buffer.deadline = now + UNBUFFERED_PERIOD;
-        } else if !buffer.batches.is_empty() || now >= buffer.deadline {
-            if buffer.batches.is_empty() {
-                (buffer.deadline, buffer.byte_count) = (now + MAX_RESULT_DELAY, 0);
-            }
+    pub fn push_results(
+        &mut self,
+        now: Instant,
+        client: Peer,
+        urgency: Urgency,
+        results: Results,
+    ) -> Vec<Results> {
+        let deadline = match urgency {
+            Urgency::Incomplete => now + MAX_RESULT_DELAY,
+            Urgency::Surplus => now + SURPLUS_RESULT_DELAY,
+            Urgency::Completing => now,
+        };
+        let empty = ClientBuffer { batches: Vec::new(), byte_count: 0, deadline };
+        let buffer = self.clients.entry(client).or_insert(empty);
+        buffer.deadline = buffer.deadline.min(deadline);
+        if now < buffer.deadline {
             buffer.byte_count += veract_protocol::get_encoded_size(&results);
-            is_due = buffer.byte_count >= MAX_BUFFERED_BYTES_PER_CLIENT;
         }
         buffer.batches.push(results);
-        self.deadline = Some(self.deadline.unwrap_or(Instant::MAX).min(buffer.deadline));
-        if is_due { std::mem::take(&mut buffer.batches) } else { Vec::new() }
+        if now < buffer.deadline
+            && buffer.byte_count < MAX_BUFFERED_BYTES_PER_CLIENT
+            && buffer.batches.len() < MAX_BUFFERED_BATCHES_PER_CLIENT
+        {
+            self.deadline = Some(self.deadline.unwrap_or(Instant::MAX).min(buffer.deadline));
+            return Vec::new();
+        }
+        self.clients.remove(&client).map_or_else(Vec::new, |buffer| buffer.batches)
     }
 
     pub fn get_deadline(&self) -> Option<Instant> {
         self.deadline
     }
 
-    /// Removes the batches that have waited for [`MAX_RESULT_DELAY`].
+    /// Removes the batches whose wait has ended.
     pub fn take_due(&mut self, now: Instant) -> Vec<(Peer, Results)> {
         if self.deadline.is_none_or(|deadline| now < deadline) {
             return Vec::new();
@@ -79,7 +93,7 @@ mod tests {
 
     const CLIENT: Peer = Peer::Operator;
 
-    fn build_results(child_count: usize, output_bytes: usize) -> Results {
+    fn build_results(output_bytes: usize) -> Results {
         let mut network = TestNetwork::new(Parameters::default());
         let module = network.upload_module(b"module");
         let spawn = network.sign_spawn(&derive_key("client"), ShardId(0), module, b"");
@@ -92,32 +106,33 @@ mod tests {
             message_id,
             cascade: CascadeId::new(process, message_id),
             outcome: Outcome { status: Status::Success, fuel_used: 0, output },
-            outbox: vec![(process, message_id); child_count].into(),
+            outbox: Default::default(),
         };
         Attested::sign(&network.get_identity(NodeId(0)), vec![result])
     }
 
     #[test]
-    fn parents_are_sent_with_the_next_leaf_and_shortly_after_it() {
+    fn results_are_sent_with_the_one_that_completes_a_cascade() {
         let mut buffer = ResultBuffer::default();
-        assert_eq!(buffer.push_results(1, CLIENT, build_results(1, 0)).len(), 0);
-        assert_eq!(buffer.push_results(2, CLIENT, build_results(0, 0)).len(), 2);
-        assert_eq!(buffer.push_results(3, CLIENT, build_results(1, 0)).len(), 1);
-        assert_eq!(
-            buffer.push_results(2 + UNBUFFERED_PERIOD, CLIENT, build_results(1, 0)).len(),
-            0
-        );
+        let urgencies = [Urgency::Incomplete, Urgency::Completing, Urgency::Surplus];
+        let sent_counts = urgencies
+            .map(|urgency| buffer.push_results(0, CLIENT, urgency, build_results(0)).len());
+        assert_eq!(sent_counts, [0, 2, 0]);
+        assert_eq!(buffer.take_due(SURPLUS_RESULT_DELAY).len(), 1);
     }
 
     #[test]
     fn delay_and_size_of_a_buffer_are_bounded() {
         let mut buffer = ResultBuffer::default();
-        buffer.push_results(0, CLIENT, build_results(1, 0));
+        buffer.push_results(0, CLIENT, Urgency::Incomplete, build_results(0));
         assert_eq!(buffer.get_deadline(), Some(MAX_RESULT_DELAY));
         assert_eq!(buffer.take_due(MAX_RESULT_DELAY - 1).len(), 0);
         assert_eq!(buffer.take_due(MAX_RESULT_DELAY).len(), 1);
         assert_eq!(buffer.get_deadline(), None);
-        let large = build_results(1, MAX_BUFFERED_BYTES_PER_CLIENT);
-        assert_eq!(buffer.push_results(MAX_RESULT_DELAY, CLIENT, large).len(), 1);
+        let large = build_results(MAX_BUFFERED_BYTES_PER_CLIENT);
+        assert_eq!(
+            buffer.push_results(MAX_RESULT_DELAY, CLIENT, Urgency::Incomplete, large).len(),
+            1
+        );
     }
 }
