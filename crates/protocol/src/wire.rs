@@ -134,6 +134,8 @@ pub enum Packet {
 
     /// Between the replicas of a lane.
     Replication(Bytes),
+    /// The same, for the acknowledgements of a wide lane, which may travel as datagrams.
+    UnorderedReplication(Bytes),
     /// From the node's own operator: leave the restart gate without the missing members.
     AcceptDataLoss,
     /// Compute unit to the control lane's leader, repeated every few seconds: `unit` makes no progress

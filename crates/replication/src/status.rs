@@ -70,6 +70,8 @@ pub struct Status {
     pub is_changing_membership: bool,
     pub damaged_range_count: usize,
     pub is_disk_full: bool,
+    /// The recent time from the start of an fsync until the lane handles its result, in microseconds.
+    pub sync_latency: u32,
 }
 
 impl From<Status> for MachineStatus {
@@ -89,6 +91,7 @@ impl From<Status> for MachineStatus {
             ),
             ("replication_membership", status.membership.into()),
             ("replication_is_changing_membership", status.is_changing_membership.into()),
+            ("replication_sync_microseconds", status.sync_latency.into()),
             ("replication_damaged_ranges", status.damaged_range_count as u64),
         ];
         let disk_note = if status.is_disk_full { "; the disk is full" } else { "" };

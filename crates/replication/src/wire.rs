@@ -111,19 +111,13 @@ pub(crate) enum Body {
     Relay(RelayBody),
 }
 
-/// A step on the path of an append or acknowledgement through a relay.
+/// A step on the path of an append through a relay.
 #[derive(Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) enum RelayBody {
-    /// Leader to relay: one append, for the relay and for `recipients`.
-    Forward { recipients: Vec<NodeId>, required_count: u16 },
-    /// Follower to relay: one acknowledgement for `leader`.
-    Collect { leader: NodeId },
-    /// From a relay: one message of each of `senders`.
-    Forwarded { senders: Vec<NodeId> },
-}
-
-impl RelayBody {
-    pub const MAX_ENCLOSED_MESSAGES: usize = 64;
+    /// Leader to relay: one append, for the relay and for the nodes of both lists.
+    Forward { immediate: Vec<NodeId>, deferred: Vec<NodeId> },
+    /// Relay to follower: appends of `leader`.
+    Forwarded { leader: NodeId },
 }
 
 /// A decoded and validated message, with its blocks hashed.
@@ -158,15 +152,8 @@ fn decode_layer(lane: LaneId, mut bytes: Bytes, is_enclosed: bool) -> Result<Pre
     let mut remainder = &bytes[1..];
     let (header, body, lengths) = <(Header, Body, Vec<u32>)>::deserialize(&mut remainder)
         .map_err(|error| Error::Malformed(error.to_string()))?;
-    let is_relayable = matches!(
-        body,
-        Body::Raft { body: RaftBody::Append { .. } | RaftBody::Acknowledgement { .. }, .. }
-    );
-    ensure!(
-        is_relayable || !is_enclosed,
-        Malformed,
-        "an enclosed message is neither an append nor an acknowledgement"
-    );
+    let is_append = matches!(body, Body::Raft { body: RaftBody::Append { .. }, .. });
+    ensure!(is_append || !is_enclosed, Malformed, "an enclosed message is not an append");
     check_limit("block count", lengths.len(), MAX_BATCH_BLOCKS)?;
     let declared_bytes: u64 = lengths.iter().copied().map(u64::from).sum();
     let block_bytes = remainder.len();

@@ -59,7 +59,7 @@ impl Input {
                 .map(|node| Self::Notice(node, notice))
         };
         Ok(match packet {
-            Packet::Replication(bytes) => {
+            Packet::Replication(bytes) | Packet::UnorderedReplication(bytes) => {
                 let replica = from.peer.require_role(registry, NodeRole::Storage)?;
                 Self::Replication(replica, Replica::prepare(registry, lane, bytes)?)
             }

@@ -13,11 +13,11 @@ use super::lane::Lane;
 
 type Completion<R> = <<R as Role>::Machine as Machine>::Completion;
 
-/// Whether `packet` belongs to the sparse traffic between all compute units and all other nodes. Such
+/// Whether `packet` is one of many small packets between nodes that exchange little else. Such
 /// packets are public, harmless if repeated or reordered, and retried or fetched if lost.
 fn is_datagram_packet(packet: &Packet) -> bool {
     match packet {
-        Packet::Deliver(_) | Packet::Results(_) => true,
+        Packet::Deliver(_) | Packet::Results(_) | Packet::UnorderedReplication(_) => true,
         Packet::Request { request, .. } => matches!(**request, Request::GetChannels(_)),
         Packet::Response { response, .. } => matches!(**response, Ok(Response::Channels { .. })),
         _ => false,

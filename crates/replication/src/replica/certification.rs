@@ -5,10 +5,12 @@ use std::{collections::BTreeMap, sync::Arc};
 use veract_machine::{Context, TaskKind};
 use veract_protocol::{
     Certificate, Height, NodeId, Registry, Signature, SignatureBatch, Signed, Statement,
+    wire::Packet,
 };
 
 use super::{
     Completion, Replica, TaskResult, durability::Acknowledgement, leader::MAX_UNCERTIFIED_BLOCKS,
+    relay::MIN_RELAYED_RECIPIENTS,
 };
 use crate::{
     gate::Gate,
@@ -82,7 +84,12 @@ impl Replica {
         } else {
             let body = RaftBody::Acknowledgement { height: last_height, votes };
             let message = self.encode_for(context, &[leader], &Body::Raft { term, body }, &[]);
-            self.route_acknowledgement(context, leader, last_height, message);
+            // In a narrow lane the reply shares the append's connection, and its TCP acknowledgement.
+            let packet = match self.membership.replicas.len() > MIN_RELAYED_RECIPIENTS {
+                true => Packet::UnorderedReplication(message),
+                false => Packet::Replication(message),
+            };
+            context.broadcast(vec![leader], packet);
         }
     }
 

@@ -9,7 +9,10 @@ use raft::StateRole;
 use veract_machine::Context;
 use veract_protocol::{Block, BlockMetadata, HashedBlock, Height, MILLISECOND, NodeId, Timestamp};
 
-use super::{Completion, Replica, balancing::Transfer, certification::Tally, messaging::Peer};
+use super::{
+    Completion, Replica, balancing::Transfer, certification::Tally, messaging::Peer,
+    relay::RelayPlan,
+};
 use crate::{Application, clock::Uptime, sync_queue::WriteOffset, wire::RaftBody};
 
 pub(super) const HEARTBEAT_INTERVAL: u64 = 50 * MILLISECOND;
@@ -26,10 +29,14 @@ const INTERVAL_LATENCY_PERCENT: u64 = 30;
 const MAX_LATENCY_SAMPLE: u64 = 40 * MILLISECOND;
 /// Microseconds between blocks, for each voter beyond `UNPACED_VOTER_COUNT`. Packets, not bytes,
 /// limit a wide quorum (journal/replication-pipeline.md).
-const INTERVAL_PER_VOTER: u64 = 220;
+const INTERVAL_PER_VOTER: u64 = 100;
+/// That interval grows to this percentage of the commit latency, by at most `MAX_INTERVAL_FACTOR`,
+/// so that an overloaded tier gets fewer blocks.
+const WIDE_LATENCY_PERCENT: u64 = 70;
+const MAX_INTERVAL_FACTOR: u64 = 3;
 const UNPACED_VOTER_COUNT: usize = 9;
-/// How long a new certificate waits for an append that can carry it.
-const ANNOUNCEMENT_DELAY: u64 = MILLISECOND;
+/// How long a new certificate waits for an append that can carry it: this, or two commits.
+const MIN_ANNOUNCEMENT_DELAY: u64 = MILLISECOND;
 
 /// The state of one term of leadership.
 #[derive(Default)]
@@ -38,6 +45,7 @@ pub(super) struct Leadership {
     /// Nothing is sent before this offset, which covers the term, is durable.
     term_offset: WriteOffset,
     pub tally: Tally,
+    pub relay_plan: RelayPlan,
     pub transfer: Option<Transfer>,
     /// The first height of each running read of old blocks.
     pub refill_reads: BTreeSet<Height>,
@@ -145,8 +153,10 @@ impl Replica {
     }
 
     fn get_block_interval(&self) -> u64 {
-        self.membership.get_voters().len().saturating_sub(UNPACED_VOTER_COUNT) as u64
-            * INTERVAL_PER_VOTER
+        let paced_count = self.membership.get_voters().len().saturating_sub(UNPACED_VOTER_COUNT);
+        let minimum = paced_count as u64 * INTERVAL_PER_VOTER;
+        let latency = self.leadership.as_ref().map_or(0, |leadership| leadership.commit_latency);
+        (latency * WIDE_LATENCY_PERCENT / 100).clamp(minimum, minimum * MAX_INTERVAL_FACTOR)
     }
 
     fn build_empty_block<C>(&self, context: &Context<C>) -> Option<Block> {
@@ -237,7 +247,8 @@ impl Replica {
         let interval = self.get_block_interval();
         if let Some(leadership) = &mut self.leadership {
             let next_block_at = self.clock.uptime.max(leadership.last_block_at + interval);
-            leadership.announcement_at.get_or_insert(next_block_at + ANNOUNCEMENT_DELAY);
+            let delay = MIN_ANNOUNCEMENT_DELAY.max(2 * leadership.commit_latency);
+            leadership.announcement_at.get_or_insert(next_block_at + delay);
         }
     }
 
@@ -262,6 +273,7 @@ impl Replica {
             self.check_quorum(context);
             self.advance_membership(context, application);
             self.balance_leadership(context);
+            self.update_relay_plan();
         }
 
         let Some(leadership) = &mut self.leadership else { return };

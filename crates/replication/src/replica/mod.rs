@@ -28,7 +28,7 @@ use self::{
     election::Election,
     leader::Leadership,
     messaging::Peer,
-    relay::Relay,
+    relay::DeferredAppends,
     repair::Repair,
 };
 use crate::{
@@ -39,7 +39,7 @@ use crate::{
     log::Log,
     membership::Membership,
     sync_queue::{SyncQueue, WriteOffset},
-    wire::{Body, RaftBody, decode_message},
+    wire::{Body, decode_message},
 };
 
 /// Unacknowledged appends per follower.
@@ -96,7 +96,7 @@ pub struct Replica {
     /// The highest certified replica set that a peer reported in order to exclude this node.
     announced_membership: u32,
     balancer: Balancer,
-    relay: Relay,
+    deferred_appends: Option<DeferredAppends>,
     repair: Repair,
 }
 
@@ -155,7 +155,7 @@ impl Replica {
             pending_certificate: None,
             announced_membership: 0,
             balancer: Balancer::default(),
-            relay: Relay::default(),
+            deferred_appends: None,
             repair: Repair::default(),
         };
         replica.refresh_membership(registry);
@@ -176,18 +176,6 @@ impl Replica {
         message: Prepared,
     ) {
         self.observe_context(context);
-        self.handle_message_via(context, application, from, None, message);
-    }
-
-    /// Handles a message of `from` that arrived directly or through `relay`.
-    fn handle_message_via<C: From<Completion>>(
-        &mut self,
-        context: &mut Context<C>,
-        application: &mut impl Application,
-        from: NodeId,
-        relay: Option<NodeId>,
-        message: Prepared,
-    ) {
         if from == self.identity.node_id
             || context.registry.get_key(from, NodeRole::Storage).is_err()
         {
@@ -205,9 +193,6 @@ impl Replica {
                 self.handle_relay_message(context, application, from, body, enclosed)
             }
             Body::Raft { term, body } => {
-                if matches!(body, RaftBody::Append { .. }) {
-                    self.relay.collector = relay;
-                }
                 self.handle_raft_message(context, application, from, term, body, &blocks)
             }
             Body::Poll { round } => self.handle_poll(context, from, round),
@@ -279,8 +264,8 @@ impl Replica {
         self.run_leader(context, application);
         self.run_repair(context);
         self.flush_writes(context);
-        if self.clock.uptime >= self.relay.get_deadline() {
-            self.relay.send_buffer(context);
+        if self.deferred_appends.as_ref().is_some_and(|batch| self.clock.uptime >= batch.deadline) {
+            self.send_deferred_appends(context);
         }
         self.advance_gate(context);
     }
@@ -294,9 +279,9 @@ impl Replica {
             None => self.election.deadline,
         };
         let poll_deadline = self.poll.as_ref().map_or(Uptime::MAX, |poll| poll.retry_at);
-        Some(
-            self.clock.get_wake_instant(deadline.min(poll_deadline).min(self.relay.get_deadline())),
-        )
+        let relay_deadline =
+            self.deferred_appends.as_ref().map_or(Uptime::MAX, |batch| batch.deadline);
+        Some(self.clock.get_wake_instant(deadline.min(poll_deadline).min(relay_deadline)))
     }
 
     /// Returns the leader of the current term, unless it is unknown or suspected.
@@ -348,6 +333,7 @@ impl Replica {
                 && (self.membership.is_changing() || self.membership.next_set.is_some()),
             damaged_range_count: self.log().lane_log.get_damaged_ranges().len(),
             is_disk_full: self.is_disk_full(),
+            sync_latency: self.sync_queue.get_latency(self.clock.uptime),
         }
     }
 

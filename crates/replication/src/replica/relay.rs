@@ -1,76 +1,96 @@
-//! A two-level relay tree for the appends and acknowledgements of a wide lane.
+//! A two-level relay tree for the appends of a wide lane (journal/relay-tree.md).
 //!
-//! With `n` followers, the leader exchanges about `2 * sqrt(n)` packets per block instead of
-//! `2 * n`, and a commit takes one more round trip (journal/relay-tree.md). Relays pass messages on
-//! unchanged, so to Raft a failed relay is packet loss or reordering. Heartbeats, probes and refills
-//! are always direct, and repair whatever a relay loses.
+//! With `n` followers, the leader sends each block `sqrt(n)` times instead of `n`. Relays pass it on
+//! at once to somewhat more followers than a quorum needs, and in batches to the others, which are
+//! called deferred. Appends stay unchanged, so to Raft a failed relay is packet loss or reordering.
+//! Acknowledgements, heartbeats, probes and refills are direct, and repair whatever a relay loses.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use raft::ProgressState;
 use veract_machine::Context;
-use veract_protocol::{Height, MILLISECOND, NodeId, wire::Packet};
+use veract_protocol::{MILLISECOND, NodeId, wire::Packet};
 
-use super::{Completion, Replica, balancing::is_slow, to_raft_id};
+use super::{Completion, Replica, to_raft_id};
 use crate::{
     Application, Prepared,
     clock::Uptime,
-    wire::{Body, Header, RaftBody, RelayBody, encode_message},
+    wire::{Body, Header, RelayBody, encode_message},
 };
 
 /// An append to fewer followers is sent directly.
-const MIN_RELAYED_RECIPIENTS: usize = 32;
+pub(super) const MIN_RELAYED_RECIPIENTS: usize = 32;
 /// A follower with more unacknowledged blocks may be cut off from its relay.
-const MAX_RELAYED_LAG: u64 = 16;
-/// Relays together wait for this percentage of a quorum, so that slow groups are not needed.
-const COLLECTED_QUORUM_PERCENT: usize = 130;
-/// The longest time for which a relay buffers an acknowledgement.
-const COLLECTION_TIMEOUT: u64 = 12 * MILLISECOND;
+const MAX_RELAYED_LAG: u64 = 24;
+/// The followers that are not deferred, as a percentage of a quorum.
+const IMMEDIATE_QUORUM_PERCENT: usize = 135;
+/// Limits of a batch for deferred followers.
+const MAX_DEFERRAL: u64 = 45 * MILLISECOND;
+const MAX_DEFERRED_APPENDS: usize = 8;
+const MAX_DEFERRED_BYTES: usize = 256 << 10;
+/// A follower whose sync latency exceeds this multiple of the median is avoided as a relay.
+const SLOW_RELAY_FACTOR: u64 = 2;
+/// The weight of the previous average in a follower's sync latency, per heartbeat interval.
+const LATENCY_AVERAGE_WEIGHT: u64 = 15;
 
-/// A follower's part in the tree.
+/// The leader's classification of its followers.
 #[derive(Default)]
-pub(super) struct Relay {
-    /// The relay of the last append, possibly this replica; `None` if that append was direct.
-    pub collector: Option<NodeId>,
-    /// The buffer is sent when this many followers acknowledge a block above `reported_height`.
-    required_count: usize,
-    reported_height: Height,
-    buffer: Option<Buffer>,
+pub(super) struct RelayPlan {
+    average_latencies: BTreeMap<NodeId, u64>,
+    slow: BTreeSet<NodeId>,
+    deferred: BTreeSet<NodeId>,
 }
 
-/// Acknowledgements on their way to `leader`.
-struct Buffer {
+/// The appends of `leader` that a relay has not yet sent to `recipients`.
+pub(super) struct DeferredAppends {
     leader: NodeId,
-    deadline: Uptime,
-    messages: Vec<(NodeId, Bytes)>,
-    heights: BTreeMap<NodeId, Height>,
-}
-
-impl Relay {
-    pub fn get_deadline(&self) -> Uptime {
-        self.buffer.as_ref().map_or(Uptime::MAX, |buffer| buffer.deadline)
-    }
-
-    pub fn send_buffer<C>(&mut self, context: &mut Context<C>) {
-        if let Some(Buffer { leader, messages, .. }) = self.buffer.take() {
-            let (senders, messages): (_, Vec<_>) = messages.into_iter().unzip();
-            send_enclosed(context, vec![leader], RelayBody::Forwarded { senders }, &messages);
-        }
-    }
+    recipients: Vec<NodeId>,
+    appends: Vec<Bytes>,
+    pub deadline: Uptime,
 }
 
 fn send_enclosed<C>(
     context: &mut Context<C>,
     recipients: Vec<NodeId>,
     body: RelayBody,
-    messages: &[Bytes],
+    appends: &[Bytes],
 ) {
-    let bytes = encode_message(&Header::default(), &Body::Relay(body), messages);
+    let bytes = encode_message(&Header::default(), &Body::Relay(body), appends);
     context.broadcast(recipients, Packet::Replication(bytes));
 }
 
 impl Replica {
+    /// Defers first the other lanes' leaders, whose cores limit the network, and then the slowest.
+    pub(super) fn update_relay_plan(&mut self) {
+        if self.membership.replicas.len() <= MIN_RELAYED_RECIPIENTS {
+            return;
+        }
+        let Some(plan) = self.leadership.as_ref().map(|leadership| &leadership.relay_plan) else {
+            return;
+        };
+        let compute_average = |node: NodeId| {
+            let sample = self.peers.get(&node).map_or(0, |peer| peer.header.sync_latency.into());
+            let previous = plan.average_latencies.get(&node).copied().unwrap_or(sample);
+            (node, (previous * LATENCY_AVERAGE_WEIGHT + sample) / (LATENCY_AVERAGE_WEIGHT + 1))
+        };
+        let eligible = self.list_other_replicas().filter(|node| self.is_relay_eligible(*node));
+        let mut followers: Vec<_> = eligible.map(compute_average).collect();
+        followers.sort_by_key(|(_, latency)| *latency);
+        let median = followers.get(followers.len() / 2).map_or(0, |(_, latency)| *latency);
+        let slow = followers.iter().filter(|(_, latency)| *latency > SLOW_RELAY_FACTOR * median);
+        let slow = slow.map(|(node, _)| *node).collect();
+        followers
+            .sort_by_key(|(node, _)| self.membership.relay_candidates.binary_search(node).is_err());
+        let quorum = raft::majority(self.membership.get_voters().len());
+        let deferred = followers.iter().skip(quorum * IMMEDIATE_QUORUM_PERCENT / 100);
+        let deferred = deferred.map(|(node, _)| *node).collect();
+        if let Some(leadership) = &mut self.leadership {
+            leadership.relay_plan =
+                RelayPlan { average_latencies: followers.into_iter().collect(), slow, deferred };
+        }
+    }
+
     /// Sends the encoded `append`, through relays if it has enough healthy `recipients`.
     pub(super) fn distribute_append<C>(
         &self,
@@ -79,9 +99,9 @@ impl Replica {
         append: Bytes,
     ) {
         let healthy_count = recipients.iter().filter(|node| self.is_relay_eligible(**node)).count();
-        if healthy_count >= MIN_RELAYED_RECIPIENTS {
-            let quorum = raft::majority(self.membership.get_voters().len());
-            let median_latency = self.get_median_peer_latency();
+        if healthy_count >= MIN_RELAYED_RECIPIENTS
+            && let Some(plan) = self.leadership.as_ref().map(|leadership| &leadership.relay_plan)
+        {
             // A group depends only on node ids, since a change of path can reorder appends.
             let group_count = self.membership.replicas.len().isqrt();
             let mut groups = BTreeMap::<usize, Vec<NodeId>>::new();
@@ -95,13 +115,13 @@ impl Replica {
                         .push(recipients.remove(position));
                 }
             }
-            for mut group in groups.into_values() {
-                let share =
-                    (group.len() * quorum * COLLECTED_QUORUM_PERCENT).div_ceil(100 * healthy_count);
-                let required_count = share.min(group.len()) as u16;
-                let relay = self.select_relay(&group, group_count, median_latency);
-                group.retain(|node| *node != relay);
-                let body = RelayBody::Forward { recipients: group, required_count };
+            for group in groups.into_values() {
+                let relay = self.select_relay(plan, &group, group_count);
+                let others = group.into_iter().filter(|node| *node != relay);
+                let (deferred, immediate): (Vec<_>, _) =
+                    others.partition(|node| plan.deferred.contains(node));
+                context.count("replication_deferred_appends", deferred.len() as u64);
+                let body = RelayBody::Forward { immediate, deferred };
                 send_enclosed(context, vec![relay], body, std::slice::from_ref(&append));
             }
             context.count("replication_relayed_appends", healthy_count as u64);
@@ -122,14 +142,13 @@ impl Replica {
 
     /// Avoids slow nodes and other lanes' leaders. Consecutive lanes choose consecutive members
     /// of the non-empty `group`, which spreads the relays evenly.
-    fn select_relay(&self, group: &[NodeId], group_count: usize, median_latency: u32) -> NodeId {
+    fn select_relay(&self, plan: &RelayPlan, group: &[NodeId], group_count: usize) -> NodeId {
         let candidates = &self.membership.relay_candidates;
         let compute_rank = |node: &NodeId| {
-            let latency = self.peers.get(node).map_or(0, |peer| peer.header.sync_latency);
             let offset = usize::from(self.lane.0) * group_count;
             let index = candidates.binary_search(node);
             let distance = index.map_or(usize::MAX, |index| (index + offset) % candidates.len());
-            (is_slow(latency, median_latency), distance)
+            (plan.slow.contains(node), distance)
         };
         group.iter().copied().min_by_key(compute_rank).expect("a group has a member")
     }
@@ -140,84 +159,60 @@ impl Replica {
         application: &mut impl Application,
         from: NodeId,
         body: RelayBody,
-        mut enclosed: Vec<(Bytes, Prepared)>,
+        enclosed: Vec<(Bytes, Prepared)>,
     ) {
-        match body {
-            RelayBody::Forward { mut recipients, required_count } => {
-                let Some((bytes, append)) = enclosed.pop() else { return };
-                recipients.sort_unstable();
-                recipients.dedup();
-                recipients.retain(|node| self.membership.replicas.contains(node));
-                let body = RelayBody::Forwarded { senders: vec![from] };
-                send_enclosed(context, recipients, body, &[bytes]);
-                self.relay.required_count = required_count.into();
-                let collector = Some(self.identity.node_id);
-                self.handle_message_via(context, application, from, collector, append);
+        let leader = match body {
+            RelayBody::Forward { immediate, deferred } => {
+                let [(append, _)] = enclosed.as_slice() else { return };
+                let [immediate, deferred] = [immediate, deferred].map(|mut nodes| {
+                    nodes.sort_unstable();
+                    nodes.dedup();
+                    nodes.retain(|node| self.membership.replicas.contains(node));
+                    nodes
+                });
+                self.forward_append(context, from, immediate, deferred, append);
+                from
             }
-            RelayBody::Forwarded { senders } => {
-                for (sender, (_, message)) in senders.into_iter().zip(enclosed) {
-                    self.handle_message_via(context, application, sender, Some(from), message);
-                }
-            }
-            RelayBody::Collect { leader } => {
-                if let Some((bytes, message)) = enclosed.pop()
-                    && let Body::Raft { body: RaftBody::Acknowledgement { height, .. }, .. } =
-                        message.body
-                    && self.membership.replicas.contains(&leader)
-                {
-                    self.buffer_acknowledgement(context, from, leader, height, bytes);
-                }
-            }
+            RelayBody::Forwarded { leader } => leader,
+        };
+        for (_, append) in enclosed {
+            self.handle_message(context, application, leader, append);
         }
     }
 
-    /// Sends the encoded acknowledgement of `height` back along the path of the last append.
-    pub(super) fn route_acknowledgement<C>(
+    fn forward_append<C>(
         &mut self,
         context: &mut Context<C>,
         leader: NodeId,
-        height: Height,
-        message: Bytes,
+        immediate: Vec<NodeId>,
+        deferred: Vec<NodeId>,
+        append: &Bytes,
     ) {
-        match self.relay.collector {
-            None => context.broadcast(vec![leader], Packet::Replication(message)),
-            Some(collector) if collector == self.identity.node_id => {
-                self.buffer_acknowledgement(context, collector, leader, height, message)
-            }
-            Some(collector) => {
-                send_enclosed(context, vec![collector], RelayBody::Collect { leader }, &[message])
-            }
+        // A follower that is no longer deferred needs the earlier appends first.
+        if self.deferred_appends.as_ref().is_some_and(|batch| {
+            let byte_count: usize = batch.appends.iter().chain([append]).map(Bytes::len).sum();
+            batch.leader != leader
+                || batch.recipients != deferred
+                || batch.appends.len() >= MAX_DEFERRED_APPENDS
+                || byte_count > MAX_DEFERRED_BYTES
+        }) {
+            self.send_deferred_appends(context);
+        }
+        let body = RelayBody::Forwarded { leader };
+        send_enclosed(context, immediate, body, std::slice::from_ref(append));
+        if !deferred.is_empty() {
+            let deadline = self.clock.uptime + MAX_DEFERRAL;
+            let empty =
+                DeferredAppends { leader, recipients: deferred, appends: Vec::new(), deadline };
+            self.deferred_appends.get_or_insert(empty).appends.push(append.clone());
         }
     }
 
-    fn buffer_acknowledgement<C>(
-        &mut self,
-        context: &mut Context<C>,
-        sender: NodeId,
-        leader: NodeId,
-        height: Height,
-        message: Bytes,
-    ) {
-        let relay = &mut self.relay;
-        if relay.buffer.as_ref().is_some_and(|buffer| buffer.leader != leader) {
-            relay.send_buffer(context);
-        }
-        let buffer = relay.buffer.get_or_insert_with(|| Buffer {
-            leader,
-            deadline: self.clock.uptime + COLLECTION_TIMEOUT,
-            messages: Vec::new(),
-            heights: BTreeMap::new(),
-        });
-        buffer.messages.push((sender, message));
-        buffer.heights.insert(sender, height);
-        let mut heights: Vec<_> = buffer.heights.values().copied().collect();
-        heights.sort_unstable();
-        let collected = heights.into_iter().nth_back(relay.required_count.saturating_sub(1));
-        if let Some(height) = collected.filter(|height| *height > relay.reported_height) {
-            relay.reported_height = height;
-            relay.send_buffer(context);
-        } else if buffer.messages.len() >= RelayBody::MAX_ENCLOSED_MESSAGES {
-            relay.send_buffer(context);
+    pub(super) fn send_deferred_appends<C>(&mut self, context: &mut Context<C>) {
+        if let Some(DeferredAppends { leader, recipients, appends, .. }) =
+            self.deferred_appends.take()
+        {
+            send_enclosed(context, recipients, RelayBody::Forwarded { leader }, &appends);
         }
     }
 }

@@ -290,9 +290,10 @@ impl Cluster {
     fn perform_effects(&mut self, index: usize, effects: Vec<Effect<Completion>>) {
         for effect in effects {
             match effect {
-                Effect::Broadcast(recipients, Packet::Replication(bytes)) => {
-                    self.broadcast(index, &recipients, &bytes)
-                }
+                Effect::Broadcast(
+                    recipients,
+                    Packet::Replication(bytes) | Packet::UnorderedReplication(bytes),
+                ) => self.broadcast(index, &recipients, &bytes),
                 Effect::Spawn(kind, task) => {
                     let Node { start_count, sync_latency, .. } = self.nodes[index];
                     let delay = if kind == TaskKind::Sync { sync_latency } else { MILLISECOND };

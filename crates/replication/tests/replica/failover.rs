@@ -147,7 +147,7 @@ fn block_time_never_decreases() {
 }
 
 #[test]
-fn hundred_replicas_use_two_messages_per_block_and_follower() {
+fn hundred_replicas_use_under_two_messages_per_block_and_follower() {
     let mut cluster = Cluster::start(100);
     cluster.latency = 1_500;
     cluster.run_for(200 * MILLISECOND);
@@ -156,12 +156,12 @@ fn hundred_replicas_use_two_messages_per_block_and_follower() {
     cluster.commit_blocks(50);
     println!("50 blocks in {} µs: {:?}", cluster.now - start, cluster.counters);
     assert!(
-        (950..1_050).contains(&((cluster.now - start) / MILLISECOND)),
-        "the rate is 50 blocks per second"
+        (430..480).contains(&((cluster.now - start) / MILLISECOND)),
+        "the rate is 110 blocks per second"
     );
-    // Each of the 10 relays adds one batch of late acknowledgements, and two encodings of the append.
-    assert!(cluster.get_count("messages") <= 51 * (2 * 99 + 10));
-    assert!(cluster.get_count("encodings") <= 51 * (99 + 3 * 10));
+    // About 30 followers are deferred, and each of the 10 relays adds two encodings of the append.
+    assert!(cluster.get_count("messages") <= 51 * 2 * 80);
+    assert!(cluster.get_count("encodings") <= 51 * (80 + 3 * 10));
 }
 
 #[test]

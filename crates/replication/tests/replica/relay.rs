@@ -58,3 +58,16 @@ fn logs_converge_after_loss_reordering_and_a_leader_failure() {
     (cluster.loss_probability, cluster.jitter) = (0.0, 0);
     cluster.wait_until_converged(10 * SECOND);
 }
+
+#[test]
+fn slow_followers_are_deferred_and_delay_no_commit() {
+    let mut cluster = start_wide_cluster();
+    (30..40).for_each(|index| cluster.nodes[index].sync_latency = 15 * MILLISECOND);
+    cluster.commit_blocks(200);
+    cluster.counters.clear();
+    cluster.commit_blocks(100);
+    assert!(cluster.get_count("replication_deferred_appends") >= 10 * 100);
+    assert_eq!(cluster.get_count("replication_direct_appends"), 0);
+    assert!(cluster.get_count("replication_commit_microseconds") < 100 * 5 * MILLISECOND);
+    cluster.wait_until_converged(100 * MILLISECOND);
+}
