@@ -220,7 +220,8 @@ impl LaneUnit {
             self.results.push_result(result);
         }
         log.forks.drain(..).for_each(|fork| self.reads.cache_fork(fork));
-        self.results.flush(context, &self.io.identity, &mut self.executor.outbox);
+        let leader = self.subscription.get_leader();
+        self.results.flush(context, &self.io.identity, &mut self.executor.outbox, leader);
         self.reads.start_reads(context, &self.executor);
         self.subscription.flush(context);
         self.executor.outbox.start_polls(context.now);

@@ -3,8 +3,8 @@
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use veract_machine::{Address, Instant, LeaderTracker, MachineStatus, Peer};
 use veract_protocol::{
-    CertifiedGrant, Error, Hash, Identity, LaneId, Message, MessageId, NodeId, Result, SECOND,
-    ShardId,
+    Attested, CertifiedGrant, Error, ExecutionResult, Hash, Identity, LaneId, Message, MessageId,
+    NodeId, Result, SECOND, ShardId,
     limits::MAX_BATCH_ITEMS,
     wire::{LaneStatus, Packet, SCHEDULER_HEARTBEAT_INTERVAL},
 };
@@ -80,22 +80,8 @@ impl LaneScheduler {
             Input::Unwatch(cascades) => {
                 cascades.into_iter().for_each(|cascade| self.relay.remove_watch(from.peer, cascade))
             }
-            Input::Results(results) => {
-                for sequencer in &mut self.sequencers {
-                    for result in results.batch.values() {
-                        let (report, threshold) =
-                            (Report::new(results.signer, result), context.registry.threshold());
-                        sequencer.window.add_report(context.now, result.cascade, report, threshold);
-                    }
-                }
-                let threshold = context.registry.threshold();
-                for (peer, urgency, results) in self.relay.split_results(results, threshold) {
-                    for results in
-                        self.result_buffer.push_results(context.now, peer, urgency, results)
-                    {
-                        context.send(Address { peer, lane: self.lane }, Packet::Results(results));
-                    }
-                }
+            Input::Results(batches) => {
+                batches.into_iter().for_each(|results| self.relay_results(context, results))
             }
             Input::Deliver(deliveries) => self.route_deliveries(context, deliveries),
             Input::Storage(replica, packet) => self.handle_storage_packet(context, replica, packet),
@@ -190,6 +176,22 @@ impl LaneScheduler {
             self.relay.add_watch(client.peer, cascade);
         }
         Ok(())
+    }
+
+    fn relay_results(&mut self, context: &mut Context, results: Attested<ExecutionResult>) {
+        for sequencer in &mut self.sequencers {
+            for result in results.batch.values() {
+                let (report, threshold) =
+                    (Report::new(results.signer, result), context.registry.threshold());
+                sequencer.window.add_report(context.now, result.cascade, report, threshold);
+            }
+        }
+        let threshold = context.registry.threshold();
+        for (peer, urgency, results) in self.relay.split_results(results, threshold) {
+            for results in self.result_buffer.push_results(context.now, peer, urgency, results) {
+                context.send(Address { peer, lane: self.lane }, Packet::Results(results));
+            }
+        }
     }
 
     fn route_deliveries(&mut self, context: &mut Context, deliveries: VerifiedDeliveries) {

@@ -7,6 +7,7 @@ mod control;
 mod escalations;
 mod grants;
 mod premises;
+mod result_forwarding;
 mod subscriptions;
 mod watchers;
 
@@ -20,6 +21,7 @@ use escalations::Escalations;
 pub use escalations::MAX_ESCALATIONS_PER_PEER;
 use grants::GrantManager;
 use premises::PremiseGate;
+use result_forwarding::ResultForwarder;
 use subscriptions::Subscriptions;
 use veract_machine::{Address, Instant, Peer};
 use veract_protocol::{
@@ -56,6 +58,7 @@ pub struct Leader {
     subscriptions: Subscriptions,
     premises: PremiseGate,
     watchers: Watchers,
+    results: ResultForwarder,
     checkpoints: CheckpointCollector,
     control: ControlLeader,
     clock: Clock,
@@ -75,6 +78,7 @@ impl Leader {
             subscriptions: Subscriptions::default(),
             premises: PremiseGate::default(),
             watchers: Watchers::default(),
+            results: ResultForwarder::default(),
             checkpoints: CheckpointCollector::default(),
             control: ControlLeader::default(),
             clock: Clock::new(now),
@@ -88,7 +92,8 @@ impl Leader {
     }
 
     pub fn get_deadline(&self) -> Instant {
-        self.subscriptions.get_deadline().unwrap_or(Instant::MAX).min(self.clock.get_next_tick())
+        let deadlines = [self.subscriptions.get_deadline(), self.results.get_deadline()];
+        deadlines.into_iter().flatten().fold(self.clock.get_next_tick(), Instant::min)
     }
 
     pub fn queued_bytes(&self) -> usize {
@@ -124,6 +129,7 @@ impl Leader {
             LeaderInput::Subscribe { unit, shards, after_height } => {
                 self.subscriptions.renew_subscription(context, reader, unit, shards, after_height)
             }
+            LeaderInput::ForwardResults(parts) => self.results.push_results(context, parts),
             LeaderInput::WatchBlocks(heights) => {
                 self.watchers.add_watch(context, reader, from, heights)
             }
@@ -279,6 +285,7 @@ impl Leader {
         penalties: &mut Penalties,
         block_time: Timestamp,
     ) {
+        self.results.send_due_packets(context);
         if context.registry.version() > self.announced_version {
             (self.announced_version, self.has_new_status) = (context.registry.version(), true);
             self.builder.announce_registry_version(context.now, self.announced_version);

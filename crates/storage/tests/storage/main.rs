@@ -4,3 +4,4 @@ mod admission;
 mod harness;
 mod limits;
 mod premises;
+mod result_forwarding;
