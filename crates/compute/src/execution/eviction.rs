@@ -49,6 +49,7 @@ impl Executor {
             if is_unused && record.eviction_credit == 0 && !record.is_publishing_checkpoint() {
                 (record.snapshot, record.checkpoints, record.forks) = Default::default();
                 self.state_bytes -= std::mem::take(&mut record.state_bytes);
+                self.cursor_candidates.insert(key);
                 evicted_count += 1;
             } else {
                 record.eviction_credit = record.eviction_credit.saturating_sub(1);

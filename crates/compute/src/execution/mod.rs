@@ -15,6 +15,7 @@ mod speculation;
 use std::collections::VecDeque;
 
 use cache_hints::RECORD_PREFETCH_COUNT;
+use foldhash::HashSet;
 use loading::{Load, Loaded, Loader};
 pub use owners::OwnerKey;
 use owners::Owners;
@@ -81,6 +82,9 @@ pub struct Executor {
     budget: LaneBudget,
     records: SlotMap<ProcessKey, ProcessRecord>,
     keys: PartitionedMap<ProcessId, ProcessKey>,
+    /// Includes every record that is not [`ProcessRecord::is_quiescent`], so that writing a cursor
+    /// takes time in proportion to the unfinished work and not to the number of processes.
+    cursor_candidates: HashSet<ProcessKey>,
     owners: Owners,
     loader: Loader,
     /// The processes with a state in memory, in the order in which eviction examines them.
@@ -102,6 +106,7 @@ impl Executor {
             budget: LaneBudget::default(),
             records: SlotMap::with_key(),
             keys: PartitionedMap::default(),
+            cursor_candidates: HashSet::default(),
             owners: Owners::new(),
             loader: Loader::default(),
             residents: VecDeque::new(),
@@ -165,6 +170,7 @@ impl Executor {
         let record = &mut self.records[key];
         if !record.has_backlog() {
             record.backlog_height = height;
+            self.cursor_candidates.insert(key);
         }
         (record.head_slot, record.head_hash) = (entry.slot, Some(entry.log_hash()));
         if has_room {
@@ -232,17 +238,19 @@ impl Executor {
 
     /// The caller has removed the channels of the matching processes.
     fn remove_records(&mut self, is_match: impl Fn(&ProcessRecord) -> bool) {
-        self.records.retain(|_, record| {
-            if !is_match(record) {
-                return true;
-            }
-            self.keys.remove(&record.id);
-            self.owners.remove_process(record);
-            self.outbox.timers.replace_timer(&mut record.timer, None);
-            self.state_bytes -= record.state_bytes;
+        let matches = self.records.iter().filter(|(_, record)| is_match(record));
+        for key in Vec::from_iter(matches.map(|(key, _)| key)) {
+            self.remove_record(key);
+        }
+    }
 
-            false
-        });
+    fn remove_record(&mut self, key: ProcessKey) {
+        let Some(mut record) = self.records.remove(key) else { return };
+        self.keys.remove(&record.id);
+        self.cursor_candidates.remove(&key);
+        self.owners.remove_process(&record);
+        self.outbox.timers.replace_timer(&mut record.timer, None);
+        self.state_bytes -= record.state_bytes;
     }
 
     /// Decides the next step of a process that is in no queue and has no task.
@@ -263,6 +271,11 @@ impl Executor {
                 self.outbox.timers.replace_timer(&mut record.timer, snapshot.state.timer());
             }
             record.queue = VecDeque::new();
+            if record.is_quiescent() {
+                self.cursor_candidates.remove(&key);
+            } else {
+                self.cursor_candidates.insert(key);
+            }
             Activity::Idle
         } else if record.is_throttled() {
             Activity::Throttled

@@ -4,8 +4,25 @@ use std::collections::BTreeMap;
 
 use veract_protocol::{Hash, Height, ProcessId, ShardId, Slot};
 
-use super::{Executor, record::Activity};
+use super::{
+    Executor,
+    record::{Activity, ProcessRecord},
+};
 use crate::{cursor::Obligation, delivery::build_timer_hint};
+
+impl ProcessRecord {
+    /// Whether a cursor needs no change for this record, unless a delivery of it stays unconfirmed.
+    /// A record without a state or a timer is never quiescent, because it awaits removal.
+    pub fn is_quiescent(&self) -> bool {
+        !self.has_backlog()
+            && self.logged_obligation == self.get_wake_obligation()
+            && (self.snapshot.is_some() || self.timer.is_some())
+    }
+
+    fn get_wake_obligation(&self) -> Option<Obligation> {
+        self.timer.map(|timer| Obligation::Wake(timer.wake_time))
+    }
+}
 
 impl Executor {
     /// Takes over the recovered `obligation` of a process that has no record, at its `head_slot`.
@@ -26,11 +43,13 @@ impl Executor {
                 (record.head_slot, record.activity) = (head_slot, Activity::Waiting);
                 record.head_hash = head_hash;
                 self.loader.enqueue_recovery_load(key);
+                self.cursor_candidates.insert(key);
             }
             Obligation::Wake(wake_time) => {
                 let key = self.find_or_insert_record(process, head_slot);
                 let hint = build_timer_hint(process, wake_time);
                 self.outbox.timers.replace_timer(&mut self.records[key].timer, Some(hint));
+                self.cursor_candidates.insert(key);
             }
         }
     }
@@ -42,6 +61,7 @@ impl Executor {
         if record.activity == Activity::Idle && record.snapshot.is_none() {
             (record.next_slot, record.backlog_height, record.last_fork) =
                 (record.head_slot, 0, (0, 0));
+            self.cursor_candidates.insert(key);
             self.io.count("compute_recovered_timers", 1);
             self.schedule_process(key);
         }
@@ -57,8 +77,14 @@ impl Executor {
     ) -> Vec<(ProcessId, Option<Obligation>)> {
         let first_unconfirmed = self.outbox.find_first_unconfirmed();
         let mut changes = Vec::new();
-        let mut has_redundant_records = false;
-        for (key, record) in &mut self.records {
+        debug_assert!(
+self.records.iter().all(|(key, record)| record.is_quiescent() || self.cursor_candidates.contains(&key)), "cursor_candidates lacks a record that is not quiescent");
+        let mut keys =
+            Vec::from_iter(self.cursor_candidates.iter().chain(first_unconfirmed.keys()).copied());
+        keys.sort_unstable();
+        keys.dedup();
+        for &key in &keys {
+            let record = &mut self.records[key];
             let Some(cursor_height) = heights.get(&record.id.shard()) else { continue };
             let first_unfinished = match record.unconfirmed_bytes {
                 0 => record.has_backlog().then_some((record.next_slot, record.backlog_height)),
@@ -66,17 +92,18 @@ impl Executor {
             };
             let obligation = match first_unfinished {
                 Some((slot, height)) if height <= *cursor_height => Some(Obligation::Replay(slot)),
-                _ => record.timer.map(|timer| Obligation::Wake(timer.wake_time)),
+                _ => record.get_wake_obligation(),
             };
             if record.logged_obligation != obligation {
                 record.logged_obligation = obligation;
                 changes.push((record.id, obligation));
             }
-            has_redundant_records |= record.is_redundant();
+            if record.is_redundant() {
+                self.remove_record(key);
+            }
         }
-        if has_redundant_records {
-            self.remove_records(|record| record.is_redundant());
-        }
+        keys.retain(|key| self.records.get(*key).is_some_and(|record| !record.is_quiescent()));
+        self.cursor_candidates = keys.into_iter().collect();
         changes
     }
 
