@@ -155,7 +155,7 @@ impl Replay {
                 && next_slot <= restore_limit
                 && self.next_search <= io.now()
             {
-                self.restore_checkpoint(io, restore_limit, &mut permit).await?;
+                self.restore_checkpoint(io, restore_limit, prefetch_slot, &mut permit).await?;
                 self.next_search = io.now() + CHECKPOINT_SEARCH_INTERVAL;
             } else if self.entries.is_empty() {
                 self.entries = storage::read_entries_to_hash(
@@ -232,14 +232,19 @@ impl Replay {
         &mut self,
         io: &Io,
         last_slot: Slot,
+        prefetch_slot: Slot,
         permit: &mut ReplayPermit,
     ) -> Result<()> {
         let slots = self.snapshot.slot() + 1..=last_slot;
+        let later_head = self.prefetch_hash.map(|hash| (prefetch_slot, hash));
+        let process = self.snapshot.state.id();
         let search =
-            checkpoint::restore_latest(io, self.kind, self.snapshot.state.id(), slots, permit)
-                .await?;
+            checkpoint::restore_latest(io, self.kind, process, slots, later_head, permit).await?;
         self.rebuilds_checkpoints |= search.has_found_damage;
         if let Some((state, link)) = search.restored {
+            if search.entries.last().is_some_and(|entry| entry.slot > self.get_buffered_slot()) {
+                self.entries = search.entries.into();
+            }
             self.entries.retain(|entry| entry.slot > state.slot());
             self.snapshot = Snapshot { state, parent: link.checkpoint };
             self.link = Some(link);

@@ -5,8 +5,8 @@ use std::{collections::VecDeque, ops::RangeInclusive};
 use futures::{StreamExt, stream::FuturesUnordered};
 use veract_machine::TaskKind;
 use veract_protocol::{
-    Bytes, Checkpoint, CountedCheckpoint, Error, Hash, LaneId, NodeId, Parent, ProcessId, Result,
-    Slot, ensure,
+    Bytes, Checkpoint, CountedCheckpoint, Error, Hash, HashedEntry, LaneId, NodeId, Parent,
+    ProcessId, Result, Slot, ensure,
     wire::{Request, Response},
 };
 use veract_vm::{Process, RestoreError, StateRestore};
@@ -25,16 +25,20 @@ const OBJECTS_PER_REQUEST: usize = (1 << 20) / LEAF_BYTES;
 #[derive(Default)]
 pub struct CheckpointSearch {
     pub restored: Option<(Process, ChainLink)>,
+    /// Verified entries from the slot of `restored` on.
+    pub entries: Vec<HashedEntry>,
     /// Whether a later checkpoint than `restored` was unusable.
     pub has_found_damage: bool,
 }
 
 /// Restores the last checkpoint of `process` in `slots`, or an earlier one if that is unusable.
+/// `later_head` is a slot at or after `slots` with its certified log hash, which saves a proof.
 pub async fn restore_latest(
     io: &Io,
     kind: TaskKind,
     process: ProcessId,
     slots: RangeInclusive<Slot>,
+    later_head: Option<(Slot, Hash)>,
     permit: &mut ReplayPermit,
 ) -> Result<CheckpointSearch> {
     let (first_slot, mut slot) = slots.into_inner();
@@ -52,8 +56,10 @@ pub async fn restore_latest(
             break;
         };
         let Checkpoint { slot: checkpoint_slot, state_root, .. } = counted.checkpoint;
+        let (last_slot, last_hash) = later_head.unzip();
+        let read_slots = checkpoint_slot..=last_slot.unwrap_or(checkpoint_slot);
         let entries =
-            storage::read_entries(io, kind, process, checkpoint_slot..=checkpoint_slot).await?;
+            storage::read_entries_to_hash(io, kind, process, read_slots, last_hash).await?;
         match restore_state(io, kind, counted, entries[0].log_hash(), permit).await {
             Ok((state, mut holders)) => {
                 io.count("compute_checkpoint_restores", 1);
@@ -67,7 +73,7 @@ pub async fn restore_latest(
                     holders,
                     submission: None,
                 };
-                search.restored = Some((state, link));
+                (search.restored, search.entries) = (Some((state, link)), entries);
                 break;
             }
             Err(error) => {
