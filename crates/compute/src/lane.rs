@@ -182,6 +182,7 @@ impl LaneUnit {
             self.executor.outbox.get_deadline(),
             self.executor.get_eviction_deadline(),
             self.results.get_deadline(),
+            self.reads.get_deadline(),
         ];
         deadlines.into_iter().flatten().min()
     }

@@ -5,14 +5,16 @@ mod plan;
 mod recent;
 mod snapshots;
 
+use std::collections::VecDeque;
+
 use answer::{ReadOutcome, ReadOutput, execute_plan};
 use plan::{Question, ReadPlan, ReadRequest, ReadSources};
 use recent::RecentSlots;
 pub use snapshots::is_fork_due;
 use snapshots::{Origin, SnapshotCache};
-use veract_machine::{Address, FairQueue, Peer, TaskKind};
+use veract_machine::{Address, FairQueue, Instant, Peer, TaskKind};
 use veract_protocol::{
-    Error, ExecutionResult, HashedEntry, Message, ProcessId,
+    Error, ExecutionResult, HashedEntry, MILLISECOND, Message, ProcessId,
     wire::{ChannelRange, Request},
 };
 
@@ -28,6 +30,11 @@ const MAX_WAITING_BYTES_PER_PEER: usize = 4 << 20;
 const CHEAP_QUERY_FUEL: u64 = 20_000_000;
 /// A larger state is freed on a worker, because that takes time in proportion to its size.
 const MAX_INLINE_DROP_BYTES: usize = 4 << 20;
+/// A read of a slot that this unit has not executed yet waits this long for it. Reading such slots
+/// from storage would add load whenever the unit is behind.
+const MAX_EXECUTION_WAIT: u64 = 50 * MILLISECOND;
+const MAX_POSTPONED_READS: usize = 256;
+const MAX_POSTPONED_READ_BYTES: usize = 16 << 10;
 
 /// Each class has its own queue and worker pool, so that expensive reads do not delay cheap ones.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -41,6 +48,13 @@ struct Read {
     from: Address,
     id: u64,
     request: ReadRequest,
+}
+
+impl Read {
+    fn is_ahead_of_execution(&self, executor: &Executor) -> bool {
+        let ReadRequest::State { process, slot, .. } = self.request else { return false };
+        executor.get_snapshot(process).is_some_and(|snapshot| snapshot.slot() < slot)
+    }
 }
 
 struct ReadQueue {
@@ -66,6 +80,8 @@ pub struct Reads {
     io: Io,
     /// Indexed by [`ReadClass`].
     queues: [ReadQueue; 2],
+    /// Reads that wait for the execution of their slot, with their deadlines in ascending order.
+    postponed: VecDeque<(Instant, Read)>,
     recent: RecentSlots,
     snapshots: SnapshotCache,
     /// A read that overlaps a revocation may have used the revoked checkpoint, and runs again.
@@ -80,6 +96,7 @@ impl Reads {
         Self {
             io,
             queues: std::array::from_fn(create_queue),
+            postponed: VecDeque::new(),
             recent,
             snapshots,
             revocation_count: 0,
@@ -146,7 +163,12 @@ impl Reads {
         self.queues.iter().any(ReadQueue::can_start_read)
     }
 
+    pub fn get_deadline(&self) -> Option<Instant> {
+        self.postponed.front().map(|(deadline, _)| *deadline)
+    }
+
     pub fn start_reads(&mut self, context: &mut Context, executor: &Executor) {
+        self.resume_postponed_reads(context, executor);
         let removed = self
             .snapshots
             .update_fork_weights(context.now, |process| executor.get_snapshot(process));
@@ -154,6 +176,14 @@ impl Reads {
         for class in [ReadClass::Cheap, ReadClass::Expensive] {
             for _ in self.queues[class as usize].active_count..MAX_ACTIVE_READS {
                 let Some(read) = self.queues[class as usize].waiting.pop() else { break };
+                if class == ReadClass::Cheap
+                    && self.can_postpone(&read)
+                    && read.is_ahead_of_execution(executor)
+                {
+                    context.count("compute_postponed_reads", 1);
+                    self.postponed.push_back((context.now + MAX_EXECUTION_WAIT, read));
+                    continue;
+                }
                 let sources = ReadSources {
                     registry: &context.registry,
                     executor,
@@ -192,6 +222,23 @@ impl Reads {
                 for (message_id, delivery) in deliveries {
                     outbox.send_once(context.now, message_id, Message::Delivery(delivery));
                 }
+            }
+        }
+    }
+
+    fn can_postpone(&self, read: &Read) -> bool {
+        self.postponed.len() < MAX_POSTPONED_READS
+            && read.request.estimate_size() <= MAX_POSTPONED_READ_BYTES
+    }
+
+    fn resume_postponed_reads(&mut self, context: &mut Context, executor: &Executor) {
+        for (deadline, read) in std::mem::take(&mut self.postponed) {
+            if !read.is_ahead_of_execution(executor) {
+                self.enqueue_read(context, ReadClass::Cheap, read);
+            } else if deadline <= context.now {
+                self.enqueue_read(context, ReadClass::Expensive, read);
+            } else {
+                self.postponed.push_back((deadline, read));
             }
         }
     }

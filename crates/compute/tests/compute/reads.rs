@@ -124,3 +124,16 @@ fn reads_beyond_the_queue_limit_get_a_retryable_refusal() {
     assert!(responses[..8].iter().all(Result::is_ok));
     assert!(responses[8..].iter().all(|response| matches!(response, Err(Error::Overloaded(_)))));
 }
+
+#[test]
+fn read_ahead_of_execution_waits_and_then_uses_storage() {
+    let mut harness = Harness::new();
+    let process = harness.spawn_process("owner", 0);
+    harness.run_for(SECOND);
+    harness.is_feed_pushed = false;
+    harness.is_lost = Box::new(|_, _, packet| matches!(packet, Packet::Subscribe { .. }));
+    harness.send_command(process, "echo");
+    harness.check_state_root(harness.list_members(process)[0], process, 2);
+    assert_eq!(harness.get_counter("compute_postponed_reads"), 1);
+    assert_eq!(harness.get_counter("compute_expensive_reads"), 1);
+}
