@@ -15,7 +15,7 @@ use crate::{
     relay::Relay,
     result_buffer::ResultBuffer,
     sequencer::{LaneView, Rejections, Sequencer, Submission},
-    window::Report,
+    window::{CascadeWindow, Report},
 };
 
 /// A sequencer that is not active this long after its request is abandoned.
@@ -36,6 +36,8 @@ pub struct LaneScheduler {
     status: Option<(LaneStatus, Instant)>,
     /// No two share a shard.
     sequencers: Vec<Sequencer>,
+    /// It outlasts a grant, because the cascades do.
+    window: CascadeWindow,
     relay: Relay,
     result_buffer: ResultBuffer,
     rejections: Rejections,
@@ -54,6 +56,7 @@ impl LaneScheduler {
             tracker: LeaderTracker::new(lane, seed),
             status: None,
             sequencers: Vec::new(),
+            window: CascadeWindow::default(),
             relay: Relay::default(),
             result_buffer: ResultBuffer::default(),
             rejections: Rejections::new(),
@@ -96,7 +99,13 @@ impl LaneScheduler {
     pub fn flush(&mut self, context: &mut Context) {
         if let Some(view) = self.get_lane_view(context) {
             for sequencer in &mut self.sequencers {
-                sequencer.propose_entries(context, &self.identity, view, &mut self.rejections);
+                sequencer.propose_entries(
+                    context,
+                    &self.identity,
+                    view,
+                    &mut self.window,
+                    &mut self.rejections,
+                );
             }
         }
         for (peer, results) in self.result_buffer.take_due(context.now) {
@@ -115,7 +124,8 @@ impl LaneScheduler {
     }
 
     pub fn get_deadline(&self) -> Option<Instant> {
-        let proposals = self.sequencers.iter().filter_map(Sequencer::get_deadline);
+        let proposals =
+            self.sequencers.iter().filter_map(|sequencer| sequencer.get_deadline(&self.window));
         proposals
             .filter(|_| self.tracker.get_leader().is_some())
             .chain([self.next_heartbeat])
@@ -138,7 +148,7 @@ impl LaneScheduler {
                     "scheduler_queued_client_bytes",
                     sum(|sequencer| sequencer.client_queue.byte_count()),
                 ),
-                ("scheduler_open_cascades", sum(|sequencer| sequencer.window.open_count())),
+                ("scheduler_open_cascades", self.window.open_count() as u64),
                 ("scheduler_waiting_deliveries", sum(|sequencer| sequencer.pool.position_count())),
                 (
                     "scheduler_proposals_in_flight",
@@ -179,12 +189,10 @@ impl LaneScheduler {
     }
 
     fn relay_results(&mut self, context: &mut Context, results: Attested<ExecutionResult>) {
-        for sequencer in &mut self.sequencers {
-            for result in results.batch.values() {
-                let (report, threshold) =
-                    (Report::new(results.signer, result), context.registry.threshold());
-                sequencer.window.add_report(context.now, result.cascade, report, threshold);
-            }
+        let threshold = context.registry.threshold();
+        for result in results.batch.values() {
+            let report = Report::new(results.signer, result);
+            self.window.add_report(context.now, result.cascade, report, threshold);
         }
         let threshold = context.registry.threshold();
         for (peer, urgency, results) in self.relay.split_results(results, threshold) {
@@ -234,8 +242,15 @@ impl LaneScheduler {
                 self.handle_grant(context, &grant, term, part_count)
             }
             Packet::Snapshot { grant, term, part_index, shard, part } => {
-                if let Some(sequencer) = self.find_sequencer(grant) {
+                let lane = self.lane;
+                if let Some(sequencer) =
+                    self.find_sequencer(grant).filter(|sequencer| !sequencer.is_active())
+                {
                     sequencer.load_snapshot(term, part_index, shard, part);
+                    if sequencer.is_active() {
+                        let elapsed_us = context.now - sequencer.requested_at;
+                        tracing::info!(%lane, elapsed_us, "grant is active");
+                    }
                 }
             }
             Packet::Receipt { grant, sequence, proof } => {
@@ -325,10 +340,11 @@ impl LaneScheduler {
         self.abandon_sequencers(|sequencer| {
             !sequencer.is_active() && now >= sequencer.requested_at + ACTIVATION_TIMEOUT
         });
-        for sequencer in &mut self.sequencers {
-            sequencer.retry_early_timers();
-            sequencer.window.release_stalled(now);
-        }
+        self.sequencers.iter_mut().for_each(Sequencer::retry_early_timers);
+        let oldest =
+            self.sequencers.iter().filter_map(|sequencer| sequencer.pipeline.pending().front());
+        self.window
+            .run_timers(now, oldest.map(|pending| now - pending.signed_at).max().unwrap_or(0));
         if let Some((status, _)) = self.status.as_ref().filter(|_| now >= self.next_cleanup) {
             self.next_cleanup = now + CLEANUP_INTERVAL;
             self.sequencers

@@ -5,13 +5,14 @@ use std::time::{Duration, Instant};
 /// Further messages wait in the client, so that its queue at a scheduler stays within the limit.
 const MAX_WINDOW: usize = 8_192;
 const MIN_WINDOW: usize = 32;
-/// Without a refusal, the window grows by an eighth at this interval.
+/// Without a refusal, the window grows by an eighth at this interval, besides one for each completion.
 const GROWTH_INTERVAL: Duration = Duration::from_millis(100);
 /// Sending pauses for this long after a refusal.
 const REFUSAL_PAUSE: Duration = Duration::from_millis(50);
 
-/// Limits look-ups that find nothing to 200 per second.
-const PULL_INTERVAL: Duration = Duration::from_millis(5);
+/// Look-ups that find nothing go in few requests, because each costs storage a scan of its recent entries.
+const REFILL_INTERVAL: Duration = Duration::from_millis(500);
+const PULLS_PER_REFILL: u32 = 64;
 const MAX_PULL_BURST: u32 = 1_024;
 const PULLS_PER_SUCCESS: u32 = 8;
 
@@ -36,6 +37,10 @@ impl SendWindow {
         if now < self.paused_until { 0 } else { self.size }
     }
 
+    pub fn record_completion(&mut self) {
+        self.size = MAX_WINDOW.min(self.size + 1);
+    }
+
     /// Shrinks the window to those of the `sent_count` incomplete messages that the scheduler has kept.
     pub fn record_refusal(&mut self, now: Instant, sent_count: usize) {
         self.size = self.size.min(sent_count).saturating_sub(1).max(MIN_WINDOW);
@@ -57,9 +62,10 @@ impl PullBudget {
 
     /// Returns how many of `count` look-ups may start at `now`.
     pub fn take_tokens(&mut self, now: Instant, count: usize) -> usize {
-        let added_count = (now - self.refilled_at).div_duration_f64(PULL_INTERVAL) as u32;
-        self.refilled_at += PULL_INTERVAL * added_count;
-        self.add_tokens(added_count);
+        if now >= self.refilled_at + REFILL_INTERVAL {
+            self.refilled_at = now;
+            self.add_tokens(PULLS_PER_REFILL);
+        }
         let taken_count = count.min(self.token_count as usize);
         self.token_count -= taken_count as u32;
         taken_count
@@ -85,14 +91,16 @@ mod tests {
         (0..200).for_each(|_| window.record_refusal(start, 1_000));
         let delays = [Duration::ZERO, REFUSAL_PAUSE, GROWTH_INTERVAL];
         assert_eq!(delays.map(|delay| window.update_size(start + delay)), [0, 800, 900]);
+        (0..900).for_each(|_| window.record_completion());
+        assert_eq!(window.update_size(start + GROWTH_INTERVAL), 1_800);
     }
 
     #[test]
     fn pulls_beyond_the_base_rate_need_successes() {
         let start = Instant::now();
-        let (mut budget, later) = (PullBudget::new(start), start + Duration::from_secs(1));
+        let (mut budget, later) = (PullBudget::new(start), start + REFILL_INTERVAL);
         assert_eq!(budget.take_tokens(start, 100_000), 1_024);
-        assert_eq!(budget.take_tokens(later, 100_000), 200);
+        assert_eq!(budget.take_tokens(later, 100_000), 64);
         budget.record_success();
         assert_eq!(budget.take_tokens(later, 100_000), 8);
     }

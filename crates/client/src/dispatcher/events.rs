@@ -255,6 +255,9 @@ impl Dispatcher {
 
     fn remove_submission(&mut self, cascade: CascadeId) -> Option<Box<Submission>> {
         let submission = self.submissions.remove(&cascade)?;
+        if let Some(link) = self.find_link(cascade.shard()) {
+            link.window.record_completion();
+        }
         if submission.tracker.is_some() {
             self.end_watch(cascade);
         }

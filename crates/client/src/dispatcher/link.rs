@@ -43,7 +43,7 @@ pub(super) struct Link {
     pub finished_watches: Vec<CascadeId>,
     /// Sent messages, from the oldest that awaits its answer.
     unanswered: VecDeque<CascadeId>,
-    window: SendWindow,
+    pub window: SendWindow,
     next_submit_at: Instant,
     task: AbortHandle,
 }
@@ -85,11 +85,6 @@ impl Link {
     /// Slows down after the scheduler has refused a message for lack of capacity or of a grant.
     pub fn record_refusal(&mut self, now: Instant) {
         self.window.record_refusal(now, self.unanswered.len());
-    }
-
-    /// Forgets the refusals, since the scheduler has a new grant.
-    pub fn reset_window(&mut self, now: Instant) {
-        self.window = SendWindow::new(now);
     }
 
     pub fn has_finished_watches(&self) -> bool {

@@ -6,6 +6,7 @@ use veract_protocol::wire::LaneStatus;
 use veract_protocol::{CascadeId, Error, NodeId, ShardId};
 use veract_transport::FrameSender;
 
+use super::congestion::SendWindow;
 use super::link::Link;
 use super::{Dispatcher, Input};
 use crate::Result;
@@ -20,7 +21,9 @@ const POLL_INTERVAL_PER_REPLICA: Duration = Duration::from_millis(1);
 impl Dispatcher {
     pub(super) fn get_fast_poll_interval(&self) -> Duration {
         let replica_count = self.registry.get_replicas(self.lane).len() as u32;
-        FAST_POLL_INTERVAL.max(POLL_INTERVAL_PER_REPLICA * replica_count)
+        FAST_POLL_INTERVAL
+            .max(POLL_INTERVAL_PER_REPLICA * replica_count)
+            .max(self.assignment_latency)
     }
 
     /// Asks the lane leader for the holders, unless the last poll started within `interval`.
@@ -41,14 +44,18 @@ impl Dispatcher {
             .err()
             .map(|error| format!("lane {} has no reachable leader: {error}", self.lane));
         let Ok(status) = status else { return };
-        let mut changed = Vec::new();
+        let (mut changed, mut renewed) = (Vec::new(), Vec::new());
         let shards = self.registry.parameters().get_shards(self.lane);
         for ((shard, known), reported) in shards.zip(&mut self.holders).zip(status.holders) {
-            if reported.is_some() && std::mem::replace(known, reported) != reported {
-                changed.push(shard);
+            let Some(reported) = reported else { continue };
+            match known.replace(reported) {
+                Some(previous) if previous == reported => {}
+                Some(previous) if previous.scheduler == reported.scheduler => renewed.push(shard),
+                _ => changed.push(shard),
             }
         }
-        self.resend_shards(&changed, now);
+        self.resend_shards(&renewed, false, now);
+        self.resend_shards(&changed, true, now);
     }
 
     pub(super) fn handle_connected(
@@ -62,7 +69,7 @@ impl Dispatcher {
         let shards = self.registry.parameters().get_shards(self.lane);
         let held: Vec<_> =
             shards.filter(|shard| self.get_holder(*shard) == Some(scheduler)).collect();
-        self.resend_shards(&held, now);
+        self.resend_shards(&held, true, now);
     }
 
     pub(super) fn handle_disconnected(&mut self, scheduler: NodeId, error: &Error) {
@@ -125,13 +132,14 @@ impl Dispatcher {
         link.sender.is_some().then_some(link)
     }
 
-    /// Submits and watches the messages of `shards` again, oldest first, under a new grant or connection.
-    fn resend_shards(&mut self, shards: &[ShardId], now: Instant) {
+    /// Submits the messages of `shards` again, oldest first, under a new grant or connection. Watches
+    /// outlast a grant, so they are repeated only if `is_connection_new`.
+    fn resend_shards(&mut self, shards: &[ShardId], is_connection_new: bool, now: Instant) {
         if shards.is_empty() {
             return;
         }
         for shard in shards {
-            self.find_link(*shard).into_iter().for_each(|link| link.reset_window(now));
+            self.find_link(*shard).into_iter().for_each(|link| link.window = SendWindow::new(now));
         }
         let is_affected = |cascade: &CascadeId| shards.contains(&cascade.shard());
         self.links.values_mut().for_each(|link| link.queue.retain(|cascade| !is_affected(cascade)));
@@ -140,17 +148,17 @@ impl Dispatcher {
             self.submissions.iter_mut().filter(|(cascade, _)| is_affected(cascade))
         {
             (submission.is_queued, submission.retry_at) = (false, None);
-            if submission.assigned.is_some() {
-                submission.record_loss(now);
-                self.puller.locate_pending(*cascade, submission);
-                watched.push(*cascade);
-            } else {
+            if submission.assigned.is_none() {
                 submission.record_progress(now);
                 unassigned.push((submission.submitted_at, *cascade));
+            } else if is_connection_new {
+                submission.record_loss(now);
+                watched.push((submission.submitted_at, *cascade));
             }
         }
         unassigned.sort_unstable();
         unassigned.into_iter().for_each(|(_, cascade)| self.queue_message(cascade));
-        watched.into_iter().for_each(|cascade| self.start_watch(cascade));
+        watched.iter().for_each(|(_, cascade)| self.start_watch(*cascade));
+        self.pull_overdue(watched, now);
     }
 }

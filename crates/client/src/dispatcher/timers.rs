@@ -15,6 +15,8 @@ const SCAN_INTERVAL_PER_SUBMISSION: Duration = Duration::from_micros(4);
 /// One ignored message suffices to replace a scheduler, so a lane escalates few, and seldom.
 const MAX_ESCALATED_MESSAGES: usize = 16;
 const ESCALATION_INTERVAL: Duration = Duration::from_millis(100);
+/// If connected schedulers answer slowly, the interval is this multiple of the assignment latency.
+const ESCALATION_LATENCY_FACTOR: u32 = 5;
 /// The submission table keeps at least this capacity after a burst.
 const RETAINED_CAPACITY: usize = 1_024;
 
@@ -73,7 +75,7 @@ impl Dispatcher {
     }
 
     /// Asks storage about as many of the `overdue` submissions as the budget allows.
-    fn pull_overdue(&mut self, overdue: Vec<(Instant, CascadeId)>, now: Instant) {
+    pub(super) fn pull_overdue(&mut self, overdue: Vec<(Instant, CascadeId)>, now: Instant) {
         let count = self.pull_budget.take_tokens(now, overdue.len());
         for cascade in select_earliest(overdue, count) {
             if let Some(submission) = self.submissions.get_mut(&cascade) {
@@ -103,7 +105,10 @@ impl Dispatcher {
             self.queue_message(cascade);
         }
         if !messages.is_empty() {
-            self.next_escalation_at = now + ESCALATION_INTERVAL;
+            let is_connected = self.links.values().all(|link| link.sender.is_some());
+            let factor = if is_connected { ESCALATION_LATENCY_FACTOR } else { 0 };
+            self.next_escalation_at =
+                now + ESCALATION_INTERVAL.max(self.assignment_latency * factor);
             let (requester, lane) = (self.requester.clone(), self.lane);
             self.requests.spawn(async move {
                 requester.escalate_messages(lane, messages).await;

@@ -11,7 +11,7 @@ use veract_protocol::{
 };
 
 use super::{LaneView, Rejections, Sequencer, Submission};
-use crate::{delivery_pool::EvidenceBuilder, pipeline::PendingProposal};
+use crate::{delivery_pool::EvidenceBuilder, pipeline::PendingProposal, window::CascadeWindow};
 
 /// Clients are guaranteed one part in this many of a full proposal. Deliveries have priority in the
 /// remainder, so that cascades in progress finish under overload.
@@ -42,6 +42,7 @@ impl Sequencer {
         identity: &Identity,
         view: LaneView,
         signed_at: Instant,
+        window: &mut CascadeWindow,
         rejections: &mut Rejections,
     ) -> Option<PendingProposal> {
         let header = ProposalHeader {
@@ -51,13 +52,20 @@ impl Sequencer {
             registry_version: view.registry_version,
         };
         let mut draft = Draft { signed_at, ..Draft::default() };
-        self.append_client_messages(registry, view, &mut draft, CLIENT_SHARE_DIVISOR, rejections);
+        self.append_client_messages(
+            registry,
+            view,
+            &mut draft,
+            CLIENT_SHARE_DIVISOR,
+            window,
+            rejections,
+        );
         while draft.has_capacity(1)
             && let Some(position) = self.pool.pop_candidate()
         {
             self.append_delivery(registry, view, &mut draft, position);
         }
-        self.append_client_messages(registry, view, &mut draft, 1, rejections);
+        self.append_client_messages(registry, view, &mut draft, 1, window, rejections);
         let Draft { entries, evidence, clients, byte_count, .. } = draft;
         entries.first()?;
 
@@ -71,18 +79,18 @@ impl Sequencer {
         view: LaneView,
         draft: &mut Draft,
         divisor: usize,
+        window: &mut CascadeWindow,
         rejections: &mut Rejections,
     ) {
         // A node's message is an escalation, whose deadline holds however many clients wait.
         while draft.has_capacity(divisor)
-            && let Some(Submission { client, message_id, message }) = self
-                .client_queue
-                .pop_nodes_first(|peer| self.window.is_admitted(draft.signed_at, peer))
+            && let Some(Submission { client, message_id, message }) =
+                self.client_queue.pop_nodes_first(|peer| window.is_admitted(draft.signed_at, peer))
         {
             let cascade = message.get_cascade(message_id);
             match self.append_message(registry, view, draft, message, message_id) {
                 Ok(entry_index) => {
-                    self.window.open_cascade(draft.signed_at, client.peer, cascade);
+                    window.open_cascade(draft.signed_at, client.peer, cascade);
                     draft.clients.entry(client).or_default().push(entry_index);
                 }
                 Err(error) => rejections.entry(client).or_default().push((message_id, error)),

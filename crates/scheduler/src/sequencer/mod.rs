@@ -59,7 +59,6 @@ pub struct Sequencer {
     pub nonce: u128,
     pub requested_at: Instant,
     pub client_queue: FairQueue<Submission>,
-    pub window: CascadeWindow,
     pub pool: DeliveryPool,
     pub pipeline: Pipeline,
     grant: Option<AdoptedGrant>,
@@ -74,7 +73,6 @@ impl Sequencer {
             nonce,
             requested_at: now,
             client_queue: FairQueue::new(MAX_QUEUED_BYTES_PER_CLIENT),
-            window: CascadeWindow::default(),
             pool: DeliveryPool::default(),
             pipeline: Pipeline::default(),
             grant: None,
@@ -147,16 +145,17 @@ impl Sequencer {
     }
 
     /// Returns when a proposal is next due.
-    pub fn get_deadline(&self) -> Option<Instant> {
-        let work_time = if self.pool.has_candidates() { 0 } else { self.get_admission_time()? };
+    pub fn get_deadline(&self, window: &CascadeWindow) -> Option<Instant> {
+        let work_time =
+            if self.pool.has_candidates() { 0 } else { self.get_admission_time(window)? };
         let proposal_time = self.pipeline.get_next_proposal_time()?;
         self.is_active().then_some(proposal_time.max(work_time))
     }
 
     /// Returns when the window first admits a waiting client message.
-    fn get_admission_time(&self) -> Option<Instant> {
+    fn get_admission_time(&self, window: &CascadeWindow) -> Option<Instant> {
         let list_times =
-            || self.client_queue.peers().filter_map(|peer| self.window.get_admission_time(peer));
+            || self.client_queue.peers().filter_map(|peer| window.get_admission_time(peer));
         list_times().find(|time| *time == 0).or_else(|| list_times().min())
     }
 
@@ -166,12 +165,18 @@ impl Sequencer {
         context: &mut Context,
         identity: &Identity,
         view: LaneView,
+        window: &mut CascadeWindow,
         rejections: &mut Rejections,
     ) {
-        while self.get_deadline().is_some_and(|deadline| deadline <= context.now) {
-            if let Some(pending) =
-                self.build_proposal(&context.registry, identity, view, context.now, rejections)
-            {
+        while self.get_deadline(window).is_some_and(|deadline| deadline <= context.now) {
+            if let Some(pending) = self.build_proposal(
+                &context.registry,
+                identity,
+                view,
+                context.now,
+                window,
+                rejections,
+            ) {
                 self.pipeline.send_proposal(context, view.leader, pending);
             }
         }

@@ -1,9 +1,10 @@
-//! Bounds the cascades that one grant has started and that have not finished.
+//! Bounds the cascades that a scheduler has started in one lane and that have not finished.
 //!
 //! If every client message is admitted under overload, each hop waits behind new cascades and few
 //! finish. A cascade whose committee is down adds no load, so it stops counting, and scheduling
 //! continues without execution (journal/overload.md).
 
+mod limit;
 mod progress;
 #[cfg(test)]
 mod tests;
@@ -11,14 +12,12 @@ mod tests;
 use std::collections::BTreeMap;
 
 use foldhash::HashMap;
+use limit::{Limit, MAX_LIMIT};
 use progress::Progress;
 pub use progress::Report;
 use veract_machine::{Instant, Peer};
 use veract_protocol::{CascadeId, MILLISECOND, SECOND};
 
-/// From this many open cascades on, only connections below an equal share of them are served.
-const SOFT_LIMIT: usize = 8_192;
-const HARD_LIMIT: usize = 2 * SOFT_LIMIT;
 /// Escalated messages pass a full window at this interval, which is well within their deadline.
 const ESCALATION_INTERVAL: u64 = 400 * MILLISECOND;
 /// A cascade is stalled once it has had no result for twice the longest recent hop, within these bounds.
@@ -26,7 +25,7 @@ const MIN_STALL_TIMEOUT: u64 = 400 * MILLISECOND;
 const MAX_STALL_TIMEOUT: u64 = 10 * SECOND;
 /// Stalled cascades are kept for this time and up to this number. A result opens one again.
 const RETENTION: u64 = 30 * SECOND;
-const MAX_STALLED_CASCADES: usize = 4 * SOFT_LIMIT;
+const MAX_STALLED_CASCADES: usize = 4 * MAX_LIMIT;
 const SCAN_INTERVAL: u64 = 100 * MILLISECOND;
 
 struct Cascade {
@@ -62,10 +61,13 @@ impl OpenCounts {
 pub struct CascadeWindow {
     cascades: HashMap<CascadeId, Cascade>,
     open: OpenCounts,
+    /// From this many open cascades to twice as many, only connections below an equal share are served.
+    limit: Limit,
     /// The longest time between two results of a cascade. It halves in about a second.
     longest_hop: u64,
     last_escalation: Instant,
-    next_scan: Instant,
+    last_result: Instant,
+    last_scan: Instant,
 }
 
 impl CascadeWindow {
@@ -76,15 +78,15 @@ impl CascadeWindow {
     /// Returns the time from which `sender` may start a cascade; `None` until others have finished.
     pub fn get_admission_time(&self, sender: Peer) -> Option<Instant> {
         let OpenCounts { total, senders } = &self.open;
-        if *total < SOFT_LIMIT {
+        let limit = self.limit.value();
+        if *total < limit {
             return Some(0);
         }
         if let Peer::Node(_) = sender {
             return Some(self.last_escalation + ESCALATION_INTERVAL);
         }
-        let is_below_share =
-            senders.get(&sender).is_none_or(|count| count * senders.len() < SOFT_LIMIT);
-        (*total < HARD_LIMIT && is_below_share).then_some(0)
+        let is_below_share = senders.get(&sender).is_none_or(|count| count * senders.len() < limit);
+        (*total < 2 * limit && is_below_share).then_some(0)
     }
 
     /// Whether `sender` may start a cascade at `now`. All escalations that wait pass together.
@@ -108,7 +110,8 @@ impl CascadeWindow {
         let Some(cascade) = self.cascades.get_mut(&id) else { return };
         if cascade.progress.add_report(report, threshold) {
             self.longest_hop = self.longest_hop.max(now - cascade.progressed_at);
-            cascade.progressed_at = now;
+            (cascade.progressed_at, self.last_result) = (now, now);
+            self.limit.count_result();
             if std::mem::take(&mut cascade.is_stalled) {
                 self.open.add_cascade(cascade.sender);
             }
@@ -121,13 +124,18 @@ impl CascadeWindow {
         }
     }
 
-    /// Stops counting the cascades that have stalled, if a scan is due.
-    pub fn release_stalled(&mut self, now: Instant) {
-        if now < self.next_scan {
-            return;
+    /// `storage_delay` is the time for which the scheduler's oldest proposal has awaited its receipt.
+    pub fn run_timers(&mut self, now: Instant, storage_delay: u64) {
+        self.longest_hop = self.longest_hop.max(storage_delay).min(MAX_STALL_TIMEOUT / 2);
+        if now >= self.last_scan + SCAN_INTERVAL {
+            self.limit.update_value(now - std::mem::replace(&mut self.last_scan, now));
+            self.release_stalled(now);
         }
-        self.next_scan = now + SCAN_INTERVAL;
-        let timeout = (2 * self.longest_hop).clamp(MIN_STALL_TIMEOUT, MAX_STALL_TIMEOUT);
+    }
+
+    fn release_stalled(&mut self, now: Instant) {
+        let initial_count = self.open.total;
+        let timeout = MIN_STALL_TIMEOUT.max(2 * self.longest_hop);
         self.longest_hop -= self.longest_hop / 16;
         let has_capacity = self.cascades.len() - self.open.total < MAX_STALLED_CASCADES;
         self.cascades.retain(|_, cascade| {
@@ -139,6 +147,9 @@ impl CascadeWindow {
             self.open.remove_cascade(cascade.sender);
             has_capacity
         });
+        if now >= self.last_result + timeout {
+            self.limit.increase_value(initial_count - self.open.total);
+        }
         self.cascades.shrink_to(4 * self.cascades.len().max(256));
     }
 }

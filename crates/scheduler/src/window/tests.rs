@@ -2,7 +2,7 @@ use std::collections::VecDeque;
 
 use veract_protocol::NodeId;
 
-use super::*;
+use super::{limit::MIN_LIMIT, *};
 
 const CLIENT: Peer = Peer::Client(0);
 
@@ -34,7 +34,7 @@ impl Harness {
 
     fn advance_time(&mut self, duration: u64) {
         self.now += duration;
-        self.window.release_stalled(self.now);
+        self.window.run_timers(self.now, 0);
     }
 }
 
@@ -54,10 +54,10 @@ fn cascade_is_open_until_two_units_have_reported_each_branch() {
 #[test]
 fn full_window_leaves_a_share_to_other_clients_and_paces_escalations() {
     let mut harness = Harness { now: SECOND, ..Harness::default() };
-    assert_eq!(harness.offer_messages(CLIENT, usize::MAX).len(), SOFT_LIMIT);
-    assert_eq!(harness.offer_messages(Peer::Client(1), usize::MAX).len(), SOFT_LIMIT / 2);
+    assert_eq!(harness.offer_messages(CLIENT, usize::MAX).len(), MIN_LIMIT);
+    assert_eq!(harness.offer_messages(Peer::Client(1), usize::MAX).len(), MIN_LIMIT / 2);
     (2..100).for_each(|index| _ = harness.offer_messages(Peer::Client(index), usize::MAX));
-    assert_eq!(harness.window.open_count(), HARD_LIMIT);
+    assert_eq!(harness.window.open_count(), 2 * MIN_LIMIT);
     for (delay, expected_count) in [(0, 64), (ESCALATION_INTERVAL - 1, 0), (1, 64)] {
         harness.now += delay;
         assert_eq!(harness.offer_messages(Peer::Node(NodeId(0)), 64).len(), expected_count);
@@ -67,10 +67,13 @@ fn full_window_leaves_a_share_to_other_clients_and_paces_escalations() {
 #[test]
 fn admission_continues_in_bounded_memory_without_any_result() {
     let mut harness = Harness::default();
-    for _ in 0..20 {
-        assert_eq!(harness.offer_messages(CLIENT, usize::MAX).len(), SOFT_LIMIT);
+    for round in 0..20 {
+        assert_eq!(
+            harness.offer_messages(CLIENT, usize::MAX).len(),
+            MAX_LIMIT.min(MIN_LIMIT << round)
+        );
         harness.advance_time(MIN_STALL_TIMEOUT);
-        assert!(harness.window.cascades.len() <= MAX_STALLED_CASCADES + HARD_LIMIT);
+        assert!(harness.window.cascades.len() <= MAX_STALLED_CASCADES + 2 * MAX_LIMIT);
     }
 }
 
@@ -87,6 +90,6 @@ fn many_clients_at_three_times_capacity_leave_a_bounded_queue() {
             .drain(..100)
             .chain(quiet)
             .for_each(|cascade| harness.report_result(cascade, &[0, 1], 0, 0));
-        assert!(queue.len() <= HARD_LIMIT, "{} messages are queued", queue.len());
+        assert!(queue.len() <= 2_500, "{} messages are queued", queue.len());
     }
 }
