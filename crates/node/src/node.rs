@@ -33,7 +33,7 @@ pub struct Node {
     pub descriptor: NodeDescriptor,
     pub registry: Arc<Registry>,
     pub(crate) resources: Resources,
-    node_runtime: Handle,
+    node_runtimes: Vec<Handle>,
     client_runtime: Handle,
 }
 
@@ -46,7 +46,11 @@ impl Node {
         initialize_logging(&config.settings)?;
         config.pid_file.as_deref().map_or(Ok(()), lock_pid_file)?;
         let resources = Resources::acquire(&config.settings);
-        let node_runtime = start_runtime("node-io", resources.node_connection_thread_count)?;
+        // A runtime polls none of its sockets while its only busy thread runs a round, so connections
+        // that share one delay each other. Hence many runtimes with one thread each.
+        let node_runtimes = (0..resources.node_connection_thread_count)
+            .map(|_| start_runtime("node-io", 1))
+            .collect::<Result<_, _>>()?;
         let client_runtime = start_runtime("client-io", resources.thread_count)?;
 
         let public_key = secret_key.public_key();
@@ -63,7 +67,7 @@ impl Node {
             descriptor: node.descriptor,
             registry,
             resources,
-            node_runtime,
+            node_runtimes,
             client_runtime,
         })
     }
@@ -75,7 +79,7 @@ impl Node {
             registry: self.registry.clone(),
             thread_count: self.resources.thread_count,
             limits: self.resources.transport_limits.clone(),
-            node_runtime: self.node_runtime.clone(),
+            node_runtimes: self.node_runtimes.clone(),
             client_runtime: self.client_runtime.clone(),
         };
         let host = Host::new(role, options);

@@ -135,7 +135,7 @@ impl Fixture {
             registry: Registry::new(genesis).unwrap().into(),
             thread_count: 1,
             limits: Limits::default(),
-            node_runtime: Handle::current(),
+            node_runtimes: vec![Handle::current()],
             client_runtime: Handle::current(),
         };
         let role = CommandRole::default();

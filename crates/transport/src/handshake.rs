@@ -135,25 +135,28 @@ impl Connector {
 pub(crate) struct Acceptor {
     network_id: NetworkId,
     tls: TlsAcceptor,
-    /// Polls the sockets of peers that present a key.
-    node_runtime: Handle,
 }
 
 impl Acceptor {
-    pub fn new(network_id: NetworkId, key: &SecretKey, node_runtime: Handle) -> Self {
+    pub fn new(network_id: NetworkId, key: &SecretKey) -> Self {
         let tls = tls::build_server_config(tls::convert_secret_key(key)).into();
-        Self { network_id, tls, node_runtime }
+        Self { network_id, tls }
     }
 
     /// Runs the handshake up to the reply, which the caller chooses.
-    pub async fn read_request(&self, stream: TcpStream) -> Result<Request, TransportError> {
+    /// `find_runtime` returns the runtime that polls the socket of the node with a key.
+    pub async fn read_request(
+        &self,
+        stream: TcpStream,
+        find_runtime: impl FnOnce(&PublicKey) -> Option<Handle>,
+    ) -> Result<Request, TransportError> {
         let handshake = async {
             let (mut stream, tls) = self.tls.accept(stream).await?.into_inner();
             let presented_key = tls.peer_certificates().and_then(<[_]>::first);
             let peer_key = presented_key.map(|der| tls::parse_public_key(der)).transpose()?;
-            if peer_key.is_some() {
+            if let Some(runtime) = peer_key.as_ref().and_then(find_runtime) {
                 configure_socket(&stream, NODE_STALL_TIMEOUT)?;
-                let _runtime_guard = self.node_runtime.enter();
+                let _runtime_guard = runtime.enter();
                 stream = TcpStream::from_std(stream.into_std()?)?;
             }
             let receiver = FrameReceiver::new(stream, tls.into(), MAX_HELLO_BYTES)?;

@@ -80,7 +80,7 @@ impl TestNode {
             node,
             key: &key,
             limits,
-            node_runtime: Handle::current(),
+            node_runtimes: vec![Handle::current()],
             client_runtime: Handle::current(),
         };
         let handler = RecordingHandler { registry: registry.clone(), events: event_sender };

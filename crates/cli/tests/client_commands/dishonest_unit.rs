@@ -45,7 +45,7 @@ impl DishonestUnit {
             node: node.id,
             key: &unit.identity.secret_key,
             limits: Limits::default(),
-            node_runtime: Handle::current(),
+            node_runtimes: vec![Handle::current()],
             client_runtime: Handle::current(),
         };
         fixture.cluster.kill_node(&node.name).unwrap();

@@ -39,7 +39,7 @@ impl MockNetwork {
                 node: node.id,
                 key: &derive_key(&node.name),
                 limits: Limits::default(),
-                node_runtime: Handle::current(),
+                node_runtimes: vec![Handle::current()],
                 client_runtime: Handle::current(),
             };
             let endpoint = Endpoint::new(

@@ -33,8 +33,8 @@ pub struct HostOptions {
     /// Threads in each CPU-bound pool.
     pub thread_count: usize,
     pub limits: Limits,
-    /// Runs connections to nodes.
-    pub node_runtime: Handle,
+    /// Each connection to a node runs on one of these. There must be at least one.
+    pub node_runtimes: Vec<Handle>,
     /// Runs connections of clients.
     pub client_runtime: Handle,
 }
@@ -65,7 +65,7 @@ pub(crate) struct Snapshot {
 impl<R: Role> Host<R> {
     /// Creates a host. The caller makes [`Self::endpoint`] listen, then calls [`Self::start_lanes`].
     pub fn new(role: R, options: HostOptions) -> Arc<Self> {
-        let HostOptions { identity, registry, thread_count, limits, node_runtime, client_runtime } =
+        let HostOptions { identity, registry, thread_count, limits, node_runtimes, client_runtime } =
             options;
         let host = Arc::new(Self {
             role,
@@ -80,7 +80,7 @@ impl<R: Role> Host<R> {
         });
         let Identity { network_id, node_id: node, secret_key: ref key } = identity;
         let options =
-            EndpointOptions { network_id, node, key, limits, node_runtime, client_runtime };
+            EndpointOptions { network_id, node, key, limits, node_runtimes, client_runtime };
         host.endpoint.get_or_init(|| Endpoint::new(options, Arc::new(Dispatcher(host.clone()))));
         host
     }

@@ -138,7 +138,7 @@ mod tests {
                 client_frame_timeout: Duration::from_millis(100),
                 ..Limits::default()
             },
-            node_runtime: Handle::current(),
+            node_runtimes: vec![Handle::current()],
             client_runtime: Handle::current(),
         };
         let endpoint = Endpoint::new(options, Arc::new(DiscardingHandler));

@@ -53,7 +53,7 @@ impl Link {
         let (request_sender, requests) = mpsc::channel(MAX_PENDING_REQUESTS);
         let state = Mutex::new(State::new(&endpoint));
         let link = Arc::new(Self { state, demand: Notify::new(), requests: request_sender });
-        let runtime = endpoint.node_runtime.clone();
+        let runtime = endpoint.get_runtime(peer).clone();
         let task =
             LinkTask { endpoint, peer, link: link.clone(), nonce: 0, backoff: Duration::ZERO };
         runtime.spawn(task.run(requests));

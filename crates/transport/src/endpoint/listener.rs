@@ -43,8 +43,10 @@ impl Endpoint {
         address: SocketAddr,
         handshake_slot: QuotaSlot,
     ) -> Result<(), TransportError> {
+        let find_runtime =
+            |key: &PublicKey| Some(self.get_runtime(self.handler.find_node(key)?).clone());
         let request = tokio::select! {
-            request = self.acceptor.read_request(stream) => request?,
+            request = self.acceptor.read_request(stream, find_runtime) => request?,
             () = handshake_slot.wait_for_eviction() => return Err(TransportError::Evicted),
         };
         drop(handshake_slot);

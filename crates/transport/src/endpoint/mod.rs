@@ -98,10 +98,10 @@ pub struct EndpointOptions<'a> {
     pub node: NodeId,
     pub key: &'a SecretKey,
     pub limits: Limits,
-    /// Runs connections to nodes.
-    pub node_runtime: Handle,
+    /// Each connection to a node runs on one of these. There must be at least one.
+    pub node_runtimes: Vec<Handle>,
     /// Runs the listener, inbound handshakes and client connections. With its own threads,
-    /// anonymous peers cannot occupy those of `node_runtime`.
+    /// anonymous peers cannot occupy those of `node_runtimes`.
     pub client_runtime: Handle,
 }
 
@@ -146,7 +146,7 @@ pub struct Endpoint {
     acceptor: Acceptor,
     datagram_identity: DatagramIdentity,
     udp: OnceLock<Arc<UdpEndpoint>>,
-    node_runtime: Handle,
+    node_runtimes: Vec<Handle>,
     client_runtime: Handle,
     links: RwLock<HashMap<NodeId, Arc<Link>>>,
     /// Clients, and the latest connection of the operator.
@@ -160,14 +160,14 @@ pub struct Endpoint {
 impl Endpoint {
     /// Creates an endpoint. It does not call `handler` before the first send or [`Self::listen`].
     pub fn new(options: EndpointOptions<'_>, handler: Arc<dyn Handler>) -> Arc<Self> {
-        let EndpointOptions { network_id, node, key, limits, node_runtime, client_runtime } =
+        let EndpointOptions { network_id, node, key, limits, node_runtimes, client_runtime } =
             options;
         Arc::new(Self {
             node,
             handler,
             connector: Connector::authenticated(network_id, key),
-            acceptor: Acceptor::new(network_id, key, node_runtime.clone()),
-            node_runtime,
+            acceptor: Acceptor::new(network_id, key),
+            node_runtimes,
             client_runtime,
             datagram_identity: DatagramIdentity::new(network_id, node, key),
             udp: OnceLock::new(),
@@ -261,6 +261,10 @@ impl Endpoint {
     }
 
     /// Delivers frames from `source` until the connection fails.
+    fn get_runtime(&self, node: NodeId) -> &Handle {
+        &self.node_runtimes[usize::from(node.0) % self.node_runtimes.len()]
+    }
+
     async fn read_frames(
         &self,
         source: Peer,

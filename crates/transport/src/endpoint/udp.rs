@@ -75,7 +75,7 @@ impl Endpoint {
         let mut route = peer.route.lock();
         if now >= route.resolve_at {
             route.resolve_at = now + ADDRESS_LIFETIME.mul_f32(rand::random_range(1.0..2.0));
-            self.node_runtime.spawn(udp.clone().resolve_address(peer.clone()));
+            self.get_runtime(node).spawn(udp.clone().resolve_address(peer.clone()));
         }
         let is_sent = if let Some(address) = route.address {
             drop(route);
