@@ -14,7 +14,7 @@ use crate::{
 };
 
 /// Signatures per thread in a large batch. Larger chunks barely lower the cost per signature.
-const MIN_CHUNK_SIZE: usize = 64;
+const MIN_CHUNK_SIZE: usize = 32;
 const MAX_CHUNK_SIZE: usize = 256;
 const TARGET_CHUNK_COUNT: usize = 8;
 /// In a larger batch, one more signature costs no more than a check with a precomputed table.

@@ -28,8 +28,9 @@ const MAX_QUEUED_BYTES: usize = 8 << 20;
 /// rates they therefore grow until the scheduler verifies each on several threads.
 const VERIFICATION_TIME: Duration = Duration::from_micros(25);
 const MAX_SUBMIT_INTERVAL: Duration = Duration::from_millis(3);
-/// The scheduler checks a packet's signatures before it assigns any of them, so packets stay small.
-const MAX_MESSAGES_PER_PACKET: usize = 256;
+/// The scheduler checks one packet of a connection at a time, before it assigns any of its messages.
+/// A smaller packet would keep too few of its threads busy during a backlog.
+const MAX_MESSAGES_PER_PACKET: usize = 1_024;
 
 type Submissions = HashMap<CascadeId, Box<Submission>>;
 
