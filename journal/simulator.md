@@ -55,6 +55,47 @@ Seed numbers belong to the commit before the fix.
 Nodes did not store the registry then, so one whose network file listed no surviving storage node could not
 start. They now [cache it](code-review.md); the simulator still restarts them without that cache.
 
+## The paths that 10,000 seeds missed
+
+Seven counters stayed zero in the first recorded run, and only reading the table showed it. A list of
+required counters would go stale, so the build script takes the names from the source. The threshold of
+3,000 seeds comes from the rarest counter, which 29 of 10,000 seeds reached.
+
+| Path | Fault | Rejected option |
+| --- | --- | --- |
+| Revocation | Two members sign a restorable state with another `message_count`; the third restarts | A root without objects deceives nobody. A field that changes outboxes would force the oracle to accept false messages |
+| Gate override | The operator overrides only on nodes with intact disks, so every check still applies | Real data loss, after which P1 does not hold |
+| Host failure | A test feature of the VM fails chosen transactions | A VM with a low memory limit never lets the retry succeed |
+| Invalid votes | One bit of a vote flips in flight | A wrong key also spoils the node's own votes as leader, which it does not verify |
+| Quotas | Bursts at the production limits: 24 MiB of reads, 64 MiB of attestations | Smaller limits, which would be settings that only tests use |
+| Relays | 37 replicas in one seed of 200 | |
+
+Only revocation had bugs. Both need two colluders, and both tests fail without their fix.
+
+4. **A unit kept signing descendants of a revoked checkpoint** (2 of 112 seeds with a forgery). A
+   submission ended when the revocation count changed, but read that count after its upload. A revocation
+   during the upload went unnoticed, and the unit repeated a false state root for ever. A chain now
+   remembers the checkpoint from which it was restored.
+   Test: `deceived_unit_signs_no_descendant_of_a_checkpoint_that_is_revoked_during_its_upload`.
+5. **A process never got another checkpoint** (1 of 1,295 seeds with a forgery, from a generator that
+   was temporarily biased towards them). Two members learned of the revocation before the lane leader,
+   which told them that their rebuilt checkpoints counted already. No child could count afterwards. After
+   a revocation, a unit now checks the counted record against its own registry.
+   Test: `revoked_checkpoint_counts_again_although_the_lane_leader_learns_of_the_revocation_last`.
+
+Reading that code showed a third race, which no seed hit and no test covers: the leader checked a parent
+on a worker, and counted the child under a later registry version. It now refuses if the version changed.
+
+## Speculation
+
+A review found no path from a lost block to a log, client, cursor, checkpoint or fraud proof while storage
+is honest. But one lying storage node could invent a tentative block and then report its hash as
+certified; the report now carries a proof. Entries that waited for a loading process were also unbounded.
+
+A fault drops one leader's replication packets in one lane just as a burst arrives, while its other lanes
+go on. In 500 seeds, 216 had lost blocks that units had attested (1,120 blocks), 197 refused a false
+premise and 98 timed out on one. None failed.
+
 ## Mistakes in the simulator
 
 - The first oracle blamed honest schedulers for relaying a liar's results, which they do unverified by

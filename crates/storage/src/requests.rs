@@ -170,7 +170,7 @@ fn plan_checkpoint(
         return Ok(Response::IsCounted(true).into());
     }
     Ok(match checkpoint.parent.map_or(Ok(true), is_counted)? {
-        true => Append::Checkpoint(signed).into(),
+        true => Append::Checkpoint(signed, registry.version()).into(),
         false => Response::IsCounted(false).into(),
     })
 }

@@ -3,12 +3,14 @@
 mod publish;
 mod restore;
 
+use std::sync::Arc;
+
 use futures::{channel::oneshot, future::Shared};
 pub use publish::{publish_checkpoint, publish_without_objects};
 pub use restore::restore_latest;
 use veract_machine::TaskKind;
 use veract_protocol::{
-    NodeId, Parent, ProcessId, Result, SECOND,
+    CountedCheckpoint, NodeId, Parent, ProcessId, Result, SECOND,
     wire::{Request, Response},
 };
 use veract_vm::StateManifest;
@@ -33,6 +35,8 @@ pub struct ChainLink {
     holders: Vec<NodeId>,
     /// Resolves when the submission of `checkpoint` ends. Storage counts no child before its parent.
     submission: Option<Shared<oneshot::Receiver<()>>>,
+    /// The checkpoint from which this chain was restored. Its revocation ends all submissions.
+    origin: Option<Arc<CountedCheckpoint>>,
 }
 
 /// Replays `process` from its last valid checkpoint to its head and publishes the checkpoints in

@@ -61,12 +61,19 @@ pub async fn publish_without_objects(io: &Io, state: Process, link: ChainLink) -
 fn start_submission(io: &Io, checkpoint: Checkpoint, mut link: ChainLink) -> ChainLink {
     let (sender, receiver) = oneshot::channel();
     let previous = link.submission.replace(receiver.shared());
-    let revocation_count = count_revocations(io, checkpoint.process);
+    let (process, origin) = (checkpoint.process, link.origin.clone());
+    let revocation_count = count_revocations(io, process);
+    // A new committee, or the rebuild after a revocation, takes over.
+    let is_current = move |io: &Io| {
+        is_committee_member(io, process)
+            && count_revocations(io, process) == revocation_count
+            && origin.as_ref().is_none_or(|origin| !io.registry().is_revoked(origin))
+    };
     io.start_task(async move |io| {
         if let Some(previous) = previous {
             _ = previous.await;
         }
-        submit_checkpoint(&io, checkpoint, revocation_count).await;
+        submit_checkpoint(&io, checkpoint, is_current).await;
         _ = sender.send(());
     });
     ChainLink { checkpoint: Some(to_parent(&checkpoint)), ..link }
@@ -157,13 +164,14 @@ async fn upload_objects(
     Ok(byte_count)
 }
 
-/// Submits `checkpoint` until it is counted. A new committee or a rebuild after a revocation takes over.
-async fn submit_checkpoint(io: &Io, checkpoint: Checkpoint, revocation_count: usize) {
+/// Submits `checkpoint` until it is counted, or `is_current` is false.
+async fn submit_checkpoint(io: &Io, checkpoint: Checkpoint, is_current: impl Fn(&Io) -> bool) {
     let request = Request::SubmitCheckpoint(Signed::new(&io.identity, checkpoint));
-    let (process, mut delay) = (checkpoint.process, MIN_SUBMISSION_DELAY);
-    while is_committee_member(io, process) && count_revocations(io, process) == revocation_count {
+    let mut delay = MIN_SUBMISSION_DELAY;
+    while is_current(io) {
         if let Ok(Response::IsCounted(true)) =
             storage::request_from_leader(io, request.clone()).await
+            && is_unrevoked(io, checkpoint).await
         {
             io.count("compute_checkpoints_counted", 1);
             return io.emit_event(ExecutionEvent::CheckpointCounted(
@@ -174,4 +182,19 @@ async fn submit_checkpoint(io: &Io, checkpoint: Checkpoint, revocation_count: us
         io.sleep(delay).await;
         delay = MAX_SUBMISSION_DELAY.min(2 * delay);
     }
+}
+
+/// Whether the counted `checkpoint` is valid in this unit's registry. A leader that has not yet
+/// learned of a revocation reports a revoked checkpoint as counted.
+async fn is_unrevoked(io: &Io, checkpoint: Checkpoint) -> bool {
+    let Checkpoint { process, slot, .. } = checkpoint;
+    if count_revocations(io, process) == 0 {
+        return true;
+    }
+    let response =
+        storage::request_from_leader(io, Request::FindCheckpoint { process, slot }).await;
+    let Ok(Response::Checkpoints(found)) = response else { return false };
+    found
+        .iter()
+        .any(|counted| counted.checkpoint.slot == slot && !io.registry().is_revoked(counted))
 }

@@ -60,7 +60,7 @@ pub async fn restore_latest(
         let read_slots = checkpoint_slot..=last_slot.unwrap_or(checkpoint_slot);
         let entries =
             storage::read_entries_to_hash(io, kind, process, read_slots, last_hash).await?;
-        match restore_state(io, kind, counted, entries[0].log_hash(), permit).await {
+        match restore_state(io, kind, counted.clone(), entries[0].log_hash(), permit).await {
             Ok((state, mut holders)) => {
                 io.count("compute_checkpoint_restores", 1);
                 if search.has_found_damage {
@@ -72,6 +72,7 @@ pub async fn restore_latest(
                     manifest: state.get_manifest(),
                     holders,
                     submission: None,
+                    origin: Some(counted.into()),
                 };
                 (search.restored, search.entries) = (Some((state, link)), entries);
                 break;

@@ -27,7 +27,7 @@ use veract_machine::{Address, Instant, Peer};
 use veract_protocol::{
     Block, Bytes, CertifiedGrant, Checkpoint, Cursor, Error, Grant, HashedBlock, LaneId, Message,
     NodeId, Proposal, ProposalHeader, Record, RegistryChange, RegistryVersion, Result, Signed,
-    Timestamp,
+    Timestamp, ensure,
     wire::{Packet, Response},
 };
 use watchers::Watchers;
@@ -44,7 +44,8 @@ use crate::{
 /// Something that a caller asks the leader to record.
 pub enum Append {
     Cursor(Signed<Cursor>),
-    Checkpoint(Signed<Checkpoint>),
+    /// With the registry version in which its parent was found to count.
+    Checkpoint(Signed<Checkpoint>, RegistryVersion),
     /// A change, with the blob that it names.
     Registry(RegistryChange, Option<Bytes>),
 }
@@ -202,7 +203,13 @@ impl Leader {
             Append::Registry(change, blob) => {
                 Pending::Registry { change, blob, caller: Some(caller) }
             }
-            Append::Checkpoint(signed) => {
+            Append::Checkpoint(signed, version) => {
+                // The child of a checkpoint that was revoked meanwhile would escape that revocation.
+                ensure!(
+                    version == context.registry.version(),
+                    StaleRegistry,
+                    "the checkpoint's parent was checked at version {version}"
+                );
                 match self.checkpoints.add_signature(&context.registry, signed)? {
                     Some(counted) => Pending::Record(
                         Record::Checkpoint(counted),
