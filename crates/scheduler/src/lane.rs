@@ -15,7 +15,7 @@ use crate::{
     relay::Relay,
     result_buffer::ResultBuffer,
     sequencer::{LaneView, Rejections, Sequencer, Submission},
-    window::{CascadeWindow, Report},
+    window::{CascadeWindow, Report, Urgency},
 };
 
 /// A sequencer that is not active this long after its request is abandoned.
@@ -189,13 +189,15 @@ impl LaneScheduler {
     }
 
     fn relay_results(&mut self, context: &mut Context, results: Attested<ExecutionResult>) {
-        let threshold = context.registry.threshold();
-        for result in results.batch.values() {
+        let (now, threshold) = (context.now, context.registry.threshold());
+        let add_report = |result: &ExecutionResult| {
             let report = Report::new(results.signer, result);
-            self.window.add_report(context.now, result.cascade, report, threshold);
-        }
-        let threshold = context.registry.threshold();
-        for (peer, urgency, results) in self.relay.split_results(results, threshold) {
+            self.window
+                .add_report(now, result.cascade, report, threshold)
+                .unwrap_or(Urgency::Untracked)
+        };
+        let urgencies: Vec<_> = results.batch.values().map(add_report).collect();
+        for (peer, urgency, results) in self.relay.split_results(results, &urgencies) {
             for results in self.result_buffer.push_results(context.now, peer, urgency, results) {
                 context.send(Address { peer, lane: self.lane }, Packet::Results(results));
             }

@@ -2,7 +2,6 @@
 //!
 //! A scheduler keeps nothing on disk. All that it knows about a shard comes with the grant.
 
-mod cascade_progress;
 mod delivery_pool;
 mod input;
 mod lane;

@@ -7,7 +7,7 @@ use smallvec::SmallVec;
 use veract_machine::Peer;
 use veract_protocol::{Attestable, Attested, CascadeId, ExecutionResult};
 
-use crate::cascade_progress::{CascadeProgress, Urgency};
+use crate::window::Urgency;
 
 /// Watches past these limits are ignored, and the client fetches the results itself.
 const MAX_WATCHES_PER_CLIENT: usize = 200_000;
@@ -15,26 +15,20 @@ const MAX_WATCHES: usize = 2_000_000;
 const MAX_WATCHERS_PER_CASCADE: usize = 8;
 
 #[derive(Default)]
-struct Watch {
-    clients: SmallVec<[Peer; 1]>,
-    progress: CascadeProgress,
-}
-
-#[derive(Default)]
 pub struct Relay {
-    watches: HashMap<CascadeId, Watch>,
+    watchers: HashMap<CascadeId, SmallVec<[Peer; 1]>>,
     cascades: BTreeMap<Peer, HashSet<CascadeId>>,
 }
 
 impl Relay {
     pub fn cascade_count(&self) -> usize {
-        self.watches.len()
+        self.watchers.len()
     }
 
     pub fn add_watch(&mut self, client: Peer, cascade: CascadeId) {
         let cascades = self.cascades.entry(client).or_default();
-        if cascades.len() < MAX_WATCHES_PER_CLIENT && self.watches.len() < MAX_WATCHES {
-            let watchers = &mut self.watches.entry(cascade).or_default().clients;
+        if cascades.len() < MAX_WATCHES_PER_CLIENT && self.watchers.len() < MAX_WATCHES {
+            let watchers = &mut self.watchers.entry(cascade).or_default();
             if watchers.len() < MAX_WATCHERS_PER_CASCADE && cascades.insert(cascade) {
                 watchers.push(client);
             }
@@ -45,10 +39,10 @@ impl Relay {
         if let Some(cascades) = self.cascades.get_mut(&client) {
             cascades.remove(&cascade);
         }
-        if let Some(Watch { clients: watchers, .. }) = self.watches.get_mut(&cascade) {
+        if let Some(watchers) = self.watchers.get_mut(&cascade) {
             watchers.retain(|watcher| *watcher != client);
             if watchers.is_empty() {
-                self.watches.remove(&cascade);
+                self.watchers.remove(&cascade);
             }
         }
     }
@@ -59,25 +53,23 @@ impl Relay {
         }
     }
 
-    /// Returns each watching client's part of `results`. `threshold` attestations complete a message.
+    /// Returns each watching client's part of `results`, with the highest of that part's `urgencies`.
     pub fn split_results(
-        &mut self,
+        &self,
         results: Attested<ExecutionResult>,
-        threshold: usize,
+        urgencies: &[Urgency],
     ) -> Vec<(Peer, Urgency, Attested<ExecutionResult>)> {
+        let get_watchers = |result: &ExecutionResult| {
+            self.watchers.get(&result.cascade).map_or(&[][..], SmallVec::as_slice)
+        };
         let mut result_counts = BTreeMap::<Peer, (usize, Urgency)>::new();
-        for result in results.batch.values() {
-            let Some(watch) = self.watches.get_mut(&result.cascade) else { continue };
-            let urgency =
-                watch.progress.add_result(result.message_id, result.outbox.len(), threshold);
-            for client in &watch.clients {
+        for (result, &urgency) in results.batch.values().zip(urgencies) {
+            for client in get_watchers(result) {
                 let (count, highest_urgency) = result_counts.entry(*client).or_default();
                 (*count, *highest_urgency) = (*count + 1, urgency.max(*highest_urgency));
             }
         }
-        let get_watchers = |result: &ExecutionResult| {
-            self.watches.get(&result.cascade).map_or(&[][..], |watch| &watch.clients)
-        };
+
         match result_counts.first_key_value() {
             None => return Vec::new(),
             // Results are public, and forwarding the whole batch saves hashing it.

@@ -7,12 +7,12 @@ use std::collections::BTreeMap;
 use veract_machine::{Instant, Peer};
 use veract_protocol::{Attested, ExecutionResult, MILLISECOND};
 
-use crate::cascade_progress::Urgency;
+use crate::window::Urgency;
 
 /// The longest wait of a result. It is well below the time after which a client fetches results.
 const MAX_RESULT_DELAY: u64 = 50 * MILLISECOND;
-/// The wait of a surplus result, which the client needs only if another member's was false.
-const SURPLUS_RESULT_DELAY: u64 = 10 * MILLISECOND;
+/// Most untracked results are a third member's, which a client needs only if another was false.
+const UNTRACKED_RESULT_DELAY: u64 = 5 * MILLISECOND;
 /// Bounds the signatures that a client has yet to verify when a cascade completes.
 const MAX_BUFFERED_BATCHES_PER_CLIENT: usize = 16;
 const MAX_BUFFERED_BYTES_PER_CLIENT: usize = 32 << 10;
@@ -44,7 +44,7 @@ impl ResultBuffer {
     ) -> Vec<Results> {
         let deadline = match urgency {
             Urgency::Incomplete => now + MAX_RESULT_DELAY,
-            Urgency::Surplus => now + SURPLUS_RESULT_DELAY,
+            Urgency::Untracked => now + UNTRACKED_RESULT_DELAY,
             Urgency::Completing => now,
         };
         let empty = ClientBuffer { batches: Vec::new(), byte_count: 0, deadline };
@@ -114,11 +114,11 @@ mod tests {
     #[test]
     fn results_are_sent_with_the_one_that_completes_a_cascade() {
         let mut buffer = ResultBuffer::default();
-        let urgencies = [Urgency::Incomplete, Urgency::Completing, Urgency::Surplus];
+        let urgencies = [Urgency::Incomplete, Urgency::Completing, Urgency::Untracked];
         let sent_counts = urgencies
             .map(|urgency| buffer.push_results(0, CLIENT, urgency, build_results(0)).len());
         assert_eq!(sent_counts, [0, 2, 0]);
-        assert_eq!(buffer.take_due(SURPLUS_RESULT_DELAY).len(), 1);
+        assert_eq!(buffer.take_due(UNTRACKED_RESULT_DELAY).len(), 1);
     }
 
     #[test]

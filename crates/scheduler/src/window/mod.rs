@@ -28,6 +28,17 @@ const RETENTION: u64 = 30 * SECOND;
 const MAX_STALLED_CASCADES: usize = 4 * MAX_LIMIT;
 const SCAN_INTERVAL: u64 = 100 * MILLISECOND;
 
+/// What a result means for its cascade, in ascending order of how soon a client needs it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Urgency {
+    /// The cascade still lacks other results.
+    #[default]
+    Incomplete,
+    /// The cascade counted as finished before, or did not start under this grant.
+    Untracked,
+    Completing,
+}
+
 struct Cascade {
     sender: Peer,
     progressed_at: Instant,
@@ -105,9 +116,15 @@ impl CascadeWindow {
         });
     }
 
-    /// `threshold` is that of the network's committees.
-    pub fn add_report(&mut self, now: Instant, id: CascadeId, report: Report, threshold: usize) {
-        let Some(cascade) = self.cascades.get_mut(&id) else { return };
+    /// `threshold` is that of the network's committees. Returns `None` if `id` is not in this window.
+    pub fn add_report(
+        &mut self,
+        now: Instant,
+        id: CascadeId,
+        report: Report,
+        threshold: usize,
+    ) -> Option<Urgency> {
+        let cascade = self.cascades.get_mut(&id)?;
         if cascade.progress.add_report(report, threshold) {
             self.longest_hop = self.longest_hop.max(now - cascade.progressed_at);
             (cascade.progressed_at, self.last_result) = (now, now);
@@ -116,12 +133,14 @@ impl CascadeWindow {
                 self.open.add_cascade(cascade.sender);
             }
         }
-        if cascade.progress.is_finished() {
-            if !cascade.is_stalled {
-                self.open.remove_cascade(cascade.sender);
-            }
-            self.cascades.remove(&id);
+        if !cascade.progress.is_finished() {
+            return Some(Urgency::Incomplete);
         }
+        if !cascade.is_stalled {
+            self.open.remove_cascade(cascade.sender);
+        }
+        self.cascades.remove(&id);
+        Some(Urgency::Completing)
     }
 
     /// `storage_delay` is the time for which the scheduler's oldest proposal has awaited its receipt.
