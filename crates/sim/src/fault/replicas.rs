@@ -23,7 +23,7 @@ matches!(*fault, Fault::ReplicationLoss(node, faulty) if (node, faulty) == (send
 
     /// Corrupts a vote in the outgoing `packet` if a fault of `sender` requires it.
     pub(crate) fn apply_vote_fault(&self, sender: NodeId, packet: &mut Packet) {
-        if let Packet::Replication(message) = packet
+        if let Packet::Replication(message) | Packet::UnorderedReplication(message) = packet
             && self.has_fault(|fault| matches!(fault, Fault::InvalidVotes(node) if *node == sender))
             && ends_with_vote(message)
         {

@@ -35,12 +35,16 @@ impl Oracle {
         match packet {
             Packet::Results(results) if results.signer != sender => self.check_relayed(results),
             Packet::Deliver(messages) if messages.signer != sender => self.check_relayed(messages),
+            Packet::ForwardedResults(batches) => {
+                batches.iter().try_for_each(|results| self.check_relayed(results))
+            }
+            Packet::ForwardResults(parts) => {
+                parts.iter().try_for_each(|(_, results)| self.check_results(results))
+            }
             Packet::Propose(proposal) => self.check_proposal(proposal),
             Packet::Assigned(assignment) => self.check_assignment(assignment),
             Packet::Feed(feed) => self.check_feed(lane, feed),
-            Packet::Results(results) => {
-                results.batch.values().try_for_each(|result| self.check_result(result))
-            }
+            Packet::Results(results) => self.check_results(results),
             Packet::Deliver(messages) => self.check_deliveries(messages),
             Packet::Request { request, .. } => match &**request {
                 Request::SubmitCheckpoint(signed) => {
@@ -59,6 +63,10 @@ impl Oracle {
         assignment.entries().try_for_each(|entry| {
             self.check_log_hash("P1", entry.process(), entry.slot, entry.log_hash())
         })
+    }
+
+    fn check_results(&self, results: &Attested<ExecutionResult>) -> Verdict {
+        results.batch.values().try_for_each(|result| self.check_result(result))
     }
 
     pub(crate) fn check_result(&self, result: &ExecutionResult) -> Verdict {
@@ -141,6 +149,10 @@ impl Oracle {
             Response::Assignment(assignment) => self.check_assignment(assignment),
             Response::Feed(Some(feed)) => self.check_feed(lane, feed),
             Response::Log(page) => self.check_page(page),
+            Response::Entries(ranges) => ranges.iter().flatten().try_for_each(|entry| {
+                let entry = HashedEntry::new(entry.clone());
+                self.check_log_hash("P2", entry.process(), entry.slot, entry.log_hash())
+            }),
             Response::Processes(heads) => heads.iter().try_for_each(|(process, head)| {
                 self.check_log_hash("P5", *process, head.slot, head.log_hash)
             }),
@@ -149,9 +161,7 @@ impl Oracle {
                 let DryRunAnswer { process, slot, log_hash, .. } = signed.statement;
                 self.check_log_hash("P3", process, slot, log_hash)
             }
-            Response::Results(results) => {
-                results.batch.values().try_for_each(|result| self.check_result(result))
-            }
+            Response::Results(results) => self.check_results(results),
             _ => Ok(()),
         }
     }
