@@ -221,8 +221,7 @@ impl LaneUnit {
             self.results.push_result(result);
         }
         log.forks.drain(..).for_each(|fork| self.reads.cache_fork(fork));
-        let leader = self.subscription.get_leader();
-        self.results.flush(context, &self.io.identity, &mut self.executor.outbox, leader);
+        self.results.flush(context, &self.io.identity, &mut self.executor.outbox);
         self.reads.start_reads(context, &self.executor);
         self.subscription.flush(context);
         self.executor.outbox.start_polls(context.now);

@@ -58,10 +58,6 @@ impl Subscription {
         self.expected_height
     }
 
-    pub fn get_leader(&self) -> Option<Address> {
-        self.tracker.get_leader()
-    }
-
     pub fn list_shards(&self) -> Vec<ShardId> {
         self.heights.keys().copied().collect()
     }

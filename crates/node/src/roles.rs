@@ -5,13 +5,17 @@ use std::sync::Arc;
 
 use veract_compute::{ComputeOptions, ComputeRole};
 use veract_config::NodeConfig;
-use veract_protocol::NodeRole;
+use veract_protocol::{LaneId, NodeRole, Registry};
 use veract_scheduler::SchedulerRole;
 use veract_storage::StorageRole;
 use veract_store::{DirectoryDisk, Store, StoreOptions};
 
 use crate::pid_file::retry_while_busy;
 use crate::{Node, NodeError};
+
+/// Under speculation each leader verifies the certificates of every other lane. Beyond this many
+/// replicas over all lanes, that costs more time than speculation saves (journal/scale.md).
+const MAX_SPECULATIVE_REPLICA_COUNT: usize = 40;
 
 /// Runs the node configured at `config_file` until it is signalled or halts.
 pub fn run_node(config_file: &Path) -> Result<(), NodeError> {
@@ -31,10 +35,19 @@ pub fn run_node(config_file: &Path) -> Result<(), NodeError> {
         NodeRole::Storage => {
             let store = Store::open(Arc::new(disk), identity.network_id, StoreOptions::default())
                 .map_err(|error| describe_disk_error(config, error))?;
-            let is_speculative = config.settings.speculation.unwrap_or(true);
+            let is_speculative = config
+                .settings
+                .speculation
+                .unwrap_or_else(|| is_speculation_faster(&node.registry));
             node.serve(StorageRole::new(identity, store).with_speculation(is_speculative))
         }
     }
+}
+
+fn is_speculation_faster(registry: &Registry) -> bool {
+    let count_replicas = |lane: LaneId| registry.get_replicas(lane).len();
+    registry.parameters().lanes().map(count_replicas).sum::<usize>()
+        <= MAX_SPECULATIVE_REPLICA_COUNT
 }
 
 fn describe_disk_error(config: &NodeConfig, error: impl ToString) -> NodeError {

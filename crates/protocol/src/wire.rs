@@ -52,10 +52,6 @@ pub enum Packet {
     /// Compute unit to the scheduler of each cascade's shard, and from there to watching clients.
     /// Best effort: a client fetches missing results with [`Request::GetResults`].
     Results(Attested<ExecutionResult>),
-    /// Compute unit to its lane's leader, in a large network: `Results` for each of these schedulers.
-    ForwardResults(Vec<(NodeId, Attested<ExecutionResult>)>),
-    /// Lane leader to scheduler: what its units asked it to forward.
-    ForwardedResults(Vec<Attested<ExecutionResult>>),
     /// Compute unit to the targets' scheduler: a whole batch of deliveries and due timers for one
     /// lane. Sent to the lane leader, it escalates them.
     Deliver(Attested<Message>),

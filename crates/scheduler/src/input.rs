@@ -21,7 +21,7 @@ pub enum Input {
     Watch(Vec<CascadeId>),
     Unwatch(Vec<CascadeId>),
     /// Relayed unverified: the clients verify results.
-    Results(Vec<Attested<ExecutionResult>>),
+    Results(Attested<ExecutionResult>),
     Deliver(VerifiedDeliveries),
     /// Any packet from a storage node.
     Storage(NodeId, Packet),
@@ -50,11 +50,7 @@ impl Input {
             Packet::Unwatch(cascades) => Self::Unwatch(check_cascades(cascades)?),
             Packet::Results(results) => {
                 require_signer(results.signer)?;
-                Self::Results(vec![results])
-            }
-            Packet::ForwardedResults(batches) => {
-                from.peer.require_role(registry, NodeRole::Storage)?;
-                Self::Results(batches)
+                Self::Results(results)
             }
             Packet::Deliver(deliveries) => {
                 let is_escalated = from.peer.require_role(registry, NodeRole::Compute).is_err();

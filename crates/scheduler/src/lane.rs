@@ -83,9 +83,7 @@ impl LaneScheduler {
             Input::Unwatch(cascades) => {
                 cascades.into_iter().for_each(|cascade| self.relay.remove_watch(from.peer, cascade))
             }
-            Input::Results(batches) => {
-                batches.into_iter().for_each(|results| self.relay_results(context, results))
-            }
+            Input::Results(results) => self.relay_results(context, results),
             Input::Deliver(deliveries) => self.route_deliveries(context, deliveries),
             Input::Storage(replica, packet) => self.handle_storage_packet(context, replica, packet),
         }

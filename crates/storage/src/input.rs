@@ -4,8 +4,8 @@ use std::{ops::RangeInclusive, sync::Arc};
 
 use veract_machine::{Address, Peer};
 use veract_protocol::{
-    Attested, Error, ExecutionResult, Hash, Height, LaneId, Message, MessageId, NodeId, NodeRole,
-    Proposal, Registry, RegistryVersion, Result, ShardId,
+    Attested, Error, Hash, Height, LaneId, Message, MessageId, NodeId, NodeRole, Proposal,
+    Registry, RegistryVersion, Result, ShardId,
     admission::{verify_client_messages, verify_deliveries, verify_proposal},
     ensure,
     limits::{MAX_BATCH_ITEMS, MAX_BLOB_BYTES, MAX_MODULE_BYTES, MAX_PROPOSAL_BYTES, check_limit},
@@ -41,7 +41,6 @@ pub enum LeaderInput {
     Propose(Proposal),
     Subscribe { unit: NodeId, shards: Vec<ShardId>, after_height: Height },
     WatchBlocks(RangeInclusive<Height>),
-    ForwardResults(Vec<(NodeId, Attested<ExecutionResult>)>),
     EscalateMessages(Vec<(MessageId, Result<Message>)>),
     EscalateDeliveries(Attested<Message>, Vec<Hash>),
     ReportPeer { reporter: NodeId, shard: ShardId, unit: NodeId },
@@ -130,14 +129,6 @@ impl LeaderInput {
                 ensure!(deliveries.premise.is_none(), Malformed, "an escalation has a premise");
                 let message_ids = verify_deliveries(registry, &deliveries)?;
                 Self::EscalateDeliveries(deliveries, message_ids)
-            }
-            (Packet::ForwardResults(parts), _) => {
-                peer.require_role(registry, NodeRole::Compute)?;
-                for (scheduler, results) in &parts {
-                    registry.get_key(*scheduler, NodeRole::Scheduler)?;
-                    require_sender(peer, results.signer)?;
-                }
-                Self::ForwardResults(parts)
             }
             (Packet::ReportPeer { shard, unit }, _) => Self::ReportPeer {
                 reporter: peer.require_role(registry, NodeRole::Compute)?,

@@ -1,6 +1,6 @@
 //! Sends execution results to the schedulers that relay them to clients.
 
-use veract_machine::{Address, Instant, Peer};
+use veract_machine::{Address, Instant};
 use veract_protocol::{
     Attestable, Attested, ExecutionResult, Identity, MILLISECOND, compute_attestation_digest,
     limits::{MAX_BATCH_ITEMS, TARGET_BATCH_BYTES},
@@ -16,9 +16,6 @@ const MIN_BATCH_INTERVAL: u64 = 4 * MILLISECOND;
 /// Time between attempts to send results whose lane has not reported its holders.
 const ROUTE_WAIT_INTERVAL: u64 = 5 * MILLISECOND;
 const MAX_ROUTE_WAIT: u64 = 1_000 * MILLISECOND;
-
-/// From this network size on, results pass through the lane's leader, which merges their packets.
-const MIN_FORWARDING_NODE_COUNT: usize = 200;
 
 /// Results are best effort: a client asks for those that it misses.
 #[derive(Default)]
@@ -38,13 +35,7 @@ impl ResultSender {
         (!self.pending.is_empty()).then_some(self.next_batch)
     }
 
-    pub fn flush(
-        &mut self,
-        context: &mut Context,
-        identity: &Identity,
-        outbox: &mut Outbox,
-        leader: Option<Address>,
-    ) {
+    pub fn flush(&mut self, context: &mut Context, identity: &Identity, outbox: &mut Outbox) {
         let now = context.now;
         if self.get_deadline().is_none_or(|deadline| now < deadline) {
             return;
@@ -68,18 +59,8 @@ impl ResultSender {
         self.next_batch =
             now + if routed.is_empty() { ROUTE_WAIT_INTERVAL } else { MIN_BATCH_INTERVAL };
         routed.sort_by_key(|(holder, _)| *holder);
-        let is_large = context.registry.nodes().len() >= MIN_FORWARDING_NODE_COUNT;
         for batch in split_batches(routed, |(_, result)| estimate_result_size(result)) {
-            let parts = sign_batch(identity, &batch).into_iter();
-            if let Some(leader) = leader.filter(|_| is_large) {
-                let parts = parts.filter_map(|(holder, part)| match holder.peer {
-                    Peer::Node(scheduler) => Some((scheduler, part)),
-                    _ => None,
-                });
-                context.send(leader, Packet::ForwardResults(parts.collect()));
-            } else {
-                parts.for_each(|(holder, part)| context.send(holder, Packet::Results(part)));
-            }
+            send_batch(context, identity, &batch);
         }
         self.pending.clear();
         self.pending.shrink_to(MAX_BATCH_ITEMS);
@@ -87,21 +68,19 @@ impl ResultSender {
     }
 }
 
-/// Signs `batch`, which is sorted by holder, once, and returns each holder's part.
-fn sign_batch(
-    identity: &Identity,
-    batch: &[(Address, &ExecutionResult)],
-) -> Vec<(Address, Attested<ExecutionResult>)> {
+/// Signs `batch`, which is sorted by holder, once, and sends each holder its part.
+fn send_batch(context: &mut Context, identity: &Identity, batch: &[(Address, &ExecutionResult)]) {
     let tree = Tree::new(ExecutionResult::compute_leaves(batch.iter().map(|(_, result)| *result)));
     let signature =
         identity.sign(compute_attestation_digest(None, batch.len() as u16, tree.root()));
-    let (mut indexes, mut parts) = (0.., Vec::new());
+    let mut indexes = 0..;
     for part in batch.chunk_by(|left, right| left.0 == right.0) {
         let items =
             part.iter().zip(&mut indexes).map(|(&(_, result), index)| (index, result.clone()));
         let (holder, batch) = (part[0].0, tree.prune(items.collect()));
-        parts
-            .push((holder, Attested { signer: identity.node_id, signature, premise: None, batch }));
+        context.send(
+            holder,
+            Packet::Results(Attested { signer: identity.node_id, signature, premise: None, batch }),
+        );
     }
-    parts
 }

@@ -17,10 +17,7 @@ type Completion<R> = <<R as Role>::Machine as Machine>::Completion;
 /// packets are public, harmless if repeated or reordered, and retried or fetched if lost.
 fn is_datagram_packet(packet: &Packet) -> bool {
     match packet {
-        Packet::Deliver(_)
-        | Packet::Results(_)
-        | Packet::ForwardedResults(_)
-        | Packet::UnorderedReplication(_) => true,
+        Packet::Deliver(_) | Packet::Results(_) | Packet::UnorderedReplication(_) => true,
         Packet::Request { request, .. } => matches!(**request, Request::GetChannels(_)),
         Packet::Response { response, .. } => matches!(**response, Ok(Response::Channels { .. })),
         _ => false,

@@ -7,7 +7,6 @@ mod control;
 mod escalations;
 mod grants;
 mod premises;
-mod result_forwarding;
 mod subscriptions;
 mod watchers;
 
@@ -21,7 +20,6 @@ use escalations::Escalations;
 pub use escalations::MAX_ESCALATIONS_PER_PEER;
 use grants::GrantManager;
 use premises::PremiseGate;
-use result_forwarding::ResultForwarder;
 use subscriptions::Subscriptions;
 use veract_machine::{Address, Instant, Peer};
 use veract_protocol::{
@@ -59,7 +57,6 @@ pub struct Leader {
     subscriptions: Subscriptions,
     premises: PremiseGate,
     watchers: Watchers,
-    results: ResultForwarder,
     checkpoints: CheckpointCollector,
     control: ControlLeader,
     clock: Clock,
@@ -79,7 +76,6 @@ impl Leader {
             subscriptions: Subscriptions::default(),
             premises: PremiseGate::default(),
             watchers: Watchers::default(),
-            results: ResultForwarder::default(),
             checkpoints: CheckpointCollector::default(),
             control: ControlLeader::default(),
             clock: Clock::new(now),
@@ -93,8 +89,7 @@ impl Leader {
     }
 
     pub fn get_deadline(&self) -> Instant {
-        let deadlines = [self.subscriptions.get_deadline(), self.results.get_deadline()];
-        deadlines.into_iter().flatten().fold(self.clock.get_next_tick(), Instant::min)
+        self.subscriptions.get_deadline().unwrap_or(Instant::MAX).min(self.clock.get_next_tick())
     }
 
     pub fn queued_bytes(&self) -> usize {
@@ -130,7 +125,6 @@ impl Leader {
             LeaderInput::Subscribe { unit, shards, after_height } => {
                 self.subscriptions.renew_subscription(context, reader, unit, shards, after_height)
             }
-            LeaderInput::ForwardResults(parts) => self.results.push_results(context, parts),
             LeaderInput::WatchBlocks(heights) => {
                 self.watchers.add_watch(context, reader, from, heights)
             }
@@ -292,7 +286,6 @@ impl Leader {
         penalties: &mut Penalties,
         block_time: Timestamp,
     ) {
-        self.results.send_due_packets(context);
         if context.registry.version() > self.announced_version {
             (self.announced_version, self.has_new_status) = (context.registry.version(), true);
             self.builder.announce_registry_version(context.now, self.announced_version);

@@ -4,4 +4,3 @@ mod admission;
 mod harness;
 mod limits;
 mod premises;
-mod result_forwarding;
