@@ -7,11 +7,13 @@
 mod context;
 mod fair_queue;
 mod leader_tracker;
+mod pacer;
 mod registry_follower;
 
 pub use context::*;
 pub use fair_queue::FairQueue;
 pub use leader_tracker::LeaderTracker;
+pub use pacer::Pacer;
 pub use registry_follower::{CONTROL_HEARTBEAT_INTERVAL, RegistryFollower};
 use veract_protocol::{LaneId, Registry, wire::Packet};
 

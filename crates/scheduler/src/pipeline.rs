@@ -5,7 +5,7 @@ use std::{
     sync::Arc,
 };
 
-use veract_machine::{Address, Instant};
+use veract_machine::{Address, Instant, Pacer};
 use veract_protocol::{
     Assignment, Error, MILLISECOND, Proposal, RecordProof,
     limits::{MAX_PROPOSALS_IN_FLIGHT, TARGET_BATCH_BYTES},
@@ -15,12 +15,12 @@ use veract_protocol::{
 
 use crate::Context;
 
-/// The least time between proposals while one is in flight. Each proposal costs the network dozens of
+/// The least average time between proposals while one is in flight. Each costs the network dozens of
 /// packets and signatures (journal/batch-overhead.md).
-const PROPOSAL_INTERVAL: u64 = 3 * MILLISECOND / 2;
+const PROPOSAL_INTERVAL: u64 = 6 * MILLISECOND / 5;
 /// Proposals are also spaced by this fraction of the time for which the oldest has waited. A slow
 /// leader then gets fewer, larger proposals instead of a queue whose timestamps go out of date.
-const WAIT_DIVISOR: u64 = 3;
+const WAIT_DIVISOR: u64 = 4;
 const MAX_PROPOSAL_INTERVAL: u64 = 100 * MILLISECOND;
 const MAX_BYTES_IN_FLIGHT: usize = 4 * TARGET_BATCH_BYTES;
 /// Bounds of the time without a receipt after which everything in flight is sent again. The leader
@@ -58,7 +58,7 @@ pub struct Pipeline {
     /// In sequence order.
     pending: VecDeque<PendingProposal>,
     next_sequence: u64,
-    next_proposal_at: Instant,
+    pacer: Pacer,
     resend_at: Instant,
     receipt_latency: u64,
 }
@@ -86,7 +86,7 @@ impl Pipeline {
         if window >= MAX_PROPOSALS_IN_FLIGHT || byte_count >= MAX_BYTES_IN_FLIGHT {
             return None;
         }
-        Some(if self.pending.is_empty() { 0 } else { self.next_proposal_at })
+        Some(if self.pending.is_empty() { 0 } else { self.pacer.next_batch_at() })
     }
 
     pub fn send_proposal(
@@ -100,8 +100,8 @@ impl Pipeline {
         }
         context.send(leader, Packet::Propose(pending.proposal.clone()));
         let oldest_wait = context.now - self.pending.front().unwrap_or(&pending).signed_at;
-        self.next_proposal_at = context.now
-            + (oldest_wait / WAIT_DIVISOR).clamp(PROPOSAL_INTERVAL, MAX_PROPOSAL_INTERVAL);
+        let interval = (oldest_wait / WAIT_DIVISOR).clamp(PROPOSAL_INTERVAL, MAX_PROPOSAL_INTERVAL);
+        self.pacer.record_batch(context.now, interval);
         self.next_sequence += 1;
         self.pending.push_back(pending);
     }

@@ -1,6 +1,6 @@
 //! Sends execution results to the schedulers that relay them to clients.
 
-use veract_machine::{Address, Instant};
+use veract_machine::{Address, Instant, Pacer};
 use veract_protocol::{
     Attestable, Attested, ExecutionResult, Identity, MILLISECOND, compute_attestation_digest,
     limits::{MAX_BATCH_ITEMS, TARGET_BATCH_BYTES},
@@ -11,8 +11,8 @@ use veract_protocol::{
 use super::{Outbox, estimate_result_size, split_batches};
 use crate::Context;
 
-/// The shortest time between two batches. Clients verify one signature for each.
-const MIN_BATCH_INTERVAL: u64 = 4 * MILLISECOND;
+/// The least average time between batches. Clients verify one signature for each.
+const MIN_BATCH_INTERVAL: u64 = 2 * MILLISECOND;
 /// Time between attempts to send results whose lane has not reported its holders.
 const ROUTE_WAIT_INTERVAL: u64 = 5 * MILLISECOND;
 const MAX_ROUTE_WAIT: u64 = 1_000 * MILLISECOND;
@@ -21,6 +21,7 @@ const MAX_ROUTE_WAIT: u64 = 1_000 * MILLISECOND;
 #[derive(Default)]
 pub struct ResultSender {
     pending: Vec<ExecutionResult>,
+    pacer: Pacer,
     next_batch: Instant,
     /// When results first waited for the holders of a lane.
     unrouted_since: Option<Instant>,
@@ -56,8 +57,12 @@ impl ResultSender {
             }
         }
         self.unrouted_since = (!unrouted.is_empty()).then(|| self.unrouted_since.unwrap_or(now));
-        self.next_batch =
-            now + if routed.is_empty() { ROUTE_WAIT_INTERVAL } else { MIN_BATCH_INTERVAL };
+        self.next_batch = if routed.is_empty() {
+            now + ROUTE_WAIT_INTERVAL
+        } else {
+            self.pacer.record_batch(now, MIN_BATCH_INTERVAL);
+            self.pacer.next_batch_at()
+        };
         routed.sort_by_key(|(holder, _)| *holder);
         for batch in split_batches(routed, |(_, result)| estimate_result_size(result)) {
             send_batch(context, identity, &batch);

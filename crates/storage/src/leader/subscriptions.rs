@@ -3,7 +3,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use veract_machine::{Address, Instant};
+use veract_machine::{Address, Instant, Pacer};
 use veract_protocol::{
     FeedBlock, HashedBlock, Height, MILLISECOND, NodeId, SECOND, ShardId,
     wire::{Packet, SUBSCRIPTION_LEASE},
@@ -13,9 +13,9 @@ use crate::{Context, reader::Reader};
 
 /// The most blocks that a new subscriber is sent, or that are held back for lack of relevant entries.
 const MAX_BLOCK_LAG: Height = 64;
-/// The least time between the feeds that only certify tentative blocks. A cascade waits for one of
+/// The average time between the feeds that only certify tentative blocks. A cascade waits for one of
 /// them, after its last hop.
-const CERTIFICATE_INTERVAL: u64 = 3 * MILLISECOND;
+const CERTIFICATE_INTERVAL: u64 = 5 * MILLISECOND / 2;
 
 /// Entries per second in one lane above which speculation pauses. It costs the compute units CPU
 /// time, which at such rates delays a cascade more than a commit does (journal/cpu-per-message.md).
@@ -56,7 +56,7 @@ struct Subscription {
 #[derive(Default)]
 pub struct Subscriptions {
     subscriptions: BTreeMap<NodeId, Subscription>,
-    next_certificate_at: Instant,
+    certificate_pacer: Pacer,
     entry_rate: EntryRateMeter,
 }
 
@@ -129,14 +129,14 @@ impl Subscriptions {
     pub fn get_deadline(&self) -> Option<Instant> {
         let is_due =
             self.subscriptions.values().any(|subscription| subscription.has_unsent_entries);
-        is_due.then_some(self.next_certificate_at)
+        is_due.then_some(self.certificate_pacer.next_batch_at())
     }
 
     pub fn send_due_feeds(&mut self, context: &mut Context, reader: &Reader) {
         let is_certificate_due =
             self.get_deadline().is_some_and(|deadline| deadline <= context.now);
         if is_certificate_due {
-            self.next_certificate_at = context.now + CERTIFICATE_INTERVAL;
+            self.certificate_pacer.record_batch(context.now, CERTIFICATE_INTERVAL);
         }
         for (unit, subscription) in &mut self.subscriptions {
             if (subscription.has_unsent_entries
