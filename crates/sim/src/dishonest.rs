@@ -134,9 +134,6 @@ impl<'a> Liar<'a> {
             (_, Packet::Results(results)) if results.signer == self.node => {
                 self.falsify_results(results)
             }
-            (_, Packet::ForwardResults(parts)) => {
-                parts.iter_mut().for_each(|(_, results)| self.falsify_results(results))
-            }
             (Lie::FalseExecution, Packet::Deliver(attested)) => {
                 let messages = attested.batch.values().cloned().map(forge_message).collect();
                 *attested = Attested::sign(&self.build_identity(), messages);

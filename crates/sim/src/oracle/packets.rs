@@ -35,12 +35,6 @@ impl Oracle {
         match packet {
             Packet::Results(results) if results.signer != sender => self.check_relayed(results),
             Packet::Deliver(messages) if messages.signer != sender => self.check_relayed(messages),
-            Packet::ForwardedResults(batches) => {
-                batches.iter().try_for_each(|results| self.check_relayed(results))
-            }
-            Packet::ForwardResults(parts) => {
-                parts.iter().try_for_each(|(_, results)| self.check_results(results))
-            }
             Packet::Propose(proposal) => self.check_proposal(proposal),
             Packet::Assigned(assignment) => self.check_assignment(assignment),
             Packet::Feed(feed) => self.check_feed(lane, feed),
