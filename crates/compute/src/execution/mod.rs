@@ -44,6 +44,7 @@ use crate::{
 const MAX_QUEUED_BYTES: usize = 8 << 20;
 /// Once a lane uses half of its queue budget, an owner gets one of this many parts of the budget.
 const QUEUE_SHARE_COUNT: usize = 64;
+const MAX_SPARE_QUEUE_COUNT: usize = 4_096;
 
 /// What tasks report to the executor.
 pub enum ExecutionEvent {
@@ -87,6 +88,8 @@ pub struct Executor {
     cursor_candidates: HashSet<ProcessKey>,
     owners: Owners,
     loader: Loader,
+    /// Empty queues. The last one released is more likely in the CPU cache than a new allocation.
+    spare_queues: Vec<VecDeque<HashedEntry>>,
     /// The processes with a state in memory, in the order in which eviction examines them.
     residents: VecDeque<ProcessKey>,
     next_eviction: Instant,
@@ -109,6 +112,7 @@ impl Executor {
             cursor_candidates: HashSet::default(),
             owners: Owners::new(),
             loader: Loader::default(),
+            spare_queues: Vec::new(),
             residents: VecDeque::new(),
             next_eviction: 0,
             state_bytes: 0,
@@ -176,8 +180,11 @@ impl Executor {
         if has_room {
             self.owners
                 .set_queued_bytes(record, record.queued_bytes + entry.message.estimate_size());
-            // Most queues are freed before they get a second entry.
-            record.queue.reserve_exact(record.queue.is_empty().into());
+            if record.queue.capacity() == 0 {
+                // Most queues are released before they get a second entry.
+                record.queue =
+                    self.spare_queues.pop().unwrap_or_else(|| VecDeque::with_capacity(1));
+            }
             record.queue.push_back(entry);
         }
         if record.activity == Activity::Idle {
@@ -270,7 +277,13 @@ impl Executor {
             if let Some(snapshot) = &record.snapshot {
                 self.outbox.timers.replace_timer(&mut record.timer, snapshot.state.timer());
             }
-            record.queue = VecDeque::new();
+            let queue = std::mem::take(&mut record.queue);
+            if queue.is_empty()
+                && queue.capacity() == 1
+                && self.spare_queues.len() < MAX_SPARE_QUEUE_COUNT
+            {
+                self.spare_queues.push(queue);
+            }
             if record.is_quiescent() {
                 self.cursor_candidates.remove(&key);
             } else {
