@@ -12,6 +12,9 @@ use crate::{
     Result, ShardId, ensure,
 };
 
+/// Entries whose state is prefetched together. More would evict each other.
+const PREFETCHED_ENTRY_COUNT: usize = 32;
+
 /// A grant that no later grant overlaps.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct ActiveGrant {
@@ -209,11 +212,6 @@ impl LaneState {
     }
 
     fn admit_proposal(&mut self, proposal: &Proposal) -> Result<Vec<Head>> {
-        for entry in &proposal.entries {
-            if let Ok(state) = self.get_shard(entry.process().shard()) {
-                state.prefetch_message(&entry.message, entry.message_id());
-            }
-        }
         let (header, metadata) = (&proposal.header, self.metadata);
         let active = self
             .grants
@@ -241,6 +239,15 @@ impl LaneState {
         *next_sequence += 1;
         let mut heads = Vec::with_capacity(proposal.entries.len());
         let admission = proposal.entries.iter().try_for_each(|entry| {
+            if heads.len().is_multiple_of(PREFETCHED_ENTRY_COUNT) {
+                for entry in proposal.entries[heads.len()..].iter().take(PREFETCHED_ENTRY_COUNT) {
+                    if let Some(state) =
+                        self.shards.get(self.parameters.get_shard_index(entry.process().shard()))
+                    {
+                        state.prefetch_message(&entry.message, entry.message_id());
+                    }
+                }
+            }
             let shard = entry.process().shard();
             ensure!(
                 grant.shards.contains(&shard),

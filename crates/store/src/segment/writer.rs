@@ -3,7 +3,7 @@
 use std::io;
 use std::sync::Arc;
 
-use veract_protocol::Hash;
+use veract_protocol::{Hash, prefetch_value};
 
 use super::indexed_block::IndexedEntry;
 use super::tables::{
@@ -16,6 +16,9 @@ use crate::checksum::append_record;
 use crate::compression::compress_into;
 use crate::files::FileWriter;
 use crate::index::RunWriter;
+
+/// Sorted entries are scattered in memory, so each is prefetched this many entries ahead.
+const PREFETCH_DISTANCE: usize = 16;
 
 /// The layout of one segment's stream.
 pub(crate) struct SegmentBuilder<'a> {
@@ -33,9 +36,14 @@ impl<'a> SegmentBuilder<'a> {
             blocks_end += block.bytes.len() as u32;
             block_offsets.push(blocks_end);
         }
-        let mut postings = Vec::new();
-        let mut slot_ranges: Vec<SlotRangeRow> = Vec::new();
-        for (_, stream_offset, entry) in sort_entries(blocks, &block_offsets) {
+        let entries = sort_entries(blocks, &block_offsets);
+        let mut postings = Vec::with_capacity(entries.len() * POSTING_BYTES as usize);
+        let mut slot_ranges: Vec<SlotRangeRow> =
+            Vec::with_capacity(entries.chunk_by(|left, right| left.0 == right.0).count());
+        for (index, &(_, stream_offset, entry)) in entries.iter().enumerate() {
+            if let Some(&(_, _, later_entry)) = entries.get(index + PREFETCH_DISTANCE) {
+                prefetch_value(later_entry);
+            }
             match slot_ranges.last_mut() {
                 Some(row)
                     if row.process == entry.process
