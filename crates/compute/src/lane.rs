@@ -45,6 +45,7 @@ impl From<ExecutionEvent> for Event {
 pub struct LaneUnit {
     io: Io,
     memory_budget_bytes: usize,
+    is_speculative: bool,
     /// The version to which the served shards were last adapted.
     registry_version: Option<RegistryVersion>,
     /// The shards in recovery, with the version at which each was joined.
@@ -76,6 +77,7 @@ impl LaneUnit {
     pub(crate) fn new(io: Io, options: ComputeOptions, seed: u64) -> Self {
         Self {
             memory_budget_bytes: options.memory_budget_bytes,
+            is_speculative: options.is_speculative,
             registry_version: None,
             recovering: BTreeMap::new(),
             tasks: Tasks::new(io.clone()),
@@ -99,7 +101,7 @@ impl LaneUnit {
                 self.executor.drop_waiting_entries(self.subscription.certified_height());
             }
             (Packet::TentativeBlock { shards, block }, _)
-                if block.height() > self.subscription.certified_height() =>
+                if self.is_speculative && block.height() > self.subscription.certified_height() =>
             {
                 if let Some(block) = self.subscription.tentative_blocks.insert_block(shards, *block)
                 {

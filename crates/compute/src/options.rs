@@ -8,11 +8,18 @@ pub struct ComputeOptions {
     pub max_concurrent_loads: usize,
     /// Worker tasks that the slow messages of one owner may occupy in one lane.
     pub max_workers_per_owner: usize,
+    /// Whether to execute blocks before they are certified (journal/speculation.md).
+    pub is_speculative: bool,
 }
 
 impl Default for ComputeOptions {
     fn default() -> Self {
-        Self { memory_budget_bytes: 4 << 30, max_concurrent_loads: 32, max_workers_per_owner: 2 }
+        Self {
+            memory_budget_bytes: 4 << 30,
+            max_concurrent_loads: 32,
+            max_workers_per_owner: 2,
+            is_speculative: true,
+        }
     }
 }
 

@@ -40,7 +40,7 @@ pub struct Settings {
     pub thread_count: Option<NonZeroU16>,
     /// A compute unit's budget for process states, queues and caches.
     pub compute_memory_mib: Option<NonZeroU32>,
-    /// Whether a storage node sends blocks to compute units before their certification. It is on by
+    /// Whether a storage node sends, and a compute unit executes, uncertified blocks. It is on by
     /// default unless lanes are many or wide, where it is slower (journal/scale.md).
     pub speculation: Option<bool>,
     pub max_client_connections: Option<NonZeroU32>,

@@ -25,20 +25,20 @@ pub fn run_node(config_file: &Path) -> Result<(), NodeError> {
     let disk =
         retry_while_busy(|| DirectoryDisk::open(&config.data_directory, &config.added_volumes))
             .map_err(|error| describe_disk_error(config, error))?;
+    let is_speculative =
+        config.settings.speculation.unwrap_or_else(|| is_speculation_faster(&node.registry));
     match node.descriptor.role {
         NodeRole::Scheduler => node.serve(SchedulerRole::new(identity)),
         NodeRole::Compute => {
             let memory_budget_bytes = node.resources.compute_memory_bytes;
-            let options = ComputeOptions { memory_budget_bytes, ..ComputeOptions::default() };
+            let options =
+                ComputeOptions { memory_budget_bytes, is_speculative, ..ComputeOptions::default() };
             node.serve(ComputeRole::new(identity, options))
         }
         NodeRole::Storage => {
             let store = Store::open(Arc::new(disk), identity.network_id, StoreOptions::default())
                 .map_err(|error| describe_disk_error(config, error))?;
-            let is_speculative = config
-                .settings
-                .speculation
-                .unwrap_or_else(|| is_speculation_faster(&node.registry));
+
             node.serve(StorageRole::new(identity, store).with_speculation(is_speculative))
         }
     }

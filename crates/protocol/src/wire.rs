@@ -12,6 +12,7 @@ use crate::{
     Proposal, PublicKey, RecordProof, RegistryUpdate, RegistryVersion, ShardId, Signed, Slot,
     StateAnswer, Timestamp,
     admission::{Head, ShardSnapshot},
+    limits::{MAX_BATCH_ITEMS, deserialize_list},
 };
 
 /// One frame: a packet from the sender's machine for `source_lane` to the receiver's for `target_lane`.
@@ -191,6 +192,8 @@ pub const SCHEDULER_HEARTBEAT_INTERVAL: u64 = 50 * crate::MILLISECOND;
 
 /// Time after which a subscription that is not renewed ends.
 pub const SUBSCRIPTION_LEASE: u64 = 2 * crate::SECOND;
+/// Time for which a replica holds a [`Request::WaitForSlot`].
+pub const MAX_SLOT_WAIT: u64 = crate::SECOND / 2;
 
 /// See [`Packet::WatchBlocks`].
 pub const MAX_WATCHED_BLOCKS: Height = 4_096;
@@ -226,6 +229,8 @@ pub enum Request {
     GetStatus,
     /// `Heads`, at slot 0 for an empty log.
     GetHeads(Vec<ProcessId>),
+    /// `Done` once `slot` is certified, or the error `NotFound` after [`MAX_SLOT_WAIT`].
+    WaitForSlot { process: ProcessId, slot: Slot },
     /// `Processes`: the `count` processes of the lane with the latest entries. In a large lane the
     /// selection may be 5 microseconds old per process.
     ListProcesses { count: u16 },
@@ -300,13 +305,15 @@ pub enum Response {
     Feed(Option<Feed>),
     Blocks(Option<BlockRange>),
     Assignment(Box<Assignment>),
-    Slots(Vec<Option<Slot>>),
+    Slots(#[borsh(deserialize_with = "deserialize_list::<MAX_BATCH_ITEMS, _>")] Vec<Option<Slot>>),
     Grant(Box<CertifiedGrant>),
     Checkpoints(Vec<CountedCheckpoint>),
     Cursors(Vec<(Height, Signed<Cursor>)>),
     Registry(Option<RegistryUpdate>),
     Blob(Bytes),
-    Objects(Vec<Option<Bytes>>),
+    Objects(
+        #[borsh(deserialize_with = "deserialize_list::<MAX_BATCH_ITEMS, _>")] Vec<Option<Bytes>>,
+    ),
     IsCounted(bool),
     /// The change is in the registry at this version.
     Registered(RegistryVersion),

@@ -178,6 +178,13 @@ fn decode_layer(lane: LaneId, mut bytes: Bytes, is_enclosed: bool) -> Result<Pre
 }
 
 impl Prepared {
+    /// The blocks that this message, or one that it encloses, asks the replica to append.
+    pub fn appended_blocks(&self) -> impl Iterator<Item = &HashedBlock> {
+        let messages = [self].into_iter().chain(self.enclosed.iter().map(|(_, message)| message));
+        let appends = messages.filter(|message| matches!(message.body, Body::Raft { .. }));
+        appends.flat_map(|message| &message.blocks).map(Arc::as_ref)
+    }
+
     /// Refuses the values on which the `raft` crate would panic or overflow.
     fn validate(&self, lane: LaneId) -> Result<()> {
         match &self.body {

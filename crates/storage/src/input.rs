@@ -5,7 +5,7 @@ use std::{ops::RangeInclusive, sync::Arc};
 use veract_machine::{Address, Peer};
 use veract_protocol::{
     Attested, Error, Hash, Height, LaneId, Message, MessageId, NodeId, NodeRole, Proposal,
-    Registry, RegistryVersion, Result, ShardId,
+    Registry, RegistryVersion, Result, ShardId, SignatureBatch,
     admission::{verify_client_messages, verify_deliveries, verify_proposal},
     ensure,
     limits::{MAX_BATCH_ITEMS, MAX_BLOB_BYTES, MAX_MODULE_BYTES, MAX_PROPOSAL_BYTES, check_limit},
@@ -61,7 +61,9 @@ impl Input {
         Ok(match packet {
             Packet::Replication(bytes) | Packet::UnorderedReplication(bytes) => {
                 let replica = from.peer.require_role(registry, NodeRole::Storage)?;
-                Self::Replication(replica, Replica::prepare(registry, lane, bytes)?)
+                let message = Replica::prepare(registry, lane, bytes)?;
+                verify_scheduler_signatures(registry, &message)?;
+                Self::Replication(replica, message)
             }
             Packet::Request { id, request } => Self::Request(
                 id,
@@ -138,6 +140,17 @@ impl LeaderInput {
             _ => return Err(Error::Malformed("packet is not for a storage node".to_owned())),
         })
     }
+}
+
+/// Keeps a leader from inventing entries. The scheduler and the leader have each checked the far more
+/// numerous client and committee signatures (journal/trust-gaps.md).
+fn verify_scheduler_signatures(registry: &Registry, message: &Prepared) -> Result<()> {
+    let mut batch = SignatureBatch::new(registry.network_id());
+    for (_, proposal) in message.appended_blocks().flat_map(|block| block.proposals()) {
+        let key = registry.get_key(proposal.header.scheduler, NodeRole::Scheduler)?;
+        batch.push(key, proposal.compute_digest(), proposal.signature);
+    }
+    batch.verify()
 }
 
 fn require_sender(peer: Peer, signer: NodeId) -> Result<()> {

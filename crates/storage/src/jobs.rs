@@ -8,6 +8,11 @@ use crate::{Completion, Context, leader::Append};
 /// The queue size charged for a request besides its own bytes.
 const JOB_OVERHEAD_BYTES: usize = 1 << 10;
 const MAX_QUEUED_BYTES_PER_PEER: usize = 8 << 20;
+const READ_WORKER_COUNT: usize = 16;
+const VALIDATION_WORKER_COUNT: usize = 2;
+/// Callers ask another replica after a second. Without this limit, a full queue would serve only
+/// reads for which nobody waits any more.
+const MAX_READ_QUEUE_DELAY: u64 = 500 * veract_protocol::MILLISECOND;
 
 /// Where the response to a request goes.
 #[derive(Clone, Copy, Debug)]
@@ -55,14 +60,70 @@ impl From<Append> for Step {
     }
 }
 
-pub struct JobQueue {
+pub struct JobQueues {
+    /// Separate, so that clients cannot delay the feeds, cursors and checkpoints of compute units.
+    node_reads: JobQueue,
+    client_reads: JobQueue,
+    validations: JobQueue,
+}
+
+impl Default for JobQueues {
+    fn default() -> Self {
+        Self {
+            node_reads: JobQueue::new(TaskKind::Read, READ_WORKER_COUNT),
+            client_reads: JobQueue::new(TaskKind::ExpensiveRead, READ_WORKER_COUNT),
+            validations: JobQueue::new(TaskKind::Compute, VALIDATION_WORKER_COUNT),
+        }
+    }
+}
+
+impl JobQueues {
+    pub fn push_read(
+        &mut self,
+        caller: Caller,
+        request_size: usize,
+        now: Instant,
+        job: Job,
+    ) -> Result<()> {
+        let queue = match caller.address.peer {
+            Peer::Client(_) => &mut self.client_reads,
+            _ => &mut self.node_reads,
+        };
+        queue.push(caller, request_size, now + MAX_READ_QUEUE_DELAY, job)
+    }
+
+    pub fn push_validation(&mut self, caller: Caller, request_size: usize, job: Job) -> Result<()> {
+        self.validations.push(caller, request_size, Instant::MAX, job)
+    }
+
+    pub fn start_jobs(&mut self, context: &mut Context) {
+        self.iter_mut().for_each(|queue| queue.start_jobs(context));
+    }
+
+    pub fn release_worker(&mut self, kind: TaskKind) {
+        self.iter_mut()
+            .filter(|queue| queue.kind == kind)
+            .for_each(|queue| queue.free_worker_count += 1);
+    }
+
+    /// Drops the reads of `client` that have not started.
+    pub fn remove_client_reads(&mut self, client: Peer) {
+        self.client_reads.queue.remove_peer(client);
+    }
+
+    fn iter_mut(&mut self) -> impl Iterator<Item = &mut JobQueue> {
+        [&mut self.node_reads, &mut self.client_reads, &mut self.validations].into_iter()
+    }
+}
+
+struct JobQueue {
     kind: TaskKind,
     free_worker_count: usize,
     queue: FairQueue<(Caller, Instant, Job)>,
 }
 
 impl JobQueue {
-    pub fn new(kind: TaskKind, worker_count: usize) -> Self {
+    fn new(kind: TaskKind, worker_count: usize) -> Self {
         Self {
             kind,
             free_worker_count: worker_count,
@@ -71,7 +132,7 @@ impl JobQueue {
     }
 
     /// Queues `job`. It is refused with `Overloaded` if no worker is free before `deadline`.
-    pub fn push(
+    fn push(
         &mut self,
         caller: Caller,
         request_size: usize,
@@ -85,7 +146,7 @@ impl JobQueue {
         )
     }
 
-    pub fn start_jobs(&mut self, context: &mut Context) {
+    fn start_jobs(&mut self, context: &mut Context) {
         while self.free_worker_count > 0
             && let Some((caller, deadline, job)) = self.queue.pop()
         {
@@ -99,40 +160,5 @@ impl JobQueue {
             let kind = self.kind;
             context.spawn(kind, move || Completion::Job { kind, caller, step: job() });
         }
-    }
-
-    /// Drops the jobs of `peer` that have not started.
-    pub fn remove_peer(&mut self, peer: Peer) {
-        self.queue.remove_peer(peer);
-    }
-
-    pub fn release_worker(&mut self) {
-        self.free_worker_count += 1;
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use veract_machine::Effect;
-    use veract_protocol::{LaneId, Parameters, testing::TestNetwork, wire::Packet};
-
-    use super::*;
-
-    #[test]
-    fn job_past_its_deadline_is_refused_and_takes_no_worker() {
-        let registry = TestNetwork::new(Parameters::default()).registry;
-        let mut context = Context::new(100, 0, registry.into());
-        let mut queue = JobQueue::new(TaskKind::Read, 1);
-        let address = Address { peer: Peer::Client(0), lane: LaneId(0) };
-        for deadline in [99, 100] {
-            let caller = Caller { address, request_id: deadline };
-            queue.push(caller, 0, deadline, Box::new(|| Ok(Response::Done.into()))).unwrap();
-        }
-        queue.start_jobs(&mut context);
-        assert!(matches!(
-            &context.effects[..],
-            [Effect::Count(..), Effect::Send(_, Packet::Response { id: 99, response }), Effect::Spawn(..)]
-                if matches!(**response, Err(Error::Overloaded(_)))
-        ));
     }
 }

@@ -2,6 +2,7 @@
 //!
 //! `veract-replication` orders and certifies a lane's blocks, and `veract-store` keeps them on disk.
 
+mod conviction_checker;
 mod deferred_steps;
 mod input;
 mod jobs;
@@ -15,6 +16,7 @@ mod registry_fetcher;
 mod registry_log;
 mod requests;
 mod role;
+mod slot_waiters;
 
 pub use input::Input;
 pub use machine::{Completion, StorageMachine};

@@ -142,12 +142,12 @@ impl Reader {
 
     pub fn read_grant(&self, hash: Hash) -> Result<CertifiedGrant> {
         let key = RecordKey::for_grant(hash);
-        if let Some((block, index)) = self.read_records(key..=key, 1)?.first()
-            && let Record::Grant(grant) = &block.records[*index]
+        if let Some((block, index)) = self.read_record(key)?
+            && let Record::Grant(grant) = &block.records[index]
         {
             return Ok(CertifiedGrant {
                 grant: grant.clone(),
-                proof: self.prove_record(block, *index as u16)?,
+                proof: self.prove_record(&block, index as u16)?,
             });
         }
         Err(Error::NotFound(format!("grant {hash}")))
@@ -155,8 +155,7 @@ impl Reader {
 
     pub fn read_blob(&self, hash: Hash) -> Result<Bytes> {
         let key = RecordKey::for_blob(hash);
-        match self.read_records(key..=key, 1)?.first().map(|(block, index)| &block.records[*index])
-        {
+        match self.read_record(key)?.as_ref().map(|(block, index)| &block.records[*index]) {
             Some(Record::Blob(bytes)) => Ok(bytes.clone()),
             _ => Err(Error::NotFound(format!("blob {hash}"))),
         }
@@ -322,19 +321,12 @@ impl Reader {
         Ok(records)
     }
 
-    /// Returns the block and record index of each certified record in `keys`.
-    fn read_records(
-        &self,
-        keys: RangeInclusive<RecordKey>,
-        max_count: usize,
-    ) -> Result<Vec<(Arc<HashedBlock>, usize)>> {
-        let mut records = Vec::new();
-        for (key, height) in self.find_records(keys, max_count)? {
-            let block = self.read_block(height)?;
-            let index = block.records.iter().position(|record| record.get_key(height) == Some(key));
-            records.extend(index.map(|index| (block, index)));
-        }
-        Ok(records)
+    /// Returns the block and record index of the certified record with `key`.
+    fn read_record(&self, key: RecordKey) -> Result<Option<(Arc<HashedBlock>, usize)>> {
+        let Some((_, height)) = self.find_records(key..=key, 1)?.pop() else { return Ok(None) };
+        let block = self.read_block(height)?;
+        let index = block.records.iter().position(|record| record.get_key(height) == Some(key));
+        Ok(index.map(|index| (block, index)))
     }
 
     fn read_checkpoints(&self, key: RecordKey, height: Height) -> Result<Vec<CountedCheckpoint>> {

@@ -21,13 +21,13 @@ async fn process_with_nearly_the_largest_memory_runs_and_is_read() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "needs 8 GiB of memory"]
+#[ignore = "needs 15 GiB of memory"]
 async fn states_far_above_the_budget_use_bounded_memory() {
-    let cluster = CappedCluster::start(5 * COMPUTE_MEMORY_MIB).await;
+    let cluster = CappedCluster::start(COMPUTE_MEMORY_MIB + 4_500).await;
     let CappedCluster { client, key, .. } = &cluster;
     let client = &client.with_timeout(std::time::Duration::from_secs(120));
     let command = format!("grow {}", COMPUTE_MEMORY_MIB * 1024 / 4);
-    let processes = join_all((0..32).map(|_| spawn_stress(client, key, &command))).await;
+    let processes = join_all((0..64).map(|_| spawn_stress(client, key, &command))).await;
     for answer in join_all(processes.iter().map(|process| client.query(*process, None, ""))).await {
         assert_eq!(answer.unwrap().value.status, Status::Success);
     }

@@ -146,7 +146,22 @@ impl Requester {
 
     /// Returns `slot`, by default the last certified one, and refuses a slot beyond the head.
     pub async fn pin_slot(&self, process: ProcessId, slot: Option<Slot>) -> Result<Slot> {
-        resolve_slot(slot, self.get_head(process).await?.slot)
+        self.resolve_slot(process, slot, self.get_head(process).await?.slot)
+    }
+
+    fn resolve_slot(
+        &self,
+        process: ProcessId,
+        slot: Option<Slot>,
+        last_slot: Slot,
+    ) -> Result<Slot> {
+        match slot.unwrap_or(last_slot) {
+            slot if slot > last_slot => {
+                Err(self.classify_short_log(process, Error::SlotBeyondHead { slot, last_slot }))
+            }
+            0 => Err(ClientError::Rejected(Error::Malformed("slots start at 1".to_owned()))),
+            slot => Ok(slot),
+        }
     }
 
     /// Pins `slot`, and returns the committee's answer if it is about the log that storage holds.
@@ -159,7 +174,7 @@ impl Requester {
         get_value: impl Fn(&S) -> Option<T>,
     ) -> Result<Answer<T, S>> {
         let head = self.get_head(process).await?;
-        let slot = resolve_slot(slot, head.slot)?;
+        let slot = self.resolve_slot(process, slot, head.slot)?;
         let read_log_hash = async {
             if slot == head.slot {
                 return Ok(head.log_hash);
@@ -254,16 +269,6 @@ impl Requester {
             };
             failover.record_failure(member, error);
         }
-    }
-}
-
-fn resolve_slot(slot: Option<Slot>, last_slot: Slot) -> Result<Slot> {
-    match slot.unwrap_or(last_slot) {
-        slot if slot > last_slot => {
-            Err(ClientError::Rejected(Error::SlotBeyondHead { slot, last_slot }))
-        }
-        0 => Err(ClientError::Rejected(Error::Malformed("slots start at 1".to_owned()))),
-        slot => Ok(slot),
     }
 }
 

@@ -14,6 +14,7 @@ use veract_transport::{Connector, FrameReceiver, FrameSender, TransportError};
 /// A node closes a connection whose unread responses exceed its queue, so large ones are limited.
 const MAX_BULK_REQUESTS: usize = 8;
 const MAX_INTERACTIVE_REQUESTS: usize = 1_024;
+const MAX_WAITING_REQUESTS: usize = 16_384;
 /// A request waits while this much is queued on its connection.
 const MAX_QUEUED_BYTES: usize = 8 << 20;
 /// Larger responses are decoded on a task of their own.
@@ -24,6 +25,8 @@ const MAX_INLINE_DECODE_BYTES: usize = 64 << 10;
 pub(super) enum TrafficClass {
     Interactive,
     Bulk,
+    /// Requests that a node holds until an event.
+    Waiting,
 }
 
 impl TrafficClass {
@@ -37,6 +40,7 @@ impl TrafficClass {
             | Request::GetObjects(_)
             | Request::UploadModule(_)
             | Request::SubmitFraudProof(_) => Self::Bulk,
+            Request::WaitForSlot { .. } => Self::Waiting,
             _ => Self::Interactive,
         }
     }
@@ -80,6 +84,7 @@ impl Connection {
         let request_permits = Semaphore::new(match class {
             TrafficClass::Interactive => MAX_INTERACTIVE_REQUESTS,
             TrafficClass::Bulk => MAX_BULK_REQUESTS,
+            TrafficClass::Waiting => MAX_WAITING_REQUESTS,
         });
         Ok(Self { sender, waiters, request_permits, next_request_id: AtomicU64::new(0) })
     }

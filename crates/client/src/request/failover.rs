@@ -76,7 +76,7 @@ impl<'a, F: Fn() -> Vec<NodeId>> Failover<'a, F> {
             lane,
             hedge_delay: match TrafficClass::from_request(&request) {
                 TrafficClass::Interactive => INTERACTIVE_HEDGE_DELAY,
-                TrafficClass::Bulk => BULK_HEDGE_DELAY,
+                TrafficClass::Bulk | TrafficClass::Waiting => BULK_HEDGE_DELAY,
             },
             request,
             candidates: list_candidates().into(),

@@ -32,7 +32,7 @@ impl Requester {
     /// Returns the head of `process`, and refuses a process without entries.
     pub async fn get_head(&self, process: ProcessId) -> Result<Head> {
         let head = self.get_heads(&[process]).await?.pop().filter(|head| head.slot > 0);
-        head.ok_or(ClientError::Rejected(Error::UnknownProcess(process)))
+        head.ok_or_else(|| self.classify_short_log(process, Error::UnknownProcess(process)))
     }
 
     /// Returns the `count` processes with the latest entries, latest first.

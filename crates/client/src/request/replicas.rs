@@ -160,15 +160,24 @@ impl Requester {
     }
 
     /// Returns `None` if no leader answers soon. Any replica then still serves what it has.
-    async fn discover_leader(&self, lane: LaneId) -> Option<NodeId> {
+    pub(super) async fn discover_leader(&self, lane: LaneId) -> Option<NodeId> {
         match self.get_cached_leader(lane) {
             None => Some(self.with_leader_timeout().find_leader(lane).await.ok()?.0),
             cached => cached,
         }
     }
 
-    fn with_leader_timeout(&self) -> Self {
+    pub(super) fn with_leader_timeout(&self) -> Self {
         self.with_timeout(LEADER_DISCOVERY_TIMEOUT.min(self.timeout))
+    }
+
+    /// Classifies `error`, which says that the log of `process` is too short. Without a leader, the
+    /// head came from a replica that may lag, and a retry may succeed.
+    pub(super) fn classify_short_log(&self, process: ProcessId, error: Error) -> ClientError {
+        match self.get_cached_leader(self.registry().get_lane(process.shard())) {
+            Some(_) => ClientError::Rejected(error),
+            None => ClientError::NotFound(error.to_string()),
+        }
     }
 
     fn get_cached_leader(&self, lane: LaneId) -> Option<NodeId> {

@@ -93,6 +93,7 @@ impl Requester {
             entry.message_id(),
             self.get_recent_registry().await.version(),
         );
+        let mut progressed_at = started_at;
         while !tracker.cascade().is_settled() && tracker.cascade().check_size().is_ok() {
             let Some(remaining) = self.timeout.checked_sub(started_at.elapsed()) else { break };
             let pending: Vec<_> = tracker
@@ -111,8 +112,11 @@ impl Requester {
             if scheduled.is_empty() && !waits_for_slots {
                 break;
             }
-            if !self.with_timeout(remaining).collect_results(&mut tracker, scheduled).await {
-                tokio::time::sleep(POLL_INTERVAL).await;
+            if self.with_timeout(remaining).collect_results(&mut tracker, scheduled).await {
+                progressed_at = Instant::now();
+            } else {
+                // The next hop of a running cascade takes far less than the poll interval.
+                tokio::time::sleep(POLL_INTERVAL.min(progressed_at.elapsed() / 2)).await;
                 tracker.apply_registry(&*self.get_recent_registry().await);
             }
         }

@@ -10,6 +10,10 @@ const MAX_SCANNED_PER_FLUSH: usize = 1_024;
 /// The shortest time for one scan of all states. Without it, a state that exceeds the budget by
 /// itself would be dropped between any two of its messages.
 const MIN_SCAN_PERIOD: u64 = SECOND / 2;
+/// No single state exceeds the budget by this much: it is 1 GiB of chunks and an instance.
+const URGENT_EXCESS_BYTES: usize = 2_200 << 20;
+/// The scan period beyond that excess, where guests allocate faster than normal scans evict.
+const URGENT_SCAN_PERIOD: u64 = SECOND / 100;
 /// A state gains one credit each time that the replay that restores it doubles from this length.
 const CHEAP_REPLAY_SLOTS: u64 = 32;
 
@@ -31,8 +35,9 @@ impl Executor {
             return;
         }
         let scanned_count = self.residents.len().min(MAX_SCANNED_PER_FLUSH);
-        self.next_eviction =
-            now + MIN_SCAN_PERIOD * scanned_count as u64 / self.residents.len() as u64;
+        let is_urgent = self.state_bytes > self.budget.states + URGENT_EXCESS_BYTES;
+        let period = if is_urgent { URGENT_SCAN_PERIOD } else { MIN_SCAN_PERIOD };
+        self.next_eviction = now + period * scanned_count as u64 / self.residents.len() as u64;
         let mut evicted_count = 0;
         for _ in 0..scanned_count {
             let Some(key) = self.residents.pop_front_if(|_| self.state_bytes > self.budget.states)

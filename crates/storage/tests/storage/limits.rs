@@ -86,3 +86,18 @@ fn request_for_many_large_objects_reads_only_those_in_its_response() {
     let peak_kib = status.split_whitespace().skip_while(|word| *word != "VmHWM:").nth(1).unwrap();
     assert!(peak_kib.parse::<u64>().unwrap() < 2 << 20, "peak memory is {peak_kib} KiB");
 }
+
+#[test]
+fn wait_for_a_slot_ends_with_its_certificate_or_a_timeout() {
+    let (mut network, process) = build_network();
+    let mut harness = Harness::new(&network, LANE);
+    (1..=3).for_each(|slot| harness.send_request(CLIENT, Request::WaitForSlot { process, slot }));
+    let message = network.sign_message(&derive_key("client"), process, b"");
+    harness.send_packet(SCHEDULER, build_proposal(&mut network, [message])).unwrap();
+    harness.flush_machine();
+    assert!(matches!(harness.take_responses()[..], [Ok(wire::Response::Done)]));
+    harness.run_for(5 * MILLISECOND);
+    assert!(matches!(harness.take_responses()[..], [Ok(wire::Response::Done)]));
+    harness.run_for(wire::MAX_SLOT_WAIT);
+    assert!(matches!(harness.take_responses()[..], [Err(Error::NotFound(_))]));
+}

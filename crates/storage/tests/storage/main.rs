@@ -3,4 +3,5 @@
 mod admission;
 mod harness;
 mod limits;
+mod lying_replica;
 mod premises;

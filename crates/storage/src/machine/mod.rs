@@ -1,40 +1,38 @@
 //! One lane on one storage node: connects the replica, the ledger, the leader's duties and requests.
 
+mod leading;
+mod maintenance;
+mod serving;
+
 use std::sync::Arc;
 
 use veract_machine::{Address, Instant, Machine, MachineStatus, Peer, TaskKind};
 use veract_protocol::{
-    Error, Identity, LaneId, MILLISECOND, NodeId, Registry, RegistryUpdate, RegistryVersion,
-    Result, SECOND, ensure, get_encoded_size,
-    wire::{Holder, LaneStatus, Packet, Request, Response},
+    Conviction, Error, Identity, LaneId, NodeId, Registry, RegistryUpdate, RegistryVersion, Result,
+    wire::{Holder, LaneStatus, Packet},
 };
-use veract_replication::Replica;
-use veract_store::{Store, StoreError};
+use veract_replication::{Prepared, Replica};
+use veract_store::Store;
 
+use self::maintenance::report_background_error;
 use crate::{
     Context, Input,
-    deferred_steps::{DeferredStep, DeferredSteps},
-    input::LeaderInput,
-    jobs::{Caller, JobQueue, Step},
+    conviction_checker::ConvictionChecker,
+    deferred_steps::DeferredSteps,
+    jobs::{Caller, JobQueues, Step},
     leader::Leader,
     ledger::Ledger,
     penalties::Penalties,
     process_ranking::ProcessRanking,
     reader::Reader,
     registry_fetcher::RegistryFetcher,
-    requests::{defer_step, plan_request},
+    slot_waiters::SlotWaiters,
 };
-
-const READ_WORKER_COUNT: usize = 16;
-const VALIDATION_WORKER_COUNT: usize = 2;
-/// Callers ask another replica after a second. Without this limit, a full queue would serve only
-/// reads for which nobody waits any more.
-const MAX_READ_QUEUE_DELAY: u64 = 500 * veract_protocol::MILLISECOND;
-const MAINTENANCE_POLL_INTERVAL: u64 = 100 * MILLISECOND;
 
 pub enum Completion {
     Replication(veract_replication::Completion),
     Job { kind: TaskKind, caller: Caller, step: Result<Step> },
+    ConvictionChecked(Conviction, Result<()>),
     Maintenance(veract_store::Result<()>),
     Snapshot(veract_store::Result<()>),
 }
@@ -55,11 +53,10 @@ pub struct StorageMachine {
     is_speculative: bool,
     penalties: Penalties,
     registry_fetcher: RegistryFetcher,
-    /// Separate, so that clients cannot delay the feeds, cursors and checkpoints of compute units.
-    node_reads: JobQueue,
-    client_reads: JobQueue,
+    jobs: JobQueues,
     process_ranking: ProcessRanking,
-    validations: JobQueue,
+    slot_waiters: SlotWaiters,
+    conviction_checker: ConvictionChecker,
     deferred_steps: DeferredSteps,
     next_poll: Instant,
     /// When maintenance last ended; `None` while it runs.
@@ -89,10 +86,10 @@ impl StorageMachine {
             leader: None,
             is_speculative,
             penalties: Penalties::default(),
-            node_reads: JobQueue::new(TaskKind::Read, READ_WORKER_COUNT),
-            client_reads: JobQueue::new(TaskKind::ExpensiveRead, READ_WORKER_COUNT),
+            jobs: JobQueues::default(),
             process_ranking: ProcessRanking::default(),
-            validations: JobQueue::new(TaskKind::Compute, VALIDATION_WORKER_COUNT),
+            slot_waiters: SlotWaiters::default(),
+            conviction_checker: ConvictionChecker::default(),
             deferred_steps: DeferredSteps::default(),
             next_poll: 0,
             last_maintenance: Some(0),
@@ -141,108 +138,13 @@ impl StorageMachine {
         }
     }
 
-    fn handle_request(
-        &mut self,
-        context: &mut Context,
-        caller: Caller,
-        request: Request,
-    ) -> Result<()> {
-        if let (Request::GetRegistry { after_version }, Peer::Node(_)) =
-            (&request, caller.address.peer)
-        {
-            caller.send_response(
-                context,
-                self.read_registry_update(*after_version).map(Response::Registry),
-            );
-            return Ok(());
-        }
-        self.get_reader()?;
-        let request_size = get_encoded_size(&request);
-        let step = match request {
-            Request::ListProcesses { count } => {
-                let state = &self.ledger.state;
-                let processes =
-                    self.process_ranking.list_processes(state.shards(), context.now, count.into());
-                defer_step(Response::Processes(processes))
-            }
-            request => plan_request(
-                request,
-                context.registry.clone(),
-                self.store.clone(),
-                &self.ledger,
-                || self.build_lane_status(context),
-            )?,
+    fn handle_replication(&mut self, context: &mut Context, replica: NodeId, message: Prepared) {
+        let message = match self.lane {
+            LaneId::CONTROL => self.conviction_checker.filter_message(context, replica, message),
+            _ => Some(message),
         };
-        self.run_step(context, caller, request_size, step)
-    }
-
-    fn run_step(
-        &mut self,
-        context: &mut Context,
-        caller: Caller,
-        request_size: usize,
-        step: Step,
-    ) -> Result<()> {
-        match step {
-            Step::Respond(response) => caller.send_response(context, Ok(*response)),
-            Step::AfterCertification(step) => {
-                self.deferred_steps.check_capacity(caller.address.peer)?;
-                let block = *self.ledger.state.metadata();
-                self.deferred_steps.push(DeferredStep { block, caller, request_size, step: *step });
-            }
-            Step::Read(read) => {
-                let reader = self.get_reader()?;
-                let queue = match caller.address.peer {
-                    Peer::Client(_) => &mut self.client_reads,
-                    _ => &mut self.node_reads,
-                };
-                queue.push(
-                    caller,
-                    request_size,
-                    context.now + MAX_READ_QUEUE_DELAY,
-                    Box::new(|| read(reader)),
-                )?;
-            }
-            Step::Validate(job) => {
-                self.validations.push(caller, request_size, Instant::MAX, job)?
-            }
-            Step::Append(append) => {
-                ensure!(
-                    !self.store.is_full(),
-                    Unavailable,
-                    "the disk of the lane's leader is full"
-                );
-                let not_leader = Error::NotLeader { leader: self.get_leader_id() };
-                self.leader.as_mut().ok_or(not_leader)?.queue_append(context, caller, *append)?;
-            }
-        }
-        Ok(())
-    }
-
-    fn handle_leader_input(&mut self, context: &mut Context, from: Address, input: LeaderInput) {
-        // Every replica answers, because the sender's registry may not list the leader.
-        if let LeaderInput::Heartbeat { registry_version, .. } = input
-            && let Ok(Some(update)) = self.read_registry_update(registry_version)
-        {
-            context.send(from, Packet::Registry(update.into()));
-        }
-        let expects_status = matches!(
-            input,
-            LeaderInput::Heartbeat { .. }
-                | LeaderInput::Subscribe { .. }
-                | LeaderInput::WatchBlocks(_)
-        );
-        let reader = self.get_reader();
-        match (&mut self.leader, reader) {
-            (Some(leader), Ok(reader)) => {
-                leader.handle_input(context, &self.ledger, &reader, from, input)
-            }
-            // A client that escalates expects no reply.
-            _ if matches!(from.peer, Peer::Client(_)) => return,
-            _ => {}
-        }
-        if expects_status || self.leader.is_none() {
-            context.send(from, Packet::Status(self.build_lane_status(context)));
+        if let Some(message) = message {
+            self.replica.handle_message(context, &mut self.ledger, replica, message);
         }
     }
 
@@ -270,6 +172,7 @@ impl StorageMachine {
         if self.lane == LaneId::CONTROL {
             context.publish_registry(self.ledger.registry_log.registry().clone());
         }
+        self.slot_waiters.answer_waiters(context, &blocks);
         let Some(reader) = reader else { return };
         match &mut self.leader {
             Some(leader) if blocks.is_empty() => leader.send_due_feeds(context, &reader),
@@ -277,67 +180,6 @@ impl StorageMachine {
             None => {}
         }
         self.resume_deferred_steps(context, &reader);
-    }
-
-    fn resume_deferred_steps(&mut self, context: &mut Context, reader: &Reader) {
-        while let Some(deferred) = self.deferred_steps.pop_decided(reader) {
-            let is_replaced = deferred.is_replaced(reader);
-            let DeferredStep { caller, request_size, step, .. } = deferred;
-            let result = match is_replaced {
-                true => Err(Error::NotLeader { leader: self.get_leader_id() }),
-                false => self.run_step(context, caller, request_size, step),
-            };
-            caller.report_error(context, result);
-        }
-    }
-
-    fn run_leader(&mut self, context: &mut Context) {
-        let Some(leader) = &mut self.leader else { return };
-        let block_time = self.replica.get_block_time(context);
-        leader.run_timers(context, &self.ledger, &mut self.penalties, block_time);
-        leader.release_proposals(context, &self.ledger);
-        while leader.has_queued_records(&self.ledger)
-            && let Some(block) = self.replica.begin_block(context)
-        {
-            let Some((block, responses)) = leader.build_block(context, &mut self.ledger, block)
-            else {
-                break;
-            };
-            for (caller, response) in responses {
-                self.deferred_steps.push(DeferredStep {
-                    block: block.metadata,
-                    caller,
-                    request_size: 0,
-                    step: response.into(),
-                });
-            }
-            if self.is_speculative {
-                leader.send_tentative_block(context, &block);
-            }
-            self.replica.propose(block);
-        }
-        let listeners = leader.take_status_listeners();
-        if !listeners.is_empty() {
-            context.broadcast(listeners, Packet::Status(self.build_lane_status(context)));
-        }
-    }
-
-    /// Retries the replay of a repaired log and maintains the shared store. Busy lanes add workers;
-    /// the control lane also starts the periodic scrub.
-    fn run_maintenance(&mut self, context: &mut Context) {
-        if !self.ledger.is_current() && self.ledger.replay_log().is_ok() {
-            context.count("storage_replays_after_repair", 1);
-        }
-        let is_due = |last: &mut Instant| {
-            self.store.needs_maintenance()
-                || (self.lane == LaneId::CONTROL && context.now >= *last + SECOND)
-        };
-        if self.last_maintenance.take_if(is_due).is_some() {
-            let store = self.store.clone();
-            context.spawn(TaskKind::Background, move || {
-                Completion::Maintenance(store.run_maintenance())
-            });
-        }
     }
 }
 
@@ -352,7 +194,7 @@ impl Machine for StorageMachine {
     fn handle_input(&mut self, context: &mut Context, from: Address, input: Input) {
         match input {
             Input::Replication(replica, prepared) => {
-                self.replica.handle_message(context, &mut self.ledger, replica, prepared)
+                self.handle_replication(context, replica, prepared)
             }
             Input::Request(request_id, request) => {
                 let caller = Caller { address: from, request_id };
@@ -382,14 +224,16 @@ impl Machine for StorageMachine {
                 self.replica.handle_completion(context, &mut self.ledger, completion)
             }
             Completion::Job { kind, caller, step } => {
-                let queue = match kind {
-                    TaskKind::Read => &mut self.node_reads,
-                    TaskKind::ExpensiveRead => &mut self.client_reads,
-                    _ => &mut self.validations,
-                };
-                queue.release_worker();
+                self.jobs.release_worker(kind);
                 let result = step.and_then(|step| self.run_step(context, caller, 0, step));
                 caller.report_error(context, result);
+            }
+            Completion::ConvictionChecked(conviction, result) => {
+                if let Some((replica, message)) =
+                    self.conviction_checker.finish_check(conviction, result)
+                {
+                    self.handle_replication(context, replica, message);
+                }
             }
             Completion::Maintenance(result) => {
                 self.last_maintenance = Some(context.now);
@@ -400,7 +244,7 @@ impl Machine for StorageMachine {
     }
 
     fn handle_disconnect(&mut self, context: &mut Context, peer: Peer) {
-        let Peer::Node(node) = peer else { return self.client_reads.remove_peer(peer) };
+        let Peer::Node(node) = peer else { return self.jobs.remove_client_reads(peer) };
         self.replica.handle_disconnect(context, &mut self.ledger, node);
         if let Some(leader) = &mut self.leader {
             leader.handle_disconnect(&self.ledger, node);
@@ -412,22 +256,8 @@ impl Machine for StorageMachine {
         self.run_leader(context);
         self.replica.flush(context, &mut self.ledger);
         self.follow_replica(context);
-        self.node_reads.start_jobs(context);
-        self.client_reads.start_jobs(context);
-        self.validations.start_jobs(context);
-        if let Some(write_snapshot) = self.ledger.take_snapshot_task() {
-            context.spawn(TaskKind::Background, || Completion::Snapshot(write_snapshot()));
-        }
-        if context.now >= self.next_poll {
-            self.next_poll = context.now + MAINTENANCE_POLL_INTERVAL;
-            self.run_maintenance(context);
-            let is_following = self.replica.is_ready()
-                && self.replica.get_leader().is_some()
-                && self.ledger.is_current();
-            if self.lane == LaneId::CONTROL && !is_following {
-                self.registry_fetcher.request_update(context);
-            }
-        }
+        self.jobs.start_jobs(context);
+        self.run_background_work(context);
     }
 
     fn get_deadline(&self) -> Option<Instant> {
@@ -452,13 +282,5 @@ impl Machine for StorageMachine {
             ("storage_backlog_bytes", backlog_bytes),
         ]);
         status
-    }
-}
-
-fn report_background_error(context: &mut Context, result: veract_store::Result<()>) {
-    match result {
-        Err(error @ StoreError::Poisoned { .. }) => context.halt(error),
-        Err(error) => tracing::warn!(%error, "background disk work failed and will be retried"),
-        Ok(()) => {}
     }
 }

@@ -1,0 +1,99 @@
+//! Verifies the fraud proof of each conviction that another replica appends to the control lane.
+//!
+//! A conviction is permanent, so one leader's word must not suffice. A proof can take seconds to
+//! replay. The append waits here meanwhile, which to Raft is a delayed or lost packet.
+
+use std::collections::VecDeque;
+
+use veract_machine::TaskKind;
+use veract_protocol::{
+    Bytes, Conviction, Error, Genesis, HashedBlock, NodeId, Record, RegistryChange, RegistryRecord,
+    Result, ensure, hash_object,
+};
+use veract_replication::Prepared;
+use veract_vm::Vm;
+
+use crate::{Completion, Context};
+
+/// Verdicts that are kept. An append that needs more passes once its convictions are certified.
+const MAX_VERDICT_COUNT: usize = 4_096;
+
+#[derive(Default)]
+pub struct ConvictionChecker {
+    valid_convictions: VecDeque<Conviction>,
+    /// The append for which a check is running, and its sender.
+    held_message: Option<(NodeId, Prepared)>,
+}
+
+impl ConvictionChecker {
+    /// Returns `message` if each conviction in it is certified or verified, and otherwise starts
+    /// to check the first that is not.
+    pub fn filter_message(
+        &mut self,
+        context: &mut Context,
+        sender: NodeId,
+        message: Prepared,
+    ) -> Option<Prepared> {
+        let registry = context.registry.clone();
+        let is_valid = |conviction: &Conviction| {
+            self.valid_convictions.contains(conviction)
+                || registry.convictions().iter().any(|(_, certified)| certified == conviction)
+        };
+        let unchecked = message
+            .appended_blocks()
+            .flat_map(list_convictions)
+            .find(|(conviction, _)| !is_valid(conviction));
+        let Some((conviction, block)) = unchecked else { return Some(message) };
+        if self.held_message.is_none() {
+            let (conviction, blobs) = (conviction.clone(), list_blobs(block));
+            context.spawn(TaskKind::Compute, move || {
+                let result = check_conviction(registry.genesis(), &conviction, &blobs);
+                Completion::ConvictionChecked(conviction, result)
+            });
+            self.held_message = Some((sender, message));
+        }
+        None
+    }
+
+    /// Returns the held append if `conviction` is valid. The caller filters it again.
+    pub fn finish_check(
+        &mut self,
+        conviction: Conviction,
+        result: Result<()>,
+    ) -> Option<(NodeId, Prepared)> {
+        let (sender, message) = self.held_message.take()?;
+        if let Err(error) = result {
+            tracing::error!(leader = %sender, proof = %conviction.proof, %error, "refused a conviction");
+            return None;
+        }
+        self.valid_convictions.push_front(conviction);
+        self.valid_convictions.truncate(MAX_VERDICT_COUNT);
+        Some((sender, message))
+    }
+}
+
+fn list_convictions(block: &HashedBlock) -> impl Iterator<Item = (&Conviction, &HashedBlock)> {
+    block.records.iter().filter_map(move |record| match record {
+        Record::Registry(RegistryRecord {
+            change: RegistryChange::Conviction(conviction), ..
+        }) => Some((conviction, block)),
+        _ => None,
+    })
+}
+
+fn list_blobs(block: &HashedBlock) -> Vec<Bytes> {
+    let select_blob =
+        |record: &Record| if let Record::Blob(bytes) = record { Some(bytes.clone()) } else { None };
+    block.records.iter().filter_map(select_blob).collect()
+}
+
+/// Checks that one of `blobs` is the proof of exactly `conviction`.
+fn check_conviction(genesis: &Genesis, conviction: &Conviction, blobs: &[Bytes]) -> Result<()> {
+    let proof = blobs.iter().find(|blob| hash_object(blob) == conviction.proof);
+    let proof =
+        proof.ok_or_else(|| Error::InvalidProof("the block lacks the fraud proof".to_owned()))?;
+    let vm = Vm::new(&genesis.parameters).map_err(|error| Error::Unavailable(error.to_string()))?;
+    let expected = veract_verifier::verify_published_proof(genesis, &vm, proof)?;
+    ensure!(*conviction == expected, InvalidProof, "found {conviction:?}, expected {expected:?}");
+    Ok(())
+}
