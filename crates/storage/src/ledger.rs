@@ -6,6 +6,7 @@ use std::{
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use rayon::prelude::*;
 use veract_protocol::{
     BlockMetadata, Hash, HashedBlock, Height, LaneId, Registry, Result,
     admission::{BlockUndo, LaneCopy, LaneSnapshot, LaneState, ShardState},
@@ -30,6 +31,7 @@ const SNAPSHOT_BYTES_PER_ITEM: usize = 500;
 const MIN_COPIED_ITEM_COUNT: usize = 400;
 /// It copies one more for this many new block bytes, so that the copy outpaces the changes.
 const BLOCK_BYTES_PER_COPIED_ITEM: usize = 32;
+const REPLAY_BATCH_BYTES: usize = 4 << 20;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Snapshot {
@@ -103,11 +105,20 @@ impl Ledger {
     /// after an error once the damage is repaired.
     pub fn replay_log(&mut self) -> Result<()> {
         let committed_height = self.log.get_committed_height();
-        for height in self.state.metadata().height + 1..=self.log.get_last_height() {
-            let block = self.log.read_block(height).map_err(convert_store_error)?;
-            let undo = self.state.apply_block(&block)?;
-            self.push_block(block, undo);
-            self.commit_blocks(committed_height)?;
+        let log = self.log.clone();
+        let mut blocks = read_blocks_after(&log, self.state.metadata().height)?;
+        while let Some(last_height) = blocks.last().map(|block| block.height()) {
+            let apply_blocks = || {
+                blocks.into_iter().try_for_each(|block| {
+                    let undo = self.state.apply_block(&block)?;
+                    self.push_block(block, undo);
+                    self.commit_blocks(committed_height).map(drop)
+                })
+            };
+            let (applied, next_blocks) =
+                rayon::join(apply_blocks, || read_blocks_after(&log, last_height));
+            applied?;
+            blocks = next_blocks?;
         }
         self.is_current = true;
         Ok(())
@@ -203,7 +214,9 @@ impl Ledger {
                 state: state.into_snapshot(),
                 registry_records,
             };
-            log.write_snapshot(height, &encode(&snapshot))
+            let bytes = encode(&snapshot);
+            drop(snapshot);
+            log.write_snapshot(height, &bytes)
         })
     }
 
@@ -212,6 +225,23 @@ impl Ledger {
         self.pending_snapshot =
             Some(PendingSnapshot { copy: self.state.begin_copy(), accounted_bytes: 0 });
     }
+}
+
+/// Returns about [`REPLAY_BATCH_BYTES`] of the blocks above `height`, decoded on several threads.
+/// An unreadable block is an error only if it is the first.
+fn read_blocks_after(log: &LaneLog, height: Height) -> Result<Vec<Arc<HashedBlock>>> {
+    let (mut encodings, mut byte_count) = (Vec::new(), 0);
+    for height in height + 1..=log.get_last_height() {
+        match log.read_block_bytes(height) {
+            Ok(bytes) if byte_count < REPLAY_BATCH_BYTES => {
+                byte_count += bytes.len();
+                encodings.push(bytes);
+            }
+            Err(error) if encodings.is_empty() => return Err(convert_store_error(error)),
+            _ => break,
+        }
+    }
+    encodings.into_par_iter().map(|bytes| HashedBlock::decode(bytes).map(Arc::new)).collect()
 }
 
 impl Application for Ledger {
