@@ -36,8 +36,12 @@ pub fn run_node(config_file: &Path) -> Result<(), NodeError> {
             node.serve(ComputeRole::new(identity, options))
         }
         NodeRole::Storage => {
-            let store = Store::open(Arc::new(disk), identity.network_id, StoreOptions::default())
-                .map_err(|error| describe_disk_error(config, error))?;
+            let store = Store::open(
+                Arc::new(disk),
+                identity.network_id,
+                StoreOptions::for_node(identity.node_id),
+            )
+            .map_err(|error| describe_disk_error(config, error))?;
 
             node.serve(StorageRole::new(identity, store).with_speculation(is_speculative))
         }

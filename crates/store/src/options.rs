@@ -1,5 +1,7 @@
 //! Tuning parameters. Any of them may change between restarts.
 
+use veract_protocol::NodeId;
+
 use crate::compression::Compression;
 use crate::error::{Result, StoreError};
 
@@ -61,6 +63,14 @@ impl StoreOptions {
             Some((name, value)) => Err(StoreError::InvalidOption { name, value }),
             None => Ok(()),
         }
+    }
+
+    /// The defaults with a segment size between 24 and 32 MiB that depends on `node`, so that the
+    /// replicas of a lane do not seal and merge at the same time.
+    pub fn for_node(node: NodeId) -> Self {
+        let defaults = Self::default();
+        let reduction_bytes = usize::from(node.0) % 5 * 2 * MIB;
+        Self { segment_bytes: defaults.segment_bytes - reduction_bytes, ..defaults }
     }
 
     /// Sizes so small that a few hundred messages exercise sealing, recycling and index merges.

@@ -11,7 +11,7 @@ use crate::disk::DiskFile;
 use crate::error::Result;
 use crate::files::Files;
 
-const STEP_BYTES: u64 = 1 << 20;
+const STEP_BYTES: u64 = 512 << 10;
 /// Bounds the time of one maintenance call.
 const MAX_STEP_COUNT: usize = 64;
 
