@@ -8,8 +8,6 @@ use crate::Random;
 /// One seed in this many has a lane that is wide enough for relays.
 const WIDE_LANE_PERIOD: u64 = 200;
 const WIDE_LANE_REPLICA_COUNT: usize = 37;
-/// Every second one of them also has enough nodes for results to pass through the lane leader.
-const LARGE_NETWORK_UNIT_COUNT: usize = 170;
 
 #[derive(Clone, Debug)]
 pub struct Layout {
@@ -51,23 +49,18 @@ impl Layout {
     /// Draws a layout of 8 to 18 nodes, or rarely one with a wide lane.
     pub fn from_seed(seed: u64) -> Self {
         let random = &mut Random::seed_from_u64(!seed);
-        let [is_wide, is_large] =
-            [WIDE_LANE_PERIOD, 2 * WIDE_LANE_PERIOD].map(|period| seed % period == period - 1);
-        let (storage_count, lane_count, replication_factor) = match is_wide {
-            true => (WIDE_LANE_REPLICA_COUNT, 1, None),
-            false => (
-                choose_value(random, &[3, 3, 4, 5, 5, 5, 7]),
-                choose_value(random, &[1, 2, 2, 3]),
-                choose_value(random, &[None, None, Some(3), Some(5)]),
-            ),
-        };
+        let (storage_count, lane_count, replication_factor) =
+            match seed % WIDE_LANE_PERIOD == WIDE_LANE_PERIOD - 1 {
+                true => (WIDE_LANE_REPLICA_COUNT, 1, None),
+                false => (
+                    choose_value(random, &[3, 3, 4, 5, 5, 5, 7]),
+                    choose_value(random, &[1, 2, 2, 3]),
+                    choose_value(random, &[None, None, Some(3), Some(5)]),
+                ),
+            };
         Self {
             scheduler_count: random.random_range(2..=4),
-            compute_count: if is_large {
-                LARGE_NETWORK_UNIT_COUNT
-            } else {
-                random.random_range(3..=7)
-            },
+            compute_count: random.random_range(3..=7),
             storage_count,
             parameters: Parameters {
                 lane_count,
