@@ -11,7 +11,7 @@ use crate::{
     FeedBlock, Hash, Height, LaneId, LaneProof, LogPage, Message, MessageId, NodeId, ProcessId,
     Proposal, PublicKey, RecordProof, RegistryUpdate, RegistryVersion, ShardId, Signed, Slot,
     StateAnswer, Timestamp,
-    admission::{Head, ShardSnapshot},
+    admission::{Head, MessagePage, ShardSnapshot},
     limits::{MAX_BATCH_ITEMS, deserialize_list},
 };
 
@@ -79,6 +79,8 @@ pub enum Packet {
         grant: Box<CertifiedGrant>,
         term: u64,
         part_count: u32,
+        /// The shards whose parts omit the client messages that expire before the given time.
+        paged_shards: Vec<(ShardId, Timestamp)>,
     },
     Snapshot {
         grant: Hash,
@@ -86,6 +88,17 @@ pub enum Packet {
         part_index: u32,
         shard: ShardId,
         part: ShardSnapshot,
+    },
+    /// Scheduler to lane leader: send the `Page` of omitted client messages that expire just before `end`.
+    RequestPage {
+        grant: Hash,
+        shard: ShardId,
+        end: Timestamp,
+    },
+    Page {
+        grant: Hash,
+        shard: ShardId,
+        page: MessagePage,
     },
     /// Scheduler to lane leader. Resending is harmless.
     Propose(Arc<Proposal>),

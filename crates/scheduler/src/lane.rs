@@ -4,7 +4,7 @@ use rand::{RngExt, SeedableRng, rngs::StdRng};
 use veract_machine::{Address, Instant, LeaderTracker, MachineStatus, Peer};
 use veract_protocol::{
     Attested, CertifiedGrant, Error, ExecutionResult, Hash, Identity, LaneId, Message, MessageId,
-    NodeId, Result, SECOND, ShardId,
+    NodeId, Result, SECOND, ShardId, Timestamp,
     limits::MAX_BATCH_ITEMS,
     wire::{LaneStatus, Packet, SCHEDULER_HEARTBEAT_INTERVAL},
 };
@@ -97,6 +97,7 @@ impl LaneScheduler {
     pub fn flush(&mut self, context: &mut Context) {
         if let Some(view) = self.get_lane_view(context) {
             for sequencer in &mut self.sequencers {
+                sequencer.request_pages(context, view.leader);
                 sequencer.propose_entries(
                     context,
                     &self.identity,
@@ -238,8 +239,8 @@ impl LaneScheduler {
                 context.send(leader, Packet::GrantRequest { nonce, shards });
                 self.send_heartbeat(context, leader);
             }
-            Packet::Granted { grant, term, part_count } => {
-                self.handle_grant(context, &grant, term, part_count)
+            Packet::Granted { grant, term, part_count, paged_shards } => {
+                self.handle_grant(context, &grant, term, part_count, paged_shards)
             }
             Packet::Snapshot { grant, term, part_index, shard, part } => {
                 let lane = self.lane;
@@ -251,6 +252,12 @@ impl LaneScheduler {
                         let elapsed_us = context.now - sequencer.requested_at;
                         tracing::info!(%lane, elapsed_us, "grant is active");
                     }
+                }
+            }
+            Packet::Page { grant, shard, page } => {
+                if let Some(sequencer) = self.find_sequencer(grant) {
+                    context.count("scheduler_message_pages", 1);
+                    sequencer.load_page(shard, page);
                 }
             }
             Packet::Receipt { grant, sequence, proof } => {
@@ -278,6 +285,7 @@ impl LaneScheduler {
         certified: &CertifiedGrant,
         term: u64,
         part_count: u32,
+        paged_shards: Vec<(ShardId, Timestamp)>,
     ) {
         let grant = &certified.grant;
         let is_requester = |sequencer: &&mut Sequencer| {
@@ -286,7 +294,7 @@ impl LaneScheduler {
         let Some(sequencer) = self.sequencers.iter_mut().find(is_requester) else { return };
         match certified.verify(&context.registry) {
             Ok(hash) if grant.scheduler == self.identity.node_id => {
-                sequencer.adopt_grant(hash, grant.epoch, term, part_count)
+                sequencer.adopt_grant(hash, grant.epoch, term, part_count, paged_shards)
             }
             result => {
                 tracing::warn!(lane = %self.lane, ?result, "ignoring an invalid or foreign grant")

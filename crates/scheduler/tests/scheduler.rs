@@ -71,8 +71,12 @@ impl Harness {
         term: u64,
         parts: &[(u32, usize)],
     ) -> Vec<Packet> {
-        let mut packets =
-            vec![Packet::Granted { grant: grant.clone().into(), term, part_count: 2 }];
+        let mut packets = vec![Packet::Granted {
+            grant: grant.clone().into(),
+            term,
+            part_count: 2,
+            paged_shards: Vec::new(),
+        }];
         packets.extend(parts.iter().map(|&(part_index, content_index)| Packet::Snapshot {
             grant: grant.grant.compute_hash(),
             term,

@@ -5,7 +5,7 @@ use std::{ops::RangeInclusive, sync::Arc};
 use veract_machine::{Address, Peer};
 use veract_protocol::{
     Attested, Error, Hash, Height, LaneId, Message, MessageId, NodeId, NodeRole, Proposal,
-    Registry, RegistryVersion, Result, ShardId, SignatureBatch,
+    Registry, RegistryVersion, Result, ShardId, SignatureBatch, Timestamp,
     admission::{verify_client_messages, verify_deliveries, verify_proposal},
     ensure,
     limits::{MAX_BATCH_ITEMS, MAX_BLOB_BYTES, MAX_MODULE_BYTES, MAX_PROPOSAL_BYTES, check_limit},
@@ -38,6 +38,7 @@ pub enum LaneNotice {
 pub enum LeaderInput {
     Heartbeat { node: NodeId, registry_version: RegistryVersion, epochs: Vec<Height> },
     GrantRequest { scheduler: NodeId, nonce: u128, shards: Vec<ShardId> },
+    RequestPage { grant: Hash, shard: ShardId, end: Timestamp },
     Propose(Proposal),
     Subscribe { unit: NodeId, shards: Vec<ShardId>, after_height: Height },
     WatchBlocks(RangeInclusive<Height>),
@@ -105,6 +106,9 @@ impl LeaderInput {
                 nonce,
                 shards,
             },
+            (Packet::RequestPage { grant, shard, end }, Peer::Node(_)) => {
+                Self::RequestPage { grant, shard, end }
+            }
             (Packet::Propose(proposal), _) => {
                 require_sender(peer, proposal.header.scheduler)?;
                 verify_proposal(registry, &proposal)?;

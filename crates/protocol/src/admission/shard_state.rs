@@ -13,6 +13,10 @@ use crate::{
 
 /// Items in one [`ShardSnapshot`], which keeps its encoding near 2 MiB.
 const SNAPSHOT_PART_ITEMS: usize = 25_000;
+/// A [`MessagePage`] ends with the expiry second in which it reaches this many messages.
+const MIN_PAGE_ITEMS: usize = 4_096;
+/// More messages than this in one expiry second would make a page too large for a frame.
+const MAX_PAGED_SECOND_ITEMS: usize = 200_000;
 /// Expired messages that one [`ShardState::remove_expired`] forgets if none was added since the last.
 const MIN_EXPIRY_BUDGET: usize = 32;
 
@@ -34,6 +38,15 @@ pub enum ShardSnapshot {
     Channels(Vec<(ProcessId, u64)>),
     /// Each client message's slot and expiry time.
     ClientMessages(Vec<(MessageId, (Slot, Timestamp))>),
+}
+
+/// The unexpired client messages of one shard that expire from `start` to just before `end`.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct MessagePage {
+    /// Zero in the last page.
+    pub start: Timestamp,
+    pub end: Timestamp,
+    pub messages: Vec<(MessageId, (Slot, Timestamp))>,
 }
 
 /// What admission needs to know about one shard's log.
@@ -63,6 +76,10 @@ impl ShardCopy {
         let Self { heads, channels, client_messages } = self;
         build_snapshot(heads.into_items(), channels.into_items(), client_messages.into_items())
     }
+}
+
+fn copy_item<K: Copy, V: Copy>((key, value): (&K, &V)) -> (K, V) {
+    (*key, *value)
 }
 
 fn build_snapshot(
@@ -264,14 +281,36 @@ impl ShardState {
 
     /// Returns parts from which [`ShardState::import_snapshot`] rebuilds this state.
     pub fn export_snapshot(&self) -> Vec<ShardSnapshot> {
-        fn copy_item<K: Copy, V: Copy>((key, value): (&K, &V)) -> (K, V) {
-            (*key, *value)
-        }
         build_snapshot(
             self.heads.iter().map(copy_item),
             self.channels.iter().map(copy_item),
             self.client_messages.iter().map(copy_item),
         )
+    }
+
+    /// Like [`ShardState::export_snapshot`], but omits the client messages that expire before the
+    /// returned time. [`ShardState::export_page`] supplies those.
+    pub fn export_partial_snapshot(&self) -> (Vec<ShardSnapshot>, Timestamp) {
+        if self.expiry_queue.values().any(|ids| ids.len() > MAX_PAGED_SECOND_ITEMS) {
+            return (self.export_snapshot(), 0);
+        }
+        let page = self.export_page(Timestamp::MAX);
+        let (heads, channels) =
+            (self.heads.iter().map(copy_item), self.channels.iter().map(copy_item));
+        (build_snapshot(heads, channels, page.messages.into_iter()), page.start)
+    }
+
+    /// Returns the page that precedes the one which starts at `end`.
+    pub fn export_page(&self, end: Timestamp) -> MessagePage {
+        let mut messages = Vec::new();
+        for (second, ids) in self.expiry_queue.range(..end / SECOND).rev() {
+            if messages.len() >= MIN_PAGE_ITEMS {
+                return MessagePage { start: (second + 1) * SECOND, end, messages };
+            }
+            messages
+                .extend(ids.iter().filter_map(|id| Some((*id, *self.client_messages.get(id)?))));
+        }
+        MessagePage { start: 0, end, messages }
     }
 
     pub(super) fn begin_copy(&mut self) {

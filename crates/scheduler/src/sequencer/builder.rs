@@ -138,6 +138,7 @@ impl Sequencer {
         message: Message,
         message_id: MessageId,
     ) -> Result<u16> {
+        self.check_pages(&message)?;
         let shard = message.target().shard();
         let state = self.shards.get_mut(&shard).ok_or(Error::NotHolder(shard))?;
         let head = state.check_message(&message, message_id, view.time, EXPIRY_MARGIN)?;

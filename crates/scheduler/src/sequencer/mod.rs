@@ -1,9 +1,11 @@
 //! The life of one grant: requested, loading the shards' state, then ordering their messages.
 
 mod builder;
+mod paging;
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use paging::MissingPages;
 use veract_machine::{Address, FairQueue, Instant};
 use veract_protocol::{
     ChannelPosition, Error, Hash, Height, Identity, Message, MessageId, NetworkId, RegistryVersion,
@@ -49,6 +51,7 @@ pub struct AdoptedGrant {
     term: u64,
     part_count: usize,
     loaded_parts: BTreeSet<u32>,
+    missing_pages: BTreeMap<ShardId, MissingPages>,
 }
 
 /// Orders the messages of the shards of one grant.
@@ -102,7 +105,14 @@ impl Sequencer {
         self.grant().is_some_and(|grant| grant.loaded_parts.len() == grant.part_count)
     }
 
-    pub fn adopt_grant(&mut self, hash: Hash, epoch: Height, term: u64, part_count: u32) {
+    pub fn adopt_grant(
+        &mut self,
+        hash: Hash,
+        epoch: Height,
+        term: u64,
+        part_count: u32,
+        paged_shards: Vec<(ShardId, Timestamp)>,
+    ) {
         let part_count = part_count as usize;
         self.grant.get_or_insert(AdoptedGrant {
             hash,
@@ -110,6 +120,10 @@ impl Sequencer {
             term,
             part_count,
             loaded_parts: BTreeSet::new(),
+            missing_pages: paged_shards
+                .into_iter()
+                .map(|(shard, end)| (shard, MissingPages::new(end)))
+                .collect(),
         });
     }
 

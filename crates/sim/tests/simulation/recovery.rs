@@ -1,7 +1,7 @@
 //! Failover decisions under backlogs, slow leaders and leader changes.
 
 use veract_machine::Peer;
-use veract_protocol::{MILLISECOND, SECOND};
+use veract_protocol::{MILLISECOND, NodeRole, SECOND, wire::Packet};
 use veract_sim::{CutKind, Fault, Lie};
 
 use crate::support::Simulation;
@@ -86,4 +86,34 @@ fn leader_whose_inputs_are_late_replaces_no_scheduler() {
     simulation.world.run_for(2 * SECOND);
     assert_eq!((simulation.get_leader(), count_offers(&simulation)), (leader, offer_count));
     simulation.heal_and_verify();
+}
+
+#[test]
+fn message_that_is_resent_during_a_failover_waits_for_its_page_of_ids() {
+    let mut simulation = Simulation::new(6);
+    let message = simulation.workload.sign_message(&simulation.world, simulation.process, "");
+    simulation.world.submit_messages([message.clone()]);
+    simulation.world.run_for(SECOND);
+    simulation.run_hot_load(1_500 * MILLISECOND);
+    let Simulation { world, process, lane, home, .. } = &mut simulation;
+    let substitute = world.oracle.registry().rank_schedulers(process.shard())[1];
+    world.start_fault(Fault::Kill(vec![*home]));
+    for _ in 0..1_000 {
+        let submission = Packet::Submit { messages: vec![message.clone()], watch: false };
+        world.send_from_client(substitute, *lane, submission);
+        world.run_for(MILLISECOND / 10);
+    }
+    assert_eq!(world.get_count("scheduler_message_pages"), 1);
+    assert_eq!(world.get_count("scheduler_grants_refused"), 0);
+    simulation.heal_and_verify();
+    assert_eq!(simulation.world.oracle.get_last_slot(simulation.process), 4_502);
+}
+
+#[test]
+fn scheduling_continues_while_every_unit_is_down() {
+    let mut simulation = Simulation::new(7);
+    simulation.world.start_fault(Fault::Kill(simulation.world.list_nodes(NodeRole::Compute)));
+    simulation.run_hot_load(2 * SECOND);
+    assert!(simulation.run_hot_load(SECOND) <= 50 * MILLISECOND);
+    simulation.world.wait_until("assignment", 100 * MILLISECOND, |world| world.client.is_idle());
 }

@@ -6,6 +6,7 @@ mod clock;
 mod control;
 mod escalations;
 mod grants;
+mod handover;
 mod premises;
 mod subscriptions;
 mod watchers;
@@ -19,13 +20,13 @@ use control::ControlLeader;
 use escalations::Escalations;
 pub use escalations::MAX_ESCALATIONS_PER_PEER;
 use grants::GrantManager;
+use handover::{send_grant, send_page};
 use premises::PremiseGate;
 use subscriptions::Subscriptions;
 use veract_machine::{Address, Instant, Peer};
 use veract_protocol::{
-    Block, Bytes, CertifiedGrant, Checkpoint, Cursor, Error, Grant, HashedBlock, LaneId, Message,
-    NodeId, Proposal, ProposalHeader, Record, RegistryChange, RegistryVersion, Result, Signed,
-    Timestamp, ensure,
+    Block, Bytes, Checkpoint, Cursor, Error, HashedBlock, LaneId, Message, NodeId, Proposal,
+    ProposalHeader, Record, RegistryChange, RegistryVersion, Result, Signed, Timestamp, ensure,
     wire::{Packet, Response},
 };
 use watchers::Watchers;
@@ -118,6 +119,9 @@ impl Leader {
                     // If the queue is full, the offer expires and is repeated.
                     _ = self.builder.push(from.peer, Pending::Grant { scheduler, nonce, shards });
                 }
+            }
+            LeaderInput::RequestPage { grant, shard, end } => {
+                send_page(context, ledger, from, grant, shard, end)
             }
             LeaderInput::Propose(proposal) => {
                 self.handle_proposal(context, ledger, reader, proposal)
@@ -398,44 +402,5 @@ fn send_receipt(
     let scheduler = Address::for_node(header.scheduler, block.metadata.lane);
     context
         .send(scheduler, Packet::Receipt { grant: header.grant, sequence: header.sequence, proof });
-    Ok(())
-}
-
-/// Sends a certified grant with the state of its shards.
-fn send_grant(
-    context: &mut Context,
-    ledger: &Ledger,
-    reader: &Reader,
-    term: u64,
-    block: &HashedBlock,
-    record_index: u16,
-    grant: &Grant,
-) -> Result<()> {
-    // Only while the grant is active and unused is the current state the state as of the grant.
-    let hash = grant.compute_hash();
-    if ledger.state.grants().get(&hash).is_none_or(|active| active.next_sequence > 0) {
-        return Ok(());
-    }
-    let mut parts = Vec::new();
-    for shard in &grant.shards {
-        parts.extend(
-            ledger
-                .state
-                .get_shard(*shard)?
-                .export_snapshot()
-                .into_iter()
-                .map(|part| (*shard, part)),
-        );
-    }
-    let scheduler = Address::for_node(grant.scheduler, grant.lane);
-    let certified =
-        CertifiedGrant { grant: grant.clone(), proof: reader.prove_record(block, record_index)? };
-    context.send(
-        scheduler,
-        Packet::Granted { grant: Box::new(certified), term, part_count: parts.len() as u32 },
-    );
-    for (part_index, (shard, part)) in (0..).zip(parts) {
-        context.send(scheduler, Packet::Snapshot { grant: hash, term, part_index, shard, part });
-    }
     Ok(())
 }
