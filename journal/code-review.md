@@ -59,6 +59,8 @@ Both [corrections](simulator.md#mistakes-in-the-simulator) were justified, and b
 
 ## Left open
 
+[A second review](second-review.md) covers the remaining crates, and [trust-gaps.md](trust-gaps.md) these items.
+
 - Followers check continuity, but neither signatures nor convictions, and a grant's state has no proof. Tolerating a
   lying storage node would need every replica to verify every signature.
 - The keys of a majority of any past replica set can sign a certificate that clients accept.

@@ -64,7 +64,9 @@ macro_rules! define_byte_array {
 
         impl std::fmt::Display for $name {
             fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-                formatter.pad(&hex::encode(self.0))
+                let mut digits = [0; 2 * $length];
+                hex::encode_to_slice(self.0, &mut digits).expect("two digits fit each byte");
+                formatter.pad(str::from_utf8(&digits).expect("hexadecimal digits are ASCII"))
             }
         }
 

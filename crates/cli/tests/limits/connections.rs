@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use veract_protocol::limits::{MAX_BATCH_ITEMS, MAX_MODULE_BYTES, MAX_PAYLOAD_BYTES};
 use veract_protocol::wire::{Envelope, Packet, Request};
-use veract_protocol::{Bytes, CascadeId, Error, LaneId, decode, encode};
+use veract_protocol::{Bytes, CascadeId, Error, LaneId, MessageId, decode, encode};
 use veract_transport::{Connector, FrameReceiver, FrameSender};
 
 use crate::capped_cluster::CappedCluster;
@@ -104,5 +104,39 @@ async fn unread_responses_use_bounded_memory() {
     let payload = "send-bytes 1048576 self;".repeat(16).into();
     let dry_run = encode_request(LANE, Request::DryRun { process, slot: 1, sender, payload });
     flood_node(&cluster, "compute-0", 400, &dry_run).await;
+    cluster.assert_healthy().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "opens 14,000 connections"]
+async fn idle_connections_far_above_the_limits_starve_nobody() {
+    rlimit::increase_nofile_limit(20_000).unwrap();
+    let cluster = CappedCluster::start(600).await;
+    let (node, mut clients, mut sockets) =
+        (cluster.get_node("scheduler-0"), Vec::new(), Vec::new());
+    for _ in 0..80 {
+        clients.extend(join_all((0..100).map(|_| connect_client(&cluster, "scheduler-0"))).await);
+    }
+    for address in [&node.address, node.http_url.trim_start_matches("http://")] {
+        sockets.extend((0..3_000).map(|_| std::net::TcpStream::connect(address).unwrap()));
+    }
+    cluster.assert_healthy().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "sends 12 million cascade ids"]
+async fn watches_far_above_the_limits_use_bounded_memory() {
+    let cluster = CappedCluster::start(1_000).await;
+    let watch_cascades = async |_| {
+        let (sender, receiver) = connect_client(&cluster, "scheduler-0").await;
+        for _ in 0..100 {
+            let generate_id = |_| CascadeId::new(cluster.process, MessageId(rand::random()));
+            let packet = Packet::Watch((0..MAX_BATCH_ITEMS).map(generate_id).collect());
+            sender.send(encode_frame(LANE, packet)).unwrap();
+            sender.wait_until_drained(1 << 20).await.unwrap();
+        }
+        (sender, receiver)
+    };
+    let _connections = join_all((0..30).map(watch_cascades)).await;
     cluster.assert_healthy().await;
 }

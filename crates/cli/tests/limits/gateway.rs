@@ -115,3 +115,17 @@ async fn large_results_use_bounded_memory() {
     assert!(responses.iter().any(|(status, _)| *status == 200));
     cluster.assert_healthy().await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs 4 GiB of memory"]
+async fn bundle_export_is_limited_by_process_memory() {
+    let cluster = CappedCluster::start(2_000).await;
+    for (command, expected) in [("grow 60000", 200), ("grow 300000", 503)] {
+        cluster.settle_command(command).await;
+        assert_eq!(
+            start_get(&cluster, &format!("processes/{}/bundle", cluster.process)).0,
+            expected
+        );
+    }
+    cluster.assert_healthy().await;
+}
