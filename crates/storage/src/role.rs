@@ -46,7 +46,7 @@ impl Role for StorageRole {
             registry,
             lane,
             seed,
-            self.is_speculative,
+            self.is_speculative && registry.parameters().allows_speculation(),
         )
     }
 }

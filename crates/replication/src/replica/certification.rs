@@ -73,7 +73,10 @@ impl Replica {
     ) {
         let Acknowledgement { leader, term, first_height, last_height } = acknowledgement;
         let vote_count = if self.gate == Gate::Polling { 0 } else { MAX_VOTES_PER_ACKNOWLEDGEMENT };
-        let votes = (first_height.max(self.announced_height + 1)..=last_height)
+        let first_height = first_height.max(self.announced_height + 1);
+        let votable_height =
+            if first_height <= last_height { self.check_premises(context, last_height) } else { 0 };
+        let votes = (first_height..=votable_height)
             .rev()
             .take(vote_count)
             .filter_map(|height| self.log().build_vote(height).filter(|vote| vote.term == term))

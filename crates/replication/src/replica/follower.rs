@@ -72,6 +72,7 @@ impl Replica {
         if first_height <= self.log().get_last().height {
             context.count("replication_truncations", 1);
             application.revert_after(first_height - 1);
+            self.premises.checked_height = self.premises.checked_height.min(first_height - 1);
             self.raft.mut_store().truncate_after(first_height - 1);
         }
         for block in blocks {

@@ -270,6 +270,7 @@ impl Replica {
         let is_heartbeat_due = now >= leadership.heartbeat_at;
         if is_heartbeat_due {
             leadership.heartbeat_at = now + HEARTBEAT_INTERVAL;
+            self.repeat_withheld_vote();
             self.check_quorum(context);
             self.advance_membership(context, application);
             self.balance_leadership(context);

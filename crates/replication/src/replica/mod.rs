@@ -8,6 +8,7 @@ mod follower;
 mod leader;
 mod messaging;
 mod polling;
+mod premises;
 mod progress;
 mod reconfiguration;
 mod refill;
@@ -28,6 +29,7 @@ use self::{
     election::Election,
     leader::Leadership,
     messaging::Peer,
+    premises::PremiseCheck,
     relay::DeferredAppends,
     repair::Repair,
 };
@@ -95,6 +97,7 @@ pub struct Replica {
     announced_height: Height,
     /// The highest certified replica set that a peer reported in order to exclude this node.
     announced_membership: u32,
+    premises: PremiseCheck,
     balancer: Balancer,
     deferred_appends: Option<DeferredAppends>,
     repair: Repair,
@@ -154,6 +157,7 @@ impl Replica {
             leadership: None,
             pending_certificate: None,
             announced_membership: 0,
+            premises: PremiseCheck::default(),
             balancer: Balancer::default(),
             deferred_appends: None,
             repair: Repair::default(),

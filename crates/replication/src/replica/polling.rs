@@ -119,7 +119,9 @@ impl Replica {
         if self.is_data_loss_accepted && now - poll.started_at >= OVERRIDE_DELAY {
             tracing::warn!(lane = %self.lane, answer_count = poll.answers.len() - 1, "operator overrode the restart gate");
             context.count("replication_gate_overrides", 1);
-            return self.complete_poll(context, &poll);
+            self.complete_poll(context, &poll);
+            self.premises.exempt_term = self.raft.term;
+            return;
         }
         if now >= poll.retry_at {
             poll.retry_at = now + RETRY_INTERVAL;

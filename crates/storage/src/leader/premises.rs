@@ -62,7 +62,7 @@ impl PremiseGate {
         let held_bytes: usize = queue.values().map(|held| held.byte_count).sum();
         if (queue.len() as u64) < MAX_PROPOSALS_IN_FLIGHT && held_bytes < MAX_HELD_BYTES_PER_GRANT {
             queue.entry(proposal.header.sequence).or_insert_with(|| HeldProposal {
-                premises: proposal.evidence.iter().filter_map(|item| item.premise).collect(),
+                premises: proposal.list_premises(),
                 byte_count: get_encoded_size(&proposal),
                 deadline: now + HOLD_TIMEOUT,
                 proposal,
@@ -156,9 +156,12 @@ impl HeldProposal {
             false => sources.get(&premise.lane)?.hashes.get(&premise.height).copied(),
         };
         self.premises.retain(|premise| find_hash(premise) != Some(premise.hash));
-        let lane_count = context.registry.parameters().lane_count;
+        let parameters = *context.registry.parameters();
         let is_false = |premise: &&BlockId| {
-            premise.lane == own_lane || premise.lane.0 >= lane_count || find_hash(premise).is_some()
+            premise.lane == own_lane
+                || premise.lane.0 >= parameters.lane_count
+                || !parameters.allows_speculation()
+                || find_hash(premise).is_some()
         };
         if let Some(premise) = self.premises.iter().find(is_false) {
             context.count("storage_false_premises", 1);

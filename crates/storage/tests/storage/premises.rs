@@ -32,6 +32,11 @@ impl Fixture {
         Self { harness: Harness::new(&network, LANE), network, target, source }
     }
 
+    fn store_source_lane(&self) {
+        let log = self.harness.store.open_lane(SOURCE_LANE);
+        self.network.lanes[&SOURCE_LANE].iter().for_each(|block| log.append(block.clone()));
+    }
+
     fn get_last_block(&self, lane: LaneId) -> BlockId {
         BlockId::new(self.network.lanes[&lane].last().unwrap().header())
     }
@@ -86,8 +91,23 @@ fn proposal_and_its_successor_wait_for_the_proof_of_a_premise() {
     assert_eq!(fixture.collect_answers(20 * MILLISECOND), (0, false));
     let is_watch = |packet: &Packet| matches!(packet, Packet::WatchBlocks { first_height, .. } if *first_height == premise.height);
     assert!(fixture.harness.sent_packets.iter().any(is_watch));
+    fixture.store_source_lane();
     fixture.report_block(premise).unwrap();
     assert_eq!(fixture.collect_answers(5 * MILLISECOND), (2, false));
+}
+
+#[test]
+fn replica_votes_only_once_it_stores_the_premise() {
+    let mut fixture = Fixture::new();
+    let premise = fixture.get_last_block(SOURCE_LANE);
+    fixture.send_proposals(premise);
+    fixture.harness.run_for(MILLISECOND);
+    fixture.report_block(premise).unwrap();
+    assert_eq!(fixture.collect_answers(200 * MILLISECOND), (0, false));
+    let log = fixture.harness.store.open_lane(LANE);
+    assert!(log.get_last_height() > log.get_committed_height());
+    fixture.store_source_lane();
+    assert_eq!(fixture.collect_answers(100 * MILLISECOND), (2, false));
 }
 
 #[test]

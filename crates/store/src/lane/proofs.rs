@@ -39,6 +39,12 @@ impl LaneLog {
         state.tree.get_node(0, height - 1).ok()
     }
 
+    /// Returns the hash of the block at `height`. Does no I/O for a recent block.
+    pub fn read_block_hash(&self, height: Height) -> Result<Hash> {
+        self.0.state.read().check_height(height)?;
+        StoredTree(self).get_node(0, height - 1)
+    }
+
     /// Returns the root over blocks `1..=height`. Does no I/O from the last sealed block on.
     pub fn get_root(&self, height: Height) -> Result<Hash> {
         let state = self.0.state.read();
