@@ -209,6 +209,10 @@ impl SparseMemory {
             if std::ptr::eq(group, &*other.node) {
                 return 0;
             }
+            if group.mask == other.node.mask {
+                let pairs = group.leaves.iter().zip(&other.node.leaves);
+                return pairs.filter(|(left, right)| !Arc::ptr_eq(&left.node, &right.node)).count();
+            }
             let is_unshared = |(position, leaf): &(usize, &Versioned<Leaf>)| {
                 other
                     .node
