@@ -36,13 +36,15 @@ pub fn run_node(config_file: &Path) -> Result<(), NodeError> {
             node.serve(ComputeRole::new(identity, options))
         }
         NodeRole::Storage => {
+            let is_replicated =
+                |lane: &LaneId| node.registry.get_replicas(*lane).contains(&identity.node_id);
+            let lane_count = node.registry.parameters().lanes().filter(is_replicated).count();
             let store = Store::open(
                 Arc::new(disk),
                 identity.network_id,
-                StoreOptions::for_node(identity.node_id),
+                StoreOptions::for_node(identity.node_id, lane_count),
             )
             .map_err(|error| describe_disk_error(config, error))?;
-
             node.serve(StorageRole::new(identity, store).with_speculation(is_speculative))
         }
     }

@@ -58,8 +58,13 @@ impl Membership {
         let is_candidate = |node: &NodeId| leaders.values().all(|leader| leader != node);
         let relay_candidates = ranking.iter().copied().filter(is_candidate).collect();
         // The other replicas follow in hash order, so that the lanes of a failed node spread out.
+        // Those that lead another lane come last.
         ranking.sort_by_cached_key(|node| {
-            (Some(node) != leaders.get(&lane), compute_short_hash(&(lane, *node)))
+            (
+                Some(node) != leaders.get(&lane),
+                !is_candidate(node),
+                compute_short_hash(&(lane, *node)),
+            )
         });
         Self {
             source: Some((active, announced, registry.version())),

@@ -7,6 +7,9 @@ use crate::error::{Result, StoreError};
 
 const KIB: usize = 1 << 10;
 const MIB: usize = 1 << 20;
+/// Up to this many lanes each get the default segment and cache sizes.
+const FULL_SIZE_LANE_COUNT: usize = 6;
+const MAX_SIZE_DIVISOR: usize = 4;
 
 /// Sizes and limits of a [`Store`](crate::Store).
 #[derive(Clone, Debug)]
@@ -66,11 +69,17 @@ impl StoreOptions {
     }
 
     /// The defaults with a segment size between 24 and 32 MiB that depends on `node`, so that the
-    /// replicas of a lane do not seal and merge at the same time.
-    pub fn for_node(node: NodeId) -> Self {
+    /// replicas of a lane do not seal and merge at the same time. With a large `lane_count`, segments
+    /// and block caches shrink, down to a quarter.
+    pub fn for_node(node: NodeId, lane_count: usize) -> Self {
         let defaults = Self::default();
         let reduction_bytes = usize::from(node.0) % 5 * 2 * MIB;
-        Self { segment_bytes: defaults.segment_bytes - reduction_bytes, ..defaults }
+        let divisor = lane_count.div_ceil(FULL_SIZE_LANE_COUNT).clamp(1, MAX_SIZE_DIVISOR);
+        Self {
+            segment_bytes: (defaults.segment_bytes - reduction_bytes) / divisor,
+            block_cache_bytes: defaults.block_cache_bytes / divisor,
+            ..defaults
+        }
     }
 
     /// Sizes so small that a few hundred messages exercise sealing, recycling and index merges.

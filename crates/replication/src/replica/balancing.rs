@@ -16,6 +16,8 @@ const SLOW_FACTOR: u64 = 3;
 const SLOW_MARGIN: u64 = 5 * MILLISECOND;
 /// How long a leader must be slow before it resigns.
 const SLOW_PERIOD: u64 = 2 * SECOND;
+/// A wide lane's leader works much harder than its followers, so a burst alone makes it seem slow.
+const WIDE_SLOW_PERIOD: u64 = 8 * SECOND;
 /// How long a leader that resigned for slowness refuses transfers.
 const DEMOTION_PERIOD: u64 = 120 * SECOND;
 
@@ -37,7 +39,7 @@ pub(super) struct Balancer {
     transfer_retry_at: Uptime,
 }
 
-pub(super) fn is_slow(latency: u32, reference: u32) -> bool {
+fn is_slow(latency: u32, reference: u32) -> bool {
     u64::from(latency) > SLOW_FACTOR * u64::from(reference) + SLOW_MARGIN
 }
 
@@ -50,7 +52,7 @@ impl Replica {
             && self.clock.uptime >= self.balancer.demoted_until
     }
 
-    pub(super) fn get_median_peer_latency(&self) -> u32 {
+    fn get_median_peer_latency(&self) -> u32 {
         let peers =
             self.membership.get_voters().iter().filter_map(|node| self.get_responsive_peer(*node));
         let mut latencies: Vec<_> = peers.map(|peer| peer.header.sync_latency).collect();
@@ -65,12 +67,13 @@ impl Replica {
         };
         let now = self.clock.uptime;
         let median_latency = self.get_median_peer_latency();
+        let slow_period = if self.is_wide() { WIDE_SLOW_PERIOD } else { SLOW_PERIOD };
         if !is_slow(
             self.sync_queue.get_latency(now),
             median_latency.max(self.balancer.predecessor_latency / 2),
         ) {
             self.balancer.last_fast_at = now;
-        } else if now - self.balancer.last_fast_at.max(started_at) >= SLOW_PERIOD && self.can_lead()
+        } else if now - self.balancer.last_fast_at.max(started_at) >= slow_period && self.can_lead()
         {
             context.count("replication_slow_leader_demotions", 1);
             self.balancer.demoted_until = now + DEMOTION_PERIOD;
@@ -87,8 +90,8 @@ impl Replica {
         }
     }
 
-    /// Returns the best-ranked eligible replica. A leader that can stay yields only to the
-    /// preferred one, since the order of the others is arbitrary.
+    /// Returns the best-ranked eligible replica, from the faster half if possible. A leader that can
+    /// stay yields only to the preferred one, since the order of the others is arbitrary.
     fn select_successor(&self, started_at: Uptime, median_latency: u32) -> Option<NodeId> {
         let node_id = self.identity.node_id;
         let is_retained = |node: NodeId| {
@@ -107,7 +110,11 @@ impl Replica {
                 && is_retained(*node)
         };
         let candidate_count = if can_stay { 1 } else { usize::MAX };
-        self.membership.ranking.iter().copied().take(candidate_count).find(is_eligible)
+        let is_above_median = |node: &NodeId| {
+            self.peers.get(node).is_some_and(|peer| peer.header.sync_latency > median_latency)
+        };
+        let candidates = self.membership.ranking.iter().copied().take(candidate_count);
+        candidates.filter(is_eligible).min_by_key(is_above_median)
     }
 
     /// Asks the target to campaign once it holds every block and all are certified.

@@ -10,7 +10,6 @@ use veract_protocol::{
 
 use super::{
     Completion, Replica, TaskResult, durability::Acknowledgement, leader::MAX_UNCERTIFIED_BLOCKS,
-    relay::MIN_RELAYED_RECIPIENTS,
 };
 use crate::{
     gate::Gate,
@@ -88,7 +87,7 @@ impl Replica {
             let body = RaftBody::Acknowledgement { height: last_height, votes };
             let message = self.encode_for(context, &[leader], &Body::Raft { term, body }, &[]);
             // In a narrow lane the reply shares the append's connection, and its TCP acknowledgement.
-            let packet = match self.membership.replicas.len() > MIN_RELAYED_RECIPIENTS {
+            let packet = match self.is_wide() {
                 true => Packet::UnorderedReplication(message),
                 false => Packet::Replication(message),
             };

@@ -32,7 +32,7 @@ const MAX_LATENCY_SAMPLE: u64 = 40 * MILLISECOND;
 const INTERVAL_PER_VOTER: u64 = 100;
 /// That interval grows to this percentage of the commit latency, by at most `MAX_INTERVAL_FACTOR`,
 /// so that an overloaded tier gets fewer blocks.
-const WIDE_LATENCY_PERCENT: u64 = 70;
+const WIDE_LATENCY_PERCENT: u64 = 95;
 const MAX_INTERVAL_FACTOR: u64 = 3;
 const UNPACED_VOTER_COUNT: usize = 9;
 /// How long a new certificate waits for an append that can carry it: this, or two commits.

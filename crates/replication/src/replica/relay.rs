@@ -20,7 +20,7 @@ use crate::{
 };
 
 /// An append to fewer followers is sent directly.
-pub(super) const MIN_RELAYED_RECIPIENTS: usize = 32;
+const MIN_RELAYED_RECIPIENTS: usize = 32;
 /// A follower with more unacknowledged blocks may be cut off from its relay.
 const MAX_RELAYED_LAG: u64 = 24;
 /// The followers that are not deferred, as a percentage of a quorum.
@@ -61,9 +61,14 @@ fn send_enclosed<C>(
 }
 
 impl Replica {
+    /// Whether the lane has enough followers for relays.
+    pub(super) fn is_wide(&self) -> bool {
+        self.membership.replicas.len() > MIN_RELAYED_RECIPIENTS
+    }
+
     /// Defers first the other lanes' leaders, whose cores limit the network, and then the slowest.
     pub(super) fn update_relay_plan(&mut self) {
-        if self.membership.replicas.len() <= MIN_RELAYED_RECIPIENTS {
+        if !self.is_wide() {
             return;
         }
         let Some(plan) = self.leadership.as_ref().map(|leadership| &leadership.relay_plan) else {
