@@ -387,7 +387,7 @@ impl LaneScheduler {
 
     fn abandon_sequencers(&mut self, is_abandoned: impl Fn(&Sequencer) -> bool) {
         for sequencer in self.sequencers.extract_if(.., |sequencer| is_abandoned(sequencer)) {
-            sequencer.abandon(&mut self.rejections);
+            sequencer.abandon(&mut self.window, &mut self.rejections);
         }
     }
 }

@@ -186,3 +186,19 @@ fn signatures_with_small_order_components_get_the_verdict_of_storage() {
         assert!(verdicts.eq(invalid.iter().map(|(_, message, _)| (message.compute_id(), true))));
     }
 }
+
+/// They would otherwise fill the window, and block their own resubmission under the next grant.
+#[test]
+fn cascades_of_a_refused_proposal_are_not_open() {
+    let mut harness = Harness::with_active_grant();
+    let has_open_count = |harness: &Harness, count| {
+        harness.machine.get_status().gauges.contains(&("scheduler_open_cascades", count))
+    };
+    let submission = harness.build_submission(600);
+    let packets = harness.run_round([(Peer::Client(0), submission)]);
+    assert!(has_open_count(&harness, 512));
+    let ProposalHeader { grant, sequence, .. } = find_proposal(&packets).unwrap().header;
+    let error = Error::Inadmissible("the timestamps are too old".to_owned());
+    harness.run_round([(harness.leader, Packet::Refused { grant, sequence, error })]);
+    assert!(has_open_count(&harness, 0));
+}

@@ -208,7 +208,7 @@ impl Sequencer {
     }
 
     /// Gives up the grant, and tells waiting clients to retry at the next holder.
-    pub fn abandon(mut self, rejections: &mut Rejections) {
+    pub fn abandon(mut self, window: &mut CascadeWindow, rejections: &mut Rejections) {
         let mut reject = |client: Address, message_id: MessageId, message: &Message| {
             rejections
                 .entry(client)
@@ -219,7 +219,10 @@ impl Sequencer {
             for (client, indexes) in &pending.clients {
                 let entries =
                     indexes.iter().map(|index| &pending.proposal.entries[usize::from(*index)]);
-                entries.for_each(|entry| reject(*client, entry.message_id(), &entry.message));
+                for entry in entries {
+                    window.close_cascade(entry.message.get_cascade(entry.message_id()));
+                    reject(*client, entry.message_id(), &entry.message);
+                }
             }
         }
         while let Some(submission) = self.client_queue.pop() {

@@ -136,11 +136,14 @@ impl CascadeWindow {
         if !cascade.progress.is_finished() {
             return Some(Urgency::Incomplete);
         }
-        if !cascade.is_stalled {
+        self.close_cascade(id);
+        Some(Urgency::Completing)
+    }
+
+    pub fn close_cascade(&mut self, id: CascadeId) {
+        if let Some(cascade) = self.cascades.remove(&id).filter(|cascade| !cascade.is_stalled) {
             self.open.remove_cascade(cascade.sender);
         }
-        self.cascades.remove(&id);
-        Some(Urgency::Completing)
     }
 
     /// `storage_delay` is the time for which the scheduler's oldest proposal has awaited its receipt.
