@@ -41,7 +41,7 @@ Tests: `entry_that_no_scheduler_signed_is_never_certified` and
 
 **Speculation adds a path.** Units attest the outbox of an uncertified block that any storage node sends them, and
 a leader could admit those messages although their premise is false. The scheduler's signature is then genuine, so
-the check above does not help: replicas must check premises too. With `speculation = false`, a unit now ignores
+the check above does not help: replicas must check premises too, and [now do](speculation.md) before they vote. With `speculation = false`, a unit now ignores
 such blocks.
 
 **Left:** Raft's messages, relayed senders, channel numbers, heartbeats and a grant's state are unsigned. A liar can
