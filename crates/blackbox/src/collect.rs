@@ -24,6 +24,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(250);
 const CONCURRENT_REQUESTS: usize = 64;
 /// Processes whose final state is read, and whose whole log is read from every replica.
 const SAMPLE_SIZE: usize = 500;
+/// No shorter log has an early checkpoint.
+const MIN_EARLY_CHECKPOINT_SLOT: Slot = 512;
 
 /// Adds to `history` all that the network holds about its processes.
 pub async fn collect_final_state(client: &Client, history: &mut History) -> Result<()> {
@@ -150,7 +152,8 @@ async fn read_final_heads(client: &Client, history: &mut History) -> Result<()> 
 /// Reads evenly spaced processes in full, and the state and checkpoints of those with a long log.
 async fn read_sampled_processes(client: &Client, history: &mut History) -> Result<()> {
     let step = history.processes.len().div_ceil(SAMPLE_SIZE) | 1;
-    let checkpoint_slots = history.genesis.parameters.checkpoint_slots;
+    let checkpoint_slots =
+        history.genesis.parameters.checkpoint_slots.min(MIN_EARLY_CHECKPOINT_SLOT);
     let tasks = history.processes.iter().enumerate().filter_map(|(index, log)| {
         let (last_slot, is_sampled) = (log.entries.len() as Slot, index % step == 0);
         let task = read_process(client.clone(), index, log.id, last_slot, is_sampled);

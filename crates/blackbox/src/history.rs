@@ -4,7 +4,7 @@ use std::fmt;
 use std::ops::Range;
 
 use veract_protocol::{
-    Entry, ExecutionResult, Genesis, Hash, Height, LaneId, MessageId, NodeId, ProcessId, Slot,
+    Certificate, Entry, ExecutionResult, Genesis, Hash, MessageId, NodeId, ProcessId, Slot,
     Timestamp,
 };
 
@@ -31,7 +31,7 @@ pub struct History {
     pub submissions: Vec<Submission>,
     pub observations: Vec<Observation>,
     /// A sample of the certificates in assignments.
-    pub certificates: Vec<ObservedCertificate>,
+    pub certificates: Vec<Certificate>,
     /// Intervals in which storage had no valid majority, so that it had to refuse new messages.
     pub outages: Vec<Range<Timestamp>>,
     pub dishonest_nodes: Vec<NodeId>,
@@ -111,14 +111,6 @@ impl From<&ExecutionResult> for ObservedResult {
     fn from(result: &ExecutionResult) -> Self {
         Self { process: result.process, slot: result.slot, digest: compute_result_digest(result) }
     }
-}
-
-#[derive(Clone, Debug)]
-pub struct ObservedCertificate {
-    pub lane: LaneId,
-    pub height: Height,
-    pub root: Hash,
-    pub signers: Vec<NodeId>,
 }
 
 /// One answer about a process.

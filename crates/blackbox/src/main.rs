@@ -9,7 +9,7 @@ use anyhow::Result;
 use clap::Parser;
 use veract_blackbox::dishonest::{Behavior, run_dishonest_node};
 use veract_blackbox::load::LoadOptions;
-use veract_blackbox::local::{FaultInjector, FaultPlan};
+use veract_blackbox::local::{DISCARDED_SPECULATION_COUNTER, FaultInjector, FaultPlan};
 use veract_blackbox::report::Report;
 use veract_blackbox::run::{
     ExternalFaults, connect_client, evaluate_run, record_external_run, record_local_run,
@@ -40,6 +40,9 @@ struct LocalArguments {
     /// Seconds per fault: half with the fault, and half without
     #[arg(long, default_value_t = 12, value_name = "SECONDS")]
     fault_interval: u32,
+    /// Fail only lane leaders, so that blocks are lost after compute units have executed them
+    #[arg(long)]
+    leader_faults: bool,
     /// The `veract` binary for honest nodes [default: this program]
     #[arg(long, value_name = "FILE")]
     executable: Option<PathBuf>,
@@ -97,15 +100,27 @@ fn print_report(run: impl Future<Output = Result<Report>>) -> Result<ExitCode> {
 }
 
 async fn run_local(arguments: LocalArguments) -> Result<Report> {
-    let LocalArguments { load, fault_count, fault_interval, executable, log_directory } = arguments;
+    let LocalArguments {
+        load,
+        fault_count,
+        fault_interval,
+        leader_faults,
+        executable,
+        log_directory,
+    } = arguments;
     let own_executable = std::env::current_exe()?;
     let executable = executable.as_ref().unwrap_or(&own_executable);
     let mut injector =
         FaultInjector::start(executable, &own_executable, &std::env::temp_dir(), load.seed)?;
-    let plan =
-        FaultPlan::generate(load.seed, fault_count, Duration::from_secs(fault_interval.into()));
+    let interval = Duration::from_secs(fault_interval.into());
+    let plan = if leader_faults {
+        FaultPlan::generate_leader_faults(fault_count, interval)
+    } else {
+        FaultPlan::generate(load.seed, fault_count, interval)
+    };
     let client = connect_client(&injector.cluster.network_file()).await?;
     let history = record_local_run(&client, load, &mut injector, &plan).await;
+    eprintln!("{} discarded speculations", injector.sum_counter(DISCARDED_SPECULATION_COUNTER));
     if let Some(directory) = log_directory {
         copy_node_logs(&injector, &directory)?;
     }

@@ -3,7 +3,9 @@
 
 use borsh::BorshSerialize;
 use sha2::{Digest, Sha256};
-use veract_protocol::{Entry, ExecutionResult, Hash, Message, MessageId, NetworkId, ProcessId};
+use veract_protocol::{
+    Entry, ExecutionResult, Hash, Message, MessageId, NetworkId, ProcessId, Vote,
+};
 
 use crate::history::ObservedEntry;
 
@@ -12,6 +14,7 @@ const DELIVERY_TAG: u8 = 5;
 const TIMER_TAG: u8 = 6;
 const LOG_START_TAG: u8 = 7;
 const LOG_LINK_TAG: u8 = 8;
+const VOTE_TAG: u8 = 15;
 const EXECUTION_RESULT_TAG: u8 = 17;
 
 fn hash_tagged(tag: u8, value: &impl BorshSerialize) -> [u8; 32] {
@@ -44,4 +47,8 @@ pub fn hash_entry(entry: &Entry) -> ObservedEntry {
 
 pub fn compute_result_digest(result: &ExecutionResult) -> Hash {
     Hash(hash_tagged(EXECUTION_RESULT_TAG, result))
+}
+
+pub fn compute_vote_digest(vote: &Vote) -> Hash {
+    Hash(hash_tagged(VOTE_TAG, vote))
 }

@@ -7,6 +7,7 @@ mod model;
 mod nodes;
 mod observations;
 mod replay;
+mod signatures;
 mod submissions;
 
 use std::collections::BTreeMap;
@@ -87,6 +88,8 @@ pub fn check_history(history: &History) -> Result<Verdict> {
     submissions::check_submissions(history, &replays, &violations);
     observations::check_observations(history, &replays, &violations);
     nodes::check_certificates(history, &violations);
+    signatures::check_vote_signatures(history, &violations);
+    signatures::check_client_signatures(history, &violations);
     nodes::check_convictions(history, &violations);
     for error in &history.unexpected_errors {
         violations.add(Promise::Liveness, error.clone());

@@ -3,10 +3,10 @@
 use std::collections::BTreeSet;
 
 use foldhash::HashMap;
-use veract_protocol::NodeRole;
+use veract_protocol::{Certificate, NodeRole, Vote};
 
 use super::{Violations, require};
-use crate::history::{History, ObservedCertificate};
+use crate::history::History;
 
 /// Each certificate has a majority of the genesis storage nodes, and each height has one root.
 pub(super) fn check_certificates(history: &History, violations: &Violations) {
@@ -16,12 +16,12 @@ pub(super) fn check_certificates(history: &History, violations: &Violations) {
     let replica_count =
         history.genesis.parameters.replication_factor.map_or(storage_nodes.len(), usize::from);
     let mut roots = HashMap::default();
-    for ObservedCertificate { lane, height, root, signers } in &history.certificates {
-        let distinct_signers = BTreeSet::from_iter(signers.iter().map(|signer| signer.0));
+    for Certificate { vote: Vote { lane, height, root, .. }, signatures } in &history.certificates {
+        let signers = BTreeSet::from_iter(signatures.iter().map(|(signer, _)| signer.0));
         require!(
             violations,
             P1,
-            distinct_signers.intersection(&storage_nodes).count() > replica_count / 2,
+            signers.intersection(&storage_nodes).count() > replica_count / 2,
             "lane {lane} height {height} is certified by {signers:?} of {replica_count} replicas"
         );
         let first_root = *roots.entry((lane, height)).or_insert(root);

@@ -27,6 +27,8 @@ pub enum Behavior {
     FalseExecution,
     /// A compute unit attests empty outboxes and delivers nothing
     HideOutbox,
+    /// A compute unit attests the messages of uncertified blocks without a premise
+    OmitPremises,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -49,7 +51,7 @@ impl From<&Packet> for InputKind {
 impl Behavior {
     pub fn get_role(self) -> NodeRole {
         match self {
-            Self::FalseExecution | Self::HideOutbox => NodeRole::Compute,
+            Self::FalseExecution | Self::HideOutbox | Self::OmitPremises => NodeRole::Compute,
             _ => NodeRole::Scheduler,
         }
     }
@@ -86,6 +88,10 @@ impl Deviation {
                 let mut messages = Vec::from_iter(attested.batch.values().cloned());
                 messages.iter_mut().for_each(forge_message);
                 *attested = Attested::sign(&self.identity, messages);
+            }
+            (Behavior::OmitPremises, Packet::Deliver(attested)) if attested.premise.is_some() => {
+                *attested =
+                    Attested::sign(&self.identity, attested.batch.values().cloned().collect());
             }
             (Behavior::FalseExecution, Packet::Request { request, .. }) => {
                 let Request::SubmitCheckpoint(signed) = &mut **request else { return false };

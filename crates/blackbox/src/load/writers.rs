@@ -6,16 +6,13 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, bail};
 use rand::RngExt;
 use veract_client::{
-    AssignedMessage, Client, Completion, EventKind, EventReceiver, StreamOptions, Submitter,
-    get_wall_time,
+    Client, Completion, EventKind, EventReceiver, StreamOptions, Submitter, get_wall_time,
 };
-use veract_protocol::{Body, ClientMessage, Timestamp};
+use veract_protocol::{Body, Certificate, ClientMessage, Timestamp};
 
 use super::Recorder;
 use crate::Random;
-use crate::history::{
-    ObservedAssignment, ObservedCertificate, ProcessIndex, Settlement, Submission, Traffic,
-};
+use crate::history::{ObservedAssignment, ProcessIndex, Settlement, Submission, Traffic};
 
 /// A message that is not complete after this time is a liveness violation. It is also its TTL.
 const COMPLETION_TIMEOUT: Duration = Duration::from_secs(120);
@@ -122,8 +119,9 @@ async fn record_events(recorder: Arc<Recorder>, mut events: EventReceiver) {
         match event.kind {
             EventKind::Assigned(assigned) => {
                 let (slot, log_hash) = (assigned.slot(), assigned.entry().log_hash());
-                let certificate =
-                    (event.tag % SAMPLE_INTERVAL == 0).then(|| extract_certificate(&assigned));
+                let certificate = (event.tag % SAMPLE_INTERVAL == 0).then(|| {
+                    Certificate::clone(&assigned.to_assignment().proof.lane_proof.certificate)
+                });
                 let mut history = recorder.history.lock();
                 history.certificates.extend(certificate);
                 history.submissions[index].assignment =
@@ -139,11 +137,4 @@ async fn record_events(recorder: Arc<Recorder>, mut events: EventReceiver) {
             }
         }
     }
-}
-
-fn extract_certificate(assigned: &AssignedMessage) -> ObservedCertificate {
-    let certificate = assigned.to_assignment().proof.lane_proof.certificate;
-    let signers = certificate.signatures.iter().map(|(signer, _)| *signer).collect();
-    let vote = &certificate.vote;
-    ObservedCertificate { lane: vote.lane, height: vote.height, root: vote.root, signers }
 }

@@ -14,7 +14,7 @@ use anyhow::{Result, bail, ensure};
 use clap::ValueEnum;
 pub use plan::{Fault, FaultPlan};
 use rand::SeedableRng;
-use rand::seq::SliceRandom;
+use rand::seq::{IteratorRandom, SliceRandom};
 use veract_client::get_wall_time;
 use veract_cluster::{Cluster, Layout, LocalNode};
 use veract_protocol::{NodeRole, Timestamp};
@@ -22,10 +22,14 @@ use veract_protocol::{NodeRole, Timestamp};
 use crate::dishonest::Behavior;
 use crate::{History, Random};
 
+/// The counter of speculative executions that a compute unit could not use.
+pub const DISCARDED_SPECULATION_COUNTER: &str = "compute_discarded_speculations";
 /// Time in which a restarted node must be ready.
 const READY_TIMEOUT: Duration = Duration::from_secs(60);
 /// Time in which every thread of a node stops after SIGSTOP, an fsync in progress aside.
 const PAUSE_DELAY: Duration = Duration::from_millis(50);
+/// Time in which a leader builds blocks for paused followers. It resigns soon afterwards.
+const UNCERTIFIED_INTERVAL: Duration = Duration::from_millis(200);
 
 pub struct FaultInjector {
     /// Declared before `cluster`, so that they exit before its directory is deleted.
@@ -76,7 +80,7 @@ impl FaultInjector {
         let started_at = Instant::now();
         for &fault in &plan.faults {
             sleep(plan.interval / 2);
-            let nodes = self.choose_nodes(fault);
+            let nodes = self.choose_nodes(fault)?;
             let names = Vec::from_iter(nodes.iter().map(|node| &node.name));
             let description = format!("{:.1?}: {fault:?} {names:?}", started_at.elapsed());
             eprintln!("{description}");
@@ -105,13 +109,19 @@ impl FaultInjector {
         nodes
     }
 
-    fn choose_nodes(&mut self, fault: Fault) -> Vec<LocalNode> {
+    fn choose_nodes(&mut self, fault: Fault) -> Result<Vec<LocalNode>> {
         let (role, count) = match fault {
             Fault::Kill(NodeRole::Storage) | Fault::Pause(NodeRole::Storage) => {
                 (NodeRole::Storage, 2)
             }
             Fault::Kill(role) | Fault::Pause(role) => (role, 1),
             Fault::Dishonest(behavior) => (behavior.get_role(), 1),
+            Fault::KillLeader
+            | Fault::PauseLeader
+            | Fault::LoseUncertifiedBlocks
+            | Fault::LoseUncertifiedProposals => {
+                return Ok(vec![self.choose_leader()?]);
+            }
             Fault::KillAll => (NodeRole::Storage, 0),
             Fault::EmptyDisk | Fault::OldDisk => (NodeRole::Storage, 1),
             Fault::KillAllAndLoseDisks => (NodeRole::Storage, 2),
@@ -121,7 +131,36 @@ impl FaultInjector {
         let mut nodes = self.list_honest_nodes(Some(role));
         nodes.shuffle(&mut self.random);
         nodes.truncate(count);
-        nodes
+        Ok(nodes)
+    }
+
+    /// Returns the leader of a random lane, once that lane has one.
+    fn choose_leader(&mut self) -> Result<LocalNode> {
+        let registry = self.cluster.registry();
+        let lane = registry.parameters().lanes().choose(&mut self.random);
+        let is_leader = |node: &LocalNode| {
+            let report = veract_cluster::fetch_report(&node.http_url, registry.network_id());
+            report.iter().flat_map(|report| &report.lanes).any(|status| {
+                Some(status.lane) == lane && status.gauges.get("replication_is_leader") == Some(&1)
+            })
+        };
+        let mut leader = None;
+        let find_leader = || {
+            leader = self.list_honest_nodes(Some(NodeRole::Storage)).into_iter().find(is_leader);
+            leader.is_some()
+        };
+        wait_until(find_leader, "a lane leader")?;
+        Ok(leader.expect("the condition found a leader"))
+    }
+
+    /// Returns the sum of the counter `name` over the running honest nodes, since their last start.
+    pub fn sum_counter(&self, name: &str) -> u64 {
+        let network_id = self.cluster.registry().network_id();
+        let nodes = self.list_honest_nodes(None).into_iter();
+        let reports =
+            nodes.flat_map(|node| veract_cluster::fetch_report(&node.http_url, network_id));
+        let lanes = reports.flat_map(|report| report.lanes);
+        lanes.filter_map(|lane| lane.counters.get(name).copied()).sum()
     }
 
     /// Applies `fault` to `nodes` for `duration`, then starts every node that it stopped.
@@ -133,7 +172,7 @@ impl FaultInjector {
     ) -> Result<()> {
         let storage_nodes = self.list_honest_nodes(Some(NodeRole::Storage));
         match fault {
-            Fault::Kill(_) | Fault::EmptyDisk => {
+            Fault::Kill(_) | Fault::KillLeader | Fault::EmptyDisk => {
                 self.kill_nodes(nodes)?;
                 if fault == Fault::EmptyDisk {
                     disks::erase_disk(&nodes[0])?;
@@ -141,7 +180,12 @@ impl FaultInjector {
                 sleep(duration);
                 self.start_nodes(nodes)
             }
-            Fault::Pause(_) => {
+            Fault::LoseUncertifiedBlocks => self.lose_uncertified_blocks(&nodes[0], &storage_nodes),
+            Fault::LoseUncertifiedProposals => {
+                let schedulers = self.list_honest_nodes(Some(NodeRole::Scheduler));
+                self.lose_uncertified_blocks(&nodes[0], &[storage_nodes, schedulers].concat())
+            }
+            Fault::Pause(_) | Fault::PauseLeader => {
                 nodes.iter().try_for_each(|node| self.cluster.pause_node(&node.name))?;
                 sleep(duration);
                 Ok(nodes.iter().try_for_each(|node| self.cluster.resume_node(&node.name))?)
@@ -193,6 +237,17 @@ impl FaultInjector {
                 self.start_nodes(&storage_nodes)
             }
         }
+    }
+
+    /// Restarts `nodes`, which include the storage tier, without the blocks that only `leader` has.
+    fn lose_uncertified_blocks(&self, leader: &LocalNode, nodes: &[LocalNode]) -> Result<()> {
+        let mut followers =
+            nodes.iter().filter(|node| node.role == NodeRole::Storage && node.name != leader.name);
+        followers.try_for_each(|node| self.cluster.pause_node(&node.name))?;
+        sleep(UNCERTIFIED_INTERVAL);
+        self.kill_nodes(nodes)?;
+        disks::erase_disk(leader)?;
+        self.start_nodes(nodes)
     }
 
     fn record_outage(&mut self, duration: Duration) {
@@ -282,7 +337,7 @@ fn require_running(node: &LocalNode) -> Result<()> {
     Ok(())
 }
 
-fn wait_until(condition: impl Fn() -> bool, description: &str) -> Result<()> {
+fn wait_until(mut condition: impl FnMut() -> bool, description: &str) -> Result<()> {
     let started_at = Instant::now();
     while !condition() {
         ensure!(started_at.elapsed() < READY_TIMEOUT, "waited {READY_TIMEOUT:?} for {description}");

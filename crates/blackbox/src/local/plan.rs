@@ -25,6 +25,16 @@ pub enum Fault {
     /// Kills every node at once, and restarts them with one empty and one old disk: the most that
     /// the restart gate tolerates.
     KillAllAndLoseDisks,
+    /// Kills the leader of a lane.
+    KillLeader,
+    /// Pauses the leader of a lane.
+    PauseLeader,
+    /// Pauses the followers of a leader, so that compute units execute blocks that only the leader
+    /// has. Then kills the storage tier, and restarts the leader without its data.
+    LoseUncertifiedBlocks,
+    /// The same, and kills the schedulers too. Nobody resends the lost proposals, so their slots are
+    /// bound to other entries than the executed ones.
+    LoseUncertifiedProposals,
     /// Makes a node of the behavior's role dishonest for the rest of the run.
     Dishonest(Behavior),
     /// Beyond the assumptions: three of five storage nodes are down.
@@ -71,7 +81,9 @@ impl FaultPlan {
         let mut random = Random::seed_from_u64(seed);
         let mut faults = Vec::from_iter([Scheduler, Compute].into_iter().filter_map(|role| {
             let behaviors = Behavior::value_variants().iter().copied();
-            let behaviors = behaviors.filter(|behavior| behavior.get_role() == role);
+            let behaviors = behaviors.filter(|&behavior| {
+                behavior.get_role() == role && behavior != Behavior::OmitPremises
+            });
             behaviors.choose(&mut random).map(Fault::Dishonest)
         }));
         let mut shuffled_count = 0;
@@ -82,5 +94,21 @@ impl FaultPlan {
         }
         faults.truncate(fault_count);
         Self { faults, interval }
+    }
+
+    /// Returns `fault_count` faults that make speculation fail: a compute unit omits its premises,
+    /// and then lane leaders fail again and again.
+    pub fn generate_leader_faults(fault_count: usize, interval: Duration) -> Self {
+        let cycle = [
+            Fault::LoseUncertifiedProposals,
+            Fault::KillLeader,
+            Fault::LoseUncertifiedBlocks,
+            Fault::PauseLeader,
+        ];
+        let faults = [Fault::Dishonest(Behavior::OmitPremises)].into_iter();
+        Self {
+            faults: faults.chain(cycle.into_iter().cycle()).take(fault_count).collect(),
+            interval,
+        }
     }
 }

@@ -115,12 +115,24 @@ fn lost_or_rebound_slot_is_rejected() {
 #[test]
 fn minority_or_conflicting_certificate_is_rejected() {
     assert_rejected(Promise::P1, "of 5 replicas", |history| {
-        let signers = &mut history.certificates[0].signers;
-        *signers = vec![signers[0], signers[0], signers[1]];
+        let signatures = &mut history.certificates[0].signatures;
+        *signatures = vec![signatures[0], signatures[0], signatures[1]];
     });
     assert_rejected(Promise::P1, "with the roots", |history| {
         let certificate = history.certificates[0].clone();
-        history.certificates.push_mut(certificate).root.0[0] ^= 1;
+        history.certificates.push_mut(certificate).vote.root.0[0] ^= 1;
+    });
+}
+
+#[test]
+fn invalid_vote_or_client_signature_is_rejected() {
+    assert_rejected(Promise::P1, "invalid signature", |history| {
+        history.certificates[0].signatures[1].1.0[40] ^= 1;
+    });
+    assert_rejected(Promise::Authenticity, "invalid signature", |history| {
+        let spawn = &mut history.processes[0].entries[0].message;
+        let Message::Client(sent) = spawn else { unreachable!() };
+        sent.signature.0[40] ^= 1;
     });
 }
 

@@ -36,6 +36,16 @@ async fn promises_hold_under_every_kind_of_fault() {
     }
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn promises_hold_when_executed_blocks_are_lost() {
+    let mut injector = start_cluster();
+    let client = connect_client(&injector.cluster.network_file()).await.unwrap();
+    let plan = FaultPlan::generate_leader_faults(10, Duration::from_secs(1));
+    let history = record_local_run(&client, LOAD, &mut injector, &plan).await.unwrap();
+    let report = evaluate_run(&history, Some(&client)).await.unwrap();
+    assert!(report.passed, "{report:#?}");
+}
+
 /// No protocol survives the loss of every disk, so this run must fail the check.
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn loss_of_every_disk_is_reported() {
