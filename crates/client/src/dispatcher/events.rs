@@ -166,8 +166,10 @@ impl Dispatcher {
         else {
             return;
         };
+        // Just after an upload, a scheduler's registry may lack the module.
+        let is_retryable = error.is_retryable()
+            || matches!(error, Error::UnknownModule(module) if self.requester.registry().has_module(module));
         let Some(submission) = self.find_unassigned(cascade, message_id) else { return };
-        let is_retryable = error.is_retryable();
         let is_congested = matches!(error, Error::Overloaded(_) | Error::NotHolder(_));
         submission.rejection = Some(error);
         if is_retryable {
