@@ -21,6 +21,8 @@ const PROPOSAL_INTERVAL: u64 = 6 * MILLISECOND / 5;
 /// Proposals are also spaced by this fraction of the time for which the oldest has waited. A slow
 /// leader then gets fewer, larger proposals instead of a queue whose timestamps go out of date.
 const WAIT_DIVISOR: u64 = 4;
+/// Microseconds between proposals for each replica of the lane, all of which verify each proposal.
+const INTERVAL_PER_REPLICA: u64 = 130;
 const MAX_PROPOSAL_INTERVAL: u64 = 100 * MILLISECOND;
 const MAX_BYTES_IN_FLIGHT: usize = 4 * TARGET_BATCH_BYTES;
 /// Bounds of the time without a receipt after which everything in flight is sent again. The leader
@@ -100,7 +102,10 @@ impl Pipeline {
         }
         context.send(leader, Packet::Propose(pending.proposal.clone()));
         let oldest_wait = context.now - self.pending.front().unwrap_or(&pending).signed_at;
-        let interval = (oldest_wait / WAIT_DIVISOR).clamp(PROPOSAL_INTERVAL, MAX_PROPOSAL_INTERVAL);
+        let replica_count = context.registry.get_replicas(leader.lane).len() as u64;
+        let interval = (oldest_wait / WAIT_DIVISOR)
+            .max(replica_count * INTERVAL_PER_REPLICA)
+            .clamp(PROPOSAL_INTERVAL, MAX_PROPOSAL_INTERVAL);
         self.pacer.record_batch(context.now, interval);
         self.next_sequence += 1;
         self.pending.push_back(pending);
