@@ -8,6 +8,8 @@
 //! See journal/pauses.md.
 #![allow(unsafe_code)]
 
+mod thread_cache;
+
 use std::ffi::c_long;
 use std::thread;
 use std::time::Duration;
@@ -16,7 +18,7 @@ use cpu_time::ProcessTime;
 use libmimalloc_sys::{mi_collect, mi_option_set_default, mi_option_t};
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: thread_cache::CachingAllocator = thread_cache::CachingAllocator;
 
 /// `mi_option_purge_delay` of mimalloc.h, which the bindings do not name.
 const PURGE_DELAY_OPTION: mi_option_t = 15;
