@@ -21,6 +21,7 @@ stopped there, so the true peak is unknown. The others come from reading the cod
 | So did a segment's objects, after a 64-fold decompression, two storage responses, and any TypeScript list. | Limits on the lengths | `segment_with_more_objects_than_any_state_is_refused`, `limits.test.ts` |
 | 32 loads and 8 reads per lane could each rebuild 1 GiB. A cached fork counted for 1 MiB after its live state was evicted. Eviction took a second however large the excess. | Permits for large replays; forks are charged for what they do not share; faster scans | `states_far_above_the_budget_use_bounded_memory` |
 | A dishonest unit's cursors grew without bound in its peers' monitors. | Monitors keep only heights, and abandon an endless update. | `endless_update_is_abandoned` |
+| Loading a genesis was quadratic in its nodes. TypeScript took 4.5 s for 5,000 and over 80 s for the limit of 20,000. | Sets: 0.3 and 2.5 s. Rust went from 1.8 to 1.1 s at the limit, and is still superlinear. | The placement vectors check the result; none checks the time. |
 | The body of a module could have 24 MiB, not the documented 8. Status 408 claimed that a retry fails. | A route class of its own; `unavailable` | `oversized_headers_and_bodies_are_refused`; none for the second |
 
 With a budget of 512 MiB and only the permits, 32 states of 128 MiB still took a unit to 4,827 MiB. With all three
@@ -28,7 +29,8 @@ changes, 64 took it to 2,903 MiB. The forks and the scans were not measured sepa
 
 Two first guesses were wrong. After their fixes the frame flood and the subscriptions still passed 1,500 MiB, and
 levelled off at 1,984 and 1,398 MiB. The remainder is probably buffers within their limits and memory that the allocator
-keeps. The caps of these tests were set above the measured peaks afterwards. They were not run on the old code again.
+keeps. The caps of these tests were set above the measured peaks afterwards. They were not run on the old code again, so
+unit tests also cover the two fixes.
 
 ## What held
 
@@ -43,4 +45,4 @@ keeps. The caps of these tests were set above the measured peaks afterwards. The
 - Callers that read slowly can hold a route class's budget, so that this gateway refuses others of that class.
 - Slow messages of many owners can each allocate 1 GiB on every worker thread at once.
 - A deposed leader that has not noticed yet is believed when it confirms a refusal or reports a head.
-- Not run under a cap: the node and module counts, the queues between nodes, and the limits of files.
+- Not run under a cap: the module count, the queues between nodes, and the limits of files.

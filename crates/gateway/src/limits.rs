@@ -180,3 +180,24 @@ async fn reserve_bytes(
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn bytes_are_charged_their_length_until_the_last_slice_is_dropped() {
+        let budget = Arc::new(Semaphore::new(100));
+        for (byte_count, expected_free) in [(5, 95), (100, 0), (101, 100)] {
+            let reservation = budget.clone().try_acquire_many_owned(10).unwrap();
+            let remainder =
+                charge_bytes(vec![0; byte_count].into(), reservation).map(|bytes| bytes.slice(1..));
+            assert_eq!(
+                (remainder.is_ok(), budget.available_permits()),
+                (byte_count <= 100, expected_free)
+            );
+            drop(remainder);
+            assert_eq!(budget.available_permits(), 100);
+        }
+    }
+}

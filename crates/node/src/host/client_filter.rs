@@ -33,3 +33,24 @@ pub(super) fn is_client_frame(frame: &[u8]) -> bool {
         tag => tag.is_some_and(|tag| other_tags.contains(tag)),
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use veract_protocol::wire::Envelope;
+
+    use super::*;
+
+    #[test]
+    fn clients_may_read_objects_but_not_write_them() {
+        let (source_lane, target_lane) = (LaneId::CONTROL, LaneId::CONTROL);
+        for (request, expected) in
+            [(Request::GetObjects(Vec::new()), true), (Request::PutObjects(Vec::new()), false)]
+        {
+            let packet = Packet::Request { id: u64::MAX, request: request.into() };
+            assert_eq!(
+                is_client_frame(&encode(&Envelope { source_lane, target_lane, packet })),
+                expected
+            );
+        }
+    }
+}

@@ -1,6 +1,6 @@
 //! Builds the registry from genesis and applies records to it.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use super::{
     AdministratorCommand, MembershipChange, Node, NodeStatus, Placement, Registry, RegistryChange,
@@ -25,7 +25,6 @@ impl Registry {
         );
         genesis.parameters.validate()?;
         genesis.administrator.validate()?;
-        check_limit("node count", genesis.nodes.len(), MAX_NODE_COUNT)?;
         let network_id = genesis.compute_network_id();
         let genesis = Arc::new(genesis);
         let mut registry = Self {
@@ -40,7 +39,7 @@ impl Registry {
             convictions: Arc::default(),
             verified_quorums: Arc::new(quick_cache::sync::Cache::new(VERIFIED_QUORUM_CAPACITY)),
         };
-        genesis.nodes.iter().try_for_each(|descriptor| registry.add_node(descriptor))?;
+        registry.add_nodes(&genesis.nodes)?;
         for role in [NodeRole::Scheduler, NodeRole::Compute, NodeRole::Storage] {
             registry.check_member_count(role)?;
         }
@@ -119,7 +118,9 @@ impl Registry {
         );
         self.command_count += 1;
         let (id, status) = match &command.change {
-            MembershipChange::Add(descriptor) => return self.add_node(descriptor),
+            MembershipChange::Add(descriptor) => {
+                return self.add_nodes(std::slice::from_ref(descriptor));
+            }
             MembershipChange::Drain(id) => (*id, NodeStatus::Draining),
             MembershipChange::Remove(id) => (*id, NodeStatus::Removed),
         };
@@ -127,23 +128,26 @@ impl Registry {
         self.check_member_count(self.get_node(id)?.role)
     }
 
-    fn add_node(&mut self, descriptor: &NodeDescriptor) -> Result<()> {
-        descriptor.validate()?;
-        check_limit("node count", self.nodes.len() + 1, MAX_NODE_COUNT)?;
-        let NodeDescriptor { name, public_key, .. } = descriptor;
-        ensure!(
-            self.find_node_by_name(name).is_none(),
-            Malformed,
-            "node name {name} is already registered"
-        );
-        ensure!(
-            self.find_node_by_key(public_key).is_none(),
-            Malformed,
-            "public key {public_key} is already registered"
-        );
-        let id = NodeId(self.nodes.len() as u16);
-        let node = Node { id, descriptor: descriptor.clone(), status: NodeStatus::Active };
-        Arc::make_mut(&mut self.nodes).push(node);
+    fn add_nodes(&mut self, descriptors: &[NodeDescriptor]) -> Result<()> {
+        check_limit("node count", self.nodes.len() + descriptors.len(), MAX_NODE_COUNT)?;
+        let (mut names, mut keys): (BTreeSet<_>, BTreeSet<_>) =
+            self.nodes.iter().map(|node| (node.name.to_ascii_lowercase(), node.public_key)).unzip();
+        for descriptor @ NodeDescriptor { name, public_key, .. } in descriptors {
+            descriptor.validate()?;
+            ensure!(
+                names.insert(name.to_ascii_lowercase()),
+                Malformed,
+                "node name {name} is already registered"
+            );
+            ensure!(
+                keys.insert(*public_key),
+                Malformed,
+                "public key {public_key} is already registered"
+            );
+            let id = NodeId(self.nodes.len() as u16);
+            let node = Node { id, descriptor: descriptor.clone(), status: NodeStatus::Active };
+            Arc::make_mut(&mut self.nodes).push(node);
+        }
         Ok(())
     }
 

@@ -58,6 +58,11 @@ function sortIds(ids: number[]): number[] {
   return ids.toSorted((first, second) => first - second);
 }
 
+function subtractIds(ids: number[], excluded: number[]): number[] {
+  const excludedSet = new Set(excluded);
+  return ids.filter((id) => !excludedSet.has(id));
+}
+
 /** Sorts `nodes` by `(getRank(node), score(key, node))`. */
 function sortCandidates(nodes: number[], key: number, getRank: (node: number) => number): number[] {
   return nodes
@@ -94,13 +99,14 @@ function assignLanes(unitLanes: Placement["unitLanes"], units: number[], laneCou
 
 function rebalanceGroups(groups: Groups, keys: number[], size: number, members: number[]): void {
   const load = new Counter();
+  const memberSet = new Set(members);
   const selection = keys.map((key) => ({
     key,
-    group: (groups.get(key) ?? []).filter((node) => members.includes(node)),
+    group: (groups.get(key) ?? []).filter((node) => memberSet.has(node)),
   }));
   for (const { group } of selection) load.addCounts(group);
   for (const { key, group } of selection.filter(({ group }) => group.length < size)) {
-    const candidates = members.filter((node) => !group.includes(node));
+    const candidates = subtractIds(members, group);
     const added = sortCandidates(candidates, key, load.getCount).slice(0, size - group.length);
     group.push(...added);
     load.addCounts(added);
@@ -169,11 +175,11 @@ export function placeReplicas(
   for (const [lane, target] of replicaTargets) {
     const sets = replicaSets.get(lane) ?? [target];
     let current = sets.at(-1) ?? target;
-    for (const added of target.filter((node) => !current.includes(node))) {
+    for (const added of subtractIds(target, current)) {
       current = sortIds([...current, added]);
       sets.push(current);
     }
-    for (const removed of current.filter((node) => !target.includes(node))) {
+    for (const removed of subtractIds(current, target)) {
       current = current.filter((node) => node !== removed);
       sets.push(current);
     }

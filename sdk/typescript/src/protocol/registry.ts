@@ -80,6 +80,8 @@ export class Registry {
     lastRecordHash: "",
     commandCount: 0n,
     nodes: [] as RegisteredNode[],
+    lowercaseNames: new Set<string>(),
+    publicKeys: new Set<Hex>(),
     moduleVersions: new Map<Hex, bigint>(),
     convictions: [] as Conviction[],
     placement: createPlacement(),
@@ -222,12 +224,13 @@ export class Registry {
       [name, address, httpUrl].every((field) => /^[!-~]{1,300}$/.test(field)),
       `the strings of node ${id} must be 1 to 300 printable ASCII characters`,
     );
+    const { lowercaseNames, publicKeys } = this.#state;
     ensure(
-      this.nodes.every(
-        (node) => node.name.toLowerCase() !== name.toLowerCase() && node.publicKey !== publicKey,
-      ),
+      !lowercaseNames.has(name.toLowerCase()) && !publicKeys.has(publicKey),
       `the name or key of node ${name} is already registered`,
     );
+    lowercaseNames.add(name.toLowerCase());
+    publicKeys.add(publicKey);
     this.#state.nodes.push({ ...descriptor, id, status: "active" });
   }
 
