@@ -96,6 +96,13 @@ A fault drops one leader's replication packets in one lane just as a burst arriv
 go on. In 500 seeds, 216 had lost blocks that units had attested (1,120 blocks), 197 refused a false
 premise and 98 timed out on one. None failed.
 
+6. **Replacing two storage nodes could stop a lane for good** (found by reading; 400 seeds had passed,
+   since their lanes move within moments of each other). Replicas had begun to withhold a vote until
+   they store the block's premises. If the source lane moved to the new nodes first, the target lane's
+   old voters never got the premise, and that lane could neither certify nor move. Leaders now speculate
+   only while every lane has the latest replica set, and a lane that is behind refuses other lanes' premises.
+   Test: `lane_that_moves_to_new_replicas_last_still_receives_messages_from_the_other`.
+
 ## Mistakes in the simulator
 
 - The first oracle blamed honest schedulers for relaying a liar's results, which they do unverified by

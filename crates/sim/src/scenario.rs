@@ -9,6 +9,10 @@ const MIN_CLIENT_MESSAGE_COUNT: usize = 1_000;
 const MIN_FAULT_COUNT: usize = 12;
 const BURSTS_PER_FAULT: usize = 2;
 const READS_PER_BURST: usize = 3;
+/// With this many messages in one shard, a new scheduler loads their ids in pages.
+const LARGE_BURST_SIZE: usize = 4_200;
+const LARGE_BURST_PROBABILITY: f64 = 0.02;
+const LARGE_BURST_INDEX: usize = 8;
 
 /// The outcome of a run that kept every promise.
 #[derive(Debug, PartialEq, Eq)]
@@ -35,6 +39,12 @@ pub fn run_scenario(seed: u64, layout: Layout) -> Report {
     for burst_index in 0..fault_count * BURSTS_PER_FAULT {
         let messages: Vec<_> = (0..burst_size).map(|_| workload.draw_message(world)).collect();
         world.submit_messages(messages);
+        if burst_index == LARGE_BURST_INDEX && world.random.random_bool(LARGE_BURST_PROBABILITY) {
+            let target = workload.stress[0];
+            let messages: Vec<_> =
+                (0..LARGE_BURST_SIZE).map(|_| workload.sign_message(world, target, "")).collect();
+            world.submit_messages(messages);
+        }
         generator.inject_block_loss(world);
         run_for_random_time(world, 5 * hop_time);
         (0..READS_PER_BURST).for_each(|_| world.send_random_read());

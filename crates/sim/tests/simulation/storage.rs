@@ -1,7 +1,8 @@
 //! Power loss, lost disks, clocks and membership of the storage tier.
 
 use veract_protocol::{
-    LaneId, MILLISECOND, MembershipChange, NodeId, NodeRole, SECOND, testing::build_descriptor,
+    LaneId, MILLISECOND, MembershipChange, NodeId, NodeRole, ProcessId, SECOND,
+    testing::build_descriptor,
 };
 use veract_sim::{DiskDamage, Fault, Layout};
 
@@ -105,4 +106,33 @@ fn restarted_nodes_find_a_control_leader_that_genesis_does_not_list() {
         })
     });
     simulation.heal_and_verify();
+}
+
+/// A voter must store each premise, and a node that has left the source lane gets no more of them.
+#[test]
+fn lane_that_moves_to_new_replicas_last_still_receives_messages_from_the_other() {
+    let mut simulation =
+        Simulation::with_layout(6, Layout { storage_count: 3, ..Layout::default() });
+    let world = &mut simulation.world;
+    let registry = world.oracle.registry().clone();
+    let is_remote = |process: &&ProcessId| registry.get_lane(process.shard()) != simulation.lane;
+    let target = *simulation.workload.stress.iter().find(is_remote).unwrap();
+    let drained =
+        world.list_nodes(NodeRole::Storage).into_iter().take(2).map(MembershipChange::Drain);
+    let added =
+        (3..5).map(|index| MembershipChange::Add(build_descriptor(NodeRole::Storage, index)));
+    for node in (registry.nodes().len() as u16..).take(2) {
+        world.start_fault(Fault::ReplicationLoss(NodeId(node), registry.get_lane(target.shard())));
+    }
+    for change in added.chain(drained) {
+        world.change_membership(change);
+        world.run_for(3 * SECOND);
+    }
+    for _ in 0..5 {
+        simulation.assign_command(&format!("send {target} echo"), SECOND);
+        simulation.world.run_for(200 * MILLISECOND);
+    }
+    let delivered_count = simulation.world.oracle.get_last_slot(target) - 1;
+    simulation.heal_and_verify();
+    assert_eq!((delivered_count, simulation.world.get_count("storage_false_premises")), (5, 0));
 }

@@ -40,6 +40,8 @@ impl StorageMachine {
     }
 
     pub(super) fn run_leader(&mut self, context: &mut Context) {
+        let is_speculative =
+            self.is_speculative && self.leader.is_some() && self.check_common_membership(context);
         let Some(leader) = &mut self.leader else { return };
         let block_time = self.replica.get_block_time(context);
         leader.run_timers(context, &self.ledger, &mut self.penalties, block_time);
@@ -59,7 +61,7 @@ impl StorageMachine {
                     step: response.into(),
                 });
             }
-            if self.is_speculative {
+            if is_speculative {
                 leader.send_tentative_block(context, &block);
             }
             self.replica.propose(block);
@@ -68,5 +70,19 @@ impl StorageMachine {
         if !listeners.is_empty() {
             context.broadcast(listeners, Packet::Status(self.build_lane_status(context)));
         }
+    }
+
+    /// Whether every lane has certified the latest replica set. One that has not refuses premises.
+    fn check_common_membership(&mut self, context: &Context) -> bool {
+        let latest = context.registry.get_replica_sets(self.lane).len() as u32 - 1;
+        let is_current = |lane| {
+            let certificate = self.store.open_lane(lane).get_certificate();
+            certificate.is_some_and(|certificate| certificate.vote.membership == latest)
+        };
+        if self.common_membership != latest && context.registry.parameters().lanes().all(is_current)
+        {
+            self.common_membership = latest;
+        }
+        self.common_membership == latest
     }
 }

@@ -51,6 +51,8 @@ pub struct StorageMachine {
     ledger: Ledger,
     leader: Option<Leader>,
     is_speculative: bool,
+    /// The index of a replica set that every lane is known to have certified.
+    common_membership: u32,
     penalties: Penalties,
     registry_fetcher: RegistryFetcher,
     jobs: JobQueues,
@@ -85,6 +87,7 @@ impl StorageMachine {
             ledger,
             leader: None,
             is_speculative,
+            common_membership: 0,
             penalties: Penalties::default(),
             jobs: JobQueues::default(),
             process_ranking: ProcessRanking::default(),
