@@ -60,13 +60,16 @@ impl ProcessRecord {
         is_confirmed.then_some(fork)
     }
 
+    /// Drops the forks if `entry` takes the slot of the first, whose block is then lost. Returns
+    /// whether there were any.
+    fn drop_replaced_forks(&mut self, entry: &HashedEntry) -> bool {
+        entry.slot == self.next_slot && !std::mem::take(&mut self.forks).is_empty()
+    }
+
     /// Returns the fork that `entry` of the block `premise` extends; `None` if no state precedes it.
     fn open_fork(&mut self, premise: BlockId, entry: &HashedEntry) -> Option<SpeculativeFork> {
         let certified = &self.snapshot.as_ref()?.state;
-        if entry.previous == certified.log_hash() {
-            // Any forks are of a block that this one replaces.
-            self.forks.clear();
-        }
+
         let latest = self.forks.back().map_or(certified, |fork| &fork.state);
         if entry.previous != latest.log_hash() || self.forks.len() >= MAX_FORKS_PER_PROCESS {
             return None;
@@ -134,6 +137,9 @@ impl Executor {
         let Some(&key) = self.keys.get(&entry.process()) else { return };
         if self.records[key].is_slow || self.is_throttled(&self.records[key]) {
             return;
+        }
+        if self.records[key].drop_replaced_forks(entry) {
+            self.io.count("compute_discarded_speculations", 1);
         }
         let Some(mut fork) = self.records[key].open_fork(premise, entry) else {
             return self.waiting_entries.push_back((premise, entry.clone()));
