@@ -1,87 +1,120 @@
-# CPU and memory per message
+# CPU time per message
 
 ## Problem
 
-The target for `bench market` is 600,000 messages/s at 45 µs of CPU and 300 stored bytes. The tag
-`baseline` saturates near 270,000/s at 86 µs. **The changes here do not reach the target.** They save
-0.9 GB and make an overload cheaper, and leave the CPU per message on a quiet machine unchanged.
-
-## Method
-
-Timings are from an otherwise idle 32-core AMD EPYC VM: release builds of `4876b9e` (before) and
-`5744cb9` (after), alternately, three runs each, with
-`veract --json bench market --rate R --duration D --skip-audit`. They are not audited.
-
-Profiles (`perf record -g`, frame pointers) are from a shared VM with a load average of 40 to 120,
-on which the cluster got about 12 cores and was overloaded. They are single runs.
+The target for `bench market` is 600,000 messages/s at 45 µs of CPU and 300 stored bytes. **It is
+missed: the cluster saturates near 320,000/s at 72 µs.** `bench single` meets its 100,000/s.
 
 ## Result
 
+Release builds of `c721365` (before) and `69887ad` (after) ran alternately on an otherwise idle 32-vCPU
+AMD EPYC VM, with `--skip-audit`. The later commit also has [speculation](speculation.md), the cascade
+window, earlier checkpoints and no huge pages. The last alone costs about 8%, so this table is the net
+effect, not that of the changes below. Preallocation inflates stored bytes in runs this short.
+
 | Load | Figure | Before | After |
 | --- | --- | --- | --- |
-| 200,000/s, 4 s | CPU, µs per message | 123.2, 114.2, 114.3 | 115.3, 115.0, 114.6 |
-| | Settlement p99, ms | 842, 297, 265 | 286, 272, 233 |
-| | Node memory, GB | 12.5, 11.7, 11.9 | 11.0, 10.9, 11.0 |
-| | Stored bytes per message | 316, 316, 316 | 349, 316, 331 |
-| 600,000/s offered, 3 s | Settled messages/s, thousands | 274, 339, 334 | 327, 336, 333 |
-| | CPU, µs per message | 90.0, 74.0, 73.7 | 76.8, 73.8, 73.4 |
-| | Node memory, GB | 14.9, 15.3, 15.2 | 14.0, 14.8, 14.9 |
-| | Stored bytes per message | 259, 248, 259 | 259, 260, 252 |
+| `market`, 600,000/s offered, 3 s | Settled, thousands/s | 251, 288, 301 | 296, 324, 328 |
+| | CPU, µs | 89.5, 80.6, 77.4 | 76.5, 72.0, 71.2 |
+| | Stored bytes | 244, 267, 248 | 304, 287, 288 |
+| `market`, 200,000/s, 5 s | Settlement p99, ms | 431, 183, 187 | 156, 157, 141 |
+| | CPU, µs | 109, 106, 107 | 108, 108, 109 |
+| | Node memory, GB | 9.9, 9.6, 9.6 | 7.4, 7.4, 7.5 |
+| `single`, 130,000/s offered, 3 s | Settled, thousands/s | 52, 101, 103 | 113, 114, 124 |
 
-Only the memory gain is outside the earlier range. No stored format changed; the spread in stored
-bytes is not explained. About 22 cores are busy at 195,000/s and 25 at 335,000/s, so batches grow with
-the load and much of the 114 µs is a cost per batch.
+`single` at 100,000/s for 4 s has a p50 of 21 to 25 ms. Its p99 is 151 to 216 ms in the first second and
+29 to 68 ms in the others (three runs).
 
 ## Changes
 
-The three were timed only together. Each one's own evidence is its profile share.
+"Alone" is a microbenchmark: the examples `measure_primitives` in `protocol` and `measure` in `vm`.
+"Profile" is µs per message, summed over all nodes, in the functions concerned. Those are single
+profiles of a shared machine at 200,000 to 400,000 messages/s, often overloaded, so they are rough.
+
+| Change | Own effect | Cost |
+| --- | --- | --- |
+| SHA-256 of 16 inputs at once with AVX-512 | Alone: 160 bytes 178 → 93 ns, a Merkle node 143 → 57 ns | Our own compression function, tested against the library |
+| Signing with AWS-LC | Alone: 21 → 7 µs | A C build of 30 s |
+| Tables of multiples for frequent keys, in batches of up to 8 | Alone: a check 28 → 14.5 µs | Up to 40 MiB |
+| Payloads of up to 78 bytes, and an outbox of one, stored inline | Profile: about 2 µs of allocation in decoding is gone | An entry is 48 bytes larger |
+| [A small state in one allocation](vm-state.md#packed-small-states) | Alone, on 8 threads: 4.8, 4.2 → 3.4, 3.6 µs | 0.3 to 0.5 µs for a state that is in the cache |
+| Admission tables with linear probing, prefetched per batch | Profile: about 6 → 4.6 µs | Our own hash table |
+| Prefetching records and states along the run queue | Profile, with the packed states: look-up and loading 5.2 → about 3.3 µs | |
+| Results sorted by reference | Profile, with batched hashing: 2.6 → 0.9 µs | |
+| [Deliveries ordered by committee](evidence-encoding.md) | Profile: pruning and folding proofs 1.2 → 0.6 µs; 242 → 232 stored bytes | A sort, 0.3 µs |
+| Speculation pauses above 80,000 entries/s in a lane | With prefetching, 300,000/s offered: 161,000 → 294,000 settled. Settlement p50 on / off: 54 / 142 ms at 130,000/s; 141, 107 / 117, 125 ms at 190,000/s. | A constant that suits this machine |
+| Client packets of up to 1,024 messages, not 256 | Probably most of the gain of `single` above | |
+| Each thread reuses the block that it freed last (after `69887ad`) | Alternate runs on the idle VM. 60,000/s: 321, 320, 319 → 316, 314, 315 µs; p99 64, 56, 51 → 48, 49, 50 ms. 280,000/s: 90, 82, 82 → 82, 82, 81 µs; p99 2,363, 410, 339 → 455, 306, 240 ms. | 0.4 GB; an `unsafe` allocator |
+| Reused entry queues; prefetching in sealing and in the client; no hash table for a small cascade | Not measured apart | |
+
+## Tried and not adopted
+
+| Attempt | Result |
+| --- | --- |
+| Four lanes instead of two; 500,000/s offered, on the idle VM | 304, 298, 317 against 251, 313, 320 thousand/s. All cores together are the limit, not a lane's thread. |
+| Transparent huge pages, in the same runs | 306, 341, 339 thousand/s at 73, 68, 68 µs against 89, 74, 72 µs; with four lanes 324, 347, 355. They take 3.4 GB more, and [stall threads](pauses.md). |
+| Huge pages that a background thread maps ahead of their use (`4a1c20b`) | Other threads stopped faulting, but that one took 10 µs per message: 84 against 72 µs, and 3.7 GB more (one run each, shared machine). |
+| jemalloc; 300,000/s, one run each | 71 µs and p99 225 ms, against 72 µs and 188 ms. |
+| Signature chunks of 64 instead of 32, because idle pool threads spin | `single` fell to 77,000/s: a packet of 256 then used four threads. |
+| Prefetching a whole block at once (wrong guess) | Under a backlog, the lines left the cache before their use. |
+| Payloads as views of their frame | Not built. A view keeps its frame in memory, outside every byte budget. |
+| Hashing a proposal's root once in the leader | Not built. After batching, the second time costs 0.06 µs. |
+| Signing with ring, which TLS already uses | 30 µs, against 10 µs for AWS-LC on the same loaded machine. |
+| Fewer SHA-256 updates (wrong guess): inlined `write_all`, or a stack buffer | Merkle node 143 ns before, then 151 and 145; log link 149, 147, 154; delivery 227, 211, 195. The compression function dominates. |
+| `MIMALLOC_PURGE_DELAY=-1`, since `clear_page_erms` was 12% to 20% of the profiles | 114.8, 114.6, 114.7 µs and p99 254, 213, 236 ms, for 0.7 GB more. The faults come from growth, not from purged pages. |
+
+## Breakdown
+
+One audited run of `55d67b5` on the shared machine, at 260,000 messages/s offered, sampled before a
+backlog formed (`perf record -g`, frame pointers). The figures are µs per message, scaled to the 84 µs
+that the run reported.
+
+| Stage | Schedulers | Storage | Compute | All nodes | Client |
+| --- | --- | --- | --- | --- | --- |
+| Signatures | 4.7 | 5.2 | 2.2 | 12.1 | 0.8 |
+| TLS and sockets | 3.2 | 3.7 | 3.3 | 10.2 | 1.2 |
+| Write-ahead log and sealing | | 6.8 | | 6.8 | |
+| Hashing | 1.6 | 2.5 | 1.9 | 6.0 | 1.0 |
+| Encoding and decoding | 1.7 | 2.1 | 1.9 | 5.7 | 0.7 |
+| Loading and committing states | | | 5.4 | 5.4 | |
+| Admission state | 0.7 | 3.9 | | 4.6 | |
+| Guest code and host calls | | | 4.4 | 4.4 | |
+| Outbox and results | | | 4.0 | 4.0 | |
+| Other system calls, mostly wake-ups | 1.2 | 1.7 | 0.4 | 3.3 | 0.8 |
+| Page faults and page cache | 0.1 | 1.5 | 1.0 | 2.6 | |
+| Queues, pools, feeds, relaying and the rest | 7.1 | 3.7 | 8.0 | 18.8 | 3.9 |
+| Total | 20.2 | 31.1 | 32.5 | 84 | 8.5 |
+
+Across stages, `memmove` takes 5.5 µs and the allocator 3.4 µs. At `c721365` and 200,000/s they took 7.5
+and 10 µs. A compute lane's thread is 75% busy, a leader's 58% and a scheduler's 42%.
+
+## Roofline
+
+| Part | Count per message | Unit cost on an idle core | µs |
+| --- | --- | --- | --- |
+| Execution, with the state in the cache | 3 | 1.6 µs | 4.8 |
+| SHA-256 block | 130 | 30 ns | 3.9 |
+| Client signature in a batch | 2 per 12 | At least 8 µs | 1.3 |
+| Encryption of 3 kB, compression of 1.2 kB, and kernel copies | | From the profiles | About 5 |
+
+The floor is about 15 µs, a fifth of the cost at saturation. At 600,000/s, 32 vCPUs allow 53 µs per
+message including the client's 8. No function holds the gap. Three properties of the machine widen it:
+
+- **A cache miss takes 450 ns**, or 250 ns with huge pages, and 30 ns when prefetched (random reads of
+  400 MiB, shared machine). Fifteen processes share 32 MiB of L3.
+- **The first touch of memory can take milliseconds per MiB**, because the host supplies it on demand. That
+  was 2.6 µs per message above and 12 µs in overloaded runs: a backlog needs new memory, which slows its drain.
+- **The disk.** The replicas wrote up to 0.78 GB/s at about 300,000/s. Twice that is the disk's limit, 1.6 GB/s.
+
+The largest remaining step that we know is [an idle third executor](lazy-third-executor.md), which saved 15%.
+
+## Earlier changes
+
+From `4876b9e` to `5744cb9`, with four lanes and three alternate runs, CPU time at 200,000/s stayed at
+114 to 115 µs (one run: 123), and the peak stayed near 335,000/s at 74 µs. The three were timed only together.
 
 | Change | Own effect |
 | --- | --- |
 | `FindSlots` reads one process's entries through the postings, and scans the tail once per request. It decoded and hashed a whole block for each message, twice if the cache lost it. | Under overload, read workers fell from 47% of all CPU (150,000/s offered) to 13.5% (200,000/s; that build also has adaptive client pulls and pacing). Before, one 8 s overload left 11% of bids unsettled after 60 s, with 95% of the CPU in read workers. After, one such run settled every bid within 13.1 s. No gain without overload. |
 | `RecentSlots` keeps encoded slots in 16 generations, not decoded ones under one large table. | No measurable CPU gain: insertion is 3.0% of the profile, half of it first-touch page faults while the cache fills. A hit now decodes, and a miss searches 16 tables. |
 | Exact capacity for a leaf's chunks and for a process's first queued entry. | With the previous row, 0.9 GB less at 200,000 processes. |
-
-A later commit confirms an unsealed message from its entry alone, because confirmation was still 8% of
-the overloaded profile. Its gain is not measured.
-
-## Tried and not adopted
-
-| Attempt | Result |
-| --- | --- |
-| Fewer SHA-256 updates (wrong guess): inlined `write_all`, or a stack buffer | Merkle node 143 ns before, then 151 and 145; log link 149, 147, 154; delivery 227, 211, 195. The compression function dominates. |
-| `MIMALLOC_PURGE_DELAY=-1`, since `clear_page_erms` was 12% to 20% of the profiles | 114.8, 114.6, 114.7 µs and p99 254, 213, 236 ms, for 0.7 GB more. The faults come from growth, not from purged pages. |
-
-## Breakdown
-
-Samples by the innermost frame in one of these crates, after the changes, under overload.
-
-| Stage | Share | Largest parts |
-| --- | --- | --- |
-| `store` | 19.5% | Slot look-ups 10.8 (late results only), sealing 4.4, write-ahead log 1.0 |
-| `compute` | 16.6% | Recent slots 3.0, signing results 2.4, channel polls 1.7 |
-| `client` | 10.9% | Counting results 2.2, scanning submissions 2.1, hashing 1.4 |
-| `node` | 10.1% | Decoding packets, with their entries' hashes, 4.9 |
-| `vm` | 9.8% | Guest code 2.8, loading states 2.8 |
-| `transport` | 7.1% | TLS 3.1, frame buffers 2.6 |
-| `scheduler` | 6.6% | Verifying input 1.8, proposing 1.6, delivery pool 1.2 |
-| `replication` | 6.4% | Decoding and hashing blocks 4.1, appending them 2.0 |
-| `storage` | 4.7% | Verifying proposals 1.5, blocks 0.9, feeds 0.9 |
-| Other | 8.2% | |
-
-Across stages: clearing fresh pages 11.7%, `memmove` 7.9%, SHA-256 6.9%, the allocator 5.2%.
-
-## Roofline
-
-One SHA-256 compression takes 42 ns (measured). By a count from the formats, a small message needs
-about 130: 19 in its scheduler, 44 in five replicas, 50 in three compute units and 15 in the client.
-That is 5.4 µs. If the profile's shares hold at 74 µs, guest code and state loading add 4 µs, and TLS
-and sealing 6 µs. So the estimated floor, without signatures and system calls, is 15 µs, a fifth of
-the measured cost. No single function holds the gap.
-
-## Not done
-
-- Decoding entries as views of the received frame. Each of about ten receivers allocates every payload.
-- The ledger clones its state on the lane's thread for a snapshot, and a compute unit scans all records
-  once a second for its cursor. Neither pause is measured.
-- Whether memory levels off over 8 minutes is not measured here.
