@@ -41,3 +41,33 @@ at 60,000. Relays move the packets but remove none, and followers already use 2 
 
 The replication tests cover relays under loss, reordering, pauses and partitions with 49 and 100
 replicas. The simulator passed seeds 0 to 39 with its layout changed to 36 or 40 storage nodes.
+
+## Second design: direct votes and deferred followers
+
+Collecting votes at the relays costs a fourth trip, and waits for 70% of each group instead of the
+fastest 51 of all. With [datagrams](datagrams.md) a vote costs the leader one packet. 400 nodes, 40
+replicas, 24,000 messages/s for 7 s, with an early form of speculation; one run each, and each row adds
+to the one above.
+
+| | Commit | Settlement p50 / p99 | Leader's packets in, cores |
+| --- | --- | --- | --- |
+| Votes through relays, 20 ms between blocks | 14.1 ms | 306 / 414 ms | 5,400/s, 1.82 |
+| Direct votes over TCP | 11.7 ms | 283 / 410 ms | 6,900/s, 2.05 |
+| Direct votes as datagrams | 10.7 ms | 269 / 368 ms | 6,900/s, 1.94 |
+| 10 ms between blocks | 10.9 ms | 237 / 371 ms | 10,600/s, 2.40 |
+
+The collection is removed; `75f6cf4` still has it.
+
+A leader is also a follower of 19 other lanes, and no quorum needs its votes there. Relays therefore
+batch the blocks for about 30 followers. At 1,000 nodes and 60,000 messages/s, leaders used 2.68 cores
+and received 10,200 packets/s at 68 blocks/s, against 2.99 cores and 12,000 packets/s at 61 blocks/s
+without batching. That second run also forwarded results through the leader, because the run that would
+have isolated the change was lost to a mistake in my script. In the replication test, a block takes at
+most 160 messages instead of 208.
+
+Wrong guess again: I expected the 11 ms commit of 40 replicas at 100 too. It is 11.7 ms at 18,000
+messages/s and 21 ms at 60,000, with nearly the same packet rate. Bytes and CPU time on all storage
+machines decide, not the leader's packets. The interval now follows the commit latency, so a busy tier
+gets fewer blocks.
+
+Twelve simulator seeds pass with the layout changed to 36 or 40 storage nodes.

@@ -4,6 +4,7 @@ mod authorization;
 mod benchmarks;
 mod cluster_commands;
 mod compatibility;
+mod datagrams;
 mod guest_project;
 mod load;
 mod membership;

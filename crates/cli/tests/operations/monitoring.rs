@@ -13,7 +13,7 @@ fn connect_http(node: &LocalNode) -> TcpStream {
 }
 
 /// Returns the status code and the body.
-fn fetch_path(node: &LocalNode, path: &str) -> (u16, String) {
+pub fn fetch_path(node: &LocalNode, path: &str) -> (u16, String) {
     let (mut stream, mut response) = (connect_http(node), String::new());
     stream.write_all(format!("GET {path} HTTP/1.0\r\n\r\n").as_bytes()).unwrap();
     stream.read_to_string(&mut response).unwrap();

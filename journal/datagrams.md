@@ -1,0 +1,58 @@
+# Datagrams for sparse traffic
+
+## Problem
+
+At 1,000 nodes any of 500 compute units sends to any of 400 schedulers, so each of 200,000 connections
+carries about two frames per second. A message cost those machines 15 packets; by arithmetic, about
+40% were TCP acknowledgements, which no reply carries on such a connection. The first four seconds of a
+run also paid for the handshakes.
+
+## What a packet costs
+
+A throw-away C program sent 300-byte messages among three 4-core virtual machines, over 600 outgoing
+connections per machine or one UDP socket per process. One 3 s run each; the median machine.
+
+| Messages/s per machine | TCP: cores, round trip p50 / p90 | UDP |
+| --- | --- | --- |
+| 5,000 | 0.95, 2.1 / 4.9 ms | 0.51, 1.8 / 2.9 ms |
+| 15,000 | 1.62, 2.6 / 8.0 ms | 0.96, 1.9 / 3.7 ms |
+| 40,000 | Not run | 1.61, 2.8 / 8.3 ms |
+
+Eight cores carried no more packets, and keeping idle cores spinning did not shorten the round trip.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| Open all connections at start-up | Not built: it moves the handshakes and keeps the acknowledgements. |
+| Pass deliveries through lane leaders | Not built: one more trip per hop, on the busiest machines. For results it [lost](scale.md). |
+| QUIC | Not built: it also has a handshake and acknowledgements per pair. |
+| UDP with keys from the registry | Chosen |
+
+The packets in question were already retried or fetched after a loss, and the simulator already loses,
+repeats and reorders them. They are public, so a MAC suffices. Its key comes from X25519 over the two
+Ed25519 node keys, which needs no round trip.
+
+## Gain by itself
+
+400 nodes on 80 machines, five replicas, 24,000 messages/s for 7 s, with an early form of speculation
+on both sides. One run each, back to back.
+
+| | TCP | Datagrams |
+| --- | --- | --- |
+| Settlement p50 / p99 | 192 / 604 ms | 142 / 323 ms |
+| p99 of the first and the last second | 884, 300 ms | 418, 224 ms |
+| Packets sent per machine of schedulers and compute units, median (worst) | 7,400 (24,800)/s | 4,700 (13,000)/s |
+| Cores in use there | 2.18 | 1.84 |
+
+Feeds as datagrams saved another 500 packets/s but no time, and caused up to 109 reads of missing blocks
+per second and machine. They stay on connections.
+
+## Costs
+
+- A sender does not learn that a scheduler has died, so it finds the successor at its next poll: within
+  250 ms with 20 lanes at 1,000 nodes.
+- There is no congestion control beyond the channel windows and the retry backoff.
+- Anyone who can reach the port can flood the one receive buffer, which connections do not share.
+
+For these reasons, and because firewalls must pass UDP, `send_datagrams` is off by default.
