@@ -23,7 +23,8 @@ effect, not that of the changes below. Preallocation inflates stored bytes in ru
 | `single`, 130,000/s offered, 3 s | Settled, thousands/s | 52, 101, 103 | 113, 114, 124 |
 
 `single` at 100,000/s for 4 s has a p50 of 21 to 25 ms. Its p99 is 151 to 216 ms in the first second and
-29 to 68 ms in the others (three runs).
+29 to 68 ms in the others (three runs). On a machine shared with other heavy jobs, two runs settled 62,000
+and 99,000/s. Two signature checks are 44 of its 101 µs.
 
 ## Changes
 
