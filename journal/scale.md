@@ -40,7 +40,7 @@ healthy schedulers. Each failover adds a snapshot and resends, so those lanes st
 reading of the counters, not confirmed by an experiment, is that heartbeats and proposals waited in
 the leader's own queue until they counted as missing or too old. The next steps are:
 
-1. Stop grant timeouts while the leader's queue is behind.
+1. Stop grant timeouts while the leader's queue is behind. They now [stretch](recovery.md#leaders-that-are-behind).
 2. Space proposals by the receipt latency, so that a hot scheduler costs its leader fewer signatures.
 3. Give the hottest shards a lane of their own, and shed client load by lane latency.
 4. Speculative cascades. Without them, ten hops of 30 ms cannot meet 250 ms on this network.

@@ -21,6 +21,9 @@ use crate::{
 /// The memory in a full leaf object.
 const LEAF_BYTES: usize = 16 << 10;
 const OBJECTS_PER_REQUEST: usize = (1 << 20) / LEAF_BYTES;
+/// Failed requests that one restore repeats. A step back would add a replay and uploads to the load
+/// of holders that are only busy.
+const MAX_RETRY_COUNT: usize = 3;
 
 #[derive(Default)]
 pub struct CheckpointSearch {
@@ -108,7 +111,7 @@ async fn restore_state(
     let mut restore = StateRestore::new(checkpoint.state_root);
     // A holder can lack a parent and have its children, so rounds continue while any makes progress.
     let mut candidates = VecDeque::from(holders.clone());
-    let mut exhausted = Vec::new();
+    let (mut exhausted, mut retry_count) = (Vec::new(), 0);
     while !restore.is_complete()
         && let Some(holder) = candidates.pop_front()
     {
@@ -122,9 +125,14 @@ async fn restore_state(
         }
         if level.is_complete {
             candidates.push_front(holder);
-        } else {
-            holders.retain(|other| *other != holder);
-            exhausted.extend(level.is_reachable.then_some(holder));
+            continue;
+        }
+        holders.retain(|other| *other != holder);
+        if level.is_reachable {
+            exhausted.push(holder);
+        } else if retry_count < MAX_RETRY_COUNT {
+            retry_count += 1;
+            candidates.push_back(holder);
         }
     }
     let state = io.run_on_worker(kind, move |_| restore.finish()).await.map_err(convert_error)?;

@@ -79,6 +79,21 @@ fn cold_read_replays_only_from_the_previous_checkpoint() {
 }
 
 #[test]
+fn checkpoint_is_used_although_each_holder_fails_once() {
+    let (mut harness, process) = build_checkpointed_process();
+    let request_count = std::cell::Cell::new(0);
+    harness.is_lost = Box::new(move |_, _, packet| {
+        matches!(packet, wire::Packet::Request { request, .. } if matches!(**request, wire::Request::GetObjects(_)))
+            && request_count.replace(request_count.get() + 1) < 3
+    });
+    harness.restart_unit(harness.list_members(process)[0]);
+    harness.send_command(process, "echo");
+    harness.run_for(10 * SECOND);
+    assert_eq!(harness.get_counter("compute_checkpoint_fallbacks"), 0);
+    assert_eq!(harness.get_counter("compute_replayed_slots"), 100);
+}
+
+#[test]
 fn damaged_checkpoint_falls_back_and_is_repaired() {
     let (mut harness, process) = build_checkpointed_process();
     let state_root = harness.backend.find_checkpoint(process, 800).unwrap().checkpoint.state_root;
