@@ -11,7 +11,8 @@ const BURSTS_PER_FAULT: usize = 2;
 const READS_PER_BURST: usize = 3;
 /// With this many messages in one shard, a new scheduler loads their ids in pages.
 const LARGE_BURST_SIZE: usize = 4_200;
-const LARGE_BURST_PROBABILITY: f64 = 0.02;
+/// One seed in this many has such a burst.
+const LARGE_BURST_PERIOD: u64 = 50;
 const LARGE_BURST_INDEX: usize = 8;
 
 /// The outcome of a run that kept every promise.
@@ -39,7 +40,7 @@ pub fn run_scenario(seed: u64, layout: Layout) -> Report {
     for burst_index in 0..fault_count * BURSTS_PER_FAULT {
         let messages: Vec<_> = (0..burst_size).map(|_| workload.draw_message(world)).collect();
         world.submit_messages(messages);
-        if burst_index == LARGE_BURST_INDEX && world.random.random_bool(LARGE_BURST_PROBABILITY) {
+        if burst_index == LARGE_BURST_INDEX && seed % LARGE_BURST_PERIOD == LARGE_BURST_PERIOD / 2 {
             let target = workload.stress[0];
             let messages: Vec<_> =
                 (0..LARGE_BURST_SIZE).map(|_| workload.sign_message(world, target, "")).collect();

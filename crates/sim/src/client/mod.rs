@@ -9,6 +9,7 @@ use veract_machine::{Address, Instant, Peer};
 use veract_protocol::{
     ClientMessage, LaneId, MILLISECOND, MessageId, NodeId, NodeRole, ProcessId, Registry, Slot,
     hash_object,
+    limits::MAX_BATCH_ITEMS,
     wire::{LaneStatus, Packet, Request},
 };
 
@@ -210,7 +211,9 @@ impl World {
         }
         for ((node, lane), messages) in batches {
             let watch = self.random.random_bool(0.2);
-            self.send_from_client(node, lane, Packet::Submit { messages, watch });
+            for messages in messages.chunks(MAX_BATCH_ITEMS).map(Vec::from) {
+                self.send_from_client(node, lane, Packet::Submit { messages, watch });
+            }
         }
         lookups.into_iter().for_each(|(lane, request)| self.send_to_any_replica(lane, request));
     }
