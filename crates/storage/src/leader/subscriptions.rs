@@ -15,7 +15,9 @@ use crate::{Context, reader::Reader};
 const MAX_BLOCK_LAG: Height = 64;
 /// The average time between the feeds that only certify tentative blocks. A cascade waits for one of
 /// them, after its last hop.
-const CERTIFICATE_INTERVAL: u64 = 5 * MILLISECOND / 2;
+const MAX_CERTIFICATE_INTERVAL: u64 = 5 * MILLISECOND / 2;
+/// Microseconds of that interval for each certified entry, so that a quiet lane does not wait.
+const CERTIFICATE_INTERVAL_PER_ENTRY: u64 = 250;
 
 /// Entries per second in one lane above which speculation pauses. It costs the compute units CPU
 /// time, which at such rates delays a cascade more than a commit does (journal/cpu-per-message.md).
@@ -57,6 +59,8 @@ struct Subscription {
 pub struct Subscriptions {
     subscriptions: BTreeMap<NodeId, Subscription>,
     certificate_pacer: Pacer,
+    /// The entries that were certified since the last paced feeds.
+    unsent_entry_count: u64,
     entry_rate: EntryRateMeter,
 }
 
@@ -121,6 +125,7 @@ impl Subscriptions {
     /// Makes a feed due for each subscriber with entries in the newly certified `blocks`.
     pub fn record_certified(&mut self, now: Instant, blocks: &[Arc<HashedBlock>]) {
         self.subscriptions.retain(|_, subscription| now < subscription.expires_at);
+        self.unsent_entry_count += blocks.iter().flat_map(|block| block.entries()).count() as u64;
         for Subscription { shards, has_unsent_entries, .. } in self.subscriptions.values_mut() {
             *has_unsent_entries |= blocks.iter().any(|block| block.header().has_entries_of(shards));
         }
@@ -136,7 +141,10 @@ impl Subscriptions {
         let is_certificate_due =
             self.get_deadline().is_some_and(|deadline| deadline <= context.now);
         if is_certificate_due {
-            self.certificate_pacer.record_batch(context.now, CERTIFICATE_INTERVAL);
+            let interval =
+                std::mem::take(&mut self.unsent_entry_count) * CERTIFICATE_INTERVAL_PER_ENTRY;
+            self.certificate_pacer
+                .record_batch(context.now, interval.min(MAX_CERTIFICATE_INTERVAL));
         }
         for (unit, subscription) in &mut self.subscriptions {
             if (subscription.has_unsent_entries
