@@ -99,9 +99,11 @@ premise and 98 timed out on one. None failed.
 6. **Replacing two storage nodes could stop a lane for good** (found by reading; 400 seeds had passed,
    since their lanes move within moments of each other). Replicas had begun to withhold a vote until
    they store the block's premises. If the source lane moved to the new nodes first, the target lane's
-   old voters never got the premise, and that lane could neither certify nor move. Leaders now speculate
-   only while every lane has the latest replica set, and a lane that is behind refuses other lanes' premises.
-   Test: `lane_that_moves_to_new_replicas_last_still_receives_messages_from_the_other`.
+   old voters never got the premise, and that lane could neither certify nor move. A first fix made a lane
+   that is behind refuse other lanes' premises, which missed blocks already in its log. A leaving node now
+   skips the check. Leaders also pause speculation until every lane has moved, since new voters lack premises too.
+   Tests: `lanes_that_move_to_new_replicas_at_different_times_exchange_messages`,
+   `uncertified_block_gets_the_votes_of_nodes_that_have_left_the_lane_of_its_premise`.
 
 ## Mistakes in the simulator
 

@@ -62,9 +62,12 @@ impl Replica {
     }
 
     fn has_premises(&self, registry: &Registry, block: &Block) -> bool {
+        // A node that is leaving a lane may never receive another of its blocks.
+        let is_leaving = |lane| !registry.get_replicas(lane).contains(&self.identity.node_id);
         let is_stored = |BlockId { lane, height, hash }: BlockId| {
             lane.0 < registry.parameters().lane_count
-                && self.store.open_lane(lane).read_block_hash(height) == Ok(hash)
+                && (self.store.open_lane(lane).read_block_hash(height) == Ok(hash)
+                    || registry.parameters().allows_speculation() && is_leaving(lane))
         };
         let mut premises = block.proposals().flat_map(|(_, proposal)| proposal.list_premises());
         block.metadata.term <= self.premises.exempt_term || premises.all(is_stored)

@@ -1,7 +1,7 @@
 //! Outboxes, timers and reads while compute units and their targets fail.
 
 use veract_examples::market::MESSAGES_PER_BID;
-use veract_protocol::{MILLISECOND, NodeRole, Parameters, ProcessId, SECOND, wire::Packet};
+use veract_protocol::{MILLISECOND, NodeRole, Parameters, SECOND, wire::Packet};
 use veract_sim::{Conditions, Fault, Layout};
 
 use crate::support::Simulation;
@@ -111,9 +111,7 @@ fn processes_that_flood_each_other_finish_within_a_small_memory_budget() {
 #[test]
 fn message_from_a_lost_block_reaches_no_log() {
     let mut simulation = Simulation::new(7);
-    let registry = simulation.world.oracle.registry().clone();
-    let is_remote = |process: &&ProcessId| registry.get_lane(process.shard()) != simulation.lane;
-    let target = *simulation.workload.stress.iter().find(is_remote).unwrap();
+    let target = simulation.find_remote_process();
     simulation.assign_command(&format!("send {target} echo first"), SECOND);
     simulation.world.wait_until_settled();
 

@@ -1,10 +1,9 @@
 //! Power loss, lost disks, clocks and membership of the storage tier.
 
 use veract_protocol::{
-    LaneId, MILLISECOND, MembershipChange, NodeId, NodeRole, ProcessId, SECOND,
-    testing::build_descriptor,
+    LaneId, MILLISECOND, MembershipChange, NodeId, NodeRole, SECOND, testing::build_descriptor,
 };
-use veract_sim::{DiskDamage, Fault, Layout};
+use veract_sim::{DiskDamage, Fault, Layout, World};
 
 use crate::support::Simulation;
 
@@ -108,31 +107,59 @@ fn restarted_nodes_find_a_control_leader_that_genesis_does_not_list() {
     simulation.heal_and_verify();
 }
 
-/// A voter must store each premise, and a node that has left the source lane gets no more of them.
+/// A voter must store each premise, but the two lanes have few replicas in common.
 #[test]
-fn lane_that_moves_to_new_replicas_last_still_receives_messages_from_the_other() {
+fn lanes_that_move_to_new_replicas_at_different_times_exchange_messages() {
     let mut simulation =
         Simulation::with_layout(6, Layout { storage_count: 3, ..Layout::default() });
+    let (source, target) = (simulation.process, simulation.find_remote_process());
     let world = &mut simulation.world;
     let registry = world.oracle.registry().clone();
-    let is_remote = |process: &&ProcessId| registry.get_lane(process.shard()) != simulation.lane;
-    let target = *simulation.workload.stress.iter().find(is_remote).unwrap();
+
+    for node in (registry.nodes().len() as u16..).take(2) {
+        world.start_fault(Fault::ReplicationLoss(NodeId(node), registry.get_lane(target.shard())));
+    }
+    replace_two_of_three_nodes(world);
+    for _ in 0..5 {
+        simulation.assign_command(&format!("send {target} send {source} echo"), SECOND);
+        simulation.world.run_for(200 * MILLISECOND);
+    }
+    assert_eq!(simulation.world.oracle.get_last_slot(source), 11);
+    simulation.heal_and_verify();
+}
+
+#[test]
+fn uncertified_block_gets_the_votes_of_nodes_that_have_left_the_lane_of_its_premise() {
+    let mut simulation =
+        Simulation::with_layout(6, Layout { storage_count: 3, ..Layout::default() });
+    let target = simulation.find_remote_process();
+    simulation.assign_command(&format!("send {target} echo"), SECOND);
+    simulation.world.wait_until_settled();
+    let nodes = simulation.world.list_nodes(NodeRole::Storage);
+    let target_lane = simulation.world.oracle.registry().get_lane(target.shard());
+    let leader = simulation.world.find_leader(target_lane);
+    for follower in nodes.iter().filter(|node| Some(**node) != leader) {
+        simulation.world.start_fault(Fault::ReplicationLoss(*follower, target_lane));
+    }
+    nodes.iter().for_each(|node| simulation.world.back_up_disk(*node));
+    simulation.assign_command(&format!("send {target} echo"), SECOND);
+    let world = &mut simulation.world;
+    world.run_for(100 * MILLISECOND);
+    replace_two_of_three_nodes(world);
+    // The drained nodes lose the premise, and the source lane no longer refills them.
+    for node in &nodes[..2] {
+        world.inject_fault(Fault::DiskDamage(*node, DiskDamage::Rollback), MILLISECOND);
+    }
+    simulation.heal_and_verify();
+}
+
+fn replace_two_of_three_nodes(world: &mut World) {
     let drained =
         world.list_nodes(NodeRole::Storage).into_iter().take(2).map(MembershipChange::Drain);
     let added =
         (3..5).map(|index| MembershipChange::Add(build_descriptor(NodeRole::Storage, index)));
-    for node in (registry.nodes().len() as u16..).take(2) {
-        world.start_fault(Fault::ReplicationLoss(NodeId(node), registry.get_lane(target.shard())));
-    }
     for change in added.chain(drained) {
         world.change_membership(change);
         world.run_for(3 * SECOND);
     }
-    for _ in 0..5 {
-        simulation.assign_command(&format!("send {target} echo"), SECOND);
-        simulation.world.run_for(200 * MILLISECOND);
-    }
-    let delivered_count = simulation.world.oracle.get_last_slot(target) - 1;
-    simulation.heal_and_verify();
-    assert_eq!((delivered_count, simulation.world.get_count("storage_false_premises")), (5, 0));
 }

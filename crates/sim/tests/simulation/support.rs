@@ -45,6 +45,14 @@ impl Simulation {
         self.world.oracle.registry().get_committee(self.process.shard()).to_vec()
     }
 
+    /// Returns a stress process in another lane.
+    pub fn find_remote_process(&self) -> ProcessId {
+        let is_remote = |process: &&ProcessId| {
+            self.world.oracle.registry().get_lane(process.shard()) != self.lane
+        };
+        *self.workload.stress.iter().find(is_remote).unwrap()
+    }
+
     pub fn send_command(&mut self, command: &str) -> MessageId {
         let message = self.workload.sign_message(&self.world, self.process, command);
         let message_id = message.compute_id();

@@ -151,21 +151,16 @@ impl HeldProposal {
         sources: &BTreeMap<LaneId, SourceLane>,
     ) -> Result<()> {
         let own_lane = ledger.committed().lane;
-        let (registry, parameters) = (&context.registry, *context.registry.parameters());
-        // The voters of an older replica set may have left the other lane, and would never vote.
-        let stores_other_lanes = parameters.allows_speculation()
-            && ledger.committed().membership as usize + 1
-                == registry.get_replica_sets(own_lane).len();
         let find_hash = |premise: &BlockId| match premise.lane == own_lane {
             true => ledger.log.get_resident_block_hash(premise.height),
-            false if !stores_other_lanes => None,
             false => sources.get(&premise.lane)?.hashes.get(&premise.height).copied(),
         };
         self.premises.retain(|premise| find_hash(premise) != Some(premise.hash));
+        let parameters = *context.registry.parameters();
         let is_false = |premise: &&BlockId| {
             premise.lane == own_lane
                 || premise.lane.0 >= parameters.lane_count
-                || !stores_other_lanes
+                || !parameters.allows_speculation()
                 || find_hash(premise).is_some()
         };
         if let Some(premise) = self.premises.iter().find(is_false) {

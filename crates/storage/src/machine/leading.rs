@@ -72,7 +72,8 @@ impl StorageMachine {
         }
     }
 
-    /// Whether every lane has certified the latest replica set. One that has not refuses premises.
+    /// Whether every lane has certified the latest replica set. Until then, a new voter in one
+    /// lane may lack the premises from another.
     fn check_common_membership(&mut self, context: &Context) -> bool {
         let latest = context.registry.get_replica_sets(self.lane).len() as u32 - 1;
         let is_current = |lane| {
