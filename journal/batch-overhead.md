@@ -53,8 +53,45 @@ Processors without AVX-512 IFMA now use portable code instead of AVX2. That cost
 We expected latency to follow CPU time. It did not: settings that nearly halved CPU time (192 µs) left
 p50 at 64 to 68 ms, because a larger batch waits longer and takes longer at each of five serial stages.
 With the data on a memory file system, as a diagnosis only, p50 was 44 to 49 ms and p99 62 to 67 ms.
-So even a free disk does not reach 40 ms. What remains untried is to execute before the certificate, which
-overlaps a hop's two halves, and to lower the [cost per message](cpu-per-message.md).
+So even a free disk does not reach 40 ms. The next steps were [speculation](speculation.md), which
+overlaps a hop's two halves, and a lower [cost per message](cpu-per-message.md).
+
+## Batching by load or by timer
+
+One build with the intervals as variables, speculation on, 4 s runs in rotation on a shared host. Each cell
+lists p50 / p99 in ms.
+
+| Design | 1,000 messages/s | 60,000 messages/s | CPU µs at 60,000 |
+| --- | --- | --- | --- |
+| Timer: proposals and results every 2 ms, certificates every 2.5 ms | 69 / 109 (disturbed), 26 / 34, 26 / 35 | 45 / 58, 51 / 66, 49 / 61 | 305, 307, 309 |
+| Load: every stage sends as soon as it is free | 47 / 83 (disturbed), 21 / 31, 20 / 29 | 45 / 58, 53 / 70, 52 / 66 | 333, 331, 329 |
+| Token buckets: as by load, up to an average rate | 23 / 35, 24 / 35, 23 / 32 | 53 / 70, 48 / 62, 50 / 65 | 299, 316, 313 |
+
+Under load the three are within the noise: without pacing the wait only moves from the scheduler (1.3 to
+0.2 ms) to the leader (1.1 to 2.3 ms). Batching by load wins by 6 ms when idle, and the timer by 7% of the CPU
+time when busy. Token buckets are kept because they can have both. Their 3 ms at low load came from the
+certificates' bucket, whose interval now shrinks with the number of entries. The tag `baseline` batches
+mostly by load, and `c721365` mostly by timer.
+
+## Attempts after speculation
+
+At 60,000 messages/s, on a host whose speed drifted. Only the first three rows were run in rotation.
+
+| Change | p50 / p99 ms | CPU µs | Kept |
+| --- | --- | --- | --- |
+| One runtime with three threads for all connections (before) | 46 / 93, 49 / 69, 45 / 65 | 312 | |
+| A thread per connection. A runtime polls no socket while its only busy thread runs a round. | 48 / 105, 47 / 61, 46 / 61 | 326 | Yes: the three trips of a hop fell by 0.13 ms, but settlement time is within the noise |
+| One thread for all connections | 50 / 71, 52 / 81, 72 / 164 | 235 | No |
+| Two of the four followers get blocks only every 5 ms, which saves a third of the fsyncs | 41 / 56 and 42 / 65, against 36 / 48 to 40 / 53 | 295 against 315 | No: a commit then waits for the slowest of three disks |
+| Appends before the tentative blocks | 40 / 53 against 36 / 48 | Equal | No |
+| Proposals aligned to the clock, so that they share a block | 39 / 51 against 37 / 51 | Equal | No |
+| One committee per lane | 38 / 73 against 37 / 51 | 266 against 285 | No |
+| Direct I/O for the log (a disk test only) | A sync took 0.60 against 0.73 ms once, and 0.47 against 0.40 ms later | | No |
+
+What remains is wake-ups. A packet takes 15 to 30 µs to reach a spinning thread, 100 µs to reach one that slept for a
+millisecond, and 140 to 350 µs in a node, whose caches are then cold as well. At 60,000 messages/s the cluster sends
+110,000 packets/s and keeps 20 of 32 virtual CPUs busy. The largest entries of its profile are signatures (2.7
+cores), waking threads (2.2 cores) and allocation (1.3 cores). Spinning was not built: it would hold a core for each of 14 nodes.
 
 ## One process alone
 
