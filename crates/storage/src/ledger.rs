@@ -8,9 +8,9 @@ use std::{
 use borsh::{BorshDeserialize, BorshSerialize};
 use rayon::prelude::*;
 use veract_protocol::{
-    BlockMetadata, Hash, HashedBlock, Height, LaneId, Registry, Result,
+    BlockMetadata, Hash, HashedBlock, Height, LaneId, NodeId, Registry, Result,
     admission::{BlockUndo, LaneCopy, LaneSnapshot, LaneState, ShardState},
-    decode, encode,
+    decode,
     limits::MAX_PROPOSALS_IN_FLIGHT,
 };
 use veract_replication::Application;
@@ -26,7 +26,8 @@ const SNAPSHOT_VERSION: u8 = 1;
 /// A snapshot is due after this many block bytes, plus [`SNAPSHOT_BYTES_PER_ITEM`] per state item.
 /// So a restart replays in proportion to the state, and snapshots add under a tenth to the writes.
 const SNAPSHOT_INTERVAL_BYTES: usize = 32 << 20;
-const SNAPSHOT_BYTES_PER_ITEM: usize = 500;
+/// Selected by node id, so that the replicas of a lane write their snapshots at different times.
+const SNAPSHOT_BYTES_PER_ITEM: [usize; 5] = [380, 410, 440, 470, 500];
 /// One flush copies this many items for a snapshot, in tens of microseconds.
 const MIN_COPIED_ITEM_COUNT: usize = 400;
 /// It copies one more for this many new block bytes, so that the copy outpaces the changes.
@@ -70,12 +71,13 @@ pub struct Ledger {
     /// False while a damaged block keeps `state` behind the log.
     is_current: bool,
     bytes_since_snapshot: usize,
+    snapshot_bytes_per_item: usize,
     pending_snapshot: Option<PendingSnapshot>,
 }
 
 impl Ledger {
     /// Starts from the stored snapshot if it matches the log. [`Ledger::replay_log`] comes next.
-    pub fn open(log: LaneLog, registry: &Registry, lane: LaneId) -> Result<Self> {
+    pub fn open(log: LaneLog, registry: &Registry, lane: LaneId, node: NodeId) -> Result<Self> {
         let load_snapshot = || {
             let (height, bytes) = log.read_snapshot().ok()??;
             let Snapshot { version, root, state, registry_records } = decode(&bytes).ok()?;
@@ -97,6 +99,8 @@ impl Ledger {
             recent_proposals: BTreeMap::new(),
             is_current: false,
             bytes_since_snapshot: 0,
+            snapshot_bytes_per_item: SNAPSHOT_BYTES_PER_ITEM
+                [usize::from(node.0) % SNAPSHOT_BYTES_PER_ITEM.len()],
             pending_snapshot: None,
         })
     }
@@ -188,7 +192,7 @@ impl Ledger {
     ) -> Option<impl FnOnce() -> veract_store::Result<()> + use<>> {
         let item_count = || self.state.shards().iter().map(ShardState::item_count).sum::<usize>();
         if self.bytes_since_snapshot
-            > SNAPSHOT_INTERVAL_BYTES + SNAPSHOT_BYTES_PER_ITEM * item_count()
+            > SNAPSHOT_INTERVAL_BYTES + self.snapshot_bytes_per_item * item_count()
         {
             self.begin_snapshot();
         }
@@ -214,9 +218,7 @@ impl Ledger {
                 state: state.into_snapshot(),
                 registry_records,
             };
-            let bytes = encode(&snapshot);
-            drop(snapshot);
-            log.write_snapshot(height, &bytes)
+            log.write_snapshot_value(height, &snapshot)
         })
     }
 

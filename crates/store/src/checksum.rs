@@ -1,6 +1,8 @@
 //! The checksummed record that every file is made of: length, CRC-32, payload.
 
-use std::io;
+use std::io::{self, BufWriter, Write};
+
+use borsh::BorshSerialize;
 
 use crate::error::create_damage_error;
 
@@ -52,9 +54,42 @@ pub(crate) fn scan_records(
     })
 }
 
-fn compute_checksum(salt: u64, payload: &[u8]) -> u32 {
+/// Returns the header of the record that holds `payload`, without keeping its encoding in memory.
+pub(crate) fn compute_record_header(
+    salt: u64,
+    payload: &impl BorshSerialize,
+) -> io::Result<Vec<u8>> {
+    let mut writer = BufWriter::new(ChecksumWriter { hasher: create_hasher(salt), length: 0 });
+    payload.serialize(&mut writer)?;
+    let ChecksumWriter { hasher, length } = writer.into_inner()?;
+    borsh::to_vec(&(u32::try_from(length).map_err(io::Error::other)?, hasher.finalize()))
+}
+
+struct ChecksumWriter {
+    hasher: crc32fast::Hasher,
+    length: usize,
+}
+
+impl Write for ChecksumWriter {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.hasher.update(bytes);
+        self.length += bytes.len();
+        Ok(bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+fn create_hasher(salt: u64) -> crc32fast::Hasher {
     let mut hasher = crc32fast::Hasher::new();
     hasher.update(&salt.to_le_bytes());
+    hasher
+}
+
+fn compute_checksum(salt: u64, payload: &[u8]) -> u32 {
+    let mut hasher = create_hasher(salt);
     hasher.update(payload);
     hasher.finalize()
 }

@@ -1,11 +1,11 @@
 //! What all file formats share: the versioned envelope, and atomic, gradual file creation.
 
-use std::io;
+use std::io::{self, BufWriter, Write};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::checksum::{append_record, parse_record};
+use crate::checksum::{append_record, compute_record_header, parse_record};
 use crate::disk::{Disk, DiskFile, Placement};
 use crate::error::{Result, StoreError, create_damage_error, ignore_damage};
 use crate::pacing::Pacer;
@@ -77,14 +77,13 @@ impl Files {
         }
     }
 
-    /// Atomically and durably replaces file `name` with one envelope.
+    /// Atomically and durably replaces file `name` with one envelope, which it encodes in parts.
     pub fn write_value(&self, name: &str, format: Format, body: impl BorshSerialize) -> Result<()> {
-        let mut writer = self.create_writer(name, Placement::Primary)?;
-        writer.append_with(|output| {
-            self.append_envelope(output, format, body);
-            Ok(())
-        })?;
-        Ok(writer.commit()?)
+        let payload = (format, self.network_id, body);
+        let mut writer = BufWriter::new(self.create_writer(name, Placement::Primary)?);
+        writer.write_all(&compute_record_header(0, &payload)?)?;
+        payload.serialize(&mut writer)?;
+        Ok(writer.into_inner().map_err(io::Error::from)?.commit()?)
     }
 
     /// Reads a file of [`Self::write_value`]. Returns `None` if it is missing or damaged.
@@ -199,6 +198,17 @@ impl FileWriter {
             self.written_bytes += chunk.len() as u64;
         }
         self.buffer.drain(..length);
+        Ok(())
+    }
+}
+
+impl Write for FileWriter {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.append_with(|output| output.write_all(bytes)).map(|()| bytes.len())
+    }
+
+    /// Does nothing: only [`Self::commit`] makes the bytes visible.
+    fn flush(&mut self) -> io::Result<()> {
         Ok(())
     }
 }

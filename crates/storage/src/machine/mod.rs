@@ -74,7 +74,7 @@ impl StorageMachine {
         seed: u64,
         is_speculative: bool,
     ) -> Result<Self> {
-        let mut ledger = Ledger::open(store.open_lane(lane), registry, lane)?;
+        let mut ledger = Ledger::open(store.open_lane(lane), registry, lane, identity.node_id)?;
         if let Err(error) = ledger.replay_log() {
             tracing::warn!(%lane, %error, "the log cannot be replayed until it is repaired");
         }

@@ -1,7 +1,8 @@
 //! One opaque snapshot per lane of state that was derived from its blocks.
 
+use borsh::BorshSerialize;
 use bytes::Bytes;
-use veract_protocol::{Hash, Height};
+use veract_protocol::{Hash, Height, get_encoded_size};
 
 use super::LaneLog;
 use super::manifest::get_lane_path;
@@ -14,6 +15,17 @@ const SNAPSHOT_NAME: &str = "snapshot";
 impl LaneLog {
     /// Durably replaces the snapshot with `bytes`, the state after the block at `height`. Blocking.
     pub fn write_snapshot(&self, height: Height, bytes: &[u8]) -> Result<()> {
+        self.replace_snapshot(height, bytes)
+    }
+
+    /// Like [`Self::write_snapshot`] with the encoding of `value`, which is never whole in memory.
+    pub fn write_snapshot_value(&self, height: Height, value: &impl BorshSerialize) -> Result<()> {
+        let length = u32::try_from(get_encoded_size(value)).map_err(std::io::Error::other)?;
+        self.replace_snapshot(height, (length, value))
+    }
+
+    /// `bytes` must encode like a byte vector.
+    fn replace_snapshot(&self, height: Height, bytes: impl BorshSerialize) -> Result<()> {
         let _snapshot_guard = self.0.snapshot_lock.lock();
         let body = (height, self.get_root(height)?, bytes);
         // A crash must not leave a snapshot of blocks that were lost in place of a usable one.
@@ -36,5 +48,24 @@ impl LaneLog {
         let Some((height, root, bytes)) = snapshot else { return Ok(None) };
         let is_current = height <= self.get_last_height() && self.get_root(height)? == root;
         Ok(is_current.then(|| (height, bytes.into())))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use veract_protocol::{LaneId, NetworkId, encode};
+
+    use crate::{MemoryDisk, Store, StoreOptions};
+
+    #[test]
+    fn value_written_in_parts_reads_as_its_encoding() {
+        let store =
+            Store::open(Arc::new(MemoryDisk::new(0)), NetworkId([0; 32]), StoreOptions::default())
+                .unwrap();
+        let (log, value) = (store.open_lane(LaneId(0)), Vec::from_iter(0..100_000_u64));
+        log.write_snapshot_value(0, &value).unwrap();
+        assert_eq!(log.read_snapshot().unwrap(), Some((0, encode(&value).into())));
     }
 }
