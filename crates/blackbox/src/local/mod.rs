@@ -13,11 +13,11 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, bail, ensure};
 use clap::ValueEnum;
 pub use plan::{Fault, FaultPlan};
-use rand::SeedableRng;
-use rand::seq::{IteratorRandom, SliceRandom};
+use rand::seq::SliceRandom;
+use rand::{RngExt, SeedableRng};
 use veract_client::get_wall_time;
 use veract_cluster::{Cluster, Layout, LocalNode};
-use veract_protocol::{NodeRole, Timestamp};
+use veract_protocol::{LaneId, NodeRole, Timestamp};
 
 use crate::dishonest::Behavior;
 use crate::{History, Random};
@@ -116,12 +116,10 @@ impl FaultInjector {
             }
             Fault::Kill(role) | Fault::Pause(role) => (role, 1),
             Fault::Dishonest(behavior) => (behavior.get_role(), 1),
-            Fault::KillLeader
-            | Fault::PauseLeader
-            | Fault::LoseUncertifiedBlocks
-            | Fault::LoseUncertifiedProposals => {
-                return Ok(vec![self.choose_leader()?]);
+            Fault::KillLeader | Fault::PauseLeader | Fault::LoseUncertifiedBlocks => {
+                return Ok(self.choose_leader_and_scheduler()?[..1].to_vec());
             }
+            Fault::LoseUncertifiedProposals => return self.choose_leader_and_scheduler(),
             Fault::KillAll => (NodeRole::Storage, 0),
             Fault::EmptyDisk | Fault::OldDisk => (NodeRole::Storage, 1),
             Fault::KillAllAndLoseDisks => (NodeRole::Storage, 2),
@@ -134,23 +132,32 @@ impl FaultInjector {
         Ok(nodes)
     }
 
-    /// Returns the leader of a random lane, once that lane has one.
-    fn choose_leader(&mut self) -> Result<LocalNode> {
-        let registry = self.cluster.registry();
-        let lane = registry.parameters().lanes().choose(&mut self.random);
-        let is_leader = |node: &LocalNode| {
-            let report = veract_cluster::fetch_report(&node.http_url, registry.network_id());
+    /// Returns the leader of a random lane, and a scheduler that holds shards of that lane.
+    fn choose_leader_and_scheduler(&mut self) -> Result<Vec<LocalNode>> {
+        let lane =
+            LaneId(self.random.random_range(0..self.cluster.registry().parameters().lane_count));
+        Ok(vec![
+            self.wait_for_gauge(NodeRole::Storage, lane, "replication_is_leader")?,
+            self.wait_for_gauge(NodeRole::Scheduler, lane, "scheduler_held_shards")?,
+        ])
+    }
+
+    /// Returns an honest node of `role` whose `gauge` is positive in `lane`, once there is one.
+    fn wait_for_gauge(&self, role: NodeRole, lane: LaneId, gauge: &str) -> Result<LocalNode> {
+        let network_id = self.cluster.registry().network_id();
+        let is_positive = |node: &LocalNode| {
+            let report = veract_cluster::fetch_report(&node.http_url, network_id);
             report.iter().flat_map(|report| &report.lanes).any(|status| {
-                Some(status.lane) == lane && status.gauges.get("replication_is_leader") == Some(&1)
+                status.lane == lane && status.gauges.get(gauge).is_some_and(|value| *value > 0)
             })
         };
-        let mut leader = None;
-        let find_leader = || {
-            leader = self.list_honest_nodes(Some(NodeRole::Storage)).into_iter().find(is_leader);
-            leader.is_some()
+        let mut node = None;
+        let find_node = || {
+            node = self.list_honest_nodes(Some(role)).into_iter().find(is_positive);
+            node.is_some()
         };
-        wait_until(find_leader, "a lane leader")?;
-        Ok(leader.expect("the condition found a leader"))
+        wait_until(find_node, &format!("a positive {gauge} in lane {lane}"))?;
+        Ok(node.expect("the condition found a node"))
     }
 
     /// Returns the sum of the counter `name` over the running honest nodes, since their last start.

@@ -32,8 +32,8 @@ pub enum Fault {
     /// Pauses the followers of a leader, so that compute units execute blocks that only the leader
     /// has. Then kills the storage tier, and restarts the leader without its data.
     LoseUncertifiedBlocks,
-    /// The same, and kills the schedulers too. Nobody resends the lost proposals, so their slots are
-    /// bound to other entries than the executed ones.
+    /// The same, and kills that lane's scheduler too. The lost slots are then bound to other entries,
+    /// while the other schedulers still propose the messages that the lost entries sent.
     LoseUncertifiedProposals,
     /// Makes a node of the behavior's role dishonest for the rest of the run.
     Dishonest(Behavior),

@@ -4,9 +4,10 @@ use std::time::Duration;
 
 use veract_blackbox::check::{Promise, check_history};
 use veract_blackbox::collect::collect_final_state;
-use veract_blackbox::load::Load;
+use veract_blackbox::load::{Load, LoadOptions};
 use veract_blackbox::local::{FaultPlan, disks};
 use veract_blackbox::run::{connect_client, evaluate_run, record_local_run};
+use veract_blackbox::workload::MIN_PROCESS_COUNT;
 use veract_client::ErrorKind;
 use veract_examples::COUNTER;
 use veract_protocol::{NodeRole, SecretKey};
@@ -41,7 +42,9 @@ async fn promises_hold_when_executed_blocks_are_lost() {
     let mut injector = start_cluster();
     let client = connect_client(&injector.cluster.network_file()).await.unwrap();
     let plan = FaultPlan::generate_leader_faults(10, Duration::from_secs(1));
-    let history = record_local_run(&client, LOAD, &mut injector, &plan).await.unwrap();
+    // A lost slot gets another entry only if several messages compete for its process.
+    let load = LoadOptions { rate: 9_000, hot_rate: 200, process_count: MIN_PROCESS_COUNT, ..LOAD };
+    let history = record_local_run(&client, load, &mut injector, &plan).await.unwrap();
     let report = evaluate_run(&history, Some(&client)).await.unwrap();
     assert!(report.passed, "{report:#?}");
 }
