@@ -22,7 +22,7 @@ const PROPOSAL_INTERVAL: u64 = 6 * MILLISECOND / 5;
 /// leader then gets fewer, larger proposals instead of a queue whose timestamps go out of date.
 const WAIT_DIVISOR: u64 = 4;
 /// Microseconds between proposals for each replica of the lane, all of which verify each proposal.
-const INTERVAL_PER_REPLICA: u64 = 130;
+const INTERVAL_PER_REPLICA: u64 = 250;
 const MAX_PROPOSAL_INTERVAL: u64 = 100 * MILLISECOND;
 const MAX_BYTES_IN_FLIGHT: usize = 4 * TARGET_BATCH_BYTES;
 /// Bounds of the time without a receipt after which everything in flight is sent again. The leader
