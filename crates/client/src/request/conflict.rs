@@ -16,6 +16,10 @@ const INVESTIGATION_INTERVAL: Duration = Duration::from_secs(5);
 /// Time in which the slots of an uncertified proposal are expected to be bound in the log.
 const CERTIFICATION_DELAY: Duration = Duration::from_secs(1);
 
+/// The wait before each attempt to refute a statement. A replica may not have its slot yet.
+const REFUTATION_DELAYS: [Duration; 3] =
+    [Duration::ZERO, Duration::from_millis(200), Duration::from_secs(1)];
+
 /// Signed statements of which at least one may be false.
 pub(crate) enum Conflict {
     Results([AttestedResult; 2]),
@@ -94,12 +98,17 @@ impl Requester {
                     .collect()
             }
         };
-        let refutation = self.run_verifier(|verifier| {
-            Ok(statements
-                .into_iter()
-                .find_map(|statement| verifier.refute_statement(statement).ok()))
-        });
-        Some(refutation.await.ok()??.file)
+        for delay in REFUTATION_DELAYS {
+            tokio::time::sleep(delay).await;
+            let mut statements = statements.clone().into_iter();
+            let refutation = self.run_verifier(move |verifier| {
+                Ok(statements.find_map(|statement| verifier.refute_statement(statement).ok()))
+            });
+            if let Ok(Some(refutation)) = refutation.await {
+                return Some(refutation.file);
+            }
+        }
+        None
     }
 
     async fn refute_slice(&self, slice: ProposalSlice) -> Option<Vec<u8>> {
