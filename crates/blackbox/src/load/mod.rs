@@ -2,6 +2,7 @@
 
 mod gateway;
 mod readers;
+mod resubmissions;
 mod writers;
 
 use std::sync::Arc;
@@ -42,6 +43,9 @@ pub struct LoadOptions {
     /// How many of those go to one process
     #[arg(long, default_value_t = 3_000)]
     pub hot_rate: u32,
+    /// Earlier messages of any age that are also submitted again, per second
+    #[arg(long, default_value_t = 0)]
+    pub resubmission_rate: u32,
     /// Number of processes
     #[arg(long = "processes", default_value_t = 20_000)]
     pub process_count: usize,
@@ -57,6 +61,8 @@ struct Recorder {
     history: Mutex<History>,
     /// Recently sent messages, which the gateway clients submit again.
     recent_messages: Mutex<Vec<(ProcessIndex, ClientMessage)>>,
+    /// A sample of all sent messages, from which [`resubmissions`] removes those that it submits.
+    sampled_messages: Mutex<Vec<(ProcessIndex, ClientMessage)>>,
     is_stopped: AtomicBool,
 }
 
@@ -85,7 +91,7 @@ pub struct Load {
 impl Load {
     /// Spawns the processes, and returns once the writers and readers are running.
     pub async fn start(client: &Client, options: LoadOptions) -> Result<Self> {
-        let LoadOptions { rate, hot_rate, process_count, seed } = options;
+        let LoadOptions { rate, hot_rate, resubmission_rate, process_count, seed } = options;
         ensure!(hot_rate <= rate, "--hot-rate {hot_rate} exceeds --rate {rate}");
         ensure!(
             process_count >= MIN_PROCESS_COUNT,
@@ -112,6 +118,13 @@ impl Load {
         for _ in 0..GATEWAY_CLIENT_COUNT {
             let (recorder, random) = (recorder.clone(), fork_random());
             tasks.spawn_blocking(move || gateway::run_gateway_client(&recorder, random));
+        }
+        if resubmission_rate > 0 {
+            tasks.spawn(resubmissions::run_resubmitter(
+                recorder.clone(),
+                resubmission_rate,
+                fork_random(),
+            ));
         }
         tasks.spawn(print_progress(recorder.clone()));
         Ok(Self { recorder, tasks })
@@ -158,6 +171,7 @@ fn create_recorder(registry: Arc<Registry>, process_count: usize) -> Recorder {
     Recorder {
         history: Mutex::new(create_history(&registry, logs.collect())),
         recent_messages: Mutex::default(),
+        sampled_messages: Mutex::default(),
         is_stopped: AtomicBool::new(false),
         workload,
         registry,

@@ -15,9 +15,9 @@ use crate::Random;
 use crate::history::{ObservedAssignment, ProcessIndex, Settlement, Submission, Traffic};
 
 /// A message that is not complete after this time is a liveness violation. It is also its TTL.
-const COMPLETION_TIMEOUT: Duration = Duration::from_secs(120);
+pub(super) const COMPLETION_TIMEOUT: Duration = Duration::from_secs(120);
 /// Large enough that a writer never waits for its earlier messages.
-const WRITER_CAPACITY: u32 = 1 << 20;
+pub(super) const WRITER_CAPACITY: u32 = 1 << 20;
 const SPAWN_CAPACITY: u32 = 8_192;
 const SEND_INTERVAL: Duration = Duration::from_millis(2);
 /// One of this many messages has its certificate recorded, and is offered for resubmission.
@@ -65,6 +65,7 @@ pub(super) async fn run_writer(
             let sample = (nonce % SAMPLE_INTERVAL == 0).then(|| message.clone());
             submit_message(&recorder, &submitter, traffic, process, message).await;
             if let Some(message) = sample {
+                recorder.sampled_messages.lock().push((process, message.clone()));
                 let mut recent_messages = recorder.recent_messages.lock();
                 if recent_messages.len() == MAX_RECENT_MESSAGES {
                     recent_messages.drain(..MAX_RECENT_MESSAGES / 2);

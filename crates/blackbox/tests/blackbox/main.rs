@@ -8,7 +8,8 @@ use std::path::Path;
 use veract_blackbox::load::LoadOptions;
 use veract_blackbox::local::FaultInjector;
 
-const LOAD: LoadOptions = LoadOptions { rate: 1_500, hot_rate: 500, process_count: 500, seed: 1 };
+const LOAD: LoadOptions =
+    LoadOptions { rate: 1_500, hot_rate: 500, resubmission_rate: 20, process_count: 500, seed: 1 };
 
 fn start_cluster() -> FaultInjector {
     let executable = Path::new(env!("CARGO_BIN_EXE_veract-blackbox"));
