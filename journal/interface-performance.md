@@ -30,18 +30,18 @@ ready; it now sleeps half the time since its last progress, up to that. Ids are 
 
 ## Guesses that were wrong
 
-- A read after a write might wait for a follower's next heartbeat, 50 ms. The median was 1 to 4 ms; the tail was not measured.
+- A read after a write might wait for a follower's next heartbeat, 50 ms. The median was 1 to 5 ms; the tail was not measured.
 - A trap, query or state root might cost time in proportion to the state. At 256 MiB they cost about the same as at
   1 KiB. Only the first roots after the state was built were slow, 43 ms in one run.
 - The command's 15 to 20 ms might be one slow initialization. Its profile is flat, and a query opens six connections.
 
-No row grew faster than its input. The one quadratic cost was [loading a genesis](second-review.md).
+No row grew clearly faster than its input. The one quadratic cost was [loading a genesis](second-review.md).
 
 ## Left
 
 | Gap | Evidence | Possible step |
 | --- | --- | --- |
-| Queries of one process level off at 7,000 to 9,000/s | The top of the profile is thread wake-ups. A unit runs eight reads per lane, each on a worker. | Answer cheap reads in batches, under one signature |
-| A trace takes 1.2 to 1.5 ms per level | Two sequential requests per level | Let units find results by message id |
+| Queries of one process level off at 7,000 to 13,000/s | The top of the profile is thread wake-ups. A unit runs eight reads per lane, each on a worker. | Answer cheap reads in batches, under one signature |
+| A trace takes 1 to 1.5 ms per level | Two sequential requests per level | Let units find results by message id |
 | 1 MiB takes about 25 ms to assign | A flat profile of hashing, copying and wake-ups; five replicas share one disk | None tried |
 | HTTP logs of large payloads are four times slower than the Rust client | Sequential pages, base64, and an anchor that repeats the last payload | A binary response |
