@@ -1,21 +1,14 @@
 #!/usr/bin/env python3
 """Draws docs/scale.svg from docs/scale.csv, with the standard library only."""
 
-import csv
 import math
 from collections.abc import Iterator
-from pathlib import Path
 
-DOCS_DIRECTORY = Path(__file__).resolve().parent.parent / "docs"
+from svg_chart import BOTTOM, LEFT, RIGHT, TOP, format_text, write_chart
+
 SERIES = {"all": ("Full replication", "#1f6fb2"), "5": ("replication_factor = 5", "#c2571a")}
-WIDTH, HEIGHT = 640, 360
-LEFT, RIGHT, TOP, BOTTOM = 70, 620, 60, 320
 BAR_WIDTH = 64
 GRID_STEP = 50_000
-
-
-def format_text(x: float, y: float, text: str, anchor: str = "middle", color: str = "#222") -> str:
-    return f'<text x="{x:.0f}" y="{y:.0f}" text-anchor="{anchor}" fill="{color}">{text}</text>'
 
 
 def draw_elements(rows: list[dict[str, str]]) -> Iterator[str]:
@@ -27,7 +20,6 @@ def draw_elements(rows: list[dict[str, str]]) -> Iterator[str]:
         count: LEFT + (RIGHT - LEFT) * (index + 0.5) / len(node_counts)
         for index, count in enumerate(node_counts)
     }
-    yield f'<rect width="{WIDTH}" height="{HEIGHT}" fill="white"/>'
     yield format_text(10, 24, "Settled messages/s in short runs", "start")
     for rate in range(0, step_count * GRID_STEP + 1, GRID_STEP):
         y = BOTTOM - rate * pixels_per_message
@@ -45,13 +37,5 @@ def draw_elements(rows: list[dict[str, str]]) -> Iterator[str]:
             yield format_text(x + BAR_WIDTH / 2, y - 5, f"{rate:,}")
 
 
-def main() -> None:
-    with open(DOCS_DIRECTORY / "scale.csv", newline="", encoding="utf-8") as file:
-        elements = "\n".join(draw_elements(list(csv.DictReader(file))))
-    attributes = f'viewBox="0 0 {WIDTH} {HEIGHT}" font-family="sans-serif" font-size="13"'
-    svg = f'<svg xmlns="http://www.w3.org/2000/svg" {attributes}>\n{elements}\n</svg>\n'
-    (DOCS_DIRECTORY / "scale.svg").write_text(svg, encoding="utf-8")
-
-
 if __name__ == "__main__":
-    main()
+    write_chart("scale", draw_elements)

@@ -171,10 +171,15 @@ impl Cluster {
         self.terminate_nodes(nodes, Some(STOP_TIMEOUT))
     }
 
-    /// Sends SIGSTOP.
+    /// Sends SIGSTOP, and waits for it to take effect. On a busy machine, threads run on until then.
     pub fn pause_node(&self, name: &str) -> Result<()> {
         self.inactive_nodes.lock().insert(name.to_owned());
-        self.signal_running_node(name, Signal::STOP)
+        self.signal_running_node(name, Signal::STOP)?;
+        let (node, start_time) = (self.find_node(name)?, Instant::now());
+        while !node.is_paused() && start_time.elapsed() < STOP_TIMEOUT {
+            sleep(POLL_INTERVAL / 10);
+        }
+        Ok(())
     }
 
     /// Sends SIGCONT.

@@ -5,7 +5,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::time::Duration;
 
-use sysinfo::{Pid, Process, ProcessRefreshKind, ProcessesToUpdate, System};
+use sysinfo::{Pid, Process, ProcessRefreshKind, ProcessStatus, ProcessesToUpdate, System};
 
 use crate::{Cluster, LocalNode, Result};
 
@@ -20,12 +20,16 @@ impl LocalNode {
         self.measure_process(Process::memory)
     }
 
-    fn measure_process(&self, measure: impl FnOnce(&Process) -> u64) -> u64 {
-        let Some(pid) = self.find_pid().map(Pid::from_u32) else { return 0 };
-        let Ok(mut system) = System::new() else { return 0 };
+    pub(crate) fn is_paused(&self) -> bool {
+        self.measure_process(|process| process.status() == ProcessStatus::Stop)
+    }
+
+    fn measure_process<T: Default>(&self, measure: impl FnOnce(&Process) -> T) -> T {
+        let Some(pid) = self.find_pid().map(Pid::from_u32) else { return T::default() };
+        let Ok(mut system) = System::new() else { return T::default() };
         let fields = ProcessRefreshKind::nothing().without_tasks().with_cpu().with_memory();
         system.refresh_processes_specifics(ProcessesToUpdate::Some(&[pid]), false, fields);
-        system.process(pid).map_or(0, measure)
+        system.process(pid).map(measure).unwrap_or_default()
     }
 }
 
