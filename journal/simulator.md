@@ -111,122 +111,150 @@ premise and 98 timed out on one. None failed.
   design. It failed 28 of 60 seeds. A statement is now checked when its signer sends it.
 - A directed test expected `storage_proposals_refused` for forged entries. Storage drops those earlier,
   in its signature checks, so the test counts rejected packets for them.
+- The first bursts of 4,200 messages exceeded the packet limit. The seeds passed, since escalation let a few
+  through at each retry. Only the zero in `scheduler_message_pages` showed it.
 - Only 1 of the first 30 passing seeds suspended a compute unit, because few outages lasted 5 s. With a
   dedicated fault, 621 of 2,000 do.
 
 ## Counters of 10,000 seeds
 
-Commit `c9063f1`. The last column is the number of seeds that reached the path.
+Commit `08ea102`. The last column is the number of seeds that reached the path. The first recorded run,
+on commit `c9063f1` with fewer kinds of fault, also passed.
 
 ```
-
 counter                                                total    seeds
-compute_assisted_deliveries                            18725      493
-compute_backlog_reads                                1784303     8686
-compute_cheap_reads                                   697680    10000
-compute_checkpoint_bytes                         25779661228    10000
-compute_checkpoint_fallbacks                            6620     1432
-compute_checkpoint_rebuilds                           458874     8488
-compute_checkpoint_restores                           353259     8868
-compute_checkpoints_counted                          2140585    10000
-compute_checkpoints_stored                           2215769    10000
-compute_checkpoints_unstored                            2058      676
-compute_committee_changes                              75337     5152
-compute_cursor_bytes                                94749607    10000
-compute_cursor_records                               1500948    10000
-compute_delivery_retries                              506610     9649
-compute_disconnect_resends                            429490     5997
-compute_escalations                                   208275     7829
-compute_evictions                                     753483     3299
-compute_executed_slots                              52397341    10000
-compute_expensive_reads                               637892     9919
-compute_feed_gap_reads                                205437     9198
-compute_load_failures                                  52342      976
-compute_module_loads                                   76367    10000
-compute_peer_reports                                     720       83
-compute_polls                                       15587520    10000
-compute_process_loads                                1092147     9214
-compute_recovered_processes                           441115     8800
-compute_recovered_shards                              266875    10000
-compute_recovered_timers                                2316      948
-compute_recovery_scanned_blocks                      6174709    10000
-compute_replayed_slots                              33302399     9985
-compute_result_replays                                123638     9743
-compute_route_changes                                 792572    10000
-compute_shards_left                                    26046     3679
-compute_timers_sent                                  1110632    10000
-compute_worker_slices                                 300295     9923
-fault_clock_jump                                        7535     3606
-fault_disk_corruption                                   8210     5758
-fault_disk_rollback                                     8249     5113
-fault_empty_disk                                        8379     5173
-fault_failing_disk                                      7430     3601
-fault_full_disk                                         7514     3620
-fault_kill                                             22560     6969
-fault_loss_delay_duplication_reordering                15078     5665
-fault_one_way_partition                                15170     6626
-fault_partition                                        14883     6554
-fault_pause                                            14884     5629
-fault_power_loss                                       42928     9104
-fault_slow_tasks                                        7443     3587
-lie_equivocate                                          7559      458
-lie_false_execution                                   390725     1080
-lie_false_log_hash                                    128189     1088
-lie_forge_message                                       8439      506
-lie_hide_leaf                                           7812      473
-lie_hide_outbox                                       327645     1030
-lie_ignore_clients                                    118020      523
-lie_ignore_deliveries                                  93678      511
-lie_ignore_storage                                    289750     1036
-lie_repeat_message                                      5828      459
-lie_shift_timestamp                                     6684      508
-lie_skip_slot                                           6164      483
-replication_campaigns                                 455821    10000
-replication_commit_microseconds                 112003504076    10000
-replication_committed_blocks                         6151555    10000
-replication_direct_appends                          18752041    10000
-replication_elections                                 133119    10000
-replication_full_disk_syncs                              742       29
-replication_gate_passes                               341332    10000
-replication_leader_transfers                           28877     8739
-replication_membership_changes                         15445     3705
-replication_polls                                     343285    10000
-replication_quorum_losses                               7976     3925
-replication_refill_reads                              159817     9475
-replication_refused_appends                           213614     2456
-replication_repairs                                     7522     4107
-replication_repeated_polls                               351      198
-replication_retractions                                 9788     2724
-replication_slow_leader_demotions                        919      740
-replication_superseded_incarnations                    28367     6558
-replication_truncations                                 3264     1915
-scheduler_assigned_messages                         16618503    10000
-scheduler_grants_refused                               24251     4544
-scheduler_proposals_resent                            274409     9258
-scheduler_rejected_messages                          9372530     9646
-sim_audited_checkpoints                               576352    10000
-sim_audited_deliveries                               6269971    10000
-sim_audited_slots                                   16796620    10000
-sim_client_messages                                 10328132    10000
-sim_convictions                                         1851     1770
-sim_faults                                            180263    10000
-sim_halts                                               4297     2589
-sim_log_reads                                         288044     9987
-sim_membership_changes                                 15954     6473
-sim_rejected_packets                                  159888     8281
-sim_rejected_proposals                                 16052      979
-sim_state_reads                                      1075713    10000
-sim_virtual_milliseconds                           295018878    10000
-storage_escalations_forwarded                         543619     7971
-storage_expired_reads                                   9381      131
-storage_failover_offers                                71860     8106
-storage_home_offers                                   115343    10000
-storage_proposals_refused                              45169     5849
-storage_receipts_repeated                              23408     4593
-storage_replays_after_repair                            4037     2749
-storage_schedulers_replaced_by_escalation               4743     1909
-storage_units_resumed                                   7978     2826
-storage_units_suspended                                 8242     2899
+compute_assisted_deliveries                            26736      607
+compute_backlog_reads                                1839833     7808
+compute_cheap_reads                                   714289    10000
+compute_checkpoint_bytes                         26132566690    10000
+compute_checkpoint_fallbacks                            6098     1229
+compute_checkpoint_rebuilds                           451562     8291
+compute_checkpoint_restores                           321324     8745
+compute_checkpoints_counted                          2236078    10000
+compute_checkpoints_stored                           2283255    10000
+compute_checkpoints_unstored                           71393      859
+compute_committee_changes                              66740     5064
+compute_cursor_bytes                                93823590     9998
+compute_cursor_records                               1434379     9996
+compute_delivery_retries                              644426     9685
+compute_discarded_speculations                        421102     4251
+compute_disconnect_resends                            483804     5675
+compute_escalations                                   228227     7922
+compute_evictions                                     643497     3305
+compute_executed_slots                              56120766    10000
+compute_expensive_reads                               682757     9951
+compute_feed_gap_reads                                234463     9284
+compute_host_failures                                  50898     2170
+compute_load_failures                                  84442     1849
+compute_module_loads                                   76203    10000
+compute_peer_reports                                     420       62
+compute_polls                                       14599605    10000
+compute_postponed_reads                                10227     4342
+compute_process_loads                                 975437     9103
+compute_recovered_processes                           424884     8636
+compute_recovered_shards                              253645    10000
+compute_recovered_timers                                1840      804
+compute_recovery_scanned_blocks                      5560689    10000
+compute_refused_reads                                  73838     2846
+compute_replayed_slots                              31140415     9974
+compute_result_replays                                126703     9814
+compute_revoked_states                                   462      450
+compute_route_changes                                 748589    10000
+compute_shards_left                                    21672     3269
+compute_speculated_slots                            16228943     5229
+compute_timers_sent                                  1141882    10000
+compute_worker_slices                                 324999     9950
+fault_clock_jump                                        6185     3140
+fault_disk_corruption                                   7218     5224
+fault_disk_rollback                                     7150     4657
+fault_empty_disk                                        7295     4705
+fault_failing_disk                                      6167     3166
+fault_full_disk                                         6246     3157
+fault_gate_override                                     7890     3847
+fault_host_failures                                     6255     3164
+fault_invalid_votes                                     6343     3201
+fault_kill                                             20008     6822
+fault_loss_delay_duplication_reordering                12757     5208
+fault_one_way_partition                                12899     6097
+fault_partition                                        12882     6044
+fault_pause                                            12135     5045
+fault_power_loss                                       52822     9249
+fault_read_flood                                        6278     3163
+fault_replication_loss                                 32885     5719
+fault_slow_tasks                                        6364     3230
+lie_equivocate                                          5702      452
+lie_false_execution                                   250095      669
+lie_false_log_hash                                     72922      667
+lie_false_premise                                     122962      602
+lie_flood_attestations                                  1578     1297
+lie_forge_checkpoint                                    1485     1485
+lie_forge_message                                       6800      445
+lie_hide_leaf                                           8115      487
+lie_hide_outbox                                       215833      629
+lie_ignore_clients                                     81634      419
+lie_ignore_deliveries                                  74986      440
+lie_ignore_storage                                    179468      636
+lie_repeat_message                                      5501      438
+lie_shift_timestamp                                     5693      473
+lie_skip_slot                                           5198      416
+replication_campaigns                                 472375    10000
+replication_commit_microseconds                 110954326859    10000
+replication_committed_blocks                         5795111    10000
+replication_deferred_appends                          161946       50
+replication_direct_appends                          17700253    10000
+replication_elections                                 151234    10000
+replication_full_disk_syncs                              553       35
+replication_gate_overrides                             36802     3006
+replication_gate_passes                               387141    10000
+replication_invalid_votes                              61500     2078
+replication_leader_transfers                           27997     8459
+replication_membership_changes                         13027     3178
+replication_polls                                     393441    10000
+replication_quorum_losses                               7068     3628
+replication_refill_reads                              146741     9618
+replication_refused_appends                           168887     2053
+replication_relayed_appends                           655816       50
+replication_repairs                                     6699     3720
+replication_repeated_polls                               647      353
+replication_retractions                                 9792     2808
+replication_slow_leader_demotions                        739      599
+replication_superseded_incarnations                    27135     6331
+replication_truncations                                17928     5426
+replication_withheld_votes                             19913     2171
+scheduler_assigned_messages                         17449243    10000
+scheduler_batches_over_quota                           15001      737
+scheduler_grants_refused                               31654     5906
+scheduler_message_pages                                  362      121
+scheduler_proposals_resent                            382305     9532
+scheduler_rejected_messages                         12511720     9747
+sim_audited_checkpoints                               603208    10000
+sim_audited_deliveries                               6251438    10000
+sim_audited_slots                                   17614863    10000
+sim_client_messages                                 11168634    10000
+sim_convictions                                         3776     2432
+sim_faults                                            232842    10000
+sim_halts                                               3388     2146
+sim_log_reads                                         270542     9977
+sim_lost_premises                                      13602     2561
+sim_membership_changes                                 13838     5942
+sim_rejected_packets                                  151723     8404
+sim_rejected_proposals                                 14726      929
+sim_state_reads                                      1058009    10000
+sim_virtual_milliseconds                           290078112    10000
+storage_escalations_forwarded                         467425     8194
+storage_expired_reads                                 267070      186
+storage_failover_offers                                56587     7362
+storage_false_premises                                  9541     2399
+storage_home_offers                                   110517    10000
+storage_premise_timeouts                                1802     1190
+storage_proposals_refused                              31490     5739
+storage_receipts_repeated                              19643     4189
+storage_replays_after_repair                            3719     2531
+storage_schedulers_replaced_by_escalation               3474     1625
+storage_units_resumed                                   6323     2449
+storage_units_suspended                                 6478     2516
 
-10000 of 10000 seeds passed in 634s; failed: []
+unreached counters: []
+
+10000 of 10000 seeds passed in 921s; failed: []
 ```
