@@ -1,5 +1,6 @@
 //! Sends attested outbox messages, timers and results to schedulers.
 
+mod batches;
 mod channel;
 mod escalation;
 mod outbox;

@@ -1,23 +1,21 @@
 //! Sends each outbox message until storage shows it in its target's log.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use foldhash::{HashMap, fast::RandomState};
 use indexmap::IndexMap;
 use veract_machine::{Address, Instant};
 use veract_protocol::{
-    Attested, BlockId, Delivery, Hash, Height, LaneId, MILLISECOND, Message, MessageId, NodeId,
-    Parameters, ProcessId, Registry, ShardId, Slot, Timestamp,
-    limits::MAX_BATCH_ITEMS,
-    prefetch_value,
-    wire::{LaneStatus, Packet},
+    BlockId, Delivery, Height, LaneId, MILLISECOND, Message, MessageId, NodeId, Parameters,
+    ProcessId, Registry, ShardId, Slot, Timestamp, limits::MAX_BATCH_ITEMS, prefetch_value,
+    wire::LaneStatus,
 };
 
 use super::{
+    batches::Batches,
     channel::{Backoff, Channel, PendingDelivery},
     estimate_delivery_size,
     route::{ChannelId, Poll, PollAnswer, Route, compute_poll_interval, compute_window_scale},
-    split_batches,
     timers::Timers,
 };
 use crate::{
@@ -33,9 +31,6 @@ const MIN_RECONNECT_INTERVAL: u64 = 150 * MILLISECOND;
 
 /// Time after the opening of a channel for which its target lane counts as shared.
 const SHARING_PERIOD: u64 = 250 * MILLISECOND;
-
-/// The messages of the next `Deliver` packet for each premise and address, with their ids.
-type Batches = BTreeMap<(Option<BlockId>, Address), Vec<(Hash, Message)>>;
 
 pub(super) struct TargetLane {
     pub route: Route,
@@ -81,7 +76,7 @@ impl Outbox {
             parameters,
             targets: parameters.lanes().map(create_target).collect(),
             timers: Timers::default(),
-            batches: Batches::new(),
+            batches: Batches::default(),
             poll_interval: compute_poll_interval(&registry),
             disconnected: BTreeSet::new(),
             next_reconnect: 0,
@@ -121,11 +116,8 @@ impl Outbox {
             Channel::new(source, owner, now)
         });
         channel.push_message(message, is_sent);
-        send_window(
-            &mut self.batches,
-            target.route.get_holder(self.parameters.get_shard_index(shard)),
-            channel,
-        );
+        self.batches
+            .add_window(target.route.get_holder(self.parameters.get_shard_index(shard)), channel);
         target.route.schedule_poll(now, self.poll_interval, channel.has_unsent());
         size
     }
@@ -133,7 +125,7 @@ impl Outbox {
     /// Sends `message` to its target's scheduler, if that is known, without tracking it.
     pub fn send_once(&mut self, now: Instant, message_id: MessageId, message: Message) {
         if let Some(holder) = self.find_holder(now, message.target().shard()) {
-            self.batches.entry((None, holder)).or_default().push((message_id.into(), message));
+            self.batches.add_message(None, holder, (message_id.into(), message));
         }
     }
 
@@ -147,8 +139,8 @@ impl Outbox {
     ) -> bool {
         deliveries.iter().all(|(message_id, delivery)| {
             let Some(holder) = self.find_holder(now, delivery.target.shard()) else { return false };
-            let batch = self.batches.entry((Some(premise), holder)).or_default();
-            batch.push(((*message_id).into(), Message::Delivery(delivery.clone())));
+            let leaf = ((*message_id).into(), Message::Delivery(delivery.clone()));
+            self.batches.add_message(Some(premise), holder, leaf);
             true
         })
     }
@@ -268,25 +260,7 @@ impl Outbox {
             self.resend_after_disconnect(context);
         }
         let has_batches = !self.batches.is_empty();
-        while let Some(((premise, address), mut messages)) = self.batches.pop_first() {
-            // A scheduler uses or drops the messages of one committee together. If they are adjacent
-            // leaves, the evidence in the log needs few proof hashes (journal/evidence-encoding.md).
-            messages.sort_by_cached_key(|(_, message)| {
-                Some(context.registry.get_committee(message.source()?.shard()))
-            });
-            for batch in split_batches(messages, |(_, message)| message.estimate_size()) {
-                let (leaves, messages): (Vec<_>, _) = batch.into_iter().unzip();
-                context.send(
-                    address,
-                    Packet::Deliver(Attested::sign_with_premise(
-                        &self.io.identity,
-                        premise,
-                        messages,
-                        &leaves,
-                    )),
-                );
-            }
-        }
+        self.batches.send_packets(context, &self.io.identity);
         has_batches
     }
 
@@ -361,11 +335,8 @@ impl Outbox {
                 retry_count += 1;
                 channel.reset_window();
             }
-            send_window(
-                &mut self.batches,
-                route.get_holder(self.parameters.get_shard_index(*shard)),
-                channel,
-            );
+            self.batches
+                .add_window(route.get_holder(self.parameters.get_shard_index(*shard)), channel);
         }
         if retry_count > 0 {
             context.count("compute_delivery_retries", retry_count);
@@ -409,22 +380,11 @@ impl Outbox {
         for ((_, shard), channel) in channels.iter_mut().filter(|(id, _)| is_match(**id)) {
             channel.backoff = backoff.unwrap_or(channel.backoff);
             channel.reset_window();
-            send_window(
-                &mut self.batches,
-                route.get_holder(self.parameters.get_shard_index(*shard)),
-                channel,
-            );
+            self.batches
+                .add_window(route.get_holder(self.parameters.get_shard_index(*shard)), channel);
         }
         if lane == self.io.lane {
             self.timers.resend_timers(|process| is_match((process, process.shard())));
         }
-    }
-}
-
-fn send_window(batches: &mut Batches, holder: Option<Address>, channel: &mut Channel) {
-    if let Some(holder) = holder {
-        channel.fill_window(|message| {
-            batches.entry((None, holder)).or_default().push(message.to_leaf())
-        });
     }
 }

@@ -8,6 +8,7 @@ mod escalations;
 mod grants;
 mod handover;
 mod premises;
+mod receipts;
 mod subscriptions;
 mod watchers;
 
@@ -22,11 +23,12 @@ pub use escalations::MAX_ESCALATIONS_PER_PEER;
 use grants::GrantManager;
 use handover::{send_grant, send_page};
 use premises::PremiseGate;
+use receipts::{repeat_receipt, send_receipt};
 use subscriptions::Subscriptions;
 use veract_machine::{Address, Instant, Peer};
 use veract_protocol::{
-    Block, Bytes, Checkpoint, Cursor, Error, HashedBlock, LaneId, Message, NodeId, Proposal,
-    ProposalHeader, Record, RegistryChange, RegistryVersion, Result, Signed, Timestamp, ensure,
+    Block, Bytes, Checkpoint, Cursor, Error, HashedBlock, LaneId, NodeId, Proposal, ProposalHeader,
+    Record, RegistryChange, RegistryVersion, Result, Signed, Timestamp, ensure,
     wire::{Packet, Response},
 };
 use watchers::Watchers;
@@ -371,36 +373,4 @@ impl Leader {
             self.premises.hold_proposal(context.now, proposal);
         }
     }
-}
-
-/// Answers a resent proposal that is certified. Once its block has left the cache the receipt has no
-/// proof. A refusal would cost a new grant, just when the leader is behind.
-fn repeat_receipt(context: &mut Context, ledger: &Ledger, reader: &Reader, proposal: &Proposal) {
-    context.count("storage_receipts_repeated", 1);
-    let ProposalHeader { scheduler, grant, sequence, .. } = proposal.header;
-    let sent = ledger.find_proposal(grant, sequence).and_then(|location| {
-        let block = ledger.log.get_cached_block(location.height)?;
-        send_receipt(context, reader, &block, location.record_index, proposal).ok()
-    });
-    if sent.is_none() {
-        let scheduler = Address::for_node(scheduler, ledger.committed().lane);
-        context.send(scheduler, Packet::Receipt { grant, sequence, proof: None });
-    }
-}
-
-fn send_receipt(
-    context: &mut Context,
-    reader: &Reader,
-    block: &HashedBlock,
-    record_index: u16,
-    proposal: &Proposal,
-) -> Result<()> {
-    let Proposal { header, entries, .. } = proposal;
-    let has_client = entries.iter().any(|entry| matches!(entry.message, Message::Client(_)));
-    let proof =
-        has_client.then(|| reader.prove_record(block, record_index).map(Box::new)).transpose()?;
-    let scheduler = Address::for_node(header.scheduler, block.metadata.lane);
-    context
-        .send(scheduler, Packet::Receipt { grant: header.grant, sequence: header.sequence, proof });
-    Ok(())
 }
