@@ -1,62 +1,169 @@
 # Independent check of the promises
 
+**On commit `3c8743b`, 12 of 12 runs on separate machines passed:** six of three minutes at 60,000 messages/s, and six
+of four minutes at 12,000. That is 42.5 minutes and 84 million slots. Neither the checker nor the audit found a violation,
+no fraud proof named an honest node, and no node exited by itself. Several [pauses](#pauses-of-the-hot-process) miss their targets.
+
 ## Problem
 
 The simulator and `veract audit` share the product's admission rules and verifier, and the simulator has no
 CPU or disk cost. `crates/blackbox` was written from the documents and the public API, by a model that had not
-written the product. It records what clients send and receive, and checks that against the final logs.
+written the product. It records what clients send and receive, and checks that against the final logs. Another model,
+which wrote neither the product nor the checker, made the final runs.
 
 The checker computes message ids and log hashes from the specification, and has a native model of the guests,
-timers and channels. It still relies on the product for three things: the client verifies signatures and Merkle
-proofs, the VM gives state roots and fuel, and the verifier decodes fraud proofs. The fixes below are by the
-checker's author; nobody else has reviewed them.
+timers and channels. It verifies a sample of the votes and client signatures itself. It still relies on the product for three
+things: the client verifies the other signatures and the Merkle proofs, the VM gives state roots and fuel, and the verifier
+decodes fraud proofs.
 
 ## Promises and evidence
 
-Counts are for one three-minute run on separate machines.
+The promises are those of the design, the README and `docs/`. Counts are totals of the twelve final runs.
 
 | Promise | Check | Evidence |
 | --- | --- | --- |
-| P1: an assigned slot is never bound differently | Each assignment equals the final log at its slot | 1.77 million |
-| P1: it is on a majority | A sixteenth of the certificates have a majority of distinct storage signers, and one root per height. At the end, each of the five replicas has each head. | 1 million heads |
-| A retry returns the original assignment | The same bytes go to random gateways, in flight and later | 2,000 |
-| No client message is forged or repeated | Each one in a log was sent, and is there once | 1.77 million |
-| P2: no gaps; timestamps never decrease | Slots, hash chain and timestamps of every log | 11 million slots |
-| P2, P5: a read is a tagged prefix, stale but never wrong | Pages and heads from the client, single replicas (also cut off ones) and gateways | 9,000 pages, 14,000 heads |
-| P3: states are identical and replayable | State roots, queries and checkpoints, from the client, single units and gateways, equal replay. So does each attested result. | 11,000 reads, 97 checkpoints, 9.8 million results |
-| P4: exactly once, in channel order; a trap drops the outbox | The deliveries in the logs are exactly those that the model sends | 9.2 million |
-| Cascades finish without a client or reader | A tenth run over processes that nobody watches. Their logs are read before any of their states. | 102,600 cascades |
-| A timer fires once, never early | Each timer entry was set and is due; none stays pending | 3,100 entries |
-| A settlement omits no branch | Its results are the whole tree in the logs | 1.47 million |
-| No fraud proof names an honest node; a liar is convicted | Each published proof is verified offline and compared with the list of dishonest nodes | 1 or 2 proofs |
-| Faults cost only time | Each message completes in 120 s. Every honest node is ready, and every cascade finished, 60 s after that. | All |
-| P5: without a valid majority, the network refuses | Nothing sent during such an outage is assigned during it | Local runs: 19,000 messages each |
+| P1: an assigned slot is never bound differently | Each assignment equals the final log at its slot | 16.6 million |
+| P1: it is on a majority | A sixteenth of the certificates have valid votes of a majority of distinct storage nodes, and one root per height. At the end, each of the five replicas has each head. | 6.6 million heads |
+| P1: conflicting signatures for one slot are a fraud proof | A scheduler that equivocates must be convicted | 4 of 4 |
+| A retry returns the original assignment, also after expiry | The same bytes go to random gateways in flight, and to schedulers at any later time | 286,000 |
+| A scheduler cannot fork, skip, forge or repeat | Each client message in a log was sent, and is there once. A sixteenth have their signature verified. | 16.6 million; 4 runs with invalid proposals |
+| P2: no gaps; timestamps never decrease | Slots, hash chain and timestamps of every log | 84 million slots |
+| P2, P5: a read is a tagged prefix, stale but never wrong | Pages and heads from the client, single replicas (also cut off ones) and gateways | 129,000 pages, 217,000 heads |
+| P3: states are identical and replayable; queries leave no trace | State roots, queries and checkpoints, from the client, single units and gateways, equal replay. So does each result of a settlement. | 192,000 reads, 37,600 checkpoints |
+| P4: exactly once, in channel order; a trap drops the outbox | The deliveries in the logs are exactly those that the model sends | 67.5 million |
+| One dishonest unit achieves nothing | The same checks, while a unit lies | Every run |
+| Logs and answers never depend on a lost block | The same checks, while leaders fail | Units executed 69 to 94% of their slots before the certificate, and discarded at least 3,900 speculations |
+| Cascades finish without a client or reader | A tenth run over processes that nobody watches. Their logs are read before any of their states. | 748,000 cascades |
+| A timer fires once, never early | Each timer entry was set and is due; none stays pending | 43,600 entries |
+| A settlement omits no branch | Its results are the whole tree in the logs | 14.4 million |
+| A liar is convicted, the proof verifies offline, and none names an honest node | Each published proof is verified offline and compared with the list of dishonest nodes | 16 proofs |
+| A scheduler that ignores messages is replaced | Its messages complete | 4 runs |
+| A replica with an empty or old disk catches up; a unit needs no disk | Every honest node is ready within 60 s of the last message, and each replica has each head | Every run |
+| Faults cost only time | Each message completes in 120 s, and unwatched cascades within 60 s of the first final read | All; the longest settlement took 62 s |
+| Anyone can audit with the genesis file | `veract audit`'s checks replay every lane after each run | 12 complete, without a violation |
+| 200,000 processes, 60,000 messages/s, 3,000/s to one process, ten hops | The load of the large runs | 59,738 to 60,125 messages/s |
 
-`tests/blackbox/altered_histories.rs` alters a real history for each row, and requires the matching violation.
-`loss_of_every_disk_is_reported` shows a real loss being caught. Not checked here: membership changes, full or
-corrupted disks, clock faults, lying gateways, guest spawns, fairness and the documented limits.
+`tests/blackbox/altered_histories.rs` alters a real history for each kind of violation, and requires the checker to report it.
+`loss_of_every_disk_is_reported` shows a real loss being caught.
 
-## Runs on separate machines
+These promises are **not checked by the final runs**:
 
-Each network has one 4-core VM per node of the standard layout, and an 8-core VM for the clients. Traffic goes
-through tunnels that use those cores (2 ms round trip), and processors differ by up to a factor of two, so the
-latencies are no benchmark. Four networks ran side by side, with different workload seeds and the same fault
-schedule. Each run offers 60,000 messages/s for 180 s to 200,000 processes: 3,000/s to one, and the rest as
-ten-hop cascades. `veract audit` runs afterwards.
-
-| Schedule | Faults, about 15 s apart and for up to 7 s |
+| Promise | Checked instead by |
 | --- | --- |
-| A | Hot scheduler killed; power loss on a storage node; hot scheduler paused; old disk; two storage nodes, a scheduler and a unit partitioned; power loss on a unit; **power loss on the whole storage tier**; equivocating scheduler; one-way partition towards the hot scheduler; unit that attests false executions; empty disk; storage node paused |
-| B | One-way partition of a storage node; unit that hides outboxes; **power loss on the whole storage tier, with one old disk**; hot scheduler cut off from the units; scheduler with invalid proposals; unit paused; hot scheduler killed; storage machine replaced (one network; an empty disk in the others); storage node paused; power loss on a unit |
-| C | Two storage nodes paused; unit killed; old disk; compute machine replaced (one network; a restart in the others); storage split three ways; scheduler that ignores clients (two networks) or deliveries; **power loss on all 14 nodes**; one-way partition of a scheduler; empty disk; unit that attests false executions; scheduler paused; power loss on a storage node |
+| P5: without a valid majority, nothing is assigned | [Local runs](#local-runs), which record exact outages. The final runs have outages, but check only that nothing is wrong. |
+| Full or corrupted disks, failed fsyncs and wrong clocks cost no data | The [failure scenarios](../docs/promises.md#failure-scenarios) and the [simulator](../docs/simulator.md) |
+| Membership changes, rolling restarts, removed keys, `accept-data-loss`, a `replication_factor` and datagrams | `crates/cli/tests/operations` |
+| Clients refuse a lying gateway or replica | `crates/client/tests/mock_network`; `npm run test:cluster` |
+| A storage node cannot forge an entry or conviction alone | `crates/storage/tests/storage/lying_replica.rs` |
+| Replay convicts colluding units; bundles verify offline; the three verification levels | `crates/verifier/tests/verification` |
+| Every engine gives the same bytes | `cargo test -p veract-vm`; `npm test` |
+| Guest spawns | The simulator |
+| Fairness, overload, and the documented limits | `crates/compute/tests/compute/fairness.rs`, [overload](overload.md), `crates/cli/tests/limits` |
+| Later releases read this version's files | The [compatibility fixtures](../docs/formats.md#compatibility-fixtures) |
+| 1,000 nodes, logs of 20 million slots, and the latency figures | [Scale](../docs/scale.md) and [performance](../docs/performance.md), which list their misses |
 
-In B the replacement delayed the later faults by 32 s. That left 50 s without a new fault, and moved a last
-partition and kill past the end of the load.
+## Final runs
 
-On commit `c9063f1`, **11 of 12 runs passed** (33 minutes). The twelfth missed the liveness limit, which is
-[not fixed](#open-slow-recovery-after-power-loss-on-every-node). In all twelve, 132 million slots, neither the checker nor
+Each run has a new network of the standard layout (5 storage nodes, 4 schedulers, 5 compute units, 2 lanes), with default
+settings, release builds and one AMD EPYC VM per node. Traffic goes through tunnels that use those cores (3 ms round trip),
+and processors differ by up to a factor of two, so the latencies are no benchmark. Four networks ran side by side.
+
+| Size | Cores per node; for the clients | Load |
+| --- | --- | --- |
+| Large | 4; 8 | `veract-blackbox external --rate 60000 --processes 200000 --duration 180 --resubmission-rate 100` |
+| Small | 2; 4 | The same with `--rate 12000 --processes 20000 --duration 245` |
+
+One process, the hot one, gets 3,000 messages/s, and the rest are ten-hop cascades. The leader below is that of its lane.
+
+| Schedule | Faults, about 14 s apart and most for 3 to 7 s |
+| --- | --- |
+| A | Hot scheduler killed; power loss on the leader; hot scheduler paused; old disk; the leader, another storage node, a scheduler and a unit partitioned; power loss on a unit; **power loss on the whole storage tier**; equivocating scheduler; one-way partition towards the hot scheduler; unit that attests false executions; empty disk; leader paused |
+| B | One-way partition from the leader; unit that hides outboxes; **power loss on the whole storage tier, with one old disk**; hot scheduler cut off from the units; its successor sends invalid proposals; unit paused; hot scheduler killed; **storage machine replaced** (seed 43; an empty disk in the others); leader paused; leader and hot scheduler killed together; power loss on a unit; leader partitioned (a follower with seed 43) |
+| C | The leader and another storage node paused; unit killed; old disk; **compute machine replaced** (seed 43; a restart in the others); storage split three ways; hot scheduler ignores deliveries (seeds 43 and 44) or clients; **power loss on all 14 nodes**; one-way partition from a scheduler; empty disk; unit that attests false executions; scheduler paused; power loss on a storage node |
+| L | After A, B or C: a second unit omits its premises; **uncertified blocks are lost** (the followers pause, the tier is killed, and the leader returns with an empty disk); leader killed; blocks are lost again, and every scheduler is killed too; leader and hot scheduler paused together |
+
+A power loss drops unsynced writes and closes no connection. A dishonest node stays so for the rest of the run, and each
+one's counter shows that it deviated. The schedules were rebuilt from the description of the earlier runs, whose scripts were
+not kept. So C with seed 43 has the faults and the workload of the run that once failed, plus the resubmissions, but not its exact timing.
+
+| Schedule | Size | Seed | Result | Messages/s | Settlement p50, s | p99 | Maximum | Convicted |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| A | Large | 43 | Passed | 60,121 | 0.16 | 11.1 | 14.6 | The scheduler and the unit |
+| A | Large | 41 | Passed | 60,099 | 0.20 | 10.4 | 14.4 | The scheduler and the unit |
+| B | Large | 43 | Passed | 60,028 | 0.39 | 6.4 | 8.4 | The unit |
+| B | Large | 41 | Passed | 59,738 | 0.41 | 6.7 | 8.4 | The unit |
+| C | Large | 43 | Passed | 60,125 | 0.16 | 22.8 | 34.4 | The unit |
+| C | Large | 41 | Passed | 60,107 | 0.18 | 21.7 | 61.6 | The unit |
+| A + L | Small | 44 | Passed | 12,133 | 0.14 | 4.7 | 7.3 | The scheduler and the unit |
+| A + L | Small | 42 | Passed | 12,133 | 0.17 | 5.1 | 7.7 | The scheduler and the unit |
+| B + L | Small | 44 | Passed | 12,132 | 0.17 | 4.8 | 5.9 | The unit |
+| B + L | Small | 42 | Passed | 12,131 | 0.22 | 4.5 | 6.7 | The unit |
+| C + L | Small | 44 | Passed | 12,132 | 0.15 | 7.9 | 10.7 | The unit |
+| C + L | Small | 42 | Passed | 12,132 | 0.17 | 8.6 | 12.3 | The unit |
+
+Those are all the nodes that equivocated, attested false executions or hid outboxes. Refused proposals, ignored messages and
+omitted premises convicted nobody. No run was repeated or left out.
+
+### Pauses of the hot process
+
+Each figure is the longest pause between assignments in ms, from a fault until the next one, as a range over the runs.
+The report lists no pause under 200 ms. The targets are 500 ms for a killed or paused scheduler, and 1,000 ms for a killed leader.
+
+| Fault | Large | Small |
+| --- | --- | --- |
+| Hot scheduler killed | 272 to 362 | Under 200 |
+| The same, with a dishonest successor | 466 to 483 | Under 200, and **966** |
+| Hot scheduler paused | 408, and **1,290** | 273, and **699** |
+| Its substitute paused, in C | 347, and **624** | 248 to 391 |
+| One-way partition towards it | 610 to 1,199 | 588 to 944 |
+| It is cut off from the units | 264 to 391 | 269 to 316 |
+| It ignores deliveries, before the power loss | 313 | 271 |
+| It ignores clients, each time that it gets its shards | Up to 3,727 | Up to 4,217 |
+| Another scheduler equivocates or sends invalid proposals | 327 to 398 | Under 200 |
+| Leader killed, in A and B | | Under 200 |
+| Power loss on the leader | 455 to 468 | 474 to 477 |
+| Leader paused | 470 to 606 | 479 to 566 |
+| Leader partitioned, also one way | 490 to 724 | 473 to 596 |
+| Leader and hot scheduler killed | **1,296 to 1,671** | **1,132 to 1,214** |
+| Leader and hot scheduler paused, in A and B | | 1,074 to 1,656 |
+| Power loss on the other lane's preferred leader | 522 to 539 | 498 to 530 |
+| Old disk; empty disk in A and B | Under 200 | Under 200 |
+| Unit killed, paused, replaced or without power; dishonest unit in A and B | Under 200 | Up to 272 |
+| Storage split three ways for 6 s | 5,433 to 6,031 | 5,658 to 5,791 |
+| Uncertified blocks lost, in A and B | | 2,483 to 4,510 |
+| Power loss on the storage tier, for 3 to 4 s | 5,728 to 9,224 | 4,613 to 6,189 |
+| Power loss on all nodes, for about 4 s | 8,818 to 9,863 | 6,933 to 7,467 |
+
+The later faults of C overlap with the returns of its dishonest scheduler, so most rows leave them out. The longest such pause was
+10.3 s: the tier lost uncertified blocks, forgot its penalties, and gave the shards back to the scheduler that ignores clients.
+
+The table also leaves out pauses of 280 to 821 ms that began, with or without a fault, in the second in which the recorder stored its
+2^19th or 2^20th message. It then copies its list of submissions under a lock, so they are probably its own.
+
+### What the runs show
+
+None of these breaks a promise, and none is fixed.
+
+- **A new leader gives a failed scheduler a second.** It cannot know that the scheduler has gone, and waits for `GRACE_PERIOD`. That
+  explains the pauses when both fail together. It also explains the 1,290 ms: leadership returned to the preferred leader 0.2 s after the
+  scheduler was paused.
+- **A scheduler that ignores clients stalls its shards for 3 to 4 s at each return**, after 10, 20 and 40 s. A restart of the whole tier
+  starts that sequence again.
+- **Recovery from a power loss on all nodes took 39 to 50 s at 60,000 messages/s**, until a sample (one in 5 s) had under 4,000 unsettled messages. The backlog
+  reached 147,000, and three more faults arrived meanwhile. Why one settlement took 62 s was not found.
+- **A restarted tier passed its gate after 2.1 to 4.8 s** in the large runs: the lower figure after 40 s of load, and 3.7 s or more after 100 s.
+- Honest units reported 23 checkpoints as "missing or damaged", in four runs, and fell back to earlier states. All were during or soon after a
+  storage fault.
+
+## Earlier runs
+
+These ran on commits before the final one.
+
+**On `c9063f1`, 11 of 12 runs passed** (33 minutes), all large, with A, B and C four times each. The twelfth
+[missed the liveness limit](#slow-recovery-after-power-loss-on-every-node). In all twelve, 132 million slots, neither the checker nor
 the audit found a wrong answer or a lost or repeated message, no fraud proof named an honest node, and no node exited by
-itself. The later client change `848c8c1` has not run on separate machines.
+itself. Those schedules did not aim at leaders. In B the replacement delayed the later faults by 32 s, which left 50 s without a new
+fault, and moved the last two past the end of the load.
 
 | Schedule | Passed | Messages/s | Settlement p50 | p99 | Maximum | Convicted |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -64,13 +171,21 @@ itself. The later client change `848c8c1` has not run on separate machines.
 | B | 4 of 4 | 59,841 to 60,083 | 0.29 to 0.49 s | 3.8 to 5.9 s | 8.4 s | The unit; a refused proposal is no fraud |
 | C | **3 of 4** | 57,741 to 60,085 | 0.41 to 1.03 s | 48 to 61 s | Over 120 s | The unit |
 
-Pauses of the hot process on these machines **miss the 500 ms target** at times. A killed scheduler cost up to
+Pauses of the hot process missed the 500 ms target at times. A killed scheduler cost up to
 0.3 s in A. In B, where a dishonest scheduler was among the successors, it cost several pauses of up to 1.4 s. A
 paused scheduler cost two or three pauses of 0.2 to 0.9 s each, a paused storage node 0.5 to 0.8 s, and
 power loss on the whole tier 3.5 to 7.8 s. One run of A had pauses of up to 2.4 s after a paused storage node
 resumed during a refill. These were not investigated.
 
-## Local runs
+**After the [recovery fixes](recovery.md), 8 of 8 runs passed**: A, B and C with seeds 41 and 43, and a schedule of leader faults. Their raw
+reports were not kept, so the final runs' author could not check these findings:
+
+- A paused hot scheduler cost 555 to 698 ms, and a leader and scheduler that were killed together 1.6 to 2.3 s.
+- After a one-way partition had healed, the failback was repeated, with pauses of 3.1 and 2.0 s. The final runs had no such pause.
+- Storage took 3 to 4 s to open after a power loss.
+- Senders slowed to about 1,300 messages/s while a committee was down.
+
+### Local runs
 
 Eight seeds passed on the commit that added the crate, before the fixes below: four with 15 faults and four with
 41 faults 1 s apart, at 1,500 to 6,000 messages/s on an overloaded 32-core machine. They include three outages
@@ -79,17 +194,23 @@ on empty disks. The network assigned nothing during any of them.
 
 ## Failures found
 
-### Open: slow recovery after power loss on every node
+The final runs found none. The checker's author wrote the fixes for the congestion collapse and the lost log.
 
-In one run of schedule C (seed 43), 15 of 1.47 million messages were not settled within 120 s. The ten that the
-report lists were sent within 25 s of the power loss. All their cascades were complete in the final logs. The run was not repeated.
+### Slow recovery after power loss on every node
 
-The other three came close, with maximums of 70 to 92 s. Two things were seen, and neither has a confirmed cause:
+On `c9063f1`, in one run of schedule C (seed 43), 15 of 1.47 million messages were not settled within 120 s. The ten that the
+report lists were sent within 25 s of the power loss. All their cascades were complete in the final logs.
+
+The other three came close, with maximums of 70 to 92 s. Two things were seen:
 
 - In all four, a backlog of about 200,000 unsettled messages lasted for a minute after the restart, while further
-  faults arrived. The likely reason is that every unit replays its processes from storage at the same time.
+  faults arrived. The guess was that every unit replays its processes at the same time.
 - In both networks whose scheduler ignored deliveries, unassigned messages grew for most of the remaining load, to 152,000
   and 205,000. In the failed run the hot process paused for up to 20 s, and was still receiving assignments 43 s after the load had ended.
+
+[Recovery after outages](recovery.md) has the reproduction, the causes and the fixes. The main cause was not replay: restarted units
+loaded processes 32 at a time, each waiting for round trips. Clients also resent refused messages too fast, and a new leader forgot a
+scheduler's penalty. On the final commit, C with seed 43 passed, and its longest settlement took 34 s.
 
 ### Congestion collapse after a compute restart and a storage outage
 
@@ -105,15 +226,15 @@ blocks grow with the backlog. The read queue had no deadline, while callers retr
 | --- | --- |
 | A unit that knows a certified log hash from its feed loads the entries up to it without a proof (`ReadEntries`) | `active_process_is_loaded_without_a_proof_from_storage`, `entries_without_a_proof_must_lead_to_the_known_log_hash` |
 | Those loads go to five replicas instead of one | |
-| Storage refuses a read that has waited 500 ms | `job_past_its_deadline_is_refused_and_takes_no_worker` |
+| Storage refuses a read that has waited 500 ms | A unit test, removed in `707a2a9`. A long simulator run must reach the counter `storage_expired_reads`. |
 
 Two unrelated changes landed at the same time: slot look-ups stopped decoding blocks, and clients' reads got their own
 thread pool. With all five, the same schedule and seed passed, and the backlog of 80,000 messages was gone 8 s
 after the tier returned. The gain of each change by itself was not measured. No local run or simulation had shown
 the collapse, which needs a saturated storage node.
 
-A restarted unit still replays every active process from its last checkpoint, up to 20,000 slots back. So
-recovery takes longer on an older network than in these three-minute runs.
+A restarted unit then replayed every active process from its last checkpoint, up to 20,000 slots back.
+[Early checkpoints](../docs/compute.md#checkpoints) have since shortened that. Recovery of a network older than four minutes was not tested here.
 
 ### A state of a lost log was accepted
 
