@@ -12,6 +12,9 @@ builds also helps on two cores, where concurrency does not.
 | Clippy does not optimize macros and build scripts | Not measured by itself |
 | Lints, guest builds, TypeScript unit tests and the mutation check run beside the test build | Not measured by itself |
 
+With these, a clean clone of `27ed767` took 8 min 34 s on 32 cores, including the downloads, and beside another build for its
+first half. The parallel stages took 282 s.
+
 Tests on real clusters still run one binary at a time with no build beside them, since they have timeouts.
 
 A shared build directory could let a mutated artifact pass for a real one: Cargo identifies workspace

@@ -226,7 +226,7 @@ blocks grow with the backlog. The read queue had no deadline, while callers retr
 | --- | --- |
 | A unit that knows a certified log hash from its feed loads the entries up to it without a proof (`ReadEntries`) | `active_process_is_loaded_without_a_proof_from_storage`, `entries_without_a_proof_must_lead_to_the_known_log_hash` |
 | Those loads go to five replicas instead of one | |
-| Storage refuses a read that has waited 500 ms | A unit test, removed in `707a2a9`. A long simulator run must reach the counter `storage_expired_reads`. |
+| Storage refuses a read that has waited 500 ms | `job_past_its_deadline_is_refused_and_takes_no_worker`. The final check found that `707a2a9` had dropped it, and it is restored. |
 
 Two unrelated changes landed at the same time: slot look-ups stopped decoding blocks, and clients' reads got their own
 thread pool. With all five, the same schedule and seed passed, and the backlog of 80,000 messages was gone 8 s

@@ -62,7 +62,7 @@ Both have deterministic tests. Their effect at 1,000 nodes was not measured here
 
 ## What remains
 
-- Recovery at full load takes about 30 s, not a few seconds. Units keep no state on disk, and reload every active process.
+- Recovery at full load takes about 30 s, and [39 to 50 s](independent-check.md#what-the-runs-show) while further faults arrive. Units keep no state on disk, and reload every active process.
 - On the separate machines a paused scheduler still cost 555 ms in one run, of which 210 to 250 ms were the handover. Heads
   and channel numbers are not paged.
 - Penalties are lost when all replicas restart together.

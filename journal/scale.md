@@ -32,22 +32,60 @@ between generators, and process ids depend on that time, so a few bids went to u
 - 8 ms between a scheduler's proposals instead of 1 ms: commit 29 to 22 ms, p50 664 to 606 ms. It is
   not adopted, since a constant that large would cost the standard cluster more.
 
-## What remains
+## The collapse of the first long run
 
 I tuned on 14 s runs with 20,000 processes, and they hid the main fault. In the 180 s run with 200,000
-processes a few leaders fell behind within seconds, refused up to 79 proposals/s and failed over
+processes, settlement p50 was 1.2 s and 10.5% of the bids were unsettled after 60 s. A few leaders fell behind within seconds, refused up to 79 proposals/s and failed over
 healthy schedulers. Each failover adds a snapshot and resends, so those lanes stayed overloaded. My
 reading of the counters, not confirmed by an experiment, is that heartbeats and proposals waited in
-the leader's own queue until they counted as missing or too old. The next steps are:
+the leader's own queue until they counted as missing or too old. The plan was:
 
 1. Stop grant timeouts while the leader's queue is behind. They now [stretch](recovery.md#leaders-that-are-behind).
 2. Space proposals by the receipt latency, so that a hot scheduler costs its leader fewer signatures.
 3. Give the hottest shards a lane of their own, and shed client load by lane latency.
 4. Speculative cascades. Without them, ten hops of 30 ms cannot meet 250 ms on this network.
 
+That build also ran the failures at half load, without killing the hot scheduler: p99 was normal 7 s after a tenth
+of each role died, and reached 1.6 s when they restarted.
+
+## Second round
+
+Steps 1, 2 and 4 were built, and clients' load is now [limited per lane](overload.md). Hot shards have no lane of their own.
+The raw reports of this round were lost with the machine that held them, and so was a whole series of final runs. The figures
+below come from commit messages and working notes, and are one run each on intermediate commits.
+
+| Change | Own effect at 1,000 nodes | Kept |
+| --- | --- | --- |
+| [Datagrams](datagrams.md), [direct votes and deferred followers](relay-tree.md#second-design-direct-votes-and-deferred-followers) | See those entries | Yes |
+| [Speculative cascades](speculation.md), five replicas | Settlement p50 440 ms against 151 ms without | Off at this size |
+| The same, 51 of 100 | The leaders were overloaded, and the run collapsed | Off at this size |
+| Results pass through the lane leader, to save packets | p50 rose by 9 to 20% | No; removed in `aad2b60` |
+| A slow leader of a wide lane resigns after 8 s instead of 2, in favour of a fast replica | Before, a burst made leaders on the best machines resign in favour of arbitrary ones | Yes |
+| Smaller segments and caches with many lanes | Before, page faults took a third of a core | Yes |
+| Followers [verify scheduler signatures](trust-gaps.md) | A cost: 0.45 cores per storage node, and about 110 ms at p50 | Yes; a leader could otherwise forge entries |
+| 25 ms between proposals instead of 13 | Commit 18 to 13 ms; p50 equal | Yes |
+
+With these, five replicas gave p50 139 ms and p99 249 ms. I had expected speculation to close the gap of full replication,
+since it removes the commit from a hop. But with 20 lanes nearly every proposal has premises in several other lanes and waits for the
+slowest, and each leader verifies the 51 votes of all the others.
+
+## Final run
+
+On `3c8743b` the 180 s run no longer collapses: 900,000 bids settled, at p50 499 ms and p99 715 ms, and between seconds 28 and 178 there was
+no election, failover or refused proposal. That is 3.8 times the 190 ms that ten serial commits of a bare prototype would take.
+The run with five replicas failed to start, because copying the files took longer than the margin that my script left before
+`--start-at`. No machine time remained to repeat it, the run with 2 million processes, or the smaller sizes.
+
+Two findings are open:
+
+- **Restarting a tenth of the nodes at full load is worse than killing them.** For the next 14 s, until the partition, over 1% of the
+  bids took 10 to 33 s, although p50 stayed near 1 s. No counters were sampled in that run. My guess is that a returning unit gets
+  its seats back before it has their states, so a committee with two such members has no threshold until one has caught up.
+- A hop is 50 ms, of which pacing is 20. Aggregate signatures over proposals, or one vote for all lanes, would let the intervals shrink.
+
 ## The two replication settings
 
-1,000 nodes at 60,000 messages/s; medians over machines.
+1,000 nodes at 60,000 messages/s; medians over machines. Both columns are from the first round's build, so that they compare.
 
 | | Full, 20 lanes | Five replicas, 100 lanes |
 | --- | --- | --- |

@@ -20,7 +20,7 @@ def draw_elements(rows: list[dict[str, str]]) -> Iterator[str]:
         count: LEFT + (RIGHT - LEFT) * (index + 0.5) / len(node_counts)
         for index, count in enumerate(node_counts)
     }
-    yield format_text(10, 24, "Settled messages/s in short runs", "start")
+    yield format_text(10, 24, "Settled messages/s", "start")
     for rate in range(0, step_count * GRID_STEP + 1, GRID_STEP):
         y = BOTTOM - rate * pixels_per_message
         yield f'<path d="M{LEFT} {y:.0f}H{RIGHT}" stroke="#ddd"/>'
