@@ -162,3 +162,29 @@ impl JobQueue {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use veract_machine::Effect;
+    use veract_protocol::{LaneId, Parameters, testing::TestNetwork, wire::Packet};
+
+    use super::*;
+
+    #[test]
+    fn job_past_its_deadline_is_refused_and_takes_no_worker() {
+        let registry = TestNetwork::new(Parameters::default()).registry;
+        let mut context = Context::new(100, 0, registry.into());
+        let mut queue = JobQueue::new(TaskKind::Read, 1);
+        let address = Address { peer: Peer::Client(0), lane: LaneId(0) };
+        for deadline in [99, 100] {
+            let caller = Caller { address, request_id: deadline };
+            queue.push(caller, 0, deadline, Box::new(|| Ok(Response::Done.into()))).unwrap();
+        }
+        queue.start_jobs(&mut context);
+        assert!(matches!(
+            &context.effects[..],
+            [Effect::Count(..), Effect::Send(_, Packet::Response { id: 99, response }), Effect::Spawn(..)]
+                if matches!(**response, Err(Error::Overloaded(_)))
+        ));
+    }
+}
