@@ -1,6 +1,6 @@
 //! One lane's machine: connects the feed, the executor, deliveries, cursors and reads.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 
 use veract_machine::{Address, Instant, MachineStatus, Peer};
 use veract_protocol::{
@@ -23,9 +23,6 @@ use crate::{
 
 /// The longest time for which deliveries postpone the machine's other work.
 const MAX_DEFERRAL: u64 = MILLISECOND;
-
-/// The recovered obligations that one flush takes over, in about 0.2 ms.
-const OBLIGATIONS_PER_FLUSH: usize = 128;
 
 /// What tasks report to their machine.
 pub enum Event {
@@ -53,8 +50,6 @@ pub struct LaneUnit {
     registry_version: Option<RegistryVersion>,
     /// The shards in recovery, with the version at which each was joined.
     recovering: BTreeMap<ShardId, RegistryVersion>,
-    /// The finished recoveries whose obligations the executor is taking over, with their versions.
-    recoveries: VecDeque<(RegistryVersion, Recovery)>,
     tasks: Tasks,
     subscription: Subscription,
     executor: Executor,
@@ -85,7 +80,6 @@ impl LaneUnit {
             is_speculative: options.is_speculative,
             registry_version: None,
             recovering: BTreeMap::new(),
-            recoveries: VecDeque::new(),
             tasks: Tasks::new(io.clone()),
             subscription: Subscription::new(io.clone(), seed),
             executor: Executor::new(io.clone(), options),
@@ -177,7 +171,6 @@ impl LaneUnit {
         if self.deferred_since.is_some()
             || self.executor.has_ready_processes()
             || self.reads.can_start_read()
-            || !self.recoveries.is_empty()
             || !self.executor.log.slots.is_empty()
         {
             return Some(0);
@@ -232,7 +225,6 @@ impl LaneUnit {
         log.forks.drain(..).for_each(|fork| self.reads.cache_fork(fork));
         self.results.flush(context, &self.io.identity, &mut self.executor.outbox);
         self.reads.start_reads(context, &self.executor);
-        self.advance_recovery(context);
         self.subscription.flush(context);
         self.executor.outbox.start_polls(context.now);
         self.executor.start_loads();
@@ -254,10 +246,8 @@ impl LaneUnit {
                         &mut build_sink(&mut self.executor, &mut self.cursors),
                     );
                 }
-                Event::Recovered(version, mut recovery) => {
-                    self.cursors
-                        .adopt_cursors(context.now, std::mem::take(&mut recovery.own_cursors));
-                    self.recoveries.push_back((version, recovery));
+                Event::Recovered(version, recovery) => {
+                    self.finish_recovery(context, version, recovery)
                 }
                 Event::CursorAppended => self.cursors.finish_append(context.now),
                 Event::PeersChecked(monitor) => self.monitor = Some(monitor),
@@ -330,29 +320,29 @@ impl LaneUnit {
         self.executor.remove_shard(shard);
     }
 
-    /// Takes over some obligations of the first recovery, and starts its shards after the last one.
-    /// A shard can have tens of thousands, and the lane's other shards must not wait for them.
-    fn advance_recovery(&mut self, context: &mut Context) {
-        let Some((version, Recovery { height, obligations, .. })) = self.recoveries.front_mut()
-        else {
-            return;
-        };
-        let first_index = obligations.len().saturating_sub(OBLIGATIONS_PER_FLUSH);
-        for (process, obligation, head) in obligations.drain(first_index..) {
-            if self.recovering.get(&process.shard()) == Some(version) {
-                context.count("compute_recovered_processes", 1);
-                self.executor.add_obligation(process, obligation, head);
-            }
+    fn finish_recovery(
+        &mut self,
+        context: &mut Context,
+        version: RegistryVersion,
+        recovery: Recovery,
+    ) {
+        let Recovery { height, mut obligations, own_cursors } = recovery;
+        let recovered = self.recovering.extract_if(.., |_, joined_at| *joined_at == version);
+        let shards: Vec<_> = recovered.map(|(shard, _)| shard).collect();
+        obligations.retain(|(process, ..)| shards.contains(&process.shard()));
+        tracing::info!(lane = %self.io.lane, shard_count = shards.len(), height, process_count = obligations.len(), "recovered shards");
+        context.count("compute_recovered_shards", shards.len() as u64);
+        context.count("compute_recovered_processes", obligations.len() as u64);
+        self.cursors.adopt_cursors(context.now, own_cursors);
+        for (process, obligation, head) in obligations {
+            self.executor.add_obligation(process, obligation, head);
         }
-        if !obligations.is_empty() {
-            return;
+        for shard in shards {
+            self.subscription.start_shard(
+                shard,
+                height,
+                &mut build_sink(&mut self.executor, &mut self.cursors),
+            );
         }
-        for (shard, _) in self.recovering.extract_if(.., |_, joined_at| joined_at == version) {
-            tracing::info!(lane = %self.io.lane, %shard, height, "recovered a shard");
-            context.count("compute_recovered_shards", 1);
-            let sink = &mut build_sink(&mut self.executor, &mut self.cursors);
-            self.subscription.start_shard(shard, *height, sink);
-        }
-        self.recoveries.pop_front();
     }
 }
