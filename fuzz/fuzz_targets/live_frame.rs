@@ -8,6 +8,7 @@
 use std::cell::RefCell;
 
 use veract_fuzz::frames::{decode_input, start_network};
+use veract_machine::Peer;
 use veract_protocol::{
     MILLISECOND, NodeRole, SECOND,
     wire::{Packet, Request},
@@ -28,6 +29,11 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
             && from.peer.require_role(registry, NodeRole::Storage).is_err()
         {
             restrict_read(&mut packet);
+            if let Packet::Results(results) = &packet
+                && from.peer == Peer::Node(results.signer)
+            {
+                world.oracle.add_injected_results(results);
+            }
             world.send_packet(from, to, packet);
             world.run_for(3 * MILLISECOND);
         }

@@ -11,9 +11,9 @@ use std::{
 };
 
 use veract_protocol::{
-    Attested, BlockId, Certificate, CountedCheckpoint, Delivery, Grant, Hash, HashedBlock,
-    HashedEntry, Height, LaneId, Message, MessageId, NodeId, ProcessId, Record, Registry, ShardId,
-    Slot, limits::MAX_TIMESTAMP_SKEW,
+    Attested, BlockId, Certificate, CountedCheckpoint, Delivery, ExecutionResult, Grant, Hash,
+    HashedBlock, HashedEntry, Height, LaneId, Message, MessageId, NodeId, ProcessId, Record,
+    Registry, ShardId, Slot, limits::MAX_TIMESTAMP_SKEW,
 };
 use veract_store::LaneLog;
 use veract_verifier::{Verifier, testing::MemorySource};
@@ -47,6 +47,8 @@ pub struct Oracle {
     /// The attestations whose premise is not certified.
     conditional_attestations: BTreeMap<BlockId, Vec<Attested<Message>>>,
     forgery: Option<Forgery>,
+    /// The result batches that a test has injected in their signers' names.
+    injected_results: Vec<Attested<ExecutionResult>>,
 }
 
 impl Oracle {
@@ -74,6 +76,7 @@ impl Oracle {
             signed_bindings,
             conditional_attestations: BTreeMap::new(),
             forgery: None,
+            injected_results: Vec::new(),
         }
     }
 
@@ -136,6 +139,12 @@ impl Oracle {
     /// Records that a client signed this message.
     pub fn add_client_message(&mut self, message_id: MessageId) {
         self.genuine_messages.insert(message_id);
+    }
+
+    /// Records that a test injects `results`. Schedulers relay results unverified, so invalid ones
+    /// may reach a client, which verifies them.
+    pub fn add_injected_results(&mut self, results: &Attested<ExecutionResult>) {
+        self.injected_results.push(results.clone());
     }
 
     pub(crate) fn describe_unscheduled_message(&self) -> Option<String> {

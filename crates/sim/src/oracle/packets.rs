@@ -33,7 +33,9 @@ impl Oracle {
         packet: &Packet,
     ) -> Verdict {
         match packet {
-            Packet::Results(results) if results.signer != sender => self.check_relayed(results),
+            Packet::Results(results) if results.signer != sender => self
+                .check_relayed(results)
+                .or_else(|error| self.find_injection(results).map(drop).ok_or(error)),
             Packet::Deliver(messages) if messages.signer != sender => self.check_relayed(messages),
             Packet::Propose(proposal) => self.check_proposal(proposal),
             Packet::Assigned(assignment) => self.check_assignment(assignment),
@@ -131,6 +133,18 @@ impl Oracle {
     fn check_relayed<T: Attestable>(&self, attested: &Attested<T>) -> Verdict {
         let verification = attested.verify(&self.registry).map(drop);
         verification.map_err(|error| format!("P5: a relayed attestation is altered: {error}"))
+    }
+
+    /// Returns the injected batch of which `relayed` is a part.
+    fn find_injection(
+        &self,
+        relayed: &Attested<ExecutionResult>,
+    ) -> Option<&Attested<ExecutionResult>> {
+        self.injected_results.iter().find(|Attested { signer, signature, premise, batch }| {
+            (*signer, *signature, *premise) == (relayed.signer, relayed.signature, relayed.premise)
+                && batch.leaf_count == relayed.batch.leaf_count
+                && relayed.batch.items.iter().all(|item| batch.items.contains(item))
+        })
     }
 
     fn check_response(

@@ -1,0 +1,44 @@
+//! A scheduler relays results unverified. The oracle tells an injected batch from an altered one.
+
+use veract_protocol::{MILLISECOND, wire::Packet};
+use veract_sim::{Layout, Workload, World};
+
+/// Repeats the first result batch of a cascade with a changed slot, and lets the cascade settle.
+fn inject_invalid_results(is_registered: bool) -> World {
+    let mut world = World::new(0, Layout::default());
+    let mut workload = Workload::spawn_processes(&mut world);
+    let message = workload.sign_message(&world, workload.stress[0], "relay 5".to_owned());
+    world.recorded_packets = Some(Vec::new());
+    world.submit_messages(vec![message]);
+    let (from, to, mut results) = (0..10_000)
+        .find_map(|_| {
+            world.run_for(MILLISECOND / 10);
+            world.recorded_packets.iter().flatten().find_map(|(from, to, packet)| match packet {
+                Packet::Results(results) => Some((*from, *to, results.clone())),
+                _ => None,
+            })
+        })
+        .expect("a unit sends results within a second");
+    results.batch.items[0].1.slot += 1;
+    if is_registered {
+        world.oracle.add_injected_results(&results);
+    }
+    world.send_packet(from, to, Packet::Results(results));
+    world.wait_until_settled();
+    world
+}
+
+#[test]
+fn injected_invalid_results_are_relayed_and_the_cascade_settles() {
+    let world = inject_invalid_results(true);
+    let invalid_packets = world.recorded_packets.iter().flatten().filter(|(.., packet)| {
+        matches!(packet, Packet::Results(results) if results.verify(world.oracle.registry()).is_err())
+    });
+    assert_eq!(invalid_packets.count(), 2, "expected the injected packet and its relayed copy");
+}
+
+#[test]
+#[should_panic(expected = "a relayed attestation is altered")]
+fn invalid_results_of_unknown_origin_are_a_violation() {
+    inject_invalid_results(false);
+}
