@@ -21,6 +21,11 @@ oracle knew neither slot 0 nor one seed's message. A changed, unsigned registry 
 convict without revoking its checkpoint; that verdict is true, and the full proof can still revoke it.
 Mutations cannot sign, so validly signed false data remains the simulator's job.
 
+All five ran again on the node code of `3c8743b`, for 601 s each, without a fault in the product: 6.7, 4.3, 4.9, 1.6 and
+0.2 million inputs, in the table's order. `live_frame` first stopped on a fault of the oracle, which required a valid signature
+on every relayed result. Schedulers relay results unverified, so an injected invalid batch tripped it. The oracle now
+accepts exactly the parts of injected batches; `crates/sim/tests/simulation/relay.rs` tests both sides.
+
 ## Faults found
 
 About 50 requests at and far above the [limits](../docs/limits.md) went through HTTP, and through the
