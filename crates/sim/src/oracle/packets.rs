@@ -33,9 +33,13 @@ impl Oracle {
         packet: &Packet,
     ) -> Verdict {
         match packet {
-            Packet::Results(results) if results.signer != sender => self
-                .check_relayed(results)
-                .or_else(|error| self.find_injection(results).map(drop).ok_or(error)),
+            Packet::Results(results) if results.signer != sender => {
+                if self.is_injected(results) {
+                    Ok(())
+                } else {
+                    self.check_relayed(results)
+                }
+            }
             Packet::Deliver(messages) if messages.signer != sender => self.check_relayed(messages),
             Packet::Propose(proposal) => self.check_proposal(proposal),
             Packet::Assigned(assignment) => self.check_assignment(assignment),
@@ -135,12 +139,9 @@ impl Oracle {
         verification.map_err(|error| format!("P5: a relayed attestation is altered: {error}"))
     }
 
-    /// Returns the injected batch of which `relayed` is a part.
-    fn find_injection(
-        &self,
-        relayed: &Attested<ExecutionResult>,
-    ) -> Option<&Attested<ExecutionResult>> {
-        self.injected_results.iter().find(|Attested { signer, signature, premise, batch }| {
+    /// Whether `relayed` is a part of an injected batch.
+    fn is_injected(&self, relayed: &Attested<ExecutionResult>) -> bool {
+        self.injected_results.iter().any(|Attested { signer, signature, premise, batch }| {
             (*signer, *signature, *premise) == (relayed.signer, relayed.signature, relayed.premise)
                 && batch.leaf_count == relayed.batch.leaf_count
                 && relayed.batch.items.iter().all(|item| batch.items.contains(item))
