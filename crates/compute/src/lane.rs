@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use veract_machine::{Address, Instant, MachineStatus, Peer};
 use veract_protocol::{
-    BlockId, Feed, HashedEntry, Height, MILLISECOND, Registry, RegistryVersion, ShardId,
+    Feed, HashedEntry, Height, MILLISECOND, Premise, Registry, RegistryVersion, ShardId,
     wire::Packet,
 };
 
@@ -107,7 +107,7 @@ impl LaneUnit {
                 {
                     self.executor.speculate_on_block(
                         context.now,
-                        BlockId::new(&block.header),
+                        Premise::new(&block.header),
                         &block.entries,
                     );
                 }

@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    BlockId, Domain, Hash, Identity, Message, NodeId, NodeRole, Registry, Result, Signature,
+    Domain, Hash, Identity, Message, NodeId, NodeRole, Premise, Registry, Result, Signature,
     hash_value,
     merkle::{self, Pruned},
 };
@@ -34,7 +34,11 @@ pub struct Attested<T> {
     pub signer: NodeId,
     pub signature: Signature,
     /// If set, the signer attests the messages only on condition that this block is certified.
-    pub premise: Option<BlockId>,
+    #[borsh(
+        serialize_with = "Premise::serialize_optional",
+        deserialize_with = "Premise::deserialize_optional"
+    )]
+    pub premise: Option<Premise>,
     pub batch: Pruned<T>,
 }
 
@@ -42,8 +46,11 @@ pub struct Attested<T> {
 pub type Evidence = Attested<u16>;
 
 /// Returns the digest that an attestation's signature covers.
-pub fn compute_attestation_digest(premise: Option<BlockId>, leaf_count: u16, root: Hash) -> Hash {
-    hash_value(Domain::Attestation, &(premise, leaf_count, root))
+pub fn compute_attestation_digest(premise: Option<Premise>, leaf_count: u16, root: Hash) -> Hash {
+    #[derive(BorshSerialize)]
+    struct Condition(#[borsh(serialize_with = "Premise::serialize_optional")] Option<Premise>);
+
+    hash_value(Domain::Attestation, &(Condition(premise), leaf_count, root))
 }
 
 impl<T> Attested<T> {
@@ -54,7 +61,7 @@ impl<T> Attested<T> {
 
     pub fn sign_with_premise(
         identity: &Identity,
-        premise: Option<BlockId>,
+        premise: Option<Premise>,
         values: Vec<T>,
         leaves: &[Hash],
     ) -> Self {

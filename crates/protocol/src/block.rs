@@ -7,9 +7,9 @@ use bytes::Bytes;
 
 use crate::{
     Assignment, Domain, Hash, HashedEntry, Height, LaneId, LaneProof, Proposal, Record,
-    RecordProof, RegistryVersion, Result, ShardId, Timestamp, decode, encode, hash_value,
+    RecordProof, RegistryVersion, Result, ShardId, Timestamp, decode, encode, ensure, hash_value,
     limits::{MAX_BATCH_ITEMS, check_limit},
-    merkle::Tree,
+    merkle::{Tree, compute_proven_root},
 };
 
 /// The fields that a block and its header share.
@@ -17,6 +17,7 @@ use crate::{
 pub struct BlockMetadata {
     pub lane: LaneId,
     pub height: Height,
+    /// The Raft term of the lane's leader, or under cuts the number of its generation.
     pub term: u64,
     /// Never decreases within a lane.
     pub time: Timestamp,
@@ -58,6 +59,21 @@ pub struct BlockHeader {
 impl BlockHeader {
     pub fn compute_hash(&self) -> Hash {
         hash_value(Domain::Block, self)
+    }
+
+    /// Checks that `path` links the record with `record_hash` to `records_root`.
+    pub(crate) fn check_record(
+        &self,
+        record_count: u16,
+        record_index: u16,
+        path: &[Hash],
+        record_hash: Hash,
+    ) -> Result<()> {
+        let leaf = (record_index.into(), record_hash);
+        let root = compute_proven_root(record_count.into(), &[leaf], path)?;
+        let height = self.metadata.height;
+        ensure!(root == self.records_root, InvalidProof, "record is not in block {height}");
+        Ok(())
     }
 }
 
@@ -160,7 +176,7 @@ impl HashedBlock {
 }
 
 /// The part of a [`RecordProof`] that does not depend on a certificate.
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct RecordLocation {
     record_count: u16,
     record_index: u16,
@@ -171,6 +187,13 @@ pub struct RecordLocation {
 impl RecordLocation {
     pub fn height(&self) -> Height {
         self.header.metadata.height
+    }
+
+    /// Returns the hash of the block, after checking that it has the record with `record_hash`.
+    pub(crate) fn verify(&self, record_hash: Hash) -> Result<Hash> {
+        let Self { record_count, record_index, record_path, header } = self;
+        header.check_record(*record_count, *record_index, record_path, record_hash)?;
+        Ok(header.compute_hash())
     }
 
     /// Adds `lane_proof`, which proves the record's block alone.

@@ -1,12 +1,13 @@
 //! Votes, certificates, and proofs that blocks and records are certified.
 
-use std::sync::Arc;
+use std::{io, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    BlockHeader, Domain, Error, Hash, Height, LaneId, NodeId, NodeRole, Registry, Result,
-    Signature, Statement, ensure, merkle::compute_proven_root, signed::verify_quorum,
+    BlockHeader, Domain, Error, Hash, Height, LaneHead, LaneId, NodeId, NodeRole, Record,
+    RecordLocation, Registry, Result, Signature, Statement, ensure, merkle::compute_proven_root,
+    signed::verify_quorum,
 };
 
 /// States that the signer durably stores the blocks up to `height`, whose tree has `root`.
@@ -45,11 +46,94 @@ impl Certificate {
     }
 }
 
+/// Links the head of a lane to a certificate of the lane of cuts.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct CutPath {
+    pub head: LaneHead,
+    /// The record of `head` in a cut.
+    pub location: RecordLocation,
+    /// Proves that cut under the certified root.
+    pub path: Vec<Hash>,
+}
+
+/// Certifies a prefix of one lane, by votes for that lane or for a cut that covers it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct LaneCertificate {
+    pub certificate: Arc<Certificate>,
+    /// Present exactly if the votes are for [`LaneId::CUTS`].
+    pub cut: Option<CutPath>,
+}
+
+impl LaneCertificate {
+    /// Returns the certified prefix.
+    pub fn head(&self) -> LaneHead {
+        let Vote { lane, height, root, .. } = self.certificate.vote;
+        self.cut.as_ref().map_or(LaneHead { lane, height, root }, |cut| cut.head)
+    }
+
+    pub fn verify(&self, registry: &Registry) -> Result<()> {
+        let Vote { lane, height, root, .. } = self.certificate.vote;
+        ensure!(
+            self.cut.is_some() == (lane == LaneId::CUTS),
+            InvalidProof,
+            "only votes for the lane of cuts have a cut path"
+        );
+        if let Some(CutPath { head, location, path }) = &self.cut {
+            let cut_hash = location.verify(Record::Head(*head).compute_hash())?;
+            LaneHead { lane, height, root }.check_blocks(location.height(), &[cut_hash], path)?;
+        }
+        self.certificate.verify(registry)
+    }
+}
+
+impl From<Arc<Certificate>> for LaneCertificate {
+    fn from(certificate: Arc<Certificate>) -> Self {
+        Self { certificate, cut: None }
+    }
+}
+
+/// The cut path has no tag, so the encoding of a lane's own certificate is that of [`Certificate`].
+impl BorshSerialize for LaneCertificate {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        self.certificate.serialize(writer)?;
+        self.cut.iter().try_for_each(|cut| cut.serialize(writer))
+    }
+}
+
+impl BorshDeserialize for LaneCertificate {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let certificate = Arc::<Certificate>::deserialize_reader(reader)?;
+        let has_cut = certificate.vote.lane == LaneId::CUTS;
+        let cut = has_cut.then(|| CutPath::deserialize_reader(reader)).transpose()?;
+        Ok(Self { certificate, cut })
+    }
+}
+
+impl LaneHead {
+    /// Checks that `path` links `hashes`, those of the blocks from `first_height` on, to this head.
+    pub fn check_blocks(&self, first_height: Height, hashes: &[Hash], path: &[Hash]) -> Result<()> {
+        let Self { lane, height, root } = *self;
+        let leaves: Vec<_> =
+            (first_height.wrapping_sub(1)..height).zip(hashes.iter().copied()).collect();
+        ensure!(
+            leaves.len() == hashes.len(),
+            InvalidProof,
+            "blocks from height {first_height} are outside the certified height {height}"
+        );
+        ensure!(
+            compute_proven_root(height, &leaves, path)? == root,
+            InvalidProof,
+            "blocks from height {first_height} are not under the certified root of lane {lane}"
+        );
+        Ok(())
+    }
+}
+
 /// Links consecutive blocks to a certificate.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct LaneProof {
     pub path: Vec<Hash>,
-    pub certificate: Arc<Certificate>,
+    pub certificate: Arc<LaneCertificate>,
 }
 
 impl LaneProof {
@@ -82,26 +166,14 @@ impl LaneProof {
         first_height: Height,
         hashes: &[Hash],
     ) -> Result<()> {
-        let vote = &self.certificate.vote;
+        let head = self.certificate.head();
         ensure!(
-            vote.lane == lane,
+            head.lane == lane,
             InvalidProof,
             "certificate is for lane {}, expected {lane}",
-            vote.lane
+            head.lane
         );
-        let leaves: Vec<_> =
-            (first_height.wrapping_sub(1)..vote.height).zip(hashes.iter().copied()).collect();
-        ensure!(
-            leaves.len() == hashes.len(),
-            InvalidProof,
-            "blocks from height {first_height} are outside the certified height {}",
-            vote.height
-        );
-        ensure!(
-            compute_proven_root(vote.height, &leaves, &self.path)? == vote.root,
-            InvalidProof,
-            "blocks from height {first_height} are not under the certified root of lane {lane}"
-        );
+        head.check_blocks(first_height, hashes, &self.path)?;
         self.certificate.verify(registry)
     }
 }
@@ -119,10 +191,8 @@ pub struct RecordProof {
 impl RecordProof {
     /// Checks that the record with `record_hash` is certified in `lane`.
     pub fn verify(&self, registry: &Registry, lane: LaneId, record_hash: Hash) -> Result<()> {
-        let leaf = (self.record_index.into(), record_hash);
-        let root = compute_proven_root(self.record_count.into(), &[leaf], &self.record_path)?;
-        let height = self.header.metadata.height;
-        ensure!(root == self.header.records_root, InvalidProof, "record is not in block {height}");
-        self.lane_proof.verify(registry, lane, height, [&self.header])
+        let Self { record_count, record_index, record_path, header, lane_proof } = self;
+        header.check_record(*record_count, *record_index, record_path, record_hash)?;
+        lane_proof.verify(registry, lane, header.metadata.height, [header])
     }
 }

@@ -54,6 +54,8 @@ define_index!(
 impl LaneId {
     /// The lane that holds the registry, modules and fraud proofs.
     pub const CONTROL: Self = Self(u16::MAX);
+    /// The lane whose blocks are cuts.
+    pub const CUTS: Self = Self(u16::MAX - 1);
 }
 
 define_byte_array!(

@@ -1,6 +1,6 @@
 //! Premises: the blocks on whose certification a speculative attestation depends.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, io, num::NonZeroU64};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -30,10 +30,47 @@ impl std::fmt::Display for BlockId {
     }
 }
 
+/// The block on whose certification an attestation depends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Premise {
+    pub block: BlockId,
+    /// The generation of `block`; 0 in an attestation of format version 1, which names none.
+    pub generation: u64,
+}
+
+impl Premise {
+    pub fn new(header: &BlockHeader) -> Self {
+        Self { block: BlockId::new(header), generation: header.metadata.term }
+    }
+
+    /// Writes the tag 0 for no premise, 1 and the block, or 2, the block and its generation.
+    pub(crate) fn serialize_optional<W: io::Write>(
+        premise: &Option<Self>,
+        writer: &mut W,
+    ) -> io::Result<()> {
+        match premise {
+            None => 0_u8.serialize(writer),
+            Some(Self { block, generation: 0 }) => (1_u8, block).serialize(writer),
+            Some(Self { block, generation }) => (2_u8, block, generation).serialize(writer),
+        }
+    }
+
+    pub(crate) fn deserialize_optional<R: io::Read>(reader: &mut R) -> io::Result<Option<Self>> {
+        let (block, generation) = match u8::deserialize_reader(reader)? {
+            0 => return Ok(None),
+            1 => (BlockId::deserialize_reader(reader)?, 0),
+            2 => <(BlockId, NonZeroU64)>::deserialize_reader(reader)
+                .map(|(block, generation)| (block, generation.get()))?,
+            tag => return Err(io::Error::other(format!("premise tag is {tag}, expected 0 to 2"))),
+        };
+        Ok(Some(Self { block, generation }))
+    }
+}
+
 impl Proposal {
     /// Returns the premises of the attestations in this proposal.
     pub fn list_premises(&self) -> BTreeSet<BlockId> {
-        self.evidence.iter().filter_map(|attestation| attestation.premise).collect()
+        self.evidence.iter().filter_map(|attestation| Some(attestation.premise?.block)).collect()
     }
 }
 

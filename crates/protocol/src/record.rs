@@ -4,8 +4,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
 use crate::{
-    CountedCheckpoint, Cursor, Domain, Grant, Hash, Height, NodeId, ProcessId, Proposal,
-    RegistryRecord, Signed, Slot, encoding::define_byte_array, hash_object, hash_value,
+    CountedCheckpoint, Cursor, Domain, Generation, Grant, Hash, Height, LaneHead, LaneId, NodeId,
+    ProcessId, Proposal, RegistryRecord, Signed, Slot, encoding::define_byte_array, hash_object,
+    hash_value,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -18,6 +19,10 @@ pub enum Record {
     Registry(RegistryRecord),
     /// A module or fraud proof. Only in the control lane.
     Blob(Bytes),
+    /// Only in the lane of cuts.
+    Head(LaneHead),
+    /// Only in the lane of cuts.
+    Generation(Generation),
 }
 
 impl Record {
@@ -29,10 +34,18 @@ impl Record {
         }
     }
 
+    pub fn is_allowed_in(&self, lane: LaneId) -> bool {
+        match self {
+            Self::Registry(_) | Self::Blob(_) => lane == LaneId::CONTROL,
+            Self::Head(_) | Self::Generation(_) => lane == LaneId::CUTS,
+            _ => lane != LaneId::CONTROL && lane != LaneId::CUTS,
+        }
+    }
+
     /// Returns the index key of this record in the block at `height`.
     pub fn get_key(&self, height: Height) -> Option<RecordKey> {
         match self {
-            Self::Proposal(_) | Self::Registry(_) => None,
+            Self::Proposal(_) | Self::Registry(_) | Self::Head(_) | Self::Generation(_) => None,
             Self::Grant(_) => Some(RecordKey::for_grant(self.compute_hash())),
             Self::Blob(bytes) => Some(RecordKey::for_blob(hash_object(bytes))),
             Self::Cursor(cursor) => {

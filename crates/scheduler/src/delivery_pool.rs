@@ -12,7 +12,7 @@ use foldhash::HashMap;
 use smallvec::SmallVec;
 use veract_machine::Instant;
 use veract_protocol::{
-    Attested, BlockId, ChannelPosition, Evidence, Hash, Message, MessageId, NodeId, SECOND,
+    Attested, ChannelPosition, Evidence, Hash, Message, MessageId, NodeId, Premise, SECOND,
 };
 
 /// Messages that are not scheduled within this time are dropped; their senders retry.
@@ -60,7 +60,7 @@ impl Attestation {
         MessageId(self.batch.message_ids[self.item_index].0)
     }
 
-    fn get_claim(&self) -> (MessageId, &Option<BlockId>) {
+    fn get_claim(&self) -> (MessageId, &Option<Premise>) {
         (self.message_id(), &self.batch.attested.premise)
     }
 

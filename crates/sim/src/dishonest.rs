@@ -3,8 +3,8 @@
 use rand::RngExt;
 use veract_protocol::{
     Assignment, Attested, BlockId, Cursor, Entry, Evidence, ExecutionResult, Hash, HashedEntry,
-    Height, Identity, LaneId, Message, NodeId, NodeRole, ProcessId, Proposal, ShardId, Signed,
-    StateValue, decode, encode,
+    Height, Identity, LaneId, Message, NodeId, NodeRole, Premise, ProcessId, Proposal, ShardId,
+    Signed, StateValue, decode, encode,
     limits::MAX_TIMESTAMP_SKEW,
     testing::build_identity,
     wire::{Packet, Request, Response},
@@ -189,7 +189,9 @@ impl<'a> Liar<'a> {
     }
 
     fn falsify_premise(&self, attested: &mut Attested<Message>) {
-        let premise = BlockId { lane: LaneId(0), height: Height::MAX, hash: Hash::ZERO };
+        let block = BlockId { lane: LaneId(0), height: Height::MAX, hash: Hash::ZERO };
+        let generation = attested.premise.map_or(0, |premise| premise.generation);
+        let premise = Premise { block, generation };
         let messages: Vec<_> = attested.batch.values().cloned().collect();
         let leaves: Vec<_> = messages.iter().map(|message| message.compute_id().into()).collect();
         *attested =

@@ -3,10 +3,10 @@
 use std::{ops::RangeInclusive, sync::Arc};
 
 use veract_protocol::{
-    Assignment, BlockRange, Bytes, Certificate, CertifiedGrant, CountedCheckpoint, Cursor, Entry,
-    Error, Feed, FeedBlock, Hash, HashedBlock, HashedEntry, Height, LaneProof, LogPage, MessageId,
-    NodeId, ProcessId, Record, RecordKey, RecordProof, Registry, RegistryUpdate, RegistryVersion,
-    Result, ShardId, Signed, Slot,
+    Assignment, BlockRange, Bytes, CertifiedGrant, CountedCheckpoint, Cursor, Entry, Error, Feed,
+    FeedBlock, Hash, HashedBlock, HashedEntry, Height, LaneCertificate, LaneProof, LogPage,
+    MessageId, NodeId, ProcessId, Record, RecordKey, RecordProof, Registry, RegistryUpdate,
+    RegistryVersion, Result, ShardId, Signed, Slot,
     limits::{MAX_BATCH_ITEMS, TARGET_BATCH_BYTES},
     wire::EntryRange,
 };
@@ -27,12 +27,12 @@ pub fn convert_store_error(error: StoreError) -> Error {
 #[derive(Clone)]
 pub struct Reader {
     pub log: LaneLog,
-    pub certificate: Arc<Certificate>,
+    pub certificate: Arc<LaneCertificate>,
 }
 
 impl Reader {
     pub fn height(&self) -> Height {
-        self.certificate.vote.height
+        self.certificate.head().height
     }
 
     pub fn prove_blocks(&self, heights: RangeInclusive<Height>) -> Result<LaneProof> {

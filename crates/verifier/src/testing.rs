@@ -15,7 +15,7 @@ const PAGE_LENGTH: usize = 100;
 struct Lane {
     blocks: Vec<Arc<HashedBlock>>,
     tree: Tree,
-    certificate: Arc<Certificate>,
+    certificate: Arc<LaneCertificate>,
 }
 
 impl Lane {
@@ -43,9 +43,13 @@ pub struct MemorySource {
 
 impl MemorySource {
     /// Adds or replaces a lane: its `blocks` from height 1, of which `certificate` covers a prefix.
-    pub fn add_lane(&mut self, mut blocks: Vec<Arc<HashedBlock>>, certificate: Arc<Certificate>) {
-        blocks.truncate(certificate.vote.height as usize);
-        self.process_blocks.retain(|_, blocks| blocks[0].metadata.lane != certificate.vote.lane);
+    pub fn add_lane(
+        &mut self,
+        mut blocks: Vec<Arc<HashedBlock>>,
+        certificate: Arc<LaneCertificate>,
+    ) {
+        blocks.truncate(certificate.head().height as usize);
+        self.process_blocks.retain(|_, blocks| blocks[0].metadata.lane != certificate.head().lane);
         for block in &blocks {
             for entry in block.entries() {
                 let process_blocks = self.process_blocks.entry(entry.process()).or_default();
@@ -55,7 +59,7 @@ impl MemorySource {
             }
         }
         let tree = Tree::new(blocks.iter().map(|block| block.hash()).collect());
-        self.lanes.insert(certificate.vote.lane, Lane { blocks, tree, certificate });
+        self.lanes.insert(certificate.head().lane, Lane { blocks, tree, certificate });
     }
 
     fn prove_block(&self, block: &HashedBlock) -> LaneProof {

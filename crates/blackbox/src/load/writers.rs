@@ -121,7 +121,8 @@ async fn record_events(recorder: Arc<Recorder>, mut events: EventReceiver) {
             EventKind::Assigned(assigned) => {
                 let (slot, log_hash) = (assigned.slot(), assigned.entry().log_hash());
                 let certificate = (event.tag % SAMPLE_INTERVAL == 0).then(|| {
-                    Certificate::clone(&assigned.to_assignment().proof.lane_proof.certificate)
+                    let certificate = assigned.to_assignment().proof.lane_proof.certificate;
+                    Certificate::clone(&certificate.certificate)
                 });
                 let mut history = recorder.history.lock();
                 history.certificates.extend(certificate);

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use veract_machine::Address;
-use veract_protocol::{Attested, BlockId, Hash, Identity, Message, wire::Packet};
+use veract_protocol::{Attested, Hash, Identity, Message, Premise, wire::Packet};
 
 use super::{channel::Channel, split_batches};
 use crate::Context;
@@ -13,14 +13,14 @@ type Leaf = (Hash, Message);
 
 /// The messages of the next packet for each premise and address.
 #[derive(Default)]
-pub struct Batches(BTreeMap<(Option<BlockId>, Address), Vec<Leaf>>);
+pub struct Batches(BTreeMap<(Option<Premise>, Address), Vec<Leaf>>);
 
 impl Batches {
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }
 
-    pub fn add_message(&mut self, premise: Option<BlockId>, holder: Address, leaf: Leaf) {
+    pub fn add_message(&mut self, premise: Option<Premise>, holder: Address, leaf: Leaf) {
         self.0.entry((premise, holder)).or_default().push(leaf);
     }
 

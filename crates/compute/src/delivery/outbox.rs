@@ -6,7 +6,7 @@ use foldhash::{HashMap, fast::RandomState};
 use indexmap::IndexMap;
 use veract_machine::{Address, Instant};
 use veract_protocol::{
-    BlockId, Delivery, Height, LaneId, MILLISECOND, Message, MessageId, NodeId, Parameters,
+    Delivery, Height, LaneId, MILLISECOND, Message, MessageId, NodeId, Parameters, Premise,
     ProcessId, Registry, ShardId, Slot, Timestamp, limits::MAX_BATCH_ITEMS, prefetch_value,
     wire::LaneStatus,
 };
@@ -134,7 +134,7 @@ impl Outbox {
     pub fn send_speculative(
         &mut self,
         now: Instant,
-        premise: BlockId,
+        premise: Premise,
         deliveries: &[(MessageId, Delivery)],
     ) -> bool {
         deliveries.iter().all(|(message_id, delivery)| {

@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 
 use smallvec::SmallVec;
 use veract_machine::Instant;
-use veract_protocol::{BlockId, HashedEntry, Height};
+use veract_protocol::{HashedEntry, Height, Premise};
 use veract_vm::{Applied, Process};
 
 use super::{
@@ -28,7 +28,7 @@ const MAX_FORKS_PER_PROCESS: usize = 64;
 
 /// Consecutive slots of one process and one block, executed before their certification.
 pub struct SpeculativeFork {
-    premise: BlockId,
+    premise: Premise,
     /// The state after the last of `slots`.
     pub state: Process,
     pub slots: SmallVec<[SpeculativeSlot; 1]>,
@@ -43,7 +43,7 @@ pub struct SpeculativeSlot {
 }
 
 /// Uncertified entries whose predecessors are not executed yet, in log order.
-pub type WaitingEntries = VecDeque<(BlockId, HashedEntry)>;
+pub type WaitingEntries = VecDeque<(Premise, HashedEntry)>;
 
 impl ProcessRecord {
     /// Removes the oldest fork, and returns it if it holds exactly the next certified entries.
@@ -67,7 +67,7 @@ impl ProcessRecord {
     }
 
     /// Returns the fork that `entry` of the block `premise` extends; `None` if no state precedes it.
-    fn open_fork(&mut self, premise: BlockId, entry: &HashedEntry) -> Option<SpeculativeFork> {
+    fn open_fork(&mut self, premise: Premise, entry: &HashedEntry) -> Option<SpeculativeFork> {
         let certified = &self.snapshot.as_ref()?.state;
 
         let latest = self.forks.back().map_or(certified, |fork| &fork.state);
@@ -93,8 +93,8 @@ impl ProcessRecord {
 
 impl Executor {
     /// Executes the cheap ones of `entries`, which are in the uncertified block `premise`.
-    pub fn speculate_on_block(&mut self, now: Instant, premise: BlockId, entries: &[HashedEntry]) {
-        self.waiting_entries.retain(|(block, _)| block.height < premise.height);
+    pub fn speculate_on_block(&mut self, now: Instant, premise: Premise, entries: &[HashedEntry]) {
+        self.waiting_entries.retain(|(other, _)| other.block.height < premise.block.height);
         let mut cost = 0;
         for entries in entries.chunks(RECORD_PREFETCH_COUNT) {
             let keys = self.prefetch_records(entries);
@@ -109,7 +109,7 @@ impl Executor {
     pub fn drop_waiting_entries(&mut self, certified_height: Height) {
         while self
             .waiting_entries
-            .pop_front_if(|(block, _)| block.height <= certified_height)
+            .pop_front_if(|(premise, _)| premise.block.height <= certified_height)
             .is_some()
         {}
     }
@@ -127,7 +127,7 @@ impl Executor {
     fn speculate_on_entry(
         &mut self,
         now: Instant,
-        premise: BlockId,
+        premise: Premise,
         entry: &HashedEntry,
         cost: &mut u64,
     ) {

@@ -137,6 +137,9 @@ impl Registry {
 
     /// Returns every replica set of `lane`, oldest first. Consecutive sets differ by one node.
     pub fn get_replica_sets(&self, lane: LaneId) -> &[Vec<NodeId>] {
+        // Under full replication all data lanes have the same sets.
+        let is_cut_lane = lane == LaneId::CUTS && self.parameters().has_cuts();
+        let lane = if is_cut_lane { LaneId(0) } else { lane };
         self.placement.replica_sets.get(&lane).map_or(&[], Vec::as_slice)
     }
 

@@ -244,17 +244,47 @@ impl TestNetwork {
 
     /// Proves `heights` under a certificate, with the smallest quorum, for the lane's last block.
     pub fn prove_blocks(&self, lane: LaneId, heights: RangeInclusive<Height>) -> LaneProof {
+        let indexes: Vec<_> = heights.map(|height| height - 1).collect();
+        let Ok(path) = self.build_lane_tree(lane).prove_leaves(self.get_height(lane), &indexes);
+        LaneProof { path, certificate: self.certify_lane(lane).into() }
+    }
+
+    /// Appends a cut of every data lane. Proofs use it until their lane gets another block.
+    pub fn append_cut(&mut self) {
+        let lanes = self.registry.parameters().lanes();
+        let heads: Vec<_> = lanes.map(|lane| self.get_lane_head(lane)).collect();
+        let leader =
+            Appointment { node: self.registry.get_replicas(LaneId::CUTS)[0], incarnation: 1 };
+        let generation =
+            Generation { number: Generation::MIN_NUMBER, leaders: vec![leader; heads.len()] };
+        self.append_block(LaneId::CUTS, Cut { heads, generation }.to_records());
+    }
+
+    fn build_lane_tree(&self, lane: LaneId) -> Tree {
+        Tree::new(self.lanes.get(&lane).into_iter().flatten().map(|block| block.hash()).collect())
+    }
+
+    fn get_lane_head(&self, lane: LaneId) -> LaneHead {
+        LaneHead { lane, height: self.get_height(lane), root: self.build_lane_tree(lane).root() }
+    }
+
+    fn certify_lane(&self, lane: LaneId) -> LaneCertificate {
+        let head = self.get_lane_head(lane);
+        let mut cuts = self.lanes.get(&LaneId::CUTS).into_iter().flatten();
+        if let Some(cut) = cuts.rfind(|cut| cut.records.contains(&Record::Head(head))) {
+            let LaneProof { path, certificate } =
+                self.prove_blocks(LaneId::CUTS, cut.height()..=cut.height());
+            let cut = Some(CutPath { head, location: cut.locate_record(lane.0), path });
+            return LaneCertificate { certificate: certificate.certificate.clone(), cut };
+        }
         let blocks = &self.lanes[&lane];
-        let tree = Tree::new(blocks.iter().map(|block| block.hash()).collect());
         let BlockMetadata { term, height, membership, .. } = blocks[blocks.len() - 1].metadata;
-        let vote = Vote { lane, term, height, root: tree.root(), membership };
+        let vote = Vote { lane, term, height, root: head.root, membership };
         let replicas = &self.registry.get_replica_sets(lane)[membership as usize];
         let signers = replicas[..=replicas.len() / 2].iter();
         let signatures =
             signers.map(|id| (*id, self.get_identity(*id).sign(vote.compute_digest()))).collect();
-        let Ok(path) =
-            tree.prove_leaves(height, &heights.map(|height| height - 1).collect::<Vec<_>>());
-        LaneProof { path, certificate: Arc::new(Certificate { vote, signatures }) }
+        Arc::new(Certificate { vote, signatures }).into()
     }
 
     /// Returns the entries of `process` in `slots`, with provenance.

@@ -127,9 +127,9 @@ impl Oracle {
     ) -> veract_verifier::Result<T> {
         let mut source = MemorySource::default();
         for lane in self.lanes.values() {
-            lane.certificate
-                .iter()
-                .for_each(|certificate| source.add_lane(lane.blocks.clone(), certificate.clone()));
+            lane.certificate.iter().for_each(|certificate| {
+                source.add_lane(lane.blocks.clone(), Arc::new(certificate.clone().into()))
+            });
         }
         let mut verifier = Verifier::new(self.registry.genesis().clone(), &self.vm, &source)?;
         verifier.set_thread_count(1);
@@ -244,7 +244,7 @@ impl Oracle {
                         .expect("a certified record is valid")
                         .into();
                 }
-                Record::Cursor(_) | Record::Blob(_) => {}
+                Record::Cursor(_) | Record::Blob(_) | Record::Head(_) | Record::Generation(_) => {}
             }
         }
     }

@@ -15,7 +15,11 @@ impl Oracle {
 
     /// An attestation with a premise must be true once that block is certified.
     pub(super) fn check_deliveries(&mut self, messages: &Attested<Message>) -> Verdict {
-        if let Some(premise) = messages.premise.filter(|premise| !self.is_certified(*premise)) {
+        if let Some(premise) = messages
+            .premise
+            .map(|premise| premise.block)
+            .filter(|premise| !self.is_certified(*premise))
+        {
             self.conditional_attestations.entry(premise).or_default().push(messages.clone());
             return Ok(());
         }
@@ -36,9 +40,11 @@ impl Oracle {
     /// Requires that the certified `block` depends only on certified blocks.
     pub(super) fn check_premises(&self, block: &HashedBlock) -> Verdict {
         let evidence = block.proposals().flat_map(|(_, proposal)| &proposal.evidence);
-        evidence.filter_map(|attestation| attestation.premise).try_for_each(|premise| {
-            require!(self.is_certified(premise), "P4: certified before its premise, {premise}")
-        })
+        evidence.filter_map(|attestation| Some(attestation.premise?.block)).try_for_each(
+            |premise| {
+                require!(self.is_certified(premise), "P4: certified before its premise, {premise}")
+            },
+        )
     }
 
     fn is_certified(&self, id: BlockId) -> bool {

@@ -174,7 +174,7 @@ impl Subscription {
             {
                 self.sent_height = feed.last_height();
                 context.send(
-                    Address::for_node(unit, reader.certificate.vote.lane),
+                    Address::for_node(unit, reader.certificate.head().lane),
                     Packet::Feed(Box::new(feed)),
                 );
             }

@@ -108,14 +108,18 @@ impl StorageMachine {
         let certificate = certificate.ok_or_else(|| {
             Error::Unavailable(format!("replica of lane {} has not caught up", self.lane))
         })?;
-        Ok(Reader { log: self.ledger.log.clone(), certificate: certificate.clone() })
+        Ok(Reader {
+            log: self.ledger.log.clone(),
+            certificate: Arc::new(certificate.clone().into()),
+        })
     }
 
     /// Returns the certified registry records after `version`. Unlike other reads it ignores the
     /// restart gate: an update proves itself, and its receiver may need it to form a quorum.
     fn read_registry_update(&self, version: RegistryVersion) -> Result<Option<RegistryUpdate>> {
         let Some(certificate) = self.replica.get_certificate().cloned() else { return Ok(None) };
-        let reader = Reader { log: self.ledger.log.clone(), certificate };
+        let reader =
+            Reader { log: self.ledger.log.clone(), certificate: Arc::new(certificate.into()) };
         reader.read_registry_update(&self.ledger.registry_log, version)
     }
 

@@ -56,7 +56,12 @@ impl Fixture {
         let leaves = [entry.message_id().into()];
         let Proposal { header, entries, mut evidence, .. } = network.build_proposal(vec![entry]);
         let unit = network.get_identity(evidence[1].signer);
-        evidence[1] = Attested::sign_with_premise(&unit, Some(premise), vec![0], &leaves);
+        evidence[1] = Attested::sign_with_premise(
+            &unit,
+            Some(Premise { block: premise, generation: 0 }),
+            vec![0],
+            &leaves,
+        );
         let scheduler = network.get_identity(header.scheduler);
         let (proposal, _) = Proposal::sign(&scheduler, header, entries, evidence);
         harness.send_packet(SCHEDULER, Packet::Propose(proposal.into())).unwrap();

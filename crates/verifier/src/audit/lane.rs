@@ -39,14 +39,14 @@ fn read_checked_blocks(
             .source
             .read_blocks(lane, heights.start, heights.end - 1)
             .map_err(Error::Source)?;
-        let vote = range.proof.certificate.vote;
+        let head = range.proof.certificate.head();
         let blocks = range.verify(registry, lane, heights.start)?;
         let mut batch = SignatureBatch::new(registry.network_id());
         blocks.iter().try_for_each(|block| check_records(registry, block, &mut batch))?;
         batch.verify()?;
         Ok(blocks
             .into_iter()
-            .map(|block| CheckedBlock { block, certified_root: (vote.height, vote.root) })
+            .map(|block| CheckedBlock { block, certified_root: (head.height, head.root) })
             .collect())
     })
 }
@@ -58,9 +58,8 @@ fn check_records(
 ) -> protocol::Result<()> {
     let (lane, height) = (block.metadata.lane, block.metadata.height);
     for record in &block.records {
-        let is_control_record = matches!(record, Record::Registry(_) | Record::Blob(_));
         ensure!(
-            is_control_record == (lane == LaneId::CONTROL),
+            record.is_allowed_in(lane),
             Inadmissible,
             "block {height} holds a record of another lane"
         );
@@ -68,7 +67,7 @@ fn check_records(
             Record::Proposal(proposal) => check_proposal(registry, proposal, batch)?,
             Record::Checkpoint(counted) => counted.verify(registry)?,
             Record::Cursor(cursor) => cursor.verify(registry)?,
-            Record::Grant(_) | Record::Registry(_) | Record::Blob(_) => {}
+            _ => {}
         }
     }
     Ok(())

@@ -195,6 +195,7 @@ fn verify_conflicting_assignments(
             .proof
             .lane_proof
             .certificate
+            .certificate
             .signatures
             .iter()
             .map(|(signer, _)| *signer)

@@ -94,7 +94,11 @@ impl ComputeStatement {
     /// Returns the blocks on whose certification a message statement depends.
     pub(crate) fn list_premises(&self) -> BTreeSet<BlockId> {
         let Self::Message(cosigned) = self else { return BTreeSet::new() };
-        cosigned.attestations.iter().filter_map(|attestation| attestation.premise).collect()
+        cosigned
+            .attestations
+            .iter()
+            .filter_map(|attestation| Some(attestation.premise?.block))
+            .collect()
     }
 
     /// Checks that `proofs` prove exactly the premises, in ascending order.

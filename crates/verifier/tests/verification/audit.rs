@@ -210,7 +210,7 @@ fn lanes_read_at_different_times_yield_no_violation() {
 fn certificate_one_vote_short_is_caught() {
     let (network, target, _) = build_network();
     let mut certificate = network.chain.prove_blocks(TARGET_LANE, 1..=1).certificate;
-    Arc::make_mut(&mut certificate).signatures.pop();
+    Arc::make_mut(&mut Arc::make_mut(&mut certificate).certificate).signatures.pop();
     let mut source = network.build_source();
     source.add_lane(network.chain.lanes[&TARGET_LANE].clone(), certificate);
     assert_caught(&network, &source, target, Promise::P1, ["2 votes are below the quorum of 3"; 2]);

@@ -26,7 +26,8 @@ fn build_scheduler_files() -> Files {
     let header = fail_over(&mut network, NodeId(1));
     let (_, rebinding) = network.sign_proposal(header, rival);
     let mut short = assignment.clone();
-    Arc::make_mut(&mut short.proof.lane_proof.certificate).signatures.pop();
+    let certificate = Arc::make_mut(&mut short.proof.lane_proof.certificate);
+    Arc::make_mut(&mut certificate.certificate).signatures.pop();
     let refute_slice =
         |slice| network.with_verifier(|verifier| verifier.refute_slice(slice)).unwrap().file;
     let encode_fraud = |proof| network.encode_proof(Proof::Fraud(Box::new(proof)));

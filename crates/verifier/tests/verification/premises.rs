@@ -39,7 +39,8 @@ impl LostBlock {
     fn attest_message(&self, premises: &[&BlockHeader]) -> Cosigned<Message> {
         let members = self.network.get_committee(self.process).into_iter();
         let attestations = members.zip(premises).map(|(unit, header)| {
-            let (identity, premise) = (self.network.chain.get_identity(unit), BlockId::new(header));
+            let identity = self.network.chain.get_identity(unit);
+            let premise = Premise { block: BlockId::new(header), generation: 0 };
             let leaves = [self.message.compute_id().into()];
             Attested::sign_with_premise(&identity, Some(premise), vec![()], &leaves)
         });

@@ -31,7 +31,7 @@ fn build_value_vectors(network: &mut Network, process: ProcessId) -> Vec<Value> 
     );
     let (answer, vote) = (
         network.build_answer(network.get_state(process, 15)),
-        assignment.proof.lane_proof.certificate.vote,
+        assignment.proof.lane_proof.certificate.certificate.vote,
     );
     let records = [
         &blocks[0].records[0],

@@ -1,0 +1,129 @@
+//! Cuts: the entries of the one Raft log that commits all data lanes of a fully replicated network.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{Block, BlockId, Hash, Height, LaneId, NodeId, Parameters, Record, Result, ensure};
+
+/// A prefix of a lane: the blocks up to `height`, whose tree has `root`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct LaneHead {
+    pub lane: LaneId,
+    pub height: Height,
+    pub root: Hash,
+}
+
+/// The process that leads a lane. A restarted node has another `incarnation`, so it never builds a
+/// second block for a height of the same generation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Appointment {
+    pub node: NodeId,
+    pub incarnation: u64,
+}
+
+/// One appointment of all lane leaders. Its first cut voids every block that no earlier cut covers.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Generation {
+    /// The `term` of the generation's blocks.
+    pub number: u64,
+    /// Indexed by lane.
+    pub leaders: Vec<Appointment>,
+}
+
+impl Generation {
+    /// A lower `term` is that of a block from a lane's own election.
+    pub const MIN_NUMBER: u64 = 1 << 32;
+
+    /// Returns the number of the generation that the leader of Raft term `term` starts after
+    /// generation `previous`. A term has one leader, so no two generations share a number.
+    pub fn compute_next_number(previous: u64, term: u64) -> u64 {
+        (previous + 1).max(term.saturating_mul(Self::MIN_NUMBER))
+    }
+}
+
+/// The content of a block in [`LaneId::CUTS`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Cut {
+    /// Indexed by lane, which is also the index of each head's record.
+    pub heads: Vec<LaneHead>,
+    pub generation: Generation,
+}
+
+impl Cut {
+    /// Returns `None` for a block without records, which starts a term or changes the replica set.
+    pub fn from_block(block: &Block, lane_count: usize) -> Result<Option<Self>> {
+        let Some((last, others)) = block.records.split_last() else { return Ok(None) };
+        let select_head = |(index, record): (u16, &Record)| match record {
+            Record::Head(head) if head.lane == LaneId(index) => Some(*head),
+            _ => None,
+        };
+        let heads: Option<Vec<_>> = (0..).zip(others).map(select_head).collect();
+        let cut = match (heads, last) {
+            (Some(heads), Record::Generation(generation)) => {
+                Some(Self { heads, generation: generation.clone() })
+            }
+            _ => None,
+        };
+        let has_every_lane = |cut: &Self| {
+            cut.heads.len() == lane_count && cut.generation.leaders.len() == lane_count
+        };
+        ensure!(
+            cut.as_ref().is_some_and(has_every_lane),
+            Malformed,
+            "block {} is not a cut of {lane_count} lanes",
+            block.metadata.height
+        );
+        Ok(cut)
+    }
+
+    pub fn to_records(&self) -> Vec<Record> {
+        let heads = self.heads.iter().copied().map(Record::Head);
+        heads.chain([Record::Generation(self.generation.clone())]).collect()
+    }
+
+    pub fn list_heights(&self) -> Vec<Height> {
+        self.heads.iter().map(|head| head.height).collect()
+    }
+}
+
+/// The blocks of all lanes, as [`extend_closed_heights`] reads them.
+pub trait BlockGraph {
+    /// Returns the premises of a block, or `None` if the block is absent or must not be cut.
+    fn get_premises(&self, lane: LaneId, height: Height) -> Option<&[BlockId]>;
+
+    /// Whether the lane has a block with this height and hash.
+    fn has_block(&self, id: &BlockId) -> bool;
+}
+
+/// Raises the closed `heights`, indexed by lane, as far as `limits` allow. Heights are closed if
+/// they cover every premise of every block that they cover.
+pub fn extend_closed_heights(graph: &impl BlockGraph, heights: &mut [Height], limits: &[Height]) {
+    let is_covered = |heights: &[Height], premise: &BlockId| {
+        heights.get(usize::from(premise.lane.0)).is_some_and(|height| premise.height <= *height)
+            && graph.has_block(premise)
+    };
+    let mut has_advanced = true;
+    while std::mem::take(&mut has_advanced) {
+        for index in 0..heights.len() {
+            while heights[index] < limits[index]
+                && let Some(premises) = graph.get_premises(LaneId(index as u16), heights[index] + 1)
+                && premises.iter().all(|premise| is_covered(heights, premise))
+            {
+                heights[index] += 1;
+                has_advanced = true;
+            }
+        }
+    }
+}
+
+impl Parameters {
+    /// Whether cuts commit the data lanes. With a `replication_factor`, each lane commits alone,
+    /// because a replica could not check premises in lanes that it does not store.
+    pub fn has_cuts(&self) -> bool {
+        self.replication_factor.is_none()
+    }
+
+    /// Returns the lane whose Raft log commits the blocks of `lane`.
+    pub fn get_committing_lane(&self, lane: LaneId) -> LaneId {
+        if self.has_cuts() && lane.0 < self.lane_count { LaneId::CUTS } else { lane }
+    }
+}
