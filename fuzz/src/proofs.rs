@@ -14,10 +14,13 @@ pub struct Vectors {
 }
 
 pub static VECTORS: LazyLock<Vectors> = LazyLock::new(|| {
-    let text = include_str!("../../docs/spec/vectors/proof-files.json");
-    let vectors: serde_json::Value = serde_json::from_str(text).unwrap();
-    let genesis: Genesis = serde_json::from_value(vectors["genesis"].clone()).unwrap();
-    let files = (vectors["files"].as_array().unwrap().iter())
+    let vectors = [
+        include_str!("../../docs/spec/vectors/proof-files.json"),
+        include_str!("../../docs/spec/vectors/proof-files-2.json"),
+    ]
+    .map(|text| serde_json::from_str::<serde_json::Value>(text).unwrap());
+    let genesis: Genesis = serde_json::from_value(vectors[0]["genesis"].clone()).unwrap();
+    let files = (vectors.iter().flat_map(|vectors| vectors["files"].as_array().unwrap()))
         .map(|vector| hex::decode(vector["file"].as_str().unwrap()).unwrap())
         .collect();
     Vectors { vm: Vm::new(&genesis.parameters).unwrap(), genesis, files }

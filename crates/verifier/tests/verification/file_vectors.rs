@@ -1,4 +1,4 @@
-//! `docs/spec/vectors/proof-files.json`: files that every implementation accepts or refuses alike.
+//! `docs/spec/vectors/proof-files*.json`: files that every implementation accepts or refuses alike.
 
 use std::sync::Arc;
 
@@ -9,14 +9,14 @@ use veract_verifier::*;
 use crate::{
     bundle::{change_segment, export_bundle},
     compute_fraud::{self, build_false_log_hash, build_statements, refute_statement},
-    load_vectors,
+    cuts, load_vectors,
     network::Network,
     premises::LostBlock,
     scheduler_fraud::{build_rival_entries, certify_on_fork, fail_over},
 };
 
 /// Each file with its name. The names of the files to refuse start with `refused`.
-type Files = Vec<(String, Vec<u8>)>;
+pub type Files = Vec<(String, Vec<u8>)>;
 
 fn build_scheduler_files() -> Files {
     let (mut network, proposal, rival) = build_rival_entries();
@@ -182,25 +182,47 @@ fn build_vector(genesis: &Genesis, name: &str, file: &[u8]) -> Value {
     }
 }
 
+fn build_vectors(files: &Files) -> Value {
+    let genesis = Network::new().registry().genesis().clone();
+    let files: Vec<_> =
+        files.iter().map(|(name, file)| build_vector(&genesis, name, file)).collect();
+    json!({ "genesis": genesis, "files": files })
+}
+
 /// Compressors may differ, so the committed files are verified instead of compared with new ones.
+fn assert_same_verdicts(vectors: &Value) {
+    for vector in vectors["files"].as_array().unwrap() {
+        let genesis = vector.get("genesis").unwrap_or(&vectors["genesis"]);
+        let genesis = serde_json::from_value(genesis.clone()).unwrap();
+        let file = hex::decode(vector["file"].as_str().unwrap()).unwrap();
+        let actual = build_vector(&genesis, vector["name"].as_str().unwrap(), &file);
+        for key in ["verdict", "error"] {
+            assert_eq!(actual[key], vector[key], "{}", vector["name"]);
+        }
+    }
+}
+
 #[test]
 fn committed_proof_files_keep_their_verdicts() {
-    let vectors = load_vectors("proof-files.json", || {
-        let genesis = Network::new().registry().genesis().clone();
+    assert_same_verdicts(&load_vectors("proof-files.json", || {
         let files = [
             build_scheduler_files(),
             build_bundle_files(),
             build_compute_files(),
             build_premise_files(),
-        ]
-        .concat();
-        let files: Vec<_> =
-            files.iter().map(|(name, file)| build_vector(&genesis, name, file)).collect();
-        json!({ "genesis": genesis, "files": files })
-    });
-    let genesis = serde_json::from_value(vectors["genesis"].clone()).unwrap();
-    for vector in vectors["files"].as_array().unwrap() {
-        let file = hex::decode(vector["file"].as_str().unwrap()).unwrap();
-        assert_eq!(&build_vector(&genesis, vector["name"].as_str().unwrap(), &file), vector);
-    }
+        ];
+        build_vectors(&files.concat())
+    }));
+}
+
+#[test]
+fn committed_version_2_proof_files_keep_their_verdicts() {
+    assert_same_verdicts(&load_vectors("proof-files-2.json", || {
+        let mut vectors = build_vectors(&cuts::build_files());
+        let (genesis, file) = cuts::build_partially_replicated_file();
+        let mut vector = build_vector(&genesis, "refused: cut with a replication factor", &file);
+        vector["genesis"] = json!(genesis);
+        vectors["files"].as_array_mut().unwrap().push(vector);
+        vectors
+    }));
 }

@@ -4,6 +4,7 @@ mod audit;
 mod bundle;
 mod cascade;
 mod compute_fraud;
+mod cuts;
 mod dispute;
 mod file_vectors;
 mod network;

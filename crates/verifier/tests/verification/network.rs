@@ -30,7 +30,12 @@ pub struct Network {
 
 impl Network {
     pub fn new() -> Self {
+        Self::with_replication_factor(None)
+    }
+
+    pub fn with_replication_factor(replication_factor: Option<u16>) -> Self {
         let parameters = Parameters {
+            replication_factor,
             lane_count: 4,
             shard_count: 20,
             checkpoint_slots: CHECKPOINT_SLOTS,
@@ -231,7 +236,7 @@ impl Network {
 
     pub fn build_source(&self) -> MemorySource {
         let mut source = MemorySource::default();
-        for (lane, blocks) in &self.chain.lanes {
+        for (lane, blocks) in self.chain.lanes.iter().filter(|(lane, _)| **lane != LaneId::CUTS) {
             source.add_lane(blocks.clone(), self.chain.prove_blocks(*lane, 1..=1).certificate);
         }
         source.objects = self.objects.clone();

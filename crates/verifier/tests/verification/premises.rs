@@ -16,6 +16,8 @@ pub struct LostBlock {
     process: ProcessId,
     message: Message,
     pub lost_header: BlockHeader,
+    /// The generation that the premises name.
+    pub generation: u64,
 }
 
 impl LostBlock {
@@ -25,7 +27,8 @@ impl LostBlock {
         network.extend_log(process, SLOT);
         let lane = fork.registry().get_lane(process.shard());
         let lost_header = fork.chain.lanes[&lane].last().unwrap().header().clone();
-        Self { network, process, message: Message::Delivery(fork.outbox[0].clone()), lost_header }
+        let message = Message::Delivery(fork.outbox[0].clone());
+        Self { network, process, message, lost_header, generation: 0 }
     }
 
     /// Proves the certified block at `height` in the lane of the lost one.
@@ -40,7 +43,7 @@ impl LostBlock {
         let members = self.network.get_committee(self.process).into_iter();
         let attestations = members.zip(premises).map(|(unit, header)| {
             let identity = self.network.chain.get_identity(unit);
-            let premise = Premise { block: BlockId::new(header), generation: 0 };
+            let premise = Premise { block: BlockId::new(header), generation: self.generation };
             let leaves = [self.message.compute_id().into()];
             Attested::sign_with_premise(&identity, Some(premise), vec![()], &leaves)
         });

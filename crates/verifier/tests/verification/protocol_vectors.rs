@@ -61,6 +61,31 @@ fn build_value_vectors(network: &mut Network, process: ProcessId) -> Vec<Value> 
     );
     vectors
         .extend(records.map(|record| build_value_vector("Record", record, record.compute_hash())));
+    vectors.extend(build_attestation_vectors(network, &messages[1]));
+    vectors.extend(build_cut_vectors(network));
+    vectors
+}
+
+fn build_attestation_vectors(network: &Network, message: &Message) -> Vec<Value> {
+    let identity = network.chain.get_identity(network.get_committee(message.target())[0]);
+    let block = BlockId::new(network.chain.lanes[&LaneId(0)][1].header());
+    let premises = [0, Generation::MIN_NUMBER].map(|generation| Premise { block, generation });
+    let leaves = [message.compute_leaf()];
+    let build_vector = |premise| {
+        let attested =
+            Attested::sign_with_premise(&identity, premise, vec![message.clone()], &leaves);
+        build_value_vector("Attested<Message>", &attested, attested.compute_digest(leaves[0]))
+    };
+    [None].into_iter().chain(premises.map(Some)).map(build_vector).collect()
+}
+
+fn build_cut_vectors(network: &mut Network) -> Vec<Value> {
+    network.chain.append_cut();
+    let cut = &network.chain.lanes[&LaneId::CUTS][0];
+    let records = [&cut.records[0], cut.records.last().unwrap()];
+    let mut vectors =
+        records.map(|record| build_value_vector("Record", record, record.compute_hash())).to_vec();
+    vectors.push(build_value_vector("Block", &Block::clone(cut), cut.hash()));
     vectors
 }
 

@@ -3,6 +3,8 @@
 import type { NetworkParameters, NodeDescriptor, Role } from "./genesis.js";
 
 export const CONTROL_LANE = 65_535;
+/** The lane whose blocks are cuts. It exists only without a replication factor. */
+export const CUT_LANE = 65_534;
 /** In ascending order of precedence. */
 export const NODE_STATUSES = ["active", "suspended", "draining", "removed", "convicted"] as const;
 

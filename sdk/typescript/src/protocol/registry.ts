@@ -26,6 +26,7 @@ import { isPublicKeyValid } from "./keys.js";
 import {
   CONTROL_LANE,
   createPlacement,
+  CUT_LANE,
   listMembers,
   NODE_STATUSES,
   placeCommittees,
@@ -129,7 +130,9 @@ export class Registry {
   }
 
   getReplicaSet(lane: number, membership: number): readonly number[] {
-    const replicas = this.#state.placement.replicaSets.get(lane)?.[membership];
+    // Under full replication all data lanes have the same sets.
+    const isCutLane = lane === CUT_LANE && this.parameters.replicationFactor === null;
+    const replicas = this.#state.placement.replicaSets.get(isCutLane ? 0 : lane)?.[membership];
     ensure(
       replicas,
       `lane ${lane} has no replica set ${membership} at registry version ${this.version}`,

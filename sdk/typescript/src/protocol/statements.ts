@@ -2,7 +2,6 @@
 
 import { ensure } from "../errors.js";
 import type { Hex } from "./bytes.js";
-import { type BlockId, blockIdCodec } from "./certificate.js";
 import {
   bytes,
   type Codec,
@@ -25,6 +24,7 @@ import {
 } from "./hash.js";
 import { computeProvenRoot, definePruned, type Pruned } from "./merkle.js";
 import { bodyCodec, getShard } from "./message.js";
+import { type Premise, premiseCodec } from "./premise.js";
 import type { Registry } from "./registry.js";
 import {
   type CheckContext,
@@ -40,7 +40,7 @@ export interface Signed<T> extends NodeSignature {
 /** Some of the values in a batch that one compute unit signed. */
 export interface Attested<T> extends NodeSignature {
   /** If set, the messages are attested only on condition that this block is certified. */
-  premise: BlockId | null;
+  premise: Premise | null;
   batch: Pruned<T>;
 }
 
@@ -51,7 +51,7 @@ export function defineSigned<T>(statement: Codec<T>): Codec<Signed<T>> {
 export function defineAttested<T>(value: Codec<T>): Codec<Attested<T>> {
   return defineStruct({
     ...signerFields,
-    premise: defineOption(blockIdCodec),
+    premise: premiseCodec,
     batch: definePruned(value),
   });
 }
@@ -120,20 +120,19 @@ export const hashDryRunAnswer = defineHash(HashTag.dryRun, dryRunAnswerCodec);
 export const hashCheckpoint = defineHash(HashTag.checkpoint, checkpointCodec);
 const hashAttestation = defineHash(
   HashTag.attestation,
-  defineStruct({ premise: defineOption(blockIdCodec), leafCount: u16, root: hashCodec }),
+  defineStruct({ premise: premiseCodec, leafCount: u16, root: hashCodec }),
 );
 
+/** Checks the signature, and returns the signed digest. */
 export function checkAttestation<T>(
   context: CheckContext,
   attested: Attested<T>,
   getLeaf: (value: T) => Hex,
-): void {
+): Hex {
   const root = computeProvenRoot(attested.batch, getLeaf);
-  context.requireNodeSignature(
-    "compute",
-    attested,
-    hashAttestation({ premise: attested.premise, leafCount: attested.batch.leafCount, root }),
-  );
+  const digest = hashAttestation({ ...attested, leafCount: attested.batch.leafCount, root });
+  context.requireNodeSignature("compute", attested, digest);
+  return digest;
 }
 
 /** Checks that the threshold of its committee signed the checkpoint. */

@@ -16,10 +16,14 @@ export function readModule(name: string): Promise<Uint8Array> {
   return readFile(join(REPOSITORY_DIRECTORY, `examples/modules/${name}.wasm`));
 }
 
-export const fileVectors = readJson("docs/spec/vectors/proof-files.json") as {
+interface FileVectors {
   genesis: unknown;
-  files: { name: string; file: string; verdict?: object }[];
-};
+  /** A file of another network has its own `genesis`. */
+  files: { name: string; file: string; genesis?: unknown; verdict?: object }[];
+}
+
+export const fileVectors = readJson("docs/spec/vectors/proof-files.json") as FileVectors;
+fileVectors.files.push(...(readJson("docs/spec/vectors/proof-files-2.json") as FileVectors).files);
 export const fileVectorGenesis = parseGenesis(JSON.stringify(fileVectors.genesis));
 
 export function getFileVector(name: string): Uint8Array {

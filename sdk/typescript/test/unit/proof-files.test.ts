@@ -1,6 +1,12 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { decodeHex, ResourceError, VerificationError, verifyProofFile } from "@veract/sdk";
+import {
+  decodeHex,
+  parseGenesis,
+  ResourceError,
+  VerificationError,
+  verifyProofFile,
+} from "@veract/sdk";
 import { ALTERATIONS } from "../support/alterations.js";
 import {
   assertSameVerdict,
@@ -11,9 +17,10 @@ import {
 
 const bundle = getFileVector("bundle from the empty state");
 
-for (const { name, file, verdict } of fileVectors.files) {
+for (const { name, file, verdict, genesis: ownGenesis } of fileVectors.files) {
   test(`vector: ${name}`, async () => {
-    const verification = verifyProofFile(genesis, decodeHex(file));
+    const network = ownGenesis ? parseGenesis(JSON.stringify(ownGenesis)) : genesis;
+    const verification = verifyProofFile(network, decodeHex(file));
     if (verdict) assertSameVerdict(await verification, verdict);
     else await assert.rejects(verification, VerificationError);
   });
@@ -26,9 +33,10 @@ for (const [name, alterBundle] of Object.entries(ALTERATIONS)) {
 }
 
 test("every truncation of a file is refused", async () => {
-  const file = getFileVector("assignment");
-  for (let length = 0; length < file.length; length++) {
-    await assert.rejects(verifyProofFile(genesis, file.subarray(0, length)), VerificationError);
+  for (const file of ["assignment", "assignment under a cut"].map(getFileVector)) {
+    for (let length = 0; length < file.length; length++) {
+      await assert.rejects(verifyProofFile(genesis, file.subarray(0, length)), VerificationError);
+    }
   }
 });
 

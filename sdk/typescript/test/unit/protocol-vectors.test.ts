@@ -22,6 +22,7 @@ import {
   blockMetadataCodec,
   hashBlockHeader,
   hashVote,
+  laneHeadCodec,
   voteCodec,
 } from "../../src/protocol/certificate.js";
 import {
@@ -35,6 +36,7 @@ import {
   defineUnion,
   encode,
   u16,
+  u64,
 } from "../../src/protocol/codec.js";
 import { decodeGenesis, genesisCodec } from "../../src/protocol/genesis.js";
 import { defineHash, hashCodec, HashTag } from "../../src/protocol/hash.js";
@@ -51,8 +53,10 @@ import {
 import { Registry, registryRecordCodec } from "../../src/protocol/registry.js";
 import { type CheckContext, runChecks } from "../../src/protocol/signatures.js";
 import {
+  checkAttestation,
   checkpointCodec,
   countedCheckpointCodec,
+  defineAttested,
   defineSigned,
   executionResultCodec,
   hashCheckpoint,
@@ -88,6 +92,11 @@ const recordCodec = defineUnion({
   checkpoint: countedCheckpointCodec,
   registry: registryRecordCodec,
   blob: defineStruct({ bytes }),
+  head: laneHeadCodec,
+  generation: defineStruct({
+    number: u64,
+    leaders: defineList(defineStruct({ node: u16, incarnation: u64 })),
+  }),
 });
 const blockCodec = defineStruct({ metadata: blockMetadataCodec, records: defineList(recordCodec) });
 
@@ -147,6 +156,9 @@ const ROUND_TRIPS: Partial<Record<string, ReturnType<typeof defineRoundTrip>>> =
   Checkpoint: defineRoundTrip(checkpointCodec, hashCheckpoint),
   Message: defineRoundTrip(messageCodec, hashMessage),
   Record: defineRoundTrip(recordCodec, hashRecord),
+  "Attested<Message>": defineRoundTrip(defineAttested(messageCodec), (attested, context) =>
+    checkAttestation(context, attested, hashMessage),
+  ),
 };
 
 test("the genesis has the expected network id", () => {
