@@ -68,12 +68,19 @@ export function renderFields(fields: Fields): HTMLElement {
   );
 }
 
-/** Renders `rows` under the field names of the first, or `emptyText` if there are none. */
-export function renderTable(rows: Fields[], emptyText = ""): HTMLElement {
+/**
+ * Renders `rows` under the field names of the first, or `emptyText` if there are none. `keys`
+ * identify the rows across reloads.
+ */
+export function renderTable(rows: Fields[], emptyText = "", keys: string[] = []): HTMLElement {
   if (!rows[0]) return renderNote(emptyText);
   const headers = Object.keys(rows[0]).map((name) => createElement("th", { scope: "col" }, name));
-  const renderRow = (row: Fields) =>
-    createElement("tr", {}, ...Object.values(row).map((cell) => createElement("td", {}, cell)));
+  const renderRow = (row: Fields, index: number) =>
+    createElement(
+      "tr",
+      { "data-key": keys[index] ?? String(index) },
+      ...Object.values(row).map((cell) => createElement("td", {}, cell)),
+    );
   const table = createElement(
     "table",
     {},
@@ -120,7 +127,7 @@ export function renderDownloadButton(
   fileName: string,
   download: () => Promise<Uint8Array>,
 ): HTMLElement {
-  const status = createElement("div", { "aria-live": "polite" });
+  const status = createElement("div", { "aria-live": "polite", "data-is-static": "" });
   const saveFile = async () => {
     const url = URL.createObjectURL(new Blob([new Uint8Array(await download())]));
     createElement("a", { href: url, download: fileName }).click();

@@ -64,6 +64,14 @@ export function renderSender(message: Message): Content {
   return createElement("span", {}, "key ", renderShortId(message.sender));
 }
 
+/** Makes the characters visible that hide or reorder text. */
+export function escapeText(text: string): string {
+  return text.replace(
+    /[^\P{Cc}\t\n]|\p{Bidi_Control}/gu,
+    (character) => `\\u{${character.charCodeAt(0).toString(16)}}`,
+  );
+}
+
 /** Renders text with its invisible characters escaped, and binary data in hexadecimal. */
 export function renderBytes(bytes: Uint8Array, previewLength = PREVIEW_CHARACTERS): Content {
   if (bytes.length === 0) return createElement("span", { class: "note" }, "empty");
@@ -71,10 +79,7 @@ export function renderBytes(bytes: Uint8Array, previewLength = PREVIEW_CHARACTER
   const text =
     decoded === undefined || /[^\P{Cc}\t\n\r]/u.test(decoded)
       ? `0x${encodeHex(bytes)}`
-      : decoded.replace(
-          /\p{Bidi_Control}/gu,
-          (character) => `\\u{${character.charCodeAt(0).toString(16)}}`,
-        );
+      : escapeText(decoded);
   if (text.length <= previewLength) return renderCode(text);
   const summary = createElement("summary", {}, renderCode(`${text.slice(0, previewLength)}…`));
   return createElement("details", {}, summary, createElement("pre", {}, text));

@@ -41,7 +41,11 @@ async function fetchModuleName(client: Client, process: Hex): Promise<string> {
 
 /** Returns the name of the example module that `process` runs, or the empty string. */
 export function getModuleName(client: Client, process: Hex): Promise<string> {
-  const name = moduleNames.get(process) ?? fetchModuleName(client, process).catch(() => "");
+  const forgetFailure = () => {
+    moduleNames.delete(process);
+    return "";
+  };
+  const name = moduleNames.get(process) ?? fetchModuleName(client, process).catch(forgetFailure);
   moduleNames.set(process, name);
   return name;
 }

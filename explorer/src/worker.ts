@@ -1,8 +1,10 @@
 /** Runs one verification off the page's thread. */
 
+import { sha256 } from "@noble/hashes/sha2.js";
 import {
   Client,
   describeError,
+  encodeHex,
   type Genesis,
   type Hex,
   type Level,
@@ -22,18 +24,37 @@ export type OnlineTarget =
   | { kind: "process"; process: Hex; slot: bigint }
   | { kind: "cascade"; process: Hex; messageId: Hex };
 export type Task = { genesis: Genesis } & (
-  { kind: "file"; file: Blob } | (OnlineTarget & { gatewayUrl: string; level: Level })
+  { kind: "file"; file: File } | (OnlineTarget & { gatewayUrl: string; level: Level })
 );
-export type TaskResult =
+type Conclusion =
   | Verdict
   | ({ kind: "cascade" } & VerifiedCascade)
   | { kind: "invalid" | "inconclusive"; reason: string };
+/** `fileHash` is the SHA-256 of the bytes that were checked. */
+export type TaskResult = Conclusion & { fileHash?: Hex };
 export type WorkerMessage = TaskResult | ({ kind: "progress" } & Progress);
+
+function convertError(error: unknown): Conclusion {
+  const kind = error instanceof VerificationError ? "invalid" : "inconclusive";
+  return { kind, reason: describeError(error) };
+}
+
+async function verifyFile(
+  genesis: Genesis,
+  file: File,
+  options: ReplayOptions,
+): Promise<TaskResult> {
+  const content = await file.arrayBuffer().catch((cause: unknown) => {
+    throw new Error("The file cannot be read, or has changed. Choose it again.", { cause });
+  });
+  const bytes = new Uint8Array(content);
+  const conclusion = await verifyProofFile(genesis, bytes, options).catch(convertError);
+  return { ...conclusion, fileHash: encodeHex(sha256(bytes)) };
+}
 
 async function runTask(task: Task, options: ReplayOptions): Promise<TaskResult> {
   const { genesis } = task;
-  if (task.kind === "file")
-    return verifyProofFile(genesis, new Uint8Array(await task.file.arrayBuffer()), options);
+  if (task.kind === "file") return verifyFile(genesis, task.file, options);
   const client = await Client.connect({ genesis, gatewayUrls: [task.gatewayUrl] });
   return task.kind === "process"
     ? { kind: "bundle", ...(await verifyProcess(client, task.process, { ...task, ...options })) }
@@ -55,11 +76,6 @@ export function serveVerification(): void {
     sendToPage({ kind: "progress", ...progress });
   };
   self.addEventListener("message", ({ data }: MessageEvent<Task>) => {
-    runTask(data, { onProgress }).then(sendToPage, (error: unknown) =>
-      sendToPage({
-        kind: error instanceof VerificationError ? "invalid" : "inconclusive",
-        reason: describeError(error),
-      }),
-    );
+    void runTask(data, { onProgress }).catch(convertError).then(sendToPage);
   });
 }

@@ -25,7 +25,11 @@ export async function openPage(
   const page = await browser.newPage({ viewport: { width: 1160, height: 720 }, ...options });
   const problems: string[] = [];
   page.on("pageerror", (error) => problems.push(error.message));
-  page.on("console", (message) => message.type() === "error" && problems.push(message.text()));
+  page.on("console", (message) => {
+    // The browser logs each HTTP error, which the page itself has to report.
+    if (message.type() === "error" && !message.text().startsWith("Failed to load resource"))
+      problems.push(message.text());
+  });
   page.on("request", (request) => {
     const { protocol, origin } = new URL(request.url());
     if (protocol !== "blob:" && origin !== new URL(url).origin)
@@ -51,16 +55,35 @@ export async function saveScreenshot(page: Page, name: string): Promise<void> {
   if (directory) await page.screenshot({ path: join(directory, `${name}.png`), fullPage: true });
 }
 
-export async function dropFile(page: Page, content: Uint8Array): Promise<void> {
+/** Drops `files`, which are keyed by name, on the element with `targetText`. */
+export async function dropFiles(
+  page: Page,
+  files: Record<string, Uint8Array>,
+  targetText = "Drop a bundle",
+): Promise<void> {
   const dataTransfer = await page.evaluateHandle(
-    (bytes) => {
+    (files) => {
       const transfer = new DataTransfer();
-      transfer.items.add(new File([Uint8Array.from(bytes)], "dropped.bundle"));
+      for (const { name, bytes } of files)
+        transfer.items.add(new File([Uint8Array.from(bytes)], name));
       return transfer;
     },
-    [...content],
+    Object.entries(files).map(([name, content]) => ({ name, bytes: [...content] })),
   );
-  await page.getByText("Drop a bundle").dispatchEvent("drop", { dataTransfer });
+  await page.getByText(targetText).dispatchEvent("drop", { dataTransfer });
+}
+
+export function dropFile(page: Page, content: Uint8Array): Promise<void> {
+  return dropFiles(page, { "dropped.bundle": content });
+}
+
+/** Chooses `path` as the browser's dialog does, with no event if the input already holds it. */
+export async function chooseFile(page: Page, inputIndex: number, path: string): Promise<void> {
+  const session = await page.context().newCDPSession(page);
+  const { result } = await session.send("Runtime.evaluate", {
+    expression: `document.querySelectorAll("input[type=file]")[${inputIndex}]`,
+  });
+  await session.send("DOM.setFileInputFiles", { objectId: result.objectId ?? "", files: [path] });
 }
 
 /** Clicks the element with `text`, and saves its download at `path`. */

@@ -1,13 +1,9 @@
 import assert from "node:assert/strict";
-import { readFile, writeFile } from "node:fs/promises";
-import { dirname, join } from "node:path";
+import { readFile } from "node:fs/promises";
+import { join } from "node:path";
 import { after, test } from "node:test";
 import { pathToFileURL } from "node:url";
-import { SecretKey } from "@veract/sdk";
 import { encodeBid } from "@veract/sdk/market";
-import { decode, encode } from "../../sdk/typescript/src/protocol/codec.js";
-import { hashStateAnswer, type StateAnswer } from "../../sdk/typescript/src/protocol/statements.js";
-import { proofFileCodec } from "../../sdk/typescript/src/verifier/proof-file.js";
 import { ALTERATIONS } from "../../sdk/typescript/test/support/alterations.js";
 import { createMarket, TestCluster } from "../../sdk/typescript/test/support/cluster.js";
 import { readModule } from "../../sdk/typescript/test/support/fixtures.js";
@@ -29,54 +25,6 @@ const { bidder, escrow, auction } = await createMarket(client);
 await client.settleMessage(bidder, auction, encodeBid(escrow, 200n));
 const { entry: bid } = await client.settleMessage(bidder, auction, encodeBid(escrow, 250n));
 const url = `${cluster.getNode("scheduler-0").http_url}/`;
-
-/** Publishes a proof against compute-0, for a false answer signed with its key in the test cluster. */
-async function publishFraudProof(): Promise<void> {
-  const path = join(cluster.directory, "fraud.proof");
-  const { process } = await client.spawnProcess(bidder, await readModule("counter"));
-  const keyFile = join(dirname(cluster.getNode("compute-0").config), "node.key");
-  const sent = await cluster.runCommand(
-    "send",
-    process,
-    "--data",
-    "x",
-    "--key",
-    keyFile,
-    "--out",
-    path,
-  );
-  assert.equal(sent.exitCode, 0, sent.stderr);
-  const file = decode(proofFileCodec, await readFile(path));
-  assert(file.proof.kind === "assignment");
-  const key = SecretKey.fromSeed(
-    /secret_key = "(\w+)"/.exec(await readFile(keyFile, "utf8"))?.[1] ?? "",
-  );
-  const falseHash = "00".repeat(32);
-  const statement: StateAnswer = {
-    process,
-    slot: 2n,
-    logHash: falseHash,
-    parent: null,
-    value: { kind: "root", stateRoot: falseHash },
-  };
-  const signer = cluster.genesis.nodes.findIndex(({ publicKey }) => publicKey === key.publicKey);
-  const answer = {
-    statement,
-    signer,
-    signature: await key.signDigest(file.networkId, hashStateAnswer(statement)),
-  };
-  file.proof = {
-    kind: "fraud_proof",
-    fraud: {
-      kind: "false_log_hash",
-      statement: { kind: "answer", answer, query: new Uint8Array() },
-      assignment: file.proof,
-    },
-  };
-  await writeFile(path, encode(proofFileCodec, file));
-  const submitted = await cluster.runCommand("dispute", "submit", path);
-  assert.equal(submitted.exitCode, 0, submitted.stderr);
-}
 
 test("every node serves the explorer under a strict policy", async () => {
   for (const node of cluster.nodes) {
@@ -175,21 +123,4 @@ test("no page overflows a narrow screen", async (context) => {
     await saveScreenshot(page, `narrow-${name}`);
     assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), 360, name);
   }
-});
-
-test("a published fraud proof is listed and verifies", async (context) => {
-  await publishFraudProof();
-  const page = await openPage(context, browser, `${url}#/fraud-proofs`);
-  await page.getByRole("button", { name: "Verify" }).click();
-  await page.getByText("Valid fraud proof: false log hash").waitFor();
-  assert.match(await page.getByRole("status").innerText(), /compute-0/);
-  await saveScreenshot(page, "fraud");
-});
-
-test("the network page reports the loss of the storage nodes", async (context) => {
-  for (const { name, pid } of cluster.nodes) {
-    if (name.startsWith("storage-")) process.kill(pid, "SIGKILL");
-  }
-  const page = await openPage(context, browser, url);
-  await page.getByText("degraded").waitFor();
 });

@@ -4,7 +4,6 @@ import type { Client } from "@veract/sdk";
 import {
   type Content,
   createElement,
-  loadContent,
   renderButton,
   renderDownloadButton,
   renderHeading,
@@ -13,31 +12,36 @@ import {
   renderTable,
 } from "../dom.js";
 import { formatCount, formatNodes, renderShortId, renderSlotLink } from "../format.js";
+import { renderLive } from "../live.js";
+import { fetchNetworkReport, loadRegistry } from "../registry.js";
 import { VerificationPanel } from "../verification-panel.js";
 
-export async function renderFraudPage(client: Client): Promise<Content[]> {
-  const { convictions, nodes, genesis } = await client.refreshRegistry();
-  const panel = new VerificationPanel();
-  const downloadStatus = createElement("div", {});
+async function renderProofs(client: Client, panel: VerificationPanel): Promise<Content[]> {
+  const { registry, notice } = await loadRegistry(await fetchNetworkReport());
+  const { convictions, nodes, genesis } = registry;
   const verifyProof = (hash: string) =>
-    loadContent(downloadStatus, async () => {
-      panel.showContent();
-      const file = new Blob([new Uint8Array(await client.downloadFraudProof(hash))]);
-      panel.startTask({ kind: "file", genesis, file });
-      return [];
+    void panel.runTask(async () => {
+      const bytes = new Uint8Array(await client.downloadFraudProof(hash));
+      return { kind: "file", genesis, file: new File([bytes], `${hash}.proof`) };
     });
-  const rows = convictions
-    .toReversed()
-    .map(({ proof, version, culprits, revokedCheckpoint: revoked }) => ({
-      Proof: renderShortId(proof),
-      Culprits: formatNodes(nodes, culprits),
-      "Registry version": formatCount(version),
-      "Revoked checkpoint": revoked ? renderSlotLink(revoked.process, revoked.slot) : "none",
-      Check: renderButton("Verify", () => verifyProof(proof)),
-      File: renderDownloadButton("Download", `${proof}.proof`, () =>
-        client.downloadFraudProof(proof),
-      ),
-    }));
+  const latestFirst = convictions.toReversed();
+  const rows = latestFirst.map(({ proof, version, culprits, revokedCheckpoint: revoked }) => ({
+    Proof: renderShortId(proof),
+    Culprits: formatNodes(nodes, culprits),
+    "Registry version": formatCount(version),
+    "Revoked checkpoint": revoked ? renderSlotLink(revoked.process, revoked.slot) : "none",
+    Check: renderButton("Verify", () => verifyProof(proof)),
+    File: renderDownloadButton("Download", `${proof}.proof`, () =>
+      client.downloadFraudProof(proof),
+    ),
+  }));
+  const emptyText = notice ? "Unknown." : "No fraud proof has been published.";
+  const keys = latestFirst.map(({ proof }) => proof);
+  return [createElement("div", {}, notice ?? ""), renderTable(rows, emptyText, keys)];
+}
+
+export function renderFraudPage(client: Client): Content[] {
+  const panel = new VerificationPanel();
   return [
     renderHeading("Fraud proofs"),
     renderNote(
@@ -45,8 +49,7 @@ export async function renderFraudPage(client: Client): Promise<Content[]> {
     ),
     renderSection(
       "Published proofs",
-      renderTable(rows, "No fraud proof has been published."),
-      downloadStatus,
+      renderLive(() => renderProofs(client, panel)),
       panel.element,
     ),
   ];

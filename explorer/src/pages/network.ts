@@ -1,10 +1,8 @@
 /** The network's health, nodes and most recently active processes. */
 
-import { type Client, CONTROL_LANE, type Hex, type RegisteredNode } from "@veract/sdk";
+import { type Client, CONTROL_LANE, type Hex } from "@veract/sdk";
 import {
   type Content,
-  createElement,
-  loadContent,
   renderBadge,
   renderCode,
   renderFields,
@@ -14,18 +12,11 @@ import {
   renderTable,
 } from "../dom.js";
 import { formatCount, formatNodes, formatTime, renderProcessLink } from "../format.js";
+import { renderLive } from "../live.js";
 import { getModuleName } from "../network.js";
+import { fetchNetworkReport, type Lane, loadRegistry, type ReportedNode } from "../registry.js";
 
 const RECENT_PROCESS_COUNT = 15;
-
-interface Lane {
-  lane: number;
-  leader: number | null;
-  height: number | null;
-  certified_time: number | null;
-  replicas: number[];
-  shards: { holder: number | null; committee: number[] }[];
-}
 
 interface ProcessHead {
   process: Hex;
@@ -34,7 +25,7 @@ interface ProcessHead {
   timestamp: number;
 }
 
-function describeWork({ id, role }: RegisteredNode, lanes: Lane[]): string {
+function describeWork({ id, role }: ReportedNode, lanes: Lane[]): string {
   const shards = lanes.flatMap((lane) => lane.shards);
   if (role === "scheduler")
     return `shards held: ${shards.filter(({ holder }) => holder === id).length}`;
@@ -43,7 +34,7 @@ function describeWork({ id, role }: RegisteredNode, lanes: Lane[]): string {
   return `lanes led: ${lanes.filter(({ leader }) => leader === id).length}`;
 }
 
-function renderNodes(nodes: readonly RegisteredNode[], lanes: Lane[]): HTMLElement {
+function renderNodes(nodes: readonly ReportedNode[], lanes: Lane[]): HTMLElement {
   return renderTable(
     nodes.map((node) => ({
       Name: node.name,
@@ -53,12 +44,12 @@ function renderNodes(nodes: readonly RegisteredNode[], lanes: Lane[]): HTMLEleme
         node.status,
       ),
       Work: describeWork(node, lanes),
-      Gateway: renderCode(node.httpUrl),
+      Gateway: renderCode(node.http_url),
     })),
   );
 }
 
-function renderLanes(nodes: readonly RegisteredNode[], lanes: Lane[]): HTMLElement {
+function renderLanes(nodes: readonly ReportedNode[], lanes: Lane[]): HTMLElement {
   return renderTable(
     lanes.map(({ lane, leader, height, certified_time, replicas, shards }) => ({
       Lane: lane === CONTROL_LANE ? "control" : String(lane),
@@ -93,36 +84,39 @@ async function renderRecentProcesses(client: Client): Promise<Content[]> {
   ];
 }
 
-export async function renderNetworkPage(client: Client): Promise<Content[]> {
-  const { healthy, lanes } = (await client.fetchUnverified({ path: "network" })) as {
-    healthy: boolean;
-    lanes: Lane[];
-  };
-  // Without a control lane leader, a refresh would only time out.
-  const hasControlLeader = lanes.some(
-    ({ lane, leader }) => lane === CONTROL_LANE && leader !== null,
-  );
-  const { networkId, version, nodes, parameters } = hasControlLeader
-    ? await client.refreshRegistry()
-    : client.registry;
+async function renderOverview(): Promise<Content[]> {
+  const report = await fetchNetworkReport();
+  const { healthy, lanes } = report;
+  const { registry, nodes, notice } = await loadRegistry(report);
+  const { networkId, version, parameters } = registry;
   return [
     renderHeading(
       "Network",
       healthy ? renderBadge("success", "healthy") : renderBadge("failure", "degraded"),
     ),
+    notice ?? "",
     renderFields({
       "Network id": renderCode(networkId),
-      "Registry version": formatCount(version),
+      "Registry version":
+        report.registry_version > version
+          ? `${formatCount(report.registry_version)}, not verified`
+          : formatCount(version),
       Committees: `${parameters.committeeThreshold} of ${parameters.committeeSize} compute units sign each result`,
     }),
     renderNote(
       "Compare the network id with one that you trust. Health, lanes and recent processes are this node's report, and have no proof.",
     ),
-    renderSection(
-      "Recent processes",
-      loadContent(createElement("div", {}), () => renderRecentProcesses(client)),
-    ),
     renderSection("Lanes", renderLanes(nodes, lanes)),
     renderSection("Nodes", renderNodes(nodes, lanes)),
+  ];
+}
+
+export function renderNetworkPage(client: Client): Content[] {
+  return [
+    renderLive(renderOverview, { isVolatile: true }),
+    renderSection(
+      "Recent processes",
+      renderLive(() => renderRecentProcesses(client)),
+    ),
   ];
 }

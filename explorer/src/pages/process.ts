@@ -70,6 +70,7 @@ function renderState(view: ProcessView): HTMLElement {
       const { outcome } = await client.runQuery(process, input.value, { slot });
       return [renderFields(describeOutcome(outcome))];
     });
+  input.addEventListener("input", () => answer.replaceChildren());
   // Every example module answers a text query with JSON.
   if (view.moduleName) runQuery();
   const queryForm = renderForm(
