@@ -5,6 +5,7 @@
 //! administrator.key
 //! nodes/NAME/node.toml
 //! nodes/NAME/node.key
+//! nodes/NAME/sites.command   on storage nodes, if the inventory has sites
 //! data/NAME/            default data directory
 //! ```
 
@@ -12,11 +13,12 @@ use std::collections::HashMap;
 use std::num::NonZeroU16;
 use std::path::{Path, PathBuf};
 
-use veract_protocol::{Error, Genesis, PROTOCOL_VERSION, Registry, SecretKey};
+use veract_protocol::{Error, Genesis, NodeRole, PROTOCOL_VERSION, Registry, SecretKey};
 
 use crate::file::{WriteMode, write_toml};
 use crate::network_file::create_genesis_file;
 use crate::node_config::NODE_CONFIG_VERSION;
+use crate::sites::{apply_sites, write_site_command};
 use crate::{ConfigError, Inventory, NodeConfig, PlannedNode, Result, Settings, create_key_file};
 
 const NETWORK_FILE_NAME: &str = "network.toml";
@@ -49,8 +51,18 @@ impl NetworkDirectory {
 
     /// Validates `inventory`, then writes keys, configurations and, last, the genesis file.
     pub fn initialize_network(&self, inventory: &Inventory) -> Result<Registry> {
+        self.initialize_network_with_key(inventory, None)
+    }
+
+    /// Like [`Self::initialize_network`], with the administrator's existing `key`. Returns the
+    /// registry that the network has once it has recorded the inventory's sites.
+    pub fn initialize_network_with_key(
+        &self,
+        inventory: &Inventory,
+        key: Option<&SecretKey>,
+    ) -> Result<Registry> {
         let nodes = inventory.plan_nodes()?;
-        let administrator_key = SecretKey::generate();
+        let administrator_key = key.cloned().unwrap_or_else(SecretKey::generate);
         let descriptors: Vec<_> = nodes.iter().map(|node| node.descriptor.clone()).collect();
         let genesis = Genesis {
             version: PROTOCOL_VERSION,
@@ -58,18 +70,25 @@ impl NetworkDirectory {
             parameters: inventory.parameters.size_parameters(&descriptors),
             nodes: descriptors,
         };
-        let registry = Registry::new(genesis).map_err(|error| match error {
-            Error::Malformed(reason) => ConfigError::InvalidLayout(reason),
-            error => ConfigError::InvalidLayout(error.to_string()),
-        })?;
+        let (registry, site_command) = Registry::new(genesis)
+            .and_then(|registry| apply_sites(registry, &nodes, &administrator_key))
+            .map_err(|error| match error {
+                Error::Malformed(reason) => ConfigError::InvalidLayout(reason),
+                error => ConfigError::InvalidLayout(error.to_string()),
+            })?;
         let outputs = [self.network_file(), self.administrator_key_file(), self.nodes_directory()];
         if let Some(path) = outputs.into_iter().find(|path| path.exists()) {
             return Err(ConfigError::AlreadyExists(path));
         }
-        if inventory.administrator.is_none() {
+        if inventory.administrator.is_none() && key.is_none() {
             create_key_file(&self.administrator_key_file(), &administrator_key)?;
         }
         self.create_all_node_files(&nodes, inventory)?;
+        if let Some(command) = site_command {
+            for node in registry.nodes().iter().filter(|node| node.role == NodeRole::Storage) {
+                write_site_command(&self.node_config_file(&node.name), &command)?;
+            }
+        }
         create_genesis_file(&self.network_file(), registry.genesis())?;
         Ok(registry)
     }

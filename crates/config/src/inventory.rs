@@ -49,12 +49,15 @@ pub struct NodeGroup {
     /// The first node's TLS port. Each node uses two ports, the second for HTTP. The default is the
     /// host's first unassigned pair from 7400.
     pub port: Option<NonZeroU16>,
+    /// The region or data centre of the hosts. Letter case is ignored.
+    pub site: Option<String>,
 }
 
 /// A node whose files have not been written yet.
 #[derive(Clone, Debug)]
 pub struct PlannedNode {
     pub descriptor: NodeDescriptor,
+    pub site: Option<String>,
     pub(crate) host: String,
     pub(crate) listen_address: SocketAddr,
     pub(crate) http_listen_address: SocketAddr,
@@ -79,7 +82,7 @@ impl NodeGroup {
     /// Returns a group of one node with a generated name, key and port.
     pub fn new(role: NodeRole, host: &str) -> Self {
         let hosts = vec![host.to_owned()];
-        Self { role, hosts, count: None, name: None, public_key: None, port: None }
+        Self { role, hosts, count: None, name: None, public_key: None, port: None, site: None }
     }
 
     /// Plans this group's nodes with names and addresses that none of `existing_nodes` has.
@@ -148,6 +151,7 @@ impl Planner {
         self.reserve_node(&descriptor);
         self.nodes.push(PlannedNode {
             descriptor,
+            site: group.site.as_deref().map(crate::normalize_site_name),
             host,
             listen_address: (listen_ip, port).into(),
             http_listen_address: (listen_ip, port + 1).into(),

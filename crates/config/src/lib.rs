@@ -9,6 +9,7 @@ mod key_file;
 mod network_file;
 mod node_config;
 mod report;
+mod sites;
 mod sizing;
 
 pub use directory::NetworkDirectory;
@@ -21,4 +22,5 @@ pub use network_file::{
 };
 pub use node_config::{LogFormat, NodeConfig, Settings};
 pub use report::{LaneReport, NodeReport, format_lane};
+pub use sites::{normalize_site_name, read_site_command};
 pub use sizing::ParameterOverrides;

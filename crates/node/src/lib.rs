@@ -10,6 +10,7 @@ mod pid_file;
 mod registry_cache;
 mod resources;
 mod roles;
+mod sites;
 
 pub use error::NodeError;
 pub use host::{Host, HostOptions};

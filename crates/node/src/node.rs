@@ -33,6 +33,7 @@ pub struct Node {
     pub descriptor: NodeDescriptor,
     pub registry: Arc<Registry>,
     pub(crate) resources: Resources,
+    site_command: Option<veract_protocol::AdministratorCommand>,
     node_runtimes: Vec<Handle>,
     client_runtime: Handle,
 }
@@ -43,6 +44,7 @@ impl Node {
         let config = NodeConfig::read(path)?;
         let secret_key = read_key_file(&config.key_file)?;
         let registry = read_registry(&config.network_file)?;
+        let site_command = veract_config::read_site_command(path)?;
         initialize_logging(&config.settings)?;
         config.pid_file.as_deref().map_or(Ok(()), lock_pid_file)?;
         let resources = Resources::acquire(&config.settings);
@@ -67,6 +69,7 @@ impl Node {
             descriptor: node.descriptor,
             registry,
             resources,
+            site_command,
             node_runtimes,
             client_runtime,
         })
@@ -97,6 +100,9 @@ impl Node {
             host.subscribe_registry(),
             self.config.data_directory.clone(),
         ));
+        if let Some(command) = self.site_command.clone() {
+            tokio::spawn(crate::sites::submit_site_command(command, host.subscribe_registry()));
+        }
         let router = create_monitoring_router(host.clone()).merge(start_gateway(&host));
         tokio::spawn(serve_http(http_listener, router, self.resources.max_http_connections));
         let NodeDescriptor { name, role, .. } = &self.descriptor;

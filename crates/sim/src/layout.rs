@@ -1,7 +1,8 @@
 //! The size, parameters and hardware of a simulated network.
 
 use rand::{RngExt, SeedableRng};
-use veract_protocol::{MILLISECOND, Parameters};
+use veract_machine::Peer;
+use veract_protocol::{MILLISECOND, NodeId, Parameters, SiteAssignment};
 
 use crate::Random;
 
@@ -22,6 +23,11 @@ pub struct Layout {
     pub network_delay: u64,
     pub task_delay: u64,
     pub round_delay: u64,
+    /// Round trips between sites, in microseconds, on top of `network_delay`. It is empty for one
+    /// site. Nodes take the sites in turn by id, and the client is in the first.
+    pub site_round_trips: Vec<Vec<u64>>,
+    /// Whether the administrator records each node's site in the registry.
+    pub has_registered_sites: bool,
 }
 
 impl Default for Layout {
@@ -41,6 +47,8 @@ impl Default for Layout {
             network_delay: 300,
             task_delay: MILLISECOND,
             round_delay: 200,
+            site_round_trips: Vec::new(),
+            has_registered_sites: false,
         }
     }
 }
@@ -75,6 +83,7 @@ impl Layout {
             task_delay: choose_value(random, &[MILLISECOND, 4 * MILLISECOND, 15 * MILLISECOND]),
             round_delay: choose_value(random, &[500, 2 * MILLISECOND, 5 * MILLISECOND]),
             is_speculative: random.random_bool(0.85),
+            ..Self::default()
         }
     }
 
@@ -88,6 +97,54 @@ impl Layout {
             parameters: Parameters { lane_count: 20, shard_count: 800, ..default.parameters },
             ..default
         }
+    }
+
+    /// Returns the 14-node network, with the lanes and shards that `network init` gives it.
+    pub fn create_standard_size() -> Self {
+        let default = Self::default();
+        Self {
+            scheduler_count: 4,
+            compute_count: 5,
+            storage_count: 5,
+            parameters: Parameters { lane_count: 4, shard_count: 20, ..default.parameters },
+            ..default
+        }
+    }
+
+    /// Puts a third of the nodes into each of three registered sites, with round trips of 60, 80
+    /// and 140 ms.
+    pub fn with_three_regions(self) -> Self {
+        let round_trips = [[0, 60, 80], [60, 0, 140], [80, 140, 0]];
+        let site_round_trips = round_trips.map(|row| row.map(|time| time * MILLISECOND).into());
+        Self { site_round_trips: site_round_trips.into(), has_registered_sites: true, ..self }
+    }
+
+    /// Returns the index in `site_round_trips` of the site of `node`.
+    pub fn get_site_index(&self, node: NodeId) -> usize {
+        usize::from(node.0) % self.site_round_trips.len().max(1)
+    }
+
+    /// Returns the genesis nodes in the site with `index`.
+    pub fn list_site_nodes(&self, index: usize) -> Vec<NodeId> {
+        let node_count = self.scheduler_count + self.compute_count + self.storage_count;
+        (0..node_count as u16).map(NodeId).filter(|id| self.get_site_index(*id) == index).collect()
+    }
+
+    /// Returns the one-way time between the sites of `from` and `to`.
+    pub fn get_site_delay(&self, from: Peer, to: Peer) -> u64 {
+        let [from, to] = [from, to].map(|peer| match peer {
+            Peer::Node(node) => self.get_site_index(node),
+            _ => 0,
+        });
+        self.site_round_trips.get(from).map_or(0, |row| row[to] / 2)
+    }
+
+    pub(crate) fn list_site_assignments(&self) -> Vec<SiteAssignment> {
+        let build_assignment = |index| SiteAssignment {
+            site: Some(format!("site-{index}")),
+            nodes: self.list_site_nodes(index),
+        };
+        (0..self.site_round_trips.len()).map(build_assignment).collect()
     }
 }
 

@@ -35,6 +35,9 @@ struct Arguments {
     /// Simulates 400 schedulers, 500 compute units and 100 storage nodes.
     #[arg(long)]
     full_size: bool,
+    /// Spreads the nodes over three sites, with round trips of 60, 80 and 140 ms.
+    #[arg(long)]
+    three_regions: bool,
     /// `info` logs faults, elections and grants; `trace` also logs every packet.
     #[arg(long, default_value = "off")]
     log: LevelFilter,
@@ -49,6 +52,7 @@ impl Arguments {
     fn run_seed(&self, seed: u64) -> Option<Report> {
         let layout =
             if self.full_size { Layout::create_full_size() } else { Layout::from_seed(seed) };
+        let layout = if self.three_regions { layout.with_three_regions() } else { layout };
         CURRENT_SEED.set(seed);
         catch_unwind(|| run_scenario(seed, layout)).ok()
     }

@@ -10,4 +10,5 @@ mod load;
 mod membership;
 mod monitoring;
 mod recovery;
+mod sites;
 mod support;

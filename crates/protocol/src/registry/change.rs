@@ -2,6 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use super::SiteAssignment;
 use crate::{
     Domain, Hash, NetworkId, NodeDescriptor, NodeId, ProcessId, RecordProof, SecretKey, Signature,
     Slot, hash_value,
@@ -14,6 +15,11 @@ pub enum MembershipChange {
     Drain(NodeId),
     /// Drains the node and refuses its connections.
     Remove(NodeId),
+    SetSites(Vec<SiteAssignment>),
+    AddToSite {
+        descriptor: NodeDescriptor,
+        site: String,
+    },
 }
 
 /// A membership change signed by the administrator key.

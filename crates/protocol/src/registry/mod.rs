@@ -2,6 +2,7 @@
 
 mod change;
 mod placement;
+mod sites;
 mod update;
 
 use std::sync::Arc;
@@ -9,6 +10,7 @@ use std::sync::Arc;
 pub use change::*;
 pub use placement::Committee;
 use placement::Placement;
+pub use sites::{SiteAssignment, SiteId};
 
 use crate::{
     CountedCheckpoint, Error, Genesis, Hash, LaneId, NetworkId, NodeDescriptor, NodeId, NodeRole,
@@ -35,9 +37,18 @@ pub struct Node {
     #[serde(flatten)]
     pub descriptor: NodeDescriptor,
     pub status: NodeStatus,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub site: Option<String>,
+    #[serde(skip)]
+    site_id: Option<SiteId>,
 }
 
 impl Node {
+    /// Whether placement gives this node work.
+    fn is_member(&self) -> bool {
+        self.status <= NodeStatus::Suspended
+    }
+
     /// Whether other nodes accept this node's connections.
     pub fn can_connect(&self) -> bool {
         self.status <= NodeStatus::Draining
@@ -61,6 +72,8 @@ pub struct Registry {
     last_record_hash: Hash,
     command_count: u64,
     nodes: Arc<Vec<Node>>,
+    /// Indexed by [`SiteId`].
+    site_names: Arc<Vec<String>>,
     placement: Arc<Placement>,
     /// The version that added each module.
     modules: imbl::OrdMap<Hash, RegistryVersion>,
@@ -148,7 +161,7 @@ impl Registry {
         self.get_replica_sets(lane).last().map_or(&[], Vec::as_slice)
     }
 
-    /// Returns the lanes to which a scheduler (one lane) or compute unit belongs.
+    /// Returns the lanes to which a scheduler or compute unit belongs.
     pub fn get_node_lanes(&self, id: NodeId) -> &[LaneId] {
         self.placement.node_lanes.get(&id).map_or(&[], Vec::as_slice)
     }
@@ -220,6 +233,13 @@ impl Registry {
             self.get_lane(shard),
             shard,
         );
+        // The last holder is in another site, unless the first ones already span two.
+        let first_site = holders.first().and_then(|id| self.get_site(*id));
+        if let Some(index) = holders.iter().position(|id| self.get_site(*id) != first_site)
+            && index >= OBJECT_REPLICA_COUNT
+        {
+            holders.swap(OBJECT_REPLICA_COUNT - 1, index);
+        }
         holders.truncate(OBJECT_REPLICA_COUNT);
         holders
     }

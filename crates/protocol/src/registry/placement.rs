@@ -2,7 +2,13 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use super::{Node, NodeStatus};
+use super::{
+    Node, NodeStatus,
+    sites::{
+        LaneSites, Site, assign_lane_sites, count_lanes_by_site, count_replicas_by_site,
+        group_members,
+    },
+};
 use crate::{LaneId, NodeId, NodeRole, Parameters, RegistryVersion, ShardId};
 
 /// A compute unit joins as many lanes as it takes to give each lane this many units.
@@ -21,7 +27,9 @@ type Groups = BTreeMap<u16, Vec<NodeId>>;
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Placement {
-    /// The lanes that each scheduler and compute unit received when it joined.
+    /// Indexed by lane. It is empty unless the lanes have sites.
+    pub lane_sites: Vec<LaneSites>,
+    /// The lanes of each scheduler and compute unit.
     pub node_lanes: BTreeMap<NodeId, Vec<LaneId>>,
     pub homes: Groups,
     /// Each shard's committee while no unit is suspended.
@@ -34,11 +42,12 @@ pub(super) struct Placement {
 impl Placement {
     /// Returns the active and suspended nodes of `role`.
     pub fn list_members(nodes: &[Node], role: NodeRole) -> Vec<NodeId> {
-        let is_member = |node: &&Node| node.role == role && node.status <= NodeStatus::Suspended;
-        nodes.iter().filter(is_member).map(|node| node.id).collect()
+        let members = nodes.iter().filter(|node| node.role == role && node.is_member());
+        members.map(|node| node.id).collect()
     }
 
-    /// Ranks the active nodes of `role` for `shard`: those of `lane` first, then by rendezvous score.
+    /// Ranks the active nodes of `role` for `shard`: those of `lane` first, then by site, and then
+    /// by rendezvous score.
     pub fn rank_substitutes(
         &self,
         nodes: &[Node],
@@ -49,33 +58,89 @@ impl Placement {
         let active =
             nodes.iter().filter(|node| node.role == role && node.status == NodeStatus::Active);
         let mut ranking: Vec<_> = active.map(|node| node.id).collect();
-        ranking.sort_by_cached_key(|id| (!self.is_in_lane(*id, lane), compute_score(shard.0, *id)));
+        // The registry does not know which schedulers are down. If all those of a lane are, their
+        // site is probably lost, and each offer to its other schedulers would cost a timeout.
+        let avoids_home = role == NodeRole::Scheduler
+            && ranking.iter().filter(|id| self.is_in_lane(**id, lane)).count() > 1;
+        let sites = self.lane_sites.get(usize::from(lane.0)).filter(|_| role != NodeRole::Storage);
+        ranking.sort_by_cached_key(|id| {
+            let site = nodes[usize::from(id.0)].site_id;
+            let tier = match sites {
+                _ if self.is_in_lane(*id, lane) => 0,
+                Some(sites) if site == sites.home && avoids_home => 4,
+                Some(sites) if site == sites.home => 1,
+                Some(sites) if site == sites.fallback => 2,
+                _ => 3,
+            };
+            (tier, compute_score(shard.0, id.0))
+        });
         ranking
     }
 
     /// Adapts the placement to `nodes`, moving as little work as possible.
     pub fn update(&mut self, parameters: &Parameters, nodes: &[Node], version: RegistryVersion) {
+        self.update_replica_sets(parameters, nodes);
         let schedulers = Self::list_members(nodes, NodeRole::Scheduler);
         let units = Self::list_members(nodes, NodeRole::Compute);
-        let lanes_per_unit =
-            (MIN_UNITS_PER_LANE * usize::from(parameters.lane_count)).div_ceil(units.len().max(1));
-        self.assign_lanes(parameters, &schedulers, 1);
-        self.assign_lanes(parameters, &units, lanes_per_unit);
+        let lane_counts = count_lanes_by_site(parameters, nodes);
+        if lane_counts.is_empty() {
+            if !std::mem::take(&mut self.lane_sites).is_empty() {
+                self.node_lanes.clear();
+            }
+            let lanes_per_unit = (MIN_UNITS_PER_LANE * usize::from(parameters.lane_count))
+                .div_ceil(units.len().max(1));
+            self.assign_lanes(parameters, &schedulers, 1);
+            self.assign_lanes(parameters, &units, lanes_per_unit);
+        } else {
+            let has_replica = |lane: LaneId, site: Site| {
+                let replicas = &self.target_replicas[&lane.0];
+                replicas.iter().any(|id| nodes[usize::from(id.0)].site_id == site)
+            };
+            self.lane_sites =
+                assign_lane_sites(parameters, nodes, &lane_counts, &self.lane_sites, has_replica);
+            self.assign_site_lanes(parameters, nodes, NodeRole::Scheduler, 1);
+            self.assign_site_lanes(parameters, nodes, NodeRole::Compute, MIN_UNITS_PER_LANE);
+        }
+        let committee_size = usize::from(parameters.committee_size);
         for lane in parameters.lanes() {
             let shards: Vec<_> = parameters.get_shards(lane).map(|shard| shard.0).collect();
             let [lane_schedulers, lane_units] = [&schedulers, &units].map(|ids| {
                 ids.iter().copied().filter(|id| self.is_in_lane(*id, lane)).collect::<Vec<_>>()
             });
-            rebalance(&mut self.homes, &shards, 1, &lane_schedulers);
-            rebalance(
-                &mut self.base_committees,
-                &shards,
-                parameters.committee_size.into(),
-                &lane_units,
-            );
+            rebalance(&mut self.homes, &shards, |_| 1, &lane_schedulers);
+            rebalance(&mut self.base_committees, &shards, |_| committee_size, &lane_units);
+        }
+        if !self.lane_sites.is_empty() {
+            self.add_remote_members(committee_size, &units);
         }
         self.update_committees(parameters, nodes, version);
-        self.update_replica_sets(parameters, &Self::list_members(nodes, NodeRole::Storage));
+    }
+
+    /// Spreads the lanes of each site over its members of `role`, at least `min_node_count` of them
+    /// per lane if it has that many.
+    fn assign_site_lanes(
+        &mut self,
+        parameters: &Parameters,
+        nodes: &[Node],
+        role: NodeRole,
+        min_node_count: usize,
+    ) {
+        for (site, members) in group_members(nodes, role) {
+            let is_local = |lane: &LaneId| self.lane_sites[usize::from(lane.0)].home == site;
+            let lanes: Vec<_> = parameters.lanes().filter(is_local).collect();
+            let lanes_per_node = (min_node_count * lanes.len()).div_ceil(members.len());
+            rebalance(&mut self.node_lanes, &members, |_| lanes_per_node, &lanes);
+        }
+    }
+
+    /// Completes the committees of sites that have too few units with the least loaded `units`.
+    fn add_remote_members(&mut self, committee_size: usize, units: &[NodeId]) {
+        let mut loads: BTreeMap<NodeId, usize> = units.iter().map(|id| (*id, 0)).collect();
+        self.base_committees.values().flatten().for_each(|id| *loads.entry(*id).or_default() += 1);
+        for (shard, group) in &mut self.base_committees {
+            fill_group(*shard, group, committee_size, &mut loads);
+            group.sort_unstable();
+        }
     }
 
     fn is_in_lane(&self, id: NodeId, lane: LaneId) -> bool {
@@ -132,11 +197,31 @@ impl Placement {
     }
 
     /// Appends replica sets that reach each lane's target one node at a time, additions first.
-    fn update_replica_sets(&mut self, parameters: &Parameters, members: &[NodeId]) {
+    fn update_replica_sets(&mut self, parameters: &Parameters, nodes: &[Node]) {
+        let members = Self::list_members(nodes, NodeRole::Storage);
         let lanes: Vec<_> = (0..parameters.lane_count).collect();
-        let replica_count = parameters.replication_factor.map_or(members.len(), usize::from);
-        rebalance(&mut self.target_replicas, &lanes, replica_count, members);
-        self.target_replicas.insert(LaneId::CONTROL.0, members.to_vec());
+        let members_by_site = group_members(nodes, NodeRole::Storage);
+        match parameters.replication_factor.map(usize::from) {
+            Some(replica_count) if !members_by_site.contains_key(&None) => {
+                let counts =
+                    count_replicas_by_site(&members_by_site, parameters.lane_count, replica_count);
+                let previous = std::mem::take(&mut self.target_replicas);
+                for (site, site_members) in &members_by_site {
+                    let mut groups = previous.clone();
+                    let get_size = |lane: u16| counts[usize::from(lane)][site];
+                    rebalance(&mut groups, &lanes, get_size, site_members);
+                    for lane in &lanes {
+                        self.target_replicas.entry(*lane).or_default().extend(&groups[lane]);
+                    }
+                }
+                self.target_replicas.values_mut().for_each(|target| target.sort_unstable());
+            }
+            replica_count => {
+                let get_size = |_| replica_count.unwrap_or(members.len());
+                rebalance(&mut self.target_replicas, &lanes, get_size, &members);
+            }
+        }
+        self.target_replicas.insert(LaneId::CONTROL.0, members);
         for (lane, target) in &self.target_replicas {
             let sets =
                 self.replica_sets.entry(LaneId(*lane)).or_insert_with(|| vec![target.clone()]);
@@ -156,32 +241,70 @@ impl Placement {
     }
 }
 
-/// The rendezvous score: the SplitMix64 finalizer of `key << 16 | node`. Lower scores rank first.
-fn compute_score(key: u16, node: NodeId) -> u64 {
+/// An id that takes part in rendezvous scores.
+trait Index: Copy + Ord {
+    fn get_index(self) -> u16;
+}
+
+impl Index for u16 {
+    fn get_index(self) -> u16 {
+        self
+    }
+}
+
+impl Index for NodeId {
+    fn get_index(self) -> u16 {
+        self.0
+    }
+}
+
+impl Index for LaneId {
+    fn get_index(self) -> u16 {
+        self.0
+    }
+}
+
+/// The rendezvous score: the SplitMix64 finalizer of `key << 16 | member`. Lower scores rank first.
+fn compute_score(key: u16, member: u16) -> u64 {
     let mut value =
-        ((u64::from(key) << 16) | u64::from(node.0)).wrapping_add(0x9e37_79b9_7f4a_7c15);
+        ((u64::from(key) << 16) | u64::from(member)).wrapping_add(0x9e37_79b9_7f4a_7c15);
     value = (value ^ (value >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
     value = (value ^ (value >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
     value ^ (value >> 31)
 }
 
-/// Gives the group of each of `keys` up to `size` of `members`, in ascending order, so that the
-/// members' group counts differ by at most one.
-fn rebalance(groups: &mut Groups, keys: &[u16], size: usize, members: &[NodeId]) {
-    let mut loads: BTreeMap<NodeId, usize> = members.iter().map(|id| (*id, 0)).collect();
+/// Extends `group` to `size` with the members that have the lowest `loads`.
+fn fill_group<M: Index>(key: u16, group: &mut Vec<M>, size: usize, loads: &mut BTreeMap<M, usize>) {
+    if group.len() >= size {
+        return;
+    }
+    let mut candidates: Vec<_> = loads.keys().copied().filter(|id| !group.contains(id)).collect();
+    candidates.sort_by_cached_key(|id| (loads[id], compute_score(key, id.get_index())));
+    for id in candidates.into_iter().take(size - group.len()) {
+        *loads.entry(id).or_default() += 1;
+        group.push(id);
+    }
+}
+
+/// Gives the group of each of `keys` up to `get_size(key)` of `members`, in ascending order, so
+/// that the members' group counts differ by at most one.
+fn rebalance<K: Index, M: Index>(
+    groups: &mut BTreeMap<K, Vec<M>>,
+    keys: &[K],
+    get_size: impl Fn(K) -> usize,
+    members: &[M],
+) {
+    let mut loads: BTreeMap<M, usize> = members.iter().map(|id| (*id, 0)).collect();
     let mut selected: Vec<_> =
         keys.iter().map(|key| (*key, groups.remove(key).unwrap_or_default())).collect();
-    for (_, group) in &mut selected {
-        group.retain(|id| loads.get_mut(id).map(|load| *load += 1).is_some());
+    for (key, group) in &mut selected {
+        group.retain(|id| loads.contains_key(id));
+        group.sort_unstable();
+        group.truncate(get_size(*key));
+        group.iter().for_each(|id| *loads.entry(*id).or_default() += 1);
     }
-    for (key, group) in selected.iter_mut().filter(|(_, group)| group.len() < size) {
-        let mut candidates: Vec<_> =
-            members.iter().copied().filter(|id| !group.contains(id)).collect();
-        candidates.sort_by_cached_key(|id| (loads[id], compute_score(*key, *id)));
-        for id in candidates.into_iter().take(size - group.len()) {
-            *loads.entry(id).or_default() += 1;
-            group.push(id);
-        }
+    for (key, group) in &mut selected {
+        fill_group(key.get_index(), group, get_size(*key), &mut loads);
     }
     loop {
         let by_load = loads.iter().map(|(id, load)| (*load, *id));

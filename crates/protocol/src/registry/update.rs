@@ -34,6 +34,7 @@ impl Registry {
             last_record_hash: Hash(network_id.0),
             command_count: 0,
             nodes: Arc::default(),
+            site_names: Arc::default(),
             placement: Arc::default(),
             modules: imbl::OrdMap::new(),
             convictions: Arc::default(),
@@ -121,6 +122,15 @@ impl Registry {
             MembershipChange::Add(descriptor) => {
                 return self.add_nodes(std::slice::from_ref(descriptor));
             }
+            MembershipChange::AddToSite { descriptor, site } => {
+                self.add_nodes(std::slice::from_ref(descriptor))?;
+                return self.assign_site(Some(site), &[NodeId(self.nodes.len() as u16 - 1)]);
+            }
+            MembershipChange::SetSites(assignments) => {
+                return assignments.iter().try_for_each(|assignment| {
+                    self.assign_site(assignment.site.as_deref(), &assignment.nodes)
+                });
+            }
             MembershipChange::Drain(id) => (*id, NodeStatus::Draining),
             MembershipChange::Remove(id) => (*id, NodeStatus::Removed),
         };
@@ -145,7 +155,8 @@ impl Registry {
                 "public key {public_key} is already registered"
             );
             let id = NodeId(self.nodes.len() as u16);
-            let node = Node { id, descriptor: descriptor.clone(), status: NodeStatus::Active };
+            let (descriptor, status) = (descriptor.clone(), NodeStatus::Active);
+            let node = Node { id, descriptor, status, site: None, site_id: None };
             Arc::make_mut(&mut self.nodes).push(node);
         }
         Ok(())

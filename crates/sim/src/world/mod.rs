@@ -94,6 +94,10 @@ impl World {
         };
         world.start_registered_nodes();
         world.schedule_event(0, Event::ClientTick);
+        if world.layout.has_registered_sites {
+            let assignments = world.layout.list_site_assignments();
+            world.change_membership(veract_protocol::MembershipChange::SetSites(assignments));
+        }
         for module in MODULES {
             world.client.queue_control_request(Request::UploadModule(module.bytes.into()));
         }

@@ -58,7 +58,8 @@ impl World {
             Some(CutKind::Reset) => self.fail_connection(link.0, link.1),
             Some(CutKind::Stall) => self.network.stalled.push(frame),
             None => {
-                let arrival = self.draw_time(self.layout.network_delay);
+                let arrival = self.draw_time(self.layout.network_delay)
+                    + self.layout.get_site_delay(link.0, link.1);
                 let [arrival, duplicate] =
                     self.network.draw_arrivals(&mut self.random, link, arrival);
                 if let Some(time) = duplicate {
@@ -95,7 +96,9 @@ impl World {
             if let Some(last_arrival) = self.network.get_last_arrival((peer, Peer::Node(node)))
                 && self.network.find_cut(peer, Peer::Node(node)).is_none()
             {
-                let time = self.draw_time(self.layout.network_delay).max(last_arrival);
+                let site_delay = self.layout.get_site_delay(peer, Peer::Node(node));
+                let time =
+                    (self.draw_time(self.layout.network_delay) + site_delay).max(last_arrival);
                 self.schedule_event(time, Event::Disconnect { node, peer });
             }
         }
@@ -112,7 +115,8 @@ impl World {
 
     fn fail_connection(&mut self, local: Peer, peer: Peer) {
         if let Peer::Node(node) = local {
-            let time = self.draw_time(CONNECTION_FAILURE_DELAY);
+            let time =
+                self.draw_time(CONNECTION_FAILURE_DELAY) + self.layout.get_site_delay(peer, local);
             self.schedule_event(time, Event::Disconnect { node, peer });
         }
     }

@@ -128,8 +128,7 @@ fn build_placement_vector(replication_factor: Option<u16>, compute_count: u16) -
         replication_factor,
         ..*Network::new().registry().parameters()
     };
-    let mut registry =
-        Registry::new(build_genesis(parameters, 2, compute_count.into(), 5)).unwrap();
+    let registry = Registry::new(build_genesis(parameters, 2, compute_count.into(), 5)).unwrap();
     let sign_command = |sequence, change| {
         RegistryChange::Membership(AdministratorCommand::sign(
             registry.network_id(),
@@ -153,12 +152,59 @@ fn build_placement_vector(replication_factor: Option<u16>, compute_count: u16) -
         sign_command(3, MembershipChange::Drain(NodeId(compute_count + 2))),
         sign_command(4, MembershipChange::Remove(NodeId(compute_count + 4))),
     ];
-    let steps = changes.map(|change| {
+    describe_steps(registry.clone(), changes.into())
+}
+
+fn describe_steps(mut registry: Registry, changes: Vec<RegistryChange>) -> Value {
+    let steps = Vec::from_iter(changes.into_iter().map(|change| {
         let record = registry.build_record(change);
         registry = registry.apply_record(&record).unwrap();
         json!({ "record": hex::encode(encode(&record)), "placement": describe_placement(&registry) })
-    });
+    }));
     json!({ "genesis": hex::encode(encode(registry.genesis())), "steps": steps })
+}
+
+/// Nodes take `site_count` sites in turn. Then a site is lost, sites change, and all are removed.
+fn build_site_vector(replication_factor: Option<u16>, counts: [u16; 3], site_count: u16) -> Value {
+    let parameters =
+        Parameters { lane_count: 6, shard_count: 12, replication_factor, ..Parameters::default() };
+    let [scheduler_count, compute_count, storage_count] = counts.map(usize::from);
+    let genesis = build_genesis(parameters, scheduler_count, compute_count, storage_count);
+    let registry = Registry::new(genesis).unwrap();
+    let (ids, units) = (0..counts.iter().sum(), counts[0]..counts[0] + counts[1]);
+    let select_nodes = |ids: &std::ops::Range<u16>, site| {
+        Vec::from_iter(ids.clone().filter(|id| id % site_count == site).map(NodeId))
+    };
+    let mut sequences = 0..;
+    let mut sign_command = |change| {
+        let (key, sequence) = (derive_key("administrator"), sequences.next().unwrap());
+        let command = AdministratorCommand::sign(registry.network_id(), &key, sequence, change);
+        RegistryChange::Membership(command)
+    };
+    let set_site = |site: Option<&str>, nodes| {
+        MembershipChange::SetSites(vec![SiteAssignment { site: site.map(str::to_owned), nodes }])
+    };
+    let add_node = |role| MembershipChange::AddToSite {
+        descriptor: build_descriptor(role, 99),
+        site: "a".to_owned(),
+    };
+    let mut changes: Vec<_> = (0..site_count)
+        .zip(["c", "a", "b", "d"])
+        .map(|(site, name)| sign_command(set_site(Some(name), select_nodes(&ids, site))))
+        .collect();
+    changes.extend([
+        RegistryChange::Liveness { suspended: select_nodes(&units, 1), resumed: vec![] },
+        sign_command(add_node(NodeRole::Compute)),
+        sign_command(add_node(NodeRole::Storage)),
+        RegistryChange::Liveness {
+            suspended: vec![NodeId(units.start + 1)],
+            resumed: select_nodes(&units, 1)[1..].to_vec(),
+        },
+        sign_command(MembershipChange::Drain(NodeId(0))),
+        sign_command(set_site(Some("a"), select_nodes(&ids, 2))),
+        sign_command(set_site(None, (0..ids.end + 2).map(NodeId).collect())),
+    ]);
+    describe_steps(registry.clone(), changes)
 }
 
 fn build_vectors() -> Value {
@@ -175,7 +221,10 @@ fn build_vectors() -> Value {
         "signatures": signatures,
         "values": build_value_vectors(&mut network, process),
         "merkle": trees.map(build_merkle_vector),
-        "placement": [build_placement_vector(None, 4), build_placement_vector(Some(3), 14)],
+        "placement": [
+            build_placement_vector(None, 4), build_placement_vector(Some(3), 14),
+            build_site_vector(None, [4, 5, 5], 3), build_site_vector(None, [3, 3, 3], 3),
+            build_site_vector(Some(3), [8, 44, 9], 4)],
     })
 }
 

@@ -9,6 +9,7 @@ import {
   defineOption,
   defineStruct,
   defineUnion,
+  text,
   u16,
   u64,
 } from "./codec.js";
@@ -36,6 +37,7 @@ import {
 import { type CheckContext, runChecks } from "./signatures.js";
 
 const MAX_NODE_COUNT = 20_000;
+const MAX_SITE_COUNT = 1_024;
 
 const commandFields = {
   sequence: u64,
@@ -43,6 +45,10 @@ const commandFields = {
     add: defineStruct({ descriptor: nodeDescriptorCodec }),
     drain: defineStruct({ node: u16 }),
     remove: defineStruct({ node: u16 }),
+    setSites: defineStruct({
+      assignments: defineList(defineStruct({ site: defineOption(text), nodes: defineList(u16) })),
+    }),
+    addToSite: defineStruct({ descriptor: nodeDescriptorCodec, site: text }),
   }),
 };
 const commandCodec = defineStruct({ ...commandFields, signature: signatureCodec });
@@ -212,6 +218,11 @@ export class Registry {
     );
     if (change.kind === "add") {
       this.#addNode(change.descriptor);
+    } else if (change.kind === "addToSite") {
+      this.#addNode(change.descriptor);
+      this.#assignSite(change.site, [this.nodes.length - 1]);
+    } else if (change.kind === "setSites") {
+      for (const { site, nodes } of change.assignments) this.#assignSite(site ?? undefined, nodes);
     } else {
       this.#setStatus(change.node, change.kind === "drain" ? "draining" : "removed");
       this.#checkMemberCount(this.getNode(change.node).role);
@@ -237,6 +248,21 @@ export class Registry {
     this.#state.nodes.push({ ...descriptor, id, status: "active" });
   }
 
+  #assignSite(site: string | undefined, ids: readonly number[]): void {
+    const { siteNames } = this.#state.placement;
+    if (site !== undefined && !siteNames.includes(site)) {
+      ensure(
+        /^[a-z0-9._-]{1,64}$/.test(site),
+        "a site must be 1 to 64 lowercase letters, digits, '-', '_' or '.'",
+      );
+      ensureAtMost("site count", siteNames.push(site), MAX_SITE_COUNT);
+    }
+    for (const node of ids.map((id) => this.getNode(id))) {
+      if (site === undefined) delete node.site;
+      else node.site = site;
+    }
+  }
+
   #setStatus(id: number, status: RegisteredNode["status"]): void {
     const node = this.getNode(id);
     if (
@@ -254,7 +280,7 @@ export class Registry {
   }
 
   #updatePlacement(): void {
-    placeCommittees(this.#state.placement, this.nodes, this.parameters, this.version);
     placeReplicas(this.#state.placement, this.nodes, this.parameters);
+    placeCommittees(this.#state.placement, this.nodes, this.parameters, this.version);
   }
 }

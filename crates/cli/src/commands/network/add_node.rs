@@ -30,6 +30,9 @@ pub struct Arguments {
     /// Unique name [default: the role and an index]
     #[arg(long)]
     name: Option<String>,
+    /// Region or data centre of the host
+    #[arg(long)]
+    site: Option<String>,
     /// Public key of an operator who keeps the secret key [default: generate a key]
     #[arg(long, value_name = "KEY")]
     public_key: Option<PublicKey>,
@@ -43,7 +46,11 @@ pub struct Arguments {
 pub async fn run(arguments: Arguments, options: &GlobalOptions) -> CommandResult {
     let administrator = Administrator::connect(&arguments.administrator, options).await?;
     let node = plan_node(&arguments, &administrator)?;
-    let command = administrator.sign_change(MembershipChange::Add(node.descriptor.clone()))?;
+    let descriptor = node.descriptor.clone();
+    let command = administrator.sign_change(match node.site.clone() {
+        Some(site) => MembershipChange::AddToSite { descriptor, site },
+        None => MembershipChange::Add(descriptor),
+    })?;
     let colocated_node_count =
         count_colocated_nodes(&administrator.client.registry(), &node.descriptor);
     let settings = Settings { colocated_node_count, ..Settings::default() };
@@ -57,6 +64,7 @@ pub async fn run(arguments: Arguments, options: &GlobalOptions) -> CommandResult
 
     let config = config.to_string_lossy();
     let mut result = json!(node.descriptor);
+    result["site"] = json!(node.site);
     result["config"] = json!(config);
     result["registry_version"] = json!(registry_version);
     let NodeDescriptor { name, address, .. } = &node.descriptor;
@@ -73,6 +81,7 @@ fn plan_node(arguments: &Arguments, administrator: &Administrator) -> CommandRes
     let Arguments { role, port, public_key, ref name, ref host, .. } = *arguments;
     let mut group =
         NodeGroup { name: name.clone(), port, public_key, ..NodeGroup::new(role, host) };
+    group.site.clone_from(&arguments.site);
     if port.is_none() && host == LOCAL_HOST {
         group.port = reserve_port_pairs(&administrator.directory.0, 1)?.pop();
     }

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use serde_json::json;
-use veract_config::{Inventory, NetworkDirectory};
+use veract_config::{Inventory, NetworkDirectory, read_key_file};
 use veract_protocol::LaneId;
 
 use crate::failure::CommandResult;
@@ -25,7 +25,8 @@ const INVENTORY_EXAMPLE: &str = r#"Example inventory:
   hosts = ["w1.example", "w2.example"]
   count = 2   # per host
 
-A group of one node may set name, port and its operator's public_key. See docs/operations.md."#;
+A group may set its site, such as site = "eu-west". A group of one node may set name, port and its
+operator's public_key. See docs/operations.md."#;
 
 #[derive(clap::Args)]
 #[command(after_help = INVENTORY_EXAMPLE)]
@@ -35,11 +36,16 @@ pub struct Arguments {
     /// Directory for the generated files
     #[arg(long = "out", value_name = "DIRECTORY", default_value = "network")]
     output_directory: PathBuf,
+    /// An existing administrator key, which signs the sites [default: generate a key]
+    #[arg(long, value_name = "FILE")]
+    administrator_key: Option<PathBuf>,
 }
 
 pub fn run(arguments: Arguments, options: &GlobalOptions) -> CommandResult {
     let directory = NetworkDirectory(arguments.output_directory);
-    let registry = directory.initialize_network(&Inventory::read(&arguments.inventory)?)?;
+    let key = arguments.administrator_key.as_deref().map(read_key_file).transpose()?;
+    let inventory = Inventory::read(&arguments.inventory)?;
+    let registry = directory.initialize_network_with_key(&inventory, key.as_ref())?;
     let replica_count = registry.get_replicas(LaneId(0)).len();
     if replica_count < RECOMMENDED_REPLICA_COUNT {
         options.output.print_progress(format_args!(

@@ -6,6 +6,7 @@ mod administrator;
 mod init;
 mod remove_node;
 mod restart;
+mod set_site;
 mod status;
 
 use crate::failure::CommandResult;
@@ -26,6 +27,8 @@ enum Command {
     Status,
     /// Register a node and write its configuration
     AddNode(add_node::Arguments),
+    /// Record the region or data centre of nodes, so that work is placed close together
+    SetSite(set_site::Arguments),
     /// Move a node's work to other nodes, permanently
     DrainNode(remove_node::Arguments),
     /// Drain a node, then make all nodes refuse its key
@@ -42,6 +45,7 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> CommandResult {
         Command::Init(arguments) => init::run(arguments, options),
         Command::Status => status::run(options),
         Command::AddNode(arguments) => block_on(add_node::run(arguments, options)),
+        Command::SetSite(arguments) => block_on(set_site::run(arguments, options)),
         Command::DrainNode(arguments) => block_on(remove_node::run_drain(arguments, options)),
         Command::RemoveNode(arguments) => block_on(remove_node::run_remove(arguments, options)),
         Command::Restart(arguments) => restart::run(arguments, options),

@@ -32,6 +32,7 @@ struct NetworkSummary {
 #[derive(Serialize)]
 struct LaneSummary {
     lane: String,
+    site: Option<String>,
     leader: Option<String>,
     term: u64,
     height: Height,
@@ -48,6 +49,7 @@ struct NodeSummary {
     id: NodeId,
     name: String,
     role: NodeRole,
+    site: Option<String>,
     status: NodeStatus,
     ready: bool,
     unready_reason: Option<String>,
@@ -125,6 +127,7 @@ fn summarize_lane(
         members.partition(|(_, report)| report.unready_reason.is_none());
     LaneSummary {
         lane: format_lane(lane),
+        site: super::set_site::get_lane_site_name(registry, lane),
         leader: leader.map(|(node, _)| node.name.clone()),
         term: get_maximum("replication_term"),
         height: get_maximum("replication_certified_height"),
@@ -152,6 +155,7 @@ fn summarize_node(node: &Node, report: &Result<NodeReport, String>) -> NodeSumma
         id: node.id,
         name: node.name.clone(),
         role: node.role,
+        site: node.site.clone(),
         status: node.status,
         ready: unready_reason.is_none(),
         unready_reason,
@@ -162,7 +166,7 @@ fn summarize_node(node: &Node, report: &Result<NodeReport, String>) -> NodeSumma
 fn format_lanes(lanes: &[LaneSummary]) -> String {
     let rows = lanes.iter().map(|lane| {
         [
-            lane.lane.clone(),
+            super::set_site::format_with_site(&lane.lane, lane.site.as_deref()),
             lane.leader.clone().unwrap_or("none".to_owned()),
             lane.term.to_string(),
             lane.height.to_string(),
@@ -182,7 +186,7 @@ fn format_nodes(nodes: &[NodeSummary]) -> String {
         let backlog = node.backlog.iter().map(|(name, value)| format!("{name}={value}"));
         [
             node.id.to_string(),
-            node.name.clone(),
+            super::set_site::format_with_site(&node.name, node.site.as_deref()),
             format!("{:?}", node.status).to_lowercase(),
             Vec::from_iter([state].into_iter().chain(backlog)).join(", "),
         ]

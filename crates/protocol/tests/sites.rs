@@ -1,0 +1,161 @@
+//! Placement in networks whose nodes have sites.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use veract_protocol::{
+    testing::{build_descriptor, build_genesis, derive_key},
+    *,
+};
+
+fn apply_command(registry: &Registry, change: MembershipChange) -> Result<Registry> {
+    let (key, sequence) = (derive_key("administrator"), registry.command_count());
+    let command = AdministratorCommand::sign(registry.network_id(), &key, sequence, change);
+    registry.apply_record(&registry.build_record(RegistryChange::Membership(command)))
+}
+
+fn set_site(registry: &Registry, site: &str, nodes: Vec<NodeId>) -> Result<Registry> {
+    let assignment = SiteAssignment { site: Some(site.to_owned()), nodes };
+    apply_command(registry, MembershipChange::SetSites(vec![assignment]))
+}
+
+/// Returns a registry whose nodes take three sites in turn.
+fn build_registry(parameters: Parameters, [schedulers, units, storage]: [usize; 3]) -> Registry {
+    let registry = Registry::new(build_genesis(parameters, schedulers, units, storage)).unwrap();
+    let assignments = (0..3).map(|site| SiteAssignment {
+        site: Some(format!("site-{site}")),
+        nodes: registry.nodes().iter().skip(site).step_by(3).map(|node| node.id).collect(),
+    });
+    apply_command(&registry, MembershipChange::SetSites(assignments.collect())).unwrap()
+}
+
+fn build_full_size(replication_factor: Option<u16>) -> Registry {
+    let parameters =
+        Parameters { lane_count: 20, shard_count: 800, replication_factor, ..Default::default() };
+    build_registry(parameters, [400, 500, 100])
+}
+
+fn list_shards(registry: &Registry) -> impl Iterator<Item = ShardId> {
+    (0..registry.parameters().shard_count).map(ShardId)
+}
+
+fn list_committees(registry: &Registry) -> Vec<Vec<NodeId>> {
+    list_shards(registry).map(|shard| registry.get_committee(shard).to_vec()).collect()
+}
+
+fn count_values<T: Ord>(values: impl IntoIterator<Item = T>) -> BTreeMap<T, usize> {
+    let mut counts = BTreeMap::new();
+    values.into_iter().for_each(|value| *counts.entry(value).or_default() += 1);
+    counts
+}
+
+fn count_lanes(registry: &Registry) -> Vec<usize> {
+    let sites = registry.parameters().lanes().map(|lane| registry.get_lane_site(lane).unwrap());
+    count_values(sites).into_values().collect()
+}
+
+fn count_local_members(registry: &Registry, shard: ShardId) -> usize {
+    let site = registry.get_lane_site(registry.get_lane(shard));
+    registry.get_committee(shard).iter().filter(|id| registry.get_site(**id) == site).count()
+}
+
+fn assert_locality(registry: &Registry, local_member_count: usize) {
+    for shard in list_shards(registry) {
+        let site = registry.get_lane_site(registry.get_lane(shard));
+        assert_eq!(registry.get_site(registry.get_home(shard).unwrap()), site, "shard {shard}");
+        assert_eq!(registry.get_committee(shard).len(), 3, "shard {shard}");
+        assert_eq!(count_local_members(registry, shard), local_member_count, "shard {shard}");
+    }
+}
+
+#[test]
+fn fourteen_nodes_have_lanes_in_the_sites_with_a_threshold_of_units() {
+    let registry = build_registry(Parameters::default(), [4, 5, 5]);
+    assert_eq!(count_lanes(&registry), [2, 2]);
+    assert_locality(&registry, 2);
+    let loads = count_values(list_committees(&registry).concat());
+    assert!(loads.len() == 5 && loads.values().all(|load| (11..=13).contains(load)), "{loads:?}");
+}
+
+#[test]
+fn one_unit_per_site_still_keeps_schedulers_in_their_lanes_sites() {
+    let registry = build_registry(Parameters::default(), [3, 3, 3]);
+    assert_eq!(count_lanes(&registry), [2, 1, 1]);
+    assert_locality(&registry, 1);
+}
+
+#[test]
+fn thousand_nodes_have_local_and_even_work() {
+    let registry = build_full_size(None);
+    let mut lane_counts = count_lanes(&registry);
+    lane_counts.sort_unstable();
+    assert_eq!(lane_counts, [6, 7, 7]);
+    assert_locality(&registry, 3);
+    let seats = count_values(list_committees(&registry).concat());
+    assert!(seats.len() == 500 && seats.values().all(|count| (4..=6).contains(count)));
+    let homes = count_values(list_shards(&registry).map(|shard| registry.get_home(shard)));
+    assert!(homes.len() == 400 && homes.values().all(|count| *count <= 3));
+}
+
+#[test]
+fn lanes_of_a_lost_site_move_whole_to_the_other_sites_and_back() {
+    let registry = build_full_size(None);
+    let lost_site = registry.get_lane_site(LaneId(0));
+    let units = registry.nodes().iter().filter(|node| node.role == NodeRole::Compute);
+    let lost_units: Vec<_> =
+        units.map(|node| node.id).filter(|id| registry.get_site(*id) == lost_site).collect();
+    let change = RegistryChange::Liveness { suspended: lost_units.clone(), resumed: vec![] };
+    let degraded = registry.apply_record(&registry.build_record(change)).unwrap();
+    assert!(count_lanes(&degraded).iter().all(|count| (9..=11).contains(count)));
+    for shard in list_shards(&degraded) {
+        assert_eq!(count_local_members(&degraded, shard), 3);
+        let holders = degraded.get_object_holders(ProcessId::new(shard, Hash::ZERO));
+        assert!(BTreeSet::from_iter(holders.iter().map(|id| degraded.get_site(*id))).len() > 1);
+    }
+    let mut ranking = degraded.rank_schedulers(ShardId(0)).into_iter();
+    let substitute = ranking.find(|id| degraded.get_node_lanes(*id) != [LaneId(0)]).unwrap();
+    assert_eq!(degraded.get_site(substitute), degraded.get_lane_site(LaneId(0)));
+    let change = RegistryChange::Liveness { suspended: vec![], resumed: lost_units };
+    let restored = degraded.apply_record(&degraded.build_record(change)).unwrap();
+    assert_eq!(list_committees(&restored), list_committees(&registry));
+}
+
+#[test]
+fn added_unit_takes_only_its_share_of_seats() {
+    let registry = build_full_size(None);
+    let descriptor = build_descriptor(NodeRole::Compute, 500);
+    let change = MembershipChange::AddToSite { descriptor, site: "site-1".to_owned() };
+    let next = apply_command(&registry, change).unwrap();
+    assert_locality(&next, 3);
+    let changed =
+        list_shards(&next).filter(|s| next.get_committee(*s) != registry.get_committee(*s));
+    assert!((4..=6).contains(&changed.count()));
+}
+
+#[test]
+fn no_site_has_a_majority_of_a_lanes_replicas() {
+    let registry = build_full_size(Some(5));
+    let lanes = registry.parameters().lanes();
+    let replica_sets: Vec<_> = lanes.map(|lane| registry.get_replicas(lane)).collect();
+    for replicas in &replica_sets {
+        let counts = count_values(replicas.iter().map(|id| registry.get_site(*id)));
+        assert!(replicas.len() == 5 && counts.values().all(|count| *count <= 2), "{counts:?}");
+    }
+    assert!(count_values(replica_sets.concat()).values().all(|count| *count <= 2));
+}
+
+#[test]
+fn small_site_does_not_take_the_work_of_a_large_network() {
+    let genesis = Registry::new(build_genesis(Parameters::default(), 40, 50, 10)).unwrap();
+    let registry = set_site(&genesis, "small", [0, 40, 41, 90].map(NodeId).into()).unwrap();
+    assert_eq!(registry.get_lane_site(LaneId(0)), None);
+    assert_eq!(list_committees(&registry), list_committees(&genesis));
+}
+
+#[test]
+fn invalid_names_and_unknown_nodes_are_refused() {
+    let registry = Registry::new(build_genesis(Parameters::default(), 4, 5, 5)).unwrap();
+    for name in ["", "EU", "eu west", "\u{1b}[0m", &"a".repeat(65)] {
+        assert!(matches!(set_site(&registry, name, vec![NodeId(0)]), Err(Error::Malformed(_))));
+    }
+    assert!(set_site(&registry, "eu", vec![NodeId(14)]).is_err());
+}
