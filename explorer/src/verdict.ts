@@ -2,6 +2,7 @@
 
 import { computeNetworkId, type Genesis, type Level, type VerifiedFraud } from "@veract/sdk";
 import { type Fields, renderCode, renderFields, renderNotice, renderTable } from "./dom.js";
+import { describeEffects } from "./effects.js";
 import { describeOutcome, escapeText, formatCount, formatNodes, formatTime } from "./format.js";
 import type { Task, TaskResult } from "./worker.js";
 
@@ -77,6 +78,7 @@ export function renderResult(result: TaskResult, task: Task): HTMLElement {
         Replayed: `slots ${formatCount(result.startSlot + 1n)} to ${formatCount(result.slot)}`,
         "State root": renderCode(result.stateRoot),
         ...describeOutcome(result.result.outcome),
+        ...describeEffects(result.result),
       });
     case "assignment": {
       const rows = result.entries.map(({ process, slot, messageId }) => ({

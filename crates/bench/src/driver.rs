@@ -11,9 +11,7 @@ use veract_client::{
     get_wall_time,
 };
 use veract_examples::PlannedSpawn;
-use veract_protocol::{
-    Body, ClientMessage, Entry, Message, ProcessId, SecretKey, Slot, Status, Timestamp,
-};
+use veract_protocol::{Body, ClientMessage, Entry, Message, ProcessId, SecretKey, Slot, Timestamp};
 
 use crate::latency::{Interval, Series};
 use crate::network::Network;
@@ -165,7 +163,7 @@ impl Recording {
         *self.depth_counts.entry(cascade.get_depth()).or_default() += 1;
         for result in cascade.results() {
             self.message_count += 1;
-            self.trap_count += u64::from(result.outcome.status != Status::Success);
+            self.trap_count += u64::from(result.has_failure());
         }
     }
 }

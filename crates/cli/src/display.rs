@@ -2,7 +2,8 @@
 
 use veract_client::{Cascade, CascadeMessage};
 use veract_gateway::view::decode_text;
-use veract_protocol::{Outcome, Status};
+use veract_protocol::{FiredTimer, Outcome, ProcessEvent, Status};
+use veract_verifier::SlotEffects;
 
 use crate::output::escape_text;
 
@@ -36,17 +37,41 @@ pub fn format_outcome(outcome: &Outcome) -> String {
     }
 }
 
+/// Returns the outcomes and events of one slot on one line.
+pub fn format_effects(outcome: &Outcome, timers: &[FiredTimer], events: &[ProcessEvent]) -> String {
+    let timers = timers.iter().map(|timer| format!("  [timer {}]", format_outcome(&timer.outcome)));
+    let events = (events.iter()).map(|event| {
+        format!("  [event {}: {}]", escape_text(&event.tag), format_excerpt(&event.data))
+    });
+    [format_outcome(outcome)].into_iter().chain(timers).chain(events).collect()
+}
+
+/// Returns one line for each timer and event of a replayed slot. Each starts with a line break.
+pub fn format_replayed_effects(effects: &SlotEffects) -> String {
+    let timers = effects.timers.iter().map(|timer| {
+        format!("\ntimer       {}: {}", format_status(timer.status), escape_text(&timer.output))
+    });
+    let events = (effects.events.iter())
+        .map(|event| format!("\nevent       {}: {}", event.tag, escape_text(&event.data)));
+    timers.chain(events).collect()
+}
+
 /// Returns `cascade` as a tree of process ids, slots and outcomes, with a summary.
 pub fn format_cascade(cascade: &Cascade) -> String {
     let tree = format_tree(cascade, |message| match message.result() {
         Some(result) => {
-            format!("{} slot {}  {}", message.process, result.slot, format_outcome(&result.outcome))
+            let effects = format_effects(&result.outcome, &result.timers, &result.events);
+            format!("{} slot {}  {effects}", message.process, result.slot)
         }
         None => format!("{} pending", message.process),
     });
     let state = if cascade.is_settled() { "settled" } else { "not settled yet" };
+    let failures = match cascade.count_failures() {
+        0 => String::new(),
+        failure_count => format!(", failure count {failure_count}"),
+    };
     format!(
-        "{tree}\n{state}: message count {}, depth {}",
+        "{tree}\n{state}: message count {}, depth {}{failures}",
         cascade.messages().len(),
         cascade.get_depth()
     )

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, anyhow};
 use serde::Serialize;
 use veract_client::{AssignedMessage, Cascade, Client, ClientError, get_wall_time};
-use veract_gateway::view::{AssignmentView, CascadeView, OutcomeView};
+use veract_gateway::view::{AssignmentView, CascadeView, EffectsView};
 use veract_protocol::limits::DEFAULT_TTL;
 use veract_protocol::{Body, ClientMessage, ProcessId, SecretKey, Timestamp};
 use veract_verifier::Proof;
@@ -42,7 +42,7 @@ struct ReceiptView {
     #[serde(flatten)]
     assignment: AssignmentView,
     #[serde(flatten)]
-    outcome: Option<OutcomeView>,
+    effects: Option<EffectsView>,
     #[serde(flatten)]
     cascade: Option<CascadeView>,
 }
@@ -53,9 +53,7 @@ impl Receipt {
         let cascade = self.cascade.as_ref();
         let view = ReceiptView {
             assignment: self.assigned.entry().into(),
-            outcome: cascade
-                .and_then(|cascade| cascade.root().result())
-                .map(|result| (&result.outcome).into()),
+            effects: cascade.and_then(|cascade| cascade.root().result()).map(Into::into),
             cascade: cascade.map(Into::into),
         };
         output.print_result(&view, || {

@@ -231,6 +231,8 @@ mod tests {
             cascade: CascadeId([0; 16]),
             outcome: Outcome { status: Status::Success, fuel_used: 0, output: "output".into() },
             outbox: Default::default(),
+            timers: Vec::new(),
+            events: Vec::new(),
         };
         let valid = Attested::sign(
             &network.get_identity(network.registry.get_committee(SHARD)[0]),

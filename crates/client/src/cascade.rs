@@ -116,6 +116,11 @@ impl Cascade {
         self.attested_count == self.messages.len()
     }
 
+    /// Returns the number of attested slots in which the message or a timer failed.
+    pub fn count_failures(&self) -> usize {
+        self.results().filter(|result| result.has_failure()).count()
+    }
+
     /// Returns the number of messages on the longest causal chain.
     pub fn get_depth(&self) -> usize {
         self.messages.iter().map(|message| message.depth).max().unwrap_or(0)
@@ -295,7 +300,7 @@ impl CascadeTracker {
         let Some(result) = message.count_attestations(registry, self.since_version) else { return };
         message.children = first_child..first_child + result.outbox.len();
         self.cascade.attested_count += 1;
-        self.cascade.output_bytes += result.outcome.output.len();
+        self.cascade.output_bytes += result.estimate_output_bytes();
         for (process, message_id) in &result.outbox {
             self.add_message(*process, *message_id, Some(index));
         }

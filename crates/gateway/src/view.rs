@@ -4,7 +4,8 @@ use serde::Serialize;
 use utoipa::ToSchema;
 use veract_client::{Answer, Cascade, CascadeMessage, DryRun};
 use veract_protocol::{
-    Body, Bytes, DryRunAnswer, Hash, HashedEntry, Message, MessageId, Outcome, ProcessId, Status,
+    Body, Bytes, DryRunAnswer, ExecutionResult, FiredTimer, Hash, HashedEntry, Message, MessageId,
+    Outcome, ProcessEvent, ProcessId, Status,
 };
 
 pub use crate::encoding::Base64;
@@ -113,10 +114,78 @@ impl From<&Outcome> for OutcomeView {
 }
 
 #[derive(Serialize, ToSchema)]
+struct TimerView {
+    wake_time: u64,
+    payload_base64: Base64,
+    #[serde(flatten)]
+    outcome: OutcomeView,
+    /// The messages that it sent. Those of a slot's timers precede those of its message.
+    message_count: u16,
+    /// The events that it emitted, in the same order.
+    event_count: u16,
+}
+
+impl From<&FiredTimer> for TimerView {
+    fn from(timer: &FiredTimer) -> Self {
+        Self {
+            wake_time: timer.wake_time,
+            payload_base64: Base64(timer.payload.clone()),
+            outcome: (&timer.outcome).into(),
+            message_count: timer.message_count,
+            event_count: timer.event_count,
+        }
+    }
+}
+
+#[derive(Serialize, ToSchema)]
+struct EventView {
+    tag: String,
+    /// The data if it is text; otherwise null.
+    data: Option<String>,
+    data_base64: Base64,
+}
+
+/// The outcomes and events of all transactions of one slot.
+#[derive(Serialize, ToSchema)]
+pub struct EffectsView {
+    #[serde(flatten)]
+    outcome: OutcomeView,
+    /// The first of `timers` that failed, or else the first.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    timer: Option<TimerView>,
+    /// The timers that fired before the message; absent if none did.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    timers: Vec<TimerView>,
+    events: Vec<EventView>,
+}
+
+impl EffectsView {
+    fn new(outcome: &Outcome, timers: &[FiredTimer], events: &[ProcessEvent]) -> Self {
+        let convert_event = |ProcessEvent { tag, data }: &ProcessEvent| EventView {
+            tag: tag.clone(),
+            data: decode_text(data).map(str::to_owned),
+            data_base64: Base64(data.clone()),
+        };
+        Self {
+            outcome: outcome.into(),
+            timer: FiredTimer::find_principal(timers).map(Into::into),
+            timers: timers.iter().map(Into::into).collect(),
+            events: events.iter().map(convert_event).collect(),
+        }
+    }
+}
+
+impl From<&ExecutionResult> for EffectsView {
+    fn from(result: &ExecutionResult) -> Self {
+        Self::new(&result.outcome, &result.timers, &result.events)
+    }
+}
+
+#[derive(Serialize, ToSchema)]
 struct ResultView {
     slot: u64,
     #[serde(flatten)]
-    outcome: OutcomeView,
+    effects: EffectsView,
     /// The node ids of the compute units that attested the result.
     signers: Vec<u16>,
 }
@@ -139,6 +208,8 @@ struct CascadeMessageView {
 pub struct CascadeView {
     settled: bool,
     message_count: usize,
+    /// The slots in which the message or a timer failed. A cascade with failures also settles.
+    failure_count: usize,
     /// The number of messages on the longest causal chain.
     depth: usize,
     /// In depth-first order.
@@ -154,7 +225,7 @@ impl From<&Cascade> for CascadeView {
             depth: message.depth,
             result: message.result().map(|result| ResultView {
                 slot: result.slot,
-                outcome: (&result.outcome).into(),
+                effects: result.into(),
                 signers: message
                     .attestations()
                     .iter()
@@ -167,6 +238,7 @@ impl From<&Cascade> for CascadeView {
         Self {
             settled: cascade.is_settled(),
             message_count: messages.len(),
+            failure_count: cascade.count_failures(),
             depth: cascade.get_depth(),
             messages,
         }
@@ -230,7 +302,7 @@ pub struct DryRunView {
     #[serde(flatten)]
     answer: AnswerView,
     #[serde(flatten)]
-    outcome: OutcomeView,
+    effects: EffectsView,
     outbox: Vec<SentMessageView>,
 }
 
@@ -243,7 +315,11 @@ impl From<&Answer<DryRun, DryRunAnswer>> for DryRunView {
             .map(|(target, body)| SentMessageView { target: *target, body: body.into() });
         Self {
             answer: answer.into(),
-            outcome: (&answer.value.outcome).into(),
+            effects: EffectsView::new(
+                &answer.value.outcome,
+                &answer.value.timers,
+                &answer.value.events,
+            ),
             outbox: outbox.collect(),
         }
     }

@@ -228,7 +228,7 @@ impl Harness {
             self.timers.remove(&(timer.wake_time, id));
         }
         self.timers.extend(process.timer().map(|timer| (timer.wake_time, id)));
-        self.produced_bytes += applied.result.outcome.output.len();
+        self.produced_bytes += applied.result.estimate_output_bytes();
         for (_, delivery) in applied.deliveries {
             self.produced_bytes += size_of_val(&delivery) + delivery.body.payload.len();
             self.channels.queue.push_back(delivery);

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use veract_protocol::{Bytes, MILLISECOND, Outcome, ProcessId, Status};
+use veract_protocol::{Bytes, FiredTimer, MILLISECOND, Outcome, ProcessId, Status};
 
 use crate::{Harness, HarnessError, derive_public_key};
 
@@ -96,12 +96,13 @@ struct Runner {
 
 impl Runner {
     fn run_step(&mut self, step: &Step) -> Result<StepReport, StepError> {
-        let (description, outcome) = self.run_call(step)?;
+        let (description, outcome, timers) = self.run_call(step)?;
         let executions =
             self.harness.advance_time(step.advance_ms.unwrap_or(0).saturating_mul(MILLISECOND))?;
         let outcomes: Vec<_> = outcome
             .iter()
-            .chain(executions.iter().map(|execution| &execution.result.outcome))
+            .chain(timers.iter().map(|timer| &timer.outcome))
+            .chain(executions.iter().flat_map(|execution| execution.result.outcomes()))
             .collect();
         let format_output =
             |outcome: &Outcome| String::from_utf8_lossy(&outcome.output).into_owned();
@@ -125,28 +126,35 @@ impl Runner {
         Ok(StepReport { description, output, delivery_count: executions.len(), failure })
     }
 
-    /// Returns a description of the step, and the outcome of its own call if it has one.
-    fn run_call(&mut self, step: &Step) -> Result<(String, Option<Outcome>), StepError> {
+    /// Returns a description of the step, the outcome of its own call if it has one, and the timers
+    /// that fired in the slot of that call.
+    fn run_call(
+        &mut self,
+        step: &Step,
+    ) -> Result<(String, Option<Outcome>, Vec<FiredTimer>), StepError> {
         let sender = derive_public_key(step.sender.as_deref().unwrap_or(DEFAULT_SENDER));
         let data = self.expand_variables(&step.data)?;
-        let (action, name, outcome) =
+        let (action, name, outcome, timers) =
             match (&step.spawn, &step.module, &step.send, &step.query, step.advance_ms) {
                 (Some(name), Some(module), None, None, None) => {
                     let module = self.get_variable(&format!("module:{module}"))?.parse()?;
                     let result = self.harness.spawn_process(sender, module, data)?;
                     self.variables.insert(name.clone(), result.process.to_string());
-                    ("spawn", name, result.outcome)
+                    ("spawn", name, result.outcome, result.timers)
                 }
-                (None, None, Some(name), None, None) => (
-                    "send",
+                (None, None, Some(name), None, None) => {
+                    let result =
+                        self.harness.send_message(sender, self.get_process(name)?, data)?;
+                    ("send", name, result.outcome, result.timers)
+                }
+                (None, None, None, Some(name), None) => (
+                    "query",
                     name,
-                    self.harness.send_message(sender, self.get_process(name)?, data)?.outcome,
+                    self.harness.query_process(self.get_process(name)?, data)?,
+                    Vec::new(),
                 ),
-                (None, None, None, Some(name), None) => {
-                    ("query", name, self.harness.query_process(self.get_process(name)?, data)?)
-                }
                 (None, None, None, None, Some(duration_ms)) => {
-                    return Ok((format!("advance {duration_ms} ms"), None));
+                    return Ok((format!("advance {duration_ms} ms"), None, Vec::new()));
                 }
                 _ => {
                     return Err(
@@ -155,7 +163,7 @@ impl Runner {
                     );
                 }
             };
-        Ok((format!("{action} {name} {:?}", step.data), Some(outcome)))
+        Ok((format!("{action} {name} {:?}", step.data), Some(outcome), timers))
     }
 
     fn get_process(&self, name: &str) -> Result<ProcessId, StepError> {
@@ -221,6 +229,8 @@ mod tests {
                 "{send='a', data='send ${b} trap downstream'}",
                 "unexpected trap: Aborted: panicked at",
             ),
+            // The timer fires in the slot of the second message.
+            ("{send='a', data='timer 0 trap overdue; send self echo'}", "overdue"),
             ("{send='a', expect_trap='x'}", "no trap"),
             ("{send='c'}", "step 3: unknown name \"c\""),
             ("{send='a', query='a'}", "exactly one of"),

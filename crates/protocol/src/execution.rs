@@ -9,7 +9,8 @@ use smallvec::SmallVec;
 
 use crate::{
     Attestable, Body, CascadeId, Domain, Hash, MessageId, NodeRole, Parent, ProcessId, PublicKey,
-    Slot, Statement, hash_value, hash_values,
+    Slot, Statement, Timestamp, hash_value, hash_values,
+    limits::{MAX_EVENTS_PER_SLOT, MAX_TIMERS_PER_SLOT, deserialize_list},
 };
 
 /// How the execution of a message ended. Every status but `Success` leaves no effect of the message.
@@ -37,6 +38,32 @@ pub struct Outcome {
     pub output: Bytes,
 }
 
+/// The transaction of a timer, which precedes that of its slot's message.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct FiredTimer {
+    pub wake_time: Timestamp,
+    pub payload: Bytes,
+    pub outcome: Outcome,
+    /// Its share of the slot's outbox, which follows those of earlier timers.
+    pub message_count: u16,
+    /// Its share of the slot's events, likewise.
+    pub event_count: u16,
+}
+
+impl FiredTimer {
+    /// Returns the timer that represents `timers` in a summary: the first that failed, or else the first.
+    pub fn find_principal(timers: &[Self]) -> Option<&Self> {
+        timers.iter().find(|timer| timer.outcome.status != Status::Success).or(timers.first())
+    }
+}
+
+/// A tagged value that a successful transaction emitted.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ProcessEvent {
+    pub tag: String,
+    pub data: Bytes,
+}
+
 /// The result of one slot.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ExecutionResult {
@@ -45,10 +72,68 @@ pub struct ExecutionResult {
     pub log_hash: Hash,
     pub message_id: MessageId,
     pub cascade: CascadeId,
+    /// That of the message. For a timer entry, that of [`FiredTimer::find_principal`].
     pub outcome: Outcome,
-    /// Target and id of every message that the slot sent, including those of a timer that fired first.
+    /// Target and id of every message that the slot sent, those of `timers` first.
     #[borsh(serialize_with = "serialize_outbox", deserialize_with = "deserialize_outbox")]
     pub outbox: SentMessages,
+    /// In order of execution.
+    #[borsh(deserialize_with = "deserialize_list::<MAX_TIMERS_PER_SLOT, _>")]
+    pub timers: Vec<FiredTimer>,
+    /// Those of `timers` first.
+    #[borsh(deserialize_with = "deserialize_list::<MAX_EVENTS_PER_SLOT, _>")]
+    pub events: Vec<ProcessEvent>,
+}
+
+impl ExecutionResult {
+    /// Iterates over the outcomes of the timers, then that of the entry.
+    pub fn outcomes(&self) -> impl Iterator<Item = &Outcome> {
+        self.timers.iter().map(|timer| &timer.outcome).chain([&self.outcome])
+    }
+
+    /// Whether the message or a timer failed.
+    pub fn has_failure(&self) -> bool {
+        self.outcomes().any(|outcome| outcome.status != Status::Success)
+    }
+
+    /// Estimates the memory of the outputs, timers and events.
+    pub fn estimate_output_bytes(&self) -> usize {
+        let timers = self.timers.iter().map(|timer| {
+            size_of::<FiredTimer>() + timer.payload.len() + timer.outcome.output.len()
+        });
+        let events = (self.events.iter())
+            .map(|event| size_of::<ProcessEvent>() + event.tag.len() + event.data.len());
+        self.outcome.output.len() + timers.chain(events).sum::<usize>()
+    }
+
+    /// Returns the fields that version 1 had.
+    pub fn to_version_1(&self) -> ExecutionResultV1 {
+        let Self { process, slot, log_hash, message_id, cascade, .. } = *self;
+        let (outcome, outbox) = (self.outcome.clone(), self.outbox.to_vec());
+        ExecutionResultV1 { process, slot, log_hash, message_id, cascade, outcome, outbox }
+    }
+}
+
+/// A result that states nothing about timers and events. Only fraud proofs accept it.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ExecutionResultV1 {
+    pub process: ProcessId,
+    pub slot: Slot,
+    pub log_hash: Hash,
+    pub message_id: MessageId,
+    pub cascade: CascadeId,
+    pub outcome: Outcome,
+    pub outbox: Vec<(ProcessId, MessageId)>,
+}
+
+impl Attestable for ExecutionResultV1 {
+    fn compute_leaf(&self) -> Hash {
+        hash_value(Domain::ExecutionResultV1, self)
+    }
+
+    fn compute_leaves<'a>(values: impl ExactSizeIterator<Item = &'a Self>) -> Vec<Hash> {
+        values.map(Self::compute_leaf).collect()
+    }
 }
 
 /// Targets and ids of messages. A single one needs no allocation.
@@ -113,6 +198,11 @@ pub struct DryRunAnswer {
     pub payload: Hash,
     pub outcome: Outcome,
     pub outbox: Vec<(ProcessId, Body)>,
+    /// The timers that are due at that timestamp, and so run before the message.
+    #[borsh(deserialize_with = "deserialize_list::<MAX_TIMERS_PER_SLOT, _>")]
+    pub timers: Vec<FiredTimer>,
+    #[borsh(deserialize_with = "deserialize_list::<MAX_EVENTS_PER_SLOT, _>")]
+    pub events: Vec<ProcessEvent>,
 }
 
 impl Statement for DryRunAnswer {

@@ -38,12 +38,14 @@ pub enum Domain {
     Block = 14,
     Vote = 15,
     Attestation = 16,
-    ExecutionResult = 17,
+    ExecutionResultV1 = 17,
     StateAnswer = 18,
-    DryRun = 19,
     Checkpoint = 20,
     Cursor = 21,
     AdministratorCommand = 22,
+    // Tag 19 was that of version 1 dry runs.
+    ExecutionResult = 32,
+    DryRun = 33,
 }
 
 /// Collects short fields before it hashes them, so that writing one is an inlined copy.

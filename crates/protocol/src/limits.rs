@@ -20,6 +20,12 @@ pub const MAX_FUEL_PER_MESSAGE: u64 = 20_000_000_000;
 pub const MAX_SENDS_PER_MESSAGE: usize = 4_096;
 /// Total payload bytes sent in one call of a guest's handler.
 pub const MAX_OUTBOX_BYTES: usize = 16 << 20;
+/// Timers that fire in one slot.
+pub const MAX_TIMERS_PER_SLOT: usize = 1_024;
+/// Events of one call of a guest's handler.
+pub const MAX_EVENTS_PER_CALL: usize = 1_024;
+/// Timers stop firing at `MAX_EVENTS_PER_CALL`, which the last timer and the message may each add.
+pub const MAX_EVENTS_PER_SLOT: usize = 3 * MAX_EVENTS_PER_CALL;
 /// Leaves under one signature, records in one block, or items in one request.
 pub const MAX_BATCH_ITEMS: usize = 4_096;
 /// Size at which senders close a batch. The last item may exceed it.

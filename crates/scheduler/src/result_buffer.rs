@@ -107,6 +107,8 @@ mod tests {
             cascade: CascadeId::new(process, message_id),
             outcome: Outcome { status: Status::Success, fuel_used: 0, output },
             outbox: Default::default(),
+            timers: Vec::new(),
+            events: Vec::new(),
         };
         Attested::sign(&network.get_identity(NodeId(0)), vec![result])
     }

@@ -9,7 +9,7 @@ use veract_protocol::{
 };
 use veract_vm::Process;
 
-use crate::{Error, Level, Result, Verifier, parallel::map_parallel};
+use crate::{Error, Level, Result, SlotEffects, Verifier, parallel::map_parallel};
 
 /// The largest cascade that is verified. A process may send messages without end.
 pub const MAX_CASCADE_MESSAGES: usize = 100_000;
@@ -28,6 +28,8 @@ pub struct VerifiedMessage {
     pub status: Status,
     /// The guest's output, with invalid UTF-8 replaced, cut to [`VerifiedMessage::MAX_OUTPUT_BYTES`].
     pub output: String,
+    #[serde(flatten)]
+    pub effects: SlotEffects,
     pub state_root: protocol::Hash,
 }
 
@@ -139,6 +141,7 @@ impl Verifier<'_> {
                 InvalidProof,
                 "slot {slot} of process {process} has two assignments"
             );
+            let effects = SlotEffects::new(&result, VerifiedMessage::MAX_OUTPUT_BYTES);
             outbox.extend(
                 result.outbox.into_iter().map(|(target, child)| (target, child, message_id)),
             );
@@ -153,6 +156,7 @@ impl Verifier<'_> {
                 timestamp: entry.timestamp,
                 status,
                 output: String::from_utf8_lossy(&output).into_owned(),
+                effects,
                 state_root: state.get_state_root(),
             });
             states.insert(process, state);

@@ -2,9 +2,9 @@
 
 use veract_protocol::limits::MAX_PAYLOAD_BYTES;
 use veract_protocol::{
-    Body, CascadeId, Delivery, Domain, ExecutionResult, HashedEntry, Message, MessageId, Outcome,
-    Parameters, Payload, ProcessId, PublicKey, Spawn, Status, Timer, Timestamp, VM_VERSION,
-    hash_value,
+    Body, CascadeId, Delivery, Domain, ExecutionResult, FiredTimer, HashedEntry, Message,
+    MessageId, Outcome, Parameters, Payload, ProcessEvent, ProcessId, PublicKey, Spawn, Status,
+    Timer, Timestamp, VM_VERSION, hash_value,
 };
 
 use crate::checkpoint_rule::is_early_checkpoint;
@@ -37,6 +37,8 @@ pub struct Applied {
 pub struct DryRun {
     pub outcome: Outcome,
     pub outbox: Vec<(ProcessId, Body)>,
+    pub timers: Vec<FiredTimer>,
+    pub events: Vec<ProcessEvent>,
 }
 
 pub(crate) fn apply_entry(
@@ -58,6 +60,7 @@ pub(crate) fn apply_entry(
     let cost = total_fuel + executor.written_chunk_count * WRITE_COST_PER_CHUNK;
     let is_checkpoint_slot = advance_record(process, entry, total_fuel, &vm.parameters);
     let cascade = entry.message.get_cascade(entry.message_id());
+    let timers = std::mem::take(&mut executor.timers);
     let deliveries = match &mut process.guest {
         Some(guest) => executor.into_deliveries(&mut guest.channels, cascade),
         None => Vec::new(),
@@ -70,6 +73,8 @@ pub(crate) fn apply_entry(
         cascade,
         outcome,
         outbox: deliveries.iter().map(|(id, delivery)| (delivery.target, *id)).collect(),
+        timers,
+        events: Vec::new(),
     };
     Ok((Applied { result, deliveries, total_fuel, is_checkpoint_slot }, cost))
 }
@@ -103,7 +108,7 @@ pub(crate) fn run_dry_run(
     let mut executor = Executor::new(vm, &process.record, slot, process.timestamp(), u64::MAX);
     let input = (Sender::Key(sender), &Body::from_payload(payload));
     let outcome = executor.run_slot(&mut process.guest.clone(), Some(input))?;
-    Ok(DryRun { outcome, outbox: executor.outbox })
+    Ok(DryRun { outcome, outbox: executor.outbox, timers: executor.timers, events: Vec::new() })
 }
 
 fn check_continuity(record: &HostRecord, entry: &HashedEntry) -> Result<(), HostError> {
@@ -158,6 +163,7 @@ struct Executor<'a> {
     /// The flag of the slot's entry.
     is_module_missing: bool,
     outbox: Vec<(ProcessId, Body)>,
+    timers: Vec<FiredTimer>,
     total_fuel: u64,
     written_chunk_count: u64,
 }
@@ -182,6 +188,7 @@ impl<'a> Executor<'a> {
             fuel_budget,
             is_module_missing: false,
             outbox: Vec::new(),
+            timers: Vec::new(),
             total_fuel: 0,
             written_chunk_count: 0,
         }
@@ -201,10 +208,18 @@ impl<'a> Executor<'a> {
             };
         };
         // Both transactions run on a fork, so that a host error in the second undoes the first.
+        let wake_time = guest.timer.map_or(0, |timer| timer.wake_time);
         let mut guest = GuestState { timer: None, ..guest.clone() };
         let call =
             Call { kind: CallKind::Timer, sender: Sender::None, payload: Payload::default() };
         let mut outcome = self.run_and_commit(&mut guest, call)?;
+        self.timers.push(FiredTimer {
+            wake_time,
+            payload: Default::default(),
+            outcome: outcome.clone(),
+            message_count: self.outbox.len() as u16,
+            event_count: 0,
+        });
         let mut next_state = Some(guest);
         if let Some((sender, body)) = input {
             outcome = self.handle_message(&mut next_state, sender, body)?;

@@ -13,6 +13,7 @@ import {
   renderSection,
   renderTable,
 } from "../dom.js";
+import { describeEffects, renderSlotStatus } from "../effects.js";
 import {
   describeMessage,
   formatCount,
@@ -23,7 +24,6 @@ import {
   renderProcessLink,
   renderSender,
   renderSlotLink,
-  renderStatus,
 } from "../format.js";
 import { getModuleName } from "../network.js";
 import { renderVerifySection } from "../verification-panel.js";
@@ -63,7 +63,7 @@ async function renderTimeline(
     ),
     To: renderProcessLink(step.process, moduleName),
     Slot: entry ? renderSlotLink(step.process, entry.slot) : "",
-    Result: result ? renderStatus(result.outcome) : renderBadge("warning", "pending"),
+    Result: result ? renderSlotStatus(result) : renderBadge("warning", "pending"),
     Scheduled: entry ? `${offsetMs.toFixed(1)} ms` : "",
     "Since its parent": entry
       ? renderBar((offsets.get(step.parent) ?? 0) / durationMs, offsetMs / durationMs)
@@ -83,7 +83,8 @@ export async function renderMessagePage(
 ): Promise<Content[]> {
   const { entry, messages, isSettled } = await client.readCascade(messageId, { process });
   const name = describeMessage(entry.message, await getModuleName(client, entry.process));
-  const output = messages[0]?.result?.outcome.output;
+  const result = messages[0]?.result;
+  const output = result?.outcome.output;
   return [
     renderHeading(
       name ? `Message: ${name}` : "Message",
@@ -95,6 +96,7 @@ export async function renderMessagePage(
       Scheduled: formatTime(entry.timestamp),
       Payload: renderPayload(entry.message),
       ...(output && output.length > 0 && { Output: renderBytes(output) }),
+      ...(result && describeEffects(result)),
     }),
     renderSection(
       "Cascade",

@@ -49,7 +49,14 @@ export {
 } from "./protocol/message.js";
 export { CONTROL_LANE, type RegisteredNode } from "./protocol/placement.js";
 export type { Conviction, Registry } from "./protocol/registry.js";
-export type { ExecutionResult, Outcome } from "./protocol/statements.js";
+export {
+  type ExecutionResult,
+  findPrincipalTimer,
+  type FiredTimer,
+  hasFailure,
+  type Outcome,
+  type ProcessEvent,
+} from "./protocol/statements.js";
 export type { Level, VerifiedState } from "./verifier/bundle.js";
 export type { VerifiedFraud } from "./verifier/fraud.js";
 export { type Verdict, verifyProofFile } from "./verifier/proof-file.js";

@@ -15,7 +15,7 @@ const TIMER_TAG: u8 = 6;
 const LOG_START_TAG: u8 = 7;
 const LOG_LINK_TAG: u8 = 8;
 const VOTE_TAG: u8 = 15;
-const EXECUTION_RESULT_TAG: u8 = 17;
+const EXECUTION_RESULT_TAG: u8 = 32;
 
 fn hash_tagged(tag: u8, value: &impl BorshSerialize) -> [u8; 32] {
     let bytes = borsh::to_vec(&(tag, value)).expect("encoding into memory cannot fail");

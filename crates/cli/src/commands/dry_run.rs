@@ -4,7 +4,7 @@ use veract_gateway::view::DryRunView;
 use veract_protocol::PublicKey;
 
 use crate::connection::TimeoutArguments;
-use crate::display::{format_excerpt, format_outcome};
+use crate::display::{format_effects, format_excerpt};
 use crate::failure::CommandResult;
 use crate::input::{KeyArguments, PayloadArguments, StateArguments};
 use crate::options::GlobalOptions;
@@ -42,7 +42,7 @@ pub fn run(
             let mut lines = vec![format!(
                 "after slot {}: {}",
                 answer.slot,
-                format_outcome(&answer.value.outcome)
+                format_effects(&answer.value.outcome, &answer.value.timers, &answer.value.events)
             )];
             lines.extend(answer.value.outbox.iter().map(|(target, body)| {
                 let action = if body.spawn.is_some() { "spawns" } else { "sends to" };

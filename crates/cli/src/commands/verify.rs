@@ -11,6 +11,7 @@ use veract_verifier::{
 
 use super::block_on;
 use crate::connection::connect_client;
+use crate::display::{format_replayed_effects, format_status};
 use crate::failure::{Classify, CommandResult, Failure, FailureKind};
 use crate::options::GlobalOptions;
 use crate::output::{escape_text, format_table};
@@ -216,10 +217,15 @@ fn format_cascade(report: &CascadeReport) -> String {
             message.slot.to_string(),
             format!("{:?}", message.status),
             message.output.chars().take(60).collect(),
+            message.effects.timer.as_ref().map_or_else(String::new, |timer| {
+                format!("{}: {:.60}", format_status(timer.status), timer.output)
+            }),
         ]
     });
-    let table =
-        format_table(["HOP", "PROCESS", "SLOT", "STATUS", "OUTPUT"], &rows.collect::<Vec<_>>());
+    let table = format_table(
+        ["HOP", "PROCESS", "SLOT", "STATUS", "OUTPUT", "TIMER"],
+        &rows.collect::<Vec<_>>(),
+    );
     let verdict = if report.is_settled() { "valid" } else { "incomplete" };
     let trust = match report.level {
         Level::Full => "trusting no compute unit",
@@ -256,7 +262,7 @@ fn format_verdict(registry: &Registry, verdict: &Verdict) -> String {
             })
         }
         Verdict::Bundle(bundle) => format!(
-            "{}\nmessage     {}\nstatus      {:?}\noutput      {}",
+            "{}\nmessage     {}\nstatus      {:?}\noutput      {}{}",
             format_state(
                 true,
                 bundle.process,
@@ -266,7 +272,8 @@ fn format_verdict(registry: &Registry, verdict: &Verdict) -> String {
             ),
             bundle.message_id,
             bundle.status,
-            escape_text(&bundle.output)
+            escape_text(&bundle.output),
+            format_replayed_effects(&bundle.effects)
         ),
         Verdict::FraudProof(fraud) => {
             format!("valid fraud proof\n{}", format_fraud(registry, fraud))

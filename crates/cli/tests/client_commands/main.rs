@@ -6,6 +6,7 @@ mod failover;
 mod gateway;
 mod invalid_input;
 mod scale;
+mod timer_outcomes;
 mod verification;
 
 use std::path::Path;

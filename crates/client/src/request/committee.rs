@@ -4,8 +4,9 @@ use bytes::Bytes;
 use veract_protocol::limits::{MAX_PAYLOAD_BYTES, check_limit};
 use veract_protocol::wire::{Request, Response};
 use veract_protocol::{
-    Body, DryRunAnswer, Error, Hash, HashedEntry, NodeId, Outcome, ProcessId, PublicKey, Registry,
-    Signed, Slot, StateAnswer, StateValue, Statement, ensure, hash_object,
+    Body, DryRunAnswer, Error, FiredTimer, Hash, HashedEntry, NodeId, Outcome, ProcessEvent,
+    ProcessId, PublicKey, Registry, Signed, Slot, StateAnswer, StateValue, Statement, ensure,
+    hash_object,
 };
 
 use super::failover::Failover;
@@ -28,6 +29,9 @@ pub struct Answer<T, S = StateAnswer> {
 pub struct DryRun {
     pub outcome: Outcome,
     pub outbox: Vec<(ProcessId, Body)>,
+    /// The due timers, which run before the message.
+    pub timers: Vec<FiredTimer>,
+    pub events: Vec<ProcessEvent>,
 }
 
 /// A statement with which a compute unit answers a read.
@@ -132,8 +136,12 @@ impl Requester {
         let (payload, payload_hash) = check_payload(payload.into())?;
         let get_effects = |answer: &DryRunAnswer| {
             let is_expected = answer.sender == sender && answer.payload == payload_hash;
-            is_expected
-                .then(|| DryRun { outcome: answer.outcome.clone(), outbox: answer.outbox.clone() })
+            is_expected.then(|| DryRun {
+                outcome: answer.outcome.clone(),
+                outbox: answer.outbox.clone(),
+                timers: answer.timers.clone(),
+                events: answer.events.clone(),
+            })
         };
         self.read_at_slot(
             process,

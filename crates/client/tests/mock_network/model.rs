@@ -150,6 +150,8 @@ impl Model {
             cascade,
             outcome,
             outbox,
+            timers: Vec::new(),
+            events: Vec::new(),
         };
         self.push_result(&result);
         self.results.insert((process, slot), result);

@@ -26,7 +26,7 @@ pub fn estimate_delivery_size(delivery: &Delivery) -> usize {
 }
 
 pub fn estimate_result_size(result: &ExecutionResult) -> usize {
-    FIXED_ITEM_BYTES + result.outcome.output.len() + size_of_val(result.outbox.as_slice())
+    FIXED_ITEM_BYTES + result.estimate_output_bytes() + size_of_val(result.outbox.as_slice())
 }
 
 /// Splits `items` into non-empty batches that respect the protocol's count and size limits.

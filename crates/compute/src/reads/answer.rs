@@ -108,7 +108,8 @@ fn sign_answer(
             StateValue::Query { query: hash_object(&query), outcome }
         }
         Question::DryRun { sender, payload } => {
-            let DryRun { outcome, outbox } = io.vm().dry_run(&state, sender, &payload)?;
+            let DryRun { outcome, outbox, timers, events } =
+                io.vm().dry_run(&state, sender, &payload)?;
             let answer = DryRunAnswer {
                 process,
                 slot,
@@ -117,6 +118,8 @@ fn sign_answer(
                 payload: hash_object(&payload),
                 outcome,
                 outbox,
+                timers,
+                events,
             };
             return Ok(Response::DryRun(Signed::new(&io.identity, answer)));
         }

@@ -8,7 +8,8 @@ use veract_protocol::{
 
 use super::{Compressed, Context, MAX_EXPANDED_BYTES, segment::SegmentBounds};
 use crate::{
-    Level, LogDetail, Result, Verifier, error::build_invalid_proof, execution::get_checkpoint_state,
+    Level, LogDetail, Result, SlotEffects, Verifier, error::build_invalid_proof,
+    execution::get_checkpoint_state,
 };
 
 /// Claims that `process` has `state_root` after `slot`.
@@ -36,6 +37,8 @@ pub struct BundleVerdict {
     pub status: Status,
     /// The guest's output, with invalid UTF-8 replaced.
     pub output: String,
+    #[serde(flatten)]
+    pub effects: SlotEffects,
 }
 
 /// Bounds of one export, besides the memory limit of the verifier's VM.
@@ -88,8 +91,10 @@ impl Bundle {
             SegmentBounds { process, start, last_slot: slot },
             LogDetail::Provenance,
         )?;
-        let ExecutionResult { log_hash, message_id, outcome, .. } =
+        let result =
             end.last_result.ok_or_else(|| build_invalid_proof("the bundle has no entries"))?;
+        let effects = SlotEffects::new(&result, usize::MAX);
+        let ExecutionResult { log_hash, message_id, outcome, .. } = result;
         let start_slot = start.map_or(0, |start| start.slot);
         Ok(BundleVerdict {
             level: Level::from_start_slot(start_slot),
@@ -101,6 +106,7 @@ impl Bundle {
             message_id,
             status: outcome.status,
             output: String::from_utf8_lossy(&outcome.output).into_owned(),
+            effects,
         })
     }
 }

@@ -4,9 +4,10 @@ use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use veract_protocol::{
-    Attestable, Attested, BlockId, BlockProof, Bytes, CountedCheckpoint, ExecutionResult, Hash,
-    Message, NodeId, NodeRole, Outcome, Parent, ProcessId, Registry, Signed, Slot, StateAnswer,
-    StateValue, Statement, ensure, hash_object, limits::check_limit,
+    Attestable, Attested, BlockId, BlockProof, Bytes, CountedCheckpoint, ExecutionResult,
+    ExecutionResultV1, FiredTimer, Hash, Message, NodeId, NodeRole, Outcome, Parent, ProcessId,
+    Registry, Signed, Slot, StateAnswer, StateValue, Statement, ensure, hash_object,
+    limits::check_limit,
 };
 use veract_vm::Vm;
 
@@ -53,7 +54,7 @@ impl<T: Attestable + Clone> Cosigned<T> {
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum ComputeStatement {
-    Result(Cosigned<ExecutionResult>),
+    ResultV1(Cosigned<ExecutionResultV1>),
     /// A delivery or timer: its source sent or set it in `source_slot`.
     Message(Cosigned<Message>),
     /// `query` is the payload of the query that `answer` answers; empty for a state root.
@@ -63,6 +64,7 @@ pub enum ComputeStatement {
     },
     /// It may have fewer signatures than the threshold.
     Checkpoint(CountedCheckpoint),
+    Result(Cosigned<ExecutionResult>),
 }
 
 /// What a statement commits its signers to, besides its content.
@@ -84,6 +86,7 @@ pub(crate) enum Basis {
 impl ComputeStatement {
     pub fn list_signers(&self) -> Vec<NodeId> {
         match self {
+            Self::ResultV1(cosigned) => cosigned.list_signers(),
             Self::Result(cosigned) => cosigned.list_signers(),
             Self::Message(cosigned) => cosigned.list_signers(),
             Self::State { answer, .. } => vec![answer.signer],
@@ -118,6 +121,7 @@ impl ComputeStatement {
     pub(crate) fn verify_signatures(&self, registry: &Registry) -> Result<()> {
         check_signers(&self.list_signers())?;
         match self {
+            Self::ResultV1(cosigned) => cosigned.verify(registry),
             Self::Result(cosigned) => cosigned.verify(registry),
             Self::Message(cosigned) => cosigned.verify(registry),
             Self::State { answer, .. } => Ok(answer.verify(registry)?),
@@ -127,6 +131,9 @@ impl ComputeStatement {
 
     pub(crate) fn get_subject(&self) -> Result<Subject> {
         let (process, slot, log_hash, basis) = match self {
+            Self::ResultV1(Cosigned { value, .. }) => {
+                (value.process, value.slot, Some(value.log_hash), Basis::Unbound)
+            }
             Self::Result(Cosigned { value, .. }) => {
                 (value.process, value.slot, Some(value.log_hash), Basis::Unbound)
             }
@@ -172,6 +179,9 @@ impl ComputeStatement {
         let compare_root =
             |signed| compare_values("state root", signed, end.state.get_state_root());
         Ok(match self {
+            Self::ResultV1(Cosigned { value, .. }) => {
+                compare_results_v1(value, &result?.to_version_1())
+            }
             Self::Result(Cosigned { value, .. }) => compare_results(value, result?),
             Self::Message(Cosigned { value: Message::Timer(timer), .. }) => {
                 compare_values("timer", Some(*timer), end.state.timer())
@@ -231,6 +241,27 @@ pub(crate) fn compare_results(
     signed: &ExecutionResult,
     replayed: &ExecutionResult,
 ) -> Option<String> {
+    let mut event_pairs = signed.events.iter().zip(&replayed.events);
+    let mut timer_pairs = signed.timers.iter().zip(&replayed.timers);
+    compare_results_v1(&signed.to_version_1(), &replayed.to_version_1())
+        .or_else(|| compare_values("timer count", signed.timers.len(), replayed.timers.len()))
+        .or_else(|| timer_pairs.find_map(|(signed, replayed)| compare_timers(signed, replayed)))
+        .or_else(|| compare_values("event count", signed.events.len(), replayed.events.len()))
+        .or_else(|| {
+            let index = event_pairs.position(|(signed, replayed)| signed != replayed)?;
+            Some(format!("signed event {index} differs from the one that replay gives"))
+        })
+}
+
+fn compare_timers(signed: &FiredTimer, replayed: &FiredTimer) -> Option<String> {
+    let difference = (signed != replayed).then(|| {
+        compare_outcomes(&signed.outcome, &replayed.outcome)
+            .unwrap_or_else(|| "its signed wake time, payload or counts differ from replay".into())
+    })?;
+    Some(format!("timer with wake time {}: {difference}", replayed.wake_time))
+}
+
+fn compare_results_v1(signed: &ExecutionResultV1, replayed: &ExecutionResultV1) -> Option<String> {
     let mut outbox_pairs = signed.outbox.iter().zip(&replayed.outbox);
     compare_outcomes(&signed.outcome, &replayed.outcome)
         .or_else(|| compare_values("outbox length", signed.outbox.len(), replayed.outbox.len()))

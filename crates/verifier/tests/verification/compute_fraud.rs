@@ -128,6 +128,20 @@ fn true_statements_yield_no_proof() {
 }
 
 #[test]
+fn omitted_timer_convicts_only_in_a_result_that_lists_timers() {
+    let (mut network, process) = Network::with_log(2);
+    network.send_message(process, &1_u64.to_le_bytes());
+    let slot = network.send_message(process, b"message").slot;
+    let ([unit, ..], result) = (network.get_committee(process), &network.results[&(process, slot)]);
+    let version_1 = ComputeStatement::ResultV1(attest_value(&network, unit, result.to_version_1()));
+    assert_error(refute_statement(&network, version_1), "replay agrees with the statement");
+    let omitted = ExecutionResult { timers: Vec::new(), ..result.clone() };
+    let statement = ComputeStatement::Result(attest_value(&network, unit, omitted));
+    let cause = refute_statement(&network, statement).unwrap().verdict.cause;
+    assert_eq!(cause, "signed timer count is 0, and replay gives 1");
+}
+
+#[test]
 fn log_hash_that_never_existed_convicts_without_replay() {
     let (mut network, process) = build_network();
     let [unit, ..] = network.get_committee(process);

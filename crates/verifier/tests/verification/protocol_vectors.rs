@@ -49,6 +49,11 @@ fn build_value_vectors(network: &mut Network, process: ProcessId) -> Vec<Value> 
         build_value_vector("BlockHeader", last_block.header(), last_block.hash()),
         build_value_vector("Block", &Block::clone(last_block), last_block.hash()),
         build_value_vector("Vote", &vote, vote.compute_digest()),
+        build_value_vector(
+            "ExecutionResultV1",
+            &result.to_version_1(),
+            result.to_version_1().compute_leaf(),
+        ),
         build_value_vector("ExecutionResult", result, result.compute_leaf()),
         build_value_vector("StateAnswer", &answer, answer.compute_digest()),
         build_value_vector("Checkpoint", &checkpoint, checkpoint.compute_digest()),

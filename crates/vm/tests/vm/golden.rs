@@ -45,7 +45,7 @@ fn record_slot(process: &mut Process, entry: &HashedEntry, query_payload: &[u8])
     let applied = SHARED_VM.apply(process, entry).unwrap();
     json!({
         "entry": hex::encode(encode(entry)),
-        "result": hex::encode(encode(&applied.result)),
+        "result": hex::encode(encode(&applied.result.to_version_1())),
         "outcome": describe_outcome(&applied.result.outcome),
         "state_root": process.get_state_root(),
         "is_checkpoint_slot": applied.is_checkpoint_slot,

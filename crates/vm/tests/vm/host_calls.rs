@@ -118,9 +118,15 @@ fn timer_fires_once_before_the_first_entry_that_reaches_it() {
     let applied =
         process.send_payload(encode_script(&[SEND_TO_SELF, Abort { address: 9_000, length: 1 }]));
     assert_eq!((&applied.result.outcome.output[..], applied.deliveries.len()), (&[1][..], 1));
-    assert!(applied.total_fuel > applied.result.outcome.fuel_used);
+    let [fired] = &applied.result.timers[..] else { panic!("expected one timer: {applied:?}") };
+    assert_eq!(
+        (fired.outcome.status, fired.wake_time, fired.message_count),
+        (Status::Success, 2_000, 1)
+    );
+    assert_eq!(applied.total_fuel, applied.result.outcome.fuel_used + fired.outcome.fuel_used);
     let stale = process.apply_message(Message::Timer(timer));
     assert_eq!((stale.result.outcome.status, stale.total_fuel), (Status::Success, 0));
+    assert_eq!(stale.result.timers, []);
 
     // A timer that traps is cleared, even though it set another.
     process.send_payload(encode_timer_script(1, &[SetTimer(1), Trap]));

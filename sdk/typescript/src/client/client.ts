@@ -205,7 +205,7 @@ export class Client {
     process: Hex,
     payload: Payload,
     { slot }: ReadOptions = {},
-  ): Promise<Answer & Pick<DryRunAnswer, "outcome" | "outbox">> {
+  ): Promise<Answer & Pick<DryRunAnswer, "outcome" | "outbox" | "timers" | "events">> {
     const request = {
       path: "dry-run",
       query: { sender: validateId("sender", sender) },
@@ -216,7 +216,8 @@ export class Client {
         answer.sender === sender && answer.payload === hashObject(request.body),
         "the answer is for another message",
       );
-      return { outcome: answer.outcome, outbox: answer.outbox };
+      const { outcome, outbox, timers, events } = answer;
+      return { outcome, outbox, timers, events };
     });
   }
 

@@ -23,11 +23,12 @@ export const HashTag = {
   blockHeader: 14,
   vote: 15,
   attestation: 16,
-  executionResult: 17,
+  executionResultV1: 17,
   stateAnswer: 18,
-  dryRun: 19,
   checkpoint: 20,
   administratorCommand: 22,
+  executionResult: 32,
+  dryRun: 33,
 } as const;
 
 export const hashCodec = defineHex(32);

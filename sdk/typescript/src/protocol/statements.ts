@@ -11,6 +11,7 @@ import {
   defineOption,
   defineStruct,
   defineUnion,
+  text,
   u16,
   u64,
 } from "./codec.js";
@@ -72,13 +73,31 @@ export const outcomeCodec = defineStruct({
   output: bytes,
 });
 const positionFields = { process: processIdCodec, slot: u64, logHash: hashCodec };
-export const executionResultCodec = defineStruct({
+/** Timers that fire in one slot. */
+export const MAX_TIMERS_PER_SLOT = 1024;
+export const MAX_EVENTS_PER_CALL = 1024;
+const firedTimerCodec = defineStruct({
+  wakeTime: u64,
+  payload: bytes,
+  outcome: outcomeCodec,
+  messageCount: u16,
+  eventCount: u16,
+});
+const eventCodec = defineStruct({ tag: text, data: bytes });
+const effectFields = {
+  timers: defineList(firedTimerCodec, MAX_TIMERS_PER_SLOT),
+  events: defineList(eventCodec, 3 * MAX_EVENTS_PER_CALL),
+};
+const resultV1Fields = {
   ...positionFields,
   messageId: hashCodec,
   cascade: cascadeIdCodec,
   outcome: outcomeCodec,
   outbox: defineList(defineStruct({ target: processIdCodec, messageId: hashCodec })),
-});
+};
+/** A result that states nothing about timers and events. Only fraud proofs accept it. */
+export const executionResultV1Codec = defineStruct(resultV1Fields);
+export const executionResultCodec = defineStruct({ ...resultV1Fields, ...effectFields });
 const parentCodec = defineStruct({ slot: u64, stateRoot: hashCodec });
 export const stateAnswerCodec = defineStruct({
   ...positionFields,
@@ -94,6 +113,7 @@ export const dryRunAnswerCodec = defineStruct({
   payload: hashCodec,
   outcome: outcomeCodec,
   outbox: defineList(defineStruct({ target: processIdCodec, body: bodyCodec })),
+  ...effectFields,
 });
 export const checkpointCodec = defineStruct({
   ...positionFields,
@@ -108,12 +128,26 @@ export const countedCheckpointCodec = defineStruct({
 
 export type Outcome = Decoded<typeof outcomeCodec>;
 export type ExecutionResult = Decoded<typeof executionResultCodec>;
+/** The transaction of a timer. Its messages and events precede those of its slot's message. */
+export type FiredTimer = Decoded<typeof firedTimerCodec>;
+export type ProcessEvent = Decoded<typeof eventCodec>;
 export type Parent = Decoded<typeof parentCodec>;
 export type StateAnswer = Decoded<typeof stateAnswerCodec>;
 export type DryRunAnswer = Decoded<typeof dryRunAnswerCodec>;
 export type Checkpoint = Decoded<typeof checkpointCodec>;
 export type CountedCheckpoint = Decoded<typeof countedCheckpointCodec>;
 
+/** Returns the timer that represents `timers` in a summary: the first that failed, or the first. */
+export function findPrincipalTimer(timers: FiredTimer[]): FiredTimer | undefined {
+  return timers.find(({ outcome }) => outcome.status !== "success") ?? timers[0];
+}
+
+/** Whether the message or a timer of a slot failed. */
+export function hasFailure({ outcome, timers }: ExecutionResult): boolean {
+  return [{ outcome }, ...timers].some((part) => part.outcome.status !== "success");
+}
+
+export const hashExecutionResultV1 = defineHash(HashTag.executionResultV1, executionResultV1Codec);
 export const hashExecutionResult = defineHash(HashTag.executionResult, executionResultCodec);
 export const hashStateAnswer = defineHash(HashTag.stateAnswer, stateAnswerCodec);
 export const hashDryRunAnswer = defineHash(HashTag.dryRun, dryRunAnswerCodec);

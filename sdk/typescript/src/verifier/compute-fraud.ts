@@ -39,8 +39,10 @@ import {
   defineAttested,
   defineSigned,
   executionResultCodec,
+  executionResultV1Codec,
   hashCheckpoint,
   hashExecutionResult,
+  hashExecutionResultV1,
   hashStateAnswer,
   outcomeCodec,
   type Parent,
@@ -54,10 +56,11 @@ const MAX_SIGNER_COUNT = 16;
 
 const attestations = defineList(defineAttested(unit));
 const statementCodec = defineUnion({
-  result: defineStruct({ result: executionResultCodec, attestations }),
+  resultV1: defineStruct({ result: executionResultV1Codec, attestations }),
   message: defineStruct({ message: messageCodec, attestations }),
   answer: defineStruct({ answer: defineSigned(stateAnswerCodec), query: bytes }),
   checkpoint: countedCheckpointCodec,
+  result: defineStruct({ result: executionResultCodec, attestations }),
 });
 export const falseLogHashCodec = defineStruct({
   statement: statementCodec,
@@ -114,6 +117,13 @@ function checkCheckpointSigners(
 
 function checkStatement(context: CheckContext, statement: Statement): Claim {
   switch (statement.kind) {
+    case "resultV1": {
+      const { result, attestations } = statement;
+      return {
+        ...result,
+        culprits: checkCosigners(context, attestations, hashExecutionResultV1(result)),
+      };
+    }
     case "result": {
       const { result, attestations } = statement;
       return {
@@ -214,6 +224,10 @@ async function findContradiction(
     return hashTimer(statement.message) !== (process.timer && hashTimer(process.timer)) && "timer";
   }
   ensure(lastResult, "the segment has no entries");
+  if (statement.kind === "resultV1")
+    return (
+      hashExecutionResultV1(statement.result) !== hashExecutionResultV1(lastResult) && "result"
+    );
   if (statement.kind === "result")
     return hashExecutionResult(statement.result) !== hashExecutionResult(lastResult) && "result";
   const signedId = hashMessage(statement.message);

@@ -13,7 +13,7 @@ import {
   type Spawn,
   type Timer,
 } from "../protocol/message.js";
-import type { ExecutionResult, Outcome } from "../protocol/statements.js";
+import type { ExecutionResult, FiredTimer, Outcome } from "../protocol/statements.js";
 import { isEarlyCheckpoint } from "./checkpoint-rule.js";
 import { Guest } from "./guest.js";
 import { SenderKind, type Transaction, TransactionKind } from "./host.js";
@@ -123,8 +123,9 @@ export class Process {
     ensureEqual("previous log hash of the next entry", entry.previous, this.position.logHash);
     const previousTimestamp = this.position.timestamp;
     this.position = { slot, logHash, timestamp };
-    const timerOutcome = await this.#fireTimer();
-    const outcome = (await this.#handleMessage(entry)) ?? timerOutcome ?? createOutcome("success");
+    const timers = await this.#fireTimers();
+    const outcome =
+      (await this.#handleMessage(entry)) ?? timers[0]?.outcome ?? createOutcome("success");
     const cascade = getCascadeId(entry);
     const outbox = this.#outbox.splice(0).map(({ target, body }, outboxIndex) => {
       const sequence = (this.#channels.get(getShard(target)) ?? 0n) + 1n;
@@ -153,7 +154,17 @@ export class Process {
       this.checkpointSlot = slot;
       this.#fuelSinceCheckpoint = 0n;
     }
-    return { process: this.id, slot, logHash, messageId, cascade, outcome, outbox };
+    return {
+      process: this.id,
+      slot,
+      logHash,
+      messageId,
+      cascade,
+      outcome,
+      outbox,
+      timers,
+      events: [],
+    };
   }
 
   /** Runs the guest's query handler, and discards its effects. */
@@ -181,11 +192,14 @@ export class Process {
     };
   }
 
-  async #fireTimer(): Promise<Outcome | undefined> {
-    if (!this.#spawned || !this.timer || this.timer.wakeTime > this.position.timestamp)
-      return undefined;
+  async #fireTimers(): Promise<FiredTimer[]> {
+    if (!this.#spawned || !this.timer || this.timer.wakeTime > this.position.timestamp) return [];
+    const { wakeTime } = this.timer;
     this.timer = null;
-    return this.#runTransaction(this.#spawned, TransactionKind.timer, NO_INPUT);
+    const outcome = await this.#runTransaction(this.#spawned, TransactionKind.timer, NO_INPUT);
+    return [
+      { wakeTime, payload: EMPTY_BYTES, outcome, messageCount: this.#outbox.length, eventCount: 0 },
+    ];
   }
 
   /** Returns undefined for a timer entry, which has no transaction of its own. */

@@ -5,7 +5,7 @@ import { test } from "node:test";
 import { decodeHex, encodeHex, type Hex, type Outcome } from "@veract/sdk";
 import { decode, encode } from "../../src/protocol/codec.js";
 import { entryCodec, hashEntry } from "../../src/protocol/message.js";
-import { executionResultCodec } from "../../src/protocol/statements.js";
+import { executionResultV1Codec } from "../../src/protocol/statements.js";
 import { compileModule } from "../../src/vm/instance.js";
 import { Process } from "../../src/vm/process.js";
 import { rewriteModule } from "../../src/vm/rewrite.js";
@@ -46,7 +46,7 @@ function createProcess(log: GoldenLog): Process {
 async function applyEntry(process: Process, entry: Hex): Promise<Hex> {
   return encodeHex(
     encode(
-      executionResultCodec,
+      executionResultV1Codec,
       await process.applyEntry(hashEntry(decode(entryCodec, decodeHex(entry)))),
     ),
   );
@@ -83,3 +83,16 @@ for (const name of readdirSync(join(REPOSITORY_DIRECTORY, GOLDEN_DIRECTORY))) {
     assert.equal(await process.computeStateRoot(), log.slots.at(-1)?.state_root);
   });
 }
+
+test("a slot reports the timer that fired before its message", async () => {
+  const log = readJson(join(GOLDEN_DIRECTORY, "timers.json")) as GoldenLog;
+  const process = createProcess(log);
+  const statuses = [];
+  for (const { entry } of log.slots.slice(0, 5)) {
+    const { outcome, timers } = await process.applyEntry(
+      hashEntry(decode(entryCodec, decodeHex(entry))),
+    );
+    statuses.push([...timers.map((timer) => timer.outcome.status), outcome.status].join());
+  }
+  assert.deepEqual(statuses.slice(2), ["success", "success,aborted", "success"]);
+});

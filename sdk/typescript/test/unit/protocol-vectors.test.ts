@@ -59,8 +59,10 @@ import {
   defineAttested,
   defineSigned,
   executionResultCodec,
+  executionResultV1Codec,
   hashCheckpoint,
   hashExecutionResult,
+  hashExecutionResultV1,
   hashStateAnswer,
   stateAnswerCodec,
 } from "../../src/protocol/statements.js";
@@ -151,6 +153,7 @@ const ROUND_TRIPS: Partial<Record<string, ReturnType<typeof defineRoundTrip>>> =
   BlockHeader: defineRoundTrip(blockHeaderCodec, hashBlockHeader),
   Block: defineRoundTrip(blockCodec, hashBlock),
   Vote: defineRoundTrip(voteCodec, hashVote),
+  ExecutionResultV1: defineRoundTrip(executionResultV1Codec, hashExecutionResultV1),
   ExecutionResult: defineRoundTrip(executionResultCodec, hashExecutionResult),
   StateAnswer: defineRoundTrip(stateAnswerCodec, hashStateAnswer),
   Checkpoint: defineRoundTrip(checkpointCodec, hashCheckpoint),

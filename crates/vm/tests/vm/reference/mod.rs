@@ -6,8 +6,8 @@ mod call;
 use std::collections::BTreeMap;
 
 use veract_protocol::{
-    Body, Bytes, Delivery, ExecutionResult, Hash, HashedEntry, Message, Outcome, ProcessId, Spawn,
-    Status, Timer, compute_initial_log_hash, encode, hash_object,
+    Body, Bytes, Delivery, ExecutionResult, FiredTimer, Hash, HashedEntry, Message, Outcome,
+    ProcessId, Spawn, Status, Timer, compute_initial_log_hash, encode, hash_object,
 };
 use veract_vm::Applied;
 
@@ -57,8 +57,18 @@ impl ReferenceProcess {
             (entry.slot, entry.log_hash(), entry.timestamp);
         let previous_fuel = self.fuel_since_checkpoint;
         let mut outcome = build_outcome(Status::Success, "");
-        if self.timer.take_if(|timer| timer.wake_time <= entry.timestamp).is_some() {
+        let mut timers = Vec::new();
+        if let Some(Timer { wake_time, .. }) =
+            self.timer.take_if(|timer| timer.wake_time <= entry.timestamp)
+        {
             outcome = self.run_transaction(self.guest.clone().unwrap(), 2, (0, &[]), &[]);
+            timers.push(FiredTimer {
+                wake_time,
+                payload: Bytes::new(),
+                outcome: outcome.clone(),
+                message_count: self.outbox.len() as u16,
+                event_count: 0,
+            });
         }
         match &entry.message {
             Message::Client(message) => {
@@ -94,8 +104,17 @@ impl ReferenceProcess {
             deliveries.push((Message::Delivery(delivery.clone()).compute_id(), delivery));
         }
         let outbox = deliveries.iter().map(|(id, delivery)| (delivery.target, *id)).collect();
-        let result =
-            ExecutionResult { process, slot, log_hash, message_id, cascade, outcome, outbox };
+        let result = ExecutionResult {
+            process,
+            slot,
+            log_hash,
+            message_id,
+            cascade,
+            outcome,
+            outbox,
+            timers,
+            events: Vec::new(),
+        };
         Applied { result, deliveries, total_fuel, is_checkpoint_slot }
     }
 

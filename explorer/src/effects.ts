@@ -1,0 +1,31 @@
+/** The timers and events of a slot. */
+
+import { type ExecutionResult, findPrincipalTimer } from "@veract/sdk";
+import { type Content, createElement, type Fields, renderCode } from "./dom.js";
+import { formatCount, renderBytes, renderStatus } from "./format.js";
+
+/** Renders the status of a slot's message, and that of its timers if any fired. */
+export function renderSlotStatus({ outcome, timers }: ExecutionResult): HTMLElement {
+  const timer = findPrincipalTimer(timers);
+  const label = timers.length > 1 ? ` ${formatCount(timers.length)} timers: ` : " timer: ";
+  const timerStatus = timer ? [label, renderStatus(timer.outcome)] : [];
+  return createElement("span", {}, renderStatus(outcome), ...timerStatus);
+}
+
+function renderLines(lines: Content[][]): HTMLElement {
+  return createElement("div", {}, ...lines.map((line) => createElement("div", {}, ...line)));
+}
+
+/** Returns no field for a slot without timers and events. */
+export function describeEffects({ timers, events }: ExecutionResult): Fields {
+  return {
+    ...(timers.length > 0 && {
+      Timers: renderLines(
+        timers.map(({ outcome }) => [renderStatus(outcome), " ", renderBytes(outcome.output)]),
+      ),
+    }),
+    ...(events.length > 0 && {
+      Events: renderLines(events.map(({ tag, data }) => [renderCode(tag), " ", renderBytes(data)])),
+    }),
+  };
+}
