@@ -10,6 +10,7 @@ mod compression;
 mod disk;
 mod error;
 mod files;
+mod health;
 mod index;
 mod lane;
 mod objects;
@@ -21,8 +22,9 @@ mod store;
 mod wal;
 
 pub use compression::Compression;
-pub use disk::{DirectoryDisk, Disk, DiskFile, DiskSnapshot, MemoryDisk, Placement};
+pub use disk::{DirectoryDisk, Disk, DiskFile, DiskSnapshot, MemoryDisk, Placement, VolumeStatus};
 pub use error::{Result, StoreError};
+pub use health::StoreHealth;
 pub use lane::LaneLog;
 pub use options::StoreOptions;
 pub use store::{Store, StoreStatistics};

@@ -45,6 +45,9 @@ struct PackContents {
     number: u32,
     /// The end of the valid records; zero if the file has yet to be created.
     length: u64,
+    /// Whether the file may continue after `length`, or refuses writes. Such a pack gets no more
+    /// records: the bytes left behind them would be from the middle of an object.
+    is_closed: bool,
     locations: BTreeMap<Hash, Location>,
 }
 
@@ -72,7 +75,7 @@ impl ObjectStore {
         // the search for an existing copy.
         let _write_guard = self.write_lock.lock();
         for (object, hash) in objects.iter().zip(hashes) {
-            if !seen_hashes.insert(hash) || self.read_compressed(&hash, &mut open_pack)?.is_some() {
+            if !seen_hashes.insert(hash) || self.read_object(&hash, &mut open_pack)?.is_some() {
                 continue;
             }
             append_record(&mut batch, 0, |output| {
@@ -88,12 +91,7 @@ impl ObjectStore {
 
     pub fn read_objects(&self, hashes: &[Hash]) -> impl Iterator<Item = io::Result<Option<Bytes>>> {
         let mut open_pack = None;
-        let get_object = move |hash| {
-            let Some(data) = self.read_compressed(hash, &mut open_pack)? else { return Ok(None) };
-            let mut object = Vec::new();
-            Ok(ignore_damage(decompress_into(&data, &mut object))?.map(|()| object.into()))
-        };
-        hashes.iter().map(get_object)
+        hashes.iter().map(move |hash| self.read_object(hash, &mut open_pack))
     }
 
     pub fn get_sealed_pack_count(&self) -> u32 {
@@ -116,11 +114,11 @@ impl ObjectStore {
 
     /// The caller holds `write_lock`.
     fn write_batch(&self, batch: &[u8]) -> io::Result<()> {
-        let (mut number, mut offset) = {
+        let (mut number, mut offset, is_closed) = {
             let pack = self.active_pack.read();
-            (pack.number, pack.length)
+            (pack.number, pack.length, pack.is_closed)
         };
-        if offset >= self.max_pack_bytes {
+        if is_closed || offset >= self.max_pack_bytes {
             self.index_pack(&self.active_pack.read())?;
             (number, offset) = (number + 1, 0);
             *self.active_pack.write() = PackContents { number, ..PackContents::default() };
@@ -128,14 +126,12 @@ impl ObjectStore {
         if offset == 0 {
             offset = self.create_pack(number)?;
         }
-        let file = self.files.disk.open_file(&get_pack_name(number)).inspect_err(|error| {
-            if error.kind() == io::ErrorKind::NotFound {
-                // The file was deleted under the running node; the next put creates it again.
-                *self.active_pack.write() = PackContents { number, ..PackContents::default() };
-            }
-        })?;
-        file.write_at(offset, batch)?;
-        file.sync_data()?;
+        let write_records = || {
+            let file = self.files.disk.open_file(&get_pack_name(number))?;
+            file.write_at(offset, batch)?;
+            file.sync_data()
+        };
+        write_records().inspect_err(|_| self.active_pack.write().is_closed = true)?;
         self.active_pack.write().add_records(batch, offset);
         Ok(())
     }
@@ -165,11 +161,7 @@ impl ObjectStore {
     }
 
     /// Returns the first intact copy of an object.
-    fn read_compressed(
-        &self,
-        hash: &Hash,
-        open_pack: &mut OpenPack,
-    ) -> io::Result<Option<Vec<u8>>> {
+    fn read_object(&self, hash: &Hash, open_pack: &mut OpenPack) -> io::Result<Option<Bytes>> {
         // The active pack comes first: sealing adds its run before it clears its locations.
         let mut locations = Vec::from_iter(self.active_pack.read().locations.get(hash).copied());
         let prefix = &hash.0[..HASH_PREFIX_BYTES];
@@ -194,14 +186,18 @@ impl ObjectStore {
         hash: &Hash,
         (number, offset, length): Location,
         open_pack: &mut OpenPack,
-    ) -> io::Result<Vec<u8>> {
+    ) -> io::Result<Bytes> {
         let (_, file) = match open_pack {
             Some(pack) if pack.0 == number => pack,
             _ => open_pack.insert((number, self.files.disk.open_file(&get_pack_name(number))?)),
         };
         let record = file.read_range(offset.into(), length as usize)?;
         let data = parse_record(&record, 0)?.strip_prefix(&hash.0);
-        Ok(data.ok_or_else(|| create_damage_error("record holds another object"))?.to_vec())
+        let create_error = || create_damage_error("record holds another object");
+        let mut object = Vec::new();
+        decompress_into(data.ok_or_else(create_error)?, &mut object)?;
+        // In a pack of release 0.1, a record may be a part of another object that a torn write left.
+        if hash_object(&object) == *hash { Ok(object.into()) } else { Err(create_error()) }
     }
 }
 
@@ -231,6 +227,7 @@ fn scan_pack(files: &Files, number: u32) -> Result<PackContents> {
     if files.parse_envelope::<()>(&name, PACK_FORMAT, &bytes)?.is_some() {
         let offset = RECORD_HEADER_BYTES + parse_record(&bytes, 0)?.len();
         pack.add_records(&bytes[offset..], offset as u64);
+        pack.is_closed = pack.length < bytes.len() as u64;
     }
     Ok(pack)
 }

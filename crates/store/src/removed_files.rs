@@ -32,8 +32,8 @@ impl RemovedFiles {
             let file = self.0.lock().extract_if(.., |file| Arc::strong_count(file) == 1).next();
             let Some(file) = file else { break };
             let length = file.get_length()?;
-            if length > STEP_BYTES {
-                file.truncate(length - STEP_BYTES)?;
+            // A file that cannot be shortened is closed, which frees it at once if that is possible.
+            if length > STEP_BYTES && file.truncate(length - STEP_BYTES).is_ok() {
                 self.add_file(file);
                 files.yield_disk(&mut seen_sync_count);
             }

@@ -8,10 +8,13 @@ use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 use veract_protocol::{Hash, LaneId, NetworkId};
 
-use crate::disk::{Disk, Placement};
+use crate::disk::{Disk, Placement, VolumeStatus};
 use crate::error::{Result, StoreError};
 use crate::files::Files;
-use crate::lane::{LaneLog, LaneState, Operation, SharedResources, list_sealed_lanes};
+use crate::health::StoreHealth;
+use crate::lane::{
+    LaneLog, LaneState, Operation, SharedResources, list_sealed_lanes, scan_recent_segments,
+};
 use crate::objects::ObjectStore;
 use crate::options::StoreOptions;
 use crate::wal::Wal;
@@ -33,6 +36,10 @@ pub struct Store {
     was_full: AtomicBool,
     /// The write-ahead log's byte count at the last free space check.
     checked_wal_bytes: AtomicU64,
+    /// Set when a lane's backlog is over its limit and sealing it has failed.
+    is_sealing_stalled: AtomicBool,
+    volumes: Mutex<Vec<VolumeStatus>>,
+    maintenance_error: Mutex<Option<String>>,
 }
 
 /// Sizes and counters for status pages and metrics.
@@ -65,11 +72,15 @@ impl Store {
     ) -> Result<Arc<Self>> {
         options.validate()?;
         let files = Files::new(disk, network_id.0);
-        let mut states = BTreeMap::new();
-        for lane in list_sealed_lanes(&files)? {
+        let (mut states, sealed_lanes) = (BTreeMap::new(), list_sealed_lanes(&files)?);
+        for &lane in &sealed_lanes {
             states.insert(lane, LaneState::load(&files, lane)?);
         }
-        let wal = Wal::open(&files, &options, |position, payload| {
+        let scan_sealed_blocks = |max_bytes, visit: &mut dyn FnMut(&[u8])| {
+            let mut lanes = sealed_lanes.iter();
+            lanes.try_for_each(|lane| scan_recent_segments(&files, *lane, max_bytes, visit))
+        };
+        let wal = Wal::open(&files, &options, &scan_sealed_blocks, |position, payload| {
             let (lane, operation, body) = Operation::parse_record(payload)?;
             let state = states.entry(lane).or_insert_with(|| LaneState::new(lane));
             state.replay(position, operation, body)
@@ -83,12 +94,15 @@ impl Store {
         let pack_bytes = shared.options.segment_bytes;
         let store = Self {
             objects: ObjectStore::open(&shared.files, &shared.page_cache, pack_bytes)?,
+            volumes: shared.files.disk.check_volumes().into(),
             shared,
             lanes: RwLock::new(lanes),
             wal_maintenance: Mutex::default(),
             object_maintenance: Mutex::default(),
             was_full: AtomicBool::new(false),
             checked_wal_bytes: AtomicU64::new(0),
+            is_sealing_stalled: AtomicBool::new(false),
+            maintenance_error: Mutex::default(),
         };
         store.measure_fullness();
         Ok(Arc::new(store))
@@ -122,15 +136,29 @@ impl Store {
             && let Err(error) = self.list_lanes().iter().try_for_each(LaneLog::limit_backlog)
         {
             // The changes are durable, so the sync itself has succeeded.
-            tracing::warn!(%error, "sealing a backlog failed");
+            tracing::error!(%error, "sealing a backlog failed; refusing blocks until it succeeds");
+            *self.maintenance_error.lock() = Some(error.to_string());
+            self.is_sealing_stalled.store(true, Ordering::Relaxed);
         }
         result
     }
 
-    /// Whether free space is below the reserve, so that new blocks should be refused. The reserve
-    /// leaves space for blocks in flight, elections and sealing. One atomic load unless it is full.
+    /// Whether new blocks should be refused, because free space is below the reserve or blocks
+    /// cannot leave memory. The reserve leaves space for blocks in flight, elections and sealing.
+    /// Two atomic loads unless it is full.
     pub fn is_full(&self) -> bool {
-        self.was_full.load(Ordering::Relaxed) && self.measure_fullness()
+        self.is_sealing_stalled.load(Ordering::Relaxed)
+            || (self.was_full.load(Ordering::Relaxed) && self.measure_fullness())
+    }
+
+    /// Returns the state of the disks at the last [`Self::run_maintenance`]. Does no I/O.
+    pub fn get_health(&self) -> StoreHealth {
+        StoreHealth {
+            volumes: self.volumes.lock().clone(),
+            reserve_bytes: self.shared.options.reserve_bytes,
+            maintenance_error: self.maintenance_error.lock().clone(),
+            is_sealing_stalled: self.is_sealing_stalled.load(Ordering::Relaxed),
+        }
     }
 
     /// Durably stores `objects` under their content addresses. Blocking.
@@ -166,6 +194,17 @@ impl Store {
     /// when [`Self::needs_maintenance`] and about once a second. Concurrent calls work on different
     /// lanes. Blocking.
     pub fn run_maintenance(&self) -> Result<()> {
+        let result = self.run_maintenance_tasks();
+        let volumes = self.shared.files.disk.check_volumes();
+        *self.volumes.lock() = volumes;
+        *self.maintenance_error.lock() = result.as_ref().err().map(StoreError::to_string);
+        if !self.lanes.read().values().any(LaneLog::is_backlog_over_limit) {
+            self.is_sealing_stalled.store(false, Ordering::Relaxed);
+        }
+        result
+    }
+
+    fn run_maintenance_tasks(&self) -> Result<()> {
         self.shared.wal.check_poison()?;
         let lanes = self.list_lanes();
         // One failing task, as on a full disk, must not keep the others from freeing space.

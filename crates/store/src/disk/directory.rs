@@ -1,24 +1,30 @@
 //! A [`Disk`] on a data directory and optional added volumes.
+//!
+//! An added volume that refuses writes gets no new files and keeps serving its old ones. Files
+//! that it refuses to delete are listed in the data directory, and count as absent.
 
-use std::fs::{self, File, TryLockError};
-use std::io::{self, ErrorKind};
-use std::os::unix::fs::FileExt;
+use std::collections::BTreeSet;
+use std::ffi::OsStr;
+use std::fs::{self, File};
+use std::io::{self, ErrorKind, Write};
+use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 
-use super::{Disk, DiskFile, Placement};
+use super::volume::{Volume, VolumeFile};
+use super::{Disk, DiskFile, Placement, VolumeStatus};
 
-const LOCK_FILE_NAME: &str = "store.lock";
-const MIN_LOGGED_SYNC_TIME: Duration = Duration::from_millis(5);
+/// Absolute paths, each followed by a zero byte.
+const TOMBSTONE_FILE_NAME: &str = "store.tombstones";
 
 /// Real directories, locked against other processes until this value is dropped.
 pub struct DirectoryDisk {
     /// The data directory, then the added volumes.
-    volumes: Vec<PathBuf>,
-    _lock_files: Vec<File>,
+    volumes: Vec<Arc<Volume>>,
+    /// Removed files that are still on an added volume.
+    tombstones: Mutex<BTreeSet<PathBuf>>,
     /// Keeps one thread from using a new directory that another has not yet made durable.
     directory_creation: Mutex<()>,
 }
@@ -26,81 +32,144 @@ pub struct DirectoryDisk {
 impl DirectoryDisk {
     /// Creates and locks `data_directory` and each of `added_volumes`.
     pub fn open(data_directory: &Path, added_volumes: &[PathBuf]) -> io::Result<Self> {
-        let volumes: Vec<PathBuf> = std::iter::once(data_directory)
+        let volumes = std::iter::once(data_directory)
             .chain(added_volumes.iter().map(PathBuf::as_path))
-            .map(std::path::absolute)
+            .map(Volume::open)
             .collect::<io::Result<_>>()?;
-        let lock_files = volumes.iter().map(|path| lock_volume(path)).collect::<io::Result<_>>()?;
-        Ok(Self { volumes, _lock_files: lock_files, directory_creation: Mutex::default() })
+        let tombstones = read_tombstones(data_directory)?.into();
+        Ok(Self { volumes, tombstones, directory_creation: Mutex::default() })
     }
 
-    /// Returns the volume for `placement` and its free bytes.
-    fn select_volume(&self, placement: Placement) -> io::Result<(&Path, u64)> {
-        let mut selected = (self.volumes[0].as_path(), query_available_bytes(&self.volumes[0])?);
+    /// Returns the volumes for `placement` with their free bytes, the preferred one last.
+    fn rank_volumes(&self, placement: Placement) -> io::Result<Vec<(&Arc<Volume>, u64)>> {
+        let mut ranked = vec![(&self.volumes[0], self.volumes[0].query_available_bytes()?)];
         if placement == Placement::AnyVolume {
-            for volume in &self.volumes[1..] {
-                // A failed added volume receives no new files; its segments are fetched again.
-                let available_bytes = query_available_bytes(volume).unwrap_or(0);
-                if available_bytes >= selected.1 {
-                    selected = (volume, available_bytes);
-                }
-            }
+            let added = self.volumes[1..].iter().filter(|volume| !volume.has_failed());
+            ranked.extend(
+                added.filter_map(|volume| Some((volume, volume.query_available_bytes().ok()?))),
+            );
+            ranked
+                .sort_by_key(|(volume, available_bytes)| (!volume.has_failed(), *available_bytes));
         }
-        Ok(selected)
+        Ok(ranked)
     }
 
-    fn find_volume(&self, name: &str) -> io::Result<&PathBuf> {
-        self.volumes.iter().find(|volume| volume.join(name).exists()).ok_or_else(|| {
+    fn find_volume(&self, name: &str) -> io::Result<&Arc<Volume>> {
+        self.volumes.iter().find(|volume| self.has_file(&volume.path.join(name))).ok_or_else(|| {
             io::Error::new(ErrorKind::NotFound, format!("file {name} is on no volume"))
         })
+    }
+
+    fn has_file(&self, path: &Path) -> bool {
+        path.exists() && !self.tombstones.lock().contains(path)
+    }
+
+    fn create_on_volume(&self, volume: &Arc<Volume>, name: &str) -> io::Result<Arc<dyn DiskFile>> {
+        let path = volume.path.join(name);
+        let _creation_guard = self.directory_creation.lock();
+        create_directory(get_parent(&path))?;
+        let file = File::create_new(&path)?;
+        self.set_tombstone(&path, false)?;
+        Ok(Arc::new(VolumeFile { file, volume: volume.clone() }))
+    }
+
+    fn remove_from_volume(&self, volume: &Arc<Volume>, name: &str) -> io::Result<()> {
+        let path = volume.path.join(name);
+        // A read-only file system refuses to remove even a file that does not exist.
+        if !path.exists() {
+            return Ok(());
+        }
+        let Err(error) = remove_path(&path) else { return self.set_tombstone(&path, false) };
+        volume.record_failure(&error);
+        if Arc::ptr_eq(volume, &self.volumes[0]) {
+            Err(error)
+        } else {
+            self.set_tombstone(&path, true)
+        }
+    }
+
+    /// Durably adds or removes the tombstone of `path`.
+    fn set_tombstone(&self, path: &Path, is_present: bool) -> io::Result<()> {
+        let mut tombstones = self.tombstones.lock();
+        if tombstones.contains(path) == is_present {
+            return Ok(());
+        }
+        let updated = &*tombstones ^ &BTreeSet::from([path.to_owned()]);
+        let list_path = self.volumes[0].path.join(TOMBSTONE_FILE_NAME);
+        let temporary_path = list_path.with_extension("tmp");
+        let mut file = File::create(&temporary_path)?;
+        let entries = updated.iter().map(|path| [path.as_os_str().as_bytes(), &[0]].concat());
+        file.write_all(&Vec::from_iter(entries.flatten()))?;
+        file.sync_all()?;
+        fs::rename(temporary_path, &list_path)?;
+        sync_parent(&list_path)?;
+        *tombstones = updated;
+        Ok(())
     }
 }
 
 impl Disk for DirectoryDisk {
     fn open_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
-        let path = self.find_volume(name)?.join(name);
-        Ok(Arc::new(File::options().read(true).write(true).open(path)?))
+        let volume = self.find_volume(name)?.clone();
+        let path = volume.path.join(name);
+        let file = match File::options().read(true).write(true).open(&path) {
+            Err(error) if is_write_protection(&error) => {
+                volume.record_failure(&error);
+                File::open(path)?
+            }
+            result => result?,
+        };
+        Ok(Arc::new(VolumeFile { file, volume }))
     }
 
     fn create_file(&self, name: &str, placement: Placement) -> io::Result<Arc<dyn DiskFile>> {
         self.remove_file(name)?;
-        let path = self.select_volume(placement)?.0.join(name);
-        let _creation_guard = self.directory_creation.lock();
-        create_directory(get_parent(&path))?;
-        Ok(Arc::new(File::create_new(path)?))
+        let mut result = Err(ErrorKind::NotFound.into());
+        for (volume, _) in self.rank_volumes(placement)?.into_iter().rev() {
+            result = self.create_on_volume(volume, name);
+            match &result {
+                Ok(_) => break,
+                Err(error) => volume.record_failure(error),
+            }
+        }
+        result
     }
 
     fn rename_file(&self, old_name: &str, new_name: &str) -> io::Result<()> {
         let volume = self.find_volume(old_name)?;
-        let new_path = volume.join(new_name);
-        fs::rename(volume.join(old_name), &new_path)?;
-        sync_parent(&new_path)?;
-        let mut other_volumes = self.volumes.iter().filter(|other| *other != volume);
-        other_volumes.try_for_each(|other| remove_path(&other.join(new_name)))
+        let new_path = volume.path.join(new_name);
+        fs::rename(volume.path.join(old_name), &new_path)
+            .and_then(|()| sync_parent(&new_path))
+            .inspect_err(|error| volume.record_failure(error))?;
+        self.set_tombstone(&new_path, false)?;
+        let mut other_volumes = self.volumes.iter().filter(|other| !Arc::ptr_eq(other, volume));
+        other_volumes.try_for_each(|other| self.remove_from_volume(other, new_name))
     }
 
     fn remove_file(&self, name: &str) -> io::Result<()> {
-        self.volumes.iter().try_for_each(|volume| remove_path(&volume.join(name)))
+        self.volumes.iter().try_for_each(|volume| self.remove_from_volume(volume, name))
     }
 
     fn list_files(&self, directory: &str) -> io::Result<Vec<String>> {
         let mut names = Vec::new();
-        for volume in &self.volumes {
-            let path = volume.join(directory);
-            let entries = match fs::read_dir(&path) {
-                Err(error) if error.kind() == ErrorKind::NotFound => continue,
-                result => result?,
-            };
+        for (index, volume) in self.volumes.iter().enumerate() {
+            let path = volume.path.join(directory);
+            if !path.is_dir() && (index > 0 || !path.try_exists()?) {
+                continue;
+            }
             // A killed process leaves names that are visible but not durable.
-            for ancestor in path.ancestors().take_while(|ancestor| ancestor.starts_with(volume)) {
-                sync_directory(ancestor)?;
-            }
-            for entry in entries {
-                let entry = entry?;
-                if !entry.file_type()?.is_dir() {
-                    names.extend(entry.file_name().into_string());
+            let mut ancestors = path.ancestors().take_while(|path| path.starts_with(&volume.path));
+            match ancestors.try_for_each(sync_directory) {
+                Err(error) if index > 0 && is_write_protection(&error) => {
+                    volume.record_failure(&error);
                 }
+                result => result?,
             }
+            names.extend(
+                list_directory(&path)?
+                    .into_iter()
+                    .filter(|name| !self.tombstones.lock().contains(&path.join(name))),
+            );
         }
         names.sort();
         names.dedup();
@@ -108,73 +177,46 @@ impl Disk for DirectoryDisk {
     }
 
     fn get_available_bytes(&self, placement: Placement) -> io::Result<u64> {
-        Ok(self.select_volume(placement)?.1)
+        Ok(self.rank_volumes(placement)?.last().map_or(0, |(_, available_bytes)| *available_bytes))
     }
 
-    fn pause_thread(&self, duration: Duration) {
+    fn check_volumes(&self) -> Vec<VolumeStatus> {
+        self.volumes.iter().map(|volume| volume.check_status()).collect()
+    }
+
+    fn pause_thread(&self, duration: std::time::Duration) {
         std::thread::sleep(duration);
     }
 }
 
-impl DiskFile for File {
-    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        self.read_exact_at(buffer, offset)
-    }
-
-    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        self.write_all_at(bytes, offset)
-    }
-
-    fn sync_data(&self) -> io::Result<()> {
-        let start = Instant::now();
-        File::sync_data(self).inspect_err(|_| discard_clean_pages(self))?;
-        let elapsed = start.elapsed();
-        if elapsed > MIN_LOGGED_SYNC_TIME {
-            tracing::debug!(target: "pauses", wall_us = elapsed.as_micros() as u64, "slow fsync");
-        }
-        Ok(())
-    }
-
-    fn truncate(&self, length: u64) -> io::Result<()> {
-        self.set_len(length)
-    }
-
-    fn get_length(&self) -> io::Result<u64> {
-        Ok(self.metadata()?.len())
-    }
-}
-
-/// Linux marks a page clean even if its writeback failed. A restarted node would read that page
-/// from the cache, sync it without an error, and take it for durable.
-fn discard_clean_pages(_file: &File) {
-    // The fsync error is the one to report.
-    #[cfg(target_os = "linux")]
-    let _ = rustix::fs::fadvise(_file, 0, None, rustix::fs::Advice::DontNeed);
-}
-
-fn lock_volume(volume: &Path) -> io::Result<File> {
-    let describe_error = |error: io::Error| {
-        io::Error::new(error.kind(), format!("cannot use directory {}: {error}", volume.display()))
+/// Returns the paths of the removed files that the volumes of `data_directory` may still hold.
+pub(crate) fn read_tombstones(data_directory: &Path) -> io::Result<BTreeSet<PathBuf>> {
+    let bytes = match fs::read(data_directory.join(TOMBSTONE_FILE_NAME)) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
+        result => result?,
     };
-    create_directory(volume).map_err(describe_error)?;
-    let file = File::create(volume.join(LOCK_FILE_NAME)).map_err(describe_error)?;
-    match file.try_lock() {
-        Ok(()) => Ok(file),
-        Err(TryLockError::Error(error)) => Err(describe_error(error)),
-        Err(TryLockError::WouldBlock) => Err(describe_error(io::Error::new(
-            ErrorKind::ResourceBusy,
-            format!("another storage node holds {LOCK_FILE_NAME}"),
-        ))),
-    }
+    let paths = bytes.split(|byte| *byte == 0).filter(|path| !path.is_empty());
+    Ok(paths.map(|path| OsStr::from_bytes(path).into()).collect())
 }
 
-fn query_available_bytes(volume: &Path) -> io::Result<u64> {
-    let statistics = rustix::fs::statvfs(volume)?;
-    Ok(statistics.f_bavail.saturating_mul(statistics.f_frsize))
+/// Returns the base names of the files directly in `directory`.
+pub(crate) fn list_directory(directory: &Path) -> io::Result<Vec<String>> {
+    let mut names = Vec::new();
+    for entry in fs::read_dir(directory)? {
+        let entry = entry?;
+        if !entry.file_type()?.is_dir() {
+            names.extend(entry.file_name().into_string());
+        }
+    }
+    Ok(names)
+}
+
+fn is_write_protection(error: &io::Error) -> bool {
+    matches!(error.kind(), ErrorKind::ReadOnlyFilesystem | ErrorKind::PermissionDenied)
 }
 
 /// Creates `directory` and its missing ancestors, and makes each of them durable.
-fn create_directory(directory: &Path) -> io::Result<()> {
+pub(crate) fn create_directory(directory: &Path) -> io::Result<()> {
     if directory.is_dir() {
         return Ok(());
     }

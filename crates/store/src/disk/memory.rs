@@ -9,7 +9,7 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 
-use super::{Disk, DiskFile, Placement};
+use super::{Disk, DiskFile, Placement, VolumeStatus};
 
 /// The unit in which a power loss keeps or drops unsynced data.
 const SECTOR_BYTES: usize = 512;
@@ -25,6 +25,8 @@ pub struct DiskSnapshot(BTreeMap<String, FileState>);
 struct DiskState {
     files: BTreeMap<String, Arc<Mutex<FileState>>>,
     random: StdRng,
+    /// Separate, so that the faults of a seed do not depend on the number of nonces.
+    nonce_random: StdRng,
     capacity_bytes: u64,
     /// Rises at each power loss. Handles of earlier generations fail, as their process is dead.
     generation: u64,
@@ -54,6 +56,7 @@ impl MemoryDisk {
         Self(Arc::new(Mutex::new(DiskState {
             files: BTreeMap::new(),
             random: StdRng::seed_from_u64(seed),
+            nonce_random: StdRng::seed_from_u64(!seed),
             capacity_bytes: u64::MAX,
             generation: 0,
             remaining_operation_count: None,
@@ -230,6 +233,21 @@ impl Disk for MemoryDisk {
 
     fn get_available_bytes(&self, _placement: Placement) -> io::Result<u64> {
         Ok(self.0.lock().get_available_bytes())
+    }
+
+    fn check_volumes(&self) -> Vec<VolumeStatus> {
+        let disk = self.0.lock();
+        let (available_bytes, total_bytes) = (disk.get_available_bytes(), disk.capacity_bytes);
+        vec![VolumeStatus {
+            path: "memory".into(),
+            available_bytes,
+            total_bytes,
+            ..Default::default()
+        }]
+    }
+
+    fn generate_nonce(&self) -> [u8; 16] {
+        self.0.lock().nonce_random.random()
     }
 }
 

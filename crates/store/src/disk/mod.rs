@@ -2,6 +2,7 @@
 
 mod directory;
 mod memory;
+mod volume;
 
 use std::io;
 use std::sync::Arc;
@@ -17,6 +18,18 @@ pub enum Placement {
     Primary,
     /// Whichever volume has the most free space, the data directory included.
     AnyVolume,
+}
+
+/// The space and state of one directory of a [`Disk`].
+#[derive(Clone, Debug, Default, PartialEq, Eq, serde::Serialize)]
+pub struct VolumeStatus {
+    pub path: String,
+    pub available_bytes: u64,
+    pub total_bytes: u64,
+    /// How fast the free space has shrunk in about the last minute, whoever wrote.
+    pub fill_bytes_per_second: u64,
+    /// Why the volume takes no writes. It clears within 5 s of the repair.
+    pub error: Option<String>,
 }
 
 /// A namespace of files. Names are relative paths with `/` separators, unique across volumes.
@@ -41,6 +54,14 @@ pub trait Disk: Send + Sync {
     /// Returns the free space of the volume that `placement` selects.
     fn get_available_bytes(&self, placement: Placement) -> io::Result<u64>;
 
+    /// Measures each volume, the data directory first, and retries those that have failed.
+    fn check_volumes(&self) -> Vec<VolumeStatus>;
+
+    /// Returns bytes that nobody who supplies data to the store can predict.
+    fn generate_nonce(&self) -> [u8; 16] {
+        rand::random()
+    }
+
     /// Blocks the calling thread for `duration`, if operations on this disk take time.
     fn pause_thread(&self, _duration: Duration) {}
 }
@@ -56,7 +77,7 @@ pub trait DiskFile: Send + Sync {
     /// Makes all earlier writes and the file length durable.
     fn sync_data(&self) -> io::Result<()>;
 
-    /// Shortens a removed file to `length` bytes.
+    /// Shortens a removed file to `length` bytes. Fails if the file still has a name.
     fn truncate(&self, length: u64) -> io::Result<()>;
 
     /// Returns the length in bytes.

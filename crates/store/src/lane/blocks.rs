@@ -5,12 +5,13 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
-use veract_protocol::{HashedBlock, Height};
+use veract_protocol::{HashedBlock, Height, LaneId};
 
 use super::LaneLog;
-use super::manifest::get_lane_path;
+use super::manifest::Manifest;
 use super::state::get_cache_weight;
-use crate::error::{Result, create_damage_error, is_damage};
+use crate::error::{Result, create_damage_error, ignore_damage, is_damage};
+use crate::files::Files;
 use crate::segment::Segment;
 
 impl LaneLog {
@@ -65,11 +66,31 @@ impl LaneLog {
 
     /// Opens a segment's file anew, so that a deleted or replaced file is noticed.
     pub(super) fn open_segment(&self, segment_number: u32) -> io::Result<Segment> {
-        let root = self.get_manifest().segments[segment_number as usize].root;
-        Segment::open(&self.0.shared.files, &self.get_segment_name(segment_number), root)
+        self.get_manifest().open_segment(&self.0.shared.files, self.0.id, segment_number)
     }
+}
 
-    pub(super) fn get_segment_name(&self, segment_number: u32) -> String {
-        get_lane_path(self.0.id, &format!("segments/{segment_number:010}.segment"))
+/// Passes to `visit` the readable blocks of the last segments of `lane`, about `max_bytes` in all.
+pub(crate) fn scan_recent_segments(
+    files: &Files,
+    lane: LaneId,
+    max_bytes: usize,
+    visit: &mut dyn FnMut(&[u8]),
+) -> Result<()> {
+    let (manifest, mut scanned_bytes) = (Manifest::read(files, lane)?, 0);
+    for number in (0..manifest.get_segment_count()).rev() {
+        if scanned_bytes >= max_bytes {
+            break;
+        }
+        let Some(segment) = ignore_damage(manifest.open_segment(files, lane, number))? else {
+            continue;
+        };
+        let mut cursor = segment.create_cursor();
+        for height in manifest.get_heights(number) {
+            let block = ignore_damage(cursor.read_block(height))?.unwrap_or_default();
+            scanned_bytes += block.len();
+            visit(&block);
+        }
     }
+    Ok(())
 }

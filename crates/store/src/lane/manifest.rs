@@ -1,6 +1,7 @@
 //! The list of a lane's segments. Writing it is the commit point of sealing.
 
 use std::collections::BTreeSet;
+use std::io;
 use std::ops::RangeInclusive;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -8,6 +9,7 @@ use veract_protocol::{Hash, Height, LaneId};
 
 use crate::error::Result;
 use crate::files::{Files, Format};
+use crate::segment::Segment;
 
 const MANIFEST_FORMAT: Format = Format { magic: *b"VRCT-MAN", version: 1 };
 
@@ -37,6 +39,10 @@ pub(super) struct SegmentDescriptor {
 
 pub(super) fn get_lane_path(lane: LaneId, name: &str) -> String {
     format!("lane-{lane}/{name}")
+}
+
+pub(super) fn get_segment_name(lane: LaneId, segment_number: u32) -> String {
+    get_lane_path(lane, &format!("segments/{segment_number:010}.segment"))
 }
 
 /// Returns the lanes that have a manifest file.
@@ -89,6 +95,10 @@ impl Manifest {
     pub fn get_heights(&self, segment_number: u32) -> RangeInclusive<Height> {
         let (earlier, later) = self.segments.split_at(segment_number as usize);
         earlier.last().map_or(0, |segment| segment.last_height) + 1..=later[0].last_height
+    }
+
+    pub fn open_segment(&self, files: &Files, lane: LaneId, number: u32) -> io::Result<Segment> {
+        Segment::open(files, &get_segment_name(lane, number), self.segments[number as usize].root)
     }
 
     fn read_copies(files: &Files, lane: LaneId) -> Result<Vec<Option<Self>>> {

@@ -23,6 +23,7 @@ use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 use veract_protocol::{Certificate, HashedBlock, Height, LaneId};
 
+pub(crate) use self::blocks::scan_recent_segments;
 pub(crate) use self::manifest::list_sealed_lanes;
 use self::manifest::{Manifest, get_lane_path};
 pub(crate) use self::operation::Operation;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use veract_protocol::Hash;
 
 use super::LaneLog;
-use super::manifest::{Manifest, SegmentDescriptor};
+use super::manifest::{Manifest, SegmentDescriptor, get_segment_name};
 use super::tree::{ResidentTree, get_peaks};
 use crate::disk::Placement;
 use crate::error::{Result, StoreError};
@@ -56,14 +56,18 @@ impl LaneLog {
     /// Seals on the calling thread while maintenance is too far behind, which bounds the tail's
     /// memory when blocks arrive faster than they are sealed, as in a refill.
     pub(crate) fn limit_backlog(&self) -> Result<()> {
-        let max_bytes = self.0.shared.options.segment_bytes as u64 * MAX_BACKLOG_SEGMENT_COUNT;
-        while self.count_sealable_bytes() > max_bytes {
+        while self.is_backlog_over_limit() {
             let _maintenance_guard = self.0.maintenance.lock();
-            if self.count_sealable_bytes() > max_bytes {
+            if self.is_backlog_over_limit() {
                 self.seal_segment()?;
             }
         }
         Ok(())
+    }
+
+    pub(crate) fn is_backlog_over_limit(&self) -> bool {
+        let max_bytes = self.0.shared.options.segment_bytes as u64 * MAX_BACKLOG_SEGMENT_COUNT;
+        self.count_sealable_bytes() > max_bytes
     }
 
     /// Returns the position of the oldest write-ahead log record that this lane needs.
@@ -148,7 +152,7 @@ impl LaneLog {
         nodes: &[Hash],
         root: Hash,
     ) -> Result<u64> {
-        let name = self.get_segment_name(segment_number);
+        let name = get_segment_name(self.0.id, segment_number);
         let file = self.0.shared.files.create_writer(&name, Placement::AnyVolume)?;
         Ok(builder.write_segment(file, &self.0.shared.options, nodes, root)?)
     }

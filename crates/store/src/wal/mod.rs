@@ -6,6 +6,7 @@
 mod file;
 mod pool;
 mod recovery;
+mod upgrade;
 mod writer;
 
 use bytes::Bytes;
@@ -13,6 +14,7 @@ use parking_lot::{Condvar, Mutex, MutexGuard};
 
 use self::file::WalFile;
 use self::pool::FilePool;
+pub(crate) use self::upgrade::SealedBlockScanner;
 use self::writer::WalWriter;
 use crate::StoreOptions;
 use crate::error::{Result, StoreError};
@@ -56,9 +58,10 @@ impl Wal {
     pub fn open(
         files: &Files,
         options: &StoreOptions,
+        scan_sealed_blocks: SealedBlockScanner,
         apply_record: impl FnMut(WalPosition, &[u8]) -> Result<()>,
     ) -> Result<Self> {
-        let log = recovery::recover_log(files, apply_record)?;
+        let log = recovery::recover_log(files, scan_sealed_blocks, apply_record)?;
         let sequence = log.next_sequence;
         // A node with a full disk still starts, to serve reads.
         let file = WalFile::preallocate(files, sequence, options.wal_file_bytes as u64 / 16)

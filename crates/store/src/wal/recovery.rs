@@ -1,15 +1,16 @@
 //! Replays the longest intact chain of write-ahead log files and removes the rest.
 
+use std::ops::Range;
+
 use super::WalPosition;
 use super::file::{
-    FileEnd, WAL_DIRECTORY, WAL_FORMAT, WAL_SUFFIX, WalFile, WalHeader, get_file_name,
+    FileEnd, VERSION_FILE_SEQUENCE, WAL_DIRECTORY, WAL_FORMAT, WAL_SUFFIX, WalFile, WalHeader,
+    find_header_end, get_file_name, parse_sequences,
 };
 use super::pool::RetiredFile;
-use crate::checksum::scan_records;
+use super::upgrade::{SealedBlockScanner, find_imitated_records};
 use crate::error::{Result, ignore_damage};
 use crate::files::Files;
-
-const MAX_HEADER_BYTES: u64 = 512;
 
 /// What recovery found.
 #[derive(Default)]
@@ -23,23 +24,30 @@ pub(super) struct RecoveredLog {
 /// Passes each surviving record to `apply_record` in order, and makes those records durable.
 pub(super) fn recover_log(
     files: &Files,
+    scan_sealed_blocks: SealedBlockScanner,
     mut apply_record: impl FnMut(WalPosition, &[u8]) -> Result<()>,
 ) -> Result<RecoveredLog> {
     let stems = files.recover_directory(WAL_DIRECTORY, WAL_SUFFIX)?;
-    let sequences: Vec<u64> = stems.iter().filter_map(|stem| stem.parse().ok()).collect();
+    let sequences = parse_sequences(stems.iter().map(String::as_str));
     let mut headers = Vec::new();
     for &sequence in &sequences {
-        headers.extend(read_header(files, sequence)?);
+        headers.extend(WalHeader::read(files, sequence)?);
     }
+    write_version_file(files, &headers)?;
 
     let next_sequence = sequences.last().map_or(1, |sequence| sequence + 1);
     let mut log = RecoveredLog { next_sequence, ..RecoveredLog::default() };
     for (index, header) in headers.iter().enumerate() {
         let expected_end = headers.get(index + 1).map(|next| next.previous_end);
         let max_offset = expected_end.filter(|end| end.sequence == header.sequence);
-        let max_offset = max_offset.map_or(u64::MAX, |end| end.offset);
-        replay_file(files, header.sequence, max_offset, &mut log, &mut apply_record)?;
-        if expected_end.is_some() && log.end.offset != max_offset {
+        let max_offset = match max_offset {
+            Some(end) => end.offset,
+            None if header.nonce.is_some() => u64::MAX,
+            None => find_imitated_records(files, &headers[..=index], scan_sealed_blocks)?
+                .unwrap_or(u64::MAX),
+        };
+        replay_file(files, header, max_offset, &mut log, &mut apply_record)?;
+        if expected_end.is_some_and(|end| end != log.end) {
             let (file, offset) = (get_file_name(header.sequence), log.end.offset);
             tracing::warn!(file, offset, "write-ahead log is damaged; dropping later records");
             break;
@@ -54,31 +62,34 @@ pub(super) fn recover_log(
     Ok(log)
 }
 
-/// Returns `None` for an unused file, whose header is zeros or that of its former name, and for a
-/// damaged header.
-fn read_header(files: &Files, sequence: u64) -> Result<Option<WalHeader>> {
-    let file = WalFile::open(files, sequence)?;
-    let length = file.length.min(MAX_HEADER_BYTES) as usize;
-    let bytes = ignore_damage(file.handle.read_range(0, length))?.unwrap_or_default();
-    let header = files.parse_envelope(&get_file_name(sequence), WAL_FORMAT, &bytes)?;
-    Ok(header.filter(|header: &WalHeader| header.sequence == sequence))
+/// Durably closes the directory to earlier releases. Precedes every other write.
+fn write_version_file(files: &Files, headers: &[WalHeader]) -> Result<()> {
+    let name = get_file_name(VERSION_FILE_SEQUENCE);
+    if files.read_value::<()>(&name, WAL_FORMAT)?.is_some() {
+        return Ok(());
+    }
+    match files.write_value(&name, WAL_FORMAT, ()) {
+        // A full disk still opens if another file has the same effect.
+        Err(_) if headers.iter().any(|header| header.nonce.is_some()) => Ok(()),
+        result => result,
+    }
 }
 
 fn replay_file(
     files: &Files,
-    sequence: u64,
+    header: &WalHeader,
     max_offset: u64,
     log: &mut RecoveredLog,
     apply_record: &mut impl FnMut(WalPosition, &[u8]) -> Result<()>,
 ) -> Result<()> {
+    let sequence = header.sequence;
     let file = WalFile::open(files, sequence)?;
     // A killed process leaves records that are readable but not durable, and the caller treats
     // everything that it recovers as durable.
     file.handle.sync_data()?;
     let bytes = ignore_damage(file.handle.read_all())?.unwrap_or_default();
-    let header_end = scan_records(&bytes, 0, 0).next().map_or(0, |(_, end)| end);
-    log.end = FileEnd { sequence, offset: header_end as u64 };
-    for (payload, end) in scan_records(&bytes, header_end, sequence) {
+    log.end = FileEnd { sequence, offset: find_header_end(&bytes) as u64 };
+    for (payload, Range { end, .. }) in header.scan_records(&bytes) {
         if end as u64 > max_offset {
             break;
         }

@@ -1,6 +1,6 @@
 //! Writes and syncs one batch of records at the end of the write-ahead log.
 
-use super::file::{FileEnd, WAL_FORMAT, WalFile, WalHeader};
+use super::file::{FileEnd, Nonce, WAL_FORMAT, WalFile, WalHeader};
 use super::pool::{FilePool, RetiredFile};
 use super::{QueuedRecord, WalPosition};
 use crate::checksum::{RECORD_HEADER_BYTES, append_record};
@@ -9,11 +9,13 @@ use crate::files::Files;
 
 /// A batch is written in parts of about this size, which stay in the CPU cache.
 const WRITE_BYTES: usize = 256 << 10;
+const RECORD_OVERHEAD_BYTES: usize = RECORD_HEADER_BYTES + size_of::<Nonce>();
 
 pub(super) struct WalWriter {
     files: Files,
     file: WalFile,
     previous_end: FileEnd,
+    nonce: Nonce,
     /// The end of the durable records in `file`; zero until its header is written.
     offset: u64,
     buffer: Vec<u8>,
@@ -21,7 +23,8 @@ pub(super) struct WalWriter {
 
 impl WalWriter {
     pub fn new(files: Files, file: WalFile, previous_end: FileEnd) -> Self {
-        Self { files, file, previous_end, offset: 0, buffer: Vec::new() }
+        let nonce = files.disk.generate_nonce();
+        Self { files, file, previous_end, nonce, offset: 0, buffer: Vec::new() }
     }
 
     /// Makes `records` durable and returns their size. After [`StoreError::Full`] the call can be
@@ -33,7 +36,7 @@ impl WalWriter {
         records: &[QueuedRecord],
     ) -> Result<u64> {
         let batch_bytes = (records.iter())
-            .map(|record| (RECORD_HEADER_BYTES + record.prefix.len() + record.body.len()) as u64)
+            .map(|record| (RECORD_OVERHEAD_BYTES + record.prefix.len() + record.body.len()) as u64)
             .sum();
         if self.offset > 0 && self.offset + batch_bytes > self.file.length {
             self.try_rotate(pool, first_position);
@@ -58,6 +61,7 @@ impl WalWriter {
         if let Some(file) = pool.rotate_file(RetiredFile { sequence, length, end_position }) {
             self.previous_end = FileEnd { sequence, offset: self.offset };
             self.file = file;
+            self.nonce = self.files.disk.generate_nonce();
             self.offset = 0;
         }
     }
@@ -67,11 +71,13 @@ impl WalWriter {
         let (sequence, mut offset) = (self.file.sequence, self.offset);
         self.buffer.clear();
         if offset == 0 {
-            let header = WalHeader { sequence, previous_end: self.previous_end };
+            let header =
+                WalHeader { sequence, previous_end: self.previous_end, nonce: Some(self.nonce) };
             self.files.append_envelope(&mut self.buffer, WAL_FORMAT, header);
         }
         for (index, record) in records.iter().enumerate() {
             append_record(&mut self.buffer, sequence, |output| {
+                output.extend_from_slice(&self.nonce);
                 output.extend_from_slice(&record.prefix);
                 output.extend_from_slice(&record.body);
             });

@@ -4,6 +4,8 @@ mod concurrency;
 mod contract;
 mod crash;
 mod damage;
+mod imitation;
 mod model;
 mod resources;
+mod volumes;
 mod workload;
