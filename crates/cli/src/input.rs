@@ -9,6 +9,7 @@ use veract_protocol::limits::MAX_PAYLOAD_BYTES;
 use veract_protocol::{Bytes, ProcessId, SecretKey, Slot};
 
 use crate::failure::{Classify, CommandResult, Failure};
+use crate::output_file::protect_input;
 
 #[derive(clap::Args)]
 pub struct StateArguments {
@@ -54,9 +55,12 @@ pub fn read_limited_file(path: &Path, description: &str, max_bytes: usize) -> Co
     let mut read_prefix =
         |reader: &mut dyn Read| reader.take(max_bytes as u64 + 1).read_to_end(&mut bytes);
     let result = if path == "-" {
+        protect_input(io::stdin());
         read_prefix(&mut io::stdin())
     } else {
-        File::open(path).and_then(|mut file| read_prefix(&mut file))
+        File::open(path)
+            .inspect(|file| protect_input(file))
+            .and_then(|mut file| read_prefix(&mut file))
     };
     let path = path.display();
     if result

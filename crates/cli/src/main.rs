@@ -8,6 +8,7 @@ mod failure;
 mod input;
 mod options;
 mod output;
+mod output_file;
 mod submission;
 mod verification;
 

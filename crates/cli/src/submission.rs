@@ -1,9 +1,8 @@
 //! The options and steps that `send` and `spawn` share.
 
-use std::fs::{self, OpenOptions};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, anyhow};
+use anyhow::anyhow;
 use serde::Serialize;
 use veract_client::{AssignedMessage, Cascade, Client, ClientError, get_wall_time};
 use veract_gateway::view::{AssignmentView, CascadeView, EffectsView};
@@ -14,6 +13,7 @@ use veract_verifier::Proof;
 use crate::display::format_cascade;
 use crate::failure::{Classify, CommandResult, Failure};
 use crate::output::Output;
+use crate::output_file::{check_output, write_file};
 
 #[derive(clap::Args)]
 pub struct SubmissionArguments {
@@ -76,7 +76,7 @@ impl SubmissionArguments {
         nonce: u64,
         body: Body,
     ) -> CommandResult<Receipt> {
-        self.out.as_deref().map(check_writable).transpose()?;
+        self.out.as_deref().map(check_output).transpose()?;
         let expires_at = self.expires_at.unwrap_or_else(|| get_wall_time() + DEFAULT_TTL);
         let message = ClientMessage::sign(
             client.registry().network_id(),
@@ -106,20 +106,10 @@ impl SubmissionArguments {
         if let Some(path) = &self.out {
             let saved = save_assignment(client, &receipt.assigned, path).await;
             let slot = receipt.assigned.slot();
-            saved.map_err(|error| anyhow!("the message has slot {slot}, but {} was not written: {error}; {retry_hint}", path.display())).or_unavailable()?;
+            saved.map_err(|error| anyhow!("the message has slot {slot}, but {} was not written: {error:#}; {retry_hint}", path.display())).or_unavailable()?;
         }
         Ok(receipt)
     }
-}
-
-/// Refuses a `path` that cannot be written, before anything is sent. It leaves the file as it was.
-fn check_writable(path: &Path) -> CommandResult {
-    let check = if path.exists() {
-        OpenOptions::new().write(true).open(path).map(drop)
-    } else {
-        fs::File::create_new(path).and_then(|_| fs::remove_file(path))
-    };
-    check.with_context(|| format!("cannot write {}", path.display())).or_invalid_input()
 }
 
 async fn save_assignment(
@@ -128,5 +118,6 @@ async fn save_assignment(
     path: &Path,
 ) -> anyhow::Result<()> {
     let proof = Proof::Assignment(Box::new(assigned.to_assignment()));
-    Ok(fs::write(path, client.run_verifier(move |verifier| verifier.encode_proof(proof)).await?)?)
+    let bytes = client.run_verifier(move |verifier| verifier.encode_proof(proof)).await?;
+    write_file(path, &bytes).map_err(|failure| failure.error)
 }

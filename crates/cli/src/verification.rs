@@ -13,6 +13,7 @@ use veract_verifier::{Error, FraudVerdict, Level, MAX_FILE_BYTES};
 
 use crate::failure::{Classify, CommandResult, Failure};
 use crate::output::Output;
+use crate::output_file::protect_input;
 
 impl From<Error> for Failure {
     fn from(error: Error) -> Self {
@@ -75,6 +76,7 @@ pub fn build_progress_printer(
 pub fn read_proof_file(path: &Path) -> CommandResult<Vec<u8>> {
     let describe_error = || format!("cannot read {}", path.display());
     let file = File::open(path).with_context(describe_error).or_invalid_input()?;
+    protect_input(&file);
     let size = file.metadata().with_context(describe_error).or_invalid_input()?.len();
     if size > MAX_FILE_BYTES {
         return Err(Failure::check_failed(anyhow!(
@@ -89,12 +91,6 @@ pub fn read_proof_file(path: &Path) -> CommandResult<Vec<u8>> {
         .with_context(describe_error)
         .or_invalid_input()?;
     Ok(bytes)
-}
-
-pub fn write_file(path: &Path, bytes: &[u8]) -> CommandResult {
-    std::fs::write(path, bytes)
-        .with_context(|| format!("cannot write {}", path.display()))
-        .or_invalid_input()
 }
 
 pub fn format_nodes(registry: &Registry, nodes: &[NodeId]) -> String {

@@ -19,6 +19,7 @@ use crate::{ClusterError, Layout, LocalNode, NodeState, Result, fetch_report, fe
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 const STOP_TIMEOUT: Duration = Duration::from_secs(5);
 const KILL_TIMEOUT: Duration = Duration::from_secs(30);
+const PORT_RELEASE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// A handle to a cluster. Only a temporary cluster stops when its handle is dropped.
 pub struct Cluster {
@@ -143,10 +144,21 @@ impl Cluster {
         Ok(())
     }
 
-    /// Starts every node that is down, except those removed from the registry.
+    /// Starts every node that is down, except those removed from the registry. It starts none if
+    /// the ports of one are taken: the others would join a running copy of this cluster.
     pub fn start_all_nodes(&self) -> Result<()> {
-        let mut nodes = self.nodes().into_iter().filter(|node| !self.is_removed(node));
-        nodes.try_for_each(|node| self.start_node(&node.name))
+        let mut nodes = self.nodes();
+        nodes.retain(|node| !self.is_removed(node));
+        self.check_ports_free(&nodes)?;
+        nodes.iter().try_for_each(|node| self.start_node(&node.name))
+    }
+
+    /// Checks that no other process holds the ports of those of `nodes` that are down.
+    fn check_ports_free(&self, nodes: &[LocalNode]) -> Result<()> {
+        let deadline = Instant::now() + PORT_RELEASE_TIMEOUT;
+        let mut stopped_nodes = nodes.iter().filter(|node| !self.is_running(node));
+        stopped_nodes
+            .try_for_each(|node| node.check_ports_free(self.registry.network_id(), deadline))
     }
 
     /// Sends SIGKILL, and waits until the process is gone.
@@ -221,7 +233,7 @@ impl Cluster {
         let states = nodes.into_iter().zip(reports).map(|(node, report)| {
             let pid = node.find_pid();
             let unready_reason = match pid {
-                Some(_) => report.map_or_else(Some, |report| report.get_unready_reason()),
+                Some(_) => node.get_unready_reason(report),
                 None => Some("not running".to_owned()),
             };
             NodeState { node, pid, ready: unready_reason.is_none(), unready_reason }
@@ -234,8 +246,7 @@ impl Cluster {
     }
 
     fn probe_unready_reason(&self, node: &LocalNode) -> Option<String> {
-        let report = fetch_report(&node.http_url, self.registry.network_id());
-        report.map_or_else(Some, |report| report.get_unready_reason())
+        node.get_unready_reason(fetch_report(&node.http_url, self.registry.network_id()))
     }
 
     /// A child that has not locked its pid file yet counts as running.

@@ -19,6 +19,13 @@ pub enum ClusterError {
     NotRunning(String),
     #[error("cannot reserve {port_count} loopback ports; delete unused cluster directories")]
     PortsExhausted { port_count: usize },
+    #[error(
+        "node {name} already runs at {http_url} from another copy of this directory; copies share \
+         their ports and keys, so stop that cluster first"
+    )]
+    RunningElsewhere { name: String, http_url: String },
+    #[error("node {name} cannot listen on {address}: {error}")]
+    Listen { name: String, address: std::net::SocketAddr, error: std::io::Error },
     #[error("cannot signal node {name}: {error}")]
     Signal { name: String, error: std::io::Error },
     #[error("node {name} exited: {last_line} (full log: {})", log_file.display())]

@@ -17,4 +17,4 @@ pub use error::{ClusterError, Result};
 pub use layout::Layout;
 pub use node::{LocalNode, NodeState};
 pub use ports::reserve_port_pairs;
-pub use probe::{fetch_report, fetch_reports};
+pub use probe::{fetch_local_report, fetch_report, fetch_reports};

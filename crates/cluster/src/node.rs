@@ -1,20 +1,24 @@
 //! One node of a local cluster and its OS process.
 
 use std::fs::{self, File};
-use std::io::{Read, Seek, SeekFrom};
+use std::io::{ErrorKind, Read, Seek, SeekFrom};
+use std::net::{SocketAddr, TcpListener};
 use std::os::unix::process::CommandExt;
 use std::path::{Component, Path, PathBuf};
 use std::process::{Child, Command, Stdio};
+use std::time::{Duration, Instant};
 
 use rustix::io::Errno;
-use rustix::process::{FlockType, Pid, Signal, fcntl_getlk, kill_process};
+use rustix::process::{Signal, kill_process};
 use serde::Serialize;
 use veract_config::{ConfigError, NetworkDirectory, NodeConfig};
-use veract_protocol::{NodeDescriptor, NodeRole};
+use veract_protocol::{NetworkId, NodeDescriptor, NodeRole};
 
-use crate::{ClusterError, Result};
+use crate::probe::{ProbeResult, check_local_process, find_lock_holder};
+use crate::{ClusterError, Result, fetch_report};
 
 const LOG_TAIL_BYTES: u64 = 4096;
+const PORT_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// The files and addresses of one node.
 #[derive(Clone, Debug, Serialize)]
@@ -28,6 +32,8 @@ pub struct LocalNode {
     pub http_url: String,
     #[serde(skip)]
     pid_file: PathBuf,
+    #[serde(skip)]
+    listen_addresses: [SocketAddr; 2],
 }
 
 /// A node and what it is doing now.
@@ -63,23 +69,45 @@ impl LocalNode {
             address: descriptor.address.clone(),
             http_url: descriptor.http_url.clone(),
             pid_file,
+            listen_addresses: addresses,
         }))
     }
 
     /// Returns the id of the node's process, whoever started it. The kernel names the holder of the
     /// pid file's lock, so the answer is never a dead or reused id.
     pub fn find_pid(&self) -> Option<u32> {
-        self.find_lock_holder().map(|pid| pid.as_raw_pid().unsigned_abs())
+        find_lock_holder(&self.pid_file).map(|pid| pid.as_raw_pid().unsigned_abs())
     }
 
-    fn find_lock_holder(&self) -> Option<Pid> {
-        let file = File::open(&self.pid_file).ok()?;
-        fcntl_getlk(&file, &FlockType::WriteLock.into()).ok()??.pid
+    /// Waits until `deadline` for the ports of this stopped node, which an exiting process releases
+    /// after its pid file.
+    pub(crate) fn check_ports_free(&self, network_id: NetworkId, deadline: Instant) -> Result<()> {
+        for address in self.listen_addresses {
+            while let Err(error) = TcpListener::bind(address) {
+                let report = fetch_report(&self.http_url, network_id);
+                if self.find_pid().is_some() {
+                    return Ok(());
+                } else if report.is_ok() {
+                    let (name, http_url) = (self.name.clone(), self.http_url.clone());
+                    return Err(ClusterError::RunningElsewhere { name, http_url });
+                } else if error.kind() != ErrorKind::AddrInUse || Instant::now() >= deadline {
+                    return Err(ClusterError::Listen { name: self.name.clone(), address, error });
+                }
+                std::thread::sleep(PORT_POLL_INTERVAL);
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns why the node is not ready, given the `report` from its HTTP port.
+    pub(crate) fn get_unready_reason(&self, report: ProbeResult) -> Option<String> {
+        let report = report.and_then(|report| check_local_process(report, &self.pid_file));
+        report.map_or_else(Some, |report| report.get_unready_reason())
     }
 
     /// Returns whether the node was running.
     pub(crate) fn send_signal(&self, signal: Signal) -> Result<bool> {
-        match self.find_lock_holder().map(|pid| kill_process(pid, signal)) {
+        match find_lock_holder(&self.pid_file).map(|pid| kill_process(pid, signal)) {
             Some(Ok(())) => Ok(true),
             None | Some(Err(Errno::SRCH)) => Ok(false),
             Some(Err(errno)) => {
@@ -99,6 +127,7 @@ impl LocalNode {
         let log = log.map_err(ConfigError::from_io("open", &self.log_file))?;
         let mut command = Command::new(executable);
         command.args(["node", "--config"]).arg(&self.config).process_group(0);
+        command.arg("--exit-on-pid-file-removal");
         command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(log);
         if exits_with_parent {
             command.arg("--exit-on-stdin-close").stdin(Stdio::piped());

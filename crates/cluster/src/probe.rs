@@ -1,13 +1,18 @@
 //! Reads nodes' status reports over HTTP.
 
+use std::fs::File;
+use std::path::Path;
 use std::sync::LazyLock;
 use std::time::Duration;
 
-use veract_config::NodeReport;
+use rustix::process::{FlockType, Pid, fcntl_getlk};
+use veract_config::{NodeConfig, NodeReport};
 use veract_protocol::NetworkId;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_PARALLEL_REQUESTS: usize = 64;
+
+pub(crate) type ProbeResult = Result<NodeReport, String>;
 
 static AGENT: LazyLock<ureq::Agent> = LazyLock::new(|| {
     // A node's operator must not be able to redirect the probe elsewhere.
@@ -37,4 +42,32 @@ pub fn fetch_reports(http_urls: &[&str], network_id: NetworkId) -> Vec<Result<No
         let threads: Vec<_> = chunks.map(|urls| scope.spawn(|| fetch_chunk(urls))).collect();
         threads.into_iter().flat_map(|thread| thread.join().expect("probes do not panic")).collect()
     })
+}
+
+/// Like [`fetch_report`], for the node of `config` on this machine. A copy of that node, which has
+/// its key and its ports but other data, does not count.
+pub fn fetch_local_report(config: &NodeConfig, network_id: NetworkId) -> ProbeResult {
+    let report = fetch_report(&config.get_local_http_url(), network_id)?;
+    match &config.pid_file {
+        Some(pid_file) => check_local_process(report, pid_file),
+        None => Ok(report),
+    }
+}
+
+/// Refuses a `report` that does not come from the process that has locked `pid_file`.
+pub(crate) fn check_local_process(report: NodeReport, pid_file: &Path) -> ProbeResult {
+    let holder = find_lock_holder(pid_file).map(|pid| pid.as_raw_pid().unsigned_abs());
+    if holder.is_some() && report.pid.is_none_or(|pid| Some(pid) == holder) {
+        return Ok(report);
+    }
+    Err(format!(
+        "the port of {} is served by a process that does not hold {}, such as a copy of the node",
+        report.name,
+        pid_file.display()
+    ))
+}
+
+pub(crate) fn find_lock_holder(pid_file: &Path) -> Option<Pid> {
+    let file = File::open(pid_file).ok()?;
+    fcntl_getlk(&file, &FlockType::WriteLock.into()).ok()??.pid
 }

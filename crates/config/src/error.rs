@@ -14,6 +14,11 @@ pub enum ConfigError {
     InvalidFile { path: PathBuf, reason: String },
     #[error("{} already exists and is never overwritten", .0.display())]
     AlreadyExists(PathBuf),
+    #[error(
+        "key file {0} does not exist; correct the path, or for a new identity run `veract key \
+         generate --out {0}`"
+    )]
+    MissingKeyFile(PathBuf),
     #[error("invalid network layout: {0}")]
     InvalidLayout(String),
 }

@@ -33,6 +33,9 @@ pub fn create_key_file(path: &Path, key: &SecretKey) -> Result<()> {
 
 /// Reads a key file, and refuses one that users outside its group can access.
 pub fn read_key_file(path: &Path) -> Result<SecretKey> {
+    if path.try_exists().is_ok_and(|exists| !exists) {
+        return Err(ConfigError::MissingKeyFile(path.to_owned()));
+    }
     let file: KeyFile = read_toml(path)?;
     check_version(path, file.version, KEY_FILE_VERSION)?;
     let mode = path.metadata().map_err(ConfigError::from_io("read", path))?.permissions().mode();

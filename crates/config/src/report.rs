@@ -13,6 +13,8 @@ pub struct NodeReport {
     pub network_id: NetworkId,
     pub software_version: String,
     pub uptime_ms: u64,
+    /// The operating system's id of the node's process. Release 0.1 reports none.
+    pub pid: Option<u32>,
     pub registry_version: RegistryVersion,
     /// Whether no lane has an `unready_reason`.
     pub ready: bool,

@@ -24,6 +24,11 @@ pub enum NodeError {
     Listen { address: SocketAddr, error: io::Error },
     #[error("cannot reach the node at {address}: {error}")]
     Unreachable { address: SocketAddr, error: TransportError },
+    #[error(
+        "the open-file limit is {actual}, and a node needs at least {minimum}; raise it with \
+         `ulimit -n` or systemd's LimitNOFILE"
+    )]
+    OpenFileLimit { actual: usize, minimum: usize },
     #[error("cannot start the runtime: {0}")]
     Runtime(io::Error),
     #[error("cannot open data directory {}: {reason}", path.display())]

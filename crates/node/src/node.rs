@@ -47,7 +47,7 @@ impl Node {
         let site_command = veract_config::read_site_command(path)?;
         initialize_logging(&config.settings)?;
         config.pid_file.as_deref().map_or(Ok(()), lock_pid_file)?;
-        let resources = Resources::acquire(&config.settings);
+        let resources = Resources::acquire(&config.settings)?;
         // A runtime polls none of its sockets while its only busy thread runs a round, so connections
         // that share one delay each other. Hence many runtimes with one thread each.
         let node_runtimes = (0..resources.node_connection_thread_count)

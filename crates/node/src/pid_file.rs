@@ -2,7 +2,7 @@
 //! its content is for shell scripts.
 
 use std::fs::{self, File};
-use std::io::{self, ErrorKind, Write};
+use std::io::{self, ErrorKind, Read, Seek, Write};
 use std::path::Path;
 use std::time::{Duration, Instant};
 
@@ -14,18 +14,27 @@ use crate::NodeError;
 
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(10);
 const RETRY_DELAY: Duration = Duration::from_millis(20);
+const MAX_CONTENT_BYTES: u64 = 64;
 
 /// Locks `path` until the process exits. The process must not open `path` again, because
 /// closing any descriptor of a file releases the lock.
 pub(crate) fn lock_pid_file(path: &Path) -> Result<(), NodeError> {
     let lock = || {
         path.parent().map_or(Ok(()), fs::create_dir_all)?;
-        let mut file = File::options().create(true).truncate(false).write(true).open(path)?;
+        let mut file =
+            File::options().create(true).truncate(false).read(true).write(true).open(path)?;
         match fcntl_lock(&file, FlockOperation::NonBlockingLockExclusive) {
             Err(Errno::AGAIN | Errno::ACCESS) => return Ok(None),
             result => result?,
         }
+        let mut content = Vec::new();
+        (&file).take(MAX_CONTENT_BYTES).read_to_end(&mut content)?;
+        // A power loss can leave zeros in place of the process id.
+        if !content.trim_ascii().iter().all(|byte| byte.is_ascii_digit() || *byte == 0) {
+            return Err(io::Error::other("it is not a pid file and is never overwritten"));
+        }
         file.set_len(0)?;
+        file.rewind()?;
         writeln!(file, "{}", std::process::id())?;
         Ok(Some(file))
     };

@@ -6,10 +6,14 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use veract_config::Settings;
 use veract_transport::Limits;
 
+use crate::NodeError;
+
 /// Load is uneven, so each colocated node may use this multiple of an equal share of the cores.
 const CORE_OVERSUBSCRIPTION: usize = 4;
 /// Open-file limits to try in order. macOS refuses values far below its reported hard limit.
 const OPEN_FILE_LIMITS: [u64; 2] = [1 << 20, 10_240];
+/// The runtimes alone take about 70 descriptors, and a store keeps 128 segments open.
+const MIN_OPEN_FILE_LIMIT: usize = 512;
 /// Compute units, assumed to be one in this many colocated nodes, share half of the memory.
 const ROLE_COUNT: usize = 3;
 const FALLBACK_MEMORY_BYTES: u64 = 8 << 30;
@@ -28,7 +32,7 @@ pub(crate) struct Resources {
 
 impl Resources {
     /// Derives whatever `settings` leaves unset, and applies the limits that are process-wide.
-    pub fn acquire(settings: &Settings) -> Self {
+    pub fn acquire(settings: &Settings) -> Result<Self, NodeError> {
         let core_count = std::thread::available_parallelism().map_or(1, NonZero::get);
         let node_count = settings.colocated_node_count.map_or(1, |count| count.get().into());
         let core_share = (core_count * CORE_OVERSUBSCRIPTION).div_ceil(node_count).min(core_count);
@@ -37,12 +41,17 @@ impl Resources {
         let _ = rayon::ThreadPoolBuilder::new().num_threads(thread_count).build_global();
         // Each of the three kinds of anonymous connection gets a sixth of the descriptors, which
         // leaves half for the disk and for other nodes.
-        let descriptor_share = raise_open_file_limit() / 6;
+        let open_file_limit = raise_open_file_limit();
+        if open_file_limit < MIN_OPEN_FILE_LIMIT {
+            let minimum = MIN_OPEN_FILE_LIMIT;
+            return Err(NodeError::OpenFileLimit { actual: open_file_limit, minimum });
+        }
+        let descriptor_share = open_file_limit / 6;
         let select_limit = |setting: Option<NonZeroU32>, default: usize| {
             setting.map_or(default.min(descriptor_share), |limit| limit.get() as usize)
         };
         let defaults = Limits::default();
-        Self {
+        Ok(Self {
             thread_count,
             node_connection_thread_count: (2 * thread_count).min(MAX_NODE_CONNECTION_THREADS),
             compute_memory_bytes: match settings.compute_memory_mib {
@@ -58,7 +67,7 @@ impl Resources {
                 settings.max_http_connections,
                 DEFAULT_MAX_HTTP_CONNECTIONS,
             ),
-        }
+        })
     }
 }
 

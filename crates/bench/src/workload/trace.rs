@@ -2,7 +2,8 @@
 //!
 //! Exports from real systems are accepted as they are: columns in any order and case, further
 //! columns, a byte order mark, quotes, padding, unsorted rows, absolute times, any text as a bidder
-//! or auction, decimal amounts, and commas, semicolons or tabs between fields.
+//! or auction, decimal amounts, and commas, semicolons or tabs between fields. A first line such as
+//! `sep=;` names the delimiter. With a delimiter other than the comma, numbers may have a decimal comma.
 
 use std::collections::HashMap;
 use std::fs::File;
@@ -72,7 +73,7 @@ impl Trace {
 
     fn parse(input: impl Read, speed: f64, end_us: Option<u64>) -> Result<Self, String> {
         let mut input = BufReader::new(input);
-        let delimiter = detect_delimiter(input.fill_buf().map_err(|error| error.to_string())?);
+        let delimiter = read_delimiter(&mut input).map_err(|error| error.to_string())?;
         let mut reader = ReaderBuilder::new()
             .delimiter(delimiter)
             .trim(Trim::All)
@@ -82,6 +83,7 @@ impl Trace {
         let mut parser = RowParser {
             columns: find_columns(header)?,
             field_count: header.len(),
+            notation: Notation::new(delimiter),
             bidders: NameTable::default(),
             auctions: NameTable::default(),
         };
@@ -114,9 +116,21 @@ impl Trace {
     }
 }
 
-/// Returns the first comma, semicolon or tab of the header.
-fn detect_delimiter(prefix: &[u8]) -> u8 {
-    prefix.iter().copied().find(|byte| b",;\t".contains(byte)).unwrap_or(b',')
+/// Consumes a `sep=` directive and returns its delimiter, or else the first comma, semicolon or tab.
+fn read_delimiter(input: &mut impl BufRead) -> std::io::Result<u8> {
+    let prefix = input.fill_buf()?;
+    let line_length = prefix.iter().position(|byte| b"\r\n".contains(byte)).unwrap_or(prefix.len());
+    let line =
+        prefix[..line_length].strip_prefix("\u{feff}".as_bytes()).unwrap_or(&prefix[..line_length]);
+    let line = line.strip_prefix(b"\"").unwrap_or(line);
+    match line.split_at_checked(4) {
+        Some((key, &[delimiter, ..])) if key.eq_ignore_ascii_case(b"sep=") => {
+            // The line break stays, so that errors have the file's line numbers.
+            input.consume(line_length);
+            Ok(delimiter)
+        }
+        _ => Ok(prefix.iter().copied().find(|byte| b",;\t".contains(byte)).unwrap_or(b',')),
+    }
 }
 
 /// Returns the index of each of [`COLUMN_NAMES`].
@@ -134,6 +148,7 @@ fn find_columns(header: &ByteRecord) -> Result<[usize; 4], String> {
 struct RowParser {
     columns: [usize; 4],
     field_count: usize,
+    notation: Notation,
     bidders: NameTable,
     auctions: NameTable,
 }
@@ -154,21 +169,49 @@ impl RowParser {
         }
         let [time, bidder, auction, amount] = fields;
         Ok(Row {
-            time_us: parse_number("time_us", time)?.to_u64().ok_or("time_us exceeds 64 bits")?,
+            time_us: self
+                .notation
+                .parse_number("time_us", time)?
+                .to_u64()
+                .ok_or("time_us exceeds 64 bits")?,
             bidder_index: self.bidders.intern_name(bidder),
             auction_index: self.auctions.intern_name(auction),
-            amount: parse_number("amount", amount)?.normalize(),
+            amount: self.notation.parse_number("amount", amount)?.normalize(),
         })
     }
 }
 
-fn parse_number(column_name: &str, field: &[u8]) -> Result<Decimal, String> {
-    let text = String::from_utf8_lossy(field);
-    let number = text.parse().or_else(|_| Decimal::from_scientific(&text)).ok();
-    let number = number.filter(|number| *number >= Decimal::ZERO);
-    number.ok_or_else(|| {
-        format!("{column_name} is '{text:.40}', expected a number that is not negative")
-    })
+/// How a file writes fractions. A file has one decimal separator, so that a thousands separator is
+/// not taken for one.
+struct Notation {
+    delimiter: u8,
+    decimal_separator: Option<char>,
+}
+
+impl Notation {
+    fn new(delimiter: u8) -> Self {
+        Self { delimiter, decimal_separator: (delimiter == b',').then_some('.') }
+    }
+
+    fn parse_number(&mut self, column_name: &str, field: &[u8]) -> Result<Decimal, String> {
+        let text = String::from_utf8_lossy(field);
+        let refuse = |expected: &str| format!("{column_name} is '{text:.40}', expected {expected}");
+        for separator in text.chars().filter(|character| matches!(character, '.' | ',')) {
+            // Semicolons go with decimal commas. With another delimiter, `1,200` may be 1200.
+            let is_ambiguous = (separator, self.decimal_separator) == (',', None)
+                && self.delimiter != b';'
+                && text.rsplit(',').next().is_some_and(|digits| digits.len() == 3);
+            if is_ambiguous || *self.decimal_separator.get_or_insert(separator) != separator {
+                return Err(refuse(
+                    "no thousands separator, and one decimal separator in the file",
+                ));
+            }
+        }
+        let plain_text = text.replace(',', ".");
+        let number = plain_text.parse().or_else(|_| Decimal::from_scientific(&plain_text)).ok();
+        let number = number.filter(|number| *number >= Decimal::ZERO);
+        number.ok_or_else(|| refuse("a number that is not negative"))
+    }
 }
 
 fn convert_rows(mut rows: Vec<Row>, speed: f64, end_us: Option<u64>) -> Result<Vec<Bid>, String> {
@@ -243,6 +286,17 @@ mod tests {
     }
 
     #[test]
+    fn decimal_commas_and_a_delimiter_directive_are_accepted() {
+        for (directive, delimiter) in
+            [("", ";"), ("", "\t"), ("sep=;\r\n", ";"), ("\u{feff}\"SEP=|\"\n", "|")]
+        {
+            let rows = format!("{directive}{HEADER}0,a,x,12.5\n1.5E+2,a,x,7\n");
+            let text = rows.replace(',', delimiter).replace('.', ",");
+            assert_eq!(parse_bids(&text, 1.0, None), [(0, 0, 0, 125), (150, 0, 0, 70)], "{text}");
+        }
+    }
+
+    #[test]
     fn speed_applies_before_the_duration() {
         let text = format!("{HEADER}0,a,x,1\n1000,a,x,2\n9000,a,x,3\n");
         assert_eq!(parse_bids(&text, 10.0, Some(500)), [(0, 0, 0, 1), (100, 0, 0, 2)]);
@@ -264,6 +318,10 @@ mod tests {
             (HEADER.to_owned(), "no bids"),
             (format!("{HEADER}0,a,x,1\n1,a,x,-5\n"), "line 3: amount is '-5'"),
             (format!("{HEADER}soon,a,x,1\n"), "line 2: time_us is 'soon'"),
+            (format!("sep=,\n{HEADER}soon,a,x,1\n"), "line 3: time_us is 'soon'"),
+            (format!("{HEADER}0,a,x,\"1,200\"\n"), "no thousands separator"),
+            (HEADER.replace(',', "\t") + "0\ta\tx\t1,200", "no thousands separator"),
+            (HEADER.replace(',', ";") + "0;a;x;2,5\n1;a;x;1.200", "line 3: amount is '1.200'"),
             (format!("{HEADER}0,a\n"), "line 2: auction is missing"),
             (format!("{HEADER}0,a,x,1,200\n"), "line 2: 5 fields"),
             (format!("{HEADER}0,a,x,{}", "1".repeat(2 << 20)), "line 2: the row is longer"),

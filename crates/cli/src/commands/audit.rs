@@ -16,7 +16,8 @@ use crate::connection::connect_client;
 use crate::failure::{CommandResult, Failure};
 use crate::options::GlobalOptions;
 use crate::output::Output;
-use crate::verification::{build_progress_printer, format_fraud, write_file};
+use crate::output_file::write_file;
+use crate::verification::{build_progress_printer, format_fraud};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 

@@ -13,9 +13,9 @@ use crate::connection::connect_client;
 use crate::failure::{CommandResult, Failure};
 use crate::options::GlobalOptions;
 use crate::output::{Output, format_table};
+use crate::output_file::write_file;
 use crate::verification::{
     ReplayLevel, build_progress_printer, format_fraud, format_nodes, format_trust, read_proof_file,
-    write_file,
 };
 
 const EXAMPLES: &str = "Examples:

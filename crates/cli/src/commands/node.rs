@@ -1,10 +1,16 @@
 //! `veract node`.
 
 use std::io;
-use std::path::PathBuf;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use veract_config::NodeConfig;
 
 use crate::failure::CommandResult;
 use crate::options::GlobalOptions;
+
+const PID_FILE_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Run one node in the foreground
 #[derive(clap::Args)]
@@ -15,6 +21,9 @@ pub struct Arguments {
     /// Exit when standard input closes, so that a temporary cluster ends with its parent
     #[arg(long, hide = true)]
     exit_on_stdin_close: bool,
+    /// Exit when the pid file is deleted, because `cluster down` can then no longer find the node
+    #[arg(long, hide = true)]
+    exit_on_pid_file_removal: bool,
 }
 
 pub fn run(arguments: Arguments, _options: &GlobalOptions) -> CommandResult {
@@ -24,5 +33,29 @@ pub fn run(arguments: Arguments, _options: &GlobalOptions) -> CommandResult {
             std::process::exit(0);
         });
     }
+    if arguments.exit_on_pid_file_removal
+        && let Some(pid_file) = NodeConfig::read(&arguments.config)?.pid_file
+    {
+        std::thread::spawn(move || {
+            wait_for_removal(&pid_file);
+            std::process::exit(0);
+        });
+    }
     Ok(veract_node::run_node(&arguments.config)?)
+}
+
+/// Returns when the file that is, or first appears, at `path` is no longer there.
+fn wait_for_removal(path: &Path) {
+    let mut first_inode = None;
+    loop {
+        match path.metadata() {
+            Ok(metadata) if *first_inode.get_or_insert(metadata.ino()) != metadata.ino() => return,
+            Err(error) if error.kind() == io::ErrorKind::NotFound && first_inode.is_some() => {
+                return;
+            }
+            _ => std::thread::sleep(
+                PID_FILE_POLL_INTERVAL / if first_inode.is_some() { 1 } else { 50 },
+            ),
+        }
+    }
 }

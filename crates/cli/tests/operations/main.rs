@@ -8,6 +8,7 @@ mod datagrams;
 mod guest_project;
 mod load;
 mod membership;
+mod mistakes;
 mod monitoring;
 mod recovery;
 mod sites;

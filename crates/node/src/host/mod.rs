@@ -127,6 +127,7 @@ impl<R: Role> Host<R> {
             network_id: registry.network_id(),
             software_version: env!("CARGO_PKG_VERSION").to_owned(),
             uptime_ms: self.read_clock() / MILLISECOND,
+            pid: Some(std::process::id()),
             registry_version: registry.version(),
             ready: lanes.iter().all(|lane| lane.unready_reason.is_none()),
             lanes,

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::anyhow;
 use serde_json::json;
-use veract_cluster::fetch_report;
+use veract_cluster::fetch_local_report;
 use veract_config::{NodeConfig, format_lane, read_registry};
 use veract_protocol::NodeRole;
 
@@ -26,7 +26,7 @@ pub struct Arguments {
 pub fn run(arguments: Arguments, options: &GlobalOptions) -> CommandResult {
     let config = NodeConfig::read(&arguments.config)?;
     let network_id = read_registry(&config.network_file)?.network_id();
-    let report = fetch_report(&config.get_local_http_url(), network_id);
+    let report = fetch_local_report(&config, network_id);
     let report = report.map_err(anyhow::Error::msg).or_unavailable()?;
     let name = &report.name;
     let reason = report.get_unready_reason().filter(|_| report.role == NodeRole::Storage);

@@ -1,5 +1,6 @@
 //! `veract network add-node`.
 
+use std::fs;
 use std::num::NonZeroU16;
 use std::path::PathBuf;
 
@@ -7,11 +8,15 @@ use serde::Deserialize;
 use serde::de::value::StrDeserializer;
 use serde_json::json;
 use veract_cluster::reserve_port_pairs;
-use veract_config::{NodeGroup, PlannedNode, Settings, read_key_file};
-use veract_protocol::{MembershipChange, NodeDescriptor, NodeRole, PublicKey, Registry};
+use veract_config::{
+    ConfigError, NetworkDirectory, NodeConfig, NodeGroup, PlannedNode, Settings, read_key_file,
+};
+use veract_protocol::{
+    MembershipChange, NodeDescriptor, NodeRole, NodeStatus, PublicKey, Registry, RegistryVersion,
+};
 
 use super::administrator::{Administrator, AdministratorArguments};
-use crate::failure::CommandResult;
+use crate::failure::{CommandResult, Failure, FailureKind};
 use crate::options::GlobalOptions;
 
 const LOCAL_HOST: &str = "127.0.0.1";
@@ -45,29 +50,23 @@ pub struct Arguments {
 
 pub async fn run(arguments: Arguments, options: &GlobalOptions) -> CommandResult {
     let administrator = Administrator::connect(&arguments.administrator, options).await?;
-    let node = plan_node(&arguments, &administrator)?;
-    let descriptor = node.descriptor.clone();
-    let command = administrator.sign_change(match node.site.clone() {
-        Some(site) => MembershipChange::AddToSite { descriptor, site },
-        None => MembershipChange::Add(descriptor),
-    })?;
-    let colocated_node_count =
-        count_colocated_nodes(&administrator.client.registry(), &node.descriptor);
-    let settings = Settings { colocated_node_count, ..Settings::default() };
-    // The key is on disk before the network depends on it.
-    let config = administrator.directory.create_node_files(
-        &node,
-        arguments.data_directory.as_deref(),
-        settings,
-    )?;
-    let registry_version = administrator.apply_command(command).await?;
+    let (directory, registry) = (&administrator.directory, administrator.client.registry());
+    let group = build_group(&arguments, directory, &registry)?;
+    let (descriptor, registry_version) = match find_registered_node(&group, &registry)? {
+        Some(descriptor) => (descriptor, registry.version()),
+        None => register_node(&arguments, group, &administrator).await?,
+    };
+    // Best effort: a leftover marker makes one later command report this node again.
+    let _ = fs::remove_file(get_pending_marker(directory, &descriptor.name));
 
+    let config = directory.node_config_file(&descriptor.name);
     let config = config.to_string_lossy();
-    let mut result = json!(node.descriptor);
-    result["site"] = json!(node.site);
+    let mut result = json!(descriptor);
+    let registry = administrator.client.registry();
+    result["site"] = json!(registry.find_node_by_name(&descriptor.name).map(|node| &node.site));
     result["config"] = json!(config);
     result["registry_version"] = json!(registry_version);
-    let NodeDescriptor { name, address, .. } = &node.descriptor;
+    let NodeDescriptor { name, address, .. } = &descriptor;
     options.output.print_result(&result, || {
         format!(
             "Registered {name} at {address}. Start it with `veract node --config {config}`, or in a \
@@ -77,19 +76,101 @@ pub async fn run(arguments: Arguments, options: &GlobalOptions) -> CommandResult
     Ok(())
 }
 
-fn plan_node(arguments: &Arguments, administrator: &Administrator) -> CommandResult<PlannedNode> {
+/// The file that marks a node whose registration has an unknown outcome. It holds the request.
+fn get_pending_marker(directory: &NetworkDirectory, name: &str) -> PathBuf {
+    directory.node_config_file(name).with_file_name("add-node.pending")
+}
+
+fn format_request(arguments: &Arguments) -> String {
+    let Arguments { role, host, port, name, public_key, .. } = arguments;
+    json!({ "role": role, "host": host, "port": port, "name": name, "public_key": public_key })
+        .to_string()
+}
+
+/// Returns the requested node, with the name and port of an earlier attempt that may still apply.
+fn build_group(
+    arguments: &Arguments,
+    directory: &NetworkDirectory,
+    registry: &Registry,
+) -> CommandResult<NodeGroup> {
     let Arguments { role, port, public_key, ref name, ref host, .. } = *arguments;
     let mut group =
         NodeGroup { name: name.clone(), port, public_key, ..NodeGroup::new(role, host) };
     group.site.clone_from(&arguments.site);
-    if port.is_none() && host == LOCAL_HOST {
+    let entries = fs::read_dir(directory.nodes_directory()).into_iter().flatten().flatten();
+    let pending_name =
+        entries.filter_map(|entry| entry.file_name().into_string().ok()).find(|name| {
+            let request = fs::read_to_string(get_pending_marker(directory, name));
+            request.is_ok_and(|request| request == format_request(arguments))
+                && registry
+                    .find_node_by_name(name)
+                    .is_none_or(|node| node.status < NodeStatus::Draining)
+        });
+    let Some(name) = pending_name else { return Ok(group) };
+    let port = NodeConfig::read(&directory.node_config_file(&name))?.listen_address.port();
+    Ok(NodeGroup { name: Some(name), port: NonZeroU16::new(port), ..group })
+}
+
+/// Returns the member that `group` identifies, if it agrees with every value in `group`.
+fn find_registered_node(
+    group: &NodeGroup,
+    registry: &Registry,
+) -> CommandResult<Option<NodeDescriptor>> {
+    if group.name.is_none() && group.port.is_none() && group.public_key.is_none() {
+        return Ok(None);
+    }
+    let requested = group.plan_nodes([])?.remove(0).descriptor;
+    let members = registry.nodes().iter().filter(|node| node.status < NodeStatus::Draining);
+    Ok(members.map(|node| node.descriptor.clone()).find(|node| {
+        (node.role, get_host(node)) == (requested.role, get_host(&requested))
+            && (group.name.is_none() || node.name == requested.name)
+            && (group.port.is_none() || node.address == requested.address)
+            && (group.public_key.is_none() || node.public_key == requested.public_key)
+    }))
+}
+
+async fn register_node(
+    arguments: &Arguments,
+    group: NodeGroup,
+    administrator: &Administrator,
+) -> CommandResult<(NodeDescriptor, RegistryVersion)> {
+    let node = plan_node(group, administrator)?;
+    let descriptor = node.descriptor.clone();
+    let command = administrator.sign_change(match node.site.clone() {
+        Some(site) => MembershipChange::AddToSite { descriptor, site },
+        None => MembershipChange::Add(descriptor),
+    })?;
+    let colocated_node_count =
+        count_colocated_nodes(&administrator.client.registry(), &node.descriptor);
+    let settings = Settings { colocated_node_count, ..Settings::default() };
+    // The key is on disk before the network depends on it.
+    let directory = &administrator.directory;
+    directory.create_node_files(&node, arguments.data_directory.as_deref(), settings)?;
+    let marker = get_pending_marker(directory, &node.descriptor.name);
+    fs::write(&marker, format_request(arguments))
+        .map_err(ConfigError::from_io("write", &marker))?;
+    let version = administrator.apply_command(command).await.map_err(|failure| Failure {
+        error: match failure.kind {
+            FailureKind::Unavailable => failure.error.context(format!(
+                "{} may still be added; repeating this command adds it only once",
+                node.descriptor.name
+            )),
+            _ => failure.error,
+        },
+        ..failure
+    })?;
+    Ok((node.descriptor, version))
+}
+
+fn plan_node(mut group: NodeGroup, administrator: &Administrator) -> CommandResult<PlannedNode> {
+    if group.port.is_none() && group.hosts == [LOCAL_HOST] {
         group.port = reserve_port_pairs(&administrator.directory.0, 1)?.pop();
     }
     let registry = administrator.client.registry();
     let existing_nodes = registry.nodes().iter().map(|node| &node.descriptor);
     let node = group.plan_nodes(existing_nodes.clone())?.remove(0);
     let key_file = administrator.directory.node_key_file(&node.descriptor.name);
-    if public_key.is_some() || !key_file.exists() {
+    if group.public_key.is_some() || !key_file.exists() {
         return Ok(node);
     }
     // An earlier attempt wrote the key and was not applied.
@@ -98,10 +179,13 @@ fn plan_node(arguments: &Arguments, administrator: &Administrator) -> CommandRes
 }
 
 fn count_colocated_nodes(registry: &Registry, new_node: &NodeDescriptor) -> Option<NonZeroU16> {
-    let get_host = |address: &str| address.rsplit_once(':').map(|(host, _)| host.to_owned());
     let nodes = registry.nodes().iter().filter(|node| node.can_connect());
-    let count = nodes.filter(|node| get_host(&node.address) == get_host(&new_node.address)).count();
+    let count = nodes.filter(|node| get_host(node) == get_host(new_node)).count();
     NonZeroU16::new(count as u16 + 1)
+}
+
+fn get_host(node: &NodeDescriptor) -> Option<&str> {
+    node.address.rsplit_once(':').map(|(host, _)| host)
 }
 
 fn parse_role(text: &str) -> Result<NodeRole, serde::de::value::Error> {

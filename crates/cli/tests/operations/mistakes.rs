@@ -1,0 +1,127 @@
+//! An operator's mistakes with files and directories lose nothing, and name their cause.
+
+use std::fs;
+use std::net::TcpStream;
+use std::process::Command;
+
+use crate::support::*;
+
+const CLUSTER_UP: &str = "cluster up --dir . --schedulers 1 --compute 3 --storage 3";
+
+#[test]
+fn no_output_replaces_a_key_an_input_or_a_file_of_the_network() {
+    let cluster = start_cluster(SMALL_LAYOUT);
+    let path = &cluster.directory().0;
+    run_json(path, "key generate --out user.key");
+    std::os::unix::fs::symlink("user.key", path.join("link")).unwrap();
+    fs::write(path.join("payload"), "bid").unwrap();
+    fs::hard_link(path.join("payload"), path.join("alias")).unwrap();
+    let spawned = run_json(path, "spawn example:counter --key user.key --wait --out earlier");
+    let process = spawned["process"].as_str().unwrap();
+    let send = format!("send {process} --key user.key --data-file payload");
+    let assert_refused = |command: &str, file: &str, expected_text: &str| {
+        let content = fs::read(path.join(file)).unwrap();
+        assert_failure(path, &format!("{command} --out {file}"), 2, expected_text);
+        assert_eq!(fs::read(path.join(file)).unwrap(), content, "{command} --out {file}");
+    };
+    for command in [
+        &send,
+        "spawn example:counter --key user.key",
+        &format!("dispute export {process}"),
+        &format!("dispute export-state {process}"),
+    ] {
+        for (file, expected_text) in [
+            ("user.key", "a secret key"),
+            ("link", "a secret key"),
+            ("administrator.key", "a secret key"),
+            ("network.toml", "a genesis file"),
+            ("nodes/storage-0/node.toml", "configuration"),
+            ("data/storage-0/wal/0000000000000000.wal", "data directory"),
+        ] {
+            assert_refused(command, file, expected_text);
+        }
+    }
+    assert_refused(&send, "alias", "an input of this command");
+    // The refused messages took no slot, and an earlier output is replaceable.
+    assert_eq!(run_json(path, &format!("{send} --out earlier"))["slot"], 2);
+
+    let config = fs::read_to_string(path.join("nodes/compute-0/node.toml")).unwrap();
+    let config = config.replace("../../data/compute-0.pid", "node.key");
+    fs::write(path.join("nodes/compute-0/typo.toml"), config).unwrap();
+    assert_failure(path, "node --config nodes/compute-0/typo.toml", 2, "not a pid file");
+    run_json(path, "key show nodes/compute-0/node.key");
+
+    assert_failure(path, &format!("send {process} --key new.key"), 2, "key generate --out new.key");
+}
+
+#[test]
+fn copy_of_a_running_cluster_does_not_start_until_the_original_stops() {
+    let (original, copy) = (ClusterDirectory::new(), ClusterDirectory::new());
+    run_json(original.path(), CLUSTER_UP);
+    let cluster = original.open_cluster().unwrap();
+    // The copy of this node could start, and would join the original's other nodes.
+    cluster.kill_node("storage-0").unwrap();
+    cluster.nodes()[1..].iter().for_each(|node| cluster.pause_node(&node.name).unwrap());
+    let mut copy_command = Command::new("cp");
+    assert!(
+        copy_command
+            .arg("-a")
+            .args([&original.path().join("."), copy.path()])
+            .status()
+            .unwrap()
+            .success()
+    );
+    cluster.nodes()[1..].iter().for_each(|node| cluster.resume_node(&node.name).unwrap());
+
+    assert_failure(copy.path(), "cluster up --dir .", 3, "another copy of this directory");
+    assert!(copy.open_cluster().unwrap().nodes().iter().all(|node| node.find_pid().is_none()));
+    let accept = "network accept-data-loss --config nodes/storage-1/node.toml --yes";
+    assert_failure(copy.path(), accept, 3, "a copy of the node");
+
+    run_json(original.path(), "cluster down --dir .");
+    assert_eq!(run_json(copy.path(), "cluster up --dir .")["ready"], true);
+}
+
+#[test]
+fn nodes_exit_when_their_cluster_directory_is_deleted() {
+    let directory = ClusterDirectory::new();
+    run_json(directory.path(), CLUSTER_UP);
+    let nodes = directory.open_cluster().unwrap().nodes();
+    wait_until("the directory is deleted", || fs::remove_dir_all(directory.path()).is_ok());
+    wait_until("the nodes exit", || {
+        nodes.iter().all(|node| TcpStream::connect(&node.address).is_err())
+    });
+}
+
+#[test]
+fn low_open_file_limit_is_named() {
+    let directory = ClusterDirectory::new();
+    let script = format!("ulimit -n 32 && \"$0\" {CLUSTER_UP}");
+    let mut command = Command::new("/bin/sh");
+    let output = command.args(["-c", &script, EXECUTABLE]).current_dir(directory.path()).output();
+    let text = String::from_utf8(output.unwrap().stderr).unwrap();
+    assert!(text.contains("the open-file limit is 32"), "{text}");
+}
+
+#[test]
+fn repeated_add_node_adds_one_node() {
+    let directory = ClusterDirectory::new();
+    let path = directory.path();
+    run_json(path, CLUSTER_UP);
+    let add_node = "network add-node --role compute --host 127.0.0.1";
+    let cluster = directory.open_cluster().unwrap();
+    run_json(path, add_node);
+    // What a command leaves behind if its change applies after it has timed out.
+    let marker = path.join("nodes/compute-3/add-node.pending");
+    let request =
+        r#"{"role":"compute","host":"127.0.0.1","port":null,"name":null,"public_key":null}"#;
+    fs::write(&marker, request.parse::<serde_json::Value>().unwrap().to_string()).unwrap();
+
+    let added = run_json(path, add_node);
+    assert_eq!(added["name"], "compute-3");
+    let (_, port) = added["address"].as_str().unwrap().rsplit_once(':').unwrap();
+    assert_eq!(run_json(path, &format!("{add_node} --port {port}"))["name"], "compute-3");
+    assert_eq!(run_json(path, add_node)["name"], "compute-4");
+    let status = run_json(path, "cluster up --dir .");
+    assert_eq!(status["nodes"].as_array().unwrap().len(), cluster.nodes().len() + 2);
+}
