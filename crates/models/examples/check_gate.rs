@@ -2,12 +2,10 @@
 
 use std::process::ExitCode;
 
-use stateright::Checker;
-use veract_models::check_model;
-use veract_models::gate::{CERTIFIED_BLOCKS_SURVIVE, Disk, GateModel, ONE_LEADER_PER_TERM};
+use veract_models::gate::{Disk, GateModel};
+use veract_models::report_check;
 
 const DISKS: [Disk; 4] = [Disk::Empty, Disk::Intact, Disk::OldMetadata, Disk::Truncated];
-const THREAD_COUNT: usize = 4;
 
 fn main() -> ExitCode {
     let arguments: Result<Vec<u8>, _> = std::env::args().skip(1).map(|text| text.parse()).collect();
@@ -37,14 +35,5 @@ fn main() -> ExitCode {
         can_lose_responses: loss == 1,
         mutation: None,
     };
-    let checker = check_model(model, THREAD_COUNT);
-    println!("{model:?}: {} states", checker.unique_state_count());
-    for property in [CERTIFIED_BLOCKS_SURVIVE, ONE_LEADER_PER_TERM] {
-        if let Some(path) = checker.discovery(property) {
-            println!("counterexample to \"{property}\":");
-            path.into_actions().iter().for_each(|action| println!("  {action:?}"));
-            return ExitCode::FAILURE;
-        }
-    }
-    ExitCode::SUCCESS
+    report_check(model)
 }

@@ -3,15 +3,21 @@
 //! The lane is a log with a certified prefix, and a leader change may drop any uncertified suffix.
 //! Requests and signed proposals stay in the network for ever, so each may be lost, delayed or
 //! duplicated. The leader may grant at any time, which covers pauses and false suspicions.
+//!
+//! A generation starts by dropping such a suffix and appending the successor of the last grant,
+//! which [`veract_protocol::Grant::derive_successor`] computes.
 
 use std::collections::BTreeSet;
 
 use stateright::{Model, Property};
+use veract_protocol::{LaneId, NodeId, ShardId};
 
 /// Name of the property that no fraud proof names an honest scheduler.
 pub const NO_HONEST_CONVICTION: &str = "no honest scheduler is convicted";
 /// Name of the property that assigned slots run 1, 2, 3 along one hash chain.
 pub const SLOTS_ARE_CONSECUTIVE: &str = "assigned slots are consecutive";
+/// Name of the property that a scheduler starts each grant from the head that precedes it.
+pub const GRANTS_CONTINUE_THE_LOG: &str = "schedulers continue the log before their grant";
 
 const SCHEDULER_COUNT: usize = 2;
 const MESSAGES: [u8; 2] = [0, 1];
@@ -27,6 +33,16 @@ pub enum Mutation {
     NoGrantCertificate,
     /// The leader admits a proposal that does not continue the process's head.
     NoContinuity,
+    /// After a rollback a scheduler signs the undone slots under its old grant.
+    NoSuccessor,
+    /// A scheduler adopts a successor and keeps the proposals that the rollback voided.
+    NoUndo,
+    /// A scheduler adopts a successor whose epoch is not above that of its grant.
+    NoEpochOrder,
+    /// A restarted scheduler adopts the successor of its earlier grant, with a snapshot.
+    SuccessorAfterRestart,
+    /// The successor of a grant without proposals keeps even a requested nonce.
+    RequestedNonceIsKept,
 }
 
 /// The bounds of one check.
@@ -36,6 +52,8 @@ pub struct GrantModel {
     pub max_request_count: usize,
     /// Distinct proposals of all schedulers.
     pub max_proposal_count: usize,
+    /// Successors in the lane at once.
+    pub max_successor_count: usize,
     /// Length of the lane.
     pub max_record_count: usize,
     /// A scheduler that signs arbitrary proposals under any of its grants.
@@ -48,7 +66,7 @@ pub struct GrantModel {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Request {
     scheduler: usize,
-    nonce: usize,
+    nonce: u128,
 }
 
 /// A grant. Equality of two values stands for equality of their hashes.
@@ -57,6 +75,22 @@ pub struct Grant {
     /// The index of the grant's record in the lane.
     epoch: usize,
     request: Request,
+}
+
+impl Grant {
+    fn derive_successor(self, proposal_count: usize, epoch: usize) -> Self {
+        let Request { scheduler, nonce } = self.request;
+        let grant = veract_protocol::Grant {
+            lane: LaneId(0),
+            epoch: self.epoch as u64,
+            scheduler: NodeId(scheduler as u16),
+            nonce,
+            shards: vec![ShardId(0)],
+        };
+        let successor = grant.derive_successor(proposal_count as u64, epoch as u64);
+        let request = Request { scheduler: successor.scheduler.0.into(), nonce: successor.nonce };
+        Self { epoch: successor.epoch as usize, request }
+    }
 }
 
 /// A signature that binds slot `chain.len()` under `grant`.
@@ -76,6 +110,7 @@ impl Proposal {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 enum Record {
     Grant(Grant),
+    Successor(Grant),
     Proposal(Proposal),
 }
 
@@ -84,8 +119,12 @@ enum Scheduler {
     #[default]
     Stopped,
     Requesting(Request),
-    /// Holds the grant and the head of the chain that it has signed.
-    Active(Proposal),
+    Active {
+        /// The grant, and the head of the chain that the scheduler has signed.
+        head: Proposal,
+        /// The length of that chain when the scheduler adopted the grant.
+        base_length: usize,
+    },
 }
 
 /// One state of the lane, the schedulers and the network.
@@ -100,7 +139,7 @@ pub struct State {
 
 fn list_grants(records: &[Record]) -> impl DoubleEndedIterator<Item = Grant> {
     records.iter().filter_map(|record| match record {
-        Record::Grant(grant) => Some(*grant),
+        Record::Grant(grant) | Record::Successor(grant) => Some(*grant),
         Record::Proposal(_) => None,
     })
 }
@@ -108,7 +147,14 @@ fn list_grants(records: &[Record]) -> impl DoubleEndedIterator<Item = Grant> {
 fn list_proposals(records: &[Record]) -> impl DoubleEndedIterator<Item = &Proposal> {
     records.iter().filter_map(|record| match record {
         Record::Proposal(proposal) => Some(proposal),
-        Record::Grant(_) => None,
+        _ => None,
+    })
+}
+
+fn list_successors(records: &[Record]) -> impl Iterator<Item = Grant> {
+    records.iter().filter_map(|record| match record {
+        Record::Successor(grant) => Some(*grant),
+        _ => None,
     })
 }
 
@@ -144,6 +190,17 @@ impl State {
         )
     }
 
+    fn are_grants_continued(&self) -> bool {
+        self.schedulers.iter().all(|scheduler| match scheduler {
+            Scheduler::Active { head, base_length } => {
+                let certified = self.get_certified_records();
+                !list_grants(certified).any(|grant| grant == head.grant)
+                    || head.chain[..*base_length] == *get_head(&certified[..head.grant.epoch])
+            }
+            _ => true,
+        })
+    }
+
     fn has_consecutive_slots(&self) -> bool {
         list_proposals(self.get_certified_records())
             .try_fold(&[][..], |head, next| {
@@ -160,6 +217,12 @@ pub enum Action {
     RequestGrant(Request),
     AppendGrant(Request),
     AdoptGrant(Grant),
+    AppendSuccessor(Grant),
+    /// The scheduler undoes all but the first `kept_count` proposals of its grant.
+    AdoptSuccessor {
+        successor: Grant,
+        kept_count: usize,
+    },
     SignProposal(Proposal),
     AdmitProposal(Proposal),
     CertifyRecord,
@@ -178,12 +241,45 @@ impl GrantModel {
             && (continues_head || self.has_mutation(Mutation::NoContinuity))
     }
 
+    fn derive_successor(&self, grant: Grant, proposal_count: usize, epoch: usize) -> Grant {
+        if proposal_count == 0 && self.has_mutation(Mutation::RequestedNonceIsKept) {
+            return Grant { epoch, ..grant };
+        }
+        grant.derive_successor(proposal_count, epoch)
+    }
+
+    fn list_renewals(
+        &self,
+        state: &State,
+        head: &Proposal,
+        base_length: usize,
+        actions: &mut Vec<Action>,
+    ) {
+        for successor in list_successors(state.get_certified_records()) {
+            if successor.epoch > head.grant.epoch || self.has_mutation(Mutation::NoEpochOrder) {
+                let kept_count = (0..=head.chain.len() - base_length).find(|count| {
+                    self.derive_successor(head.grant, *count, successor.epoch) == successor
+                });
+                actions.extend(
+                    kept_count.map(|kept_count| Action::AdoptSuccessor { successor, kept_count }),
+                );
+            }
+        }
+    }
+
     fn list_lane_actions(&self, state: &State, actions: &mut Vec<Action>) {
         if state.certified_count < state.records.len() {
             actions.extend([Action::CertifyRecord, Action::DropRecord]);
         }
         if state.records.len() < self.max_record_count {
             actions.extend(state.requests.iter().copied().map(Action::AppendGrant));
+            if let Some(grant) = list_grants(&state.records).next_back()
+                && list_successors(&state.records).count() < self.max_successor_count
+            {
+                let proposal_count = list_proposals(&state.records[grant.epoch..]).count();
+                let successor = self.derive_successor(grant, proposal_count, state.records.len());
+                actions.push(Action::AppendSuccessor(successor));
+            }
             let admissible =
                 state.proposals.iter().filter(|proposal| self.is_admissible(state, proposal));
             actions.extend(admissible.cloned().map(Action::AdmitProposal));
@@ -201,7 +297,7 @@ impl GrantModel {
         if state.requests.len() < self.max_request_count {
             let nonce =
                 state.requests.iter().filter(|request| request.scheduler == scheduler).count();
-            actions.push(Action::RequestGrant(Request { scheduler, nonce }));
+            actions.push(Action::RequestGrant(Request { scheduler, nonce: nonce as u128 }));
         }
         let is_dishonest = self.dishonest_scheduler == Some(scheduler);
         let visible = if is_dishonest || self.has_mutation(Mutation::NoGrantCertificate) {
@@ -224,8 +320,14 @@ impl GrantModel {
                     grant.request == *request || self.has_mutation(Mutation::NoNonce)
                 });
                 actions.extend(answers.map(Action::AdoptGrant));
+                if self.has_mutation(Mutation::SuccessorAfterRestart) {
+                    let own = list_successors(visible)
+                        .filter(|grant| grant.request.scheduler == scheduler);
+                    actions.extend(own.map(Action::AdoptGrant));
+                }
             }
-            Scheduler::Active(head) => {
+            Scheduler::Active { head, base_length } => {
+                self.list_renewals(state, head, *base_length, actions);
                 self.list_signatures(state, head.grant, &head.chain, actions)
             }
         }
@@ -260,12 +362,24 @@ impl Model for GrantModel {
             Action::AdoptGrant(grant) => {
                 let chain = get_head(&state.records[..grant.epoch]).to_vec();
                 state.schedulers[grant.request.scheduler] =
-                    Scheduler::Active(Proposal { grant, chain });
+                    Scheduler::Active { base_length: chain.len(), head: Proposal { grant, chain } };
+            }
+            Action::AppendSuccessor(successor) => state.records.push(Record::Successor(successor)),
+            Action::AdoptSuccessor { successor, kept_count } => {
+                let scheduler = &mut state.schedulers[successor.request.scheduler];
+                let Scheduler::Active { head, base_length } = scheduler else { return None };
+                if !self.has_mutation(Mutation::NoUndo) {
+                    head.chain.truncate(*base_length + kept_count);
+                }
+                if !self.has_mutation(Mutation::NoSuccessor) {
+                    head.grant = successor;
+                }
+                *base_length = head.chain.len();
             }
             Action::SignProposal(proposal) => {
-                let scheduler = proposal.grant.request.scheduler;
-                if self.dishonest_scheduler != Some(scheduler) {
-                    state.schedulers[scheduler] = Scheduler::Active(proposal.clone());
+                let scheduler = &mut state.schedulers[proposal.grant.request.scheduler];
+                if let Scheduler::Active { head, .. } = scheduler {
+                    *head = proposal.clone();
                 }
                 state.proposals.insert(proposal);
             }
@@ -286,15 +400,24 @@ impl Model for GrantModel {
             Property::always(SLOTS_ARE_CONSECUTIVE, |_, state: &State| {
                 state.has_consecutive_slots()
             }),
-            Property::sometimes("a failover replaces a signed proposal", |_, state: &State| {
-                list_proposals(state.get_certified_records()).any(|assigned| {
-                    let mut earlier = state
-                        .proposals
-                        .iter()
-                        .filter(|signed| signed.grant.epoch < assigned.grant.epoch);
-                    earlier.any(|signed| signed.conflicts_with(assigned))
-                })
+            Property::always(GRANTS_CONTINUE_THE_LOG, |_, state: &State| {
+                state.are_grants_continued()
             }),
+            Property::sometimes(
+                "a later grant replaces a signed proposal",
+                |model: &Self, state: &State| {
+                    let certified = state.get_certified_records();
+                    list_proposals(certified).any(|assigned| {
+                        let mut earlier = state
+                            .proposals
+                            .iter()
+                            .filter(|signed| signed.grant.epoch < assigned.grant.epoch);
+                        earlier.any(|signed| signed.conflicts_with(assigned))
+                            && (model.max_successor_count == 0
+                                || list_successors(certified).any(|grant| grant == assigned.grant))
+                    })
+                },
+            ),
         ];
         if self.dishonest_scheduler.is_some() {
             properties.push(Property::sometimes(

@@ -1,17 +1,22 @@
 //! Checks the grant model, and that it fails without each of its rules.
 
 use stateright::Checker;
-use veract_models::check_model;
-use veract_models::grants::{GrantModel, Mutation, NO_HONEST_CONVICTION, SLOTS_ARE_CONSECUTIVE};
+use veract_models::grants::{
+    GRANTS_CONTINUE_THE_LOG, GrantModel, Mutation, NO_HONEST_CONVICTION, SLOTS_ARE_CONSECUTIVE,
+};
+use veract_models::{check_model, find_violation};
 
 const THREAD_COUNT: usize = 2;
 const HONEST: GrantModel = GrantModel {
     max_request_count: 3,
     max_proposal_count: 3,
+    max_successor_count: 0,
     max_record_count: 5,
     dishonest_scheduler: None,
     mutation: None,
 };
+const GENERATIONS: GrantModel =
+    GrantModel { max_request_count: 2, max_proposal_count: 2, max_successor_count: 2, ..HONEST };
 
 fn assert_safe(model: GrantModel) {
     let checker = check_model(model, THREAD_COUNT);
@@ -26,7 +31,7 @@ fn assert_violation(mutation: Mutation, property: &'static str) {
         max_record_count: 3,
         ..HONEST
     };
-    check_model(model, 1).assert_any_discovery(property);
+    assert!(find_violation(model, property).is_some());
 }
 
 #[test]
@@ -63,4 +68,55 @@ fn signing_under_an_uncertified_grant_convicts_an_honest_scheduler() {
 #[test]
 fn removing_the_continuity_check_breaks_the_slot_sequence() {
     assert_violation(Mutation::NoContinuity, SLOTS_ARE_CONSECUTIVE);
+}
+
+#[test]
+fn rollbacks_restarts_and_failovers_convict_nobody() {
+    assert_safe(GENERATIONS);
+}
+
+#[test]
+fn repeated_rollbacks_of_one_sequencer_convict_nobody() {
+    assert_safe(GrantModel {
+        max_request_count: 1,
+        max_proposal_count: 3,
+        max_successor_count: 3,
+        ..GENERATIONS
+    });
+}
+
+#[test]
+fn dishonest_scheduler_cannot_fork_the_log_across_a_rollback() {
+    assert_safe(GrantModel {
+        dishonest_scheduler: Some(0),
+        max_request_count: 1,
+        max_record_count: 4,
+        ..GENERATIONS
+    });
+}
+
+#[test]
+fn removing_any_rule_of_successors_convicts_an_honest_scheduler() {
+    for (mutation, max_request_count) in [
+        (Mutation::NoSuccessor, 1),
+        (Mutation::NoEpochOrder, 1),
+        (Mutation::SuccessorAfterRestart, 2),
+        (Mutation::RequestedNonceIsKept, 1),
+    ] {
+        let model = GrantModel {
+            mutation: Some(mutation),
+            max_request_count,
+            max_record_count: 4,
+            ..GENERATIONS
+        };
+        let actions = find_violation(model, NO_HONEST_CONVICTION);
+        println!("{mutation:?}: {:?} steps", actions.as_ref().map(Vec::len));
+        assert!(actions.is_some(), "{mutation:?} has no counterexample");
+    }
+}
+
+#[test]
+fn adopting_a_successor_without_an_undo_leaves_the_log() {
+    let model = GrantModel { mutation: Some(Mutation::NoUndo), ..GENERATIONS };
+    assert!(find_violation(model, GRANTS_CONTINUE_THE_LOG).is_some());
 }

@@ -21,9 +21,26 @@ pub struct Grant {
 }
 
 impl Grant {
+    /// Set in the nonce of every successor, and in none that a scheduler requests.
+    pub const DERIVED_NONCE_BIT: u128 = 1 << 127;
+
     /// Returns the hash by which proposals name this grant: that of its record.
     pub fn compute_hash(&self) -> Hash {
         Record::Grant(self.clone()).compute_hash()
+    }
+
+    /// Returns the grant that replaces this one at `epoch`, when a new generation keeps its first
+    /// `proposal_count` proposals. A derived nonce identifies the state from which its grant starts,
+    /// so a scheduler that missed one successor recognizes the next. A requested nonce does not,
+    /// because a duplicated request can be granted twice.
+    pub fn derive_successor(&self, proposal_count: u64, epoch: Height) -> Self {
+        let mut successor = Self { epoch, ..self.clone() };
+        if proposal_count > 0 || self.nonce & Self::DERIVED_NONCE_BIT == 0 {
+            let digest = hash_value(Domain::Record, &(Record::Grant(self.clone()), proposal_count));
+            successor.nonce =
+                u128::from_le_bytes(digest.0.as_chunks().0[0]) | Self::DERIVED_NONCE_BIT;
+        }
+        successor
     }
 }
 

@@ -228,7 +228,8 @@ impl LaneScheduler {
                 self.abandon_sequencers(|sequencer| {
                     shards.iter().any(|shard| sequencer.has_shard(*shard))
                 });
-                let nonce = self.random.random();
+                let nonce =
+                    self.random.random::<u128>() & !veract_protocol::Grant::DERIVED_NONCE_BIT;
                 self.sequencers.push(Sequencer::new(
                     self.identity.network_id,
                     nonce,

@@ -7,6 +7,7 @@ use veract_protocol::{LaneId, Registry, Result, Timestamp, wire::Packet};
 
 pub type Completion = Box<dyn Any + Send>;
 
+#[allow(clippy::large_enum_variant, reason = "nearly every input is a packet")]
 pub enum Input {
     Packet(Address, Packet),
     Completion(Completion),

@@ -4,12 +4,15 @@
 //! response are one step, in which the response may be lost; `Tally` explains why this covers
 //! delayed responses. Every write is durable at once, and a restart may roll the disk back.
 
+pub(crate) mod member;
 mod state;
 
 use stateright::{Model, Property};
 
-use state::{Gate, Log, Member, NONCE_COUNT, Role, Tally, merge_incarnations};
-pub use state::{MAX_MEMBER_COUNT, State};
+pub use member::MAX_MEMBER_COUNT;
+use member::{Gate, GateRules, Member, NONCE_COUNT, Positioned, Role, Tally};
+use state::Log;
+pub use state::State;
 
 /// Name of the property that no later leader lacks a certified block.
 pub const CERTIFIED_BLOCKS_SURVIVE: &str = "certified blocks survive";
@@ -78,23 +81,13 @@ pub enum Action {
 }
 
 impl GateModel {
-    fn get_quorum(&self) -> usize {
-        self.member_count / 2 + 1
+    fn get_rules(&self) -> GateRules {
+        let Self { member_count, rollback_tolerance, mutation, .. } = *self;
+        GateRules { member_count, rollback_tolerance, mutation }
     }
 
     fn has_mutation(&self, mutation: Mutation) -> bool {
         self.mutation == Some(mutation)
-    }
-
-    /// Adds the response of `from` to the tally of `collector`, together with the collector's own,
-    /// and returns the number of members that count.
-    fn count_response(&self, state: &mut State, collector: usize, from: usize) -> usize {
-        let should_retract = !self.has_mutation(Mutation::NoRetraction);
-        for responder in [from, collector] {
-            let reported = state.members[responder].incarnations;
-            state.members[collector].tally.add_response(responder, &reported, should_retract);
-        }
-        state.members[collector].tally.responders.count_ones() as usize
     }
 
     fn restart_member(&self, state: &mut State, index: usize, disk: Disk, nonce: u8) -> Option<()> {
@@ -112,8 +105,7 @@ impl GateModel {
             Disk::Empty => *member = Member::default(),
         }
         member.is_rolled_back |= disk != Disk::Intact;
-        member.incarnations[index] = get_next_incarnation(member.incarnations[index], nonce);
-        member.start_poll();
+        member.restart(index, nonce);
         if self.has_mutation(Mutation::NoGate) {
             member.gate = Gate::Ready;
         }
@@ -122,63 +114,9 @@ impl GateModel {
         (rolled_back_count <= self.max_rolled_back_count).then_some(())
     }
 
-    fn poll_member(&self, state: &mut State, from: usize, to: usize, is_response_lost: bool) {
-        let proposed = state.members[from].incarnations[from];
-        let recorded = state.members[to].incarnations[from].max(proposed);
-        state.members[to].incarnations[from] = recorded;
-        if is_response_lost {
-            return;
-        }
-        let answer_count = self.count_response(state, from, to).saturating_sub(1);
-        let responder = state.members[to];
-        let member = &mut state.members[from];
-        if recorded > proposed {
-            member.incarnations[from] = get_next_incarnation(recorded, proposed % NONCE_COUNT);
-            return member.start_poll();
-        }
-        let Gate::Polling { ready_responders, term, floor } = &mut member.gate else { return };
-        let is_ready = responder.gate == Gate::Ready
-            || self.has_mutation(Mutation::ReadyBeforeCatchUp) && !responder.is_polling();
-        *ready_responders =
-            (*ready_responders | u8::from(is_ready) << to) & member.tally.responders;
-        *term = responder.term.max(*term);
-        *floor = responder.log.get_position().max(*floor);
-
-        let minority = self.member_count - self.get_quorum();
-        if ready_responders.count_ones() as usize > minority
-            || answer_count >= minority + self.rollback_tolerance
-        {
-            let (term, floor) = (*term, *floor);
-            self.complete_poll(member, term, floor);
-        }
-    }
-
-    fn complete_poll(&self, member: &mut Member, term: u8, floor: (u8, u8)) {
-        member.observe_term(term);
-        member.has_voted |= !self.has_mutation(Mutation::NoTermAdoption);
-        merge_incarnations(&mut member.incarnations, &member.tally.incarnations);
-        member.tally = Tally::default();
-        let floor = if self.has_mutation(Mutation::NoLogFloor) { (0, 0) } else { floor };
-        member.gate = Gate::CatchingUp { floor };
-    }
-
-    fn request_vote(&self, state: &mut State, from: usize, to: usize, is_response_lost: bool) {
-        let candidate = state.members[from];
-        let voter = &mut state.members[to];
-        voter.observe_term(candidate.term);
-        if voter.term > candidate.term || voter.has_voted || !voter.can_support(candidate.log) {
-            return;
-        }
-        voter.has_voted = true;
-        if !is_response_lost && self.count_response(state, from, to) >= self.get_quorum() {
-            Self::elect_leader(state, from);
-        }
-    }
-
     fn elect_leader(state: &mut State, index: usize) {
         let leader = &mut state.members[index];
         leader.role = Role::Leader;
-        leader.tally = Tally::default();
         leader.log = leader.log.append_block(leader.term);
         let leader_log = &mut state.leader_logs[usize::from(leader.term)];
         state.has_duplicate_leader |= *leader_log != Log::default();
@@ -193,11 +131,8 @@ impl GateModel {
         is_response_lost: bool,
     ) -> Option<()> {
         let follower = &mut state.members[to];
-        follower.observe_term(term);
+        follower.follow_leader(term);
         follower.log = state.leader_logs[usize::from(term)];
-        if follower.role == Role::Candidate {
-            (follower.role, follower.tally) = (Role::Follower, Tally::default());
-        }
         if is_response_lost {
             return Some(());
         }
@@ -208,7 +143,8 @@ impl GateModel {
             .members
             .iter()
             .position(|member| member.role == Role::Leader && member.term == term)?;
-        if self.count_response(state, leader, to) >= self.get_quorum() {
+        let rules = self.get_rules();
+        if rules.count_response(&mut state.members, leader, to) >= rules.get_quorum() {
             state.certified_terms |= 1 << term;
             state.members[leader].tally = Tally::default();
         }
@@ -288,10 +224,6 @@ impl GateModel {
     }
 }
 
-fn get_next_incarnation(known: u8, nonce: u8) -> u8 {
-    (known / NONCE_COUNT + 1) * NONCE_COUNT + nonce
-}
-
 impl Model for GateModel {
     type State = State;
     type Action = Action;
@@ -321,17 +253,17 @@ impl Model for GateModel {
                 self.restart_member(&mut state, member, disk, nonce)?
             }
             Action::Poll { from, to, is_response_lost } => {
-                self.poll_member(&mut state, from, to, is_response_lost)
+                self.get_rules().poll_member(&mut state.members, from, to, is_response_lost)
             }
             Action::RepeatPoll { member } => state.members[member].start_poll(),
             Action::Campaign { member } => {
                 state.campaign_count += 1;
-                let member = &mut state.members[member];
-                member.observe_term(member.term + 1);
-                (member.role, member.has_voted) = (Role::Candidate, true);
+                state.members[member].start_campaign();
             }
             Action::RequestVote { from, to, is_response_lost } => {
-                self.request_vote(&mut state, from, to, is_response_lost)
+                if self.get_rules().request_vote(&mut state.members, from, to, is_response_lost) {
+                    Self::elect_leader(&mut state, from);
+                }
             }
             Action::Append { term, to, is_response_lost } => {
                 self.append_blocks(&mut state, term, to, is_response_lost)?

@@ -2,8 +2,7 @@
 
 use std::array::from_fn;
 
-/// The largest replica set that the model supports.
-pub const MAX_MEMBER_COUNT: usize = 5;
+use super::member::{Gate, MAX_MEMBER_COUNT, Member, Positioned};
 
 /// A log, as the set of terms whose leader's block it holds. Each leader appends one block, and
 /// terms rise along a log, so bit `t` stands for the block of term `t`.
@@ -19,130 +18,21 @@ impl Log {
         Self(self.0 & !(1 << self.get_position().0))
     }
 
-    /// Returns `(last term, height)`, which orders logs as Raft's election restriction does.
-    pub fn get_position(self) -> (u8, u8) {
-        (self.0.checked_ilog2().unwrap_or(0) as u8, self.0.count_ones() as u8)
-    }
-
     pub fn starts_with(self, prefix: Self) -> bool {
         self.0 & ((2 << prefix.get_position().0) - 1) == prefix.0
     }
 }
 
-/// The highest known incarnation of each member, encoded as `number * NONCE_COUNT + nonce`.
-pub(super) type Incarnations = [u8; MAX_MEMBER_COUNT];
-pub(super) const NONCE_COUNT: u8 = 8;
-
-pub(super) fn merge_incarnations(target: &mut Incarnations, source: &Incarnations) {
-    for (known, reported) in target.iter_mut().zip(source) {
-        *known = (*known).max(*reported);
-    }
-}
-
-/// The responses that a candidate, leader or polling member has received.
-///
-/// `incarnations` is separate from the member's own knowledge, so receiving a response early has
-/// no other effect. An immediate response therefore also models one with an arbitrary delay.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub(super) struct Tally {
-    /// Bit set of the members whose response counts.
-    pub responders: u8,
-    pub incarnations: Incarnations,
-}
-
-impl Tally {
-    pub fn contains(&self, member: usize) -> bool {
-        self.responders & 1 << member != 0
-    }
-
-    pub fn add_response(&mut self, from: usize, reported: &Incarnations, should_retract: bool) {
-        self.responders |= 1 << from;
-        if should_retract {
-            for (member, (known, reported)) in self.incarnations.iter().zip(reported).enumerate() {
-                let is_superseded =
-                    if member == from { reported < known } else { reported > known };
-                if is_superseded {
-                    self.responders &= !(1 << member);
-                }
-            }
-        }
-        merge_incarnations(&mut self.incarnations, reported);
-    }
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub(super) enum Gate {
-    Polling {
-        ready_responders: u8,
-        term: u8,
-        floor: (u8, u8),
-    },
-    /// The member votes only for logs at or above `floor`.
-    CatchingUp {
-        floor: (u8, u8),
-    },
-    #[default]
-    Ready,
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub(super) enum Role {
-    #[default]
-    Follower,
-    Candidate,
-    Leader,
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub(super) struct Member {
-    pub term: u8,
-    pub has_voted: bool,
-    pub log: Log,
-    pub incarnations: Incarnations,
-    pub gate: Gate,
-    pub role: Role,
-    pub tally: Tally,
-    /// History variable: the disk went back, and the member has not passed its gate since.
-    pub is_rolled_back: bool,
-}
-
-impl Member {
-    pub fn observe_term(&mut self, term: u8) {
-        if term > self.term {
-            self.term = term;
-            self.has_voted = false;
-            if self.role != Role::Follower {
-                self.role = Role::Follower;
-                self.tally = Tally::default();
-            }
-        }
-    }
-
-    pub fn start_poll(&mut self) {
-        self.gate = Gate::Polling { ready_responders: 0, term: 0, floor: (0, 0) };
-        self.role = Role::Follower;
-        self.tally = Tally::default();
-    }
-
-    pub fn is_polling(&self) -> bool {
-        matches!(self.gate, Gate::Polling { .. })
-    }
-
-    /// Returns whether the gate and the election restriction allow a vote for a holder of `log`.
-    pub fn can_support(&self, log: Log) -> bool {
-        let floor = match self.gate {
-            Gate::Polling { .. } => return false,
-            Gate::CatchingUp { floor } => floor,
-            Gate::Ready => (0, 0),
-        };
-        log.get_position() >= floor.max(self.log.get_position())
+impl Positioned for Log {
+    fn get_position(self) -> (u8, u8) {
+        (self.0.checked_ilog2().unwrap_or(0) as u8, self.0.count_ones() as u8)
     }
 }
 
 /// One state of a replica set, with the history variables that the properties read.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct State {
-    pub(super) members: [Member; MAX_MEMBER_COUNT],
+    pub(super) members: [Member<Log>; MAX_MEMBER_COUNT],
     /// The log of each term's leader. Its appends may arrive at any later time.
     pub(super) leader_logs: [Log; 4],
     /// Bit set of the terms whose block has a certificate.

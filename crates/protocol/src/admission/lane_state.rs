@@ -9,7 +9,7 @@ use super::{
 };
 use crate::{
     Block, BlockMetadata, Error, Grant, Hash, LaneId, Parameters, Proposal, Record, Registry,
-    Result, ShardId, ensure,
+    Result, ShardId, Timestamp, ensure,
 };
 
 /// Entries whose state is prefetched together. More would evict each other.
@@ -106,6 +106,18 @@ impl LaneState {
         let state = self.shards.get(self.parameters.get_shard_index(shard));
         let state = state.filter(|_| self.parameters.get_lane(shard) == lane);
         state.ok_or_else(|| Error::Malformed(format!("shard {shard} is not in lane {lane}")))
+    }
+
+    /// Returns the first block of `generation`, which replaces each grant by its successor.
+    pub fn build_start_block(&self, generation: u64, time: Timestamp) -> Block {
+        let (height, time) = (self.metadata.height + 1, time.max(self.metadata.time));
+        let derive_successor = |ActiveGrant { grant, next_sequence }: &ActiveGrant| {
+            Record::Grant(grant.derive_successor(*next_sequence, height))
+        };
+        Block {
+            metadata: BlockMetadata { height, term: generation, time, ..self.metadata },
+            records: self.grants.values().map(derive_successor).collect(),
+        }
     }
 
     /// Checks and applies the next block. An error leaves the state unchanged.

@@ -6,6 +6,7 @@
 mod authorization;
 mod lane_state;
 mod partitioned_map;
+mod premises;
 mod probing_table;
 mod shard_state;
 mod submission;
@@ -13,5 +14,6 @@ mod submission;
 pub use authorization::*;
 pub use lane_state::*;
 pub use partitioned_map::PartitionedMap;
+pub use premises::check_premises;
 pub use shard_state::*;
 pub use submission::*;

@@ -21,6 +21,7 @@ type MachineId = (NodeId, LaneId);
 /// Decides whether a packet from a unit is lost.
 type PacketFilter = Box<dyn Fn(NodeId, Address, &Packet) -> bool>;
 
+#[allow(clippy::large_enum_variant, reason = "nearly every input is a packet")]
 enum Input {
     Packet(Address, Packet),
     Completion(Completion),
