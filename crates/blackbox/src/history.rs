@@ -30,6 +30,7 @@ pub struct History {
     pub load_interval: Range<Timestamp>,
     pub submissions: Vec<Submission>,
     pub observations: Vec<Observation>,
+    pub refusals: Vec<Refusal>,
     /// A sample of the certificates in assignments.
     pub certificates: Vec<Certificate>,
     /// Intervals in which storage had no valid majority, so that it had to refuse new messages.
@@ -119,6 +120,25 @@ pub struct Observation {
     pub source: Source,
     pub process: ProcessIndex,
     pub answer: Answer,
+}
+
+/// An answer of "invalid input", after which a caller does not retry.
+#[derive(Clone, Debug)]
+pub struct Refusal {
+    pub source: Source,
+    pub process: ProcessIndex,
+    pub item: RefusedItem,
+    pub cause: String,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum RefusedItem {
+    Message(MessageId),
+    /// A client held the assignment of `assigned_slot` before the read of `slot` began.
+    Slot {
+        slot: Slot,
+        assigned_slot: Slot,
+    },
 }
 
 /// Who gave an answer.

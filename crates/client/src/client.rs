@@ -110,6 +110,15 @@ impl Client {
         shard.ok_or_else(|| reject(format!("scheduler {name:?} is not the home of any shard")))
     }
 
+    /// Like [`Self::derive_shard`], but refuses `scheduler` only if the current registry lacks it.
+    pub async fn resolve_shard(&self, scheduler: Option<&str>, seed: u64) -> Result<ShardId> {
+        if let Ok(shard) = self.derive_shard(scheduler, seed) {
+            return Ok(shard);
+        }
+        self.get_current_registry().await?;
+        self.derive_shard(scheduler, seed)
+    }
+
     /// Spawns a process of the uploaded `module`, and returns its id once the spawn has a slot.
     pub async fn spawn(
         &self,
@@ -120,7 +129,7 @@ impl Client {
     ) -> Result<ProcessId> {
         let message = self.sign_spawn(
             key,
-            self.choose_shard(scheduler)?,
+            self.resolve_shard(scheduler, rand::random()).await?,
             Spawn::new(module, key.public_key()),
             payload,
         );

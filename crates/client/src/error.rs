@@ -8,7 +8,8 @@ pub type Result<T, E = ClientError> = std::result::Result<T, E>;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ClientError {
-    /// The input is invalid. This never rests on the word of one scheduler or compute unit.
+    /// The input is invalid. This follows from the input itself, or from fresh reports of a majority
+    /// of the storage nodes.
     #[error(transparent)]
     Rejected(Error),
     /// Every node that answered sent data that fails verification.

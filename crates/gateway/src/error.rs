@@ -41,7 +41,7 @@ impl ApiError {
     pub fn new(status: StatusCode, error: impl ToString) -> Self {
         let kind = match status {
             StatusCode::NOT_FOUND => ErrorCode::NotFound,
-            StatusCode::REQUEST_TIMEOUT => ErrorCode::Unavailable,
+            StatusCode::REQUEST_TIMEOUT | StatusCode::TOO_MANY_REQUESTS => ErrorCode::Unavailable,
             _ if status.is_client_error() => ErrorCode::InvalidInput,
             _ => ErrorCode::Unavailable,
         };

@@ -46,6 +46,7 @@ pub enum Domain {
     // Tag 19 was that of version 1 dry runs.
     ExecutionResult = 32,
     DryRun = 33,
+    LaneReport = 40,
 }
 
 /// Collects short fields before it hashes them, so that writing one is an inlined copy.

@@ -29,6 +29,7 @@ mod premise;
 mod proposal;
 mod record;
 mod registry;
+mod report;
 #[cfg(target_arch = "x86_64")]
 mod sha256_simd;
 mod signature_cache;
@@ -61,6 +62,7 @@ pub use premise::*;
 pub use proposal::*;
 pub use record::*;
 pub use registry::*;
+pub use report::*;
 pub use signature_cache::HAS_SIGNATURE_CACHE;
 pub use signed::*;
 

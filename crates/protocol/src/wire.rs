@@ -301,6 +301,9 @@ pub enum Request {
     DryRun { process: ProcessId, slot: Slot, sender: PublicKey, payload: Bytes },
     /// `Results`: at least one of the requested results. The caller asks again for the others.
     GetResults(Vec<(ProcessId, Slot)>),
+
+    /// To any replica of a lane. `Report`, once every block in the replica's log is certified.
+    GetReport(crate::ReportQuery),
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -333,4 +336,5 @@ pub enum Response {
     State(Signed<StateAnswer>),
     DryRun(Signed<DryRunAnswer>),
     Results(Attested<ExecutionResult>),
+    Report(Box<Signed<crate::LaneReport>>),
 }

@@ -39,7 +39,9 @@ pub fn run_scenario(seed: u64, layout: Layout) -> Report {
     let max_gap = choose_value(&mut world.random, &[200, 1_000, 1_000, 3_000]) * MILLISECOND;
     for burst_index in 0..fault_count * BURSTS_PER_FAULT {
         let messages: Vec<_> = (0..burst_size).map(|_| workload.draw_message(world)).collect();
+        world.probe_message(&messages[0]);
         world.submit_messages(messages);
+        world.send_expiring_message(workload.stress[burst_index % workload.stress.len()]);
         if burst_index == LARGE_BURST_INDEX && seed % LARGE_BURST_PERIOD == LARGE_BURST_PERIOD / 2 {
             let target = workload.stress[0];
             let messages: Vec<_> =

@@ -14,6 +14,7 @@ mod process_ranking;
 mod reader;
 mod registry_fetcher;
 mod registry_log;
+mod report;
 mod requests;
 mod role;
 mod slot_waiters;

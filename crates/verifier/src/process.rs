@@ -110,7 +110,10 @@ impl Verifier<'_> {
         process: ProcessId,
         options: &ReplayOptions,
     ) -> Result<(ProcessReport, Process)> {
-        let slot = self.resolve_slot(process, options.slot)?;
+        let mut slot = self.resolve_slot(process, options.slot)?;
+        if options.slot.is_none() && options.first_slot > Some(slot) {
+            slot = self.resolve_slot(process, options.first_slot)?;
+        }
         let default_first_slot = if options.level == Level::Full { 1 } else { slot };
         let first_slot = options.first_slot.unwrap_or(default_first_slot);
         if first_slot > slot {

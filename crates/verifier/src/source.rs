@@ -43,6 +43,11 @@ pub trait DataSource: Sync {
     /// Returns the last certified slot of `process`; 0 for an empty log.
     fn get_last_slot(&self, process: ProcessId) -> Result<Slot>;
 
+    /// Called when `last_slot` precedes `slot`. A source that can be stale returns a fresh last slot.
+    fn confirm_slot(&self, _process: ProcessId, _slot: Slot, last_slot: Slot) -> Result<Slot> {
+        Ok(last_slot)
+    }
+
     /// Returns a non-empty prefix of the entries from `first_slot` to `last_slot`.
     fn read_log(
         &self,

@@ -128,7 +128,7 @@ impl<'a> Verifier<'a> {
 
     /// Returns `slot` if the log of `process` has reached it; by default, the last slot.
     pub(crate) fn resolve_slot(&self, process: ProcessId, slot: Option<Slot>) -> Result<Slot> {
-        let error = match (self.get_last_slot(process)?, slot) {
+        let error = match (self.get_last_slot_from(process, slot.unwrap_or(1))?, slot) {
             (0, _) => protocol::Error::UnknownProcess(process),
             (_, Some(0)) => protocol::Error::Malformed("slots start at 1".into()),
             (last_slot, Some(slot)) if slot > last_slot => {
@@ -137,6 +137,16 @@ impl<'a> Verifier<'a> {
             (last_slot, slot) => return Ok(slot.unwrap_or(last_slot)),
         };
         Err(Error::Source(error))
+    }
+
+    /// Like [`Self::get_last_slot`], but a result below `slot` is not stale.
+    fn get_last_slot_from(&self, process: ProcessId, slot: Slot) -> Result<Slot> {
+        let (last_slot, slot) = (self.get_last_slot(process)?, slot.max(1));
+        if last_slot >= slot {
+            return Ok(last_slot);
+        }
+        let last_slot = self.source.confirm_slot(process, slot, last_slot);
+        Ok(last_slot.map_err(Error::Source)?.min(Slot::MAX - 1))
     }
 
     /// Returns the unproven last slot of `process`, capped so that adding 1 cannot overflow.

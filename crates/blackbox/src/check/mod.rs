@@ -6,6 +6,7 @@ pub mod hashes;
 mod model;
 mod nodes;
 mod observations;
+mod refusals;
 mod replay;
 mod signatures;
 mod submissions;
@@ -32,7 +33,7 @@ pub enum Promise {
     P3,
     /// Every outbox message is scheduled exactly once, in the order of its channel.
     P4,
-    /// Without a valid majority, the network refuses new messages.
+    /// Without a valid majority, the network refuses new messages. Nothing stored is called invalid.
     P5,
     /// A client message has at most one slot, and none unless a client sent it.
     Authenticity,
@@ -87,6 +88,7 @@ pub fn check_history(history: &History) -> Result<Verdict> {
     deliveries::check_deliveries(history, &replays, &violations);
     submissions::check_submissions(history, &replays, &violations);
     observations::check_observations(history, &replays, &violations);
+    refusals::check_refusals(history, &replays, &violations);
     nodes::check_certificates(history, &violations);
     signatures::check_vote_signatures(history, &violations);
     signatures::check_client_signatures(history, &violations);

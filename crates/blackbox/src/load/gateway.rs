@@ -9,12 +9,12 @@ use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use ureq::Agent;
 use ureq::http::Response;
-use veract_protocol::{Hash, Slot, encode};
+use veract_protocol::{Hash, NodeId, Slot, encode};
 
 use super::readers::{PAGE_LENGTH, choose_slot};
 use super::{READ_INTERVAL, READ_TIMEOUT, Recorder};
 use crate::Random;
-use crate::history::{Answer, ObservedEntry, ProcessIndex, Source};
+use crate::history::{Answer, ObservedEntry, ProcessIndex, RefusedItem, Source};
 
 #[derive(Deserialize)]
 struct LogBody {
@@ -38,16 +38,24 @@ struct QueryBody {
     output: String,
 }
 
+pub(super) fn create_agent() -> Agent {
+    let config = Agent::config_builder().proxy(None).max_redirects(0);
+    config.timeout_global(Some(READ_TIMEOUT)).build().into()
+}
+
+pub(super) fn is_invalid_input(error: &ureq::Error) -> bool {
+    matches!(error, ureq::Error::StatusCode(400))
+}
+
 /// Issues one random request after another until the load stops. It blocks.
 pub(super) fn run_gateway_client(recorder: &Recorder, mut random: Random) {
-    let config = Agent::config_builder().proxy(None).max_redirects(0);
-    let agent: Agent = config.timeout_global(Some(READ_TIMEOUT)).build().into();
+    let agent = create_agent();
     while recorder.is_running() {
         std::thread::sleep(READ_INTERVAL);
         let node = recorder.choose_node(None, &mut random);
         let url = recorder.registry.nodes()[usize::from(node.0)].http_url.trim_end_matches('/');
         let outcome = if random.random() {
-            resubmit_message(recorder, &agent, url, &mut random)
+            resubmit_message(recorder, &agent, node, url, &mut random)
         } else {
             read_process(recorder, &agent, url, &mut random)
         };
@@ -66,6 +74,7 @@ pub(super) fn run_gateway_client(recorder: &Recorder, mut random: Random) {
 fn resubmit_message(
     recorder: &Recorder,
     agent: &Agent,
+    node: NodeId,
     url: &str,
     random: &mut Random,
 ) -> Result<(ProcessIndex, Answer)> {
@@ -76,7 +85,12 @@ fn resubmit_message(
     };
     let body = serde_json::json!({ "message": STANDARD.encode(encode(&message)) }).to_string();
     let request = agent.post(format!("{url}/v1/messages")).content_type("application/json");
-    let entry = parse_body(request.send(body)?)?;
+    let response = request.send(body);
+    if let Some(error) = response.as_ref().err().filter(|error| is_invalid_input(error)) {
+        let item = RefusedItem::Message(message.compute_id());
+        recorder.record_refusal(Source::Gateway(node), process, item, error);
+    }
+    let entry = parse_body(response?)?;
     Ok((process, Answer::Resubmission(ObservedEntry { message_id: message.compute_id(), ..entry })))
 }
 

@@ -2,6 +2,7 @@
 
 mod gateway;
 mod readers;
+mod refusals;
 mod resubmissions;
 mod writers;
 
@@ -20,7 +21,8 @@ use veract_protocol::{ClientMessage, NodeId, NodeRole, Registry};
 
 use crate::Random;
 use crate::history::{
-    Answer, History, Observation, ProcessIndex, ProcessLog, Source, Submission, Traffic,
+    Answer, History, Observation, ProcessIndex, ProcessLog, Refusal, RefusedItem, Source,
+    Submission, Traffic,
 };
 use crate::workload::{CASCADE_LENGTH, MIN_PROCESS_COUNT, Workload};
 
@@ -75,6 +77,17 @@ impl Recorder {
         self.history.lock().observations.push(Observation { source, process, answer });
     }
 
+    fn record_refusal(
+        &self,
+        source: Source,
+        process: ProcessIndex,
+        item: RefusedItem,
+        cause: &impl ToString,
+    ) {
+        let refusal = Refusal { source, process, item, cause: cause.to_string() };
+        self.history.lock().refusals.push(refusal);
+    }
+
     fn choose_node(&self, role: Option<NodeRole>, random: &mut Random) -> NodeId {
         let nodes = self.registry.nodes().iter();
         let nodes = Vec::from_iter(nodes.filter(|node| role.is_none_or(|role| node.role == role)));
@@ -114,7 +127,7 @@ impl Load {
         for _ in 0..READER_COUNT {
             tasks.spawn(readers::run_reader(recorder.clone(), reader.clone(), fork_random()));
         }
-        tasks.spawn(readers::follow_hot_log(recorder.clone(), reader));
+        tasks.spawn(readers::follow_hot_log(recorder.clone(), reader.clone()));
         for _ in 0..GATEWAY_CLIENT_COUNT {
             let (recorder, random) = (recorder.clone(), fork_random());
             tasks.spawn_blocking(move || gateway::run_gateway_client(&recorder, random));
@@ -125,6 +138,9 @@ impl Load {
                 resubmission_rate,
                 fork_random(),
             ));
+        }
+        for _ in 0..GATEWAY_CLIENT_COUNT {
+            tasks.spawn(refusals::run_slot_reader(recorder.clone(), reader.clone(), fork_random()));
         }
         tasks.spawn(print_progress(recorder.clone()));
         Ok(Self { recorder, tasks })
@@ -185,6 +201,7 @@ fn create_history(registry: &Registry, processes: Vec<ProcessLog>) -> History {
         load_interval: 0..0,
         submissions: Vec::new(),
         observations: Vec::new(),
+        refusals: Vec::new(),
         certificates: Vec::new(),
         outages: Vec::new(),
         dishonest_nodes: Vec::new(),

@@ -6,13 +6,16 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, bail};
 use rand::RngExt;
 use veract_client::{
-    Client, Completion, EventKind, EventReceiver, StreamOptions, Submitter, get_wall_time,
+    Client, Completion, ErrorKind, EventKind, EventReceiver, StreamOptions, Submitter,
+    get_wall_time,
 };
 use veract_protocol::{Body, Certificate, ClientMessage, Timestamp};
 
 use super::Recorder;
 use crate::Random;
-use crate::history::{ObservedAssignment, ProcessIndex, Settlement, Submission, Traffic};
+use crate::history::{
+    ObservedAssignment, ProcessIndex, RefusedItem, Settlement, Source, Submission, Traffic,
+};
 
 /// A message that is not complete after this time is a liveness violation. It is also its TTL.
 pub(super) const COMPLETION_TIMEOUT: Duration = Duration::from_secs(120);
@@ -135,7 +138,15 @@ async fn record_events(recorder: Arc<Recorder>, mut events: EventReceiver) {
                     Some(Settlement { received_at, results });
             }
             EventKind::Failed(error) => {
-                recorder.history.lock().submissions[index].failure = Some(error.to_string());
+                let process = {
+                    let submission = &mut recorder.history.lock().submissions[index];
+                    submission.failure = Some(error.to_string());
+                    submission.process
+                };
+                if error.kind() == ErrorKind::InvalidInput {
+                    let item = RefusedItem::Message(event.message_id);
+                    recorder.record_refusal(Source::Client, process, item, &error);
+                }
             }
         }
     }

@@ -6,7 +6,9 @@ use std::time::Duration;
 use veract_blackbox::History;
 use veract_blackbox::check::hashes::{compute_start_hash, hash_entry};
 use veract_blackbox::check::{Promise, check_history};
-use veract_blackbox::history::{Answer, ObservedResult, Source, Submission, Traffic};
+use veract_blackbox::history::{
+    Answer, ObservedResult, Refusal, RefusedItem, Source, Submission, Traffic,
+};
 use veract_blackbox::run::{ExternalFaults, connect_client, record_external_run};
 use veract_blackbox::workload::HOT_PROCESS;
 use veract_protocol::{Entry, Message, NodeId};
@@ -273,4 +275,23 @@ fn message_that_never_settles_is_rejected() {
     assert_rejected(Promise::Liveness, "did not complete", |history| {
         find_submission(history, Traffic::Cascade).settlement = None;
     });
+}
+
+#[test]
+fn refusal_of_a_stored_message_or_slot_is_rejected() {
+    for is_message in [true, false] {
+        assert_rejected(Promise::P5, "refused the stored", |history| {
+            let Submission { process, message_id, .. } = *find_submission(history, Traffic::Hot);
+            let item = match is_message {
+                true => RefusedItem::Message(message_id),
+                false => RefusedItem::Slot { slot: 2, assigned_slot: 2 },
+            };
+            history.refusals.push(Refusal {
+                source: Source::Client,
+                process,
+                item,
+                cause: "".into(),
+            });
+        });
+    }
 }

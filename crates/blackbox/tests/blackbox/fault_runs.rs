@@ -30,6 +30,7 @@ async fn promises_hold_under_every_kind_of_fault() {
         report.abandoned_cascade_count,
         report.outage_message_count,
         report.convicted_nodes.len(),
+        history.refusals.len(),
     ];
     assert!(!evidence_counts.contains(&0), "{report:#?}");
     for kind in ["resubmission", "log_page", "head", "final_head", "state", "query"] {

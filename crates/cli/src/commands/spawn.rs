@@ -56,7 +56,7 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> CommandResult {
         (read_module(Path::new(""), &arguments.module)?, arguments.payload.read_payload()?);
     let (key, nonce) = (arguments.key.read_key()?, submission.choose_nonce());
     arguments.timeout.run_client(options, async |client| {
-        let shard = client.derive_shard(arguments.scheduler.as_deref(), nonce)?;
+        let shard = client.resolve_shard(arguments.scheduler.as_deref(), nonce).await?;
         let limits = ProcessLimits { memory_pages, fuel_per_message };
         let spawn =
             Spawn { limits, ..Spawn::new(client.upload_module(module).await?, key.public_key()) };

@@ -5,6 +5,7 @@ mod dishonest_unit;
 mod failover;
 mod gateway;
 mod invalid_input;
+mod refusals;
 mod scale;
 mod timer_outcomes;
 mod verification;

@@ -52,13 +52,14 @@ impl Dispatcher {
                 subscriber.message_id.into(),
                 &message.signature,
             );
-            let collision =
-                || Error::Malformed(format!("another message in flight has cascade id {cascade}"));
-            if let Some(error) = check
-                .err()
+            let collision = || ClientError::OutcomeUnknown {
+                message_id: subscriber.message_id,
+                cause: format!("another message in flight has cascade id {cascade}"),
+            };
+            if let Some(error) = (check.err().map(ClientError::Rejected))
                 .or_else(|| (submission.message_id != subscriber.message_id).then(collision))
             {
-                return subscriber.send_last_event(EventKind::Failed(ClientError::Rejected(error)));
+                return subscriber.send_last_event(EventKind::Failed(error));
             }
             submission.message = message;
         }
@@ -172,6 +173,7 @@ impl Dispatcher {
         let Some(submission) = self.find_unassigned(cascade, message_id) else { return };
         let is_congested = matches!(error, Error::Overloaded(_) | Error::NotHolder(_));
         submission.rejection = Some(error);
+        submission.rejection_count += 1;
         if is_retryable {
             submission.schedule_retry(now);
             if is_congested && let Some(link) = self.find_link(cascade.shard()) {
@@ -209,9 +211,9 @@ impl Dispatcher {
         submission.resolution = ResolutionState::Running;
         self.resolution_count += 1;
         let (requester, message) = (self.requester.clone(), submission.message.clone());
-        let (claim, age) = (submission.rejection.clone(), submission.submitted_at.elapsed());
+        let claim = submission.rejection.clone();
         self.requests.spawn(async move {
-            Some(Input::Resolved(cascade, resolve_message(&requester, &message, claim, age).await))
+            Some(Input::Resolved(cascade, resolve_message(&requester, &message, claim).await))
         });
     }
 
@@ -238,14 +240,14 @@ impl Dispatcher {
                     self.start_watch(cascade);
                 }
             }
-            Resolution::Failed { signature, error }
+            Resolution::Refused { signature, refusal }
                 if signature == submission.message.signature =>
             {
                 self.remove_submission(cascade)
                     .into_iter()
-                    .for_each(|submission| submission.fail(error.clone()));
+                    .for_each(|submission| submission.refuse(refusal.clone()));
             }
-            Resolution::Failed { .. } | Resolution::Unknown => submission.schedule_retry(now),
+            Resolution::Refused { .. } | Resolution::Unknown => submission.schedule_retry(now),
         }
     }
 

@@ -145,7 +145,8 @@ impl Link {
                 if *watch.get_or_insert(is_watched) != is_watched {
                     break;
                 }
-                (submission.is_queued, submission.was_sent) = (false, true);
+                submission.is_queued = false;
+                submission.sent_count += 1;
                 self.unanswered.push_back(*cascade);
                 byte_count += submission.message.body.payload.len();
                 messages.push(submission.message.clone());

@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use smallvec::SmallVec;
-use veract_protocol::{ClientMessage, Error, MessageId, RegistryVersion};
+use veract_protocol::{ClientMessage, Error, MessageId, Refusal, RegistryVersion};
 
 use crate::cascade::CascadeTracker;
 use crate::stream::Subscriber;
@@ -35,8 +35,9 @@ pub(super) struct Submission {
     pub rejection: Option<Error>,
     /// Whether the message is in a link's send queue.
     pub is_queued: bool,
-    /// Whether the message has left this client, so that storage may have it.
-    pub was_sent: bool,
+    /// The copies that have left this client, and those that a scheduler has refused.
+    pub sent_count: u32,
+    pub rejection_count: u32,
     pub resolution: ResolutionState,
     pub retry_at: Option<Instant>,
     pub escalate_at: Instant,
@@ -66,7 +67,8 @@ impl Submission {
             tracker: None,
             rejection: None,
             is_queued: false,
-            was_sent: false,
+            sent_count: 0,
+            rejection_count: 0,
             resolution: ResolutionState::Idle,
             retry_at: None,
             escalate_at: now + ESCALATION_DELAY,
@@ -175,7 +177,23 @@ impl Submission {
         }
     }
 
-    pub fn fail(self, error: ClientError) {
+    /// Fails with `refusal`, which is no verdict while a copy in flight can outlast its cause.
+    pub fn refuse(self, refusal: Refusal) {
+        let error = match refusal {
+            Refusal::Temporary(error) if self.sent_count > self.rejection_count => {
+                ClientError::OutcomeUnknown {
+                    message_id: self.message_id,
+                    cause: format!(
+                        "{error}; an unanswered copy takes a slot if that changes before it expires"
+                    ),
+                }
+            }
+            Refusal::Temporary(error) | Refusal::Permanent(error) => ClientError::Rejected(error),
+        };
+        self.fail(error);
+    }
+
+    fn fail(self, error: ClientError) {
         self.send_last_event(EventKind::Failed(error));
     }
 

@@ -44,7 +44,7 @@ impl Dispatcher {
             has_overdue |= submission.is_overdue(now, poll_interval);
             // A refused message is looked up only once its escalation may have stored it.
             if submission.is_pull_due(now, self.assignment_latency)
-                && submission.was_sent
+                && submission.sent_count > 0
                 && (submission.retry_at.is_none()
                     || now - submission.submitted_at >= ESCALATION_DELAY)
             {
@@ -55,7 +55,8 @@ impl Dispatcher {
                     .extend(submission.retry_at.take_if(|retry_at| now >= *retry_at).map(|_| item));
                 unresolved.extend((submission.resolution == ResolutionState::Due).then_some(item));
 
-                let is_ignored = now >= submission.escalate_at.max(self.next_escalation_at);
+                let is_ignored = now >= submission.escalate_at.max(self.next_escalation_at)
+                    && submission.resolution == ResolutionState::Idle;
                 ignored.extend(is_ignored.then_some((submission.escalate_at, *cascade)));
             }
         }
@@ -95,7 +96,7 @@ impl Dispatcher {
                 break;
             };
             submission.escalate_at = now + ESCALATION_DELAY;
-            submission.was_sent = true;
+            submission.sent_count += 1;
             byte_count += submission.message.body.payload.len();
             messages.push(submission.message.clone());
             // The leader's copy starts no watch, and this client's copy may wait for the window.

@@ -1,6 +1,7 @@
 //! State roots, queries and dry runs: threshold matching answers at a pinned slot.
 
 use bytes::Bytes;
+use veract_protocol::admission::Head;
 use veract_protocol::limits::{MAX_PAYLOAD_BYTES, check_limit};
 use veract_protocol::wire::{Request, Response};
 use veract_protocol::{
@@ -154,22 +155,16 @@ impl Requester {
 
     /// Returns `slot`, by default the last certified one, and refuses a slot beyond the head.
     pub async fn pin_slot(&self, process: ProcessId, slot: Option<Slot>) -> Result<Slot> {
-        self.resolve_slot(process, slot, self.get_head(process).await?.slot)
+        Ok(self.pin_head(process, slot).await?.0)
     }
 
-    fn resolve_slot(
-        &self,
-        process: ProcessId,
-        slot: Option<Slot>,
-        last_slot: Slot,
-    ) -> Result<Slot> {
-        match slot.unwrap_or(last_slot) {
-            slot if slot > last_slot => {
-                Err(self.classify_short_log(process, Error::SlotBeyondHead { slot, last_slot }))
-            }
-            0 => Err(ClientError::Rejected(Error::Malformed("slots start at 1".to_owned()))),
-            slot => Ok(slot),
+    /// Like [`Self::pin_slot`], and also returns a head at that slot or later.
+    async fn pin_head(&self, process: ProcessId, slot: Option<Slot>) -> Result<(Slot, Head)> {
+        if slot == Some(0) {
+            return Err(ClientError::Rejected(Error::Malformed("slots start at 1".to_owned())));
         }
+        let head = self.get_head_from(process, slot.unwrap_or(1)).await?;
+        Ok((slot.unwrap_or(head.slot), head))
     }
 
     /// Pins `slot`, and returns the committee's answer if it is about the log that storage holds.
@@ -181,8 +176,7 @@ impl Requester {
         build_request: impl FnOnce(Slot) -> Request,
         get_value: impl Fn(&S) -> Option<T>,
     ) -> Result<Answer<T, S>> {
-        let head = self.get_head(process).await?;
-        let slot = self.resolve_slot(process, slot, head.slot)?;
+        let (slot, head) = self.pin_head(process, slot).await?;
         let read_log_hash = async {
             if slot == head.slot {
                 return Ok(head.log_hash);

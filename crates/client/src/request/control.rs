@@ -10,8 +10,8 @@ use parking_lot::{Mutex, RwLock};
 use veract_protocol::limits::{MAX_BATCH_ITEMS, MAX_BLOB_BYTES, MAX_MODULE_BYTES, check_limit};
 use veract_protocol::wire::{Request, Response};
 use veract_protocol::{
-    AdministratorCommand, Error, Hash, LaneId, ProcessId, Registry, RegistryUpdate,
-    RegistryVersion, ensure, hash_object,
+    AdministratorCommand, Error, Hash, LaneId, ProcessId, Registry, RegistryChange, RegistryRecord,
+    RegistryUpdate, RegistryVersion, ensure, hash_object,
 };
 
 use super::{Requester, expect_response};
@@ -82,15 +82,7 @@ impl Requester {
         after_version: RegistryVersion,
     ) -> Result<Option<RegistryUpdate>> {
         let verify = |registry: &Registry, response| {
-            let Some(update) = expect_response!(response, Registry)? else { return Ok(None) };
-            ensure!(
-                update.base_version <= after_version
-                    && update.records.len() as u64 > after_version - update.base_version,
-                Malformed,
-                "registry update does not follow version {after_version}"
-            );
-            self.adopt_registry(Arc::new(registry.apply_update(&update)?));
-            Ok(Some(update))
+            self.apply_registry_response(registry, after_version, response)
         };
         self.request_leader_first(LaneId::CONTROL, Request::GetRegistry { after_version }, verify)
             .await
@@ -133,12 +125,30 @@ impl Requester {
         self.change_registry(Request::SubmitFraudProof(file)).await
     }
 
-    /// Applies `command`, and returns the registry version that includes it.
+    /// Applies `command`, and returns the registry version that includes it. Repeating the call is safe.
     pub async fn change_membership(
         &self,
         command: AdministratorCommand,
     ) -> Result<RegistryVersion> {
-        self.change_registry(Request::ChangeMembership(command)).await
+        let claim = match self.change_registry(Request::ChangeMembership(command.clone())).await {
+            Err(ClientError::Rejected(claim)) => claim,
+            outcome => return outcome,
+        };
+        // The replica may lag, or an earlier attempt may have applied the command.
+        let registry = self.get_current_registry().await?;
+        if let Some(version) = self.find_command(&command).await? {
+            return Ok(version);
+        }
+        let record = registry.build_record(RegistryChange::Membership(command.clone()));
+        registry.apply_record(&record).map_err(ClientError::Rejected)?;
+        let repetition = self.change_registry(Request::ChangeMembership(command)).await;
+        repetition.map_err(|error| match error {
+            ClientError::Rejected(_) => ClientError::Timeout {
+                timeout: self.timeout,
+                cause: format!("a storage node refused a valid command: {claim}"),
+            },
+            error => error,
+        })
     }
 
     /// Returns the module or published fraud proof whose object hash is `hash`.
@@ -203,18 +213,54 @@ impl Requester {
     async fn change_registry(&self, request: Request) -> Result<RegistryVersion> {
         let verify = |_: &Registry, response| expect_response!(response, Registered);
         let version = self.request_leader_first(LaneId::CONTROL, request, verify).await?;
-        let wait_for_version = async {
-            while self.refresh_registry().await?.version() < version {
-                tokio::time::sleep(super::POLL_INTERVAL).await;
-            }
-            Ok(version)
-        };
-        tokio::time::timeout(self.timeout, wait_for_version).await.unwrap_or_else(|_| {
-            Err(ClientError::Timeout {
-                timeout: self.timeout,
-                cause: format!("no storage node proved registry version {version}"),
-            })
-        })
+        self.wait_for_registry(version).await.map(|_| version)
+    }
+
+    /// Returns the registry once it has reached the certified `version`.
+    pub(super) async fn wait_for_registry(
+        &self,
+        version: RegistryVersion,
+    ) -> Result<Arc<Registry>> {
+        while self.registry().version() < version {
+            let after_version = self.registry().version();
+            let verify = |registry: &Registry, response| {
+                let update = self.apply_registry_response(registry, after_version, response)?;
+                let cause = || format!("replica lacks registry version {version}");
+                update.ok_or_else(|| Error::Unavailable(cause()))
+            };
+            let request = Request::GetRegistry { after_version };
+            self.request_leader_first(LaneId::CONTROL, request, verify).await?;
+        }
+        Ok(self.registry())
+    }
+
+    /// Returns the registry version that `command` produced, if the current registry has it.
+    async fn find_command(
+        &self,
+        command: &AdministratorCommand,
+    ) -> Result<Option<RegistryVersion>> {
+        let is_match = |record: &RegistryRecord| matches!(&record.change, RegistryChange::Membership(applied) if applied == command);
+        let updates = self.get_registry_history(self.registry().version()).await?;
+        Ok(updates.iter().find_map(|update| {
+            Some(update.base_version + update.records.iter().position(is_match)? as u64 + 1)
+        }))
+    }
+
+    fn apply_registry_response(
+        &self,
+        registry: &Registry,
+        after_version: RegistryVersion,
+        response: Response,
+    ) -> Result<Option<RegistryUpdate>, Error> {
+        let Some(update) = expect_response!(response, Registry)? else { return Ok(None) };
+        ensure!(
+            update.base_version <= after_version
+                && update.records.len() as u64 > after_version - update.base_version,
+            Malformed,
+            "registry update does not follow version {after_version}"
+        );
+        self.adopt_registry(Arc::new(registry.apply_update(&update)?));
+        Ok(Some(update))
     }
 }
 

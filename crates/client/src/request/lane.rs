@@ -31,8 +31,22 @@ impl Requester {
 
     /// Returns the head of `process`, and refuses a process without entries.
     pub async fn get_head(&self, process: ProcessId) -> Result<Head> {
-        let head = self.get_heads(&[process]).await?.pop().filter(|head| head.slot > 0);
-        head.ok_or_else(|| self.classify_short_log(process, Error::UnknownProcess(process)))
+        self.get_head_from(process, 1).await
+    }
+
+    /// Returns a head of `process` at `slot` or later, and refuses a `slot` that is not certified.
+    pub(super) async fn get_head_from(&self, process: ProcessId, slot: Slot) -> Result<Head> {
+        let head = self.get_heads(&[process]).await?[0];
+        if head.slot >= slot {
+            return Ok(head);
+        }
+        self.require_slot(process, slot, head.slot).await?;
+        let verify = |_: &Registry, response| {
+            let head = expect_response!(response, Heads)?.pop().filter(|head| head.slot >= slot);
+            head.ok_or_else(|| Error::Unavailable(format!("replica lacks slot {slot}")))
+        };
+        let lane = self.get_process_lane(process)?;
+        self.request_leader_first(lane, Request::GetHeads(vec![process]), verify).await
     }
 
     /// Returns the `count` processes with the latest entries, latest first.
@@ -226,7 +240,7 @@ impl Requester {
 }
 
 /// Checks that `response` is a valid assignment of `message_id`.
-pub(crate) fn verify_assignment(
+fn verify_assignment(
     registry: &Registry,
     response: Response,
     message_id: MessageId,

@@ -1,5 +1,6 @@
 //! Request and response calls: everything but the submission of messages.
 
+mod absence;
 mod committee;
 mod conflict;
 mod connection;
@@ -19,7 +20,6 @@ pub use committee::{Answer, DryRun};
 pub(crate) use conflict::Conflict;
 pub(crate) use connection::{dial_node, encode_frame};
 use foldhash::HashMap;
-pub(crate) use lane::verify_assignment;
 pub use log::LogEntries;
 pub use log_reader::LogReader;
 use parking_lot::Mutex;
@@ -51,7 +51,7 @@ macro_rules! expect_response {
         }
     };
 }
-pub(crate) use expect_response;
+use expect_response;
 
 /// Sends requests to storage nodes and compute units, fails over, and verifies the answers.
 #[derive(Clone)]

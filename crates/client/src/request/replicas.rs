@@ -133,8 +133,8 @@ impl Requester {
                 Ok(Err(Error::NotFound(item))) | Err(Error::NotFound(item)) => {
                     (Some(ClientError::NotFound(item.clone())), Error::NotFound(item))
                 }
+                Ok(Err(error)) | Err(error) if error.is_retryable() => (None, error),
                 Ok(Err(error)) => (Some(ClientError::InvalidAnswer(error.clone())), error),
-                Err(error) if error.is_retryable() => (None, error),
                 Err(error) => return Err(ClientError::Rejected(error)),
             };
             if let Some(verdict) = verdict
@@ -153,7 +153,7 @@ impl Requester {
             .order_nodes(self.registry().get_replicas(lane), rand::random::<u16>().into())
     }
 
-    fn list_leader_first(&self, lane: LaneId) -> Vec<NodeId> {
+    pub(super) fn list_leader_first(&self, lane: LaneId) -> Vec<NodeId> {
         let (mut replicas, leader) = (self.list_replicas(lane), self.get_cached_leader(lane));
         replicas.sort_by_key(|replica| Some(*replica) != leader);
         replicas
@@ -169,15 +169,6 @@ impl Requester {
 
     pub(super) fn with_leader_timeout(&self) -> Self {
         self.with_timeout(LEADER_DISCOVERY_TIMEOUT.min(self.timeout))
-    }
-
-    /// Classifies `error`, which says that the log of `process` is too short. Without a leader, the
-    /// head came from a replica that may lag, and a retry may succeed.
-    pub(super) fn classify_short_log(&self, process: ProcessId, error: Error) -> ClientError {
-        match self.get_cached_leader(self.registry().get_lane(process.shard())) {
-            Some(_) => ClientError::Rejected(error),
-            None => ClientError::NotFound(error.to_string()),
-        }
     }
 
     fn get_cached_leader(&self, lane: LaneId) -> Option<NodeId> {

@@ -130,6 +130,10 @@ impl DataSource for NetworkSource {
         Ok(self.wait_for(self.requester.get_heads(&[process]))?.first().map_or(0, |head| head.slot))
     }
 
+    fn confirm_slot(&self, process: ProcessId, slot: Slot, last_slot: Slot) -> Result<Slot> {
+        self.wait_for(self.requester.require_slot(process, slot, last_slot))
+    }
+
     fn read_log(
         &self,
         process: ProcessId,

@@ -37,6 +37,8 @@ pub struct Model {
     pub accepts_escalations: bool,
     /// Nodes that read packets and never answer.
     pub paused: HashSet<NodeId>,
+    /// Storage nodes that have no entries, and believe that they lead.
+    pub stale_nodes: HashSet<NodeId>,
     /// Compute units that attest empty outboxes and a false state root.
     pub liars: HashSet<NodeId>,
     /// The output of every message.
@@ -69,6 +71,7 @@ impl Model {
             behavior: SchedulerBehavior::Honest,
             accepts_escalations: false,
             paused: HashSet::new(),
+            stale_nodes: HashSet::new(),
             liars: HashSet::new(),
             output: Bytes::new(),
             is_relayed: |_| true,
@@ -87,7 +90,13 @@ impl Model {
             _ if self.paused.contains(&node) => {}
             Packet::Request { id, request } => {
                 self.requests.push(Request::clone(&request));
-                let mut response = self.answer_request(node, lane, *request);
+                let mut response = match self.stale_nodes.contains(&node) {
+                    true => {
+                        Self { leader: node, holder: self.holder, ..Self::new(self.ledger.clone()) }
+                            .answer_request(node, lane, *request)
+                    }
+                    false => self.answer_request(node, lane, *request),
+                };
                 response.iter_mut().for_each(|response| (self.alter_response)(node, response));
                 self.outbox.push((route, Packet::Response { id, response: Box::new(response) }));
             }
@@ -237,6 +246,22 @@ impl Model {
                     .map(|_| Some(self.holder))
                     .collect(),
             }),
+            Request::GetReport(query) => {
+                let head = query.process.map(|process| self.get_head(process));
+                let report = LaneReport {
+                    query,
+                    membership: 0,
+                    term: if self.leader == INITIAL_LEADER { 1 } else { 2 },
+                    block_time: 0,
+                    clock_time: get_wall_time(),
+                    leader: Some(self.leader),
+                    registry_version: 0,
+                    last_slot: head.map_or(0, |head| head.slot),
+                    is_spawned: head.is_some_and(|head| head.is_spawned),
+                    message_slot: query.message_id.and_then(|id| self.find_slot(id)),
+                };
+                Response::Report(Box::new(Signed::new(&self.ledger.get_identity(node), report)))
+            }
             Request::GetRegistry { .. } => Response::Registry(None),
             Request::GetHeads(processes) => Response::Heads(
                 processes.into_iter().map(|process| self.get_head(process)).collect(),

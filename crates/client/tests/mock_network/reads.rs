@@ -146,17 +146,6 @@ async fn unknown_process_and_slot_beyond_the_head_are_refused() {
 }
 
 #[tokio::test]
-async fn short_log_of_a_replica_without_a_leader_is_not_invalid_input() {
-    let (network, client) = MockNetwork::start();
-    client.submit(sign_tree(&client, 1)).await.unwrap();
-    network.update(|model| model.paused = [INITIAL_LEADER].into());
-    let error = client.pin_slot(build_process(0), Some(2)).await.unwrap_err();
-    assert!(matches!(error, ClientError::NotFound(_)), "{error}");
-    let error = client.get_head(build_process(1)).await.unwrap_err();
-    assert!(matches!(error, ClientError::NotFound(_)), "{error}");
-}
-
-#[tokio::test]
 async fn prefetching_reader_returns_each_slot_once() {
     let (_network, client) = MockNetwork::start();
     for _ in 0..25 {

@@ -6,6 +6,7 @@ mod log;
 mod messages;
 mod network;
 mod processes;
+mod reports;
 
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
@@ -47,6 +48,7 @@ pub(crate) fn create_routes() -> OpenApiRouter<Client> {
             processes::run_query,
             processes::list_checkpoints,
             messages::get_message,
+            reports::get_reports,
             blobs::list_fraud_proofs
         ),
         define_class!(LARGE_READS, log::get_log, blobs::get_module, blobs::get_fraud_proof),

@@ -1,5 +1,6 @@
 //! Simulated clients. They resend the same bytes until they hold a verified assignment.
 
+mod probes;
 mod responses;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -34,6 +35,7 @@ pub struct Client {
     pub assignments: BTreeMap<MessageId, Slot>,
     /// Whether the client turns a false statement into a fraud proof.
     pub submits_fraud_proofs: bool,
+    pub probes: probes::Probes,
     submissions: BTreeMap<MessageId, Submission>,
     /// Repeated until the registry shows their effect.
     control_requests: Vec<Request>,
@@ -165,6 +167,7 @@ impl World {
             return;
         }
         self.client.control_requests.retain(|request| !is_applied(request, &registry));
+        self.repeat_probes();
         self.send_gate_overrides();
         self.advance_collusion();
         if let Some(leader) =

@@ -19,6 +19,7 @@ impl World {
             Packet::Response { response, .. } => match *response {
                 Ok(Response::Assignment(assignment)) => self.handle_assignment(sender, &assignment),
                 Ok(Response::Results(results)) => self.handle_results(&results),
+                Ok(Response::Report(report)) => self.handle_report(*report),
                 Ok(Response::State(answer)) => self.handle_state(answer),
                 Ok(Response::Log(_) | Response::Processes(_)) => self.add_count("sim_log_reads", 1),
                 Ok(Response::Status(status))

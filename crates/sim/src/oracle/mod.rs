@@ -4,6 +4,7 @@ mod forgery;
 mod packets;
 mod premises;
 mod process;
+mod refusals;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -19,6 +20,7 @@ use veract_store::LaneLog;
 use veract_verifier::{Verifier, testing::MemorySource};
 use veract_vm::Vm;
 
+pub(crate) use self::refusals::CertifiedFacts;
 use self::{forgery::Forgery, process::ProcessHistory};
 
 #[derive(Default)]

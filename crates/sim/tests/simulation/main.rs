@@ -6,6 +6,7 @@ mod dishonest;
 mod failover;
 mod limits;
 mod recovery;
+mod refusals;
 mod relay;
 mod seeds;
 mod storage;

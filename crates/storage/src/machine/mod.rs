@@ -45,6 +45,7 @@ impl From<veract_replication::Completion> for Completion {
 
 pub struct StorageMachine {
     node_id: NodeId,
+    identity: Arc<Identity>,
     lane: LaneId,
     store: Arc<Store>,
     replica: Replica,
@@ -80,6 +81,7 @@ impl StorageMachine {
         }
         Ok(Self {
             node_id: identity.node_id,
+            identity: Arc::new(identity.clone()),
             registry_fetcher: RegistryFetcher::new(identity.node_id),
             lane,
             replica: Replica::new(lane, identity, store.clone(), registry, seed),

@@ -12,6 +12,7 @@ use crate::{
     deferred_steps::DeferredStep,
     jobs::{Caller, Step},
     reader::Reader,
+    report::plan_report,
     requests::{defer_step, plan_request},
 };
 
@@ -45,6 +46,10 @@ impl StorageMachine {
                     return self.slot_waiters.add_waiter(context.now, caller, process, slot);
                 }
                 defer_step(Response::Done)
+            }
+            Request::GetReport(query) => {
+                let (identity, status) = (self.identity.clone(), self.build_lane_status(context));
+                plan_report(query, &context.registry, identity, &self.ledger, status)?
             }
             request => plan_request(
                 request,

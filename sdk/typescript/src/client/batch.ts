@@ -6,27 +6,42 @@ import { encodeBase64, type Hex } from "../protocol/bytes.js";
 import { defineList, encode } from "../protocol/codec.js";
 import { type ClientMessage, clientMessageCodec, type HashedEntry } from "../protocol/message.js";
 import type { Connection } from "./connection.js";
-import { decodeField } from "./gateway.js";
+import { decodeField, getField } from "./gateway.js";
 
 const MAX_BATCH_MESSAGES = 4096;
+const MAX_BODY_BYTES = 8 << 20;
 const assignmentsCodec = defineList(assignmentCodec);
 
 export function encodeMessage(message: ClientMessage): string {
   return encodeBase64(encode(clientMessageCodec, message));
 }
 
-/** Returns, by message id, the entries that one gateway proves. */
-export async function fetchBatchEntries(
+export interface BatchAnswer {
+  /** By message id, the entries that one gateway proves. */
+  entries: Map<Hex, HashedEntry>;
+  /** Returns how many copies of the message at `index` no gateway has refused. */
+  countUnanswered: (index: number) => number;
+}
+
+export async function fetchBatchAnswer(
   connection: Connection,
   messages: ClientMessage[],
-): Promise<Map<Hex, HashedEntry>> {
+): Promise<BatchAnswer> {
   if (messages.length > MAX_BATCH_MESSAGES) {
     throw new InvalidInputError(
       `message count is ${messages.length}, above the limit of ${MAX_BATCH_MESSAGES}`,
     );
   }
+  const body = { messages: messages.map(encodeMessage) };
+  let attemptCount = 0;
+  const proveRefusal = () => {
+    const size = JSON.stringify(body).length;
+    const cause = `batch size in bytes is ${size}, above the limit of ${MAX_BODY_BYTES}`;
+    return Promise.resolve(size > MAX_BODY_BYTES ? new InvalidInputError(cause) : undefined);
+  };
   return connection.fetchVerified(
-    { path: "messages/batch", body: { messages: messages.map(encodeMessage) } },
+    { path: "messages/batch", body },
+    { recordAttempt: () => attemptCount++, proveRefusal },
     (context, json) => {
       const assignments = decodeField(assignmentsCodec, json);
       ensure(
@@ -34,7 +49,12 @@ export async function fetchBatchEntries(
         "the response has more assignments than messages",
       );
       const entries = assignments.flatMap((assignment) => checkAssignment(context, assignment));
-      return new Map(entries.map((entry) => [entry.messageId, entry]));
+      const isRefused = (index: number) =>
+        ["messages", String(index), "failure", "kind"].reduce(getField, json) === "invalid_input";
+      return {
+        entries: new Map(entries.map((entry) => [entry.messageId, entry])),
+        countUnanswered: (index) => attemptCount - Number(isRefused(index)),
+      };
     },
   );
 }

@@ -17,9 +17,9 @@ import {
   DRY_RUN_FORMAT,
   STATE_FORMAT,
 } from "./answers.js";
-import { encodeMessage, fetchBatchEntries } from "./batch.js";
+import { encodeMessage, fetchBatchAnswer } from "./batch.js";
 import { buildCascade, type Cascade, checkResults } from "./cascade.js";
-import { Connection, type ConnectOptions } from "./connection.js";
+import { Connection, type ConnectOptions, type RefusalRule } from "./connection.js";
 import { decodeField, type GatewayRequest } from "./gateway.js";
 import {
   type LogEntries,
@@ -29,6 +29,7 @@ import {
   type SubscribeOptions,
 } from "./log.js";
 import { getMessagePath, getProcessPath, validateId } from "./paths.js";
+import { defineMessageRule, defineReadRule } from "./refusals.js";
 import {
   awaitSubmission,
   type MessageOptions,
@@ -124,14 +125,14 @@ export class Client {
 
   /** Submits `message`. Repeating the call, at any gateway, returns the original entry. */
   async submitSigned(message: ClientMessage): Promise<HashedEntry> {
-    const request = { path: "messages", body: { message: encodeMessage(message) } };
-    return awaitSubmission(message, this.#fetchEntry(request, hashClientMessage(message)));
+    return this.#submitMessage(message, 0);
   }
 
   /** Submits `message` and waits for settlement. The call is safe to repeat. */
   async settleSigned(message: ClientMessage): Promise<Cascade & { outcome: Outcome }> {
     const request = { path: "messages", body: { message: encodeMessage(message) } };
-    const settlement = this.#fetchCascade(request, hashClientMessage(message), true);
+    const rule = defineMessageRule(this.#connection, message);
+    const settlement = this.#fetchCascade(request, rule, hashClientMessage(message), true);
     const cascade = await awaitSubmission(message, settlement);
     const outcome = cascade.messages[0]?.result?.outcome;
     ensure(outcome, "a settled cascade has no first result");
@@ -140,19 +141,25 @@ export class Client {
 
   /** Submits up to 4,096 messages, which take slots in any order and succeed or fail separately. */
   async submitBatch(messages: ClientMessage[]): Promise<PromiseSettledResult<HashedEntry>[]> {
-    const entries = await fetchBatchEntries(this.#connection, messages);
+    const { entries, countUnanswered } = await fetchBatchAnswer(this.#connection, messages);
     return Promise.allSettled(
-      messages.map(async (message) => {
+      messages.map(async (message, index) => {
         const entry = entries.get(hashClientMessage(message));
         // One gateway's failure has no proof, so such a message goes through failover by itself.
-        return entry ? this.#recordSlot(entry) : this.submitSigned(message);
+        return entry
+          ? this.#recordSlot(entry)
+          : this.#submitMessage(message, countUnanswered(index));
       }),
     );
   }
 
   /** Returns the certified entry of a message. Its target `process` speeds up the search. */
   async findMessage(messageId: Hex, { process }: { process?: Hex } = {}): Promise<HashedEntry> {
-    return this.#fetchEntry({ path: getMessagePath(messageId), query: { process } }, messageId);
+    return this.#fetchEntry(
+      { path: getMessagePath(messageId), query: { process } },
+      defineReadRule(this.#connection, { process }),
+      messageId,
+    );
   }
 
   /** Returns a message's descendants so far, or with `wait` once they are settled. */
@@ -162,6 +169,7 @@ export class Client {
   ): Promise<Cascade> {
     return this.#fetchCascade(
       { path: `${getMessagePath(messageId)}/cascade`, query: { process } },
+      defineReadRule(this.#connection, { process }),
       messageId,
       wait,
     );
@@ -233,7 +241,8 @@ export class Client {
   /** Downloads a dispute bundle without verifying it. `verifyProofFile` does that. */
   async downloadBundle(process: Hex, slot?: bigint): Promise<Uint8Array> {
     const request = { path: `${getProcessPath(process)}/bundle`, query: { slot } };
-    return this.#connection.pool.runOperation((gateway) =>
+    const rule = defineReadRule(this.#connection, { process, slot: slot ?? 1n });
+    return this.#connection.runOperation(rule, (gateway) =>
       gateway.fetchBytes(request, MAX_FILE_BYTES),
     );
   }
@@ -252,17 +261,33 @@ export class Client {
     });
   }
 
-  async #fetchEntry(request: GatewayRequest, messageId: Hex): Promise<HashedEntry> {
+  #submitMessage(message: ClientMessage, unansweredCount: number): Promise<HashedEntry> {
+    const request = { path: "messages", body: { message: encodeMessage(message) } };
+    const rule = defineMessageRule(this.#connection, message, unansweredCount);
+    return awaitSubmission(message, this.#fetchEntry(request, rule, hashClientMessage(message)));
+  }
+
+  async #fetchEntry(
+    request: GatewayRequest,
+    rule: RefusalRule,
+    messageId: Hex,
+  ): Promise<HashedEntry> {
     return this.#recordSlot(
-      await this.#connection.fetchVerified(request, (context, json) =>
+      await this.#connection.fetchVerified(request, rule, (context, json) =>
         checkAssignedEntry(context, json, messageId),
       ),
     );
   }
 
-  async #fetchCascade(request: GatewayRequest, messageId: Hex, wait: boolean): Promise<Cascade> {
+  async #fetchCascade(
+    request: GatewayRequest,
+    rule: RefusalRule,
+    messageId: Hex,
+    wait: boolean,
+  ): Promise<Cascade> {
     const cascade = await this.#connection.fetchVerified(
       { ...request, query: { ...request.query, wait } },
+      rule,
       (context, json, sinceVersion) => {
         const cascade = buildCascade(
           checkAssignedEntry(context, json, messageId),
@@ -285,22 +310,28 @@ export class Client {
   ): Promise<Answer & Value> {
     const minimumSlot = slot ?? this.#highestSlots.get(process) ?? 0n;
     const request = { path: `${getProcessPath(process)}/${path}`, query: { ...query, slot }, body };
-    const answer = await this.#connection.fetchVerified(request, (context, json, sinceVersion) => {
-      const answer = checkAnswer(context, format, json, sinceVersion);
-      ensureEqual("process of the answer", answer.process, process);
-      if (slot !== undefined) ensureEqual("slot of the answer", answer.slot, slot);
-      if (answer.slot < minimumSlot)
-        throw new UnavailableError(
-          `the answer at slot ${answer.slot} precedes the known slot ${minimumSlot}`,
-        );
-      return {
-        process,
-        slot: answer.slot,
-        logHash: answer.logHash,
-        signers: answer.signers,
-        ...extractValue(answer),
-      };
-    });
+    const payload = body instanceof Uint8Array ? body : undefined;
+    const rule = defineReadRule(this.#connection, { process, slot: slot ?? 1n, payload });
+    const answer = await this.#connection.fetchVerified(
+      request,
+      rule,
+      (context, json, sinceVersion) => {
+        const answer = checkAnswer(context, format, json, sinceVersion);
+        ensureEqual("process of the answer", answer.process, process);
+        if (slot !== undefined) ensureEqual("slot of the answer", answer.slot, slot);
+        if (answer.slot < minimumSlot)
+          throw new UnavailableError(
+            `the answer at slot ${answer.slot} precedes the known slot ${minimumSlot}`,
+          );
+        return {
+          process,
+          slot: answer.slot,
+          logHash: answer.logHash,
+          signers: answer.signers,
+          ...extractValue(answer),
+        };
+      },
+    );
     return this.#recordSlot(answer);
   }
 

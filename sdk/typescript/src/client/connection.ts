@@ -1,11 +1,11 @@
 /** Requests whose responses are verified under an up-to-date registry. */
 
-import { ensureEqual, VerificationError } from "../errors.js";
+import { describeError, ensureEqual, InvalidInputError, VerificationError } from "../errors.js";
 import type { Hex } from "../protocol/bytes.js";
 import { computeNetworkId, type Genesis, genesisCodec } from "../protocol/genesis.js";
 import { Registry, registryUpdateCodec } from "../protocol/registry.js";
 import { type CheckContext, runChecks } from "../protocol/signatures.js";
-import { GatewayPool } from "./gateway-pool.js";
+import { GatewayPool, isGatewayFailure, UnprovenRefusalError } from "./gateway-pool.js";
 import { decodeField, type Gateway, type GatewayRequest, getField } from "./gateway.js";
 
 const DEFAULT_TIMEOUT_MS = 30_000;
@@ -30,6 +30,14 @@ export type ConnectOptions = {
 
 /** Checks a response. `sinceVersion` is the registry version when the request was sent. */
 export type ResponseCheck<T> = (context: CheckContext, json: unknown, sinceVersion: bigint) => T;
+
+/** Decides whether a gateway was right to call a request invalid. */
+export interface RefusalRule {
+  /** Called before each copy of the request is sent. */
+  recordAttempt?: () => void;
+  /** Returns the error that ends the request, or undefined if the refusal is unfounded. */
+  proveRefusal: (gateway: Gateway) => Promise<Error | undefined>;
+}
 
 function listGenesisUrls({ nodes }: Genesis): string[] {
   const urls = nodes.map((node) => node.httpUrl);
@@ -75,14 +83,42 @@ export class Connection {
     return this.registry;
   }
 
-  fetchVerified<T>(request: GatewayRequest, check: ResponseCheck<T>): Promise<T> {
-    return this.pool.runOperation(async (gateway) => {
+  fetchVerified<T>(
+    request: GatewayRequest,
+    rule: RefusalRule,
+    check: ResponseCheck<T>,
+  ): Promise<T> {
+    return this.runOperation(rule, async (gateway) => {
       if (performance.now() - this.#refreshTime > MAX_REGISTRY_AGE_MS)
         await this.refreshRegistry(gateway);
       const sinceVersion = this.registry.version;
+      rule.recordAttempt?.();
       const json = await gateway.fetchJson(request);
       return this.verifyResponse(gateway, (context) => check(context, json, sinceVersion));
     });
+  }
+
+  /** Like {@link GatewayPool.runOperation}, but only a refusal that `rule` proves is invalid input. */
+  async runOperation<T>(
+    rule: RefusalRule,
+    operation: (gateway: Gateway) => Promise<T>,
+  ): Promise<T> {
+    const outcome = await this.pool.runOperation(async (gateway) => {
+      try {
+        return { value: await operation(gateway) };
+      } catch (claim) {
+        if (!(claim instanceof InvalidInputError)) throw claim;
+        const text = `gateway ${gateway.url} refused the request without proof: ${claim.message}`;
+        const error = await rule.proveRefusal(gateway).catch((cause: unknown) => {
+          if (!isGatewayFailure(cause)) throw cause;
+          throw new UnprovenRefusalError(`${text}; ${describeError(cause)}`, { cause });
+        });
+        if (!error) throw new UnprovenRefusalError(text);
+        return { error };
+      }
+    });
+    if (outcome.error) throw outcome.error;
+    return outcome.value;
   }
 
   /** Runs `check`, and after a failure once more under any newer registry that `gateway` has. */

@@ -11,10 +11,13 @@ import { Gateway } from "./gateway.js";
 const INITIAL_HEDGE_DELAY_MS = 2000;
 const INITIAL_BACKOFF_MS = 50;
 const MAX_BACKOFF_MS = 1000;
-/** A refusal has no proof, so it counts only if a second gateway agrees. */
+/** A refusal without proof ends a request only if a second gateway agrees. */
 const REQUIRED_REFUSAL_COUNT = 2;
 
 type Attempt<T> = { url: string } & ({ value: T } | { error: unknown });
+
+/** A gateway called the request invalid, and could not prove it. */
+export class UnprovenRefusalError extends UnavailableError {}
 
 /** Returns whether `error` is a gateway's failure, which another gateway may not repeat. */
 export function isGatewayFailure(error: unknown): error is Error {
@@ -24,7 +27,9 @@ export function isGatewayFailure(error: unknown): error is Error {
 }
 
 function isRefusal(error: unknown): boolean {
-  return error instanceof InvalidInputError || error instanceof NotFoundError;
+  return [InvalidInputError, NotFoundError, UnprovenRefusalError].some(
+    (kind) => error instanceof kind,
+  );
 }
 
 /** Returns the first result of `promises`, or undefined after `timeoutMs`. */

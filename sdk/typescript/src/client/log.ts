@@ -1,6 +1,6 @@
 /** Verified log pages and subscriptions. */
 
-import { ensureEqual, UnavailableError } from "../errors.js";
+import { ensureEqual, InvalidInputError, UnavailableError } from "../errors.js";
 import type { Hex } from "../protocol/bytes.js";
 import { checkLogPage, checkProvenance, logPageCodec } from "../protocol/log-page.js";
 import type { HashedEntry } from "../protocol/message.js";
@@ -8,6 +8,7 @@ import type { Connection } from "./connection.js";
 import { isGatewayFailure, raceWithTimeout } from "./gateway-pool.js";
 import { decodeField, Gateway } from "./gateway.js";
 import { getProcessPath } from "./paths.js";
+import { defineReadRule } from "./refusals.js";
 
 /** Gateways send a keep-alive comment every 15 s. */
 const STREAM_IDLE_TIMEOUT_MS = 20_000;
@@ -43,11 +44,17 @@ export async function readLog(
   { from = 1n, to, provenance }: LogRange,
   knownSlot: bigint,
 ): Promise<LogEntries> {
+  if (from < 1n || from > (to ?? from)) {
+    throw new InvalidInputError(
+      `slot range ${from} to ${to ?? "the end"} must be ascending and start at 1 or later`,
+    );
+  }
   const request = {
     path: `${getProcessPath(process)}/log`,
     query: { from, to, provenance, proof_only: true },
   };
-  return connection.fetchVerified(request, (context, json) => {
+  const rule = defineReadRule(connection, { process, slot: 1n });
+  return connection.fetchVerified(request, rule, (context, json) => {
     const page = decodeField(logPageCodec, json);
     const entries = checkLogPage(context, page, process, from);
     if (entries.length === 0 && from <= knownSlot && from <= (to ?? from)) {
@@ -104,9 +111,10 @@ export async function* subscribeLog(
   { from = 1n, signal }: SubscribeOptions,
 ): AsyncGenerator<HashedEntry, void> {
   const path = getProcessPath(process);
+  const rule = defineReadRule(connection, { process, slot: 1n });
   let previous: HashedEntry | undefined;
   while (!signal?.aborted) {
-    const url = await connection.pool.runOperation(async (gateway) => {
+    const url = await connection.runOperation(rule, async (gateway) => {
       await gateway.fetchJson({ path });
       return gateway.url;
     });

@@ -67,8 +67,19 @@ export function getSignedMessage(error: unknown): ClientMessage | undefined {
   return (error as { signedMessage?: ClientMessage } | null | undefined)?.signedMessage;
 }
 
-function generateNonce(): bigint {
+export function generateNonce(): bigint {
   return new DataView(crypto.getRandomValues(new Uint8Array(8)).buffer).getBigUint64(0);
+}
+
+/** Returns the rule that `message` breaks whatever the network's state, if there is one. */
+export function validateMessage(registry: Registry, message: ClientMessage): string | undefined {
+  try {
+    checkWellFormed({ kind: "client", ...message }, registry.parameters.shardCount);
+    return undefined;
+  } catch (error) {
+    if (error instanceof VerificationError) return error.message;
+    throw error;
+  }
 }
 
 async function signContent(

@@ -29,6 +29,7 @@ export const HashTag = {
   administratorCommand: 22,
   executionResult: 32,
   dryRun: 33,
+  laneReport: 40,
 } as const;
 
 export const hashCodec = defineHex(32);

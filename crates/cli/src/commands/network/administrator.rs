@@ -48,6 +48,8 @@ impl Administrator {
         }
         let client = Client::new(registry);
         client.refresh_registry().await?;
+        // Commands are checked against this registry, so it must not be a deposed leader's.
+        client.get_current_registry().await?;
         Ok(Self { client, directory, network_file, key, output: options.output })
     }
 

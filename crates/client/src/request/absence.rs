@@ -1,0 +1,94 @@
+//! Reads that miss nothing which was certified before they began. Every refusal that depends on
+//! the network's state rests on one.
+
+use std::sync::Arc;
+
+use veract_protocol::wire::Request;
+use veract_protocol::{
+    Error, LaneId, NodeId, ProcessId, Registry, ReportCollector, ReportQuery, ReportQuorum, Slot,
+};
+
+use super::failover::Failover;
+use super::{Requester, expect_response};
+use crate::{ClientError, Result};
+
+/// Time after which an absence that no majority confirms is reported as unproven.
+const CONFIRMATION_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(5);
+
+impl Requester {
+    /// Returns the reports of a majority of the replicas of the lane that `query` selects.
+    pub async fn read_reports(&self, query: ReportQuery) -> Result<ReportQuorum> {
+        let lane = match query.process {
+            Some(process) => self.get_process_lane(process)?,
+            None => LaneId::CONTROL,
+        };
+        let majority = self.registry().get_replicas(lane).len() / 2 + 1;
+        let mut failover = Failover::new(self, lane, Request::GetReport(query), majority, || {
+            self.list_reporters(lane)
+        });
+        let mut collector = ReportCollector::new(query);
+        loop {
+            let (node, response) = failover.receive_response().await?;
+            let registry = self.registry();
+            let report = response.and_then(|response| expect_response!(response, Report));
+            match report.and_then(|report| collector.add_report(&registry, *report)) {
+                Ok(()) => _ = failover.exclude_node(node),
+                Err(error) => {
+                    if let Error::StaleRegistry(_) = error {
+                        self.start_registry_refresh();
+                    }
+                    failover.record_failure(node, error);
+                }
+            }
+            if let Some(quorum) = collector.find_quorum(&registry) {
+                self.shared.leaders.lock().extend(quorum.get_leader().map(|node| (lane, node)));
+                return Ok(quorum);
+            }
+        }
+    }
+
+    /// Returns a registry with every change that was certified before this call. Unlike
+    /// [`Self::refresh_registry`], it needs a majority of the storage nodes.
+    pub async fn get_current_registry(&self) -> Result<Arc<Registry>> {
+        let query = ReportQuery { nonce: rand::random(), process: None, message_id: None };
+        self.wait_for_registry(self.read_reports(query).await?.get_registry_version()).await
+    }
+
+    /// Checks one replica's claim that the log of `process` ends at `last_slot`, before `slot`.
+    /// Returns the last slot if the log has reached `slot` after all, and otherwise refuses it.
+    pub(super) async fn require_slot(
+        &self,
+        process: ProcessId,
+        slot: Slot,
+        last_slot: Slot,
+    ) -> Result<Slot> {
+        let build_error = |last_slot| match last_slot {
+            0 => Error::UnknownProcess(process),
+            _ => Error::SlotBeyondHead { slot, last_slot },
+        };
+        let query = ReportQuery { nonce: rand::random(), process: Some(process), message_id: None };
+        let requester = self.with_timeout(CONFIRMATION_TIMEOUT.min(self.timeout));
+        match requester.read_reports(query).await.map(|quorum| quorum.get_last_slot()) {
+            Ok(last_slot) if last_slot >= slot => Ok(last_slot),
+            Ok(last_slot) => Err(ClientError::Rejected(build_error(last_slot))),
+            Err(ClientError::Timeout { cause, .. }) => Err(ClientError::NotFound(format!(
+                "{}; no majority confirms this: {cause}",
+                build_error(last_slot)
+            ))),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Returns the latest replica set, and then the nodes of earlier ones that the lane may still use.
+    fn list_reporters(&self, lane: LaneId) -> Vec<NodeId> {
+        let (registry, mut nodes) = (self.registry(), self.list_leader_first(lane));
+        for node in registry.get_replica_sets(lane).iter().rev().skip(1).flatten() {
+            if !nodes.contains(node)
+                && registry.get_node(*node).is_ok_and(|node| node.can_connect())
+            {
+                nodes.push(*node);
+            }
+        }
+        nodes
+    }
+}
