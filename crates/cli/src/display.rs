@@ -3,7 +3,7 @@
 use veract_client::{Cascade, CascadeMessage};
 use veract_gateway::view::decode_text;
 use veract_protocol::{FiredTimer, Outcome, ProcessEvent, Status};
-use veract_verifier::SlotEffects;
+use veract_verifier::{CodeHistory, SlotEffects};
 
 use crate::output::escape_text;
 
@@ -54,6 +54,18 @@ pub fn format_replayed_effects(effects: &SlotEffects) -> String {
     let events = (effects.events.iter())
         .map(|event| format!("\nevent       {}: {}", event.tag, escape_text(&event.data)));
     timers.chain(events).collect()
+}
+
+/// Returns one line for each upgrade, and for the controller or retirement. Each starts with a line break.
+pub fn format_code_history(code: &CodeHistory) -> String {
+    let upgrades = code.upgrades.iter().map(|upgrade| {
+        format!(
+            "\nupgrade     at slot {} from module {} to {}",
+            upgrade.slot, upgrade.previous_module, upgrade.module
+        )
+    });
+    let controller = code.controller.map(|controller| format!("\ncontroller  {controller}"));
+    upgrades.chain(controller).chain(code.is_retired.then(|| "\nretired".to_owned())).collect()
 }
 
 /// Returns `cascade` as a tree of process ids, slots and outcomes, with a summary.

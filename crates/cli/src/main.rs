@@ -3,6 +3,7 @@
 mod allocator;
 mod commands;
 mod connection;
+mod control;
 mod display;
 mod failure;
 mod input;

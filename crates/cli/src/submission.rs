@@ -63,6 +63,11 @@ impl Receipt {
 }
 
 impl SubmissionArguments {
+    /// Returns the arguments as if `--wait` were given.
+    pub fn with_wait(self) -> Self {
+        Self { wait: true, ..self }
+    }
+
     pub fn choose_nonce(&self) -> u64 {
         self.nonce.unwrap_or_else(rand::random)
     }

@@ -83,12 +83,7 @@ impl Client {
         let (nonce, payload) = (rand::random(), payload.into());
         let target =
             spawn.derive_process_id(shard, Creator::Key { key: key.public_key(), nonce }, &payload);
-        self.sign_body(
-            key,
-            target,
-            nonce,
-            Body { spawn: Some(Box::new(spawn)), payload: payload.into() },
-        )
+        self.sign_body(key, target, nonce, Body::from_spawn(spawn, payload))
     }
 
     /// Returns a random home shard of the scheduler named `scheduler`, or of any scheduler.
@@ -170,7 +165,7 @@ impl Client {
             .submit(message, subscriber);
     }
 
-    fn sign_body(
+    pub(crate) fn sign_body(
         &self,
         key: &SecretKey,
         target: ProcessId,

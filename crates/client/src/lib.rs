@@ -23,6 +23,7 @@ mod attestation;
 mod budget;
 mod cascade;
 mod client;
+mod control;
 mod dispatcher;
 mod error;
 mod pruning;

@@ -35,11 +35,7 @@ impl PlannedSpawn {
     pub fn with_parameters(spawn: Spawn, shard: ShardId, nonce: u64, payload: Vec<u8>) -> Self {
         let process =
             spawn.derive_process_id(shard, Creator::Key { key: spawn.owner, nonce }, &payload);
-        Self {
-            process,
-            nonce,
-            body: Body { spawn: Some(Box::new(spawn)), payload: payload.into() },
-        }
+        Self { process, nonce, body: Body::from_spawn(spawn, payload) }
     }
 
     /// Signs the spawn with the key of its creator.

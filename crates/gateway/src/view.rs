@@ -4,8 +4,8 @@ use serde::Serialize;
 use utoipa::ToSchema;
 use veract_client::{Answer, Cascade, CascadeMessage, DryRun};
 use veract_protocol::{
-    Body, Bytes, DryRunAnswer, ExecutionResult, FiredTimer, Hash, HashedEntry, Message, MessageId,
-    Outcome, ProcessEvent, ProcessId, Status,
+    Action, Body, Bytes, Controller, DryRunAnswer, ExecutionResult, FiredTimer, Hash, HashedEntry,
+    Message, MessageId, Outcome, ProcessEvent, ProcessId, Status,
 };
 
 pub use crate::encoding::Base64;
@@ -20,17 +20,42 @@ pub struct BodyView {
     /// The payload if it is text; otherwise null.
     payload: Option<String>,
     payload_base64: Base64,
-    /// The module of a spawn; otherwise null.
+    /// The module of a spawn or upgrade; otherwise null.
     #[schema(value_type = Option<String>)]
     module: Option<Hash>,
+    /// `message`, `spawn`, `upgrade`, `set_controller`, `retire` or `reply`.
+    action: &'static str,
+    /// The key or process that a spawn or `set_controller` names; absent if it names none.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    controller: Option<Controller>,
+    /// In a reply, the status of the message that it answers.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    reply_status: Option<Status>,
+    /// Present in a reply, and in a message that requests one.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    attachment_base64: Option<Base64>,
 }
 
 impl From<&Body> for BodyView {
-    fn from(Body { spawn, payload }: &Body) -> Self {
+    fn from(body: &Body) -> Self {
+        let (action, controller, reply_status) = match *body.action() {
+            Action::Message => ("message", None, None),
+            Action::Spawn(ref spawn) => ("spawn", spawn.controller, None),
+            Action::Upgrade(_) => ("upgrade", None, None),
+            Action::SetController(controller) => ("set_controller", controller, None),
+            Action::Retire => ("retire", None, None),
+            Action::Reply { status, .. } => ("reply", None, Some(status)),
+        };
         Self {
-            payload: decode_text(payload).map(str::to_owned),
-            payload_base64: Base64(payload.to_vec().into()),
-            module: spawn.as_ref().map(|spawn| spawn.module),
+            payload: decode_text(&body.payload).map(str::to_owned),
+            payload_base64: Base64(body.payload.to_vec().into()),
+            module: body.module(),
+            action,
+            controller,
+            reply_status,
+            attachment_base64: body.attachment().cloned().map(Base64),
         }
     }
 }

@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use veract_protocol::{
-    Body, Bytes, ClientMessage, Creator, Entry, ExecutionResult, Hash, HashedEntry, Message,
-    NetworkId, Outcome, Parameters, ProcessId, PublicKey, SECOND, SecretKey, ShardId, Signature,
-    Spawn, Timestamp, hash_object,
+    Action, Body, Bytes, ClientMessage, Creator, Entry, ExecutionResult, Hash, HashedEntry,
+    Message, NetworkId, Outcome, Parameters, ProcessId, PublicKey, SECOND, SecretKey, ShardId,
+    Signature, Spawn, Timestamp, hash_object,
 };
 use veract_vm::{HostError, LoadError, Process, Vm};
 
@@ -101,16 +101,19 @@ impl Harness {
         module: Hash,
         payload: impl Into<Bytes>,
     ) -> Result<ExecutionResult> {
-        let (spawn, payload, nonce) =
-            (Spawn::new(module, creator), payload.into(), self.allocate_nonce());
+        self.spawn_with_parameters(Spawn::new(module, creator), payload)
+    }
+
+    /// Spawns a process whose creator is the owner in `spawn`, for example one with a controller.
+    pub fn spawn_with_parameters(
+        &mut self,
+        spawn: Spawn,
+        payload: impl Into<Bytes>,
+    ) -> Result<ExecutionResult> {
+        let (creator, payload, nonce) = (spawn.owner, payload.into(), self.allocate_nonce());
         let shard = ShardId((self.processes.len() % usize::from(self.shard_count)) as u16);
         let target = spawn.derive_process_id(shard, Creator::Key { key: creator, nonce }, &payload);
-        self.submit_body(
-            creator,
-            target,
-            nonce,
-            Body { spawn: Some(Box::new(spawn)), payload: payload.into() },
-        )
+        self.submit_body(creator, target, nonce, Body::from_spawn(spawn, payload))
     }
 
     /// Executes a client message from `sender`.
@@ -120,8 +123,19 @@ impl Harness {
         target: ProcessId,
         payload: impl Into<Bytes>,
     ) -> Result<ExecutionResult> {
+        self.send_action(sender, target, Action::Message, payload)
+    }
+
+    /// Executes a client message with any `action`, such as an upgrade.
+    pub fn send_action(
+        &mut self,
+        sender: PublicKey,
+        target: ProcessId,
+        action: Action,
+        payload: impl Into<Bytes>,
+    ) -> Result<ExecutionResult> {
         let nonce = self.allocate_nonce();
-        self.submit_body(sender, target, nonce, Body::from_payload(payload))
+        self.submit_body(sender, target, nonce, Body::new(action, payload))
     }
 
     /// Executes any client message, such as a spawn with chosen limits, shard and nonce.
@@ -217,9 +231,7 @@ impl Harness {
             previous: process.log_hash(),
             slot: process.slot() + 1,
             timestamp: self.time,
-            is_module_missing: message
-                .spawn()
-                .is_some_and(|spawn| !self.vm.has_module(spawn.module)),
+            is_module_missing: message.module().is_some_and(|module| !self.vm.has_module(module)),
             message,
         });
         let previous_timer = process.timer();

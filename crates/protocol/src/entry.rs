@@ -21,7 +21,7 @@ pub struct Entry {
     pub previous: Hash,
     pub slot: Slot,
     pub timestamp: Timestamp,
-    /// Set on a guest's spawn of a module that the proposal's registry version lacks. That spawn
+    /// Set on a guest's spawn or upgrade whose module the proposal's registry version lacks. It
     /// fails on every replay, even after the module is uploaded.
     pub is_module_missing: bool,
     pub message: Message,

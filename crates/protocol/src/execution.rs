@@ -29,6 +29,11 @@ pub enum Status {
     NotSpawned,
     AlreadySpawned,
     ModuleMissing,
+    /// The sender of an upgrade, retirement or change of controller is not the controller.
+    Unauthorized,
+    /// The old module exported no state, or the new one did not import it.
+    NotUpgradable,
+    Retired,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

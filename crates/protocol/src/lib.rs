@@ -6,6 +6,7 @@ pub mod admission;
 mod assignment;
 mod attestation;
 mod block;
+mod body;
 mod certificate;
 mod checkpoint;
 mod cut;
@@ -34,6 +35,7 @@ mod report;
 mod sha256_simd;
 mod signature_cache;
 mod signed;
+mod spawn;
 #[cfg(feature = "testing")]
 pub mod testing;
 pub mod wire;
@@ -41,6 +43,7 @@ pub mod wire;
 pub use assignment::*;
 pub use attestation::*;
 pub use block::*;
+pub use body::*;
 pub use bytes::Bytes;
 pub use certificate::*;
 pub use checkpoint::*;
@@ -65,9 +68,11 @@ pub use registry::*;
 pub use report::*;
 pub use signature_cache::HAS_SIGNATURE_CACHE;
 pub use signed::*;
+pub use spawn::*;
 
 /// Version of every hashed, signed and transmitted format. The network id and all signatures cover it.
 pub const PROTOCOL_VERSION: u8 = 1;
 
-/// Version of the module rewrite, fuel schedule, guest ABI and state layout.
-pub const VM_VERSION: u8 = 1;
+/// Version of the module rewrite, fuel schedule, guest ABI and state layout. Version 2 only adds
+/// to version 1, so a spawn or state that needs no addition has its version 1 encoding.
+pub const VM_VERSION: u8 = 2;

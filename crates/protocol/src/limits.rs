@@ -20,6 +20,8 @@ pub const MAX_FUEL_PER_MESSAGE: u64 = 20_000_000_000;
 pub const MAX_SENDS_PER_MESSAGE: usize = 4_096;
 /// Total payload bytes sent in one call of a guest's handler.
 pub const MAX_OUTBOX_BYTES: usize = 16 << 20;
+/// The attachment of a reply request, or the payload of a timer.
+pub const MAX_ATTACHMENT_BYTES: usize = 1 << 10;
 /// Timers that fire in one slot.
 pub const MAX_TIMERS_PER_SLOT: usize = 1_024;
 /// Events of one call of a guest's handler.

@@ -3,83 +3,9 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    CascadeId, Domain, Hash, MessageId, NetworkId, Payload, ProcessId, PublicKey, Result,
-    SecretKey, ShardId, Signature, Slot, Timestamp, VM_VERSION, ensure, hash_value, hash_values,
-    limits::{MAX_FUEL_PER_MESSAGE, MAX_MEMORY_PAGES, MAX_PAYLOAD_BYTES, check_limit},
+    Body, CascadeId, Creator, Domain, Hash, MessageId, NetworkId, ProcessId, PublicKey, Result,
+    SecretKey, ShardId, Signature, Slot, Spawn, Timestamp, hash_value, hash_values,
 };
-
-/// Resource limits of a process, fixed at spawn.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct ProcessLimits {
-    /// In WebAssembly pages of 64 KiB.
-    pub memory_pages: u32,
-    pub fuel_per_message: u64,
-}
-
-impl Default for ProcessLimits {
-    fn default() -> Self {
-        Self { memory_pages: MAX_MEMORY_PAGES, fuel_per_message: 2_000_000_000 }
-    }
-}
-
-/// Who spawns a process, with the values that make the spawn unique.
-#[derive(Clone, Copy, Debug, BorshSerialize)]
-pub enum Creator {
-    Key { key: PublicKey, nonce: u64 },
-    Process { process: ProcessId, slot: Slot, outbox_index: u16 },
-}
-
-/// The parameters of a new process.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Spawn {
-    pub module: Hash,
-    pub vm_version: u8,
-    pub limits: ProcessLimits,
-    /// The client key that spawned this process or its first ancestor. Fairness is per owner.
-    pub owner: PublicKey,
-}
-
-impl Spawn {
-    pub fn new(module: Hash, owner: PublicKey) -> Self {
-        Self { module, vm_version: VM_VERSION, limits: ProcessLimits::default(), owner }
-    }
-
-    pub fn derive_process_id(&self, shard: ShardId, creator: Creator, payload: &[u8]) -> ProcessId {
-        ProcessId::new(shard, hash_value(Domain::ProcessId, &(creator, self, payload)))
-    }
-}
-
-/// The content of a message. With `spawn`, `payload` is the new process's init payload.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Body {
-    pub spawn: Option<Box<Spawn>>,
-    pub payload: Payload,
-}
-
-impl Body {
-    pub fn from_payload(payload: impl Into<Payload>) -> Self {
-        Self { spawn: None, payload: payload.into() }
-    }
-
-    fn validate(&self, target: ProcessId, creator: Creator) -> Result<()> {
-        check_limit("payload size in bytes", self.payload.len(), MAX_PAYLOAD_BYTES)?;
-        let Some(spawn) = &self.spawn else { return Ok(()) };
-        ensure!(
-            spawn.vm_version == VM_VERSION,
-            Malformed,
-            "unknown vm_version {}",
-            spawn.vm_version
-        );
-        check_limit("memory_pages", spawn.limits.memory_pages, MAX_MEMORY_PAGES)?;
-        check_limit("fuel_per_message", spawn.limits.fuel_per_message, MAX_FUEL_PER_MESSAGE)?;
-        if let Creator::Key { key, .. } = creator {
-            ensure!(spawn.owner == key, Malformed, "owner {} is not the sender {key}", spawn.owner);
-        }
-        let expected = spawn.derive_process_id(target.shard(), creator, &self.payload);
-        ensure!(target == expected, Malformed, "spawn target is {target}, expected {expected}");
-        Ok(())
-    }
-}
 
 /// A message signed by a client key. The signature covers the message id.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -218,12 +144,17 @@ impl Message {
     }
 
     pub fn spawn(&self) -> Option<&Spawn> {
-        self.body()?.spawn.as_deref()
+        self.body()?.spawn()
+    }
+
+    /// The module of a spawn or upgrade.
+    pub fn module(&self) -> Option<Hash> {
+        self.body()?.module()
     }
 
     /// Returns the approximate size of this message's entry, for queue and batch budgets.
     pub fn estimate_size(&self) -> usize {
-        256 + self.payload().len()
+        256 + self.body().map_or(0, Body::count_variable_bytes)
     }
 
     pub fn compute_id(&self) -> MessageId {

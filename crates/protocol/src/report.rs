@@ -151,7 +151,7 @@ impl ReportQuorum {
         if self.has_expired(expires_at) {
             return Some(Refusal::Permanent(Error::Expired { expires_at, minimum: time }));
         }
-        match (message.body.spawn.is_some(), self.get_maximum(|report| report.is_spawned)) {
+        match (message.body.spawn().is_some(), self.get_maximum(|report| report.is_spawned)) {
             (true, true) => Some(Refusal::Permanent(Error::ProcessExists(target))),
             (false, false) => Some(Refusal::Temporary(Error::UnknownProcess(target))),
             _ => {

@@ -6,6 +6,7 @@
 mod audit;
 mod cascade;
 mod channel_order;
+mod code_history;
 mod dispute;
 mod effects;
 mod error;
@@ -23,6 +24,7 @@ mod watcher;
 
 pub use audit::{AuditOptions, AuditReport, FinalState, Promise, Violation};
 pub use cascade::{CascadeReport, MAX_CASCADE_MESSAGES, VerifiedMessage};
+pub use code_history::CodeHistory;
 pub use dispute::{Divergence, Investigation, MessageSummary};
 pub use effects::{EventReport, SlotEffects, TimerReport};
 pub use error::{Error, Result};

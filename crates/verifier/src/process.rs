@@ -7,7 +7,7 @@ use veract_protocol::{CountedCheckpoint, Error::SlotBeyondHead, Hash, NodeId, Pr
 use veract_vm::Process;
 
 use crate::{
-    Error, ProgressCallback, Result, Verifier, parallel::map_parallel,
+    CodeHistory, Error, ProgressCallback, Result, Verifier, parallel::map_parallel,
     parallel_replay::ParallelReplay, proof::list_checkpoint_signers,
 };
 
@@ -58,6 +58,8 @@ pub struct ProcessReport {
     pub start_slot: Slot,
     pub checkpoint_count: usize,
     pub false_checkpoints: Vec<FalseCheckpoint>,
+    #[serde(flatten)]
+    pub code: CodeHistory,
     #[serde(skip)]
     pub(crate) checkpoint_roots: CheckpointRoots,
 }
@@ -174,6 +176,7 @@ impl Verifier<'_> {
             start_slot,
             checkpoint_count: checkpoints.len(),
             false_checkpoints,
+            code: (&state).into(),
             checkpoint_roots,
         };
         Ok((report, state))

@@ -19,8 +19,6 @@ pub enum HostError {
     WrongSlot { expected: Slot, actual: Slot },
     #[error("entry at slot {slot} has previous log hash {actual}, expected {expected}")]
     WrongPreviousHash { slot: Slot, expected: Hash, actual: Hash },
-    #[error("spawn has vm_version {0}, which this build does not implement")]
-    UnsupportedVersion(u8),
     #[error("payload size is {length} bytes, which exceeds the limit of {limit}")]
     PayloadTooLarge { length: usize, limit: usize },
     /// The process was restored from a state that no execution of its module produces.

@@ -1,20 +1,23 @@
 //! The host functions of the guest ABI, independent of any engine.
 
+mod outbox;
+mod state_transfer;
+mod timers;
+
 use std::ops::Range;
 
 use bytes::Bytes;
-use veract_protocol::limits::{
-    MAX_OUTBOX_BYTES, MAX_OUTPUT_BYTES, MAX_PAYLOAD_BYTES, MAX_SENDS_PER_MESSAGE,
-};
+pub use state_transfer::StateTransfer;
+use veract_protocol::limits::{MAX_EVENTS_PER_CALL, MAX_OUTPUT_BYTES};
 use veract_protocol::{
-    Body, Creator, Hash, Payload, ProcessId, PublicKey, ShardId, Slot, Spawn, Status, Timestamp,
+    Body, Payload, ProcessEvent, ProcessId, PublicKey, Slot, Spawn, Status, Timestamp,
 };
 
-use crate::limits::{HOST_CALL_FUEL, MAX_ABORT_TEXT_BYTES};
+use crate::limits::{HOST_CALL_FUEL, MAX_ABORT_TEXT_BYTES, MAX_EVENT_BYTES, MAX_EVENT_TAG_BYTES};
+use crate::process::GuestState;
+use crate::timers::TimerChanges;
 
 const CONTEXT_BYTES: usize = 80;
-/// The `shard` argument of `spawn` that selects the caller's shard.
-const INHERIT_SHARD: u32 = u32::MAX;
 
 /// The first argument of the guest's entry point.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -23,6 +26,11 @@ pub enum CallKind {
     Message = 1,
     Timer = 2,
     Query = 3,
+    /// The old module's half of an upgrade.
+    Export = 4,
+    /// The new module's half.
+    Migrate = 5,
+    Reply = 6,
 }
 
 #[derive(Clone, Copy)]
@@ -46,6 +54,14 @@ pub struct Call {
     pub kind: CallKind,
     pub sender: Sender,
     pub payload: Payload,
+    /// Present in both calls of an upgrade.
+    pub transfer: Option<Box<StateTransfer>>,
+}
+
+impl Call {
+    pub fn new(kind: CallKind, sender: Sender, payload: Payload) -> Self {
+        Self { kind, sender, payload, transfer: None }
+    }
 }
 
 /// Ends a transaction with `status`.
@@ -56,8 +72,12 @@ pub struct Failure {
 
 impl Failure {
     /// `text` is part of the result, and so of the specification.
+    pub fn new(status: Status, text: &'static str) -> Self {
+        Self { status, output: Bytes::from_static(text.as_bytes()) }
+    }
+
     pub fn from_limit(text: &'static str) -> Self {
-        Self { status: Status::LimitExceeded, output: Bytes::from_static(text.as_bytes()) }
+        Self::new(Status::LimitExceeded, text)
     }
 }
 
@@ -86,23 +106,31 @@ pub struct Transaction {
     pub outbox: Vec<(ProcessId, Body)>,
     outbox_bytes: usize,
     pub output: Vec<u8>,
-    /// The argument of the last `set_timer`.
-    pub wake_time: Option<Timestamp>,
+    pub events: Vec<ProcessEvent>,
+    event_bytes: usize,
+    pub timers: TimerChanges,
     pub failure: Option<Failure>,
 }
 
 impl Transaction {
-    pub fn new(context: SlotContext, call: Call, spawn: Spawn, first_outbox_index: usize) -> Self {
+    pub fn new(
+        context: SlotContext,
+        call: Call,
+        guest: &GuestState,
+        first_outbox_index: usize,
+    ) -> Self {
         Self {
             context,
             call,
-            spawn,
+            spawn: guest.spawn.clone(),
             first_outbox_index,
             host_fuel: 0,
             outbox: Vec::new(),
             outbox_bytes: 0,
             output: Vec::new(),
-            wake_time: None,
+            events: Vec::new(),
+            event_bytes: 0,
+            timers: guest.timers.begin_changes(),
             failure: None,
         }
     }
@@ -130,52 +158,6 @@ impl Transaction {
         Ok(written)
     }
 
-    pub fn send_message(
-        &mut self,
-        memory: &[u8],
-        target_pointer: u32,
-        pointer: u32,
-        length: u32,
-    ) -> HostCallResult {
-        self.check_outbox_capacity(length as usize)?;
-        let target = ProcessId(read_array(memory, target_pointer)?);
-        let payload = read_bytes(memory, pointer, length as usize)?;
-        self.check_shard(target.shard().0.into())?;
-        self.push_message(target, None, Payload::copy_from_slice(payload));
-        NOTHING_WRITTEN
-    }
-
-    pub fn spawn_process(
-        &mut self,
-        memory: &mut [u8],
-        module_pointer: u32,
-        shard: u32,
-        pointer: u32,
-        length: u32,
-        id_pointer: u32,
-    ) -> HostCallResult {
-        self.check_outbox_capacity(length as usize)?;
-        let spawn = Spawn { module: Hash(read_array(memory, module_pointer)?), ..self.spawn };
-        let payload = Payload::copy_from_slice(read_bytes(memory, pointer, length as usize)?);
-        let SlotContext { process, slot, .. } = self.context;
-        let shard = if shard == INHERIT_SHARD { process.shard() } else { self.check_shard(shard)? };
-        let outbox_index = (self.first_outbox_index + self.outbox.len()) as u16;
-        let child = spawn.derive_process_id(
-            shard,
-            Creator::Process { process, slot, outbox_index },
-            &payload,
-        );
-        let written = write_bytes(memory, id_pointer, &child.0)?;
-        self.push_message(child, Some(Box::new(spawn)), payload);
-        Ok(written)
-    }
-
-    pub fn set_timer(&mut self, wake_time: Timestamp) -> HostCallResult {
-        self.wake_time = Some(wake_time);
-        self.charge_fuel(0);
-        NOTHING_WRITTEN
-    }
-
     pub fn write_output(&mut self, memory: &[u8], pointer: u32, length: u32) -> HostCallResult {
         check_limit(self.output.len() + length as usize <= MAX_OUTPUT_BYTES, "output too large")?;
         self.output.extend_from_slice(read_bytes(memory, pointer, length as usize)?);
@@ -183,26 +165,37 @@ impl Transaction {
         NOTHING_WRITTEN
     }
 
+    pub fn emit_event(
+        &mut self,
+        memory: &[u8],
+        tag_pointer: u32,
+        tag_length: u32,
+        pointer: u32,
+        length: u32,
+    ) -> HostCallResult {
+        let (tag_length, length) = (tag_length as usize, length as usize);
+        check_limit(self.events.len() < MAX_EVENTS_PER_CALL, "too many events")?;
+        self.event_bytes += tag_length + length;
+        check_limit(self.event_bytes <= MAX_EVENT_BYTES, "events too large")?;
+        let tag = read_bytes(memory, tag_pointer, tag_length)?;
+        check_limit(
+            (1..=MAX_EVENT_TAG_BYTES).contains(&tag_length) && tag.iter().all(u8::is_ascii_graphic),
+            "event tag must be 1 to 64 visible ASCII characters",
+        )?;
+        let data = Bytes::copy_from_slice(read_bytes(memory, pointer, length)?);
+        self.events.push(ProcessEvent { tag: tag.iter().copied().map(char::from).collect(), data });
+        self.charge_fuel(tag_length + length);
+        NOTHING_WRITTEN
+    }
+
+    /// Returns the size of the messages and events.
+    pub fn count_sent_bytes(&self) -> usize {
+        self.outbox_bytes + self.event_bytes
+    }
+
     pub fn abort_call(memory: &[u8], pointer: u32, length: u32) -> HostCallResult {
         let text = read_bytes(memory, pointer, MAX_ABORT_TEXT_BYTES.min(length as usize))?;
         Err(Failure { status: Status::Aborted, output: Bytes::copy_from_slice(text) })
-    }
-
-    fn check_outbox_capacity(&self, length: usize) -> Result<(), Failure> {
-        check_limit(length <= MAX_PAYLOAD_BYTES, "payload too large")?;
-        check_limit(self.outbox.len() < MAX_SENDS_PER_MESSAGE, "too many messages in outbox")?;
-        check_limit(self.outbox_bytes + length <= MAX_OUTBOX_BYTES, "outbox too large")
-    }
-
-    fn check_shard(&self, shard: u32) -> Result<ShardId, Failure> {
-        check_limit(shard < self.context.shard_count.into(), "target shard out of range")?;
-        Ok(ShardId(shard as u16))
-    }
-
-    fn push_message(&mut self, target: ProcessId, spawn: Option<Box<Spawn>>, payload: Payload) {
-        self.charge_fuel(payload.len());
-        self.outbox_bytes += payload.len();
-        self.outbox.push((target, Body { spawn, payload }));
     }
 
     fn charge_fuel(&mut self, byte_count: usize) {

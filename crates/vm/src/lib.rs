@@ -16,6 +16,7 @@ mod slot;
 mod state;
 #[cfg(feature = "testing")]
 mod testing;
+mod timers;
 mod vm;
 
 pub use engine::is_slow_to_compile;

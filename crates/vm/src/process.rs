@@ -6,14 +6,15 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use smallvec::SmallVec;
 use veract_protocol::{
-    Hash, NetworkId, ProcessId, PublicKey, ShardId, Slot, Spawn, Timer, Timestamp,
-    compute_initial_log_hash, prefetch_value,
+    Controller, Hash, NetworkId, ProcessId, PublicKey, ShardId, Slot, Spawn, Timer, Timestamp,
+    Upgrade, compute_initial_log_hash, prefetch_value,
 };
 
 use crate::engine::{MAX_SMALL_CHUNK_COUNT, Residence};
 use crate::limits::PAGE_BYTES;
 use crate::memory::CHUNK_BYTES;
 use crate::packed::ProcessMemory;
+use crate::timers::{TimerQueue, Timers};
 
 /// The bits of a guest's mutable globals, in index order.
 pub(crate) type Globals = SmallVec<[u64; 2]>;
@@ -32,7 +33,7 @@ pub(crate) struct HostRecord {
 }
 
 /// The last sequence number of each outgoing channel, in ascending order of target shard.
-#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Channels(pub Vec<(ShardId, u64)>);
 
 impl Channels {
@@ -51,11 +52,15 @@ impl Channels {
 /// The part of the state that exists once a spawn has succeeded.
 #[derive(Clone)]
 pub(crate) struct GuestState {
+    /// The spawn parameters, with the current module and controller.
     pub spawn: Spawn,
     pub page_count: u32,
     pub globals: Globals,
-    pub timer: Option<Timer>,
-    pub channels: Channels,
+    pub timers: Timers,
+    /// The latest upgrades, oldest first.
+    pub upgrades: Option<Arc<[Upgrade]>>,
+    /// A retired process has no memory, globals, timers or controller.
+    pub is_retired: bool,
     /// Holds no chunk beyond `page_count`.
     pub memory: ProcessMemory,
     /// A cache, and not part of the state.
@@ -63,6 +68,12 @@ pub(crate) struct GuestState {
 }
 
 impl GuestState {
+    /// Returns a state whose memory equals the module's image.
+    pub fn new(spawn: Spawn, page_count: u32, globals: Globals) -> Self {
+        let (timers, upgrades, is_retired, memory, residence) = Default::default();
+        Self { spawn, page_count, globals, timers, upgrades, is_retired, memory, residence }
+    }
+
     /// Makes a process that is no longer small eligible for an instance of its own.
     pub fn update_residence(&mut self) {
         if self.memory.tree.get_chunk_count() > MAX_SMALL_CHUNK_COUNT {
@@ -76,6 +87,8 @@ impl GuestState {
 pub struct Process {
     pub(crate) record: HostRecord,
     pub(crate) guest: Option<GuestState>,
+    /// A process that is not spawned also has channels, for its failure replies.
+    pub(crate) channels: Channels,
 }
 
 impl Process {
@@ -90,7 +103,7 @@ impl Process {
             checkpoint_slot: 0,
             fuel_since_checkpoint: 0,
         };
-        Self { record, guest: None }
+        Self { record, guest: None, channels: Channels::default() }
     }
 
     /// Returns an independent copy-on-write snapshot, at the cost of one reference count per MiB of
@@ -103,7 +116,7 @@ impl Process {
     pub fn prefetch_state(&self) {
         if let Some(guest) = &self.guest {
             guest.memory.prefetch_packed();
-            guest.channels.0.first().into_iter().for_each(prefetch_value);
+            self.channels.0.first().into_iter().for_each(prefetch_value);
         }
     }
 
@@ -131,14 +144,32 @@ impl Process {
         self.record.checkpoint_slot
     }
 
-    /// The spawn parameters; `None` until a spawn has succeeded.
+    /// The spawn parameters with the current module and controller; `None` until a spawn has succeeded.
     pub fn spawn(&self) -> Option<&Spawn> {
         self.guest.as_ref().map(|guest| &guest.spawn)
     }
 
-    /// The module hash; `None` until a spawn has succeeded.
+    /// The current module hash; `None` until a spawn has succeeded, and after retirement.
     pub fn module(&self) -> Option<Hash> {
-        self.spawn().map(|spawn| spawn.module)
+        self.spawn().filter(|_| !self.is_retired()).map(|spawn| spawn.module)
+    }
+
+    /// Who may upgrade the process; `None` if its code can no longer change.
+    pub fn controller(&self) -> Option<Controller> {
+        self.spawn()?.controller
+    }
+
+    /// The last [`crate::limits::MAX_LISTED_UPGRADE_COUNT`] upgrades, oldest first.
+    pub fn upgrades(&self) -> &[Upgrade] {
+        self.guest.as_ref().and_then(|guest| guest.upgrades.as_deref()).unwrap_or_default()
+    }
+
+    pub fn is_retired(&self) -> bool {
+        self.guest.as_ref().is_some_and(|guest| guest.is_retired)
+    }
+
+    pub(crate) fn timer_queue(&self) -> Option<&TimerQueue> {
+        self.guest.as_ref()?.timers.queue.as_deref()
     }
 
     /// The owner key; `None` until a spawn has succeeded.
@@ -146,9 +177,9 @@ impl Process {
         self.spawn().map(|spawn| spawn.owner)
     }
 
-    /// The pending timer.
+    /// The timer message that wakes the process for its earliest timer.
     pub fn timer(&self) -> Option<Timer> {
-        self.guest.as_ref()?.timer
+        self.guest.as_ref()?.timers.wakeup
     }
 
     /// The size of the linear memory as the guest observes it.
@@ -162,7 +193,13 @@ impl Process {
             return self.resident_bytes();
         };
         let leaf_count = guest.memory.tree.count_unshared_leaves(&other.memory.tree);
-        self.resident_bytes().min(leaf_count * crate::memory::CHUNKS_PER_LEAF * CHUNK_BYTES)
+        let timer_bytes = match (&guest.timers.queue, &other.timers.queue) {
+            (Some(queue), Some(other)) if Arc::ptr_eq(queue, other) => 0,
+            (Some(queue), Some(other)) => queue.estimate_unshared_bytes(other),
+            (queue, _) => queue.as_ref().map_or(0, |queue| queue.byte_count()),
+        };
+        self.resident_bytes()
+            .min(leaf_count * crate::memory::CHUNKS_PER_LEAF * CHUNK_BYTES + timer_bytes)
     }
 
     /// Estimates, in constant time, the bytes that dropping this process and its forks frees.
@@ -172,10 +209,11 @@ impl Process {
             let copy_count = 1 + usize::from(guest.residence.is_some());
             guest.memory.tree.get_chunk_count() * (copy_count * CHUNK_BYTES + CHUNK_OVERHEAD_BYTES)
                 + guest.memory.get_packed_bytes()
-                + size_of_val(guest.channels.0.as_slice())
+                + self.timer_queue().map_or(0, TimerQueue::byte_count)
+                + size_of_val(self.upgrades())
                 + size_of_val(guest.globals.as_slice())
         });
-        size_of::<Self>() + guest_bytes
+        size_of::<Self>() + size_of_val(self.channels.0.as_slice()) + guest_bytes
     }
 }
 

@@ -1,15 +1,18 @@
 //! The rules of one slot: which transactions run, and what each does to the state.
 
-use veract_protocol::limits::MAX_PAYLOAD_BYTES;
+mod control;
+mod timers;
+
+use veract_protocol::limits::{MAX_FUEL_PER_MESSAGE, MAX_PAYLOAD_BYTES};
 use veract_protocol::{
-    Body, CascadeId, Delivery, Domain, ExecutionResult, FiredTimer, HashedEntry, Message,
+    Action, Body, CascadeId, Delivery, Domain, ExecutionResult, FiredTimer, HashedEntry, Message,
     MessageId, Outcome, Parameters, Payload, ProcessEvent, ProcessId, PublicKey, Spawn, Status,
-    Timer, Timestamp, VM_VERSION, hash_value,
+    Timestamp, encode, hash_value,
 };
 
 use crate::checkpoint_rule::is_early_checkpoint;
 use crate::engine::Instance;
-use crate::host::{Call, CallKind, Failure, Sender, SlotContext, Transaction};
+use crate::host::{Call, CallKind, Failure, Sender, SlotContext, StateTransfer, Transaction};
 use crate::process::{Channels, GuestState, HostRecord};
 use crate::{HostError, Process, Vm};
 
@@ -26,7 +29,7 @@ pub struct Applied {
     pub result: ExecutionResult,
     /// The outbox, in the order of `result.outbox`.
     pub deliveries: Vec<(MessageId, Delivery)>,
-    /// The fuel of the outcome, plus that of a timer that fired before the entry's message.
+    /// The fuel of the outcome, plus that of the timers that fired before the entry's message.
     pub total_fuel: u64,
     /// Whether the state after this slot is a checkpoint. It depends only on the log and genesis.
     pub is_checkpoint_slot: bool,
@@ -60,11 +63,9 @@ pub(crate) fn apply_entry(
     let cost = total_fuel + executor.written_chunk_count * WRITE_COST_PER_CHUNK;
     let is_checkpoint_slot = advance_record(process, entry, total_fuel, &vm.parameters);
     let cascade = entry.message.get_cascade(entry.message_id());
-    let timers = std::mem::take(&mut executor.timers);
-    let deliveries = match &mut process.guest {
-        Some(guest) => executor.into_deliveries(&mut guest.channels, cascade),
-        None => Vec::new(),
-    };
+    let (timers, events) =
+        (std::mem::take(&mut executor.timers), std::mem::take(&mut executor.events));
+    let deliveries = executor.into_deliveries(&mut process.channels, cascade);
     let result = ExecutionResult {
         process: process.id(),
         slot: entry.slot,
@@ -74,7 +75,7 @@ pub(crate) fn apply_entry(
         outcome,
         outbox: deliveries.iter().map(|(id, delivery)| (delivery.target, *id)).collect(),
         timers,
-        events: Vec::new(),
+        events,
     };
     Ok((Applied { result, deliveries, total_fuel, is_checkpoint_slot }, cost))
 }
@@ -85,17 +86,14 @@ pub(crate) fn run_query(
     payload: Payload,
     fuel_budget: u64,
 ) -> Result<Outcome, HostError> {
-    let Some(guest) = &process.guest else {
-        return Ok(build_outcome(Status::NotSpawned.into(), 0));
+    let Some(guest) = process.guest.as_ref().filter(|guest| !guest.is_retired) else {
+        let status = if process.is_retired() { Status::Retired } else { Status::NotSpawned };
+        return Ok(build_outcome(status.into(), 0));
     };
+    check_payload(&payload)?;
     let mut executor =
         Executor::new(vm, &process.record, process.slot(), process.timestamp(), fuel_budget);
-    let call = Call { kind: CallKind::Query, sender: Sender::None, payload };
-    let (outcome, uncommitted) = executor.run_call(guest, call)?;
-    if let Some((instance, _)) = uncommitted {
-        executor.roll_back_instance(guest, instance)?;
-    }
-    Ok(outcome)
+    Ok(executor.run_and_discard(guest, Call::new(CallKind::Query, Sender::None, payload))?.0)
 }
 
 pub(crate) fn run_dry_run(
@@ -108,7 +106,19 @@ pub(crate) fn run_dry_run(
     let mut executor = Executor::new(vm, &process.record, slot, process.timestamp(), u64::MAX);
     let input = (Sender::Key(sender), &Body::from_payload(payload));
     let outcome = executor.run_slot(&mut process.guest.clone(), Some(input))?;
-    Ok(DryRun { outcome, outbox: executor.outbox, timers: executor.timers, events: Vec::new() })
+    Ok(DryRun {
+        outcome,
+        outbox: executor.outbox,
+        timers: executor.timers,
+        events: executor.events,
+    })
+}
+
+fn check_payload(payload: &[u8]) -> Result<(), HostError> {
+    if payload.len() > MAX_PAYLOAD_BYTES {
+        return Err(HostError::PayloadTooLarge { length: payload.len(), limit: MAX_PAYLOAD_BYTES });
+    }
+    Ok(())
 }
 
 fn check_continuity(record: &HostRecord, entry: &HashedEntry) -> Result<(), HostError> {
@@ -129,7 +139,7 @@ fn check_continuity(record: &HostRecord, entry: &HashedEntry) -> Result<(), Host
 
 /// Moves the record of `process` to `entry`, and returns whether that is a checkpoint slot.
 fn advance_record(
-    Process { record, guest }: &mut Process,
+    Process { record, guest, .. }: &mut Process,
     entry: &HashedEntry,
     fuel_used: u64,
     parameters: &Parameters,
@@ -164,6 +174,9 @@ struct Executor<'a> {
     is_module_missing: bool,
     outbox: Vec<(ProcessId, Body)>,
     timers: Vec<FiredTimer>,
+    events: Vec<ProcessEvent>,
+    /// The size of `events` and of the payloads and attachments in `outbox`.
+    sent_bytes: usize,
     total_fuel: u64,
     written_chunk_count: u64,
 }
@@ -189,42 +202,52 @@ impl<'a> Executor<'a> {
             is_module_missing: false,
             outbox: Vec::new(),
             timers: Vec::new(),
+            events: Vec::new(),
+            sent_bytes: 0,
             total_fuel: 0,
             written_chunk_count: 0,
         }
     }
 
-    /// Fires a due timer, then handles `input`, which is `None` for a timer entry.
+    /// Fires the due timers, then handles `input`, which is `None` for a timer entry.
     fn run_slot(
         &mut self,
         state: &mut Option<GuestState>,
         input: Option<(Sender, &Body)>,
     ) -> Result<Outcome, HostError> {
-        let is_due = |timer: Timer| timer.wake_time <= self.context.timestamp;
-        let Some(guest) = state.as_ref().filter(|guest| guest.timer.is_some_and(is_due)) else {
-            return match input {
-                Some((sender, body)) => self.handle_message(state, sender, body),
-                None => Ok(build_outcome(Status::Success.into(), 0)),
-            };
+        let timestamp = self.context.timestamp;
+        let Some(guest) = state.as_ref().filter(|guest| guest.timers.has_due_timer(timestamp))
+        else {
+            return self.handle_input(state, input);
         };
-        // Both transactions run on a fork, so that a host error in the second undoes the first.
-        let wake_time = guest.timer.map_or(0, |timer| timer.wake_time);
-        let mut guest = GuestState { timer: None, ..guest.clone() };
-        let call =
-            Call { kind: CallKind::Timer, sender: Sender::None, payload: Payload::default() };
-        let mut outcome = self.run_and_commit(&mut guest, call)?;
-        self.timers.push(FiredTimer {
-            wake_time,
-            payload: Default::default(),
-            outcome: outcome.clone(),
-            message_count: self.outbox.len() as u16,
-            event_count: 0,
-        });
+        // The transactions run on a fork, so that a host error in one undoes the earlier ones.
+        let mut guest = guest.clone();
+        self.fire_timers(&mut guest)?;
         let mut next_state = Some(guest);
-        if let Some((sender, body)) = input {
-            outcome = self.handle_message(&mut next_state, sender, body)?;
-        }
+        let outcome = self.handle_input(&mut next_state, input)?;
         *state = next_state;
+        Ok(outcome)
+    }
+
+    fn handle_input(
+        &mut self,
+        state: &mut Option<GuestState>,
+        input: Option<(Sender, &Body)>,
+    ) -> Result<Outcome, HostError> {
+        let Some((sender, body)) = input else {
+            let outcome =
+                FiredTimer::find_principal(&self.timers).map(|timer| timer.outcome.clone());
+            return Ok(outcome.unwrap_or_else(|| build_outcome(Status::Success.into(), 0)));
+        };
+        check_payload(&body.payload)?;
+        let outcome = self.handle_message(state, sender, body)?;
+        if let (Some(request), Sender::Process(source)) = (body.reply_request(), sender)
+            && !(request.is_failure_only && outcome.status == Status::Success)
+        {
+            let reply =
+                Action::Reply { status: outcome.status, attachment: request.attachment.clone() };
+            self.outbox.push((source, Body::new(reply, outcome.output.clone())));
+        }
         Ok(outcome)
     }
 
@@ -234,17 +257,26 @@ impl<'a> Executor<'a> {
         sender: Sender,
         body: &Body,
     ) -> Result<Outcome, HostError> {
-        let build_call = |kind| Call { kind, sender, payload: body.payload.clone() };
-        let status = match (state.as_mut(), &body.spawn) {
-            (Some(guest), None) => {
+        let build_call = |kind| Call::new(kind, sender, body.payload.clone());
+        let status = match (state.as_mut(), body.action()) {
+            (Some(guest), _) if guest.is_retired => Status::Retired,
+            (Some(guest), Action::Message) => {
                 return self.run_and_commit(guest, build_call(CallKind::Message));
             }
-            (Some(_), Some(_)) => Status::AlreadySpawned,
-            (None, None) => Status::NotSpawned,
-            (None, Some(_)) if self.is_module_missing => Status::ModuleMissing,
-            (None, Some(spawn)) => {
+            (Some(guest), Action::Reply { status, attachment }) => {
+                let payload = [&encode(&(status, attachment)), &*body.payload].concat();
+                return self
+                    .run_and_commit(guest, Call::new(CallKind::Reply, sender, payload.into()));
+            }
+            (Some(_), Action::Spawn(_)) => Status::AlreadySpawned,
+            (Some(guest), Action::Upgrade(_) | Action::SetController(_) | Action::Retire) => {
+                return self.handle_control_message(guest, sender, body);
+            }
+            (None, Action::Spawn(_)) if self.is_module_missing => Status::ModuleMissing,
+            (None, Action::Spawn(spawn)) => {
                 return self.spawn_guest(state, spawn, build_call(CallKind::Init));
             }
+            (None, _) => Status::NotSpawned,
         };
         Ok(build_outcome(status.into(), 0))
     }
@@ -255,13 +287,10 @@ impl<'a> Executor<'a> {
         spawn: &Spawn,
         call: Call,
     ) -> Result<Outcome, HostError> {
-        if spawn.vm_version != VM_VERSION {
-            return Err(HostError::UnsupportedVersion(spawn.vm_version));
-        }
-        let mut guest = self.vm.get_module(spawn.module)?.create_state(spawn.clone());
-        if guest.page_count > spawn.limits.memory_pages {
-            return Ok(build_outcome(Failure::from_limit("initial memory too large"), 0));
-        }
+        let mut guest = match self.create_guest(spawn.clone())? {
+            Ok(guest) => guest,
+            Err(failure) => return Ok(build_outcome(failure, 0)),
+        };
         let outcome = self.run_and_commit(&mut guest, call)?;
         if outcome.status == Status::Success {
             *state = Some(guest);
@@ -269,16 +298,21 @@ impl<'a> Executor<'a> {
         Ok(outcome)
     }
 
+    /// Returns the state of a new instance of the module of `spawn`.
+    fn create_guest(&self, spawn: Spawn) -> Result<Result<GuestState, Failure>, HostError> {
+        let guest = self.vm.get_module(spawn.module)?.create_state(spawn);
+        let fits = guest.page_count <= guest.spawn.limits.memory_pages;
+        Ok(if fits { Ok(guest) } else { Err(Failure::from_limit("initial memory too large")) })
+    }
+
     fn run_and_commit(&mut self, guest: &mut GuestState, call: Call) -> Result<Outcome, HostError> {
         let (outcome, uncommitted) = self.run_call(guest, call)?;
-        self.total_fuel = self.total_fuel.saturating_add(outcome.fuel_used);
         let Some((mut instance, mut transaction)) = uncommitted else { return Ok(outcome) };
         instance.commit_writes(guest);
         self.vm.instances.release_instance(guest, instance);
-        if let Some(wake_time) = transaction.wake_time {
-            let SlotContext { process, slot: source_slot, .. } = self.context;
-            guest.timer = (wake_time != 0).then_some(Timer { process, source_slot, wake_time });
-        }
+        self.sent_bytes += transaction.count_sent_bytes();
+        guest.timers.commit_changes(transaction.timers, &self.context);
+        self.events.append(&mut transaction.events);
         if self.outbox.is_empty() {
             self.outbox = transaction.outbox;
         } else {
@@ -287,19 +321,29 @@ impl<'a> Executor<'a> {
         Ok(outcome)
     }
 
+    /// Runs `call` and discards its effects. Also returns its transfer, if it succeeds.
+    fn run_and_discard(
+        &mut self,
+        guest: &GuestState,
+        call: Call,
+    ) -> Result<(Outcome, Option<Box<StateTransfer>>), HostError> {
+        let (outcome, uncommitted) = self.run_call(guest, call)?;
+        let Some((instance, transaction)) = uncommitted else { return Ok((outcome, None)) };
+        self.roll_back_instance(guest, instance)?;
+        Ok((outcome, transaction.call.transfer))
+    }
+
     /// Runs `call`. A call that fails is rolled back here, and returns no [`Uncommitted`].
     fn run_call(
         &mut self,
         guest: &GuestState,
         call: Call,
     ) -> Result<(Outcome, Option<Uncommitted>), HostError> {
-        if call.payload.len() > MAX_PAYLOAD_BYTES {
-            return Err(HostError::PayloadTooLarge {
-                length: call.payload.len(),
-                limit: MAX_PAYLOAD_BYTES,
-            });
-        }
-        let fuel_limit = guest.spawn.limits.fuel_per_message;
+        // A state may outgrow the fuel of one message, and must remain upgradable.
+        let fuel_limit = match call.kind {
+            CallKind::Export | CallKind::Migrate => MAX_FUEL_PER_MESSAGE,
+            _ => guest.spawn.limits.fuel_per_message,
+        };
         let divisor = if guest.page_count > LARGE_MEMORY_PAGE_COUNT {
             LARGE_MEMORY_BUDGET_DIVISOR
         } else {
@@ -307,12 +351,16 @@ impl<'a> Executor<'a> {
         };
         let available_fuel = fuel_limit.min(self.fuel_budget / divisor);
         let mut instance = self.vm.acquire_instance(guest, self.fuel_budget)?;
-        let transaction =
-            Transaction::new(self.context, call, guest.spawn.clone(), self.outbox.len());
+        let transaction = Transaction::new(self.context, call, guest, self.outbox.len());
         let (mut transaction, fuel_used) =
             instance.run_transaction(guest, transaction, available_fuel)?;
         self.written_chunk_count += instance.count_dirty_chunks() as u64;
-        let result = match transaction.failure.take() {
+        self.total_fuel = self.total_fuel.saturating_add(fuel_used.min(fuel_limit));
+        let result = match transaction
+            .failure
+            .take()
+            .or_else(|| control::check_transfer(&transaction.call))
+        {
             _ if fuel_used > fuel_limit => Ok(build_outcome(Status::OutOfFuel.into(), fuel_limit)),
             _ if fuel_used > available_fuel => Err(HostError::BudgetExceeded),
             Some(failure) => Ok(build_outcome(failure, fuel_used)),

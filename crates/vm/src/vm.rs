@@ -84,7 +84,7 @@ impl Vm {
         self.instances.remove_module(hash);
     }
 
-    /// Executes `entry`, which must be the next slot of `process`, after firing a due timer.
+    /// Executes `entry`, which must be the next slot of `process`, after firing the due timers.
     ///
     /// A failure of the guest is a result and takes the slot. An error leaves `process` unchanged.
     /// Signatures and admission rules are the caller's to check.

@@ -6,9 +6,11 @@ export { Client, type ReadOptions } from "./client/client.js";
 export type { ConnectOptions } from "./client/connection.js";
 export type { LogEntries, LogRange, SubscribeOptions } from "./client/log.js";
 export {
+  type ControlOptions,
   type MessageOptions,
   OutcomeUnknownError,
   getSignedMessage,
+  signControl,
   signMessage,
   signSpawn,
   type SpawnOptions,
@@ -27,6 +29,7 @@ export {
   UnavailableError,
   VerificationError,
 } from "./errors.js";
+export { type Action, type ControlAction, getModule } from "./protocol/body.js";
 export {
   decodeBase64,
   decodeHex,
@@ -45,6 +48,7 @@ export {
   getSpawn,
   hashClientMessage,
   type HashedEntry,
+  isImmutable,
   type Message,
 } from "./protocol/message.js";
 export { CONTROL_LANE, type RegisteredNode } from "./protocol/placement.js";
@@ -61,3 +65,5 @@ export type { Level, VerifiedState } from "./verifier/bundle.js";
 export type { VerifiedFraud } from "./verifier/fraud.js";
 export { type Verdict, verifyProofFile } from "./verifier/proof-file.js";
 export type { Progress, ReplayOptions } from "./verifier/replay.js";
+export type { CodeHistory } from "./vm/process.js";
+export type { Upgrade } from "./vm/state.js";

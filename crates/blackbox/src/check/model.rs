@@ -72,7 +72,7 @@ impl<'a> Model<'a> {
         }
         let handled = match entry.message.body() {
             None => Some(std::mem::take(&mut fired)),
-            Some(Body { spawn: Some(_), .. }) => Some(Transaction::default()),
+            Some(body) if body.spawn().is_some() => Some(Transaction::default()),
             Some(Body { payload, .. }) => {
                 let previous_state = self.state.clone();
                 let handled = self.handle_message(entry, payload);

@@ -45,7 +45,7 @@ pub fn run(
                 format_effects(&answer.value.outcome, &answer.value.timers, &answer.value.events)
             )];
             lines.extend(answer.value.outbox.iter().map(|(target, body)| {
-                let action = if body.spawn.is_some() { "spawns" } else { "sends to" };
+                let action = if body.spawn().is_some() { "spawns" } else { "sends to" };
                 format!("{action} {target}: {}", format_excerpt(&body.payload))
             }));
             lines.join("\n")

@@ -3,10 +3,10 @@
 use serde::Serialize;
 use veract_client::{ErrorKind, LogEntries};
 use veract_gateway::view::EntryView;
-use veract_protocol::{HashedEntry, Message, ProcessId, Slot};
+use veract_protocol::{Action, Body, HashedEntry, Message, ProcessId, Slot};
 
 use crate::connection::TimeoutArguments;
-use crate::display::format_excerpt;
+use crate::display::{format_excerpt, format_status};
 use crate::failure::CommandResult;
 use crate::options::GlobalOptions;
 use crate::output::Output;
@@ -78,7 +78,15 @@ fn format_entry(entry: &HashedEntry, last_slot: Slot) -> String {
         Message::Delivery(delivery) => format!("process {:.12}", delivery.source),
         Message::Timer(_) => "timer".to_owned(),
     };
-    let action = if entry.message.spawn().is_some() { "spawn by" } else { "from" };
+    let action = match entry.message.body().map_or(&Action::Message, Body::action) {
+        Action::Message => "from".to_owned(),
+        Action::Spawn(_) => "spawn by".to_owned(),
+        Action::Upgrade(module) => format!("upgrade to module {module:.12} by"),
+        Action::SetController(Some(controller)) => format!("set controller {controller:.12} by"),
+        Action::SetController(None) => "set controller none by".to_owned(),
+        Action::Retire => "retire by".to_owned(),
+        Action::Reply { status, .. } => format!("reply {} from", format_status(*status)),
+    };
     let payload = format_excerpt(entry.message.payload());
     format!("{}/{last_slot}  {}  {action} {sender}  {payload}", entry.slot, entry.message_id())
         .trim_end()

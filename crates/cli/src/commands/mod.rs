@@ -14,11 +14,14 @@ mod network;
 mod new;
 mod node;
 mod query;
+mod retire;
 mod send;
+mod set_controller;
 mod spawn;
 mod state;
 mod test;
 mod trace;
+mod upgrade;
 mod verify;
 
 use crate::failure::{Classify, CommandResult};
@@ -51,6 +54,9 @@ define_commands! {
     Query => query,
     DryRun => dry_run,
     Trace => trace,
+    Upgrade => upgrade,
+    SetController => set_controller,
+    Retire => retire,
     Cluster => cluster,
     Node => node,
     Network => network,

@@ -10,6 +10,7 @@ use veract_protocol::limits::{MAX_FUEL_PER_MESSAGE, MAX_MEMORY_PAGES, MAX_MODULE
 use veract_protocol::{Body, Bytes, Creator, ProcessLimits, Spawn, Status};
 
 use crate::connection::TimeoutArguments;
+use crate::control::ControllerArgument;
 use crate::display::format_outcome;
 use crate::failure::{Classify, CommandResult, Failure};
 use crate::input::{KeyArguments, PayloadArguments, read_limited_file};
@@ -34,6 +35,9 @@ pub struct Arguments {
     scheduler: Option<String>,
     #[command(flatten)]
     payload: PayloadArguments,
+    /// Who may upgrade or retire the process: `self` (the signing key), a public key or a process id
+    #[arg(long, value_name = "self|KEY", default_value = "none")]
+    controller: ControllerArgument,
     /// Memory limit in pages of 64 KiB
     #[arg(long, value_name = "COUNT", default_value_t = ProcessLimits::default().memory_pages,
         value_parser = clap::value_parser!(u32).range(1..=i64::from(MAX_MEMORY_PAGES)))]
@@ -58,11 +62,15 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> CommandResult {
     arguments.timeout.run_client(options, async |client| {
         let shard = client.resolve_shard(arguments.scheduler.as_deref(), nonce).await?;
         let limits = ProcessLimits { memory_pages, fuel_per_message };
-        let spawn =
-            Spawn { limits, ..Spawn::new(client.upload_module(module).await?, key.public_key()) };
+        let controller = arguments.controller.resolve(key.public_key());
+        let spawn = Spawn {
+            limits,
+            controller,
+            ..Spawn::new(client.upload_module(module).await?, key.public_key())
+        };
         let process =
             spawn.derive_process_id(shard, Creator::Key { key: spawn.owner, nonce }, &payload);
-        let body = Body { spawn: Some(Box::new(spawn)), payload: payload.into() };
+        let body = Body::from_spawn(spawn, payload);
         let receipt = submission.submit_message(client, &key, process, nonce, body).await?;
         receipt.print(options.output, process.to_string());
         if let Some(cascade) = &receipt.cascade {

@@ -11,7 +11,7 @@ use veract_verifier::{
 
 use super::block_on;
 use crate::connection::connect_client;
-use crate::display::{format_replayed_effects, format_status};
+use crate::display::{format_code_history, format_replayed_effects, format_status};
 use crate::failure::{Classify, CommandResult, Failure, FailureKind};
 use crate::options::GlobalOptions;
 use crate::output::{escape_text, format_table};
@@ -162,7 +162,7 @@ async fn verify_process(
             report.slot,
             report.state_root,
             &format_trust(report.start_slot),
-        )
+        ) + &format_code_history(&report.code)
     });
     Ok(failure)
 }
@@ -273,7 +273,7 @@ fn format_verdict(registry: &Registry, verdict: &Verdict) -> String {
             bundle.message_id,
             bundle.status,
             escape_text(&bundle.output),
-            format_replayed_effects(&bundle.effects)
+            format_replayed_effects(&bundle.effects) + &format_code_history(&bundle.code)
         ),
         Verdict::FraudProof(fraud) => {
             format!("valid fraud proof\n{}", format_fraud(registry, fraud))

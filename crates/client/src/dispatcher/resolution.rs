@@ -61,8 +61,8 @@ async fn confirm_claim(
 
 /// Applies the admission rules that depend only on the `registry`.
 fn check_registry(registry: &Registry, message: &ClientMessage) -> Result<(), Error> {
-    match message.body.spawn.as_ref().filter(|spawn| !registry.has_module(spawn.module)) {
-        Some(spawn) => Err(Error::UnknownModule(spawn.module)),
+    match message.body.module().filter(|module| !registry.has_module(*module)) {
+        Some(module) => Err(Error::UnknownModule(module)),
         None => Ok(()),
     }
 }

@@ -22,7 +22,7 @@ use veract_protocol::{
 const FIXED_ITEM_BYTES: usize = 256;
 
 pub fn estimate_delivery_size(delivery: &Delivery) -> usize {
-    FIXED_ITEM_BYTES + delivery.body.payload.len()
+    FIXED_ITEM_BYTES + delivery.body.count_variable_bytes()
 }
 
 pub fn estimate_result_size(result: &ExecutionResult) -> usize {

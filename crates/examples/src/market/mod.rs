@@ -137,8 +137,7 @@ impl Market {
         target: ProcessId,
         payload: &[u8],
     ) -> Option<(&'static str, String)> {
-        let module =
-            self.spawns().find(|spawn| spawn.process == target)?.body.spawn.as_ref()?.module;
+        let module = self.spawns().find(|spawn| spawn.process == target)?.body.spawn()?.module;
         let (name, text) = if module == AUCTION.hash() {
             (AUCTION.name, format!("{:?}", decode_payload::<AuctionMessage>(payload).ok()?))
         } else if module == ESCROW.hash() {

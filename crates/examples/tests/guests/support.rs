@@ -22,7 +22,7 @@ pub fn create_harness(modules: &[&ExampleModule]) -> Harness {
 }
 
 pub fn execute_spawn(harness: &mut Harness, spawn: &PlannedSpawn) {
-    let creator = spawn.body.spawn.as_ref().unwrap().owner;
+    let creator = spawn.body.spawn().unwrap().owner;
     let result =
         harness.submit_body(creator, spawn.process, spawn.nonce, spawn.body.clone()).unwrap();
     assert_eq!(result.outcome.status, Status::Success, "{result:?}");

@@ -37,6 +37,8 @@ pub(super) struct ProcessView {
     /// The timestamp of the last entry.
     timestamp: u64,
     spawned: bool,
+    /// Whether the id proves that the code never changes.
+    immutable: bool,
 }
 
 impl From<(ProcessId, Head)> for ProcessView {
@@ -47,6 +49,7 @@ impl From<(ProcessId, Head)> for ProcessView {
             last_slot: head.slot,
             timestamp: head.timestamp,
             spawned: head.is_spawned,
+            immutable: process.is_immutable(),
         }
     }
 }

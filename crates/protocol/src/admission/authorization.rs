@@ -28,14 +28,14 @@ pub fn check_proposal(
     check_authorization(registry, header.registry_version, entries, evidence, batch)
 }
 
-/// Returns an entry's `is_module_missing` at `version`, and refuses a client's spawn of a missing module.
+/// Returns an entry's `is_module_missing` at `version`, and refuses a client's use of a missing module.
 pub fn check_module(
     registry: &Registry,
     version: RegistryVersion,
     message: &Message,
 ) -> Result<bool> {
-    match message.spawn().filter(|spawn| !registry.has_module_at(spawn.module, version)) {
-        Some(spawn) if message.source().is_none() => Err(Error::UnknownModule(spawn.module)),
+    match message.module().filter(|module| !registry.has_module_at(*module, version)) {
+        Some(module) if message.source().is_none() => Err(Error::UnknownModule(module)),
         missing => Ok(missing.is_some()),
     }
 }

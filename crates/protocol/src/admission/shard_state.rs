@@ -178,7 +178,7 @@ impl ShardState {
                     return Err(Error::Expired { expires_at, minimum });
                 }
                 check_limit("time to expiry in microseconds", expires_at - time, MAX_TTL - margin)?;
-                match (message.body.spawn.is_some(), head.is_spawned) {
+                match (message.body.spawn().is_some(), head.is_spawned) {
                     (true, true) => return Err(Error::ProcessExists(target)),
                     (false, false) => return Err(Error::UnknownProcess(target)),
                     _ => {}

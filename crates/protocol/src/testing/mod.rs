@@ -104,11 +104,7 @@ impl TestNetwork {
         let spawn = Spawn::new(module, key.public_key());
         let creator = Creator::Key { key: key.public_key(), nonce: self.next_nonce };
         let target = spawn.derive_process_id(shard, creator, payload);
-        self.sign_body(
-            key,
-            target,
-            Body { spawn: Some(Box::new(spawn)), payload: payload.to_vec().into() },
-        )
+        self.sign_body(key, target, Body::from_spawn(spawn, payload.to_vec()))
     }
 
     fn sign_body(&mut self, key: &SecretKey, target: ProcessId, body: Body) -> ClientMessage {

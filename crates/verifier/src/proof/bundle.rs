@@ -8,7 +8,7 @@ use veract_protocol::{
 
 use super::{Compressed, Context, MAX_EXPANDED_BYTES, segment::SegmentBounds};
 use crate::{
-    Level, LogDetail, Result, SlotEffects, Verifier, error::build_invalid_proof,
+    CodeHistory, Level, LogDetail, Result, SlotEffects, Verifier, error::build_invalid_proof,
     execution::get_checkpoint_state,
 };
 
@@ -39,6 +39,8 @@ pub struct BundleVerdict {
     pub output: String,
     #[serde(flatten)]
     pub effects: SlotEffects,
+    #[serde(flatten)]
+    pub code: CodeHistory,
 }
 
 /// Bounds of one export, besides the memory limit of the verifier's VM.
@@ -107,6 +109,7 @@ impl Bundle {
             status: outcome.status,
             output: String::from_utf8_lossy(&outcome.output).into_owned(),
             effects,
+            code: (&end.state).into(),
         })
     }
 }

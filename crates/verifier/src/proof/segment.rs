@@ -1,13 +1,15 @@
 //! A start state and a run of the log: the input of an offline replay.
 
+use std::collections::BTreeSet;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashMap;
 use veract_protocol::{
-    Bytes, Entry, ExecutionResult, Hash, LogPage, Parent, ProcessId, Slot, ensure,
-    get_encoded_size, hash_object,
+    Action, Bytes, Controller, Entry, ExecutionResult, Hash, LogPage, Message, Parent, ProcessId,
+    Slot, ensure, get_encoded_size, hash_object,
     limits::{check_limit, deserialize_list},
 };
-use veract_vm::{Process, restore_process};
+use veract_vm::{HostError, Process, restore_process};
 
 use super::{Compressed, Context, MAX_EXPANDED_BYTES};
 use crate::{
@@ -21,7 +23,7 @@ const MAX_OBJECT_COUNT: usize = 1 << 17;
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Segment {
-    /// The objects of the start state, and the process's module as it was uploaded.
+    /// The objects of the start state, and the process's modules as they were uploaded.
     #[borsh(deserialize_with = "deserialize_list::<MAX_OBJECT_COUNT, _>")]
     pub objects: Vec<Bytes>,
     /// Every entry after the start state.
@@ -70,21 +72,32 @@ impl Segment {
                 slot,
             )?,
         };
-        if let Some(hash) = find_module(&state, entries.iter().map(|entry| &**entry)) {
+        for hash in list_modules(&state, entries.iter().map(|entry| &**entry)) {
             ensure!(
                 registry.has_module(hash),
                 InvalidProof,
                 "module {hash} is not in the registry"
             );
-            let module = objects.get(&hash).ok_or_else(|| {
-                build_invalid_proof(format!("module {hash} is missing or altered"))
-            })?;
-            context.vm.load_module(module)?;
+            ensure!(
+                objects.contains_key(&hash),
+                InvalidProof,
+                "module {hash} is missing or altered"
+            );
         }
+        let load_module = |hash| {
+            let error = || build_invalid_proof(format!("module {hash} is missing or altered"));
+            Ok::<_, Error>(context.vm.load_module(objects.get(&hash).ok_or_else(error)?)?)
+        };
+        state.module().map(load_module).transpose()?;
         let (mut fuel_used, mut last_result) = (0_u64, None);
         for entry in &entries {
             check_limit("fuel used by the replay", fuel_used, context.max_fuel)?;
-            let applied = context.vm.apply(&mut state, entry)?;
+            let applied = loop {
+                match context.vm.apply(&mut state, entry) {
+                    Err(HostError::ModuleNotLoaded(hash)) => load_module(hash)?,
+                    applied => break applied?,
+                };
+            };
             fuel_used = fuel_used.saturating_add(applied.total_fuel);
             last_result = Some(applied.result);
         }
@@ -92,11 +105,30 @@ impl Segment {
     }
 }
 
-/// Returns the module that the replay needs. A process id commits to its module, so there is at most one.
-fn find_module<'a>(start: &Process, entries: impl Iterator<Item = &'a Entry>) -> Option<Hash> {
-    let mut spawns =
-        entries.filter(|entry| !entry.is_module_missing).filter_map(|entry| entry.message.spawn());
-    start.module().or_else(|| Some(spawns.next()?.module))
+/// Returns the modules that the replay may need. It omits the upgrades of senders that no controller
+/// ever named, so that strangers cannot inflate a proof.
+fn list_modules<'a>(start: &Process, entries: impl Iterator<Item = &'a Entry>) -> BTreeSet<Hash> {
+    let (mut modules, mut controllers) =
+        (BTreeSet::from_iter(start.module()), BTreeSet::from_iter(start.controller()));
+    for entry in entries.filter(|entry| !entry.is_module_missing) {
+        let (sender, body) = match &entry.message {
+            Message::Client(message) => (Controller::Key(message.sender), &message.body),
+            Message::Delivery(delivery) => (Controller::Process(delivery.source), &delivery.body),
+            Message::Timer(_) => continue,
+        };
+        match *body.action() {
+            Action::Spawn(ref spawn) if start.spawn().is_none() => {
+                modules.insert(spawn.module);
+                controllers.extend(spawn.controller);
+            }
+            Action::Upgrade(module) if controllers.contains(&sender) => _ = modules.insert(module),
+            Action::SetController(next) if controllers.contains(&sender) => {
+                controllers.extend(next)
+            }
+            _ => {}
+        }
+    }
+    modules
 }
 
 impl Verifier<'_> {
@@ -125,9 +157,11 @@ impl Verifier<'_> {
             log.provenance.extend(page.provenance);
             log.anchor = page.anchor;
         }
-        let module = find_module(start, log.entries.iter());
+        let modules = list_modules(start, log.entries.iter());
         let mut objects: Vec<_> = start.export_objects(None).map(|(_, bytes)| bytes).collect();
-        objects.extend(module.map(|hash| self.fetch_blob(hash)).transpose()?);
+        for hash in modules {
+            objects.push(self.fetch_blob(hash)?);
+        }
         Compressed::new(&Segment { objects, log }).map_err(Error::Source)
     }
 

@@ -40,7 +40,7 @@ fn spawn_process(vm: &Vm, commands: &str) -> Process {
     let mut process = create_process(ProcessId([0; 24]));
     let mut spawn = Spawn::new(STRESS.hash(), OWNER);
     spawn.limits.fuel_per_message = 10_000_000_000;
-    let body = Body { spawn: Some(spawn.into()), payload: commands.to_owned().into() };
+    let body = Body::from_spawn(spawn, commands.to_owned());
     let entry = build_entry(&process, build_message(OWNER, process.id(), body));
     assert_eq!(vm.apply(&mut process, &entry).unwrap().result.outcome.status, Status::Success);
     process

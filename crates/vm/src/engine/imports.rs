@@ -20,34 +20,35 @@ pub struct StoreData {
 
 type HostCaller<'a> = Caller<'a, StoreData>;
 
+/// Binds each import name to the [`Transaction`] method that takes the memory and its arguments.
+macro_rules! bind_methods {
+    ($linker:ident, $($name:literal => $method:ident($($argument:ident),*),)*) => {$(
+        $linker.func_wrap(IMPORT_MODULE, $name, |caller: HostCaller, $($argument),*| {
+            run_host_call(caller, |transaction, memory| transaction.$method(memory, $($argument),*))
+        })?;
+    )*};
+}
+
 pub fn define_imports(linker: &mut Linker<StoreData>) -> Result<()> {
-    linker.func_wrap(IMPORT_MODULE, "read_context", |caller: HostCaller, pointer| {
-        run_host_call(caller, |transaction, memory| transaction.read_context(memory, pointer))
-    })?;
-    linker.func_wrap(IMPORT_MODULE, "read_payload", |caller: HostCaller, pointer| {
-        run_host_call(caller, |transaction, memory| transaction.read_payload(memory, pointer))
-    })?;
-    linker.func_wrap(IMPORT_MODULE, "send", |caller: HostCaller, target, pointer, length| {
-        run_host_call(caller, |transaction, memory| {
-            transaction.send_message(memory, target, pointer, length)
-        })
-    })?;
-    linker.func_wrap(
-        IMPORT_MODULE,
-        "spawn",
-        |caller: HostCaller, module, shard, pointer, length, id_pointer| {
-            run_host_call(caller, |transaction, memory| {
-                transaction.spawn_process(memory, module, shard, pointer, length, id_pointer)
-            })
-        },
-    )?;
+    bind_methods! {
+        linker,
+        "read_context" => read_context(pointer),
+        "read_payload" => read_payload(pointer),
+        "send" => send_message(target, pointer, length),
+        "spawn" => spawn_process(module, shard, pointer, length, id_pointer),
+        "write_output" => write_output(pointer, length),
+        "spawn_controlled" => spawn_controlled_process(module, shard, pointer, length, id_pointer),
+        "control" => send_control_message(target, pointer, length),
+        "request_reply" => request_reply(is_failure_only, pointer, length),
+        "emit_event" => emit_event(tag_pointer, tag_length, pointer, length),
+        "start_timer" => start_timer(wake_time, pointer, length, id_pointer),
+        "cancel_timer" => cancel_timer(id_pointer, result_pointer),
+        "write_state" => write_state(pointer, length),
+        "read_state_size" => read_state_size(pointer),
+        "read_state" => read_state(offset, pointer, length),
+    }
     linker.func_wrap(IMPORT_MODULE, "set_timer", |caller: HostCaller, wake_time| {
         run_host_call(caller, |transaction, _| transaction.set_timer(wake_time))
-    })?;
-    linker.func_wrap(IMPORT_MODULE, "write_output", |caller: HostCaller, pointer, length| {
-        run_host_call(caller, |transaction, memory| {
-            transaction.write_output(memory, pointer, length)
-        })
     })?;
     linker.func_wrap(IMPORT_MODULE, "abort", |caller: HostCaller, pointer, length| {
         run_host_call(caller, |_, memory| Transaction::abort_call(memory, pointer, length))

@@ -74,15 +74,7 @@ impl CompiledModule {
 
     /// Returns the state in which the init transaction starts.
     pub fn create_state(&self, spawn: Spawn) -> GuestState {
-        GuestState {
-            spawn,
-            page_count: self.initial_page_count,
-            globals: self.initial_globals.clone(),
-            timer: None,
-            channels: Default::default(),
-            memory: Default::default(),
-            residence: None,
-        }
+        GuestState::new(spawn, self.initial_page_count, self.initial_globals.clone())
     }
 
     /// Checks the properties of a restored state that depend on its module.

@@ -1,4 +1,4 @@
-//! Static limits and prices of VM version 1. Changing one requires a new VM version.
+//! Static limits and prices of the VM. Changing one requires a new VM version.
 
 /// Bytes in a WebAssembly page.
 pub const PAGE_BYTES: usize = 1 << 16;
@@ -49,3 +49,16 @@ pub const GROW_FUEL_PER_PAGE: u32 = 1_024;
 pub const HOST_CALL_FUEL: u64 = 100;
 /// `abort` keeps this many bytes of its text.
 pub const MAX_ABORT_TEXT_BYTES: usize = 4_096;
+
+/// Most started timers that are pending in one process.
+pub const MAX_TIMER_COUNT: usize = 1 << 18;
+/// Extra fuel for `start_timer` and `cancel_timer`.
+pub const TIMER_FUEL: usize = 1_000;
+/// A slot fires no further timer once its outputs, events and payloads have this many bytes.
+pub const MAX_TIMER_BATCH_BYTES: usize = 1 << 20;
+/// Longest tag of an event.
+pub const MAX_EVENT_TAG_BYTES: usize = 64;
+/// Total size of the tags and data of one transaction's events.
+pub const MAX_EVENT_BYTES: usize = 1 << 20;
+/// A state lists this many of its latest upgrades.
+pub const MAX_LISTED_UPGRADE_COUNT: usize = 1_024;

@@ -10,6 +10,7 @@ use wasm_encoder::{BlockType, InstructionSink, MemArg};
 use super::ModuleInfo;
 use super::helpers::{Helper, Layout, emit_global_read, emit_global_write, emit_trap_if};
 use super::limits::{MAX_GLOBAL_COUNT, MAX_PAGE_COUNT, PAGE_BYTES, STACK_UNIT_LIMIT};
+use crate::host::CallKind;
 use crate::memory::CHUNK_BYTES;
 
 /// `(kind, payload_length, fuel, page_count, page_limit) -> remaining fuel`.
@@ -98,7 +99,8 @@ pub(super) fn emit_enter(sink: &mut InstructionSink, info: &ModuleInfo, layout: 
         emit_global_write(sink.i32_const(0).i64_load(address_control_memory(offset)), global);
     }
     if let Some(start_function) = info.start_function {
-        sink.local_get(kind).i32_eqz().if_(BlockType::Empty).call(start_function).end();
+        sink.local_get(kind).i32_eqz().local_get(kind).i32_const(CallKind::Migrate as i32).i32_eq();
+        sink.i32_or().if_(BlockType::Empty).call(start_function).end();
     }
     sink.local_get(kind).local_get(payload_length).call(info.handle_function);
     for (global, offset) in globals {

@@ -1,6 +1,7 @@
 //! State roots, and the objects that a checkpoint must store.
 
 use std::borrow::Cow;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -10,6 +11,7 @@ use super::objects::{encode_group, encode_leaf, get_group_hashes};
 use super::root::RootObject;
 use crate::Process;
 use crate::memory::{Group, GroupHashes, SparseMemory, iterate_bits, locate_child};
+use crate::timers::TimerPage;
 
 /// The hashes of one state's objects without their contents, at most 2 KiB per MiB of state. Keep
 /// the manifest of the last stored checkpoint to export only what is new. The default is empty.
@@ -17,6 +19,7 @@ use crate::memory::{Group, GroupHashes, SparseMemory, iterate_bits, locate_child
 pub struct StateManifest {
     /// In ascending order of group index.
     groups: Vec<(usize, Arc<GroupHashes>)>,
+    timer_pages: BTreeSet<Hash>,
 }
 
 impl StateManifest {
@@ -38,7 +41,8 @@ impl Process {
         let tree = self.to_tree();
         let groups =
             tree.iterate_groups().map(|(index, group)| (index, get_group_hashes(group).clone()));
-        StateManifest { groups: groups.collect() }
+        let timer_pages = self.timer_pages().map(|page| page.get_hash()).collect();
+        StateManifest { groups: groups.collect(), timer_pages }
     }
 
     /// Lazily encodes the objects of this state that `stored` lacks at the same position, or all of
@@ -53,10 +57,19 @@ impl Process {
         let descendants = groups.flat_map(move |(index, group)| {
             export_group(group, stored.and_then(|manifest| manifest.get_group(index)))
         });
-        descendants.chain(std::iter::once_with(|| {
+        let timer_pages = (self.timer_pages())
+            .filter(move |page| {
+                stored.is_none_or(|stored| !stored.timer_pages.contains(&page.get_hash()))
+            })
+            .map(|page| (page.get_hash(), page.to_bytes().into()));
+        descendants.chain(timer_pages).chain(std::iter::once_with(|| {
             let bytes = RootObject::from_process(self).to_bytes();
             (hash_object(&bytes), bytes.into())
         }))
+    }
+
+    fn timer_pages(&self) -> impl Iterator<Item = &Arc<TimerPage>> {
+        self.timer_queue().into_iter().flat_map(|queue| queue.pages())
     }
 
     fn to_tree(&self) -> Cow<'_, SparseMemory> {

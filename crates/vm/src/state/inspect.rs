@@ -3,6 +3,8 @@
 use std::borrow::Cow;
 use std::sync::Arc;
 
+use veract_protocol::{encode, hash_object};
+
 use crate::engine::CompiledModule;
 use crate::memory::{CHUNK_BYTES, Chunk, SparseMemory};
 use crate::{HostError, Process, Vm};
@@ -60,7 +62,7 @@ struct MemoryReader<'a>(Option<(Cow<'a, SparseMemory>, Arc<CompiledModule>)>);
 
 impl<'a> MemoryReader<'a> {
     fn new(vm: &Vm, process: &'a Process) -> Result<Self, HostError> {
-        match &process.guest {
+        match process.guest.as_ref().filter(|guest| !guest.is_retired) {
             Some(guest) => {
                 Ok(Self(Some((guest.memory.to_tree(), vm.get_module(guest.spawn.module)?))))
             }
@@ -107,9 +109,13 @@ impl Vm {
     }
 }
 
-fn format_fields(process: &Process) -> [(&'static str, String); 12] {
+fn format_fields(process: &Process) -> [(&'static str, String); 15] {
     let (record, guest) = (&process.record, process.guest.as_ref());
-    let fields: [(_, &dyn std::fmt::Debug); 12] = [
+    let timers = process.timer_queue().map(|queue| {
+        let page_hashes: Vec<_> = queue.pages().iter().map(|page| page.get_hash()).collect();
+        (queue.timer_count(), queue.last_sequence(), hash_object(&encode(&page_hashes)))
+    });
+    let fields: [(_, &dyn std::fmt::Debug); 15] = [
         ("process", &record.process),
         ("shard_count", &record.shard_count),
         ("slot", &record.slot),
@@ -121,7 +127,10 @@ fn format_fields(process: &Process) -> [(&'static str, String); 12] {
         ("page_count", &guest.map_or(0, |guest| guest.page_count)),
         ("globals", &guest.map_or(&[][..], |guest| &guest.globals)),
         ("timer", &process.timer()),
-        ("channels", &guest.map_or(&[][..], |guest| &guest.channels.0)),
+        ("channels", &process.channels.0),
+        ("started_timers", &timers),
+        ("upgrades", &process.upgrades()),
+        ("is_retired", &process.is_retired()),
     ];
     fields.map(|(name, value)| (name, format!("{value:?}")))
 }

@@ -9,6 +9,7 @@ use super::objects::{decode_group, decode_leaf};
 use super::root::RootObject;
 use crate::Process;
 use crate::memory::{ChunkPath, GroupHashes, Leaf, SparseMemory, iterate_bits};
+use crate::timers::TimerPage;
 
 /// No object of a state is larger. A leaf has at most 16,387 bytes and a group 2,057.
 pub const MAX_STATE_OBJECT_BYTES: usize = 1 << 20;
@@ -27,6 +28,7 @@ pub enum RestoreError {
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Level {
     Root,
+    /// The groups and the pages of timers.
     Groups,
     Leaves,
 }
@@ -44,11 +46,12 @@ pub struct StateRestore {
     root: Option<RootObject>,
     groups: BTreeMap<Hash, GroupHashes>,
     leaves: BTreeMap<Hash, Arc<Leaf>>,
+    timer_pages: BTreeMap<Hash, Arc<TimerPage>>,
 }
 
 impl StateRestore {
     pub fn new(state_root: Hash) -> Self {
-        let (groups, leaves) = Default::default();
+        let (groups, leaves, timer_pages) = Default::default();
         Self {
             state_root,
             level: Level::Root,
@@ -56,6 +59,7 @@ impl StateRestore {
             root: None,
             groups,
             leaves,
+            timer_pages,
         }
     }
 
@@ -94,9 +98,22 @@ impl StateRestore {
                 *self.missing_hashes.first().unwrap_or(&self.state_root),
             ));
         };
+        let build_error =
+            |hash, reason: &str| RestoreError::MalformedObject { hash, reason: reason.to_owned() };
+        let get_page = |hash: &Hash| {
+            self.timer_pages
+                .get(hash)
+                .cloned()
+                .ok_or_else(|| build_error(*hash, "expected a page of timers"))
+        };
+        let timer_pages = root.get_timer_pages().iter().map(get_page).collect::<Result<_, _>>()?;
         let mut leaves = Vec::new();
         for &(group_index, hash) in root.get_groups() {
-            let (group, hashes) = (usize::from(group_index), &self.groups[&hash]);
+            let group = usize::from(group_index);
+            let hashes = self
+                .groups
+                .get(&hash)
+                .ok_or_else(|| build_error(hash, "expected a group object"))?;
             for (leaf, leaf_hash) in iterate_bits(hashes.mask).zip(&hashes.leaf_hashes) {
                 if (ChunkPath { group, leaf, chunk: 0 }).to_index() >= root.get_chunk_bound() {
                     let reason = format!("leaf {leaf} of group {group} is beyond page_count");
@@ -105,16 +122,21 @@ impl StateRestore {
                 leaves.push(((group, leaf), self.leaves[leaf_hash].clone()));
             }
         }
-        Ok(root.into_process(SparseMemory::from_leaves(leaves)))
+        root.into_process(SparseMemory::from_leaves(leaves), timer_pages)
+            .ok_or_else(|| build_error(self.state_root, "root object has invalid timers"))
     }
 
     fn decode_object(&mut self, hash: Hash, bytes: &[u8]) -> Result<(), String> {
         match self.level {
             Level::Root => self.root = Some(RootObject::from_bytes(bytes)?),
-            Level::Groups => {
-                self.groups
-                    .insert(hash, decode_group(hash, bytes).ok_or("expected a group object")?);
-            }
+            Level::Groups => match decode_group(hash, bytes) {
+                Some(group) => _ = self.groups.insert(hash, group),
+                None => {
+                    let page = TimerPage::from_bytes(hash, bytes)
+                        .ok_or("expected a group object or a page of timers")?;
+                    self.timer_pages.insert(hash, page.into());
+                }
+            },
             Level::Leaves => {
                 self.leaves
                     .insert(hash, decode_leaf(hash, bytes).ok_or("expected a leaf object")?.into());
@@ -126,8 +148,9 @@ impl StateRestore {
     fn advance_level(&mut self) {
         if self.level == Level::Root {
             let groups = self.root.iter().flat_map(RootObject::get_groups);
+            let timer_pages = self.root.iter().flat_map(RootObject::get_timer_pages).copied();
             (self.level, self.missing_hashes) =
-                (Level::Groups, groups.map(|group| group.1).collect());
+                (Level::Groups, groups.map(|group| group.1).chain(timer_pages).collect());
         } else if self.level == Level::Groups {
             let leaves = self.groups.values().flat_map(|group| &group.leaf_hashes);
             (self.level, self.missing_hashes) = (Level::Leaves, leaves.copied().collect());

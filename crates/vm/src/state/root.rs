@@ -1,19 +1,22 @@
 //! The root object, whose hash is the state root.
 
+use std::sync::Arc;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use veract_protocol::limits::MAX_FUEL_PER_MESSAGE;
-use veract_protocol::{Hash, Spawn, Timer, VM_VERSION, decode, encode};
+use veract_protocol::{Hash, Spawn, Timer, Timestamp, Upgrade, decode, encode};
 
 use super::objects::{ROOT_TAG, get_group_hashes};
 use crate::Process;
-use crate::limits::{MAX_GLOBAL_COUNT, MAX_PAGE_COUNT};
+use crate::limits::{MAX_GLOBAL_COUNT, MAX_LISTED_UPGRADE_COUNT, MAX_PAGE_COUNT};
 use crate::memory::{CHUNKS_PER_GROUP, CHUNKS_PER_PAGE, SparseMemory};
 use crate::process::{Channels, GuestState, HostRecord};
+use crate::timers::{TimerPage, TimerQueue, Timers};
 
-#[derive(BorshSerialize, BorshDeserialize)]
 pub struct RootObject {
     record: HostRecord,
     guest: Option<GuestRecord>,
+    extension: Extension,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -27,44 +30,91 @@ struct GuestRecord {
     groups: Vec<(u16, Hash)>,
 }
 
+/// What version 2 adds. A root with the default value is encoded as version 1.
+#[derive(Default, PartialEq, BorshSerialize, BorshDeserialize)]
+struct Extension {
+    /// The channels of a process that is not spawned.
+    unspawned_channels: Channels,
+    is_retired: bool,
+    upgrades: Vec<Upgrade>,
+    timers: Option<TimersRecord>,
+}
+
+#[derive(PartialEq, BorshSerialize, BorshDeserialize)]
+struct TimersRecord {
+    default_wake_time: Option<Timestamp>,
+    last_sequence: u64,
+    pages: Vec<Hash>,
+}
+
 impl RootObject {
     pub fn from_process(process: &Process) -> Self {
-        let guest = process.guest.as_ref().map(|guest| {
-            let tree = guest.memory.to_tree();
-            let groups = tree.iterate_groups();
-            GuestRecord {
-                spawn: guest.spawn.clone(),
-                page_count: guest.page_count,
-                globals: guest.globals.to_vec(),
-                timer: guest.timer,
-                channels: guest.channels.clone(),
-                groups: groups
-                    .map(|(index, group)| (index as u16, get_group_hashes(group).hash))
-                    .collect(),
-            }
-        });
-        Self { record: process.record, guest }
+        let (record, channels) = (process.record, process.channels.clone());
+        let Some(guest) = &process.guest else {
+            let extension = Extension { unspawned_channels: channels, ..Extension::default() };
+            return Self { record, guest: None, extension };
+        };
+        let extension = Extension {
+            unspawned_channels: Channels::default(),
+            is_retired: guest.is_retired,
+            upgrades: process.upgrades().to_vec(),
+            timers: process.timer_queue().map(|queue| TimersRecord {
+                default_wake_time: guest.timers.default_wake_time,
+                last_sequence: queue.last_sequence(),
+                pages: queue.pages().iter().map(|page| page.get_hash()).collect(),
+            }),
+        };
+        let tree = guest.memory.to_tree();
+        let groups = tree.iterate_groups();
+        let guest = GuestRecord {
+            spawn: guest.spawn.clone(),
+            page_count: guest.page_count,
+            globals: guest.globals.to_vec(),
+            timer: guest.timers.wakeup,
+            channels,
+            groups: groups
+                .map(|(index, group)| (index as u16, get_group_hashes(group).hash))
+                .collect(),
+        };
+        Self { record, guest: Some(guest), extension }
     }
 
-    /// Returns the process, given the `memory` that this root's groups describe.
-    pub fn into_process(self, memory: SparseMemory) -> Process {
-        let guest = self.guest.map(
-            |GuestRecord { spawn, page_count, globals, timer, channels, .. }| {
-                let globals = globals.into();
-                let mut guest = GuestState {
-                    spawn,
-                    page_count,
-                    globals,
-                    timer,
-                    channels,
-                    memory: memory.into(),
-                    residence: None,
-                };
-                guest.update_residence();
-                guest
-            },
-        );
-        Process { record: self.record, guest }
+    /// Returns the process, given the children of this root; `None` if its timers are invalid.
+    pub fn into_process(
+        self,
+        memory: SparseMemory,
+        timer_pages: Vec<Arc<TimerPage>>,
+    ) -> Option<Process> {
+        let Self { record, guest, extension } = self;
+        let Some(GuestRecord { spawn, page_count, globals, timer: wakeup, channels, .. }) = guest
+        else {
+            return Some(Process { record, guest: None, channels: extension.unspawned_channels });
+        };
+        let wake_time = wakeup.map(|wakeup| wakeup.wake_time);
+        let timers = match extension.timers {
+            None => Timers { wakeup, default_wake_time: wake_time, queue: None },
+            Some(TimersRecord { default_wake_time, last_sequence, .. }) => {
+                let queue = TimerQueue::from_pages(timer_pages, last_sequence)?;
+                Timers { wakeup, default_wake_time, queue: Some(queue.into()) }
+            }
+        };
+        let mut guest = GuestState {
+            timers,
+            upgrades: (!extension.upgrades.is_empty()).then(|| extension.upgrades.into()),
+            is_retired: extension.is_retired,
+            memory: memory.into(),
+            ..GuestState::new(spawn, page_count, globals.into())
+        };
+        guest.update_residence();
+        (guest.timers.find_earliest_wake_time() == wake_time).then_some(Process {
+            record,
+            guest: Some(guest),
+            channels,
+        })
+    }
+
+    pub fn get_timer_pages(&self) -> &[Hash] {
+        self.extension.timers.as_ref().map_or(&[], |timers| &timers.pages)
     }
 
     pub fn get_groups(&self) -> &[(u16, Hash)] {
@@ -77,15 +127,28 @@ impl RootObject {
     }
 
     pub fn to_bytes(&self) -> Vec<u8> {
-        encode(&(ROOT_TAG, VM_VERSION, self))
+        let Self { record, guest, extension } = self;
+        if *extension == Extension::default() {
+            encode(&(ROOT_TAG, 1_u8, record, guest))
+        } else {
+            encode(&(ROOT_TAG, 2_u8, record, guest, extension))
+        }
     }
 
     /// Decodes an untrusted object. The error describes the first violated rule.
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, String> {
-        let body = bytes.strip_prefix(&[ROOT_TAG, VM_VERSION]);
-        let body =
-            body.ok_or_else(|| format!("expected a root object of VM version {VM_VERSION}"))?;
-        let root: Self = decode(body).map_err(|error| error.to_string())?;
+        let fields = match bytes {
+            [ROOT_TAG, 1, body @ ..] => decode(body).map(|(record, guest)| (record, guest, None)),
+            [ROOT_TAG, 2, body @ ..] => {
+                decode(body).map(|(record, guest, extension)| (record, guest, Some(extension)))
+            }
+            _ => return Err("expected a root object of VM version 1 or 2".to_owned()),
+        };
+        let (record, guest, extension) = fields.map_err(|error| error.to_string())?;
+        if extension == Some(Extension::default()) {
+            return Err("root object of version 2 has an empty extension".to_owned());
+        }
+        let root = Self { record, guest, extension: extension.unwrap_or_default() };
         match root.find_invalid_field() {
             Some(field) => Err(format!("root object has an invalid {field} field")),
             None => Ok(root),
@@ -97,18 +160,37 @@ impl RootObject {
         if record.checkpoint_slot > record.slot {
             return Some("checkpoint_slot");
         }
-        let GuestRecord { spawn, page_count, globals, timer, channels, groups } =
-            self.guest.as_ref()?;
+        let are_channels_valid = |channels: &Channels| {
+            is_ascending_below(
+                channels.0.iter().map(|channel| channel.0.0),
+                record.shard_count.into(),
+            )
+        };
+        let Extension { unspawned_channels, is_retired, upgrades, timers } = &self.extension;
+        let Some(GuestRecord { spawn, page_count, globals, timer, channels, groups }) = &self.guest
+        else {
+            let is_valid = are_channels_valid(unspawned_channels)
+                && !is_retired
+                && upgrades.is_empty()
+                && timers.is_none();
+            return (!is_valid).then_some("extension");
+        };
+        let is_empty = *page_count == 0
+            && globals.is_empty()
+            && timer.is_none()
+            && timers.is_none()
+            && spawn.controller.is_none();
         let group_bound = self.get_chunk_bound().div_ceil(CHUNKS_PER_GROUP);
-        let shards = channels.0.iter().map(|channel| channel.0.0);
         let checks = [
-            ("vm_version", spawn.vm_version == VM_VERSION),
+            ("unspawned_channels", unspawned_channels.0.is_empty()),
+            ("is_retired", !is_retired || is_empty),
+            ("upgrades", upgrades.len() <= MAX_LISTED_UPGRADE_COUNT),
             ("fuel_per_message", spawn.limits.fuel_per_message <= MAX_FUEL_PER_MESSAGE),
             ("memory_pages", spawn.limits.memory_pages <= MAX_PAGE_COUNT),
             ("page_count", *page_count <= spawn.limits.memory_pages),
             ("globals", globals.len() as u64 <= MAX_GLOBAL_COUNT),
             ("timer", timer.is_none_or(|timer| timer.process == record.process)),
-            ("channels", is_ascending_below(shards, record.shard_count.into())),
+            ("channels", are_channels_valid(channels)),
             ("groups", is_ascending_below(groups.iter().map(|group| group.0), group_bound)),
         ];
         checks.into_iter().find_map(|(field, is_valid)| (!is_valid).then_some(field))

@@ -4,7 +4,7 @@
 use std::path::Path;
 
 use serde_json::{Value, json};
-use veract_protocol::{HashedEntry, Outcome, VM_VERSION, encode};
+use veract_protocol::{HashedEntry, Outcome, encode};
 use veract_vm::{Process, rewrite_module};
 
 use crate::harness::{NETWORK_ID, PARAMETERS, SHARED_VM, TestProcess};
@@ -13,7 +13,7 @@ use crate::harness::{NETWORK_ID, PARAMETERS, SHARED_VM, TestProcess};
 pub fn check_golden_log(name: &str, module: &[u8], source: &TestProcess, query_payload: &[u8]) {
     let mut process = Process::new(NETWORK_ID, PARAMETERS.shard_count, source.process.id());
     let actual = json!({
-        "vm_version": VM_VERSION,
+        "vm_version": 1,
         "network_id": NETWORK_ID,
         "shard_count": PARAMETERS.shard_count,
         "checkpoint_slots": PARAMETERS.checkpoint_slots,

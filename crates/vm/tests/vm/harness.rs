@@ -81,10 +81,7 @@ impl TestProcess {
     }
 
     pub fn build_spawn_message(&self, payload: &[u8]) -> Message {
-        self.build_message(Body {
-            spawn: Some(self.spawn.clone().into()),
-            payload: payload.to_vec().into(),
-        })
+        self.build_message(Body::from_spawn(self.spawn.clone(), payload.to_vec()))
     }
 
     pub fn build_entry(&self, message: Message) -> HashedEntry {

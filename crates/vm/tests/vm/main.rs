@@ -14,3 +14,4 @@ mod reference;
 mod script;
 mod state;
 mod validation;
+mod version_2;

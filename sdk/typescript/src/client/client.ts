@@ -32,7 +32,9 @@ import { getMessagePath, getProcessPath, validateId } from "./paths.js";
 import { defineMessageRule, defineReadRule } from "./refusals.js";
 import {
   awaitSubmission,
+  type ControlOptions,
   type MessageOptions,
+  signControl,
   signMessage,
   signSpawn,
   type SpawnOptions,
@@ -101,6 +103,35 @@ export class Client {
       await signSpawn(this.registry, key, hash, options),
     );
     return { process: entry.process, outcome };
+  }
+
+  /** Replaces the code of `process`. A refusal or a failed migration is the status of `outcome`. */
+  async upgradeProcess(
+    key: SecretKey,
+    process: Hex,
+    module: Uint8Array | Hex,
+    options?: ControlOptions,
+  ): Promise<Cascade & { outcome: Outcome }> {
+    const hash = typeof module === "string" ? module : await this.uploadModule(module);
+    return this.settleSigned(
+      await signControl(this.registry, key, process, { kind: "upgrade", module: hash }, options),
+    );
+  }
+
+  /** Passes control to a public key or process id. Null makes `process` immutable for ever. */
+  async setController(
+    key: SecretKey,
+    process: Hex,
+    controller: Hex | null,
+  ): Promise<Cascade & { outcome: Outcome }> {
+    return this.settleSigned(
+      await signControl(this.registry, key, process, { kind: "setController", controller }),
+    );
+  }
+
+  /** Discards the memory and timers of `process`. Every later message fails. */
+  async retireProcess(key: SecretKey, process: Hex): Promise<Cascade & { outcome: Outcome }> {
+    return this.settleSigned(await signControl(this.registry, key, process, { kind: "retire" }));
   }
 
   /** Sends `payload`, and returns its certified entry. */

@@ -1,5 +1,6 @@
 /** Proves a gateway's refusal, from the request itself or from fresh reports of a storage majority. */
 
+import { getModule } from "../protocol/body.js";
 import { InvalidInputError, UnavailableError } from "../errors.js";
 import type { Hex } from "../protocol/bytes.js";
 import { isSignatureValid } from "../protocol/keys.js";
@@ -119,7 +120,8 @@ async function findMessageRefusal(
 
 /** Applies the admission rules that depend only on the `registry`. */
 function findRegistryRefusal(registry: Registry, { body }: ClientMessage): Refusal | undefined {
-  if (body.spawn && !registry.hasModule(body.spawn.module))
-    return { cause: `unknown module ${body.spawn.module}`, isPermanent: false };
+  const module = getModule(body);
+  if (module && !registry.hasModule(module))
+    return { cause: `unknown module ${module}`, isPermanent: false };
   return undefined;
 }

@@ -1,6 +1,7 @@
 /** Builds signed client messages. Retrying one signed message never executes it twice. */
 
 import { InvalidInputError, UnavailableError, VerificationError } from "../errors.js";
+import { type ControlAction, withController } from "../protocol/body.js";
 import { encodePayload, type Hex, type Payload } from "../protocol/bytes.js";
 import type { SecretKey } from "../protocol/keys.js";
 import {
@@ -10,7 +11,6 @@ import {
   deriveProcessId,
   hashClientMessage,
   MAX_MEMORY_PAGES,
-  VM_VERSION,
 } from "../protocol/message.js";
 import type { Registry } from "../protocol/registry.js";
 import { validateId } from "./paths.js";
@@ -34,6 +34,8 @@ export interface SpawnOptions extends MessageOptions {
   memoryPages?: number;
   /** Default: 2 × 10^9. */
   fuelPerMessage?: bigint;
+  /** The public key or process id that may upgrade the process. Default: none, so it is immutable. */
+  controller?: Hex;
 }
 
 /** `signedMessage` may have a slot. Submitting it again is safe, and signing it again is not. */
@@ -117,6 +119,33 @@ export async function signMessage(
   }));
 }
 
+function validateController(controller: Hex | null): Hex | null {
+  return controller === null
+    ? null
+    : validateId("controller", controller, controller.length === 48 ? 24 : 32);
+}
+
+export interface ControlOptions extends MessageOptions {
+  /** The argument of an upgrade's migration. */
+  payload?: Payload;
+}
+
+/** Signs an upgrade, change of controller or retirement, which succeeds if `key` is the controller. */
+export async function signControl(
+  registry: Registry,
+  key: SecretKey,
+  process: Hex,
+  control: ControlAction,
+  options: ControlOptions = {},
+): Promise<ClientMessage> {
+  const action = { ...control };
+  if (action.kind === "upgrade") action.module = validateId("module", action.module);
+  if (action.kind === "setController") action.controller = validateController(action.controller);
+  const target = validateId("process", process, 24);
+  const body = { spawn: null, action, payload: encodePayload(options.payload ?? "") };
+  return signContent(registry, key, options, () => ({ target, body }));
+}
+
 /** Signs the spawn of an uploaded `module`. The message's `target` is the new process id. */
 export async function signSpawn(
   registry: Registry,
@@ -127,13 +156,10 @@ export async function signSpawn(
   const { memoryPages = MAX_MEMORY_PAGES, fuelPerMessage = DEFAULT_FUEL_PER_MESSAGE } = options;
   const shard = options.shard ?? Math.floor(Math.random() * registry.parameters.shardCount);
   const payload = encodePayload(options.payload ?? "");
-  const spawn = {
-    module: validateId("module", module),
-    vmVersion: VM_VERSION,
-    memoryPages,
-    fuelPerMessage,
-    owner: key.publicKey,
-  };
+  const spawn = withController(
+    { module: validateId("module", module), memoryPages, fuelPerMessage, owner: key.publicKey },
+    validateController(options.controller ?? null),
+  );
   return signContent(registry, key, options, (nonce) => ({
     target: deriveProcessId(
       shard,

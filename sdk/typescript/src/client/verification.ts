@@ -66,6 +66,7 @@ async function replayFromStart(
         slot,
         stateRoot: await process.computeStateRoot(),
         result,
+        ...process.getCodeHistory(),
       };
   }
 }

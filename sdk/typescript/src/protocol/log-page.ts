@@ -7,6 +7,7 @@ import {
   checkProposalSignature,
   signedHeaderFields,
 } from "./assignment.js";
+import { getModule } from "./body.js";
 import { areBytesEqual, type Hex } from "./bytes.js";
 import {
   type Decoded,
@@ -24,7 +25,6 @@ import {
   entryCodec,
   getShard,
   getSource,
-  getSpawn,
   type HashedEntry,
   hashEntry,
   hashLogStart,
@@ -138,16 +138,16 @@ function checkAuthorization(
   for (const entry of run) {
     const { message, slot } = entry;
     checkWellFormed(message, shardCount);
-    const spawn = getSpawn(message);
+    const module = message.kind === "timer" ? undefined : getModule(message.body);
     ensureEqual(
       "module-missing flag",
       entry.isModuleMissing,
-      spawn !== null && !registry.hasModule(spawn.module, version),
+      module !== undefined && !registry.hasModule(module, version),
     );
     if (message.kind === "client") {
       ensure(
         !entry.isModuleMissing,
-        () => `the client message at slot ${slot} spawns a missing module`,
+        () => `the client message at slot ${slot} names a missing module`,
       );
       context.requireSignature(message.sender, entry.messageId, message.signature);
     } else {

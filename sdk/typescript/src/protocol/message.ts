@@ -1,19 +1,16 @@
 /** Messages, log entries and the ids derived from them. */
 
-import { ensureAtMost, ensureEqual } from "../errors.js";
-import type { Hex } from "./bytes.js";
+import { ensure, ensureAtMost, ensureEqual } from "../errors.js";
 import {
-  bool,
-  bytes,
-  type Decoded,
-  defineOption,
-  defineStruct,
-  defineUnion,
-  u16,
-  u32,
-  u64,
-  u8,
-} from "./codec.js";
+  type Body,
+  bodyCodec,
+  getAttachment,
+  MAX_ATTACHMENT_BYTES,
+  type Spawn,
+  spawnCodec,
+} from "./body.js";
+import type { Hex } from "./bytes.js";
+import { bool, bytes, type Decoded, defineStruct, defineUnion, u16, u64 } from "./codec.js";
 import {
   cascadeIdCodec,
   defineHash,
@@ -24,19 +21,12 @@ import {
   signatureCodec,
 } from "./hash.js";
 
-export const VM_VERSION = 1;
 export const MAX_PAYLOAD_BYTES = 1 << 20;
 export const MAX_MEMORY_PAGES = 16_384;
-const MAX_FUEL_PER_MESSAGE = 20_000_000_000n;
+export const MAX_FUEL_PER_MESSAGE = 20_000_000_000n;
+/** Digits 4 to 7 of the id of a process that is spawned with a controller. */
+const CONTROLLER_MARKER = "c0de";
 
-export const spawnCodec = defineStruct({
-  module: hashCodec,
-  vmVersion: u8,
-  memoryPages: u32,
-  fuelPerMessage: u64,
-  owner: publicKeyCodec,
-});
-export const bodyCodec = defineStruct({ spawn: defineOption(spawnCodec), payload: bytes });
 const unsignedFields = {
   sender: publicKeyCodec,
   target: processIdCodec,
@@ -66,8 +56,7 @@ const creatorCodec = defineUnion({
 const linkFields = { previous: hashCodec, slot: u64, timestamp: u64, isModuleMissing: bool };
 export const entryCodec = defineStruct({ ...linkFields, message: messageCodec });
 
-export type Spawn = Decoded<typeof spawnCodec>;
-export type Body = Decoded<typeof bodyCodec>;
+export { type Body, bodyCodec, type Spawn, spawnCodec };
 export type ClientMessage = Decoded<typeof clientMessageCodec>;
 export type Timer = Decoded<typeof timerCodec>;
 export type Message = Decoded<typeof messageCodec>;
@@ -146,11 +135,18 @@ export function deriveProcessId(
   spawn: Spawn,
   payload: Uint8Array,
 ): Hex {
-  return shard.toString(16).padStart(4, "0") + hashSpawn({ creator, spawn, payload }).slice(0, 44);
+  const marker = spawn.controller ? CONTROLLER_MARKER : "";
+  const hash = hashSpawn({ creator, spawn, payload });
+  return shard.toString(16).padStart(4, "0") + marker + hash.slice(marker.length, 44);
+}
+
+/** Whether the id proves that the code never changes. One immutable id in 65,536 does not. */
+export function isImmutable(process: Hex): boolean {
+  return process.slice(4, 8).toLowerCase() !== CONTROLLER_MARKER;
 }
 
 export function checkSpawnLimits(spawn: Spawn): void {
-  ensureEqual("VM version", spawn.vmVersion, VM_VERSION);
+  ensureEqual("VM version", spawn.vmVersion, spawn.controller ? 2 : 1);
   ensureAtMost("memory page count", spawn.memoryPages, MAX_MEMORY_PAGES);
   ensureAtMost("fuel per message", spawn.fuelPerMessage, MAX_FUEL_PER_MESSAGE);
 }
@@ -160,8 +156,14 @@ export function checkWellFormed(message: Message, shardCount: number): void {
   if (message.kind === "timer") return;
   if (message.kind === "delivery")
     ensureAtMost("source shard", getShard(message.source), shardCount - 1);
-  const { spawn, payload } = message.body;
+  const { spawn, payload, action, replyRequest } = message.body;
   ensureAtMost("payload size in bytes", payload.length, MAX_PAYLOAD_BYTES);
+  const attachment = getAttachment(message.body);
+  if (attachment) {
+    ensureAtMost("attachment size in bytes", attachment.length, MAX_ATTACHMENT_BYTES);
+    ensure(message.kind === "delivery", "a client message cannot be a reply or request one");
+    ensure(!replyRequest || action?.kind !== "reply", "a reply cannot request a reply");
+  }
   if (!spawn) return;
   checkSpawnLimits(spawn);
   ensureEqual(

@@ -1,12 +1,12 @@
 /** What compute units sign. */
 
 import { ensure } from "../errors.js";
+import { statusCodec } from "./body.js";
 import type { Hex } from "./bytes.js";
 import {
   bytes,
   type Codec,
   type Decoded,
-  defineEnum,
   defineList,
   defineOption,
   defineStruct,
@@ -57,21 +57,7 @@ export function defineAttested<T>(value: Codec<T>): Codec<Attested<T>> {
   });
 }
 
-export const outcomeCodec = defineStruct({
-  status: defineEnum([
-    "success",
-    "aborted",
-    "trapped",
-    "out_of_fuel",
-    "stack_overflow",
-    "limit_exceeded",
-    "not_spawned",
-    "already_spawned",
-    "module_missing",
-  ]),
-  fuelUsed: u64,
-  output: bytes,
-});
+export const outcomeCodec = defineStruct({ status: statusCodec, fuelUsed: u64, output: bytes });
 const positionFields = { process: processIdCodec, slot: u64, logHash: hashCodec };
 /** Timers that fire in one slot. */
 export const MAX_TIMERS_PER_SLOT = 1024;

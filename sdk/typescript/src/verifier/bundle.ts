@@ -12,6 +12,7 @@ import {
   countedCheckpointCodec,
   type ExecutionResult,
 } from "../protocol/statements.js";
+import type { CodeHistory } from "../vm/process.js";
 import type { ReplayOptions } from "./replay.js";
 import { compressedCodec, replaySegment } from "./segment.js";
 
@@ -27,7 +28,7 @@ export const bundleCodec = defineStruct({
 export type Level = "segment" | "full";
 
 /** A state that a replay reproduced. */
-export interface VerifiedState {
+export interface VerifiedState extends CodeHistory {
   level: Level;
   process: Hex;
   /** The slot of the trusted checkpoint, or 0. */
@@ -66,5 +67,6 @@ export async function verifyBundle(
     slot,
     stateRoot,
     result: replayed.lastResult,
+    ...replayed.process.getCodeHistory(),
   };
 }

@@ -50,16 +50,17 @@ export class Guest {
     return { memory: this.#instance.memory, globals: this.#instance.readGlobals() };
   }
 
-  /** Runs `transaction`, and commits it if it succeeds and is not a query. */
+  /** Runs `transaction`, and commits it if it succeeds and is neither a query nor an export. */
   async runTransaction(transaction: Transaction): Promise<TransactionResult> {
     if (this.#needsRollback) await this.#rollBack();
     const result = await this.#instance.runTransaction(transaction);
-    if (!result.effects || transaction.kind === TransactionKind.query) {
+    const { kind, payload, exportedState } = transaction;
+    if (!result.effects || kind === TransactionKind.query || kind === TransactionKind.export) {
       this.#needsRollback = true;
       return result;
     }
     this.#redoLog.push(transaction);
-    this.#redoLogBytes += TRANSACTION_OVERHEAD_BYTES + transaction.payload.length;
+    this.#redoLogBytes += TRANSACTION_OVERHEAD_BYTES + payload.length + exportedState.length;
     if (this.#redoLogBytes > Math.max(MIN_REDO_LOG_BYTES, this.#snapshot.memory.length))
       this.#takeSnapshot();
     return result;

@@ -1,5 +1,6 @@
 /** The host functions of the guest ABI. */
 
+import { VerificationError } from "../errors.js";
 import {
   decodeHexInto,
   EMPTY_BYTES,
@@ -9,23 +10,41 @@ import {
 } from "../protocol/bytes.js";
 import {
   type Body,
-  deriveProcessId,
-  getShard,
-  MAX_PAYLOAD_BYTES,
+  bodyCodec,
+  MAX_ATTACHMENT_BYTES,
   type Spawn,
-  type Timer,
-} from "../protocol/message.js";
-import type { Outcome } from "../protocol/statements.js";
+  withController,
+} from "../protocol/body.js";
+import { decode } from "../protocol/codec.js";
+import { deriveProcessId, getShard, MAX_PAYLOAD_BYTES } from "../protocol/message.js";
+import { MAX_EVENTS_PER_CALL, type Outcome, type ProcessEvent } from "../protocol/statements.js";
+import { formatTimerId, MAX_TIMER_COUNT, type TimerOperation, type TimerView } from "./timers.js";
 
+export const PAGE_BYTES = 65_536;
+const TIMER_FUEL = 1000;
+const MAX_EVENT_BYTES = 1 << 20;
+const MAX_EVENT_TAG_BYTES = 64;
 const CALL_FUEL = 100;
 const CONTEXT_BYTES = 80;
-const MAX_OUTBOX_MESSAGES = 4096;
+export const MAX_OUTBOX_MESSAGES = 4096;
 const MAX_OUTBOX_BYTES = 16 << 20;
 const MAX_OUTPUT_BYTES = 1 << 20;
 const MAX_ABORT_BYTES = 4096;
 const INHERITED_SHARD = -1;
 
-export const TransactionKind = { init: 0, message: 1, timer: 2, query: 3 } as const;
+export const TransactionKind = {
+  init: 0,
+  message: 1,
+  timer: 2,
+  query: 3,
+  export: 4,
+  migrate: 5,
+  reply: 6,
+} as const;
+const MISSING_TRANSFER_TEXTS = new Map<number, string>([
+  [TransactionKind.export, "the module does not export its state"],
+  [TransactionKind.migrate, "the module does not import a state"],
+]);
 export const SenderKind = { none: 0, key: 1, process: 2 } as const;
 
 /** Everything besides the guest's memory and globals that determines a call. */
@@ -39,8 +58,12 @@ export interface Transaction {
   shardCount: number;
   slot: bigint;
   timestamp: bigint;
-  /** The number of messages that the slot's timer transaction sent before this one. */
+  /** The number of messages that the slot's earlier transactions sent. */
   firstOutboxIndex: number;
+  fuelLimit: bigint;
+  timers: TimerView;
+  /** Empty except in a migration. */
+  exportedState: Uint8Array;
 }
 
 /** Unwinds the guest when a host function fails. */
@@ -53,8 +76,18 @@ export class HostCallError extends Error {
   }
 }
 
-function checkLimit(isWithinLimit: boolean, text: string): void {
+function checkLimit(isWithinLimit: boolean, text: string): asserts isWithinLimit {
   if (!isWithinLimit) throw new HostCallError("limit_exceeded", encodePayload(text));
+}
+
+function decodeControlBody(bytes: Uint8Array): Body | undefined {
+  try {
+    const body = decode(bodyCodec, bytes);
+    return body.action && body.action.kind !== "reply" && !body.replyRequest ? body : undefined;
+  } catch (error) {
+    if (error instanceof VerificationError) return undefined;
+    throw error;
+  }
 }
 
 /** The effects of one transaction. Pointers arrive as signed integers, and lengths as unsigned. */
@@ -62,8 +95,17 @@ export class HostCall {
   hostFuel = 0;
   readonly outbox: { target: Hex; body: Body }[] = [];
   readonly outputParts: Uint8Array[] = [];
-  /** The new timer; null if it was cleared, and undefined if it is unchanged. */
-  timer: Timer | null | undefined;
+  readonly events: ProcessEvent[] = [];
+  readonly stateParts: Uint8Array[] = [];
+  readonly timerOperations: TimerOperation[] = [];
+  /** Null if the default timer was cleared, and undefined if it is unchanged. */
+  defaultWakeTime: bigint | null | undefined;
+  /** Whether each timer of `timerOperations` is pending. */
+  #isPending: Map<string, boolean> | undefined;
+  #isTransferUsed = false;
+  #startedCount = 0;
+  #eventBytes = 0;
+  #stateBytes = 0;
   #outboxBytes = 0;
   #outputBytes = 0;
 
@@ -71,6 +113,11 @@ export class HostCall {
     private readonly transaction: Transaction,
     private readonly memory: WebAssembly.Memory,
   ) {}
+
+  /** The size of the messages and events. */
+  get sentBytes(): number {
+    return this.#outboxBytes + this.#eventBytes;
+  }
 
   readContext(pointer: number): void {
     const { slot, timestamp, process, senderKind, sender } = this.transaction;
@@ -91,14 +138,12 @@ export class HostCall {
   }
 
   sendMessage(targetPointer: number, pointer: number, length: number): void {
-    this.#checkCapacity(length);
-    const target = encodeHex(this.#getRange(targetPointer, 24));
-    const payload = this.#getRange(pointer, length).slice();
-    this.#checkShard(getShard(target));
-    this.#appendMessage(target, { spawn: null, payload });
+    const [target, payload] = this.#readMessage(targetPointer, pointer, length);
+    this.#appendMessage(target, { spawn: null, payload }, length);
   }
 
   spawnChild(
+    isControlled: boolean,
     modulePointer: number,
     shardArgument: number,
     pointer: number,
@@ -107,10 +152,11 @@ export class HostCall {
   ): void {
     const { process, slot, firstOutboxIndex } = this.transaction;
     this.#checkCapacity(length);
-    const spawn = {
-      ...this.transaction.spawn,
-      module: encodeHex(this.#getRange(modulePointer, 32)),
-    };
+    const module = encodeHex(this.#getRange(modulePointer, 32));
+    const spawn = withController(
+      { ...this.transaction.spawn, module },
+      isControlled ? process : null,
+    );
     const payload = this.#getRange(pointer, length).slice();
     const shard = shardArgument === INHERITED_SHARD ? getShard(process) : shardArgument >>> 0;
     this.#checkShard(shard);
@@ -122,13 +168,105 @@ export class HostCall {
       payload,
     );
     decodeHexInto(child, this.#getRange(idPointer, 24), 0);
-    this.#appendMessage(child, { spawn, payload });
+    this.#appendMessage(child, { spawn, payload }, length);
+  }
+
+  /** Sends an encoded body that only a controller may send. */
+  sendControlMessage(targetPointer: number, pointer: number, length: number): void {
+    const [target, bytes] = this.#readMessage(targetPointer, pointer, length);
+    const body = decodeControlBody(bytes);
+    checkLimit(body !== undefined, "invalid control message");
+    this.#appendMessage(target, body, length);
+  }
+
+  requestReply(isFailureOnly: boolean, pointer: number, length: number): void {
+    checkLimit(length <= MAX_ATTACHMENT_BYTES, "attachment too large");
+    checkLimit(this.#outboxBytes + length <= MAX_OUTBOX_BYTES, "outbox too large");
+    const body = this.outbox.at(-1)?.body;
+    checkLimit(body !== undefined && !body.replyRequest, "no message to request a reply to");
+    body.replyRequest = { isFailureOnly, attachment: this.#getRange(pointer, length).slice() };
+    this.#outboxBytes += length;
+    this.#chargeFuel(length);
+  }
+
+  emitEvent(tagPointer: number, tagLength: number, pointer: number, length: number): void {
+    checkLimit(this.events.length < MAX_EVENTS_PER_CALL, "too many events");
+    this.#eventBytes += tagLength + length;
+    checkLimit(this.#eventBytes <= MAX_EVENT_BYTES, "events too large");
+    const tag = this.#getRange(tagPointer, tagLength);
+    checkLimit(
+      tagLength >= 1 &&
+        tagLength <= MAX_EVENT_TAG_BYTES &&
+        tag.every((byte) => byte > 0x20 && byte < 0x7f),
+      "event tag must be 1 to 64 visible ASCII characters",
+    );
+    this.events.push({
+      tag: String.fromCharCode(...tag),
+      data: this.#getRange(pointer, length).slice(),
+    });
+    this.#chargeFuel(tagLength + length);
   }
 
   setTimer(wakeTime: bigint): void {
-    const { process, slot } = this.transaction;
-    this.timer = wakeTime === 0n ? null : { target: process, sourceSlot: slot, wakeTime };
+    this.defaultWakeTime = wakeTime === 0n ? null : wakeTime;
     this.#chargeFuel(0);
+  }
+
+  startTimer(wakeTime: bigint, pointer: number, length: number, idPointer: number): void {
+    const { lastSequence, startedCount } = this.transaction.timers;
+    checkLimit(length <= MAX_ATTACHMENT_BYTES, "timer payload too large");
+    checkLimit(startedCount + this.#startedCount < MAX_TIMER_COUNT, "too many timers");
+    const payload = this.#getRange(pointer, length).slice();
+    const sequence = lastSequence + BigInt(++this.#startedCount);
+    const timer = { wakeTime: wakeTime === 0n ? 1n : wakeTime, sequence, payload };
+    const view = this.#getView(idPointer, 16);
+    view.setBigUint64(0, timer.wakeTime, true);
+    view.setBigUint64(8, sequence, true);
+    this.#recordOperation(timer);
+    this.#chargeFuel(TIMER_FUEL + length);
+  }
+
+  cancelTimer(idPointer: number, resultPointer: number): void {
+    const view = this.#getView(idPointer, 16);
+    const id = { wakeTime: view.getBigUint64(0, true), sequence: view.getBigUint64(8, true) };
+    const wasPending =
+      this.#isPending?.get(formatTimerId(id)) ?? this.transaction.timers.hasTimer(id);
+    this.#getRange(resultPointer, 1).fill(Number(wasPending));
+    if (wasPending) this.#recordOperation(id);
+    this.#chargeFuel(TIMER_FUEL);
+  }
+
+  writeState(pointer: number, length: number): void {
+    this.#useTransfer(TransactionKind.export);
+    this.#stateBytes += length;
+    checkLimit(
+      this.#stateBytes <= this.transaction.spawn.memoryPages * PAGE_BYTES,
+      "exported state too large",
+    );
+    const part = this.#getRange(pointer, length);
+    if (length > 0) this.stateParts.push(part.slice());
+    this.#chargeFuel(length);
+  }
+
+  readStateSize(pointer: number): void {
+    this.#useTransfer(TransactionKind.migrate);
+    this.#getView(pointer, 4).setUint32(0, this.transaction.exportedState.length, true);
+    this.#chargeFuel(0);
+  }
+
+  readState(offset: number, pointer: number, length: number): void {
+    const { exportedState } = this.transaction;
+    this.#useTransfer(TransactionKind.migrate);
+    checkLimit(offset + length <= exportedState.length, "read beyond the exported state");
+    this.#getRange(pointer, length).set(exportedState.subarray(offset, offset + length));
+    this.#chargeFuel(length);
+  }
+
+  /** Fails a call of an upgrade that ignored the transfer: its module would lose the state. */
+  checkTransfer(): void {
+    const text = MISSING_TRANSFER_TEXTS.get(this.transaction.kind);
+    if (text && !this.#isTransferUsed)
+      throw new HostCallError("not_upgradable", encodePayload(text));
   }
 
   writeOutput(pointer: number, length: number): void {
@@ -153,6 +291,29 @@ export class HostCall {
     return new Uint8Array(buffer, offset, length);
   }
 
+  #getView(pointer: number, length: number): DataView {
+    const { buffer, byteOffset } = this.#getRange(pointer, length);
+    return new DataView(buffer, byteOffset, length);
+  }
+
+  #readMessage(targetPointer: number, pointer: number, length: number): [Hex, Uint8Array] {
+    this.#checkCapacity(length);
+    const target = encodeHex(this.#getRange(targetPointer, 24));
+    const bytes = this.#getRange(pointer, length).slice();
+    this.#checkShard(getShard(target));
+    return [target, bytes];
+  }
+
+  #recordOperation(operation: TimerOperation): void {
+    this.timerOperations.push(operation);
+    (this.#isPending ??= new Map()).set(formatTimerId(operation), operation.payload !== undefined);
+  }
+
+  #useTransfer(kind: number): void {
+    checkLimit(this.transaction.kind === kind, "no state transfer in this call");
+    this.#isTransferUsed = true;
+  }
+
   #checkCapacity(length: number): void {
     checkLimit(length <= MAX_PAYLOAD_BYTES, "payload too large");
     checkLimit(this.outbox.length < MAX_OUTBOX_MESSAGES, "too many messages in outbox");
@@ -163,16 +324,15 @@ export class HostCall {
     checkLimit(shard < this.transaction.shardCount, "target shard out of range");
   }
 
-  #appendMessage(target: Hex, body: Body): void {
+  #appendMessage(target: Hex, body: Body, length: number): void {
     this.outbox.push({ target, body });
-    this.#outboxBytes += body.payload.length;
-    this.#chargeFuel(body.payload.length);
+    this.#outboxBytes += length;
+    this.#chargeFuel(length);
   }
 
   #chargeFuel(byteCount: number): void {
     this.hostFuel += CALL_FUEL + byteCount;
-    if (this.hostFuel > this.transaction.spawn.fuelPerMessage)
-      throw new HostCallError("out_of_fuel");
+    if (this.hostFuel > this.transaction.fuelLimit) throw new HostCallError("out_of_fuel");
   }
 }
 
@@ -185,7 +345,27 @@ export function createImports(getCall: () => HostCall): WebAssembly.Imports {
       send: (target: number, pointer: number, length: number) =>
         getCall().sendMessage(target, pointer, length >>> 0),
       spawn: (module: number, shard: number, pointer: number, length: number, id: number) =>
-        getCall().spawnChild(module, shard, pointer, length >>> 0, id),
+        getCall().spawnChild(false, module, shard, pointer, length >>> 0, id),
+      spawn_controlled: (
+        module: number,
+        shard: number,
+        pointer: number,
+        length: number,
+        id: number,
+      ) => getCall().spawnChild(true, module, shard, pointer, length >>> 0, id),
+      control: (target: number, pointer: number, length: number) =>
+        getCall().sendControlMessage(target, pointer, length >>> 0),
+      request_reply: (isFailureOnly: number, pointer: number, length: number) =>
+        getCall().requestReply(isFailureOnly !== 0, pointer, length >>> 0),
+      emit_event: (tag: number, tagLength: number, pointer: number, length: number) =>
+        getCall().emitEvent(tag, tagLength >>> 0, pointer, length >>> 0),
+      start_timer: (wakeTime: bigint, pointer: number, length: number, id: number) =>
+        getCall().startTimer(BigInt.asUintN(64, wakeTime), pointer, length >>> 0, id),
+      cancel_timer: (id: number, result: number) => getCall().cancelTimer(id, result),
+      write_state: (pointer: number, length: number) => getCall().writeState(pointer, length >>> 0),
+      read_state_size: (pointer: number) => getCall().readStateSize(pointer),
+      read_state: (offset: number, pointer: number, length: number) =>
+        getCall().readState(offset >>> 0, pointer, length >>> 0),
       set_timer: (wakeTime: bigint) => getCall().setTimer(BigInt.asUintN(64, wakeTime)),
       write_output: (pointer: number, length: number) =>
         getCall().writeOutput(pointer, length >>> 0),

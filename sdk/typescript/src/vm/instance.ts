@@ -7,12 +7,12 @@ import {
   createImports,
   HostCall,
   HostCallError,
+  PAGE_BYTES,
   type Transaction,
   TransactionKind,
 } from "./host.js";
 import { rewriteModule, type RewrittenModule } from "./rewrite.js";
 
-export const PAGE_BYTES = 65_536;
 const STACK_UNITS = 65_536;
 
 export interface CompiledModule extends RewrittenModule {
@@ -28,7 +28,7 @@ export interface GuestState {
 export interface TransactionResult {
   outcome: Outcome;
   /** Present only after a success. */
-  effects?: Pick<HostCall, "outbox" | "timer">;
+  effects?: HostCall;
 }
 
 type GuestFunction = (...values: number[]) => void | Promise<void>;
@@ -108,7 +108,7 @@ export class Instance {
 
   async runTransaction(transaction: Transaction): Promise<TransactionResult> {
     const exports = this.#exports;
-    const limit = transaction.spawn.fuelPerMessage;
+    const limit = transaction.fuelLimit;
     const call = (this.#call = new HostCall(transaction, exports.memory));
     exports["veract:fuel"].value = limit;
     exports["veract:stack"].value = STACK_UNITS;
@@ -131,8 +131,10 @@ export class Instance {
   async #callGuest({ kind, payload }: Transaction): Promise<Omit<Outcome, "fuelUsed"> | undefined> {
     const exports = this.#exports;
     try {
-      if (kind === TransactionKind.init) await this.#callStart?.();
+      if (kind === TransactionKind.init || kind === TransactionKind.migrate)
+        await this.#callStart?.();
       await this.#callHandler(kind, payload.length);
+      this.#call.checkTransfer();
       return undefined;
     } catch (error) {
       if (error instanceof HostCallError) return error;

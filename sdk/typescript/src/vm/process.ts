@@ -1,23 +1,22 @@
 /** A process as a function of its log. */
 
-import { ensureAtMost, ensureEqual } from "../errors.js";
-import { EMPTY_BYTES, encodePayload, type Hex } from "../protocol/bytes.js";
+import { ensure, ensureAtMost, ensureEqual } from "../errors.js";
+import type { Hex } from "../protocol/bytes.js";
 import type { NetworkParameters } from "../protocol/genesis.js";
 import {
-  type Body,
   getCascadeId,
   getShard,
   hashDelivery,
   type HashedEntry,
   hashLogStart,
-  type Spawn,
   type Timer,
 } from "../protocol/message.js";
-import type { ExecutionResult, FiredTimer, Outcome } from "../protocol/statements.js";
+import type { ExecutionResult, Outcome } from "../protocol/statements.js";
 import { isEarlyCheckpoint } from "./checkpoint-rule.js";
 import { Guest } from "./guest.js";
-import { SenderKind, type Transaction, TransactionKind } from "./host.js";
-import { type CompiledModule, PAGE_BYTES } from "./instance.js";
+import { PAGE_BYTES } from "./host.js";
+import type { CompiledModule } from "./instance.js";
+import { Executor, type SpawnedState } from "./slot.js";
 import {
   decodeRootObject,
   hashMemory,
@@ -25,7 +24,9 @@ import {
   type ObjectLookup,
   restoreMemory,
   type RootObject,
+  type Upgrade,
 } from "./state.js";
+import { Timers } from "./timers.js";
 
 /** What execution depends on besides the log. */
 export interface Environment {
@@ -34,29 +35,43 @@ export interface Environment {
   loadModule: (hash: Hex) => Promise<CompiledModule>;
 }
 
-type Input = Pick<Transaction, "senderKind" | "sender" | "payload">;
-const NO_INPUT: Input = { senderKind: SenderKind.none, sender: "", payload: EMPTY_BYTES };
-
-interface SpawnedGuest {
-  spawn: Spawn;
-  guest: Guest;
+/** What a replay shows about the code of a process. */
+export interface CodeHistory {
+  /** The public key or process id that can change the code, if any can. */
+  controller: Hex | null;
+  /** The last 1,024. They are part of the state, so they include those before a checkpoint. */
+  upgrades: Upgrade[];
+  isRetired: boolean;
 }
 
-function createOutcome(status: Outcome["status"], text = ""): Outcome {
-  return { status, fuelUsed: 0n, output: encodePayload(text) };
+/** Returns a guest with the memory and globals of `spawned`. */
+async function restoreGuest(
+  { loadModule }: Environment,
+  { spawn, pageCount, globals, groups }: NonNullable<RootObject["spawned"]>,
+  getObject: ObjectLookup,
+): Promise<Guest> {
+  const module = await loadModule(spawn.module);
+  ensureAtMost("page count of the state", pageCount, module.maximumPages);
+  ensureAtMost("initial page count of the module", module.initialPages, pageCount);
+  ensureEqual("global count of the state", globals.length, module.mutableGlobalCount);
+  const guest = new Guest(module);
+  const memory = new Uint8Array(pageCount * PAGE_BYTES);
+  memory.set(guest.image);
+  restoreMemory(memory, groups, getObject);
+  guest.restoreState({ memory, globals });
+  return guest;
 }
 
 export class Process {
   position: RootObject["position"];
   checkpointSlot = 0n;
+  /** The message that wakes the process for its earliest timer. */
   timer: Timer | null = null;
   #fuelSinceCheckpoint = 0n;
   #executedFuel = 0n;
-  #spawned: SpawnedGuest | undefined;
+  #spawned: SpawnedState | undefined;
   /** The last sequence number for each target shard. */
   #channels = new Map<number, bigint>();
-  /** The messages of the slot that is being applied. */
-  #outbox: { target: Hex; body: Body }[] = [];
 
   /** Creates the empty state at slot 0. */
   constructor(
@@ -72,7 +87,7 @@ export class Process {
 
   /** The work that this object has done, in fuel. */
   get spentFuel(): bigint {
-    return this.#executedFuel + (this.#spawned?.guest.rollbackFuel ?? 0n);
+    return this.#executedFuel + (this.#spawned?.guest?.rollbackFuel ?? 0n);
   }
 
   /** Restores the state with `stateRoot` from its objects. */
@@ -87,32 +102,48 @@ export class Process {
     process.position = root.position;
     process.checkpointSlot = root.checkpointSlot;
     process.#fuelSinceCheckpoint = root.fuelSinceCheckpoint;
+    const channels = root.spawned?.channels ?? root.unspawnedChannels;
+    process.#channels = new Map(channels.map(({ shard, sequence }) => [shard, sequence]));
     if (!root.spawned) return process;
 
-    const { spawn, pageCount, globals, timer, channels, groups } = root.spawned;
-    const module = await environment.loadModule(spawn.module);
-    ensureAtMost("page count of the state", pageCount, module.maximumPages);
-    ensureAtMost("initial page count of the module", module.initialPages, pageCount);
-    ensureEqual("global count of the state", globals.length, module.mutableGlobalCount);
-    const guest = new Guest(module);
-    const memory = new Uint8Array(pageCount * PAGE_BYTES);
-    memory.set(guest.image);
-    restoreMemory(memory, groups, getObject);
-    guest.restoreState({ memory, globals });
-    process.#spawned = { spawn, guest };
-    process.#channels = new Map(channels.map(({ shard, sequence }) => [shard, sequence]));
+    const { spawn, timer } = root.spawned;
+    const wakeTime = timer?.wakeTime ?? null;
+    const timers = root.timers
+      ? Timers.fromRecord(root.timers, getObject)
+      : Object.assign(new Timers(), { defaultWakeTime: wakeTime });
+    ensure(timers.findEarliestWakeTime() === wakeTime, "the state's timer is not its earliest one");
+    const guest = root.isRetired ? null : await restoreGuest(environment, root.spawned, getObject);
+    process.#spawned = { spawn, guest, timers, upgrades: root.upgrades };
     process.timer = timer;
     return process;
   }
 
+  getCodeHistory(): CodeHistory {
+    const { spawn, guest, upgrades = [] } = this.#spawned ?? {};
+    return { controller: spawn?.controller ?? null, upgrades, isRetired: guest === null };
+  }
+
   async computeStateRoot(): Promise<Hex> {
+    const channels = [...this.#channels].map(([shard, sequence]) => ({ shard, sequence }));
+    channels.sort((first, second) => first.shard - second.shard);
+    const spawned = this.#spawned;
     return hashRootObject({
       process: this.id,
       shardCount: this.environment.parameters.shardCount,
       position: this.position,
       checkpointSlot: this.checkpointSlot,
       fuelSinceCheckpoint: this.#fuelSinceCheckpoint,
-      spawned: this.#spawned ? await this.#exportGuest(this.#spawned) : null,
+      spawned: spawned
+        ? {
+            ...(await exportGuest(spawned.guest)),
+            spawn: spawned.spawn,
+            timer: this.timer,
+            channels,
+          }
+        : null,
+      unspawnedChannels: spawned ? [] : channels,
+      timers: spawned?.timers.toRecord() ?? null,
+      ...this.getCodeHistory(),
     });
   }
 
@@ -123,11 +154,11 @@ export class Process {
     ensureEqual("previous log hash of the next entry", entry.previous, this.position.logHash);
     const previousTimestamp = this.position.timestamp;
     this.position = { slot, logHash, timestamp };
-    const timers = await this.#fireTimers();
-    const outcome =
-      (await this.#handleMessage(entry)) ?? timers[0]?.outcome ?? createOutcome("success");
+    const executor = this.#createExecutor();
+    const outcome = await executor.runSlot(entry);
+    this.#commitSlot(executor);
     const cascade = getCascadeId(entry);
-    const outbox = this.#outbox.splice(0).map(({ target, body }, outboxIndex) => {
+    const outbox = executor.outbox.map(({ target, body }, outboxIndex) => {
       const sequence = (this.#channels.get(getShard(target)) ?? 0n) + 1n;
       this.#channels.set(getShard(target), sequence);
       return {
@@ -162,95 +193,51 @@ export class Process {
       cascade,
       outcome,
       outbox,
-      timers,
-      events: [],
+      timers: executor.timers,
+      events: executor.events,
     };
   }
 
   /** Runs the guest's query handler, and discards its effects. */
-  async runQuery(payload: Uint8Array): Promise<Outcome> {
-    if (!this.#spawned) return createOutcome("not_spawned");
-    return this.#runTransaction(this.#spawned, TransactionKind.query, { ...NO_INPUT, payload });
+  runQuery(payload: Uint8Array): Promise<Outcome> {
+    return this.#createExecutor().runQuery(payload);
+  }
+
+  #createExecutor(): Executor {
+    const {
+      parameters: { shardCount },
+      loadModule,
+    } = this.environment;
+    const { slot, timestamp } = this.position;
+    return new Executor(
+      { process: this.id, shardCount, slot, timestamp, loadModule },
+      this.#spawned,
+    );
+  }
+
+  #commitSlot({ state, totalFuel, haveTimersChanged }: Executor): void {
+    if (state !== this.#spawned) this.#executedFuel = this.spentFuel;
+    this.#spawned = state;
+    this.#fuelSinceCheckpoint += totalFuel;
+    this.#executedFuel += totalFuel;
+    if (!haveTimersChanged) return;
+    const wakeTime = state?.timers.findEarliestWakeTime() ?? null;
+    this.timer =
+      wakeTime === null ? null : { target: this.id, sourceSlot: this.position.slot, wakeTime };
   }
 
   async #getPageCount(): Promise<number> {
-    const state = await this.#spawned?.guest.getState();
+    const state = await this.#spawned?.guest?.getState();
     return (state?.memory.length ?? 0) / PAGE_BYTES;
   }
+}
 
-  async #exportGuest({ spawn, guest }: SpawnedGuest): Promise<RootObject["spawned"]> {
-    const { memory, globals } = await guest.getState();
-    const channels = [...this.#channels].map(([shard, sequence]) => ({ shard, sequence }));
-    channels.sort((first, second) => first.shard - second.shard);
-    return {
-      spawn,
-      pageCount: memory.length / PAGE_BYTES,
-      globals,
-      timer: this.timer,
-      channels,
-      groups: hashMemory(memory, guest.image),
-    };
-  }
-
-  async #fireTimers(): Promise<FiredTimer[]> {
-    if (!this.#spawned || !this.timer || this.timer.wakeTime > this.position.timestamp) return [];
-    const { wakeTime } = this.timer;
-    this.timer = null;
-    const outcome = await this.#runTransaction(this.#spawned, TransactionKind.timer, NO_INPUT);
-    return [
-      { wakeTime, payload: EMPTY_BYTES, outcome, messageCount: this.#outbox.length, eventCount: 0 },
-    ];
-  }
-
-  /** Returns undefined for a timer entry, which has no transaction of its own. */
-  async #handleMessage({ message, isModuleMissing }: HashedEntry): Promise<Outcome | undefined> {
-    if (message.kind === "timer") return undefined;
-    const { spawn, payload } = message.body;
-    const input =
-      message.kind === "client"
-        ? { senderKind: SenderKind.key, sender: message.sender, payload }
-        : { senderKind: SenderKind.process, sender: message.source, payload };
-    if (this.#spawned) {
-      return spawn
-        ? createOutcome("already_spawned")
-        : this.#runTransaction(this.#spawned, TransactionKind.message, input);
-    }
-    if (!spawn) return createOutcome("not_spawned");
-    return isModuleMissing ? createOutcome("module_missing") : this.#spawnGuest(spawn, input);
-  }
-
-  async #spawnGuest(spawn: Spawn, input: Input): Promise<Outcome> {
-    const module = await this.environment.loadModule(spawn.module);
-    if (module.initialPages > spawn.memoryPages)
-      return createOutcome("limit_exceeded", "initial memory too large");
-    const spawned = { spawn, guest: new Guest(module) };
-    const outcome = await this.#runTransaction(spawned, TransactionKind.init, input);
-    if (outcome.status === "success") this.#spawned = spawned;
-    return outcome;
-  }
-
-  async #runTransaction(
-    { spawn, guest }: SpawnedGuest,
-    kind: number,
-    { senderKind, sender, payload }: Input,
-  ): Promise<Outcome> {
-    const { outcome, effects } = await guest.runTransaction({
-      kind,
-      senderKind,
-      sender,
-      payload,
-      spawn,
-      process: this.id,
-      shardCount: this.environment.parameters.shardCount,
-      slot: this.position.slot,
-      timestamp: this.position.timestamp,
-      firstOutboxIndex: this.#outbox.length,
-    });
-    if (kind === TransactionKind.query) return outcome;
-    this.#fuelSinceCheckpoint += outcome.fuelUsed;
-    this.#executedFuel += outcome.fuelUsed;
-    if (effects) this.#outbox.push(...effects.outbox);
-    if (effects?.timer !== undefined) this.timer = effects.timer;
-    return outcome;
-  }
+async function exportGuest(guest: Guest | null) {
+  if (!guest) return { pageCount: 0, globals: [], groups: [] };
+  const { memory, globals } = await guest.getState();
+  return {
+    pageCount: memory.length / PAGE_BYTES,
+    globals,
+    groups: hashMemory(memory, guest.image),
+  };
 }

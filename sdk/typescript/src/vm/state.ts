@@ -9,7 +9,7 @@ import {
   type Hex,
 } from "../protocol/bytes.js";
 import {
-  decode,
+  bool,
   type Decoded,
   defineList,
   defineOption,
@@ -22,11 +22,14 @@ import {
 } from "../protocol/codec.js";
 import { hashCodec, hashObject, processIdCodec } from "../protocol/hash.js";
 import { isStrictlyAscending } from "../protocol/merkle.js";
-import { checkSpawnLimits, spawnCodec, timerCodec, VM_VERSION } from "../protocol/message.js";
+import { checkSpawnLimits, spawnCodec, timerCodec } from "../protocol/message.js";
+import { timersRecordCodec } from "./timers.js";
 
 const CHUNK_BYTES = 1024;
 const ZERO_CHUNK = new Uint8Array(CHUNK_BYTES);
-const ROOT_PREFIX = Uint8Array.of("R".charCodeAt(0), VM_VERSION);
+const ROOT_TAG = "R".charCodeAt(0);
+/** A state lists this many of its latest upgrades. */
+export const MAX_LISTED_UPGRADE_COUNT = 1024;
 
 /** An object that consists of a tag, a bit mask and the children that are present. */
 interface SparseFormat {
@@ -52,6 +55,15 @@ const GROUP: SparseFormat = {
 const GROUP_SPAN = GROUP.childCount * GROUP.childSpan;
 
 const groupsCodec = defineList(defineStruct({ index: u16, hash: hashCodec }));
+const channelsCodec = defineList(defineStruct({ shard: u16, sequence: u64 }));
+const upgradeCodec = defineStruct({ slot: u64, previousModule: hashCodec, module: hashCodec });
+/** What version 2 adds. A root without any of it is encoded as version 1. */
+const extensionCodec = defineStruct({
+  unspawnedChannels: channelsCodec,
+  isRetired: bool,
+  upgrades: defineList(upgradeCodec, MAX_LISTED_UPGRADE_COUNT),
+  timers: defineOption(timersRecordCodec),
+});
 const rootCodec = defineStruct({
   process: processIdCodec,
   shardCount: u16,
@@ -64,43 +76,76 @@ const rootCodec = defineStruct({
       pageCount: u32,
       globals: defineList(u64),
       timer: defineOption(timerCodec),
-      channels: defineList(defineStruct({ shard: u16, sequence: u64 })),
+      channels: channelsCodec,
       groups: groupsCodec,
     }),
   ),
 });
 
-export type RootObject = Decoded<typeof rootCodec>;
+type Extension = Decoded<typeof extensionCodec>;
+export type RootObject = Decoded<typeof rootCodec> & Extension;
+/** A successful replacement of a process's code. */
+export type Upgrade = Decoded<typeof upgradeCodec>;
 type Groups = Decoded<typeof groupsCodec>;
 /** Returns the object with `hash`, or throws. */
 export type ObjectLookup = (hash: Hex) => Uint8Array;
 
+function describesGuest({ isRetired, upgrades, timers }: Extension): boolean {
+  return isRetired || upgrades.length > 0 || timers !== null;
+}
+
+function getVersion(extension: Extension): number {
+  return describesGuest(extension) || extension.unspawnedChannels.length > 0 ? 2 : 1;
+}
+
 export function hashRootObject(root: RootObject): Hex {
-  return hashObject(concatenateBytes([ROOT_PREFIX, encode(rootCodec, root)]));
+  const version = getVersion(root);
+  const extension = version === 2 ? encode(extensionCodec, root) : [];
+  return hashObject(concatenateBytes([[ROOT_TAG, version], encode(rootCodec, root), extension]));
 }
 
 export function decodeRootObject(object: Uint8Array): RootObject {
+  const [tag, version] = object;
   ensure(
-    areBytesEqual(object.subarray(0, ROOT_PREFIX.length), ROOT_PREFIX),
-    "the state root is not a root object of version 1",
+    tag === ROOT_TAG && (version === 1 || version === 2),
+    "the state root is not a root object of version 1 or 2",
   );
-  const root = decode(rootCodec, object.subarray(ROOT_PREFIX.length));
+  const reader = new Reader(object.subarray(2));
+  const root = {
+    ...rootCodec.read(reader),
+    ...(version === 2
+      ? extensionCodec.read(reader)
+      : { unspawnedChannels: [], isRetired: false, upgrades: [], timers: null }),
+  };
+  ensureEqual("trailing byte count", reader.remainingLength, 0);
+  ensureEqual("version of the root object", version, getVersion(root));
   checkRootObject(root);
   return root;
 }
 
 /** A compute unit chooses the start state of its statement, so no field is trusted. */
-function checkRootObject({ process, shardCount, position, checkpointSlot, spawned }: RootObject) {
+function checkRootObject(root: RootObject) {
+  const { process, shardCount, position, checkpointSlot, spawned, unspawnedChannels } = root;
   ensureAtMost("checkpoint slot of the state", checkpointSlot, position.slot);
+  ensure(
+    isStrictlyAscending([
+      ...(spawned?.channels ?? unspawnedChannels).map(({ shard }) => shard),
+      shardCount,
+    ]),
+    `state channels must be strictly ascending and below the shard count ${shardCount}`,
+  );
+  ensure(
+    spawned ? unspawnedChannels.length === 0 : !describesGuest(root),
+    "the extension of the state contradicts its spawn",
+  );
   if (!spawned) return;
-  const { spawn, pageCount, timer, channels } = spawned;
+  const { spawn, pageCount, globals, timer, groups } = spawned;
   checkSpawnLimits(spawn);
   ensureAtMost("page count of the state", pageCount, spawn.memoryPages);
   if (timer) ensureEqual("target of the state's timer", timer.target, process);
-  ensure(
-    isStrictlyAscending([...channels.map(({ shard }) => shard), shardCount]),
-    `state channels must be strictly ascending and below the shard count ${shardCount}`,
-  );
+  const isEmpty =
+    pageCount + globals.length + groups.length === 0 && !timer && !root.timers && !spawn.controller;
+  ensure(!root.isRetired || isEmpty, "the state of a retired process is not empty");
 }
 
 /** Hashes the object for the memory from `offset` on. Returns undefined if it has no children. */

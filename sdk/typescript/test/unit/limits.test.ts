@@ -24,7 +24,7 @@ test("a start state above the spawn limits is refused before it can run", () => 
   for (const [change, expected] of [
     [{ fuelPerMessage: 1n << 62n }, /fuel per message/],
     [{ memoryPages: 16_385 }, /memory page count/],
-    [{ vmVersion: 2 }, /VM version/],
+    [{ vmVersion: 3 }, /VM version/],
   ] as const) {
     assert.throws(() => decodeRootObject(encodeRootObject({ ...spawn, ...change })), expected);
   }

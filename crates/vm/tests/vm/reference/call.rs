@@ -205,7 +205,7 @@ fn spawn_process(
             &payload,
         );
         get_range(memory, id_pointer, 24)?.copy_from_slice(&child.0);
-        data.outbox.push((child, Body { spawn: Some(spawn.into()), payload: payload.into() }));
+        data.outbox.push((child, Body::from_spawn(spawn, payload)));
         Ok(length)
     })
 }

@@ -1,0 +1,34 @@
+//! `veract set-controller`.
+
+use veract_protocol::{Action, Body, ProcessId};
+
+use crate::control::{ControlArguments, ControllerArgument};
+use crate::failure::CommandResult;
+use crate::options::GlobalOptions;
+
+const EXAMPLES: &str = "Examples:
+  veract set-controller $PROCESS $PUBLIC_KEY
+  veract set-controller $PROCESS none
+
+Only the new controller can undo the change, so `none` is permanent.";
+
+/// Pass control of a process to another key or process, or renounce it
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
+pub struct Arguments {
+    /// Id of a process whose controller is the signing key
+    process: ProcessId,
+    /// A public key, a process id, or `none` to make the process immutable
+    controller: ControllerArgument,
+    #[command(flatten)]
+    control: ControlArguments,
+}
+
+pub fn run(
+    Arguments { process, controller, control }: Arguments,
+    options: &GlobalOptions,
+) -> CommandResult {
+    control.run_operation(options, "the change of controller", process, async |_, signer| {
+        Ok(Body::new(Action::SetController(controller.resolve(signer)), ""))
+    })
+}

@@ -1,0 +1,41 @@
+//! `veract upgrade`.
+
+use std::path::Path;
+
+use veract_protocol::{Action, Body, ProcessId};
+
+use super::spawn::read_module;
+use crate::control::ControlArguments;
+use crate::failure::CommandResult;
+use crate::input::PayloadArguments;
+use crate::options::GlobalOptions;
+
+const EXAMPLES: &str = "Example:
+  PROCESS=$(veract spawn ledger.wasm --controller self)
+  veract upgrade $PROCESS fixed-ledger.wasm
+
+The command waits for the result. The payload is the argument of the new module's migration.";
+
+/// Replace a process's code, and keep its id, state, channels and timers
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
+pub struct Arguments {
+    /// Id of a process whose controller is the signing key
+    process: ProcessId,
+    /// A .wasm file, or example:NAME
+    module: String,
+    #[command(flatten)]
+    payload: PayloadArguments,
+    #[command(flatten)]
+    control: ControlArguments,
+}
+
+pub fn run(
+    Arguments { process, module, payload, control }: Arguments,
+    options: &GlobalOptions,
+) -> CommandResult {
+    let (module, payload) = (read_module(Path::new(""), &module)?, payload.read_payload()?);
+    control.run_operation(options, "the upgrade", process, async |client, _| {
+        Ok(Body::new(Action::Upgrade(client.upload_module(module).await?), payload))
+    })
+}

@@ -1,0 +1,84 @@
+//! The options and steps that `upgrade`, `set-controller` and `retire` share.
+
+use std::str::FromStr;
+
+use anyhow::anyhow;
+use veract_client::Client;
+use veract_protocol::{Body, Controller, ProcessId, PublicKey, Status};
+
+use crate::connection::TimeoutArguments;
+use crate::display::format_outcome;
+use crate::failure::{Classify, CommandResult};
+use crate::input::KeyArguments;
+use crate::options::GlobalOptions;
+use crate::submission::SubmissionArguments;
+
+/// `self`, `none`, a public key or a process id.
+#[derive(Clone, Copy)]
+pub enum ControllerArgument {
+    Signer,
+    Explicit(Option<Controller>),
+}
+
+impl ControllerArgument {
+    pub fn resolve(self, signer: PublicKey) -> Option<Controller> {
+        match self {
+            Self::Signer => Some(Controller::Key(signer)),
+            Self::Explicit(controller) => controller,
+        }
+    }
+}
+
+impl FromStr for ControllerArgument {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        Ok(match text.trim().to_ascii_lowercase().as_str() {
+            "self" => Self::Signer,
+            "none" => Self::Explicit(None),
+            id => Self::Explicit(Some(id.parse().map_err(|_| {
+                "expected self, none, a public key (64 hexadecimal digits) or a process id (48)"
+            })?)),
+        })
+    }
+}
+
+#[derive(clap::Args)]
+pub struct ControlArguments {
+    #[command(flatten)]
+    submission: SubmissionArguments,
+    #[command(flatten)]
+    key: KeyArguments,
+    #[command(flatten)]
+    timeout: TimeoutArguments,
+}
+
+impl ControlArguments {
+    /// Sends `process` the body that `build_body` returns for the signer, and fails unless the
+    /// process accepts it. `operation` names it in the output.
+    pub fn run_operation(
+        self,
+        options: &GlobalOptions,
+        operation: &str,
+        process: ProcessId,
+        build_body: impl AsyncFnOnce(&Client, PublicKey) -> CommandResult<Body>,
+    ) -> CommandResult {
+        let (key, submission) = (self.key.read_key()?, self.submission.with_wait());
+        self.timeout.run_client(options, async |client| {
+            let (body, nonce) =
+                (build_body(client, key.public_key()).await?, submission.choose_nonce());
+            let receipt = submission.submit_message(client, &key, process, nonce, body).await?;
+            receipt
+                .print(options.output, format!("{operation} has slot {}", receipt.assigned.slot()));
+            let result = receipt.cascade.as_ref().and_then(|cascade| cascade.root().result());
+            match result.filter(|result| result.outcome.status != Status::Success) {
+                Some(result) => Err(anyhow!(
+                    "{operation} failed and changed nothing: {}",
+                    format_outcome(&result.outcome)
+                ))
+                .or_check_failed(),
+                None => Ok(()),
+            }
+        })
+    }
+}

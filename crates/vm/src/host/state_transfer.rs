@@ -1,0 +1,72 @@
+//! The host functions that carry a state from the old module of an upgrade to the new one.
+
+use super::{
+    CallKind, Failure, HostCallResult, NOTHING_WRITTEN, Transaction, check_limit, read_bytes,
+    write_bytes,
+};
+use crate::limits::PAGE_BYTES;
+
+pub struct StateTransfer {
+    bytes: Vec<u8>,
+    /// The guest's count of `bytes`. It is larger only in a call that this host cannot finish.
+    size: usize,
+    /// The size up to which this host keeps the bytes.
+    host_limit: usize,
+    /// Whether the current call has used the transfer.
+    pub is_used: bool,
+}
+
+impl StateTransfer {
+    pub fn new(host_limit: usize) -> Self {
+        Self { bytes: Vec::new(), size: 0, host_limit, is_used: false }
+    }
+
+    pub fn is_complete(&self) -> bool {
+        self.bytes.len() == self.size
+    }
+}
+
+impl Transaction {
+    pub fn write_state(&mut self, memory: &[u8], pointer: u32, length: u32) -> HostCallResult {
+        let (length, limit) =
+            (length as usize, self.spawn.limits.memory_pages as usize * PAGE_BYTES);
+        let transfer = self.use_transfer(CallKind::Export)?;
+        check_limit(transfer.size + length <= limit, "exported state too large")?;
+        let bytes = read_bytes(memory, pointer, length)?;
+        transfer.size += length;
+        if transfer.size <= transfer.host_limit {
+            transfer.bytes.extend_from_slice(bytes);
+        }
+        self.charge_fuel(length);
+        NOTHING_WRITTEN
+    }
+
+    pub fn read_state_size(&mut self, memory: &mut [u8], pointer: u32) -> HostCallResult {
+        let size = self.use_transfer(CallKind::Migrate)?.size as u32;
+        let written = write_bytes(memory, pointer, &size.to_le_bytes())?;
+        self.charge_fuel(0);
+        Ok(written)
+    }
+
+    pub fn read_state(
+        &mut self,
+        memory: &mut [u8],
+        offset: u32,
+        pointer: u32,
+        length: u32,
+    ) -> HostCallResult {
+        let range = offset as usize..offset as usize + length as usize;
+        let bytes = self.use_transfer(CallKind::Migrate)?.bytes.get(range);
+        let bytes = bytes.ok_or(Failure::from_limit("read beyond the exported state"))?;
+        let written = write_bytes(memory, pointer, bytes)?;
+        self.charge_fuel(written.len());
+        Ok(written)
+    }
+
+    fn use_transfer(&mut self, kind: CallKind) -> Result<&mut StateTransfer, Failure> {
+        let transfer = self.call.transfer.as_deref_mut().filter(|_| self.call.kind == kind);
+        let transfer = transfer.ok_or(Failure::from_limit("no state transfer in this call"))?;
+        transfer.is_used = true;
+        Ok(transfer)
+    }
+}

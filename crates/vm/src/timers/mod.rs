@@ -1,0 +1,136 @@
+//! The timers of a process: the default one of `set_timer`, and any number of started ones.
+//!
+//! The network knows only the wake-up, a [`Timer`] with the earliest wake time. The slot that
+//! reaches it fires the due timers and sets the next wake-up.
+
+mod queue;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+pub use queue::{TimerId, TimerPage, TimerQueue};
+use veract_protocol::limits::MAX_TIMERS_PER_SLOT;
+use veract_protocol::{Timer, Timestamp};
+
+use crate::host::SlotContext;
+use crate::limits::MAX_TIMER_COUNT;
+
+/// The sequence number of the default timer. Those of started timers count from 1.
+const DEFAULT_SEQUENCE: u64 = 0;
+
+#[derive(Clone, Default)]
+pub struct Timers {
+    /// The earliest wake time, and the last slot that changed any timer.
+    pub wakeup: Option<Timer>,
+    pub default_wake_time: Option<Timestamp>,
+    /// `None` until the first `start_timer`.
+    pub queue: Option<Arc<TimerQueue>>,
+}
+
+impl Timers {
+    pub fn has_due_timer(&self, time: Timestamp) -> bool {
+        self.wakeup.is_some_and(|wakeup| wakeup.wake_time <= time)
+    }
+
+    /// Returns the timers that a slot at `time` may fire, in order.
+    pub fn list_due_timers(&self, time: Timestamp) -> Vec<TimerId> {
+        let started = self.queue.iter().flat_map(|queue| queue.ids()).take(MAX_TIMERS_PER_SLOT);
+        let mut ids: Vec<_> = started.take_while(|id| id.wake_time <= time).collect();
+        if let Some(wake_time) = self.default_wake_time.filter(|wake_time| *wake_time <= time) {
+            let id = TimerId { wake_time, sequence: DEFAULT_SEQUENCE };
+            ids.insert(ids.partition_point(|other| *other < id), id);
+            ids.truncate(MAX_TIMERS_PER_SLOT);
+        }
+        ids
+    }
+
+    /// Removes the timer `id`, and returns its payload if it was pending.
+    pub fn take_timer(&mut self, id: TimerId, context: &SlotContext) -> Option<Bytes> {
+        let payload = if id.sequence == DEFAULT_SEQUENCE {
+            self.default_wake_time.take_if(|wake_time| *wake_time == id.wake_time)?;
+            Bytes::new()
+        } else {
+            Arc::make_mut(self.queue.as_mut()?).remove_timer(id)?
+        };
+        self.update_wakeup(context);
+        Some(payload)
+    }
+
+    pub fn begin_changes(&self) -> TimerChanges {
+        TimerChanges { base: self.queue.clone(), ..TimerChanges::default() }
+    }
+
+    pub fn commit_changes(&mut self, changes: TimerChanges, context: &SlotContext) {
+        let TimerChanges { default_wake_time, base, operations, .. } = changes;
+        if default_wake_time.is_none() && operations.is_empty() {
+            return;
+        }
+        // Its reference would force a copy of the queue.
+        drop(base);
+        if let Some(wake_time) = default_wake_time {
+            self.default_wake_time = (wake_time != 0).then_some(wake_time);
+        }
+        for (id, payload) in operations {
+            let queue = Arc::make_mut(self.queue.get_or_insert_default());
+            match payload {
+                Some(payload) => queue.insert_timer(id, payload),
+                None => _ = queue.remove_timer(id),
+            }
+        }
+        self.update_wakeup(context);
+    }
+
+    pub fn find_earliest_wake_time(&self) -> Option<Timestamp> {
+        let started = self.queue.as_ref().and_then(|queue| queue.ids().next());
+        started.map(|id| id.wake_time).into_iter().chain(self.default_wake_time).min()
+    }
+
+    fn update_wakeup(&mut self, &SlotContext { process, slot: source_slot, .. }: &SlotContext) {
+        self.wakeup = self.find_earliest_wake_time().map(|wake_time| Timer {
+            process,
+            source_slot,
+            wake_time,
+        });
+    }
+}
+
+/// What one transaction does to the timers.
+#[derive(Default)]
+pub struct TimerChanges {
+    /// The argument of the last `set_timer`.
+    pub default_wake_time: Option<Timestamp>,
+    base: Option<Arc<TimerQueue>>,
+    /// In call order: a payload starts the timer, and `None` cancels it.
+    operations: Vec<(TimerId, Option<Bytes>)>,
+    /// Whether each timer of `operations` is pending.
+    is_pending: BTreeMap<TimerId, bool>,
+    started_count: usize,
+}
+
+impl TimerChanges {
+    pub fn has_capacity(&self) -> bool {
+        self.base.as_ref().map_or(0, |queue| queue.timer_count()) + self.started_count
+            < MAX_TIMER_COUNT
+    }
+
+    pub fn start_timer(&mut self, wake_time: Timestamp, payload: Bytes) -> TimerId {
+        self.started_count += 1;
+        let last_sequence = self.base.as_ref().map_or(0, |queue| queue.last_sequence());
+        let id = TimerId { wake_time, sequence: last_sequence + self.started_count as u64 };
+        self.is_pending.insert(id, true);
+        self.operations.push((id, Some(payload)));
+        id
+    }
+
+    /// Returns whether the timer `id` was pending.
+    pub fn cancel_timer(&mut self, id: TimerId) -> bool {
+        let is_in_base = || self.base.as_ref().is_some_and(|queue| queue.has_timer(id));
+        let was_pending = self.is_pending.get(&id).copied().unwrap_or_else(is_in_base);
+        if was_pending {
+            self.is_pending.insert(id, false);
+            self.operations.push((id, None));
+        }
+        was_pending
+    }
+}

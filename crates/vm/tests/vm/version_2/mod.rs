@@ -1,0 +1,130 @@
+//! What version 2 adds. The TypeScript VM is the second implementation: it replays the golden logs.
+
+mod control;
+mod replies;
+mod script;
+mod timers;
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::sync::LazyLock;
+
+use serde_json::{Value, json};
+use veract_protocol::{
+    Action, Attestable, Body, CascadeId, Controller, Creator, Delivery, ExecutionResult, Hash,
+    Message, Outcome, ProcessId, ProcessLimits, ShardId, Spawn, Status, encode, hash_object,
+};
+use veract_vm::{Applied, Process, restore_process};
+
+use self::script::Script;
+use crate::harness::{NETWORK_ID, OWNER, PARAMETERS, SHARED_VM, TestProcess};
+use crate::script::SCRIPT_MODULE;
+
+const CALLS_TEXT: &str = include_str!("../../guests/calls.wat");
+const PEER: ProcessId =
+    ProcessId([0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 0, 1, 2, 3]);
+const LIMITS: ProcessLimits = ProcessLimits { memory_pages: 4, fuel_per_message: 10_000_000 };
+
+/// The calls module with 1, 2 and 5 pages of memory, and a module of version 1.
+static MODULES: LazyLock<[Vec<u8>; 4]> = LazyLock::new(|| {
+    let build_module = |page_count| {
+        wat::parse_str(CALLS_TEXT.replace("\"memory\") 1", &format!("\"memory\") {page_count}")))
+            .unwrap()
+    };
+    [build_module(1), build_module(2), build_module(5), SCRIPT_MODULE.clone()]
+});
+
+fn load_module(index: usize) -> Hash {
+    SHARED_VM.load_module(&MODULES[index]).unwrap()
+}
+
+/// Returns an unspawned process of module `index`.
+fn create_process(index: usize, controller: Option<Controller>) -> TestProcess {
+    let spawn = Spawn { limits: LIMITS, controller, ..Spawn::new(load_module(index), OWNER) };
+    let id = spawn.derive_process_id(ShardId(3), Creator::Key { key: OWNER, nonce: 0 }, &[]);
+    let process = Process::new(NETWORK_ID, PARAMETERS.shard_count, id);
+    TestProcess { process, spawn, timestamp: 1_000, entries: Vec::new(), reference: None }
+}
+
+/// Spawns the calls module with [`OWNER`] as its controller.
+fn spawn_controlled() -> TestProcess {
+    let mut process = create_process(0, Some(Controller::Key(OWNER)));
+    assert_eq!(process.send_spawn(&[]).result.outcome.status, Status::Success);
+    process
+}
+
+#[track_caller]
+fn assert_outcome(outcome: &Outcome, status: Status, output: impl AsRef<[u8]>) {
+    assert_eq!((outcome.status, &outcome.output[..]), (status, output.as_ref()), "{outcome:?}");
+}
+
+impl TestProcess {
+    fn run_calls(&mut self, script: &Script) -> ExecutionResult {
+        self.send_action(Action::Message, script)
+    }
+
+    fn send_action(&mut self, action: Action, script: &Script) -> ExecutionResult {
+        self.apply_message(self.build_message(Body::new(action, script.encode()))).result
+    }
+
+    /// Applies a delivery from [`PEER`].
+    fn deliver_body(&mut self, body: Body) -> Applied {
+        self.apply_message(Message::Delivery(Delivery {
+            source: PEER,
+            source_slot: 1,
+            outbox_index: 0,
+            target: self.process.id(),
+            sequence: self.process.slot() + 1,
+            cascade: CascadeId([1; 16]),
+            body,
+        }))
+    }
+
+    /// Replays the log, with a restore after each slot, and compares it with the golden log `name`.
+    /// The file also holds the objects of the state at `restored_slot`.
+    fn check_golden_log_v2(&self, name: &str, restored_slot: u64) {
+        let mut process = Process::new(NETWORK_ID, PARAMETERS.shard_count, self.process.id());
+        let (mut objects, mut manifest) = (BTreeMap::new(), None);
+        let (mut slots, mut restored_objects) = (Vec::new(), Vec::new());
+        for entry in &self.entries {
+            let result = SHARED_VM.apply(&mut process, entry).unwrap().result;
+            let state_root = process.get_state_root();
+            objects.extend(process.export_objects(manifest.as_ref()));
+            manifest = Some(process.get_manifest());
+            process = restore_process(state_root, |hash| objects.get(&hash)).unwrap();
+            assert_eq!(process.get_state_root(), state_root);
+            if entry.slot == restored_slot {
+                restored_objects
+                    .extend(process.export_objects(None).map(|(_, bytes)| hex::encode(bytes)));
+            }
+            slots.push(json!({
+                "entry": hex::encode(encode(entry)),
+                "status": result.outcome.status,
+                "result_hash": result.compute_leaf(),
+                "state_root": state_root,
+            }));
+        }
+        assert_eq!(process.get_state_root(), self.process.get_state_root());
+        let is_used = |module: &&Vec<u8>| {
+            self.entries.iter().any(|entry| entry.message.module() == Some(hash_object(module)))
+        };
+        let actual = json!({
+            "network_id": NETWORK_ID,
+            "shard_count": PARAMETERS.shard_count,
+            "checkpoint_slots": PARAMETERS.checkpoint_slots,
+            "checkpoint_fuel": PARAMETERS.checkpoint_fuel,
+            "process": process.id(),
+            "modules": MODULES.iter().filter(is_used).map(hex::encode).collect::<Value>(),
+            "slots": slots,
+            "restored_slot": restored_slot,
+            "restored_objects": restored_objects,
+        });
+        let path =
+            Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/golden-v2/{name}.json"));
+        if std::env::var_os("VERACT_UPDATE_GOLDEN").is_some() {
+            std::fs::write(&path, format!("{actual:#}\n")).unwrap();
+        }
+        let expected: Value = serde_json::from_slice(&std::fs::read(&path).unwrap()).unwrap();
+        assert!(actual == expected, "the log differs from {path:?}");
+    }
+}
