@@ -16,8 +16,12 @@ def format_text(x: float, y: float, text: str, anchor: str = "middle", color: st
 def write_chart(name: str, draw_elements: Callable[[list[dict[str, str]]], Iterator[str]]) -> None:
     """Writes docs/NAME.svg with the elements for the rows of docs/NAME.csv."""
     with open(DOCS_DIRECTORY / f"{name}.csv", newline="", encoding="utf-8") as file:
-        elements = "\n".join(draw_elements(list(csv.DictReader(file))))
+        write_svg(DOCS_DIRECTORY / f"{name}.svg", draw_elements(list(csv.DictReader(file))))
+
+
+def write_svg(path: Path, element_iterator: Iterator[str]) -> None:
+    elements = "\n".join(element_iterator)
     attributes = f'viewBox="0 0 {WIDTH} {HEIGHT}" font-family="sans-serif" font-size="13"'
     background = f'<rect width="{WIDTH}" height="{HEIGHT}" fill="white"/>'
     svg = f'<svg xmlns="http://www.w3.org/2000/svg" {attributes}>\n{background}\n{elements}\n</svg>\n'
-    (DOCS_DIRECTORY / f"{name}.svg").write_text(svg, encoding="utf-8")
+    path.write_text(svg, encoding="utf-8")

@@ -7,6 +7,7 @@ mod audit;
 mod driver;
 mod error;
 mod fault;
+mod fault_report;
 mod latency;
 mod load;
 mod neighbor;
@@ -20,6 +21,7 @@ mod workload;
 use std::path::PathBuf;
 
 pub use error::{BenchError, Result};
+pub use fault_report::{FaultReport, PhaseReport};
 pub use latency::Percentiles;
 pub use load::{run_chain, run_market, run_single};
 pub use options::{Fault, LoadOptions, MarketOptions, Neighbor, ReplayOptions, SingleOptions};

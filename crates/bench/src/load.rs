@@ -4,11 +4,12 @@ use std::thread::{self, ScopedJoinHandle};
 use std::time::{Duration, Instant};
 
 use veract_client::get_wall_time;
-use veract_cluster::Layout;
+use veract_cluster::{Cluster, Layout};
 use veract_protocol::{SECOND, Timestamp};
 
 use crate::audit::audit_run;
 use crate::driver::{Clock, Request, estimate_presigning_time, run_open_loop, run_setup};
+use crate::fault_report::{FaultReport, InjectedFault};
 use crate::neighbor::NeighborProcess;
 use crate::network::{BYTES_PER_MESSAGE, Network};
 use crate::queries::run_queries;
@@ -92,6 +93,7 @@ impl<'a> Run<'a> {
     }
 
     fn measure_workload(&self, mut workload: impl Workload) -> Result<LoadReport> {
+        self.options.get_fault_offsets_us(workload.get_duration_us())?;
         let (clock, neighbor) = self.set_up_processes(&mut workload)?;
         let setup_s = self.setup_start.elapsed().as_secs_f64();
         let process_count = workload.spawns().count();
@@ -112,7 +114,7 @@ impl<'a> Run<'a> {
         let mut report = LoadReport { seed: self.identity.seed, process_count, setup_s, ..report };
         if !self.options.skip_audit && self.options.generator_index == 0 {
             // The measurements are worth reporting even if the network has failed since.
-            let violations = self.check_network(&workload, clock, report.fault_node.as_deref());
+            let violations = self.check_network(&workload, clock, report.fault_period.as_ref());
             report.set_violations(
                 violations
                     .unwrap_or_else(|error| vec![format!("the audit did not finish: {error}")]),
@@ -190,7 +192,7 @@ impl<'a> Run<'a> {
         let (network, duration_us) = (&self.network, workload.get_duration_us());
         let timeout = Duration::from_secs(self.options.timeout);
         thread::scope(|scope| {
-            let fault_node = scope.spawn(move || self.inject_fault(workload, clock));
+            let fault = scope.spawn(move || self.inject_fault(workload, clock));
             let queries = scope.spawn(move || self.run_query_load(workload, clock));
             let memory_samples = scope.spawn(move || self.sample_memory(clock, duration_us));
             let neighbor = scope.spawn(move || {
@@ -210,11 +212,14 @@ impl<'a> Run<'a> {
             let mut report = LoadReport {
                 accepted_bid_count: workload.count_accepted(&recording),
                 fault: self.options.fault,
-                fault_node: join_thread(fault_node)?,
                 queries: join_thread(queries),
                 neighbor: join_thread(neighbor),
                 ..LoadReport::from_recording(recording, duration_us)
             };
+            if let Some(fault) = join_thread(fault)? {
+                report.fault_node = fault.nodes.first().cloned();
+                report.fault_period = Some(FaultReport::new(fault, &report.seconds));
+            }
             for (second, bytes) in report.seconds.iter_mut().zip(join_thread(memory_samples)) {
                 second.node_memory_bytes = Some(bytes);
             }
@@ -222,17 +227,26 @@ impl<'a> Run<'a> {
         })
     }
 
-    /// Applies `--fault` halfway through the run, and returns the name of the failed node.
-    fn inject_fault(&self, workload: &impl Workload, clock: Clock) -> Result<Option<String>> {
+    /// Applies `--fault`, and ends it after `--fault-duration`.
+    fn inject_fault(
+        &self,
+        workload: &impl Workload,
+        clock: Clock,
+    ) -> Result<Option<InjectedFault>> {
         let Some((fault, cluster)) = self.options.fault.zip(self.network.cluster.as_ref()) else {
             return Ok(None);
         };
-        let offset_us = workload.get_duration_us() / 2;
-        clock.sleep_until(offset_us);
-        let name =
-            fault.fail_node(&self.network, cluster, workload.get_hot_process(offset_us).shard())?;
-        self.environment.report_progress(format!("injected the fault into {name}"));
-        Ok(Some(name))
+        let (start_us, end_us) = self.options.get_fault_offsets_us(workload.get_duration_us())?;
+        clock.sleep_until(start_us);
+        let nodes =
+            fault.fail_nodes(&self.network, cluster, workload.get_hot_process(start_us).shard())?;
+        self.environment.report_progress(format!("injected the fault into {}", nodes.join(", ")));
+        if let Some(end_us) = end_us {
+            clock.sleep_until(end_us);
+            fault.restore_nodes(cluster, &nodes)?;
+            self.environment.report_progress("ended the fault");
+        }
+        Ok(Some(InjectedFault { nodes, start_us, end_us }))
     }
 
     fn run_query_load(&self, workload: &impl Workload, clock: Clock) -> Option<SideLoadReport> {
@@ -267,12 +281,16 @@ impl<'a> Run<'a> {
         &self,
         workload: &impl Workload,
         clock: Clock,
-        fault_node: Option<&str>,
+        period: Option<&FaultReport>,
     ) -> Result<Vec<String>> {
-        if let (Some(fault), Some(cluster), Some(name)) =
-            (self.options.fault, &self.network.cluster, fault_node)
+        if let (Some(fault), Some(cluster), Some(period)) =
+            (self.options.fault, &self.network.cluster, period)
         {
-            fault.restore_node(cluster, name)?;
+            // The audit also covers what the nodes do on their return.
+            if period.end_s.is_none() {
+                fault.restore_nodes(cluster, &period.nodes)?;
+            }
+            cluster.wait_until_ready(Cluster::DEFAULT_READY_TIMEOUT)?;
         }
         self.environment.report_progress("auditing the logs and invariants");
         let end_time = clock.start_time + workload.get_duration_us();

@@ -34,9 +34,15 @@ pub struct LoadOptions {
     /// Seed of the workload [default: random]
     #[arg(long)]
     pub seed: Option<u64>,
-    /// Fail the node that serves the hot process, halfway through the run
+    /// Fail the node that serves the hot process
     #[arg(long)]
     pub fault: Option<Fault>,
+    /// Time of the fault from the start of the load [default: halfway]
+    #[arg(long, value_name = "SECONDS", requires = "fault", value_parser = parse_positive_number)]
+    pub fault_at: Option<f64>,
+    /// Restart or resume the failed nodes after this long [default: after the load]
+    #[arg(long, value_name = "SECONDS", requires = "fault", value_parser = parse_positive_number)]
+    pub fault_duration: Option<f64>,
     /// Time after which a message counts as unsettled
     #[arg(long, value_name = "SECONDS", default_value_t = 60, value_parser = value_parser!(u64).range(10..=590))]
     pub timeout: u64,
@@ -124,7 +130,7 @@ pub struct ReplayOptions {
     pub directory: Option<PathBuf>,
 }
 
-/// A node failure. The node stays down or paused until the load has ended.
+/// A node failure. It lasts for `--fault-duration`, or else until the load has ended.
 #[derive(ValueEnum, Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Fault {
@@ -132,6 +138,12 @@ pub enum Fault {
     PauseScheduler,
     KillCompute,
     KillStorage,
+    PauseCompute,
+    PauseStorage,
+    /// Two members of the committee, so that it loses its threshold
+    KillCommittee,
+    /// Every node; it needs --fault-duration
+    KillAll,
 }
 
 /// A process that competes with the measured ones.
@@ -158,6 +170,21 @@ impl LoadOptions {
 
     pub(crate) fn get_duration_us(&self) -> u64 {
         (self.duration.unwrap_or(DEFAULT_DURATION_SECONDS) * SECOND as f64) as u64
+    }
+
+    /// Returns the offsets of the fault's start and end in a load of `duration_us`.
+    pub(crate) fn get_fault_offsets_us(&self, duration_us: u64) -> Result<(u64, Option<u64>)> {
+        let convert = |seconds: f64| (seconds * SECOND as f64) as u64;
+        let start_us = self.fault_at.map_or(duration_us / 2, convert);
+        let end_us = self.fault_duration.map(|seconds| start_us.saturating_add(convert(seconds)));
+        if end_us.unwrap_or(start_us) > duration_us {
+            let [offset_s, duration_s] =
+                [end_us.unwrap_or(start_us), duration_us].map(|time| time as f64 / SECOND as f64);
+            return Err(BenchError::InvalidInput(format!(
+                "--fault-at and --fault-duration reach {offset_s} s, after the load's end at {duration_s} s"
+            )));
+        }
+        Ok((start_us, end_us))
     }
 
     /// Returns this generator's share of `items`.
@@ -189,6 +216,8 @@ impl LoadOptions {
             format!("--generator-count {generator_count} requires --network, --seed and --start-at")
         } else if self.fault.is_some() && has_network {
             "--fault applies only to a cluster that the benchmark starts: omit --network and VERACT_NETWORK".to_owned()
+        } else if self.fault == Some(Fault::KillAll) && self.fault_duration.is_none() {
+            "--fault kill-all requires --fault-duration".to_owned()
         } else {
             return Ok(());
         };

@@ -7,7 +7,7 @@ use veract_protocol::SECOND;
 
 use crate::driver::Recording;
 use crate::latency::{convert_to_ms, find_longest_gap_us};
-use crate::{Fault, Percentiles};
+use crate::{Fault, FaultReport, Percentiles};
 
 const MAX_REPORTED_VIOLATIONS: usize = 100;
 
@@ -37,6 +37,7 @@ pub struct LoadReport {
     pub node_memory_bytes: Option<u64>,
     pub fault: Option<Fault>,
     pub fault_node: Option<String>,
+    pub fault_period: Option<FaultReport>,
     pub queries: Option<SideLoadReport>,
     pub neighbor: Option<SideLoadReport>,
     pub audit: AuditStatus,
@@ -195,7 +196,12 @@ impl fmt::Display for LoadReport {
         rows.extend(
             self.node_memory_bytes.map(|bytes| ("node memory", format!("{} MiB", bytes >> 20))),
         );
-        rows.extend(self.fault_node.clone().map(|name| ("failed node", name)));
+        if let Some(period) = &self.fault_period {
+            rows.extend(period.list_rows());
+            let latencies =
+                self.seconds.iter().map(|second| format!("{:.0}", second.settlement_p99_ms));
+            rows.push(("p99 by second", format!("{} ms", Vec::from_iter(latencies).join(" "))));
+        }
         rows.extend(self.list_side_loads().map(|(name, load)| {
             (
                 name,

@@ -40,6 +40,18 @@ fn market_settles_every_bid_despite_a_fault() {
 }
 
 #[test]
+fn market_measures_the_end_of_a_fault() {
+    let report = run_standalone(
+        "bench market --processes 200 --rate 600 --duration 3 --fault kill-committee --fault-at 1 --fault-duration 1",
+    );
+    assert_fields(&report, json!({"bid_count": 150, "unsettled_count": 0, "audit": "passed"}));
+    let period = &report["fault_period"];
+    assert_fields(period, json!({"start_s": 1.0, "end_s": 2.0}));
+    assert_eq!(period["nodes"].as_array().unwrap().len(), 2);
+    assert_eq!(period["after"]["worst_second_p99_ms"], report["seconds"][2]["settlement_p99_ms"]);
+}
+
+#[test]
 fn generators_share_one_chain_run() {
     let cluster = start_cluster(SMALL_LAYOUT);
     let directory = &cluster.directory().0;
