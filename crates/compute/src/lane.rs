@@ -1,22 +1,23 @@
 //! One lane's machine: connects the feed, the executor, deliveries, cursors and reads.
 
-use std::collections::BTreeMap;
+mod shards;
+
+use std::collections::{BTreeMap, VecDeque};
 
 use veract_machine::{Address, Instant, MachineStatus, Peer};
 use veract_protocol::{
-    Feed, HashedEntry, Height, MILLISECOND, Premise, Registry, RegistryVersion, ShardId,
-    wire::Packet,
+    Feed, HashedEntry, Height, MILLISECOND, Premise, RegistryVersion, ShardId,
+    wire::{Packet, Request},
 };
 
 use crate::{
     ComputeOptions, Context,
-    checkpoint::rebuild_checkpoints,
-    cursor::{CursorWriter, PeerMonitor, Recovery, recover_shards},
+    cursor::{CursorWriter, PeerMonitor, Recovery},
     delivery::ResultSender,
     execution::{ExecutionEvent, Executor},
-    options::LaneBudget,
+    preload::{PreloadEvent, Preloader},
     reads::{FinishedRead, Reads},
-    role::{list_served_lanes, list_served_shards},
+    standby::Standby,
     subscription::Subscription,
     tasks::{Io, Tasks},
 };
@@ -29,8 +30,9 @@ pub enum Event {
     Execution(ExecutionEvent),
     /// A read of missing blocks has ended; `None` if it failed.
     GapRead(Option<Feed>),
-    /// The recovery of the shards that were joined at this registry version has ended.
-    Recovered(RegistryVersion, Recovery),
+    /// The recovery of the shards that were joined under this number has ended.
+    Recovered(u64, Recovery),
+    Preload(PreloadEvent),
     CursorAppended,
     PeersChecked(PeerMonitor),
     ReadFinished(Box<FinishedRead>),
@@ -48,8 +50,13 @@ pub struct LaneUnit {
     is_speculative: bool,
     /// The version to which the served shards were last adapted.
     registry_version: Option<RegistryVersion>,
-    /// The shards in recovery, with the version at which each was joined.
-    recovering: BTreeMap<ShardId, RegistryVersion>,
+    /// The shards in recovery, with the value of `join_count` when each was joined.
+    recovering: BTreeMap<ShardId, u64>,
+    join_count: u64,
+    /// Finished recoveries whose obligations the executor takes over in steps.
+    recoveries: VecDeque<(u64, Recovery)>,
+    standby: Standby,
+    preloader: Preloader,
     tasks: Tasks,
     subscription: Subscription,
     executor: Executor,
@@ -80,6 +87,10 @@ impl LaneUnit {
             is_speculative: options.is_speculative,
             registry_version: None,
             recovering: BTreeMap::new(),
+            join_count: 0,
+            recoveries: VecDeque::new(),
+            standby: Standby::new(io.identity.node_id),
+            preloader: Preloader::default(),
             tasks: Tasks::new(io.clone()),
             subscription: Subscription::new(io.clone(), seed),
             executor: Executor::new(io.clone(), options),
@@ -112,9 +123,14 @@ impl LaneUnit {
                     );
                 }
             }
-            (Packet::Request { id, request }, _) => {
-                self.reads.handle_request(context, from, id, *request)
-            }
+            (Packet::Request { id, request }, peer) => match (*request, peer) {
+                (Request::ListStates { shards, first_index }, Peer::Node(_)) => {
+                    let response = self.list_states(&context.registry, &shards, first_index);
+                    context.send_response(from, id, response);
+                }
+                (request, _) => self.reads.handle_request(context, from, id, request),
+            },
+            (Packet::PrepareShards(shards), _) => self.prepare_shards(context, from, shards),
             (Packet::RequestAttestations(range), Peer::Node(member))
                 if context.registry.get_committee(range.source.shard()).contains(&member) =>
             {
@@ -145,9 +161,7 @@ impl LaneUnit {
     }
 
     pub(crate) fn flush(&mut self, context: &mut Context) {
-        if self.registry_version != Some(context.registry.version()) {
-            self.apply_registry(context.now, &context.registry);
-        }
+        self.apply_registry(context.now, &context.registry);
         if self.yield_to_deliveries(context) {
             return;
         }
@@ -170,6 +184,7 @@ impl LaneUnit {
     pub(crate) fn get_deadline(&self) -> Option<Instant> {
         if self.deferred_since.is_some()
             || self.executor.has_ready_processes()
+            || !self.recoveries.is_empty()
             || self.reads.can_start_read()
             || !self.executor.log.slots.is_empty()
         {
@@ -181,6 +196,7 @@ impl LaneUnit {
             renewal.and(self.cursors.get_deadline()),
             renewal.and(self.monitor.as_ref().map(|monitor| monitor.next_check)),
             self.tasks.get_deadline(),
+            self.standby.get_deadline(),
             self.executor.outbox.get_deadline(),
             self.executor.get_eviction_deadline(),
             self.results.get_deadline(),
@@ -198,6 +214,8 @@ impl LaneUnit {
             });
         let mut gauges = self.executor.list_gauges();
         gauges.extend(self.reads.list_gauges());
+        gauges.push(("compute_standby_shards", self.standby.shards().count() as u64));
+        gauges.push(("compute_preload_hints", self.preloader.count_hints() as u64));
         gauges.extend(
             self.subscription.heights().map(|(_, height)| ("compute_feed_height", height)).min(),
         );
@@ -220,13 +238,17 @@ impl LaneUnit {
         }
         for (entry, result) in log.slots.drain(..) {
             self.reads.cache_slot(&entry, &result);
-            self.results.push_result(result);
+            if !self.standby.has_shard(entry.process().shard()) {
+                self.results.push_result(result);
+            }
         }
         log.forks.drain(..).for_each(|fork| self.reads.cache_fork(fork));
         self.results.flush(context, &self.io.identity, &mut self.executor.outbox);
         self.reads.start_reads(context, &self.executor);
         self.subscription.flush(context);
         self.executor.outbox.start_polls(context.now);
+        self.continue_recovery(context);
+        self.leave_expired_shard(context);
         self.executor.start_loads();
         self.executor.evict_states(context.now);
         self.cursors.flush(context.now, &self.subscription, &mut self.executor);
@@ -234,6 +256,7 @@ impl LaneUnit {
             self.io.start_task(|io| monitor.check_peers(io, self.cursors.entry_heights.clone()));
         }
         self.poll_tasks(context);
+        self.preloader.flush(&self.io, &self.executor);
     }
 
     fn poll_tasks(&mut self, context: &mut Context) {
@@ -246,103 +269,14 @@ impl LaneUnit {
                         &mut build_sink(&mut self.executor, &mut self.cursors),
                     );
                 }
-                Event::Recovered(version, recovery) => {
-                    self.finish_recovery(context, version, recovery)
-                }
+                Event::Recovered(number, recovery) => self.recoveries.push_back((number, recovery)),
+                Event::Preload(event) => self.preloader.handle_event(&mut self.executor, event),
                 Event::CursorAppended => self.cursors.finish_append(context.now),
                 Event::PeersChecked(monitor) => self.monitor = Some(monitor),
                 Event::ReadFinished(read) => {
                     self.reads.finish_read(context, &mut self.executor.outbox, *read)
                 }
             }
-        }
-    }
-
-    /// Adapts the served shards and the budget to `registry`.
-    fn apply_registry(&mut self, now: Instant, registry: &Registry) {
-        let (unit, version) = (self.io.identity.node_id, registry.version());
-        let previous_version = self.registry_version.replace(version);
-        let (previous, served) =
-            (self.subscription.list_shards(), list_served_shards(registry, unit, self.io.lane));
-        for &shard in &previous {
-            if !served.contains(&shard) {
-                self.leave_shard(now, shard);
-            } else if registry.get_committees(shard).last().map(|committee| committee.version)
-                > previous_version
-            {
-                self.io.count("compute_committee_changes", 1);
-                self.executor.outbox.resend_from_shard(shard);
-            }
-        }
-        let joined: Vec<_> =
-            served.iter().copied().filter(|shard| !previous.contains(shard)).collect();
-        for (conviction_version, conviction) in registry.convictions() {
-            let Some((process, slot)) = conviction.revoked_checkpoint else { continue };
-            let is_new = Some(*conviction_version) > previous_version;
-            if is_new && registry.get_lane(process.shard()) == self.io.lane {
-                self.executor.discard_revoked_state(process, slot);
-                self.reads.discard_process(process);
-            }
-            if joined.contains(&process.shard()) || (is_new && served.contains(&process.shard())) {
-                self.io.start_task(|io| rebuild_checkpoints(io, process));
-            }
-        }
-        if !joined.is_empty() {
-            self.join_shards(version, joined);
-        }
-        // A lane that only answers reads uses just the snapshot part of its share.
-        let share_count = match served.is_empty() {
-            true => registry.parameters().lane_count.into(),
-            false => list_served_lanes(registry, unit).len(),
-        };
-        let budget = LaneBudget::new(self.memory_budget_bytes / share_count);
-        self.executor.set_budget(budget);
-        self.reads.set_budget(budget);
-        self.executor.outbox.update_poll_interval(registry);
-    }
-
-    fn join_shards(&mut self, version: RegistryVersion, shards: Vec<ShardId>) {
-        for &shard in &shards {
-            self.subscription.add_shard(shard);
-            self.recovering.insert(shard, version);
-        }
-        self.io.start_task(async move |io| {
-            let recovery = recover_shards(&io, &shards).await;
-            io.emit_event(Event::Recovered(version, recovery));
-        });
-    }
-
-    fn leave_shard(&mut self, now: Instant, shard: ShardId) {
-        self.io.count("compute_shards_left", 1);
-        self.recovering.remove(&shard);
-        self.subscription.remove_shard(shard);
-        self.cursors.remove_shard(now, shard, &self.executor);
-        self.executor.remove_shard(shard);
-    }
-
-    fn finish_recovery(
-        &mut self,
-        context: &mut Context,
-        version: RegistryVersion,
-        recovery: Recovery,
-    ) {
-        let Recovery { height, mut obligations, own_cursors } = recovery;
-        let recovered = self.recovering.extract_if(.., |_, joined_at| *joined_at == version);
-        let shards: Vec<_> = recovered.map(|(shard, _)| shard).collect();
-        obligations.retain(|(process, ..)| shards.contains(&process.shard()));
-        tracing::info!(lane = %self.io.lane, shard_count = shards.len(), height, process_count = obligations.len(), "recovered shards");
-        context.count("compute_recovered_shards", shards.len() as u64);
-        context.count("compute_recovered_processes", obligations.len() as u64);
-        self.cursors.adopt_cursors(context.now, own_cursors);
-        for (process, obligation, head) in obligations {
-            self.executor.add_obligation(process, obligation, head);
-        }
-        for shard in shards {
-            self.subscription.start_shard(
-                shard,
-                height,
-                &mut build_sink(&mut self.executor, &mut self.cursors),
-            );
         }
     }
 }

@@ -53,7 +53,7 @@ impl Role for ComputeRole {
         seed: u64,
     ) -> Result<ComputeMachine> {
         if lane == LaneId::CONTROL {
-            return Ok(ComputeMachine::Control(RegistryFollower::new(seed)));
+            return Ok(ComputeMachine::Control(RegistryFollower::with_scheduler_probe(seed)));
         }
         let modules = self.modules.get_or_init(|| match Vm::new(registry.parameters()) {
             Ok(vm) => Ok(Arc::new(ModuleCache::new(Arc::new(vm)))),
@@ -77,6 +77,9 @@ impl Machine for ComputeMachine {
     fn prepare(registry: &Registry, lane: LaneId, from: Address, packet: Packet) -> Result<Packet> {
         match packet {
             Packet::Request { .. } => {}
+            Packet::Pong => _ = from.peer.require_role(registry, NodeRole::Scheduler)?,
+            // A response is used only if its sender got the request.
+            Packet::Response { .. } if matches!(from.peer, Peer::Node(_)) => {}
             Packet::RequestAttestations(_) => {
                 _ = from.peer.require_role(registry, NodeRole::Compute)?
             }

@@ -64,7 +64,8 @@ impl ReplicaSelector {
     }
 }
 
-/// Returns the preferred replica of `lane`; if all have failed, the one that failed first.
+/// Returns the preferred replica of `lane`, if possible in this unit's site; if all have failed, the
+/// one that failed first.
 pub fn select_replica(io: &Io, lane: LaneId) -> Result<NodeId> {
     select_replica_from(io, lane, 0)
 }
@@ -75,7 +76,9 @@ fn select_replica_from(io: &Io, lane: LaneId, offset: usize) -> Result<NodeId> {
     let selector = io.replicas.lock();
     let list_replicas = || selector.rotate_nodes(registry.get_replicas(lane));
     let replicas = list_replicas().skip(offset).chain(list_replicas().take(offset));
-    let replica = replicas.min_by_key(|node| selector.get_penalty(lane, *node, now));
+    let is_remote = |node| registry.get_site(node) != registry.get_site(selector.unit);
+    let replica =
+        replicas.min_by_key(|node| (selector.get_penalty(lane, *node, now), is_remote(*node)));
     replica.ok_or_else(|| Error::Malformed(format!("lane {lane} does not exist")))
 }
 

@@ -86,6 +86,8 @@ pub struct Environment {
     pub module_locks: ModuleLocks,
     pub replay_gate: ReplayGate,
     pub replicas: Mutex<ReplicaSelector>,
+    /// The shards that the machine follows without a seat.
+    pub standby_shards: Mutex<BTreeSet<veract_protocol::ShardId>>,
     mailbox: Mutex<Mailbox>,
 }
 
@@ -129,6 +131,7 @@ impl Io {
             module_locks,
             replay_gate: ReplayGate::default(),
             replicas,
+            standby_shards: Mutex::default(),
             mailbox: mailbox.into(),
         }))
     }

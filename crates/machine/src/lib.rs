@@ -9,12 +9,14 @@ mod fair_queue;
 mod leader_tracker;
 mod pacer;
 mod registry_follower;
+mod scheduler_probe;
 
 pub use context::*;
 pub use fair_queue::FairQueue;
 pub use leader_tracker::LeaderTracker;
 pub use pacer::Pacer;
 pub use registry_follower::{CONTROL_HEARTBEAT_INTERVAL, RegistryFollower};
+pub use scheduler_probe::ISOLATION_ROUND_COUNT;
 use veract_protocol::{LaneId, Registry, wire::Packet};
 
 /// Microseconds on a clock that never goes back, from an arbitrary origin.

@@ -2,9 +2,14 @@
 
 use std::sync::Arc;
 
-use veract_protocol::{LaneId, MILLISECOND, NodeRole, wire::Packet};
+use veract_protocol::{
+    LaneId, MILLISECOND, NodeRole,
+    wire::{Packet, UnitReport},
+};
 
-use crate::{Address, Context, Instant, LeaderTracker, MachineStatus, Peer};
+use crate::{
+    Address, Context, Instant, LeaderTracker, MachineStatus, Peer, scheduler_probe::SchedulerProbe,
+};
 
 /// Time between a node's heartbeats to the control lane's leader.
 pub const CONTROL_HEARTBEAT_INTERVAL: u64 = 250 * MILLISECOND;
@@ -15,6 +20,8 @@ pub struct RegistryFollower {
     tracker: LeaderTracker,
     next_heartbeat: Instant,
     has_caught_up: bool,
+    /// On a compute unit.
+    probe: Option<SchedulerProbe>,
 }
 
 impl RegistryFollower {
@@ -23,10 +30,20 @@ impl RegistryFollower {
             tracker: LeaderTracker::new(LaneId::CONTROL, seed),
             next_heartbeat: 0,
             has_caught_up: false,
+            probe: None,
         }
     }
 
+    /// Returns the follower of a compute unit, which also reports when it reaches no scheduler.
+    pub fn with_scheduler_probe(seed: u64) -> Self {
+        Self { probe: Some(SchedulerProbe::new(seed)), ..Self::new(seed) }
+    }
+
     pub fn handle_packet<C>(&mut self, context: &mut Context<C>, from: Address, packet: Packet) {
+        if let (Packet::Pong, Some(probe), Peer::Node(node)) = (&packet, &mut self.probe, from.peer)
+        {
+            return probe.handle_pong(node);
+        }
         let Ok(replica) = from.peer.require_role(&context.registry, NodeRole::Storage) else {
             return;
         };
@@ -38,6 +55,7 @@ impl RegistryFollower {
                     send_heartbeat(context, leader);
                 }
             }
+            Packet::Ping => send_heartbeat(context, from),
             Packet::Registry(update) => match context.registry.apply_update(&update) {
                 Ok(registry) => context.publish_registry(Arc::new(registry)),
                 Err(error) => tracing::debug!(%replica, %error, "registry update was not applied"),
@@ -53,7 +71,11 @@ impl RegistryFollower {
     pub fn flush<C>(&mut self, context: &mut Context<C>) {
         if context.now >= self.next_heartbeat {
             self.next_heartbeat = context.now + CONTROL_HEARTBEAT_INTERVAL;
+            let unanswered = self.probe.as_mut().and_then(|probe| probe.send_pings(context));
             for target in self.tracker.select_targets(&context.registry, context.now) {
+                if let Some(schedulers) = unanswered.clone() {
+                    context.send(target, Packet::UnitReport(UnitReport::Isolated(schedulers)));
+                }
                 send_heartbeat(context, target);
             }
         }

@@ -158,6 +158,15 @@ pub enum Packet {
         shard: ShardId,
         unit: NodeId,
     },
+    /// To a control lane machine. A scheduler answers a compute unit with `Pong`, and any node
+    /// answers the control lane's leader with `Heartbeat`.
+    Ping,
+    Pong,
+    /// Control lane leader to a compute unit's lane, repeated: follow these shards, whose seats it is
+    /// about to get. The reply is [`UnitReport::Prepared`].
+    PrepareShards(Vec<ShardId>),
+    /// Compute unit to the control lane's leader.
+    UnitReport(UnitReport),
     /// Compute unit to the other members of a committee: attest these messages, even if a memory
     /// limit keeps their source from being executed. There is no reply.
     RequestAttestations(ChannelRange),
@@ -210,6 +219,19 @@ pub const MAX_SLOT_WAIT: u64 = crate::SECOND / 2;
 
 /// See [`Packet::WatchBlocks`].
 pub const MAX_WATCHED_BLOCKS: Height = 4_096;
+
+/// The longest list in [`UnitReport::Isolated`].
+pub const MAX_UNANSWERED_SCHEDULERS: usize = 12;
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum UnitReport {
+    /// The unit follows these shards, and has loaded their active states.
+    Prepared(#[borsh(deserialize_with = "deserialize_list::<65_536, _>")] Vec<ShardId>),
+    /// Sent with each heartbeat while no scheduler answers the unit. These are the last that it tried.
+    Isolated(
+        #[borsh(deserialize_with = "deserialize_list::<MAX_UNANSWERED_SCHEDULERS, _>")] Vec<NodeId>,
+    ),
+}
 
 /// The current grant of a shard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, serde::Serialize)]
@@ -304,6 +326,9 @@ pub enum Request {
 
     /// To any replica of a lane. `Report`, once every block in the replica's log is certified.
     GetReport(crate::ReportQuery),
+    /// `States`: the heads of the processes of `shards` in one page of the unit's resident states.
+    /// Only from compute units.
+    ListStates { shards: Vec<ShardId>, first_index: u32 },
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -337,4 +362,8 @@ pub enum Response {
     DryRun(Signed<DryRunAnswer>),
     Results(Attested<ExecutionResult>),
     Report(Box<Signed<crate::LaneReport>>),
+    States {
+        heads: Vec<(ProcessId, Slot, Hash)>,
+        next_index: Option<u32>,
+    },
 }

@@ -23,6 +23,8 @@ pub enum Input {
     /// Relayed unverified: the clients verify results.
     Results(Attested<ExecutionResult>),
     Deliver(VerifiedDeliveries),
+    /// From a compute unit.
+    Ping,
     /// Any packet from a storage node.
     Storage(NodeId, Packet),
 }
@@ -65,6 +67,9 @@ impl Input {
                     message_ids,
                     is_escalated,
                 })
+            }
+            Packet::Ping if from.peer.require_role(registry, NodeRole::Compute).is_ok() => {
+                Self::Ping
             }
             packet => Self::Storage(from.peer.require_role(registry, NodeRole::Storage)?, packet),
         })

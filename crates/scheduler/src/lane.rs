@@ -80,6 +80,7 @@ impl LaneScheduler {
             Input::Watch(cascades) => {
                 cascades.into_iter().for_each(|cascade| self.relay.add_watch(from.peer, cascade))
             }
+            Input::Ping => {}
             Input::Unwatch(cascades) => {
                 cascades.into_iter().for_each(|cascade| self.relay.remove_watch(from.peer, cascade))
             }

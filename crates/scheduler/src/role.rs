@@ -58,6 +58,7 @@ impl Machine for SchedulerMachine {
             (Self::Control(follower), Input::Storage(_, packet)) => {
                 follower.handle_packet(context, from, packet)
             }
+            (Self::Control(_), Input::Ping) => context.send(from, Packet::Pong),
             (Self::Control(_), _) => {}
         }
     }

@@ -45,6 +45,7 @@ pub enum LeaderInput {
     EscalateMessages(Vec<(MessageId, Result<Message>)>),
     EscalateDeliveries(Attested<Message>, Vec<Hash>),
     ReportPeer { reporter: NodeId, shard: ShardId, unit: NodeId },
+    UnitReport(NodeId, veract_protocol::wire::UnitReport),
 }
 
 impl Input {
@@ -141,6 +142,9 @@ impl LeaderInput {
                 shard,
                 unit,
             },
+            (Packet::UnitReport(report), _) => {
+                Self::UnitReport(peer.require_role(registry, NodeRole::Compute)?, report)
+            }
             _ => return Err(Error::Malformed("packet is not for a storage node".to_owned())),
         })
     }

@@ -73,6 +73,10 @@ fn start_submission(io: &Io, checkpoint: Checkpoint, mut link: ChainLink) -> Cha
         if let Some(previous) = previous {
             _ = previous.await;
         }
+        // The members may fail before it counts, and no later checkpoint counts without it.
+        while io.standby_shards.lock().contains(&process.shard()) {
+            io.sleep(SECOND).await;
+        }
         submit_checkpoint(&io, checkpoint, is_current).await;
         _ = sender.send(());
     });

@@ -127,10 +127,10 @@ impl CursorWriter {
         mut update: CursorUpdate,
         executor: &Executor,
     ) -> Vec<Cursor> {
-        let previous_heights = mem::replace(&mut self.logged_heights, update.heights.clone());
-        let has_new_shard =
-            update.heights.keys().any(|shard| !previous_heights.contains_key(shard));
-        let is_full = has_new_shard
+        self.logged_heights.clone_from(&update.heights);
+        // The series still has the obligations that this unit logged when it last served the shard.
+        let has_rejoined_shard = update.heights.keys().any(|shard| self.former.contains_key(shard));
+        let is_full = has_rejoined_shard
             || self.remaining_series_bytes == 0
             || self.position.index >= MAX_SERIES_RECORDS;
         if is_full {

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use veract_machine::Address;
 use veract_protocol::{Attested, Hash, Identity, Message, Premise, wire::Packet};
 
-use super::{channel::Channel, split_batches};
+use super::{channel::Channel, is_attester, split_batches};
 use crate::Context;
 
 /// A message with its id.
@@ -34,6 +34,7 @@ impl Batches {
     /// Signs and sends all messages.
     pub fn send_packets(&mut self, context: &mut Context, identity: &Identity) {
         while let Some(((premise, address), mut messages)) = self.0.pop_first() {
+            messages.retain(|(_, message)| is_attester(&context.registry, identity, message));
             // A scheduler uses or drops the messages of one committee together. If they are adjacent
             // leaves, the evidence in the log needs few proof hashes (journal/evidence-encoding.md).
             messages.sort_by_cached_key(|(_, message)| {

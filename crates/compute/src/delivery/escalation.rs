@@ -67,6 +67,9 @@ impl Outbox {
 }
 
 fn send_escalation(context: &mut Context, io: &Io, leader: Address, message: Message) {
+    if !super::is_attester(&context.registry, &io.identity, &message) {
+        return;
+    }
     context.count("compute_escalations", 1);
     context.send(leader, Packet::Deliver(Attested::sign(&io.identity, vec![message])));
 }

@@ -14,12 +14,18 @@ pub use results::ResultSender;
 pub use route::Poll;
 pub use timers::build_timer_hint;
 use veract_protocol::{
-    Delivery, ExecutionResult,
+    Delivery, ExecutionResult, Identity, Message, Registry,
     limits::{MAX_BATCH_ITEMS, TARGET_BATCH_BYTES},
 };
 
 /// The approximate size of a message or result without its variable parts.
 const FIXED_ITEM_BYTES: usize = 256;
+
+/// Whether the unit with `identity` has a seat for the source of `message`, and is not on standby.
+fn is_attester(registry: &Registry, identity: &Identity, message: &Message) -> bool {
+    let get_committee = |source: veract_protocol::ProcessId| registry.get_committee(source.shard());
+    message.source().is_some_and(|source| get_committee(source).contains(&identity.node_id))
+}
 
 pub fn estimate_delivery_size(delivery: &Delivery) -> usize {
     FIXED_ITEM_BYTES + delivery.body.count_variable_bytes()

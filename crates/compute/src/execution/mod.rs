@@ -7,6 +7,7 @@ mod loading;
 mod obligations;
 mod owners;
 mod prefetch;
+mod preloading;
 mod record;
 mod running;
 mod slice;
@@ -169,7 +170,12 @@ impl Executor {
     }
 
     fn add_entry(&mut self, height: Height, entry: HashedEntry) {
-        let key = self.find_or_insert_record(entry.process(), entry.slot - 1);
+        let mut key = self.find_or_insert_record(entry.process(), entry.slot - 1);
+        if entry.slot <= self.records[key].head_slot {
+            // The state was preloaded from a member that was ahead of this unit's feed.
+            self.remove_record(key);
+            key = self.find_or_insert_record(entry.process(), entry.slot - 1);
+        }
         let has_room = self.has_queue_capacity(&self.records[key]);
         let record = &mut self.records[key];
         if !record.has_backlog() {

@@ -1,5 +1,6 @@
 //! A scheduler relays results unverified. The oracle tells an injected batch from an altered one.
 
+use veract_machine::{Address, Peer};
 use veract_protocol::{MILLISECOND, wire::Packet};
 use veract_sim::{Layout, Workload, World};
 
@@ -14,16 +15,24 @@ fn inject_invalid_results(is_registered: bool) -> World {
         .find_map(|_| {
             world.run_for(MILLISECOND / 10);
             world.recorded_packets.iter().flatten().find_map(|(from, to, packet)| match packet {
-                Packet::Results(results) => Some((*from, *to, results.clone())),
+                Packet::Results(results) if from.peer == Peer::Node(results.signer) => {
+                    Some((*from, *to, results.clone()))
+                }
                 _ => None,
             })
         })
         .expect("a unit sends results within a second");
+    // The simulated client watches only some of its cascades, and only watched results are relayed.
+    let client = Address { peer: Peer::Client(0), lane: to.lane };
+    let cascades = results.batch.values().map(|result| result.cascade).collect();
+    world.send_packet(client, to, Packet::Watch(cascades));
+    world.run_for(MILLISECOND);
     results.batch.items[0].1.slot += 1;
     if is_registered {
         world.oracle.add_injected_results(&results);
     }
     world.send_packet(from, to, Packet::Results(results));
+    world.run_for(100 * MILLISECOND);
     world.wait_until_settled();
     world
 }

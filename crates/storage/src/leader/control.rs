@@ -1,26 +1,39 @@
 //! The control lane leader's view of other nodes: their registry versions and the liveness of compute units.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use veract_machine::CONTROL_HEARTBEAT_INTERVAL;
+use veract_machine::{CONTROL_HEARTBEAT_INTERVAL, ISOLATION_ROUND_COUNT};
 use veract_protocol::{
-    NodeId, NodeRole, NodeStatus, Registry, RegistryChange, RegistryVersion, SECOND, ShardId,
-    wire::Packet,
+    MILLISECOND, NodeId, NodeRole, NodeStatus, Registry, RegistryChange, RegistryVersion, SECOND,
+    ShardId,
+    wire::{Packet, UnitReport},
 };
 
 use super::clock::Uptime;
 use crate::{Context, ledger::Ledger, reader::Reader};
 
+use super::seats::{Handover, LivenessChange, find_urgent_change, list_stalled_shards};
+
+/// Time without a heartbeat after which a node is pinged, since it may not know this leader.
+const PING_DELAY: u64 = CONTROL_HEARTBEAT_INTERVAL + 50 * MILLISECOND;
+/// Time without a heartbeat after which units are replaced if their committee has lost its threshold.
+/// At a round trip of 150 ms it covers one retransmission, or a new connection and a ping.
+const STALL_TIMEOUT: u64 = 750 * MILLISECOND;
+/// Units that fail together sent their last heartbeats within one interval, and are replaced together.
+const JOINT_FAILURE_TIMEOUT: u64 = STALL_TIMEOUT - CONTROL_HEARTBEAT_INTERVAL - 50 * MILLISECOND;
+/// The time for which no scheduler has answered a unit when it first reports that.
+const ISOLATION_DELAY: u64 = ISOLATION_ROUND_COUNT * CONTROL_HEARTBEAT_INTERVAL;
 /// Time without a heartbeat after which a unit is replaced. The other members keep working
 /// meanwhile, and a replacement must load the shard, so a quick restart should not cause one.
 const SUSPENSION_TIMEOUT: u64 = 5 * SECOND;
-/// Time of uninterrupted heartbeats after which a suspended unit returns.
+/// Time of uninterrupted heartbeats after which a suspended unit's return is prepared.
 const RESUMPTION_DELAY: u64 = 2 * SECOND;
 const MAX_HEARTBEAT_GAP: u64 = 4 * CONTROL_HEARTBEAT_INTERVAL;
 const REPORT_VALIDITY: u64 = 10 * SECOND;
 const REPORTED_SUSPENSION: u64 = 60 * SECOND;
-/// Changes are collected for this long, so that many failures cause few registry versions.
-const CHECK_INTERVAL: u64 = SECOND / 2;
+const CHECK_INTERVAL: u64 = 50 * MILLISECOND;
+/// Time after which a change that the registry does not show is chosen again.
+const CHANGE_TIMEOUT: u64 = SECOND;
 
 #[derive(Clone, Copy, Default)]
 struct NodeState {
@@ -29,6 +42,17 @@ struct NodeState {
     /// The start of the current run of heartbeats.
     live_since: Uptime,
     reported_until: Uptime,
+    /// Until then, the unit counts as cut off from the schedulers.
+    isolated_until: Uptime,
+    /// When the node was last known to reach this leader and the schedulers.
+    working_at: Uptime,
+    next_ping: Uptime,
+}
+
+impl NodeState {
+    fn has_failed_for(&self, now: Uptime, duration: u64) -> bool {
+        now >= self.working_at + duration || now < self.reported_until
+    }
 }
 
 #[derive(Default)]
@@ -37,6 +61,12 @@ pub struct ControlLeader {
     /// The time of each report, by shard, reported unit and reporter.
     reports: BTreeMap<(ShardId, NodeId, NodeId), Uptime>,
     next_check: Uptime,
+    /// The version on which the last change was based, and when it times out.
+    last_change: Option<(RegistryVersion, Uptime)>,
+    /// The last inputs for which no urgent change existed.
+    hopeless_failure: Option<(RegistryVersion, [BTreeSet<NodeId>; 2])>,
+    handover: Handover,
+    next_handover_check: Uptime,
 }
 
 impl ControlLeader {
@@ -47,10 +77,41 @@ impl ControlLeader {
         registry_version: RegistryVersion,
     ) {
         let state = self.nodes.entry(node).or_default();
-        if now > state.last_heartbeat + MAX_HEARTBEAT_GAP {
-            state.live_since = now;
+        if now >= state.isolated_until {
+            if now > state.working_at + STALL_TIMEOUT {
+                state.live_since = now;
+            }
+            state.working_at = now;
         }
         (state.last_heartbeat, state.registry_version) = (now, registry_version);
+        state.next_ping = now + PING_DELAY;
+    }
+
+    pub fn handle_unit_report(
+        &mut self,
+        registry: &Registry,
+        now: Uptime,
+        unit: NodeId,
+        report: UnitReport,
+    ) {
+        match report {
+            UnitReport::Prepared(shards) => self.handover.handle_prepared(now, unit, &shards),
+            UnitReport::Isolated(schedulers) => {
+                // Otherwise the schedulers are at fault, and a substitute would not reach them either.
+                let was_reachable = |id: &NodeId| {
+                    registry.get_key(*id, NodeRole::Scheduler).is_ok()
+                        && self.nodes.get(id).is_some_and(|state| {
+                            !state.has_failed_for(now, JOINT_FAILURE_TIMEOUT)
+                                && now >= state.live_since + 2 * ISOLATION_DELAY
+                        })
+                };
+                if schedulers.iter().any(was_reachable) {
+                    let state = self.nodes.entry(unit).or_default();
+                    state.isolated_until = now + STALL_TIMEOUT;
+                    state.working_at = state.working_at.min(now.saturating_sub(ISOLATION_DELAY));
+                }
+            }
+        }
     }
 
     /// Suspends `unit` once a threshold of its peers in one committee have reported it.
@@ -103,25 +164,115 @@ impl ControlLeader {
             return None;
         }
         self.next_check = now + CHECK_INTERVAL;
-        let (mut suspended, mut resumed) = (Vec::new(), Vec::new());
-        for node in context.registry.nodes().iter().filter(|node| node.role == NodeRole::Compute) {
-            let state = self.nodes.get(&node.id).copied().unwrap_or_default();
-            let is_failed =
-                now >= state.last_heartbeat + SUSPENSION_TIMEOUT || now < state.reported_until;
-            let is_stable = state.last_heartbeat >= state.live_since + RESUMPTION_DELAY;
-            match node.status {
-                NodeStatus::Active if is_failed => suspended.push(node.id),
-                NodeStatus::Suspended if !is_failed && is_stable => resumed.push(node.id),
-                _ => {}
-            }
-        }
-        if suspended.is_empty() && resumed.is_empty() {
+        self.ping_silent_nodes(context, now);
+        let version = context.registry.version();
+        if self.last_change.is_some_and(|(base, deadline)| base == version && now < deadline) {
             return None;
         }
-        tracing::info!(?suspended, ?resumed, "changing committees");
-        context.count("storage_units_suspended", suspended.len() as u64);
-        context.count("storage_units_resumed", resumed.len() as u64);
-        Some(RegistryChange::Liveness { suspended, resumed })
+        let change = self
+            .find_urgent_change(context, now)
+            .or_else(|| self.find_planned_change(context, now))?;
+        self.last_change = Some((version, now + CHANGE_TIMEOUT));
+        tracing::info!(?change.suspended, ?change.resumed, "changing committees");
+        context.count("storage_units_suspended", change.suspended.len() as u64);
+        context.count("storage_units_resumed", change.resumed.len() as u64);
+        Some(change.to_registry_change())
+    }
+
+    /// A new leader pings every node at once. Later pings slow down as a silence lasts.
+    fn ping_silent_nodes(&mut self, context: &mut Context, now: Uptime) {
+        let mut silent = Vec::new();
+        for node in context.registry.nodes() {
+            let state = self.nodes.entry(node.id).or_default();
+            let is_expected =
+                node.role != NodeRole::Storage && node.status <= NodeStatus::Suspended;
+            if is_expected && now >= state.next_ping {
+                state.next_ping = now + PING_DELAY.max(now - state.last_heartbeat);
+                silent.push(node.id);
+            }
+        }
+        if !silent.is_empty() {
+            context.broadcast(silent, Packet::Ping);
+        }
+    }
+
+    /// Returns the compute units with `status` whose state `is_match`.
+    fn select_units(
+        &self,
+        registry: &Registry,
+        status: NodeStatus,
+        is_match: impl Fn(&NodeState) -> bool,
+    ) -> BTreeSet<NodeId> {
+        let units = registry.nodes().iter().filter(|node| node.role == NodeRole::Compute);
+        let ids = units.filter(|node| node.status == status).map(|node| node.id);
+        ids.filter(|id| self.nodes.get(id).is_some_and(&is_match)).collect()
+    }
+
+    fn list_failed_units(
+        &self,
+        registry: &Registry,
+        now: Uptime,
+        duration: u64,
+    ) -> BTreeSet<NodeId> {
+        let has_failed = |state: &NodeState| state.has_failed_for(now, duration);
+        let mut failed = self.select_units(registry, NodeStatus::Active, has_failed);
+        failed.append(&mut self.select_units(registry, NodeStatus::Suspended, has_failed));
+        failed
+    }
+
+    fn list_returned_units(&self, registry: &Registry, now: Uptime) -> BTreeSet<NodeId> {
+        self.select_units(registry, NodeStatus::Suspended, |state| {
+            state.working_at > 0 && !state.has_failed_for(now, STALL_TIMEOUT)
+        })
+    }
+
+    /// Returns a change that gives committees their threshold back.
+    fn find_urgent_change(&mut self, context: &mut Context, now: Uptime) -> Option<LivenessChange> {
+        let registry = &context.registry;
+        let failed = self.list_failed_units(registry, now, STALL_TIMEOUT);
+        if failed.is_empty() || list_stalled_shards(registry, &failed).is_empty() {
+            return None;
+        }
+        let failed = self.list_failed_units(registry, now, JOINT_FAILURE_TIMEOUT);
+        let returned = &self.list_returned_units(registry, now) - &failed;
+        let inputs = (registry.version(), [failed, returned]);
+        if self.hopeless_failure.as_ref() == Some(&inputs) {
+            return None;
+        }
+        let change = find_urgent_change(registry, &inputs.1[0], &inputs.1[1]);
+        self.hopeless_failure = change.is_none().then_some(inputs);
+        change.inspect(|_| context.count("storage_urgent_committee_changes", 1))
+    }
+
+    /// Returns the suspensions and returns that are due, once their units are prepared.
+    fn find_planned_change(
+        &mut self,
+        context: &mut Context,
+        now: Uptime,
+    ) -> Option<LivenessChange> {
+        if now < self.next_handover_check {
+            return None;
+        }
+        self.next_handover_check = now + CONTROL_HEARTBEAT_INTERVAL;
+        let registry = &context.registry;
+        let list_failed = |duration| {
+            self.select_units(registry, NodeStatus::Active, |state| {
+                state.has_failed_for(now, duration)
+            })
+        };
+        // Once one unit is due, the others that are about to be join its change. Otherwise a seat
+        // could go to a failed unit, or the first unit to return could get every substitute's seat.
+        let mut change = LivenessChange::default();
+        let is_stable =
+            |id: &NodeId| self.nodes[id].working_at >= self.nodes[id].live_since + RESUMPTION_DELAY;
+        let returned = self.list_returned_units(registry, now);
+        if returned.iter().any(is_stable) {
+            change.resumed = returned;
+        }
+        if !list_failed(SUSPENSION_TIMEOUT).is_empty() {
+            change.suspended = list_failed(MAX_HEARTBEAT_GAP);
+        }
+        self.handover.prepare_change(context, now, &change).then_some(change)
     }
 }
 

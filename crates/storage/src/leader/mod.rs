@@ -9,6 +9,7 @@ mod grants;
 mod handover;
 mod premises;
 mod receipts;
+mod seats;
 mod subscriptions;
 mod watchers;
 
@@ -140,6 +141,12 @@ impl Leader {
             LeaderInput::EscalateDeliveries(attested, message_ids) => {
                 self.escalations.add_deliveries(self.clock.uptime(), &attested, &message_ids)
             }
+            LeaderInput::UnitReport(unit, report) => self.control.handle_unit_report(
+                &context.registry,
+                self.clock.uptime(),
+                unit,
+                report,
+            ),
             LeaderInput::ReportPeer { reporter, shard, unit } => self.control.handle_report(
                 &context.registry,
                 self.clock.uptime(),

@@ -251,6 +251,16 @@ impl Harness {
     }
 
     fn handle_packet(&mut self, from: MachineId, to: Address, packet: Packet) {
+        let unit = to
+            .peer
+            .require_role(&self.backend.network.registry, veract_protocol::NodeRole::Compute);
+        if let Ok(unit) = unit {
+            if self.machines.contains_key(&(unit, to.lane)) {
+                let from = Address::for_node(from.0, from.1);
+                self.push_input((unit, to.lane), Input::Packet(from, packet));
+            }
+            return;
+        }
         match packet {
             Packet::Request { id, request } => {
                 let response = Box::new(Ok(self.backend.answer_request(to.lane, *request)));
@@ -266,16 +276,6 @@ impl Harness {
                 self.backend.add_attestations(&attested);
             }
             Packet::Deliver(_) if to.peer != Peer::Node(self.backend.get_leader()) => {}
-            Packet::RequestAttestations(_) => {
-                if let Peer::Node(unit) = to.peer
-                    && self.machines.contains_key(&(unit, to.lane))
-                {
-                    self.push_input(
-                        (unit, to.lane),
-                        Input::Packet(Address::for_node(from.0, from.1), packet),
-                    );
-                }
-            }
             packet => self.recorded.push((from.0, packet)),
         }
     }

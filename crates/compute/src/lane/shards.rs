@@ -1,0 +1,197 @@
+//! Joins and leaves shards as the registry and the control lane's leader require.
+
+use std::collections::BTreeSet;
+
+use veract_machine::{Address, Instant};
+use veract_protocol::{
+    NodeStatus, Registry, Result, ShardId,
+    limits::check_limit,
+    wire::{Packet, Response, UnitReport},
+};
+
+use super::{Event, LaneUnit, build_sink};
+use crate::{
+    Context,
+    checkpoint::rebuild_checkpoints,
+    cursor::{Recovery, recover_shards},
+    options::LaneBudget,
+    role::{list_served_lanes, list_served_shards},
+};
+
+/// Taking over more obligations in one flush would delay the lane's other shards.
+const OBLIGATIONS_PER_FLUSH: usize = 256;
+
+impl LaneUnit {
+    /// Adapts the followed shards and the budget to `registry`, if its version is new.
+    pub(super) fn apply_registry(&mut self, now: Instant, registry: &Registry) {
+        let (unit, version) = (self.io.identity.node_id, registry.version());
+        let previous_version = self.registry_version.replace(version);
+        if previous_version == Some(version) {
+            return;
+        }
+        let (followed, served) =
+            (self.subscription.list_shards(), list_served_shards(registry, unit, self.io.lane));
+        let is_new_seat =
+            |shard: &ShardId| !followed.contains(shard) || self.standby.has_shard(*shard);
+        let new_seats: Vec<_> = served.iter().copied().filter(is_new_seat).collect();
+        let can_return =
+            registry.get_node(unit).is_ok_and(|node| node.status <= NodeStatus::Suspended);
+        for &shard in &followed {
+            let committee = registry.get_committees(shard).last();
+            if served.contains(&shard) {
+                self.standby.remove_lease(shard);
+                if committee.map(|committee| committee.version) > previous_version {
+                    self.io.count("compute_committee_changes", 1);
+                    self.executor.outbox.resend_from_shard(shard);
+                }
+            } else if !can_return {
+                self.leave_shard(now, shard);
+            } else if !self.standby.has_shard(shard) {
+                self.standby.renew_lease(now, shard);
+            }
+        }
+        for (conviction_version, conviction) in registry.convictions() {
+            let Some((process, slot)) = conviction.revoked_checkpoint else { continue };
+            let is_new = Some(*conviction_version) > previous_version;
+            if is_new && registry.get_lane(process.shard()) == self.io.lane {
+                self.executor.discard_revoked_state(process, slot);
+                self.reads.discard_process(process);
+            }
+            if new_seats.contains(&process.shard()) || (is_new && served.contains(&process.shard()))
+            {
+                self.io.start_task(|io| rebuild_checkpoints(io, process));
+            }
+        }
+        self.join_shards(served);
+        self.update_budget(registry);
+        self.executor.outbox.update_poll_interval(registry);
+    }
+
+    /// Follows `shards`, and tells the control lane's `leader` which of them this unit can serve.
+    pub(super) fn prepare_shards(
+        &mut self,
+        context: &mut Context,
+        leader: Address,
+        mut shards: Vec<ShardId>,
+    ) {
+        let registry = context.registry.clone();
+        self.apply_registry(context.now, &registry);
+        shards.sort_unstable();
+        let lane_shards = registry.parameters().get_shards(self.io.lane);
+        let mut shards: Vec<_> =
+            lane_shards.filter(|shard| shards.binary_search(shard).is_ok()).collect();
+        // If it still has the seat, its registry is behind the leader's, which asks again.
+        shards.retain(|shard| !registry.get_committee(*shard).contains(&self.io.identity.node_id));
+        shards.iter().for_each(|shard| self.standby.renew_lease(context.now, *shard));
+        self.join_shards(shards.clone());
+        self.update_budget(&registry);
+        let is_subscribed = self.subscription.get_unready_reason().is_none();
+        let certified_height = is_subscribed.then(|| self.subscription.certified_height());
+        shards.retain(|shard| {
+            self.standby.check_prepared(*shard, certified_height, |height| {
+                self.preloader.is_finished(*shard)
+                    && self.subscription.heights().any(|item| item.0 == *shard && item.1 >= height)
+                    && !self.executor.has_pending_load(*shard, height)
+            })
+        });
+        context.send(leader, Packet::UnitReport(UnitReport::Prepared(shards)));
+    }
+
+    pub(super) fn list_states(
+        &self,
+        registry: &Registry,
+        shards: &[ShardId],
+        first_index: u32,
+    ) -> Result<Response> {
+        check_limit(
+            "shard count",
+            shards.len(),
+            registry.parameters().get_shards(self.io.lane).count(),
+        )?;
+        Ok(self.executor.list_states(shards, first_index))
+    }
+
+    pub(super) fn leave_expired_shard(&mut self, context: &Context) {
+        if let Some(shard) = self.standby.pop_expired_shard(context.now) {
+            self.leave_shard(context.now, shard);
+            self.update_budget(&context.registry);
+        }
+    }
+
+    /// Takes over some obligations of the oldest finished recovery, and then starts its shards.
+    pub(super) fn continue_recovery(&mut self, context: &mut Context) {
+        let Some((number, recovery)) = self.recoveries.front_mut() else { return };
+        let first_index = recovery.obligations.len().saturating_sub(OBLIGATIONS_PER_FLUSH);
+        let mut process_count = 0;
+        for (process, obligation, head) in recovery.obligations.drain(first_index..) {
+            if self.recovering.get(&process.shard()) == Some(number) {
+                self.executor.add_obligation(process, obligation, head);
+                process_count += 1;
+            }
+        }
+        context.count("compute_recovered_processes", process_count);
+        let Some((number, Recovery { height, own_cursors, .. })) =
+            self.recoveries.pop_front_if(|_| first_index == 0)
+        else {
+            return;
+        };
+        let recovered = self.recovering.extract_if(.., |_, other| *other == number);
+        let shards: Vec<_> = recovered.map(|(shard, _)| shard).collect();
+        tracing::info!(lane = %self.io.lane, shard_count = shards.len(), height, "recovered shards");
+        context.count("compute_recovered_shards", shards.len() as u64);
+        self.cursors.adopt_cursors(context.now, own_cursors);
+        self.preloader.add_shards(&shards);
+        for shard in shards {
+            let mut sink = build_sink(&mut self.executor, &mut self.cursors);
+            self.subscription.start_shard(shard, height, &mut sink);
+        }
+    }
+
+    /// Divides the memory budget, and tells the tasks which shards are on standby.
+    fn update_budget(&mut self, registry: &Registry) {
+        let unit = self.io.identity.node_id;
+        let standby_shards: BTreeSet<_> = self.standby.shards().collect();
+        let mut lanes = BTreeSet::from_iter(list_served_lanes(registry, unit));
+        if !standby_shards.is_empty() {
+            lanes.extend(registry.get_node_lanes(unit).iter().chain([&self.io.lane]));
+        }
+        // A lane that only answers reads uses just the snapshot part of its share.
+        let share_count = match lanes.contains(&self.io.lane) {
+            true => lanes.len(),
+            false => registry.parameters().lane_count.into(),
+        };
+        let budget = LaneBudget::new(self.memory_budget_bytes / share_count);
+        self.executor.set_budget(budget);
+        self.reads.set_budget(budget);
+        *self.io.standby_shards.lock() = standby_shards;
+    }
+
+    /// Starts to follow those of the ascending `shards` that are new.
+    fn join_shards(&mut self, mut shards: Vec<ShardId>) {
+        let followed = self.subscription.list_shards();
+        shards.retain(|shard| !followed.contains(shard));
+        if shards.is_empty() {
+            return;
+        }
+        self.join_count += 1;
+        let number = self.join_count;
+        for &shard in &shards {
+            self.subscription.add_shard(shard);
+            self.recovering.insert(shard, number);
+        }
+        self.io.start_task(async move |io| {
+            let recovery = recover_shards(&io, &shards).await;
+            io.emit_event(Event::Recovered(number, recovery));
+        });
+    }
+
+    fn leave_shard(&mut self, now: Instant, shard: ShardId) {
+        self.io.count("compute_shards_left", 1);
+        self.recovering.remove(&shard);
+        self.standby.remove_lease(shard);
+        self.preloader.remove_shard(shard);
+        self.subscription.remove_shard(shard);
+        self.cursors.remove_shard(now, shard, &self.executor);
+        self.executor.remove_shard(shard);
+    }
+}

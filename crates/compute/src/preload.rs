@@ -1,0 +1,233 @@
+//! Loads the states that a shard's other members have in memory, before messages need them.
+//!
+//! The members name only processes and log positions. States come from replay, as in any load.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use futures::{StreamExt, future::join_all, stream};
+use veract_machine::{Address, TaskKind};
+use veract_protocol::{
+    Hash, HashedEntry, NodeId, ProcessId, Result, ShardId, Slot,
+    limits::MAX_BATCH_ITEMS,
+    wire::{EntryRange, Request, Response},
+};
+
+use crate::{
+    checkpoint::ChainLink,
+    execution::Executor,
+    lane::Event,
+    replay::{Replay, Snapshot},
+    storage::{self, REQUEST_TIMEOUT, unpack_response},
+    tasks::Io,
+};
+
+/// Bounds the list of one member to a million processes.
+const MAX_PAGE_COUNT: usize = 256;
+/// A longer log may have a checkpoint, so it is not read from its start.
+const MAX_BATCHED_SLOTS: Slot = 256;
+const LOADS_PER_BATCH: usize = 128;
+const MAX_CONCURRENT_REPLAYS: usize = 16;
+/// The time for which one replay may continue. A message for its process loads it in any case.
+const REPLAY_TIMEOUT: u64 = 10 * REQUEST_TIMEOUT;
+/// After this many failed loads the remaining hints are dropped, since a member may have invented them.
+const MAX_FAILURE_COUNT: usize = 64;
+
+/// The head of a process whose state another member has.
+pub struct Hint {
+    process: ProcessId,
+    slot: Slot,
+    /// The log hash at `slot`, if a threshold of the committee named it. Otherwise storage proves the log.
+    log_hash: Option<Hash>,
+}
+
+pub struct PreloadedState {
+    pub snapshot: Snapshot,
+    pub link: Option<ChainLink>,
+    /// The number of convictions at the start of the load.
+    pub conviction_count: usize,
+}
+
+pub enum PreloadEvent {
+    Listed(Vec<Hint>),
+    Loaded(Box<PreloadedState>),
+    BatchFinished { failure_count: usize },
+}
+
+/// Runs one request or one batch of loads at a time, so that it leaves storage and the workers to
+/// the loads that messages wait for.
+#[derive(Default)]
+pub struct Preloader {
+    unlisted: Vec<ShardId>,
+    /// The shards of `hints` and of the running task.
+    active: Vec<ShardId>,
+    hints: VecDeque<Hint>,
+    is_running: bool,
+    failure_count: usize,
+}
+
+impl Preloader {
+    pub fn add_shards(&mut self, shards: &[ShardId]) {
+        self.unlisted.extend(shards);
+    }
+
+    pub fn remove_shard(&mut self, shard: ShardId) {
+        self.unlisted.retain(|other| *other != shard);
+        self.active.retain(|other| *other != shard);
+        self.hints.retain(|hint| hint.process.shard() != shard);
+    }
+
+    pub fn is_finished(&self, shard: ShardId) -> bool {
+        !self.unlisted.contains(&shard) && !self.active.contains(&shard)
+    }
+
+    pub fn count_hints(&self) -> usize {
+        self.hints.len()
+    }
+
+    pub fn handle_event(&mut self, executor: &mut Executor, event: PreloadEvent) {
+        match event {
+            PreloadEvent::Listed(mut hints) => {
+                hints.retain(|hint| self.active.contains(&hint.process.shard()));
+                (self.hints, self.is_running, self.failure_count) = (hints.into(), false, 0);
+            }
+            PreloadEvent::Loaded(state) => {
+                if self.active.contains(&state.snapshot.state.id().shard()) {
+                    executor.install_preloaded_state(*state);
+                }
+            }
+            PreloadEvent::BatchFinished { failure_count } => {
+                (self.is_running, self.failure_count) = (false, self.failure_count + failure_count)
+            }
+        }
+    }
+
+    pub fn flush(&mut self, io: &Io, executor: &Executor) {
+        if self.is_running {
+            return;
+        }
+        if self.failure_count >= MAX_FAILURE_COUNT || !executor.has_preload_capacity() {
+            self.hints.clear();
+        }
+        let hints = std::iter::from_fn(|| self.hints.pop_front());
+        let needed = hints.filter(|hint| executor.accepts_preload(hint.process, hint.slot));
+        let batch: Vec<_> = needed.take(LOADS_PER_BATCH).collect();
+        if !batch.is_empty() {
+            self.is_running = true;
+            return io.start_task(|io| load_batch(io, batch));
+        }
+        (self.active, self.hints) = (std::mem::take(&mut self.unlisted), VecDeque::new());
+        if !self.active.is_empty() {
+            self.is_running = true;
+            io.start_task(|io| list_hints(io, self.active.clone()));
+        }
+    }
+}
+
+async fn list_hints(io: Io, shards: Vec<ShardId>) {
+    let (registry, mut shards_by_member) = (io.registry(), BTreeMap::<_, Vec<_>>::new());
+    for shard in shards {
+        for member in registry.get_committee(shard) {
+            shards_by_member.entry(*member).or_default().push(shard);
+        }
+    }
+    shards_by_member.remove(&io.identity.node_id);
+    let requests =
+        shards_by_member.iter().map(|(member, shards)| fetch_heads(&io, *member, shards));
+    let lists = join_all(requests).await;
+    let threshold = registry.threshold();
+    let hints =
+        io.run_on_worker(TaskKind::Background, move |_| merge_heads(lists, threshold)).await;
+    io.emit_event(Event::Preload(PreloadEvent::Listed(hints)));
+}
+
+type Heads = Vec<(ProcessId, Slot, Hash)>;
+
+/// Returns what `member` lists for `shards` until its list ends or it fails.
+async fn fetch_heads(io: &Io, member: NodeId, shards: &[ShardId]) -> Heads {
+    let (mut all_heads, mut offset) = (Heads::new(), Some(0));
+    for _ in 0..MAX_PAGE_COUNT {
+        let Some(first_index) = offset else { break };
+        let request = Request::ListStates { shards: shards.to_vec(), first_index };
+        let address = Address::for_node(member, io.lane);
+        let page = io.send_request(address, request, REQUEST_TIMEOUT).await.and_then(|response| {
+            unpack_response!(response, Response::States { heads, next_index } => (heads, next_index))
+        });
+        let Ok((heads, next_index)) = page else { break };
+        let heads = heads.into_iter().take(MAX_BATCH_ITEMS);
+        all_heads.extend(heads.filter(|(process, ..)| shards.contains(&process.shard())));
+        offset = next_index;
+    }
+    all_heads
+}
+
+/// Returns one hint per process in `lists`, which distinct members of its committee sent. Long logs
+/// come first, because their processes are the busiest and their loads the slowest.
+fn merge_heads(lists: Vec<Heads>, threshold: usize) -> Vec<Hint> {
+    let mut heads = Heads::new();
+    for mut list in lists {
+        list.sort_unstable();
+        list.dedup();
+        heads.append(&mut list);
+    }
+    heads.sort_unstable();
+    let select_hint = |heads: &[(ProcessId, Slot, Hash)]| {
+        let agreed =
+            heads.chunk_by(|left, right| left == right).find(|same| same.len() >= threshold);
+        let (process, slot, log_hash) = agreed.unwrap_or(heads)[0];
+        Hint { process, slot, log_hash: agreed.map(|_| log_hash) }
+    };
+    let mut hints: Vec<_> =
+        heads.chunk_by(|left, right| left.0 == right.0).map(select_hint).collect();
+    hints.retain(|hint| (1..Slot::MAX / 2).contains(&hint.slot));
+    hints.sort_by_key(|hint| std::cmp::Reverse(hint.slot));
+    hints
+}
+
+async fn load_batch(io: Io, mut hints: Vec<Hint>) {
+    let get_range = |&Hint { process, slot, log_hash }: &Hint| {
+        let log_hash = log_hash.filter(|_| slot <= MAX_BATCHED_SLOTS)?;
+        Some(EntryRange { process, first_slot: 1, last_slot: slot, log_hash })
+    };
+    hints.sort_by_key(|hint| get_range(hint).is_none());
+    let ranges: Vec<_> = hints.iter().map_while(get_range).collect();
+    // A load that gets no entries reads them by itself.
+    let mut logs = Vec::new();
+    if !ranges.is_empty() {
+        logs = storage::read_ranges(&io, TaskKind::Background, ranges).await.unwrap_or_default();
+    }
+    logs.resize_with(hints.len(), Vec::new);
+    let loads: Vec<_> =
+        hints.into_iter().zip(logs).map(|(hint, entries)| load_state(&io, hint, entries)).collect();
+    let results: Vec<_> =
+        stream::iter(loads).buffer_unordered(MAX_CONCURRENT_REPLAYS).collect().await;
+    let failure_count = results.iter().filter(|result| result.is_err()).count();
+    io.emit_event(Event::Preload(PreloadEvent::BatchFinished { failure_count }));
+}
+
+async fn load_state(io: &Io, hint: Hint, entries: Vec<HashedEntry>) -> Result<()> {
+    let registry = io.registry();
+    let mut replay = Replay::new(Snapshot::new(&registry, hint.process), TaskKind::Background);
+    (replay.rebuilds_checkpoints, replay.prefetch_hash) = (true, hint.log_hash);
+    (replay.entries, replay.deadline) = (entries.into(), io.now() + REPLAY_TIMEOUT);
+    replay.advance_to(io, hint.slot, hint.slot).await?;
+    let conviction_count = registry.convictions().len();
+    let state = PreloadedState { snapshot: replay.snapshot, link: replay.link, conviction_count };
+    io.emit_event(Event::Preload(PreloadEvent::Loaded(Box::new(state))));
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn log_hash_is_trusted_only_from_a_threshold_of_members() {
+        let [first, second] = [1, 2].map(|byte| ProcessId::new(ShardId(0), Hash([byte; 32])));
+        let (agreed, forged) = ((first, 9, Hash([3; 32])), (second, 5, Hash([4; 32])));
+        let lists = vec![vec![forged, agreed, forged], vec![agreed, (second, 5, Hash([5; 32]))]];
+        let hints = merge_heads(lists, 2);
+        let actual =
+            Vec::from_iter(hints.iter().map(|hint| (hint.process, hint.slot, hint.log_hash)));
+        assert_eq!(actual, [(first, 9, Some(agreed.2)), (second, 5, None)]);
+    }
+}

@@ -1,0 +1,195 @@
+//! Latency while committee seats move, in virtual time.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use rand::seq::IndexedRandom;
+use veract_examples::{PlannedSpawn, chain};
+use veract_machine::Peer;
+use veract_protocol::{
+    CascadeId, MILLISECOND, NodeId, NodeRole, NodeStatus, SECOND, ShardId, testing::derive_key,
+};
+use veract_sim::{CutKind, Fault, Layout};
+
+use crate::support::Simulation;
+
+const PROCESS_COUNT: u64 = 200;
+const HOP_COUNT: usize = 4;
+const STEP: u64 = 5 * MILLISECOND;
+const SEND_INTERVAL: u64 = 50 * MILLISECOND;
+
+/// Sends cascades through random processes to one sink, and times them until their last slot.
+struct Traffic {
+    simulation: Simulation,
+    processes: Vec<PlannedSpawn>,
+    sink: PlannedSpawn,
+    read_slot: u64,
+    start_times: BTreeMap<CascadeId, u64>,
+    /// By start time.
+    latencies: BTreeMap<u64, u64>,
+}
+
+impl Traffic {
+    /// Returns the traffic after 3 s, and the longest latency of its last 2 s.
+    fn start(seed: u64, layout: Layout) -> (Self, u64) {
+        let (key, shard_count) = (derive_key("traffic"), layout.parameters.shard_count);
+        let mut simulation = Simulation::with_layout(seed, layout);
+        let world = &mut simulation.world;
+        let plan_process = |index| {
+            chain::plan_process(key.public_key(), ShardId(index as u16 % shard_count), index)
+        };
+        let mut processes: Vec<_> = (0..=PROCESS_COUNT).map(plan_process).collect();
+        let (network_id, expires_at) =
+            (world.oracle.registry().network_id(), world.get_time() + 60 * SECOND);
+        world.submit_messages(
+            processes.iter().map(|spawn| spawn.sign(network_id, &key, expires_at)),
+        );
+        world.wait_until_settled();
+        let (sink, (start_times, latencies)) = (processes.remove(0), Default::default());
+        let mut traffic =
+            Self { simulation, processes, sink, read_slot: 1, start_times, latencies };
+        traffic.run_for(SECOND);
+        let period = traffic.run_for(2 * SECOND);
+        traffic.run_for(2 * SECOND);
+        let normal_latency = traffic.get_max_latency(period);
+        (traffic, normal_latency)
+    }
+
+    /// Returns the period for which it ran.
+    fn run_for(&mut self, duration: u64) -> std::ops::Range<u64> {
+        let Simulation { world, workload, .. } = &mut self.simulation;
+        let start_time = world.now();
+        for offset in (0..duration).step_by(STEP as usize) {
+            if offset % SEND_INTERVAL == 0 {
+                let route: Vec<_> = self.processes.sample(&mut world.random, HOP_COUNT).collect();
+                let payload = chain::encode_route(route[1..].iter().copied().chain([&self.sink]));
+                let message = workload.sign_message(world, route[0].process, payload);
+                let cascade = CascadeId::new(message.target, message.compute_id());
+                self.start_times.insert(cascade, world.now());
+                world.submit_messages([message]);
+            }
+            world.run_for(STEP);
+            while let Some(entry) = world.oracle.get_entry(self.sink.process, self.read_slot + 1) {
+                let cascade = entry.message.get_cascade(entry.message_id());
+                let start_time = self.start_times.remove(&cascade).expect("it arrives once");
+                self.latencies.insert(start_time, world.now() - start_time);
+                self.read_slot += 1;
+            }
+        }
+        start_time..world.now()
+    }
+
+    /// Returns the longest latency of the cascades that started in `period`, which must have ended.
+    fn get_max_latency(&self, period: std::ops::Range<u64>) -> u64 {
+        let open_count = self.start_times.values().filter(|time| period.contains(time)).count();
+        assert_eq!(open_count, 0, "cascades of {period:?} have not ended");
+        self.latencies.range(period).map(|(_, latency)| *latency).max().unwrap()
+    }
+
+    fn count_suspended_units(&self) -> usize {
+        let nodes = self.simulation.world.oracle.registry().nodes().iter();
+        nodes.filter(|node| node.status == NodeStatus::Suspended).count()
+    }
+
+    /// Returns `count` members of the committee that serves the sink and its neighbors.
+    fn select_members(&self, count: usize) -> Vec<NodeId> {
+        self.simulation.world.oracle.registry().get_committee(ShardId(0))[..count].to_vec()
+    }
+
+    /// Applies `fault` for 10 s. Returns the longest latencies of its first 4 s, of the rest of it,
+    /// and of the 10 s after it, by which time every unit has its seats back.
+    fn measure_fault(&mut self, fault: Fault) -> [u64; 3] {
+        let id = self.simulation.world.start_fault(fault);
+        let periods = [self.run_for(4 * SECOND), self.run_for(6 * SECOND)];
+        assert!(self.count_suspended_units() > 0);
+        self.simulation.world.end_fault(id);
+        let return_period = self.run_for(10 * SECOND);
+        assert_eq!(self.count_suspended_units(), 0);
+        self.run_for(2 * SECOND);
+        let [first, rest] = periods;
+        let latencies = [first, rest, return_period].map(|period| self.get_max_latency(period));
+        let by_second = self.latencies.values().map(|latency| latency / MILLISECOND);
+        let by_second = Vec::from_iter(by_second);
+        let by_second =
+            Vec::from_iter(by_second.chunks(20).map(|chunk| chunk.iter().max().unwrap()));
+        println!("longest latency by second, ms: {by_second:?}");
+        self.simulation.heal_and_verify();
+        latencies
+    }
+}
+
+fn assert_normal(latency: u64, normal_latency: u64) {
+    // One step is the resolution of the measurement.
+    assert!(
+        2 * latency <= 3 * (normal_latency + STEP),
+        "{latency} us, normally {normal_latency} us"
+    );
+}
+
+/// Loads take several worker tasks, so these are slow enough for a load to show in the latency.
+fn build_local_layout() -> Layout {
+    Layout { task_delay: 10 * MILLISECOND, ..Layout::create_standard_size() }
+}
+
+#[test]
+fn committee_that_loses_its_threshold_is_replaced_quickly_and_returns_prepared() {
+    let (mut traffic, normal_latency) = Traffic::start(1, build_local_layout());
+    let fault = Fault::PowerLoss(traffic.select_members(2));
+    let [first, rest, after] = traffic.measure_fault(fault);
+    assert!(first < 1_300 * MILLISECOND, "{first} us");
+    assert_normal(rest.max(after), normal_latency);
+}
+
+#[test]
+fn substitute_for_one_member_loads_no_state_after_it_gets_the_seat() {
+    let (mut traffic, normal_latency) = Traffic::start(2, build_local_layout());
+    let members = traffic.select_members(1);
+    traffic.simulation.world.start_fault(Fault::Kill(members));
+    let start_time = traffic.simulation.world.now();
+    while traffic.count_suspended_units() == 0 {
+        assert!(traffic.run_for(SEND_INTERVAL).end < start_time + 10 * SECOND);
+    }
+    let load_count = traffic.simulation.world.get_count("compute_process_loads");
+    let end_time = traffic.run_for(3 * SECOND).end;
+    traffic.run_for(SECOND);
+    assert_eq!(traffic.simulation.world.get_count("compute_process_loads"), load_count);
+    assert_normal(traffic.get_max_latency(start_time..end_time), normal_latency);
+    traffic.simulation.heal_and_verify();
+}
+
+#[test]
+fn units_that_reach_no_scheduler_are_replaced_until_they_do() {
+    let (mut traffic, normal_latency) = Traffic::start(3, build_local_layout());
+    let to_peers = |nodes: Vec<NodeId>| BTreeSet::from_iter(nodes.into_iter().map(Peer::Node));
+    let fault = Fault::Partition {
+        sources: to_peers(traffic.select_members(2)),
+        targets: to_peers(traffic.simulation.world.list_nodes(NodeRole::Scheduler)),
+        is_symmetric: true,
+        kind: CutKind::Stall,
+    };
+    let [first, rest, after] = traffic.measure_fault(fault);
+    assert!(first < 1_500 * MILLISECOND, "{first} us");
+    assert_normal(rest.max(after), normal_latency);
+    assert_eq!(traffic.simulation.world.get_count("storage_schedulers_replaced_by_escalation"), 0);
+}
+
+#[test]
+fn outage_of_all_schedulers_suspends_no_unit() {
+    let (mut traffic, _) = Traffic::start(4, build_local_layout());
+    let schedulers = traffic.simulation.world.list_nodes(NodeRole::Scheduler);
+    traffic.simulation.world.inject_fault(Fault::PowerLoss(schedulers), 7 * SECOND);
+    traffic.run_for(10 * SECOND);
+    assert_eq!(traffic.simulation.world.get_count("storage_units_suspended"), 0);
+    traffic.simulation.heal_and_verify();
+}
+
+#[test]
+fn committee_across_regions_is_replaced_within_two_seconds() {
+    let layout = Layout::create_standard_size().with_three_regions();
+    let (mut traffic, normal_latency) = Traffic::start(5, layout.clone());
+    let site = layout
+        .get_site_index(traffic.simulation.world.oracle.registry().get_home(ShardId(0)).unwrap());
+    let mut units = traffic.simulation.world.list_nodes(NodeRole::Compute);
+    units.retain(|unit| layout.get_site_index(*unit) == site);
+    let [first, _, _] = traffic.measure_fault(Fault::PowerLoss(units));
+    assert!(first < normal_latency + 2 * SECOND, "{first} us, normally {normal_latency} us");
+}
