@@ -2,7 +2,7 @@ import javascript from "@eslint/js";
 import { defineConfig, globalIgnores } from "eslint/config";
 import typescript from "typescript-eslint";
 
-export default defineConfig(globalIgnores(["*", "!sdk", "!explorer", "sdk/typescript/dist"]), {
+export default defineConfig(globalIgnores(["*", "!sdk", "!explorer", "!deploy", "sdk/typescript/dist"]), {
   files: ["**/*.{ts,js}"],
   extends: [javascript.configs.recommended, typescript.configs.strictTypeChecked],
   languageOptions: { parserOptions: { projectService: true } },

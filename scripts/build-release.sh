@@ -19,7 +19,7 @@ staging_directory=$(mktemp -d)
 trap 'rm -rf "$staging_directory"' EXIT
 mkdir -p "$output_directory" "$staging_directory/$name/completions"
 install --strip "$executable" "$staging_directory/$name/veract"
-git ls-files -z README.md 'LICENSE-*' deploy docs |
+git ls-files -z README.md 'LICENSE-*' deploy ':!deploy/test' docs |
   xargs -0 cp --parents --target-directory "$staging_directory/$name"
 for shell in bash fish zsh; do
   "$executable" completions "$shell" > "$staging_directory/$name/completions/veract.$shell"

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# Tests the TypeScript package, the explorer (in headless Chromium) and the release packages against
-# clusters. Run check-typescript.sh first.
+# Tests the TypeScript package, the explorer (in headless Chromium), deploy/ and the release packages
+# against clusters. Run check-typescript.sh first.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 

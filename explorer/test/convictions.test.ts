@@ -46,6 +46,13 @@ test("the verdict on a published proof is that of the last click, and names it",
   await saveScreenshot(page, "fraud");
 });
 
+test("network status keeps the rows of convicted units, and fails", async () => {
+  const { exitCode, stdout } = await cluster.runCommand("network", "status");
+  const { nodes } = JSON.parse(stdout) as { nodes: { name: string; status: string }[] };
+  const convicted = nodes.filter(({ status }) => status === "convicted").map(({ name }) => name);
+  assert.deepEqual([exitCode, convicted], [1, ["compute-0", "compute-1"]]);
+});
+
 test("convictions are shown without a storage majority", async (context) => {
   for (const name of ["storage-0", "storage-1"]) process.kill(cluster.getNode(name).pid, "SIGKILL");
   await checkConvictionsAreShown(context);

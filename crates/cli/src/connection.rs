@@ -6,6 +6,7 @@ use anyhow::Context;
 use tokio::runtime::Builder;
 use veract_client::{Client, ClientError, DEFAULT_TIMEOUT, ErrorKind};
 
+use crate::diagnosis::append_outage_cause;
 use crate::failure::{Classify, CommandResult, Failure};
 use crate::options::GlobalOptions;
 
@@ -17,10 +18,12 @@ pub async fn connect_client(options: &GlobalOptions) -> CommandResult<Client> {
     let path = options.find_network_file()?;
     let client = Client::new(veract_config::read_registry(&path).or_invalid_input()?);
     let registry = client.with_timeout(CONNECT_TIMEOUT).refresh_registry().await;
-    registry
-        .with_context(|| format!("cannot reach the network of {}", path.display()))
-        .or_unavailable()?;
-    Ok(client)
+    let registry =
+        registry.with_context(|| format!("cannot reach the network of {}", path.display()));
+    match registry.or_unavailable() {
+        Ok(_) => Ok(client),
+        Err(failure) => Err(append_outage_cause(&client, failure).await),
+    }
 }
 
 #[derive(clap::Args, Clone, Copy)]
@@ -46,7 +49,10 @@ impl TimeoutArguments {
                 .with_timeout(Duration::from_secs(self.timeout.into()));
             let result = command(&client).await;
             client.wait_for_fraud_reports().await;
-            result
+            match result {
+                Ok(()) => Ok(()),
+                Err(failure) => Err(append_outage_cause(&client, failure).await),
+            }
         });
         runtime.shutdown_background();
         result

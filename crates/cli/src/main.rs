@@ -4,6 +4,7 @@ mod allocator;
 mod commands;
 mod connection;
 mod control;
+mod diagnosis;
 mod display;
 mod failure;
 mod input;

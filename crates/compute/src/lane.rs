@@ -230,6 +230,7 @@ impl LaneUnit {
     }
 
     fn flush_deferred_work(&mut self, context: &mut Context) {
+        self.executor.count_logged_slots(context);
         let log = &mut self.executor.log;
         if !log.slots.is_empty() {
             context.count("compute_executed_slots", log.slots.len() as u64);

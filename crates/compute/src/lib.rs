@@ -19,9 +19,11 @@ mod storage;
 mod subscription;
 mod tasks;
 mod tentative_blocks;
+mod workload;
 
 pub use options::ComputeOptions;
 pub use role::{ComputeMachine, ComputeRole};
 pub use tasks::Completion;
+pub use workload::{Busiest, WorkloadTracker};
 
 type Context = veract_machine::Context<Completion>;

@@ -10,6 +10,8 @@ pub struct ComputeOptions {
     pub max_workers_per_owner: usize,
     /// Whether to execute blocks before they are certified (journal/speculation.md).
     pub is_speculative: bool,
+    /// Receives the count of executed slots by process and owner.
+    pub workload: std::sync::Arc<crate::WorkloadTracker>,
 }
 
 impl Default for ComputeOptions {
@@ -19,6 +21,7 @@ impl Default for ComputeOptions {
             max_concurrent_loads: 32,
             max_workers_per_owner: 2,
             is_speculative: true,
+            workload: Default::default(),
         }
     }
 }

@@ -43,6 +43,8 @@ pub struct Settings {
     /// Whether a storage node sends, and a compute unit executes, uncertified blocks. It is on by
     /// default unless lanes are many or wide, where it is slower (journal/scale.md).
     pub speculation: Option<bool>,
+    /// A storage node accepts no blocks while its data directory has less free space than this.
+    pub disk_reserve_mib: Option<NonZeroU32>,
     pub max_client_connections: Option<NonZeroU32>,
     pub max_http_connections: Option<NonZeroU32>,
     /// Sends deliveries, results and confirmation polls over UDP, which saves packets and

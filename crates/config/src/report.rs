@@ -16,8 +16,10 @@ pub struct NodeReport {
     /// The operating system's id of the node's process. Release 0.1 reports none.
     pub pid: Option<u32>,
     pub registry_version: RegistryVersion,
-    /// Whether no lane has an `unready_reason`.
+    /// Whether there is no `fault`, and no lane has an `unready_reason`.
     pub ready: bool,
+    /// Why the node as a whole cannot work, such as a full disk or a refused key.
+    pub fault: Option<String>,
     pub lanes: Vec<LaneReport>,
 }
 
@@ -30,8 +32,12 @@ pub struct LaneReport {
 }
 
 impl NodeReport {
-    /// Returns why the first unready lane is not ready.
     pub fn get_unready_reason(&self) -> Option<String> {
+        self.fault.clone().or_else(|| self.get_lane_unready_reason())
+    }
+
+    /// Returns why the first unready lane is not ready.
+    pub fn get_lane_unready_reason(&self) -> Option<String> {
         self.lanes.iter().find_map(|lane| {
             Some(format!("lane {}: {}", format_lane(lane.lane), lane.unready_reason.as_ref()?))
         })

@@ -4,6 +4,7 @@
 //! of its proof, which callers verify against the genesis file. The gateway itself gets its data
 //! through a verifying [`Client`].
 
+mod diagnosis;
 mod encoding;
 mod error;
 mod explorer;
@@ -15,12 +16,13 @@ use std::time::Duration;
 
 use axum::http::{HeaderValue, Method, header};
 use axum::routing::get;
-use axum::{Json, Router, middleware};
+use axum::{Extension, Json, Router, middleware};
 use tower_http::cors::{Any, CorsLayer};
 use tower_http::set_header::SetResponseHeaderLayer;
 use utoipa::OpenApi;
 use utoipa_axum::router::OpenApiRouter;
 use veract_client::Client;
+use veract_health::Assessor;
 
 pub use crate::limits::CLIENT_LIMITS;
 
@@ -39,7 +41,7 @@ const PREFLIGHT_MAX_AGE: Duration = Duration::from_secs(7_200);
 struct ApiDocument;
 
 /// Returns the explorer at `/` and the routes under `/v1`.
-pub fn create_router(client: Client) -> Router {
+pub fn create_router(client: Client, assessor: Assessor) -> Router {
     let (router, document) = OpenApiRouter::with_openapi(ApiDocument::openapi())
         .merge(routes::create_routes())
         .split_for_parts();
@@ -52,6 +54,8 @@ pub fn create_router(client: Client) -> Router {
         .route("/", explorer::create_explorer_route(client.registry().genesis()))
         .route("/v1/openapi.json", get(Json(document)))
         .layer(middleware::map_response(error::convert_plain_error))
+        .layer(middleware::from_fn_with_state(assessor.clone(), diagnosis::append_outage_cause))
+        .layer(Extension(assessor))
         .layer(SetResponseHeaderLayer::overriding(
             header::X_CONTENT_TYPE_OPTIONS,
             HeaderValue::from_static("nosniff"),

@@ -1,12 +1,13 @@
 //! Bounds the memory of concurrent requests, separately for each class of routes.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Json;
-use axum::body::{Body, Bytes, HttpBody};
+use axum::body::{Body, BodyDataStream, Bytes, HttpBody};
 use axum::extract::{DefaultBodyLimit, Request, State};
-use axum::http::StatusCode;
+use axum::http::{HeaderValue, StatusCode};
 use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 use futures::StreamExt;
@@ -46,6 +47,9 @@ const BODY_READ_TIMEOUT: Duration = Duration::from_secs(10);
 /// The longest time from admission to the response's headers.
 const HANDLER_TIMEOUT: Duration = Duration::from_secs(120);
 
+/// The name of the last event of a stream that fails. Its data is an error body.
+const ERROR_EVENT: &str = "error";
+
 /// Routes that share a memory budget, so that one class cannot starve another.
 #[derive(Clone, Copy)]
 pub(crate) struct RouteClass {
@@ -56,15 +60,22 @@ pub(crate) struct RouteClass {
 
 impl RouteClass {
     pub fn limit_routes(self, routes: OpenApiRouter<Client>) -> OpenApiRouter<Client> {
-        let budget = Arc::new(Semaphore::new(CLASS_BUDGET_BYTES));
-        routes
-            .route_layer(DefaultBodyLimit::max(self.max_body_bytes))
-            .route_layer(middleware::from_fn_with_state((self, budget), admit_request))
+        let [requests, events] = [(); 2].map(|()| Arc::new(Semaphore::new(CLASS_BUDGET_BYTES)));
+        routes.route_layer(DefaultBodyLimit::max(self.max_body_bytes)).route_layer(
+            middleware::from_fn_with_state((self, Budgets { requests, events }), admit_request),
+        )
     }
 }
 
+#[derive(Clone)]
+struct Budgets {
+    requests: Arc<Semaphore>,
+    /// For the events of streams. Idle streams can use up `requests`, and must not starve each other.
+    events: Arc<Semaphore>,
+}
+
 async fn admit_request(
-    State((class, budget)): State<(RouteClass, Arc<Semaphore>)>,
+    State((class, Budgets { requests: budget, events })): State<(RouteClass, Budgets)>,
     request: Request,
     next: Next,
 ) -> ApiResult<Response> {
@@ -75,17 +86,38 @@ async fn admit_request(
     let response = tokio::time::timeout(HANDLER_TIMEOUT, next.run(request)).await;
     let response = response
         .map_err(|_| ApiError::from_unavailable(format!("no answer within {HANDLER_TIMEOUT:?}")))?;
-    let (parts, body) = response.into_parts();
+    let (mut parts, body) = response.into_parts();
     if body.size_hint().exact().is_some() {
         let bytes = body.collect().await.map_err(ApiError::from_unavailable)?.to_bytes();
         return Ok(Response::from_parts(parts, charge_bytes(bytes, reservation)?.into()));
     }
-    // A stream keeps `reservation` while it lasts, and ends at an event that does not fit the budget.
-    let charge_event = move |event: Result<Bytes, axum::Error>| {
-        let empty = reservation.split(0).expect("a reservation has at least 0 permits");
-        charge_bytes(event?, empty).map_err(|_| axum::Error::new("no memory for an event"))
+    // nginx otherwise holds events back until its buffer is full.
+    parts.headers.insert("x-accel-buffering", HeaderValue::from_static("no"));
+    Ok(Response::from_parts(parts, charge_events(body, reservation, events)))
+}
+
+/// Keeps `reservation` while the stream lasts, and ends it with an error event if it fails or an
+/// event is beyond `budget`.
+fn charge_events(body: Body, reservation: OwnedSemaphorePermit, budget: Arc<Semaphore>) -> Body {
+    let charge_next = move |state: Option<(BodyDataStream, OwnedSemaphorePermit)>| {
+        let empty = budget.clone().try_acquire_many_owned(0).expect("the budget is never closed");
+        async move {
+            let (mut events, reservation) = state?;
+            let event = events.next().await?.map_err(ApiError::from_unavailable);
+            let (bytes, state) = match event.and_then(|event| charge_bytes(event, empty)) {
+                Ok(bytes) => (bytes, Some((events, reservation))),
+                Err(error) => {
+                    let data = serde_json::json!(error.body);
+                    (format!("event: {ERROR_EVENT}\ndata: {data}\n\n").into(), None)
+                }
+            };
+            Some((Ok::<_, Infallible>(bytes), state))
+        }
     };
-    Ok(Response::from_parts(parts, Body::from_stream(body.into_data_stream().map(charge_event))))
+    Body::from_stream(futures::stream::unfold(
+        Some((body.into_data_stream(), reservation)),
+        charge_next,
+    ))
 }
 
 /// The server drops a body as soon as it has queued the bytes, so the bytes own their reservation.

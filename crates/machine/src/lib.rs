@@ -6,6 +6,7 @@
 
 mod context;
 mod fair_queue;
+mod histogram;
 mod leader_tracker;
 mod pacer;
 mod registry_follower;
@@ -13,6 +14,7 @@ mod scheduler_probe;
 
 pub use context::*;
 pub use fair_queue::FairQueue;
+pub use histogram::*;
 pub use leader_tracker::LeaderTracker;
 pub use pacer::Pacer;
 pub use registry_follower::{CONTROL_HEARTBEAT_INTERVAL, RegistryFollower};

@@ -4,6 +4,7 @@ mod error;
 mod host;
 mod http;
 mod logging;
+mod monitor;
 mod node;
 mod operator;
 mod pid_file;

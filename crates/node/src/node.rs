@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use tokio::runtime::{Builder, Handle};
 use tokio::signal::unix::{SignalKind, signal};
-use veract_client::Client;
+use veract_client::{Client, ClientLimits};
 use veract_config::{NodeConfig, read_key_file, read_registry};
 use veract_machine::Role;
 use veract_protocol::{Identity, NodeDescriptor, PublicKey, Registry};
@@ -19,6 +19,7 @@ use veract_transport::bind_listener;
 
 use crate::http::{create_monitoring_router, serve_http};
 use crate::logging::initialize_logging;
+use crate::monitor::{Monitor, RoleSources};
 use crate::pid_file::{lock_pid_file, retry_while_busy};
 use crate::registry_cache::{apply_cached_registry, maintain_registry_cache};
 use crate::resources::Resources;
@@ -34,6 +35,7 @@ pub struct Node {
     pub registry: Arc<Registry>,
     pub(crate) resources: Resources,
     site_command: Option<veract_protocol::AdministratorCommand>,
+    pub(crate) sources: RoleSources,
     node_runtimes: Vec<Handle>,
     client_runtime: Handle,
 }
@@ -70,6 +72,7 @@ impl Node {
             registry,
             resources,
             site_command,
+            sources: RoleSources::default(),
             node_runtimes,
             client_runtime,
         })
@@ -87,6 +90,12 @@ impl Node {
         };
         let host = Host::new(role, options);
         let _runtime_guard = self.client_runtime.enter();
+        let monitor = Monitor::start(
+            &host,
+            create_client(&host, ClientLimits::default()),
+            self.identity.node_id,
+            self.sources.clone(),
+        );
         let NodeConfig { listen_address, http_listen_address, .. } = self.config;
         let http_listener = bind_with_retry(http_listen_address, bind_listener)?;
         bind_with_retry(listen_address, |address| host.endpoint().listen(address))?;
@@ -103,7 +112,11 @@ impl Node {
         if let Some(command) = self.site_command.clone() {
             tokio::spawn(crate::sites::submit_site_command(command, host.subscribe_registry()));
         }
-        let router = create_monitoring_router(host.clone()).merge(start_gateway(&host));
+        let gateway = veract_gateway::create_router(
+            create_client(&host, veract_gateway::CLIENT_LIMITS),
+            monitor.assessor.clone(),
+        );
+        let router = create_monitoring_router(monitor).merge(gateway);
         tokio::spawn(serve_http(http_listener, router, self.resources.max_http_connections));
         let NodeDescriptor { name, role, .. } = &self.descriptor;
         tracing::info!(name, %role, %listen_address, %http_listen_address, "node started");
@@ -125,17 +138,17 @@ async fn complete_registry(registry: Registry, key: PublicKey) -> Arc<Registry> 
     client.registry()
 }
 
-/// Returns the HTTP API, whose client follows the registry of `host`.
-fn start_gateway<R: Role>(host: &Host<R>) -> axum::Router {
+/// Returns a client that follows the registry of `host`.
+fn create_client<R: Role>(host: &Host<R>, limits: ClientLimits) -> Client {
     let mut registries = host.subscribe_registry();
-    let client = Client::with_limits(host.get_registry(), veract_gateway::CLIENT_LIMITS);
-    let router = veract_gateway::create_router(client.clone());
+    let client = Client::with_limits(host.get_registry(), limits);
+    let follower = client.clone();
     tokio::spawn(async move {
         while registries.changed().await.is_ok() {
-            client.adopt_registry(registries.borrow_and_update().clone());
+            follower.adopt_registry(registries.borrow_and_update().clone());
         }
     });
-    router
+    client
 }
 
 async fn wait_for_stop<R: Role>(host: &Host<R>) -> Result<(), NodeError> {

@@ -71,6 +71,13 @@ impl Resources {
     }
 }
 
+/// A setting can only raise the reserve, which the store needs for elections and sealing.
+pub(crate) fn get_disk_reserve_bytes(settings: &Settings) -> u64 {
+    let configured =
+        settings.disk_reserve_mib.map_or(0, |mebibytes| u64::from(mebibytes.get()) << 20);
+    configured.max(veract_store::StoreOptions::default().reserve_bytes)
+}
+
 /// Returns the machine's memory, or the container's limit if that is lower.
 fn query_memory_bytes() -> usize {
     let query = |mut system: sysinfo::System| {

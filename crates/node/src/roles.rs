@@ -11,6 +11,7 @@ use veract_storage::StorageRole;
 use veract_store::{DirectoryDisk, Store, StoreOptions};
 
 use crate::pid_file::retry_while_busy;
+use crate::resources::get_disk_reserve_bytes;
 use crate::{Node, NodeError};
 
 /// Under speculation each leader verifies the certificates of every other lane. Beyond this many
@@ -19,7 +20,7 @@ const MAX_SPECULATIVE_REPLICA_COUNT: usize = 40;
 
 /// Runs the node configured at `config_file` until it is signalled or halts.
 pub fn run_node(config_file: &Path) -> Result<(), NodeError> {
-    let node = Node::open(config_file)?;
+    let mut node = Node::open(config_file)?;
     let (config, identity) = (&node.config, node.identity.clone());
     // Every role creates and locks its data directory, which also holds the cached registry.
     let disk =
@@ -31,8 +32,12 @@ pub fn run_node(config_file: &Path) -> Result<(), NodeError> {
         NodeRole::Scheduler => node.serve(SchedulerRole::new(identity)),
         NodeRole::Compute => {
             let memory_budget_bytes = node.resources.compute_memory_bytes;
-            let options =
-                ComputeOptions { memory_budget_bytes, is_speculative, ..ComputeOptions::default() };
+            let options = ComputeOptions {
+                memory_budget_bytes,
+                is_speculative,
+                workload: node.sources.workload.clone(),
+                ..ComputeOptions::default()
+            };
             node.serve(ComputeRole::new(identity, options))
         }
         NodeRole::Storage => {
@@ -42,9 +47,13 @@ pub fn run_node(config_file: &Path) -> Result<(), NodeError> {
             let store = Store::open(
                 Arc::new(disk),
                 identity.network_id,
-                StoreOptions::for_node(identity.node_id, lane_count),
+                StoreOptions {
+                    reserve_bytes: get_disk_reserve_bytes(&config.settings),
+                    ..StoreOptions::for_node(identity.node_id, lane_count)
+                },
             )
             .map_err(|error| describe_disk_error(config, error))?;
+            node.sources.store = Some(store.clone());
             node.serve(StorageRole::new(identity, store).with_speculation(is_speculative))
         }
     }

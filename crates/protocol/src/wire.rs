@@ -316,6 +316,12 @@ pub enum Request {
     /// `Registered`, from the control lane.
     ChangeMembership(AdministratorCommand),
 
+    // To any node. The answers are those of the crate `veract-health`.
+    /// `Json`: the node's `Observation` of itself.
+    GetObservation,
+    /// `Json`: the `Assessment` of the network. Only the first few storage nodes answer.
+    GetAssessment,
+
     // To any compute unit.
     /// `State`: the state root, or the answer to `query`.
     ReadState { process: ProcessId, slot: Slot, query: Option<Bytes> },
@@ -356,6 +362,7 @@ pub enum Response {
         #[borsh(deserialize_with = "deserialize_list::<MAX_BATCH_ITEMS, _>")] Vec<Option<Bytes>>,
     ),
     IsCounted(bool),
+    Json(Bytes),
     /// The change is in the registry at this version.
     Registered(RegistryVersion),
     State(Signed<StateAnswer>),

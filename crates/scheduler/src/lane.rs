@@ -70,9 +70,9 @@ impl LaneScheduler {
         match input {
             Input::Submit { messages, watch } => {
                 for (message_id, message) in messages {
-                    if let Err(error) = message
-                        .and_then(|message| self.queue_message(from, message_id, message, watch))
-                    {
+                    if let Err(error) = message.and_then(|message| {
+                        self.queue_message(context.now, from, message_id, message, watch)
+                    }) {
                         self.rejections.entry(from).or_default().push((message_id, error));
                     }
                 }
@@ -170,6 +170,7 @@ impl LaneScheduler {
 
     fn queue_message(
         &mut self,
+        received_at: Instant,
         client: Address,
         message_id: MessageId,
         message: Message,
@@ -180,7 +181,7 @@ impl LaneScheduler {
         sequencer.ok_or(Error::NotHolder(shard))?.client_queue.push(
             client.peer,
             message.estimate_size(),
-            Submission { client, message_id, message },
+            Submission { client, message_id, message, received_at },
         )?;
         if watch {
             self.relay.add_watch(client.peer, cascade);
@@ -197,6 +198,10 @@ impl LaneScheduler {
                 .unwrap_or(Urgency::Untracked)
         };
         let urgencies: Vec<_> = results.batch.values().map(add_report).collect();
+        context.observe_latencies(
+            &veract_machine::SETTLEMENT_LATENCY,
+            self.window.finished_open_times.drain(..),
+        );
         for (peer, urgency, results) in self.relay.split_results(results, &urgencies) {
             for results in self.result_buffer.push_results(context.now, peer, urgency, results) {
                 context.send(Address { peer, lane: self.lane }, Packet::Results(results));

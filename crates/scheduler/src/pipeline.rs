@@ -5,7 +5,7 @@ use std::{
     sync::Arc,
 };
 
-use veract_machine::{Address, Instant, Pacer};
+use veract_machine::{ASSIGNMENT_LATENCY, Address, COMMIT_LATENCY, Instant, Pacer};
 use veract_protocol::{
     Assignment, Error, MILLISECOND, Proposal, RecordProof,
     limits::{MAX_PROPOSALS_IN_FLIGHT, TARGET_BATCH_BYTES},
@@ -37,6 +37,8 @@ pub struct PendingProposal {
     pub tree: Tree,
     /// The indexes of each client's entries.
     pub clients: BTreeMap<Address, Vec<u16>>,
+    /// When each client message arrived.
+    pub received_times: Vec<Instant>,
     pub byte_count: usize,
     pub signed_at: Instant,
 }
@@ -142,6 +144,8 @@ impl Pipeline {
             self.schedule_resend(context.now);
         }
         context.count("scheduler_assigned_messages", pending.proposal.entries.len() as u64);
+        context.observe_latencies(&COMMIT_LATENCY, [pending.signed_at]);
+        context.observe_latencies(&ASSIGNMENT_LATENCY, pending.received_times.iter().copied());
         let Some(proof) = proof else { return pending.redirect_clients(context) };
         let evidence_hash = pending.proposal.compute_evidence_hash();
         for (client, indexes) in pending.clients {

@@ -21,7 +21,9 @@ mod session;
 mod socket;
 mod tls;
 
-pub use endpoint::{Contact, Endpoint, EndpointOptions, EndpointStatistics, Handler, Limits};
+pub use endpoint::{
+    Contact, Endpoint, EndpointOptions, EndpointStatistics, Handler, Limits, LinkHistory,
+};
 pub use error::{Refusal, TransportError};
 pub use handshake::{Connector, WIRE_VERSION};
 pub use quota::{Quota, QuotaSlot};

@@ -66,7 +66,11 @@ fn answers_of_every_role_carry_valid_proofs() {
             &decode::<Genesis>(&get_proof("genesis")).unwrap(),
             fixture.cluster.registry().genesis()
         );
-        assert_eq!(read_json(gateway.get("network"), 200)["healthy"], true);
+        let deadline = std::time::Instant::now() + client.timeout();
+        while read_json(gateway.get("network"), 200)["healthy"] != true {
+            assert!(std::time::Instant::now() < deadline, "{name} never reports a healthy network");
+            std::thread::sleep(std::time::Duration::from_millis(50));
+        }
         assert_eq!(
             read_json(gateway.post("modules", STRESS.bytes), 200)["hash"],
             json!(STRESS.hash())

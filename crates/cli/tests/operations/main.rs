@@ -6,6 +6,7 @@ mod cluster_commands;
 mod compatibility;
 mod datagrams;
 mod guest_project;
+mod health;
 mod load;
 mod membership;
 mod mistakes;

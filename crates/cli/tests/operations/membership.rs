@@ -65,7 +65,7 @@ fn node_with_an_operators_key_starts_from_the_genesis_file_alone() {
     assert!(config.contains("../../network.toml"));
     std::fs::write(config_file, config.replace("../../network.toml", "network.toml")).unwrap();
     run_json(path, "cluster up --dir .");
-    assert_eq!(run_json(path, "network status")["lanes"][0]["ready_replica_count"], 4);
+    assert_eq!(wait_for_healthy_status(path)["lanes"][0]["ready_replica_count"], 4);
 }
 
 #[test]

@@ -29,7 +29,11 @@ fn assert_valid_metrics(text: &str) {
         match key.strip_prefix("# TYPE ") {
             Some(name) => family = name,
             None => assert!(
-                key.split('{').next() == Some(family) && value.parse::<u64>().is_ok(),
+                key.split('{')
+                    .next()
+                    .and_then(|name| name.strip_prefix(family))
+                    .is_some_and(|suffix| ["", "_bucket", "_sum", "_count"].contains(&suffix))
+                    && value.parse::<f64>().is_ok(),
                 "{line}"
             ),
         }
@@ -55,7 +59,7 @@ fn every_node_serves_health_readiness_metrics_and_the_api() {
             serde_json::from_str(log.lines().next().unwrap()).unwrap();
         assert!(first_event["message"].is_string());
     }
-    let status = run_json(&cluster.directory().0, "network status");
+    let status = wait_for_healthy_status(&cluster.directory().0);
     assert!(status["lanes"].as_array().unwrap().iter().all(|lane| lane["height"] != 0), "{status}");
 
     cluster.kill_all_nodes().unwrap();

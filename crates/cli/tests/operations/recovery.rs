@@ -73,7 +73,9 @@ fn five_node_tier_waits_for_its_last_member_or_for_the_operator() {
         cluster.start_node(&node.name).unwrap();
     }
     assert!(cluster.wait_until_ready(Duration::from_secs(3)).is_err());
-    let status = run_json(directory, "network status");
+    let output = build_command(directory, "network status --json").output().unwrap();
+    assert_eq!(output.status.code(), Some(1));
+    let status: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
     assert_eq!(status["lanes"][0]["gated_members"].as_array().unwrap().len(), 4, "{status}");
     assert!(status["nodes"][0]["unready_reason"].as_str().unwrap().contains("accept data loss"));
 

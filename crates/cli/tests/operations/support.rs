@@ -59,6 +59,17 @@ pub fn run_json(directory: &Path, arguments: &str) -> Value {
     serde_json::from_slice(&output.stdout).unwrap()
 }
 
+/// Returns the JSON of `network status` once it succeeds.
+pub fn wait_for_healthy_status(directory: &Path) -> Value {
+    let mut stdout = Vec::new();
+    wait_until("the network is healthy", || {
+        let output = build_command(directory, "network status --json").output().unwrap();
+        stdout = output.stdout;
+        output.status.success()
+    });
+    serde_json::from_slice(&stdout).unwrap()
+}
+
 pub fn assert_failure(directory: &Path, arguments: &str, exit_code: i32, expected_text: &str) {
     let output = build_command(directory, arguments).output().unwrap();
     let text = format_output(&output);

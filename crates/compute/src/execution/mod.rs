@@ -12,6 +12,7 @@ mod record;
 mod running;
 mod slice;
 mod speculation;
+mod statistics;
 
 use std::collections::VecDeque;
 

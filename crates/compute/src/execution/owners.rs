@@ -86,6 +86,10 @@ impl Owners {
         }
     }
 
+    pub fn find_public_key(&self, key: OwnerKey) -> Option<PublicKey> {
+        self.owners.get(key)?.public_key
+    }
+
     pub fn get_queued_bytes(&self, key: OwnerKey) -> usize {
         self.owners[key].queued_bytes
     }

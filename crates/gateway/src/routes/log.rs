@@ -79,7 +79,7 @@ pub(super) struct SubscriptionParameters {
 /// Follow a log
 ///
 /// Each event's data is a log page, and its id is the page's last slot. If storage stays
-/// unreachable, the stream ends and the caller reconnects.
+/// unreachable, the stream ends with an event named `error`, and the caller reconnects.
 #[utoipa::path(get, path = "/v1/processes/{process}/log/events", tag = "processes",
     params(ProcessPath, SubscriptionParameters),
     responses((status = OK, body = LogResponse, content_type = "text/event-stream"), ApiError))]
@@ -95,7 +95,10 @@ pub(super) async fn subscribe_log(
         .and_then(|id| id.to_str().ok()?.parse::<Slot>().ok()?.checked_add(1));
     let first_slot = resumed_slot.or(parameters.from).unwrap_or(1).max(1);
     let read_event = move |mut reader: LogReader| async move {
-        let page = reader.wait_for_page().await.ok()??;
+        let page = match reader.wait_for_page().await {
+            Ok(page) => page?,
+            Err(error) => return Some((Err(axum::Error::new(error)), reader)),
+        };
         let event = Event::default().id(page.entries.last()?.slot.to_string());
         let event = run_serialization(estimate_page_size(&page), move || {
             event.json_data(LogResponse::new(page, parameters.proof_only))

@@ -20,7 +20,7 @@ use crate::limits::RouteClass;
 const SMALL_READS: RouteClass =
     RouteClass { max_body_bytes: MAX_PAYLOAD_BYTES, overhead_bytes: 256 << 10 };
 const LARGE_READS: RouteClass = RouteClass { max_body_bytes: 0, overhead_bytes: 8 << 20 };
-const SUBSCRIPTIONS: RouteClass = RouteClass { max_body_bytes: 0, overhead_bytes: 1 << 20 };
+const SUBSCRIPTIONS: RouteClass = RouteClass { max_body_bytes: 0, overhead_bytes: 512 << 10 };
 const MESSAGES: RouteClass = RouteClass { max_body_bytes: 8 << 20, overhead_bytes: 64 << 10 };
 const DRY_RUNS: RouteClass =
     RouteClass { max_body_bytes: MAX_PAYLOAD_BYTES, overhead_bytes: MAX_OUTBOX_BYTES };
@@ -42,6 +42,7 @@ pub(crate) fn create_routes() -> OpenApiRouter<Client> {
             network::get_genesis,
             network::get_registry,
             network::get_network,
+            network::get_health,
             processes::list_processes,
             processes::get_process,
             processes::get_state,

@@ -2,12 +2,13 @@
 
 use std::time::Duration;
 
-use axum::Json;
 use axum::extract::{Query, State};
+use axum::{Extension, Json};
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 use veract_client::Client;
+use veract_health::{Assessment, Assessor, Problem};
 use veract_protocol::wire::LaneStatus;
 use veract_protocol::{Genesis, LaneId, NetworkId, Node, NodeId, Registry, ShardId};
 
@@ -119,12 +120,38 @@ impl LaneView {
 }
 
 #[derive(Serialize, ToSchema)]
+pub(super) struct HealthResponse {
+    /// Whether every node works, and a message to any shard can settle.
+    healthy: bool,
+    can_settle: bool,
+    blocked_shard_count: usize,
+    /// The most severe first. Each has `severity` (`outage`, `degraded` or `notice`), `kind`,
+    /// `nodes`, `cause` and `remedy`.
+    #[schema(value_type = Vec<Object>)]
+    problems: Vec<Problem>,
+}
+
+impl From<&Assessment> for HealthResponse {
+    fn from(assessment: &Assessment) -> Self {
+        let Assessment { healthy, can_settle, blocked_shard_count, problems, .. } =
+            assessment.clone();
+        Self { healthy, can_settle, blocked_shard_count, problems }
+    }
+}
+
+/// Get whether a message can settle, with the cause and remedy of each problem, without proof
+#[utoipa::path(get, path = "/v1/health", tag = "network", responses((status = OK, body = HealthResponse)))]
+pub(super) async fn get_health(Extension(assessor): Extension<Assessor>) -> Json<HealthResponse> {
+    Json(HealthResponse::from(&*assessor.get_assessment().await))
+}
+
+#[derive(Serialize, ToSchema)]
 pub(super) struct NetworkResponse {
     #[schema(value_type = String)]
     network_id: NetworkId,
     registry_version: u64,
-    /// Whether every lane has a leader and every shard a holder.
-    healthy: bool,
+    #[serde(flatten)]
+    health: HealthResponse,
     /// Indexed by node id. Each has `id`, `name`, `role`, `public_key`, `address`, `http_url` and `status`.
     #[schema(value_type = Vec<Object>)]
     nodes: Vec<Node>,
@@ -133,20 +160,21 @@ pub(super) struct NetworkResponse {
 
 /// Get the nodes, lane leaders and shard holders, without proof
 #[utoipa::path(get, path = "/v1/network", tag = "network", responses((status = OK, body = NetworkResponse)))]
-pub(super) async fn get_network(State(client): State<Client>) -> Json<NetworkResponse> {
+pub(super) async fn get_network(
+    State(client): State<Client>,
+    Extension(assessor): Extension<Assessor>,
+) -> Json<NetworkResponse> {
     let client = client.with_timeout(STATUS_TIMEOUT);
     let registry = client.get_recent_registry().await;
     let describe_lane = async |lane| {
         LaneView::new(&registry, lane, client.get_lane_status(lane).await.ok().as_ref())
     };
-    let lanes =
-        join_all(registry.parameters().lanes().chain([LaneId::CONTROL]).map(describe_lane)).await;
+    let lanes = registry.parameters().lanes().chain([LaneId::CONTROL]).map(describe_lane);
+    let (lanes, assessment) = tokio::join!(join_all(lanes), assessor.get_assessment());
     Json(NetworkResponse {
         network_id: registry.network_id(),
         registry_version: registry.version(),
-        healthy: lanes.iter().all(|lane| {
-            lane.leader.is_some() && lane.shards.iter().all(|shard| shard.holder.is_some())
-        }),
+        health: HealthResponse::from(&*assessment),
         nodes: registry.nodes().to_vec(),
         lanes,
     })

@@ -68,6 +68,9 @@ impl<R: Role> Dispatcher<R> {
         let mut pending = PendingLanes(Vec::new());
         let mut dispatch_time = self.0.read_clock() + MAX_DISPATCH_DELAY;
         for frame in frames {
+            if self.0.accept_monitoring_frame(peer, &frame) {
+                continue;
+            }
             if !pending.0.is_empty() && self.0.read_clock() >= dispatch_time {
                 pending.wake_threads();
                 dispatch_time = self.0.read_clock() + MAX_DISPATCH_DELAY;

@@ -5,6 +5,7 @@ mod dispatch;
 mod effects;
 mod inbox;
 mod lane;
+mod monitoring_requests;
 mod pool;
 mod round_statistics;
 
@@ -52,6 +53,7 @@ pub struct Host<R: Role> {
     start_time: std::time::Instant,
     halt_reason: SetOnce<String>,
     rejected_packet_count: AtomicU64,
+    monitoring: OnceLock<monitoring_requests::MonitoringServer>,
 }
 
 /// Everything that the monitoring endpoints show.
@@ -77,6 +79,7 @@ impl<R: Role> Host<R> {
             start_time: std::time::Instant::now(),
             halt_reason: SetOnce::new(),
             rejected_packet_count: AtomicU64::new(0),
+            monitoring: OnceLock::new(),
         });
         let Identity { network_id, node_id: node, secret_key: ref key } = identity;
         let options =
@@ -130,6 +133,7 @@ impl<R: Role> Host<R> {
             pid: Some(std::process::id()),
             registry_version: registry.version(),
             ready: lanes.iter().all(|lane| lane.unready_reason.is_none()),
+            fault: None,
             lanes,
         };
         Snapshot {

@@ -1,42 +1,143 @@
 //! The Prometheus text format. Machines name their own metrics, and the host adds the lane label.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt::Display;
 
-use veract_config::format_lane;
+use veract_compute::Busiest;
+use veract_config::{LaneReport, format_lane};
+use veract_health::{Assessment, Disks};
+use veract_machine::{LATENCY_BUCKET_BOUNDS, LATENCY_HISTOGRAMS, LatencyHistogram};
+use veract_protocol::{LaneId, NodeRole, SECOND};
 
 use crate::host::Snapshot;
+use crate::monitor::{LocalState, WORKLOAD_PERIOD};
+
+/// Every node exports the problems of the whole network, so their series are bounded.
+const MAX_NODES_PER_PROBLEM: usize = 16;
 
 /// The text of each metric family by name. The format requires a family's samples to be adjacent.
 #[derive(Default)]
 struct Families(BTreeMap<String, String>);
 
 impl Families {
-    fn add_gauge(&mut self, name: &str, labels: &str, value: u64) {
-        self.add_sample(format!("veract_{name}"), "gauge", labels, value);
+    fn add_gauge(&mut self, name: &str, labels: &str, value: impl Display) {
+        self.add_sample(&format!("veract_{name}"), "gauge", labels, value);
     }
 
     fn add_counter(&mut self, name: &str, labels: &str, value: u64) {
         let name = format!("veract_{}_total", name.trim_end_matches("_total"));
-        self.add_sample(name, "counter", labels, value);
+        self.add_sample(&name, "counter", labels, value);
     }
 
-    fn add_sample(&mut self, name: String, kind: &str, labels: &str, value: u64) {
-        let sample = format!("{name}{labels} {value}\n");
-        *self.0.entry(name).or_insert_with_key(|name| format!("# TYPE {name} {kind}\n")) += &sample;
+    /// `suffix` holds the labels, after the name of the series in the case of a histogram.
+    fn add_sample(&mut self, name: &str, kind: &str, suffix: &str, value: impl Display) {
+        let text = self.0.entry(name.to_owned());
+        *text.or_insert_with(|| format!("# TYPE {name} {kind}\n")) +=
+            &format!("{name}{suffix} {value}\n");
+    }
+
+    fn add_histogram(&mut self, histogram: &LatencyHistogram, lanes: &[LaneReport]) {
+        let name = format!("veract_{}_seconds", histogram.name);
+        let sum_counter =
+            |name: &str| lanes.iter().filter_map(|lane| lane.counters.get(name)).sum::<u64>();
+        let bounds = LATENCY_BUCKET_BOUNDS.map(|bound| convert_to_seconds(bound).to_string());
+        let mut count = 0;
+        for (counter, bound) in
+            histogram.bucket_counters.iter().zip(bounds.into_iter().chain(["+Inf".to_owned()]))
+        {
+            count += sum_counter(counter);
+            self.add_sample(&name, "histogram", &format!(r#"_bucket{{le="{bound}"}}"#), count);
+        }
+        self.add_sample(
+            &name,
+            "histogram",
+            "_sum",
+            convert_to_seconds(sum_counter(histogram.sum_counter)),
+        );
+        self.add_sample(&name, "histogram", "_count", count);
+    }
+
+    fn add_assessment(&mut self, state: &LocalState, assessment: &Assessment) {
+        self.add_gauge("ready", "", u8::from(state.find_obstacle(assessment).is_none()));
+        self.add_gauge("network_healthy", "", u8::from(assessment.healthy));
+        self.add_gauge("network_can_settle", "", u8::from(assessment.can_settle));
+        self.add_gauge("network_blocked_shards", "", assessment.blocked_shard_count);
+        let mut label_sets = BTreeSet::new();
+        for problem in state.problems.iter().chain(&assessment.problems) {
+            let nodes = problem.nodes.iter().take(MAX_NODES_PER_PROBLEM).map(String::as_str);
+            let (kind, severity) = (problem.kind, problem.severity);
+            label_sets.extend(nodes.chain(problem.nodes.is_empty().then_some("")).map(|node| {
+                format!(r#"{{kind="{kind}",severity="{severity}",node={}}}"#, quote_label(node))
+            }));
+        }
+        label_sets.iter().for_each(|labels| self.add_gauge("problem", labels, 1));
+    }
+
+    fn add_disks(&mut self, disks: &Disks) {
+        for (index, volume) in disks.volumes.iter().enumerate() {
+            let labels = format!(r#"{{volume="{index}"}}"#);
+            self.add_gauge("disk_size_bytes", &labels, volume.total_bytes);
+            self.add_gauge("disk_available_bytes", &labels, volume.available_bytes);
+            self.add_gauge(
+                "disk_is_full",
+                &labels,
+                u8::from(volume.available_bytes < disks.reserve_bytes),
+            );
+            self.add_gauge("disk_has_failed", &labels, u8::from(volume.error.is_some()));
+            let seconds =
+                volume.seconds_until_full.map_or("+Inf".to_owned(), |time| time.to_string());
+            self.add_gauge("disk_until_full_seconds", &labels, seconds);
+        }
+    }
+
+    fn add_slot_rates(&mut self, label: &str, slot_counts: &[(impl Display, u64)]) {
+        for (key, slot_count) in slot_counts {
+            let rate = *slot_count as f64 / WORKLOAD_PERIOD.as_secs_f64();
+            self.add_gauge(
+                &format!("{label}_slots_per_second"),
+                &format!(r#"{{{label}="{key}"}}"#),
+                rate,
+            );
+        }
     }
 }
 
-pub(super) fn format_metrics(snapshot: &Snapshot) -> String {
-    let Snapshot { report, transport, queued_tasks, rejected_packet_count } = snapshot;
+fn convert_to_seconds(microseconds: u64) -> f64 {
+    microseconds as f64 / SECOND as f64
+}
+
+fn quote_label(value: &str) -> String {
+    format!("\"{}\"", value.replace('\\', r"\\").replace('"', r#"\""#).replace('\n', r"\n"))
+}
+
+fn is_histogram_counter(name: &str) -> bool {
+    LATENCY_HISTOGRAMS
+        .iter()
+        .any(|histogram| histogram.sum_counter == name || histogram.bucket_counters.contains(&name))
+}
+
+pub(super) fn format_metrics(
+    state: &LocalState,
+    assessment: &Assessment,
+    busiest: &Busiest,
+) -> String {
+    let Snapshot { report, transport, queued_tasks, rejected_packet_count } = &state.snapshot;
     let mut families = Families::default();
-    // Names are printable ASCII, for which Rust and Prometheus escape alike.
     let identity = format!(
-        r#"{{name={:?},role="{}",version={:?}}}"#,
-        report.name, report.role, report.software_version
+        r#"{{name={},role="{}",version={}}}"#,
+        quote_label(&report.name),
+        report.role,
+        quote_label(&report.software_version)
     );
     families.add_gauge("node_info", &identity, 1);
+    families.add_assessment(state, assessment);
+    families.add_disks(&state.observation.disks);
+    families.add_slot_rates("process", &busiest.processes);
+    families.add_slot_rates("owner", &busiest.owners);
+    for histogram in LATENCY_HISTOGRAMS.iter().filter(|_| report.role == NodeRole::Scheduler) {
+        families.add_histogram(histogram, &report.lanes);
+    }
     for (name, value) in [
-        ("ready", report.ready.into()),
         ("uptime_seconds", report.uptime_ms / 1000),
         ("node_registry_version", report.registry_version),
         ("node_connections", transport.node_connection_count as u64),
@@ -65,9 +166,17 @@ pub(super) fn format_metrics(snapshot: &Snapshot) -> String {
     }
     for lane in &report.lanes {
         let labels = format!(r#"{{lane="{}"}}"#, format_lane(lane.lane));
-        families.add_gauge("lane_ready", &labels, lane.unready_reason.is_none().into());
+        families.add_gauge("lane_ready", &labels, u8::from(lane.unready_reason.is_none()));
         lane.gauges.iter().for_each(|(name, value)| families.add_gauge(name, &labels, *value));
-        lane.counters.iter().for_each(|(name, value)| families.add_counter(name, &labels, *value));
+        let mut counters = lane.counters.clone();
+        counters.retain(|name, _| !is_histogram_counter(name));
+        // A rate over a counter that starts at its first event misses that event.
+        if report.role == NodeRole::Compute && lane.lane != LaneId::CONTROL {
+            for name in ["compute_failed_slots", "compute_traps"] {
+                counters.entry(name.to_owned()).or_default();
+            }
+        }
+        counters.iter().for_each(|(name, value)| families.add_counter(name, &labels, *value));
     }
     families.0.into_values().collect()
 }

@@ -22,6 +22,7 @@ struct Draft {
     entries: Vec<HashedEntry>,
     evidence: EvidenceBuilder,
     clients: BTreeMap<Address, Vec<u16>>,
+    received_times: Vec<Instant>,
     byte_count: usize,
     signed_at: Instant,
 }
@@ -66,11 +67,18 @@ impl Sequencer {
             self.append_delivery(registry, view, &mut draft, position);
         }
         self.append_client_messages(registry, view, &mut draft, 1, window, rejections);
-        let Draft { entries, evidence, clients, byte_count, .. } = draft;
+        let Draft { entries, evidence, clients, received_times, byte_count, .. } = draft;
         entries.first()?;
 
         let (proposal, tree) = Proposal::sign(identity, header, entries, evidence.build());
-        Some(PendingProposal { proposal: Arc::new(proposal), tree, clients, byte_count, signed_at })
+        Some(PendingProposal {
+            proposal: Arc::new(proposal),
+            tree,
+            clients,
+            received_times,
+            byte_count,
+            signed_at,
+        })
     }
 
     fn append_client_messages(
@@ -84,7 +92,7 @@ impl Sequencer {
     ) {
         // A node's message is an escalation, whose deadline holds however many clients wait.
         while draft.has_capacity(divisor)
-            && let Some(Submission { client, message_id, message }) =
+            && let Some(Submission { client, message_id, message, received_at }) =
                 self.client_queue.pop_nodes_first(|peer| window.is_admitted(draft.signed_at, peer))
         {
             let cascade = message.get_cascade(message_id);
@@ -92,6 +100,7 @@ impl Sequencer {
                 Ok(entry_index) => {
                     window.open_cascade(draft.signed_at, client.peer, cascade);
                     draft.clients.entry(client).or_default().push(entry_index);
+                    draft.received_times.push(received_at);
                 }
                 Err(error) => rejections.entry(client).or_default().push((message_id, error)),
             }

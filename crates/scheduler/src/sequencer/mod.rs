@@ -27,6 +27,7 @@ pub struct Submission {
     pub client: Address,
     pub message_id: MessageId,
     pub message: Message,
+    pub received_at: Instant,
 }
 
 /// Refusals to send at the next flush.

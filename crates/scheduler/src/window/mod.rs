@@ -41,6 +41,7 @@ pub enum Urgency {
 
 struct Cascade {
     sender: Peer,
+    opened_at: Instant,
     progressed_at: Instant,
     is_stalled: bool,
     progress: Box<Progress>,
@@ -79,6 +80,8 @@ pub struct CascadeWindow {
     last_escalation: Instant,
     last_result: Instant,
     last_scan: Instant,
+    /// When each cascade was opened that has finished since the owner drained this list.
+    pub finished_open_times: Vec<Instant>,
 }
 
 impl CascadeWindow {
@@ -112,7 +115,13 @@ impl CascadeWindow {
         }
         self.cascades.entry(id).or_insert_with(|| {
             self.open.add_cascade(sender);
-            Cascade { sender, progressed_at: now, is_stalled: false, progress: Box::default() }
+            Cascade {
+                sender,
+                opened_at: now,
+                progressed_at: now,
+                is_stalled: false,
+                progress: Box::default(),
+            }
         });
     }
 
@@ -136,6 +145,7 @@ impl CascadeWindow {
         if !cascade.progress.is_finished() {
             return Some(Urgency::Incomplete);
         }
+        self.finished_open_times.push(cascade.opened_at);
         self.close_cascade(id);
         Some(Urgency::Completing)
     }

@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep};
 use veract_machine::Peer;
 use veract_protocol::NodeId;
 
-use super::Endpoint;
+use super::{Endpoint, LinkHistory};
 use crate::budget::Reservation;
 use crate::error::{Refusal, TransportError};
 use crate::handshake::{Connection, Request};
@@ -33,6 +33,7 @@ pub(super) struct Link {
     /// Signalled when a frame is queued without a connection.
     demand: Notify,
     requests: mpsc::Sender<Box<Request>>,
+    pub history: Mutex<LinkHistory>,
 }
 
 struct State {
@@ -52,7 +53,12 @@ impl Link {
     pub fn start(endpoint: Arc<Endpoint>, peer: NodeId) -> Arc<Self> {
         let (request_sender, requests) = mpsc::channel(MAX_PENDING_REQUESTS);
         let state = Mutex::new(State::new(&endpoint));
-        let link = Arc::new(Self { state, demand: Notify::new(), requests: request_sender });
+        let link = Arc::new(Self {
+            state,
+            demand: Notify::new(),
+            requests: request_sender,
+            history: Mutex::default(),
+        });
         let runtime = endpoint.get_runtime(peer).clone();
         let task =
             LinkTask { endpoint, peer, link: link.clone(), nonce: 0, backoff: Duration::ZERO };
@@ -113,6 +119,8 @@ impl LinkTask {
                 None => self.establish_connection(&mut requests).await,
             };
             self.backoff = (self.backoff * 2).clamp(MIN_BACKOFF, MAX_BACKOFF);
+            self.link.history.lock().dial_failure_time =
+                connection.is_err().then(std::time::Instant::now);
             match connection {
                 Ok(connection) => {
                     replacement = self.serve_connection(connection, &mut requests).await
@@ -196,6 +204,7 @@ impl LinkTask {
         };
         tracing::info!(peer = self.peer.0, %error, "node disconnected");
         sender.close_with(error);
+        self.link.history.lock().replacement_count += u64::from(replacement.is_some());
         self.endpoint.counters.node_disconnects.fetch_add(1, Ordering::Relaxed);
         if start_time.elapsed() > MAX_BACKOFF {
             self.backoff = Duration::ZERO;

@@ -2,6 +2,7 @@
 
 mod client;
 mod link;
+mod link_history;
 mod listener;
 mod udp;
 
@@ -18,6 +19,7 @@ use veract_machine::Peer;
 use veract_protocol::{NetworkId, NodeId, PublicKey, SecretKey};
 
 use self::link::Link;
+pub use self::link_history::LinkHistory;
 use self::udp::UdpEndpoint;
 use crate::budget::BufferBudget;
 use crate::datagram::DatagramIdentity;

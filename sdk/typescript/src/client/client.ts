@@ -21,6 +21,7 @@ import { encodeMessage, fetchBatchAnswer } from "./batch.js";
 import { buildCascade, type Cascade, checkResults } from "./cascade.js";
 import { Connection, type ConnectOptions, type RefusalRule } from "./connection.js";
 import { decodeField, type GatewayRequest } from "./gateway.js";
+import { fetchHealth, type Health } from "./health.js";
 import {
   type LogEntries,
   type LogRange,
@@ -276,6 +277,11 @@ export class Client {
     return this.#connection.runOperation(rule, (gateway) =>
       gateway.fetchBytes(request, MAX_FILE_BYTES),
     );
+  }
+
+  /** Returns one gateway's assessment of the network. It has no proof. */
+  readHealth(): Promise<Health> {
+    return this.#connection.pool.runOperation(fetchHealth);
   }
 
   /** Returns a gateway's JSON as it is, for routes without proof such as `network` and `processes`. */

@@ -7,6 +7,7 @@ import {
   VerificationError,
 } from "../errors.js";
 import { Gateway } from "./gateway.js";
+import { OutageDiagnosis } from "./health.js";
 
 const INITIAL_HEDGE_DELAY_MS = 2000;
 const INITIAL_BACKOFF_MS = 50;
@@ -47,6 +48,7 @@ export async function raceWithTimeout<T>(
 export class GatewayPool {
   /** The gateway that answered last comes first. */
   #urls: string[];
+  readonly #diagnosis = new OutageDiagnosis();
 
   constructor(
     urls: readonly string[],
@@ -73,7 +75,12 @@ export class GatewayPool {
         (value) => ({ url, value }),
         (error: unknown) => ({ url, error }),
       );
-    return this.#runAttempts(startAttempt).finally(() => controller.abort());
+    const startDiagnosis = () => this.#diagnosis.startLookup(this.#urls, controller.signal);
+    const diagnosisTimer = setTimeout(startDiagnosis, this.timeoutMs / 2);
+    return this.#runAttempts(startAttempt).finally(() => {
+      clearTimeout(diagnosisTimer);
+      controller.abort();
+    });
   }
 
   async #runAttempts<T>(startAttempt: (url: string) => Promise<Attempt<T>>): Promise<T> {
@@ -108,7 +115,7 @@ export class GatewayPool {
     }
     const cause = [...failures.values()].at(-1);
     throw new UnavailableError(
-      `no verified answer within ${this.timeoutMs} ms${cause ? `: ${cause.message}` : ""}`,
+      `no verified answer within ${this.timeoutMs} ms${cause ? `: ${cause.message}` : ""}${this.#diagnosis.describeOutage()}`,
       { cause },
     );
   }

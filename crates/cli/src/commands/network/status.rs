@@ -2,12 +2,12 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use serde::Serialize;
 use veract_client::Client;
-use veract_cluster::fetch_reports;
 use veract_config::{LaneReport, NodeReport, format_lane, read_registry};
+use veract_health::{Assessment, ProblemKind, Severity, Survey};
 use veract_protocol::{
     Height, LaneId, NetworkId, Node, NodeId, NodeRole, NodeStatus, Registry, RegistryVersion,
 };
@@ -18,6 +18,9 @@ use crate::options::GlobalOptions;
 use crate::output::format_table;
 
 const REGISTRY_TIMEOUT: Duration = Duration::from_secs(3);
+/// While every node answers, a problem may be a handover that is about to end.
+const HANDOVER_TIMEOUT: Duration = Duration::from_secs(2);
+const RETRY_DELAY: Duration = Duration::from_millis(200);
 /// A gauge whose name contains one of these counts work that waits.
 const BACKLOG_WORDS: [&str; 5] = ["backlog", "queued", "waiting", "pending", "replication_lag"];
 
@@ -25,6 +28,10 @@ const BACKLOG_WORDS: [&str; 5] = ["backlog", "queued", "waiting", "pending", "re
 struct NetworkSummary {
     network_id: NetworkId,
     registry_version: RegistryVersion,
+    /// Whether no node reports a later version.
+    is_registry_current: bool,
+    #[serde(flatten)]
+    assessment: Assessment,
     lanes: Vec<LaneSummary>,
     nodes: Vec<NodeSummary>,
 }
@@ -58,36 +65,77 @@ struct NodeSummary {
 }
 
 pub fn run(options: &GlobalOptions) -> CommandResult {
-    let registry = load_latest_registry(options)?;
-    let nodes: Vec<_> = registry.nodes().iter().filter(|node| node.can_connect()).collect();
-    let urls: Vec<_> = nodes.iter().map(|node| node.http_url.as_str()).collect();
-    let reports = fetch_reports(&urls, registry.network_id());
-    let answers: Vec<_> = nodes
-        .iter()
-        .zip(&reports)
-        .filter_map(|(&node, report)| Some((node, report.as_ref().ok()?)))
-        .collect();
+    let registry = read_registry(&options.find_network_file()?)?;
+    let (survey, assessment) =
+        block_on(async { Ok(survey_network(&Client::new(registry)).await) })?;
+    let registry = &survey.registry;
+    let answers = survey.list_answers().map(|(node, answer)| (node, &answer.observation.report));
+    let answers = Vec::from_iter(answers);
     let lanes = registry.parameters().lanes().chain([LaneId::CONTROL]);
+    let nodes = registry.nodes().iter().filter(|node| node.status != NodeStatus::Removed);
     let summary = NetworkSummary {
         network_id: registry.network_id(),
         registry_version: registry.version(),
-        lanes: lanes.map(|lane| summarize_lane(&registry, lane, &answers)).collect(),
-        nodes: nodes
-            .iter()
-            .zip(&reports)
-            .map(|(node, report)| summarize_node(node, report))
-            .collect(),
+        is_registry_current: !answers.is_empty()
+            && survey.get_reported_version() <= registry.version(),
+        lanes: lanes.map(|lane| summarize_lane(&survey, lane, &answers)).collect(),
+        nodes: nodes.map(|node| summarize_node(node, &survey, &assessment)).collect(),
+        assessment,
     };
     options.output.print_result(&summary, || {
-        format!("{}\n\n{}", format_nodes(&summary.nodes), format_lanes(&summary.lanes))
+        [format_nodes(&summary.nodes), format_lanes(&summary.lanes), format_health(&summary)]
+            .join("\n\n")
     });
-    if answers.is_empty() {
-        return Err(Failure::unavailable(anyhow::anyhow!(
-            "none of {} nodes answered",
-            nodes.len()
-        )));
+    match summary.assessment.problems.first() {
+        Some(problem) if !summary.assessment.healthy => {
+            Err(Failure::check_failed(anyhow::anyhow!("{}", problem.cause)))
+        }
+        _ => Ok(()),
     }
-    Ok(())
+}
+
+async fn survey_network(client: &Client) -> (Survey, Assessment) {
+    let start_time = Instant::now();
+    loop {
+        let survey = Survey::collect(client).await;
+        let assessment = survey.assess();
+        let is_lasting = |kind| [ProblemKind::NodeDown, ProblemKind::DiskFull].contains(&kind);
+        if assessment.healthy
+            || assessment.problems.iter().any(|problem| is_lasting(problem.kind))
+            || start_time.elapsed() >= HANDOVER_TIMEOUT
+        {
+            return (survey, assessment);
+        }
+        tokio::time::sleep(RETRY_DELAY).await;
+    }
+}
+
+fn format_health(
+    NetworkSummary { assessment, is_registry_current, .. }: &NetworkSummary,
+) -> String {
+    let Assessment { healthy, can_settle, blocked_shard_count, shard_count, .. } = *assessment;
+    let mut lines = vec![match (healthy, can_settle) {
+        (true, _) => "healthy: every node works, and messages settle".to_owned(),
+        (_, true) => "degraded: messages still settle".to_owned(),
+        _ => format!(
+            "outage: messages cannot settle in {blocked_shard_count} of {shard_count} shards"
+        ),
+    }];
+    lines.extend(assessment.problems.iter().map(|problem| {
+        format!(
+            "{:<8}  {}\n          {}",
+            problem.severity.to_string(),
+            problem.cause,
+            problem.remedy
+        )
+    }));
+    if !is_registry_current {
+        lines.push(
+            "The registry could not be updated, so the nodes and their statuses may be stale."
+                .to_owned(),
+        );
+    }
+    lines.join("\n")
 }
 
 /// Returns the current registry, or that of the local files if storage does not answer.
@@ -104,11 +152,8 @@ pub fn load_latest_registry(options: &GlobalOptions) -> CommandResult<Arc<Regist
     })
 }
 
-fn summarize_lane(
-    registry: &Registry,
-    lane: LaneId,
-    answers: &[(&Node, &NodeReport)],
-) -> LaneSummary {
+fn summarize_lane(survey: &Survey, lane: LaneId, answers: &[(&Node, &NodeReport)]) -> LaneSummary {
+    let registry = &survey.registry;
     let replica_ids = registry.get_replicas(lane);
     let replicas: Vec<(&Node, &LaneReport)> = answers
         .iter()
@@ -119,16 +164,14 @@ fn summarize_lane(
         .collect();
     let get_maximum =
         |name| replicas.iter().map(|(_, report)| report.get_gauge(name)).max().unwrap_or(0);
-    let leaders =
-        replicas.iter().filter(|(_, report)| report.get_gauge("replication_is_leader") == 1);
-    let leader = leaders.max_by_key(|(_, report)| report.get_gauge("replication_term"));
+    let leader = survey.lanes.get(&lane).and_then(|status| registry.get_node(status.leader?).ok());
     let members = replicas.iter().filter(|(node, _)| replica_ids.contains(&node.id));
     let (ready, gated): (Vec<&(_, _)>, Vec<_>) =
         members.partition(|(_, report)| report.unready_reason.is_none());
     LaneSummary {
         lane: format_lane(lane),
         site: super::set_site::get_lane_site_name(registry, lane),
-        leader: leader.map(|(node, _)| node.name.clone()),
+        leader: leader.map(|node| node.name.clone()),
         term: get_maximum("replication_term"),
         height: get_maximum("replication_certified_height"),
         replica_count: replica_ids.len(),
@@ -139,7 +182,9 @@ fn summarize_lane(
     }
 }
 
-fn summarize_node(node: &Node, report: &Result<NodeReport, String>) -> NodeSummary {
+fn summarize_node(node: &Node, survey: &Survey, assessment: &Assessment) -> NodeSummary {
+    let answer = survey.answers.get(&node.id).map(Result::as_ref);
+    let report = answer.and_then(Result::ok).map(|answer| &answer.observation.report);
     let mut backlog = BTreeMap::<String, u64>::new();
     for (name, &value) in
         report.iter().flat_map(|report| &report.lanes).flat_map(|lane| &lane.gauges)
@@ -149,8 +194,15 @@ fn summarize_node(node: &Node, report: &Result<NodeReport, String>) -> NodeSumma
             *total = total.saturating_add(value);
         }
     }
-    let unready_reason =
-        report.as_ref().map_or_else(|error| Some(error.clone()), NodeReport::get_unready_reason);
+    let problem = assessment.problems.iter().find(|problem| {
+        problem.severity == Severity::Degraded && problem.nodes == [node.name.as_str()]
+    });
+    let unready_reason = match answer {
+        None => Some("convicted by a fraud proof".to_owned()),
+        Some(Err(reason)) => Some(format!("down: {reason}")),
+        Some(Ok(answer)) => (answer.observation.report.get_unready_reason())
+            .or_else(|| problem.map(|problem| problem.cause.clone())),
+    };
     NodeSummary {
         id: node.id,
         name: node.name.clone(),

@@ -1,0 +1,116 @@
+//! A recent assessment for any number of callers, at a cost that grows linearly with the network.
+//!
+//! If every node surveyed every other, one scrape of 1,000 nodes would cost a million requests. So a
+//! few storage nodes survey, and the other nodes ask them.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use tokio::sync::{Notify, watch};
+use tokio::time::Instant;
+use veract_client::Client;
+use veract_protocol::wire::Request;
+use veract_protocol::{NodeId, NodeRole, NodeStatus, Registry};
+
+use crate::survey::{ANSWER_TIMEOUT, fetch_json};
+use crate::{Assessment, Problem, ProblemKind, Severity, Survey};
+
+const SURVEYOR_COUNT: usize = 3;
+const MIN_REFRESH_INTERVAL: Duration = Duration::from_millis(500);
+const REFRESH_INTERVAL_PER_NODE: Duration = Duration::from_millis(3);
+/// Refreshes continue for this long after a request, so that regular scrapes and probes never wait.
+const DEMAND_PERIOD: Duration = Duration::from_secs(65);
+/// A surveyor that was idle runs a survey before it answers.
+const SURVEYOR_TIMEOUT: Duration = ANSWER_TIMEOUT.saturating_add(Duration::from_millis(500));
+
+fn list_surveyors(registry: &Registry) -> Vec<NodeId> {
+    let nodes = registry.nodes().iter();
+    let nodes =
+        nodes.filter(|node| (node.role, node.status) == (NodeRole::Storage, NodeStatus::Active));
+    nodes.take(SURVEYOR_COUNT).map(|node| node.id).collect()
+}
+
+/// Returns the assessment of the surveyor that reaches the most nodes. If none answers, the caller
+/// surveys the network itself.
+pub async fn fetch_assessment(client: &Client) -> Assessment {
+    let client = &client.with_timeout(SURVEYOR_TIMEOUT);
+    let ask_surveyor = |node| fetch_json::<Assessment>(client, node, Request::GetAssessment);
+    let answers = join_all(list_surveyors(&client.registry()).into_iter().map(ask_surveyor)).await;
+    match answers.into_iter().flatten().rev().max_by_key(|answer| answer.answering_node_count) {
+        Some(assessment) => assessment,
+        None => Survey::collect(client).await.assess(),
+    }
+}
+
+/// One node's assessment. It does no work while nobody asks. Clones share it.
+#[derive(Clone)]
+pub struct Assessor {
+    client: Client,
+    node: NodeId,
+    /// `None` while there is no demand, and until the first refresh after that.
+    latest: watch::Receiver<Option<Arc<Assessment>>>,
+    demand: Arc<Notify>,
+}
+
+impl Assessor {
+    /// Starts the task that refreshes the assessment of `node`.
+    pub fn start(client: Client, node: NodeId) -> Self {
+        let (sender, latest) = watch::channel(None);
+        let assessor = Self { client, node, latest, demand: Arc::default() };
+        tokio::spawn(assessor.clone().run_refreshes(sender));
+        assessor
+    }
+
+    /// Whether this node answers other nodes' requests for its assessment.
+    pub fn is_surveyor(&self) -> bool {
+        list_surveyors(&self.client.registry()).contains(&self.node)
+    }
+
+    /// Returns the latest assessment. Only the first call after a minute without any waits.
+    pub async fn get_assessment(&self) -> Arc<Assessment> {
+        self.demand.notify_one();
+        let mut latest = self.latest.clone();
+        let assessment =
+            latest.wait_for(Option::is_some).await.ok().and_then(|value| value.clone());
+        assessment.expect("the refresh task never ends")
+    }
+
+    async fn run_refreshes(self, sender: watch::Sender<Option<Arc<Assessment>>>) {
+        loop {
+            self.demand.notified().await;
+            let mut demand_time = Instant::now();
+            while demand_time.elapsed() < DEMAND_PERIOD {
+                sender.send_replace(Some(Arc::new(self.build_assessment().await)));
+                let node_count = self.client.registry().nodes().len() as u32;
+                let interval = MIN_REFRESH_INTERVAL.max(REFRESH_INTERVAL_PER_NODE * node_count);
+                tokio::time::sleep(interval).await;
+                if tokio::time::timeout(Duration::ZERO, self.demand.notified()).await.is_ok() {
+                    demand_time = Instant::now();
+                }
+            }
+            sender.send_replace(None);
+        }
+    }
+
+    async fn build_assessment(&self) -> Assessment {
+        let assessment = match self.is_surveyor() {
+            true => Survey::collect(&self.client).await.assess(),
+            false => fetch_assessment(&self.client).await,
+        };
+        if assessment.answering_node_count > 1 {
+            return assessment;
+        }
+        // A node that reaches no other knows nothing about them.
+        let registry = self.client.registry();
+        let name = registry.get_node(self.node).map(|node| node.name.clone()).unwrap_or_default();
+        let problem = Problem {
+            severity: Severity::Outage,
+            kind: ProblemKind::Isolated,
+            cause: format!("{name} reaches no other node"),
+            remedy: "Restore its connectivity, or start the other nodes.".to_owned(),
+            nodes: vec![name],
+        };
+        Assessment::new(vec![problem], assessment.shard_count, assessment.shard_count, 1)
+    }
+}

@@ -1,0 +1,18 @@
+//! Whether a message can settle, and if not, the cause and the remedy.
+//!
+//! Each node describes itself in an [`Observation`]. [`Survey::collect`] gathers those and the
+//! lanes' statuses, and [`Survey::assess`] turns them into the one [`Assessment`] that `/ready`,
+//! `network status`, the metrics, the explorer and clients' errors show. None of it is signed.
+
+mod assessment;
+mod assessor;
+mod node_rules;
+mod observation;
+mod settlement_rules;
+mod survey;
+
+pub use assessment::{Assessment, Problem, ProblemKind, Severity};
+pub use assessor::{Assessor, fetch_assessment};
+pub use node_rules::list_local_problems;
+pub use observation::{Disks, Observation, Volume};
+pub use survey::{Answer, Survey, fetch_answer};

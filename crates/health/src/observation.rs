@@ -1,0 +1,70 @@
+//! What a node says about itself.
+
+use serde::{Deserialize, Serialize};
+use veract_config::NodeReport;
+use veract_protocol::{LaneId, NodeId};
+
+/// The JSON in a node's answer to `Request::GetObservation`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Observation {
+    pub report: NodeReport,
+    /// Random at each start, so that a node recognizes another process with its key.
+    pub instance_id: u64,
+    /// The node's wall clock, in microseconds since the Unix epoch.
+    pub time: u64,
+    pub disks: Disks,
+    /// Whether another process with this node's key answers at its registered address.
+    pub is_duplicate: bool,
+    /// Peers whose connections keep replacing each other, as those of two processes with one key do.
+    pub duplicated_peers: Vec<NodeId>,
+    /// Peers without a connection, each with the milliseconds since a dial to it failed.
+    pub unreachable_peers: Vec<(NodeId, u64)>,
+    /// Lanes in which this scheduler's proposals have waited for seconds without any receipt.
+    pub stalled_lanes: Vec<LaneId>,
+}
+
+/// Empty except on a storage node.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Disks {
+    /// The data directory, then the added volumes.
+    pub volumes: Vec<Volume>,
+    /// The store accepts no blocks while its data directory has less free space than this.
+    pub reserve_bytes: u64,
+    /// Whether the store accepts no blocks because it cannot seal those that it has.
+    pub is_sealing_stalled: bool,
+    pub maintenance_error: Option<String>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Volume {
+    pub total_bytes: u64,
+    pub available_bytes: u64,
+    /// At the rate of the last minute; `None` unless the available space is falling.
+    pub seconds_until_full: Option<u64>,
+    /// Why the volume takes no writes.
+    pub error: Option<String>,
+}
+
+impl Disks {
+    /// Whether the data directory is below its reserve.
+    pub fn is_full(&self) -> bool {
+        self.volumes.first().is_some_and(|volume| volume.available_bytes < self.reserve_bytes)
+    }
+}
+
+impl Observation {
+    /// Returns the observation of a node that has nothing to add to `report`.
+    pub fn from_report(report: NodeReport, instance_id: u64, time: u64) -> Self {
+        let (disks, duplicated_peers, unreachable_peers, stalled_lanes) = Default::default();
+        Self {
+            report,
+            instance_id,
+            time,
+            disks,
+            is_duplicate: false,
+            duplicated_peers,
+            unreachable_peers,
+            stalled_lanes,
+        }
+    }
+}

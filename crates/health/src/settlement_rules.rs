@@ -1,0 +1,228 @@
+//! What a message needs in order to settle: a storage quorum with a leader, a scheduler that holds
+//! its shard, and the threshold of that shard's committee.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use veract_config::format_lane;
+use veract_protocol::{LaneId, NodeId, NodeRole, NodeStatus, ShardId};
+
+use crate::ProblemKind::*;
+use crate::assessment::{format_list, sanitize_text};
+use crate::node_rules::{DISK_REMEDY, REPAIR_REMEDY};
+use crate::{Problem, ProblemKind, Severity, Survey};
+
+/// Why a node does no work in a lane.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Inability {
+    FullDisk,
+    FailedDisk,
+    Down,
+    Convicted,
+    Unready(String),
+}
+
+type Inabilities = BTreeMap<NodeId, Inability>;
+
+fn find_inability(survey: &Survey, node: NodeId, lane: LaneId) -> Option<Inability> {
+    let Some(answer) = survey.find_answer(node) else {
+        let status = survey.registry.get_node(node).ok()?.status;
+        let is_convicted = status == NodeStatus::Convicted;
+        return Some(if is_convicted { Inability::Convicted } else { Inability::Down });
+    };
+    if answer.observation.disks.is_full() {
+        return Some(Inability::FullDisk);
+    }
+    if answer.observation.disks.is_sealing_stalled {
+        return Some(Inability::FailedDisk);
+    }
+    // A machine that belongs to no single lane works for all data lanes.
+    let is_shared = |id: LaneId| {
+        ![id, lane].contains(&LaneId::CONTROL) && id.0 >= survey.registry.parameters().lane_count
+    };
+    let reports = answer.observation.report.lanes.iter();
+    let mut reports = reports.filter(|report| report.lane == lane || is_shared(report.lane));
+    reports
+        .find_map(|report| Some(Inability::Unready(sanitize_text(report.unready_reason.as_ref()?))))
+}
+
+fn list_inabilities(survey: &Survey, nodes: &[NodeId], lane: LaneId) -> Inabilities {
+    nodes.iter().filter_map(|node| Some((*node, find_inability(survey, *node, lane)?))).collect()
+}
+
+/// Collects the problems, and the shards that they block.
+struct Findings<'a> {
+    survey: &'a Survey,
+    problems: Vec<Problem>,
+    blocked_shards: BTreeSet<ShardId>,
+}
+
+/// Returns the problems, and the number of shards that they block.
+pub(crate) fn list_problems(survey: &Survey) -> (Vec<Problem>, usize) {
+    let mut findings = Findings { survey, problems: Vec::new(), blocked_shards: BTreeSet::new() };
+    let working_lanes = findings.check_lanes();
+    findings.check_schedulers(&working_lanes);
+    findings.check_committees(&working_lanes);
+    (findings.problems, findings.blocked_shards.len())
+}
+
+impl Findings<'_> {
+    /// Returns the data lanes that can certify blocks.
+    fn check_lanes(&mut self) -> Vec<LaneId> {
+        let (survey, registry) = (self.survey, &self.survey.registry);
+        let mut failures = BTreeMap::<(ProblemKind, String, Inabilities), Vec<LaneId>>::new();
+        let mut working_lanes = Vec::new();
+        for lane in registry.parameters().lanes().chain([LaneId::CONTROL]) {
+            let replicas = registry.get_replicas(lane);
+            let inabilities = list_inabilities(survey, replicas, lane);
+            let (working_count, quorum) =
+                (replicas.len() - inabilities.len(), replicas.len() / 2 + 1);
+            let (kind, condition) = if working_count < quorum {
+                let count = replicas.len();
+                let counts =
+                    format!("{working_count} of {count} storage nodes work, and {quorum} must");
+                (NoQuorum, format!("no quorum ({counts})"))
+            } else if !survey.lanes.contains_key(&lane) {
+                (NoLeader, "no leader".to_owned())
+            } else if self.is_stalled(lane) {
+                (LaneStalled, "no new certified blocks, although messages wait".to_owned())
+            } else {
+                working_lanes.extend((lane != LaneId::CONTROL).then_some(lane));
+                continue;
+            };
+            failures.entry((kind, condition, inabilities)).or_default().push(lane);
+        }
+        for ((kind, condition, inabilities), lanes) in failures {
+            let names = format_list(lanes.iter().copied().map(format_lane));
+            let subject = if lanes.len() == 1 {
+                format!("lane {names} has")
+            } else {
+                format!("lanes {names} have")
+            };
+            let shards = lanes.iter().filter(|lane| **lane != LaneId::CONTROL);
+            let shards = shards.flat_map(|lane| registry.parameters().get_shards(*lane)).collect();
+            let remedy = "Check the storage nodes' logs, their disks and the network between them.";
+            self.add_problem(kind, format!("{subject} {condition}"), &inabilities, remedy, shards);
+        }
+        working_lanes
+    }
+
+    /// Whether a scheduler that holds a shard of `lane` gets no receipts.
+    fn is_stalled(&self, lane: LaneId) -> bool {
+        let holders = self.survey.lanes[&lane].holders.iter().flatten();
+        let mut answers = holders.filter_map(|holder| self.survey.find_answer(holder.scheduler));
+        answers.any(|answer| answer.observation.stalled_lanes.contains(&lane))
+    }
+
+    fn check_schedulers(&mut self, lanes: &[LaneId]) {
+        let (survey, registry) = (self.survey, &self.survey.registry);
+        let is_unheld = |lane: LaneId, shard: &ShardId| {
+            let holders = &survey.lanes[&lane].holders;
+            let holder = holders.get(registry.parameters().get_shard_index(*shard)).copied();
+            holder.flatten().is_none_or(|holder| survey.find_answer(holder.scheduler).is_none())
+        };
+        let list_unheld = |&lane: &LaneId| {
+            registry.parameters().get_shards(lane).filter(move |shard| is_unheld(lane, shard))
+        };
+        let shards = Vec::from_iter(lanes.iter().flat_map(list_unheld));
+        let Some(shard) = shards.first() else { return };
+        let schedulers = self.list_nodes(NodeRole::Scheduler);
+        let inabilities = list_inabilities(survey, &schedulers, registry.get_lane(*shard));
+        let cause = format!("no running scheduler holds {}", self.format_shard_count(&shards));
+        let remedy = "Check that the schedulers reach the storage nodes.";
+        self.add_problem(NoScheduler, cause, &inabilities, remedy, shards);
+    }
+
+    /// Units of a lane without a leader are unready for that reason, so `lanes` leaves them out.
+    fn check_committees(&mut self, lanes: &[LaneId]) {
+        let (survey, registry) = (self.survey, &self.survey.registry);
+        let (mut shards, mut inabilities) = (Vec::new(), Inabilities::new());
+        for &lane in lanes {
+            for shard in registry.parameters().get_shards(lane) {
+                let committee = registry.get_committee(shard);
+                let failed_members = list_inabilities(survey, committee, lane);
+                if committee.len() - failed_members.len() < registry.threshold() {
+                    shards.push(shard);
+                    inabilities.extend(failed_members);
+                }
+                // A conviction leaves a seat empty if there is no unit to take it.
+                if committee.len() < registry.parameters().committee_size.into() {
+                    let units = self.list_nodes(NodeRole::Compute);
+                    let excluded = list_inabilities(survey, &units, lane).into_iter();
+                    inabilities
+                        .extend(excluded.filter(|(_, cause)| *cause == Inability::Convicted));
+                }
+            }
+        }
+        if !shards.is_empty() {
+            let cause = format!(
+                "{} have fewer than the {} working compute units that a result needs",
+                self.format_shard_count(&shards),
+                registry.threshold()
+            );
+            self.add_problem(NoCommittee, cause, &inabilities, "Add compute units.", shards);
+        }
+    }
+
+    /// Returns the nodes of `role` that the administrator has not drained or removed.
+    fn list_nodes(&self, role: NodeRole) -> Vec<NodeId> {
+        let nodes = self.survey.registry.nodes().iter().filter(|node| {
+            node.role == role && ![NodeStatus::Draining, NodeStatus::Removed].contains(&node.status)
+        });
+        nodes.map(|node| node.id).collect()
+    }
+
+    fn format_shard_count(&self, shards: &[ShardId]) -> String {
+        format!("{} of {} shards", shards.len(), self.survey.registry.parameters().shard_count)
+    }
+
+    /// Appends the failed nodes to `cause`, and prefers their remedies to `default_remedy`.
+    fn add_problem(
+        &mut self,
+        kind: ProblemKind,
+        cause: String,
+        inabilities: &Inabilities,
+        default_remedy: &str,
+        shards: Vec<ShardId>,
+    ) {
+        let mut groups = BTreeMap::<&Inability, Vec<String>>::new();
+        for (id, inability) in inabilities {
+            let name = self.survey.registry.get_node(*id).map(|node| node.name.clone());
+            groups.entry(inability).or_default().extend(name);
+        }
+        let (mut details, mut remedies) = (Vec::new(), Vec::new());
+        for (inability, names) in &groups {
+            let (state, remedy) = match inability {
+                Inability::FullDisk => ("full disk".to_owned(), DISK_REMEDY),
+                Inability::FailedDisk => ("failed disk".to_owned(), REPAIR_REMEDY),
+                Inability::Down => (
+                    "down".to_owned(),
+                    "Start the nodes that are down, or restore their connectivity.",
+                ),
+                Inability::Convicted => (
+                    "convicted".to_owned(),
+                    "Replace convicted nodes with `veract network add-node`.",
+                ),
+                Inability::Unready(reason) => (reason.clone(), default_remedy),
+            };
+            details.push(format!("{} ({state})", format_list(names)));
+            remedies.push(remedy);
+        }
+        remedies.dedup();
+        self.problems.push(Problem {
+            severity: if shards.is_empty() { Severity::Degraded } else { Severity::Outage },
+            kind,
+            nodes: groups.into_values().flatten().collect(),
+            cause: if details.is_empty() {
+                cause
+            } else {
+                format!("{cause}: {}", format_list(details))
+            },
+            remedy: if remedies.is_empty() {
+                default_remedy.to_owned()
+            } else {
+                remedies.join(" ")
+            },
+        });
+        self.blocked_shards.extend(shards);
+    }
+}

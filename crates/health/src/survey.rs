@@ -1,0 +1,121 @@
+//! The answers of all nodes and lanes at one moment.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use serde::de::DeserializeOwned;
+use veract_client::{Client, get_wall_time};
+use veract_protocol::wire::{LaneStatus, Request, Response};
+use veract_protocol::{Error, LaneId, Node, NodeId, Registry};
+
+use crate::assessment::sanitize_text;
+use crate::{Assessment, Observation, node_rules, settlement_rules};
+
+/// It covers a handshake and a request across continents. Killed nodes fail at once.
+pub(crate) const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
+/// Bounds the JSON that an untrusted node makes its callers parse.
+const MAX_JSON_BYTES: usize = 4 << 20;
+
+#[derive(Clone, Debug)]
+pub struct Answer {
+    pub observation: Observation,
+    /// Microseconds by which the node's clock is ahead of the caller's. The round trip is the width.
+    pub clock_offset: RangeInclusive<i64>,
+}
+
+#[derive(Clone, Debug)]
+pub struct Survey {
+    pub registry: Arc<Registry>,
+    /// For each node that may connect: its answer, or why there is none.
+    pub answers: BTreeMap<NodeId, Result<Answer, String>>,
+    /// The status from the leader of each lane that has one.
+    pub lanes: BTreeMap<LaneId, LaneStatus>,
+    /// The caller's wall clock at the end of the survey.
+    pub time: u64,
+}
+
+impl Survey {
+    /// Asks every node and lane. It needs no quorum, and takes a few seconds at most.
+    pub async fn collect(client: &Client) -> Self {
+        let client = &client.with_timeout(ANSWER_TIMEOUT);
+        let survey = Self::collect_once(client).await;
+        let version = survey.registry.version();
+        if survey.get_reported_version() > version {
+            // After a failure the survey stands, and its users see that its registry is old.
+            let _ = tokio::time::timeout(2 * ANSWER_TIMEOUT, client.refresh_registry()).await;
+        }
+        let registry = client.registry();
+        if registry.nodes().len() > survey.registry.nodes().len() {
+            return Self::collect_once(client).await;
+        }
+        let mut survey = Self { registry: registry.clone(), ..survey };
+        survey.answers.retain(|id, _| registry.get_node(*id).is_ok_and(Node::can_connect));
+        survey
+    }
+
+    async fn collect_once(client: &Client) -> Self {
+        let registry = client.registry();
+        let ask_node = async |node: &Node| (node.id, fetch_answer(client, node.id).await);
+        let ask_lane = async |lane| Some((lane, client.get_lane_status(lane).await.ok()?));
+        let (answers, lanes) = tokio::join!(
+            join_all(registry.nodes().iter().filter(|node| node.can_connect()).map(ask_node)),
+            join_all(registry.parameters().lanes().chain([LaneId::CONTROL]).map(ask_lane)),
+        );
+        let lanes = lanes.into_iter().flatten().collect();
+        Self { registry, answers: answers.into_iter().collect(), lanes, time: get_wall_time() }
+    }
+
+    /// Returns the latest registry version that any node reports.
+    pub fn get_reported_version(&self) -> u64 {
+        let versions =
+            self.list_answers().map(|(_, answer)| answer.observation.report.registry_version);
+        versions.max().unwrap_or(0)
+    }
+
+    pub fn assess(&self) -> Assessment {
+        let (mut problems, blocked_shard_count) = settlement_rules::list_problems(self);
+        problems.extend(node_rules::list_problems(self));
+        let shard_count = self.registry.parameters().shard_count.into();
+        Assessment::new(problems, shard_count, blocked_shard_count, self.list_answers().count())
+    }
+
+    /// Returns the nodes that answered.
+    pub fn list_answers(&self) -> impl Iterator<Item = (&Node, &Answer)> {
+        self.registry.nodes().iter().filter_map(|node| Some((node, self.find_answer(node.id)?)))
+    }
+
+    pub(crate) fn find_answer(&self, node: NodeId) -> Option<&Answer> {
+        self.answers.get(&node)?.as_ref().ok()
+    }
+}
+
+/// Asks the process that proves the key of `node` at its registered address.
+pub async fn fetch_answer(client: &Client, node: NodeId) -> Result<Answer, String> {
+    let send_time = get_wall_time();
+    let observation: Observation = fetch_json(client, node, Request::GetObservation).await?;
+    let get_offset = |time: u64| (observation.time as i64).saturating_sub(time as i64);
+    let clock_offset = get_offset(get_wall_time())..=get_offset(send_time);
+    Ok(Answer { observation, clock_offset })
+}
+
+pub(crate) async fn fetch_json<T: DeserializeOwned>(
+    client: &Client,
+    node: NodeId,
+    request: Request,
+) -> Result<T, String> {
+    let reason = match client.request_node(node, LaneId::CONTROL, request).await {
+        Ok(Response::Json(json)) if json.len() <= MAX_JSON_BYTES => {
+            match serde_json::from_slice(&json) {
+                Ok(value) => return Ok(value),
+                Err(error) => format!("invalid answer: {error}"),
+            }
+        }
+        Ok(_) => format!("the answer is not JSON of at most {MAX_JSON_BYTES} bytes"),
+        Err(Error::Unavailable(reason)) => reason,
+        Err(error) => error.to_string(),
+    };
+    Err(sanitize_text(&reason))
+}

@@ -1,0 +1,231 @@
+//! The rules, on surveys that are built by hand.
+
+use veract_config::{LaneReport, NodeReport};
+use veract_health::ProblemKind::*;
+use veract_health::Severity::*;
+use veract_health::{Answer, Assessment, Observation, ProblemKind, Severity, Survey, Volume};
+use veract_protocol::testing::{build_descriptor, build_genesis, derive_key};
+use veract_protocol::wire::{Holder, LaneStatus};
+use veract_protocol::{
+    AdministratorCommand, Conviction, Hash, LaneId, MembershipChange, Node, NodeId, NodeRole,
+    Parameters, Registry, RegistryChange, SECOND,
+};
+
+const TIME: u64 = 1_000_000 * SECOND;
+
+fn build_answer(registry: &Registry, node: &Node) -> Answer {
+    let build_lane = |lane| {
+        let (unready_reason, gauges, counters) = Default::default();
+        LaneReport { lane, unready_reason, gauges, counters }
+    };
+    let report = serde_json::json!({
+        "name": node.name, "role": node.role, "node_id": node.id, "software_version": "",
+        "network_id": registry.network_id(), "uptime_ms": 60_000, "registry_version": 0, "ready": true,
+        "lanes": Vec::from_iter(registry.parameters().lanes().map(build_lane)),
+    });
+    let report: NodeReport = serde_json::from_value(report).unwrap();
+    Answer { observation: Observation::from_report(report, 0, TIME), clock_offset: -100..=100 }
+}
+
+/// Returns the survey of a healthy network with two schedulers and three storage nodes.
+fn build_survey(compute_count: usize) -> Survey {
+    let genesis = build_genesis(Parameters::default(), 2, compute_count, 3);
+    let registry = Registry::new(genesis).unwrap();
+    let build_status = |lane| {
+        let holder = Some(Holder { scheduler: NodeId(0), epoch: 1 });
+        let status = LaneStatus {
+            leader: registry.get_replicas(lane).first().copied(),
+            height: 1,
+            certified_time: TIME,
+            time: TIME,
+            registry_version: 0,
+            holders: registry.parameters().get_shards(lane).map(|_| holder).collect(),
+        };
+        (lane, status)
+    };
+    let answers = registry.nodes().iter().map(|node| (node.id, Ok(build_answer(&registry, node))));
+    Survey {
+        answers: answers.collect(),
+        lanes: registry.parameters().lanes().chain([LaneId::CONTROL]).map(build_status).collect(),
+        registry: registry.into(),
+        time: TIME,
+    }
+}
+
+fn find_id(survey: &Survey, name: &str) -> NodeId {
+    survey.registry.find_node_by_name(name).unwrap().id
+}
+
+fn get_answer<'a>(survey: &'a mut Survey, name: &str) -> &'a mut Answer {
+    survey.answers.get_mut(&find_id(survey, name)).unwrap().as_mut().unwrap()
+}
+
+fn stop_node(survey: &mut Survey, name: &str) {
+    survey.answers.insert(find_id(survey, name), Err("refused".to_owned()));
+}
+
+fn change_registry(survey: &mut Survey, change: RegistryChange) {
+    let record = survey.registry.build_record(change);
+    survey.registry = survey.registry.apply_record(&record).unwrap().into();
+}
+
+fn convict_node(survey: &mut Survey, name: &str) {
+    let id = find_id(survey, name);
+    let conviction =
+        Conviction { proof: Hash([id.0 as u8; 32]), culprits: vec![id], revoked_checkpoint: None };
+    change_registry(survey, RegistryChange::Conviction(conviction));
+    survey.answers.remove(&id);
+}
+
+#[track_caller]
+fn assert_problems(survey: &Survey, expected: &[(Severity, ProblemKind)]) -> Assessment {
+    let assessment = survey.assess();
+    let actual = assessment.problems.iter().map(|problem| (problem.severity, problem.kind));
+    assert_eq!(Vec::from_iter(actual), expected, "{assessment:#?}");
+    assert_eq!(assessment.healthy, expected.iter().all(|(severity, _)| *severity == Notice));
+    assert_eq!(assessment.can_settle, expected.iter().all(|(severity, _)| *severity != Outage));
+    assessment
+}
+
+#[test]
+fn full_disks_degrade_the_network_and_then_break_its_quorum() {
+    let mut survey = build_survey(3);
+    assert_problems(&survey, &[]);
+    let disks = &mut get_answer(&mut survey, "storage-0").observation.disks;
+    (disks.volumes, disks.reserve_bytes) = (vec![Volume::default()], 128 << 20);
+    assert_problems(&survey, &[(Degraded, DiskFull)]);
+    stop_node(&mut survey, "storage-2");
+    let expected = [(Outage, NoQuorum), (Degraded, DiskFull), (Degraded, NodeDown)];
+    let outage = assert_problems(&survey, &expected).find_outage().unwrap().to_string();
+    assert!(outage.contains("storage-0 (full disk), storage-2 (down). Free space"), "{outage}");
+}
+
+#[test]
+fn failed_volume_costs_a_vote_only_once_sealing_stalls() {
+    let mut survey = build_survey(3);
+    stop_node(&mut survey, "storage-2");
+    let volume = Volume {
+        available_bytes: 1 << 40,
+        error: Some("read-only".to_owned()),
+        ..Volume::default()
+    };
+    get_answer(&mut survey, "storage-0").observation.disks.volumes = vec![volume];
+    assert_problems(&survey, &[(Degraded, DiskFailed), (Degraded, NodeDown)]);
+    get_answer(&mut survey, "storage-0").observation.disks.is_sealing_stalled = true;
+    assert_problems(&survey, &[(Outage, NoQuorum), (Degraded, DiskFailed), (Degraded, NodeDown)]);
+}
+
+#[test]
+fn disk_that_fills_within_hours_is_a_notice() {
+    let mut survey = build_survey(3);
+    for (seconds, expected) in [(7 * 3_600, &[][..]), (3_600, &[(Notice, DiskLow)])] {
+        let disk = Volume {
+            available_bytes: 1 << 40,
+            seconds_until_full: Some(seconds),
+            ..Volume::default()
+        };
+        get_answer(&mut survey, "storage-0").observation.disks.volumes = vec![disk];
+        assert_problems(&survey, expected);
+    }
+}
+
+#[test]
+fn grant_of_a_dead_scheduler_does_not_count() {
+    let mut survey = build_survey(3);
+    stop_node(&mut survey, "scheduler-1");
+    assert_problems(&survey, &[(Degraded, NodeDown)]);
+    stop_node(&mut survey, "scheduler-0");
+    assert_problems(&survey, &[(Outage, NoScheduler), (Degraded, NodeDown), (Degraded, NodeDown)]);
+}
+
+#[test]
+fn only_the_shards_of_failed_committees_are_blocked() {
+    let mut survey = build_survey(5);
+    ["compute-0", "compute-1"].iter().for_each(|name| stop_node(&mut survey, name));
+    let expected = [(Outage, NoCommittee), (Degraded, NodeDown), (Degraded, NodeDown)];
+    let assessment = assert_problems(&survey, &expected);
+    assert!((1..assessment.shard_count).contains(&assessment.blocked_shard_count));
+}
+
+#[test]
+fn lane_needs_a_leader_and_progress() {
+    let mut survey = build_survey(3);
+    survey.lanes.remove(&LaneId::CONTROL);
+    assert_problems(&survey, &[(Degraded, NoLeader)]);
+    survey.lanes.remove(&LaneId(0));
+    // A scheduler without a grant keeps its old proposals, which says nothing about the lane.
+    get_answer(&mut survey, "scheduler-1").observation.stalled_lanes = vec![LaneId(2)];
+    get_answer(&mut survey, "scheduler-0").observation.stalled_lanes = vec![LaneId(1)];
+    let assessment = assert_problems(&survey, &[(Outage, NoLeader), (Outage, LaneStalled)]);
+    assert_eq!(assessment.blocked_shard_count, 10);
+}
+
+#[test]
+fn conviction_degrades_the_network_until_a_node_is_added() {
+    let mut survey = build_survey(3);
+    convict_node(&mut survey, "compute-0");
+    assert_problems(&survey, &[(Degraded, Convicted)]);
+
+    let mut broken_survey = survey.clone();
+    convict_node(&mut broken_survey, "compute-1");
+    let expected = [(Outage, NoCommittee), (Degraded, Convicted), (Degraded, Convicted)];
+    let assessment = assert_problems(&broken_survey, &expected);
+    assert_eq!(assessment.problems[0].nodes, ["compute-0", "compute-1"]);
+
+    let change = MembershipChange::Add(build_descriptor(NodeRole::Compute, 3));
+    let (network_id, key) = (survey.registry.network_id(), derive_key("administrator"));
+    let command = AdministratorCommand::sign(network_id, &key, 0, change);
+    change_registry(&mut survey, RegistryChange::Membership(command));
+    let node = survey.registry.find_node_by_name("compute-3").unwrap();
+    survey.answers.insert(node.id, Ok(build_answer(&survey.registry, node)));
+    assert_problems(&survey, &[(Notice, Convicted)]);
+}
+
+#[test]
+fn clocks_are_compared_with_the_storage_nodes_and_not_with_the_callers() {
+    let mut survey = build_survey(3);
+    let hour = 3_600 * SECOND as i64;
+    survey.time -= hour as u64;
+    for answer in survey.answers.values_mut() {
+        answer.as_mut().unwrap().clock_offset = hour..=hour + 100;
+    }
+    // A slow answer widens the range, and is no skew.
+    get_answer(&mut survey, "compute-0").clock_offset = hour - 1_900_000..=hour;
+    assert_problems(&survey, &[]);
+    get_answer(&mut survey, "storage-1").clock_offset = 0..=100;
+    survey.lanes.get_mut(&LaneId(0)).unwrap().certified_time += 2 * hour as u64;
+    let assessment = assert_problems(&survey, &[(Degraded, ClockSkew), (Degraded, BlockTimeAhead)]);
+    assert!(assessment.problems[0].cause.starts_with("storage-1 has a clock 3600.0 s behind"));
+}
+
+#[test]
+fn failed_dial_counts_only_if_its_target_was_running() {
+    let mut survey = build_survey(3);
+    let scheduler = find_id(&survey, "scheduler-0");
+    get_answer(&mut survey, "compute-0").observation.unreachable_peers = vec![(scheduler, 500)];
+    assert_problems(&survey, &[(Degraded, Partition)]);
+    get_answer(&mut survey, "scheduler-0").observation.report.uptime_ms = 600;
+    assert_problems(&survey, &[]);
+}
+
+#[test]
+fn dishonest_node_cannot_accuse_a_peer_or_inject_control_characters() {
+    let mut survey = build_survey(3);
+    let victim = find_id(&survey, "compute-1");
+    let answer = get_answer(&mut survey, "compute-0");
+    answer.observation.duplicated_peers = vec![victim];
+    answer.observation.unreachable_peers = vec![(victim, u64::MAX), (NodeId(u16::MAX), 0)];
+    answer.observation.report.lanes[0].unready_reason = Some("\n\u{1b}[2J".repeat(10_000));
+    answer.clock_offset = i64::MIN..=i64::MAX;
+    let cause = &assert_problems(&survey, &[(Degraded, NodeUnready)]).problems[0].cause;
+    assert!(cause.len() < 400 && !cause.contains(char::is_control), "{cause}");
+}
+
+#[test]
+fn many_failures_give_few_problems_that_name_every_node() {
+    let mut survey = build_survey(100);
+    (0..100).for_each(|index| stop_node(&mut survey, &format!("compute-{index}")));
+    let problems = survey.assess().problems;
+    assert_eq!(problems.len(), 8);
+    assert_eq!(problems[1..].iter().flat_map(|problem| &problem.nodes).count(), 100);
+}

@@ -1,0 +1,72 @@
+# Prometheus alert rules. Every node exports the problems of the whole network, so most rules merge
+# their reports into one alert per problem. `veract network status` prints each cause and remedy.
+groups:
+  - name: veract
+    rules:
+      - alert: VeractOutage
+        expr: max by (job, kind) (veract_problem{severity="outage", kind!="isolated"})
+        for: 10s
+        labels: { severity: critical }
+        annotations:
+          summary: "Messages cannot settle: {{ $labels.kind }}"
+          remedy: Run `veract network status`, which names the nodes, the cause and the remedy.
+      - alert: VeractNodeUnable
+        expr: >-
+          max by (job, kind, node) (
+            veract_problem{severity="degraded", kind!="node_unready"} or veract_problem{kind="isolated"}
+          )
+        for: 10s
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ or $labels.node \"The network\" }} has the problem {{ $labels.kind }}"
+          remedy: Run `veract network status`, which names the cause and the remedy.
+      - alert: VeractNodeUnready
+        expr: max by (job, node) (veract_problem{severity="degraded", kind="node_unready"})
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.node }} has not caught up for a minute"
+          remedy: Its /ready gives the reason.
+      - alert: VeractUnmonitored
+        expr: max by (job) (up{job="veract"}) == 0 or absent(up{job="veract"})
+        for: 10s
+        labels: { severity: critical }
+        annotations:
+          summary: No node answers Prometheus
+          remedy: Start the nodes, or restore the route from Prometheus to their HTTP ports.
+      - alert: VeractScrapeFailed
+        expr: up{job="veract"} == 0 and on (job) max by (job) (veract_network_healthy) == 1
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} does not answer Prometheus, although every node works"
+          remedy: Check its HTTP port, or delete the target if its node was removed.
+      - alert: VeractDiskLow
+        expr: max by (job, node) (veract_problem{kind="disk_low"})
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.node }} has under 1 GiB or 6 hours of disk space left"
+          remedy: Enlarge the disk, add a volume, or pause the busiest owners.
+      - alert: VeractDiskDamaged
+        expr: max by (job, instance) (veract_replication_damaged_ranges) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "The disk of {{ $labels.instance }} returned damaged data"
+          remedy: The node fetches it from its peers. Replace the disk if it happens again.
+      - alert: VeractSlowSettlement
+        expr: histogram_quantile(0.99, sum by (job, le) (rate(veract_settlement_seconds_bucket[5m]))) > 2.5
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: The p99 of settlement is above 2.5 s
+          remedy: Compare the commit latency, the backlogs and the busiest owners on the dashboard.
+      - alert: VeractFrequentTraps
+        expr: >-
+          sum by (job) (rate(veract_compute_traps_total[5m]))
+          > 0.1 * sum by (job) (rate(veract_compute_executed_slots_total[5m]))
+        for: 10m
+        labels: { severity: info }
+        annotations:
+          summary: More than a tenth of all slots trap
+          remedy: Look at the results of the busiest processes.

@@ -1,0 +1,11 @@
+# A Prometheus configuration for one Veract network. List every node's HTTP address in targets.json:
+#   [{ "targets": ["s1.example:7401", "s2.example:7401"] }]
+global:
+  scrape_interval: 5s
+  evaluation_interval: 5s
+rule_files:
+  - alerts.yml
+scrape_configs:
+  - job_name: veract
+    file_sd_configs:
+      - files: [targets.json]

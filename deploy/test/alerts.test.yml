@@ -1,0 +1,137 @@
+# Unit tests for `promtool test rules`.
+rule_files: [../alerts.yml]
+evaluation_interval: 5s
+tests:
+  - name: reports of one outage give one alert, which ends with it
+    interval: 5s
+    input_series:
+      - series: 'veract_problem{job="veract", instance="a", kind="no_quorum", severity="outage", node="storage-0"}'
+        values: 1x4 stale
+      - series: 'veract_problem{job="veract", instance="b", kind="no_quorum", severity="outage", node="storage-1"}'
+        values: 1x4 stale
+    alert_rule_test:
+      - alertname: VeractOutage
+        eval_time: 5s
+        exp_alerts: []
+      - alertname: VeractOutage
+        eval_time: 15s
+        exp_alerts:
+          - exp_labels: { job: veract, severity: critical, kind: no_quorum }
+            exp_annotations:
+              summary: "Messages cannot settle: no_quorum"
+              remedy: Run `veract network status`, which names the nodes, the cause and the remedy.
+      - alertname: VeractOutage
+        eval_time: 30s
+        exp_alerts: []
+  - name: an isolated node is no outage of the network
+    interval: 5s
+    input_series:
+      - series: 'veract_problem{job="veract", instance="a", kind="isolated", severity="outage", node="compute-0"}'
+        values: 1x10
+    alert_rule_test:
+      - alertname: VeractOutage
+        eval_time: 30s
+        exp_alerts: []
+      - alertname: VeractNodeUnable
+        eval_time: 30s
+        exp_alerts:
+          - exp_labels: { job: veract, severity: warning, kind: isolated, node: compute-0 }
+            exp_annotations:
+              summary: "compute-0 has the problem isolated"
+              remedy: Run `veract network status`, which names the cause and the remedy.
+  - name: a node has a minute to catch up
+    interval: 5s
+    input_series:
+      - series: 'veract_problem{job="veract", instance="a", kind="node_unready", severity="degraded", node="storage-0"}'
+        values: 1x20
+    alert_rule_test:
+      - alertname: VeractNodeUnable
+        eval_time: 70s
+        exp_alerts: []
+      - alertname: VeractNodeUnready
+        eval_time: 30s
+        exp_alerts: []
+      - alertname: VeractNodeUnready
+        eval_time: 70s
+        exp_alerts:
+          - exp_labels: { job: veract, severity: warning, node: storage-0 }
+            exp_annotations:
+              summary: "storage-0 has not caught up for a minute"
+              remedy: Its /ready gives the reason.
+  - name: one failed scrape differs from the failure of all
+    interval: 5s
+    input_series:
+      - series: 'up{job="veract", instance="a"}'
+        values: 0x40
+      - series: 'up{job="veract", instance="b"}'
+        values: 1x20 0x20
+      - series: 'veract_network_healthy{job="veract", instance="b"}'
+        values: 1x20 stale
+    alert_rule_test:
+      - alertname: VeractUnmonitored
+        eval_time: 90s
+        exp_alerts: []
+      - alertname: VeractScrapeFailed
+        eval_time: 90s
+        exp_alerts:
+          - exp_labels: { job: veract, severity: warning, instance: a }
+            exp_annotations:
+              summary: "a does not answer Prometheus, although every node works"
+              remedy: Check its HTTP port, or delete the target if its node was removed.
+      - alertname: VeractUnmonitored
+        eval_time: 130s
+        exp_alerts:
+          - exp_labels: { job: veract, severity: critical }
+            exp_annotations:
+              summary: "No node answers Prometheus"
+              remedy: Start the nodes, or restore the route from Prometheus to their HTTP ports.
+  - name: disks
+    interval: 5s
+    input_series:
+      - series: 'veract_problem{job="veract", instance="a", kind="disk_low", severity="notice", node="storage-0"}'
+        values: 1x80
+      - series: 'veract_replication_damaged_ranges{job="veract", instance="a", lane="0"}'
+        values: 0 2 0
+    alert_rule_test:
+      - alertname: VeractDiskDamaged
+        eval_time: 5s
+        exp_alerts:
+          - exp_labels: { job: veract, severity: warning, instance: a }
+            exp_annotations:
+              summary: "The disk of a returned damaged data"
+              remedy: The node fetches it from its peers. Replace the disk if it happens again.
+      - alertname: VeractDiskLow
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: { job: veract, severity: warning, node: storage-0 }
+            exp_annotations:
+              summary: "storage-0 has under 1 GiB or 6 hours of disk space left"
+              remedy: Enlarge the disk, add a volume, or pause the busiest owners.
+  - name: latency and traps
+    interval: 5s
+    input_series:
+      - series: 'veract_settlement_seconds_bucket{job="veract", le="2.5"}'
+        values: 0+90x200
+      - series: 'veract_settlement_seconds_bucket{job="veract", le="5"}'
+        values: 0+100x200
+      - series: 'veract_settlement_seconds_bucket{job="veract", le="+Inf"}'
+        values: 0+100x200
+      - series: 'veract_compute_traps_total{job="veract"}'
+        values: 0+20x200
+      - series: 'veract_compute_executed_slots_total{job="veract"}'
+        values: 0+100x200
+    alert_rule_test:
+      - alertname: VeractSlowSettlement
+        eval_time: 7m
+        exp_alerts:
+          - exp_labels: { job: veract, severity: warning }
+            exp_annotations:
+              summary: "The p99 of settlement is above 2.5 s"
+              remedy: Compare the commit latency, the backlogs and the busiest owners on the dashboard.
+      - alertname: VeractFrequentTraps
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: { job: veract, severity: info }
+            exp_annotations:
+              summary: "More than a tenth of all slots trap"
+              remedy: Look at the results of the busiest processes.

@@ -1,0 +1,77 @@
+/** A gateway's assessment of the network, which has no proof. */
+
+import { ensure } from "../errors.js";
+import { Gateway, getField } from "./gateway.js";
+
+const SEVERITIES = ["outage", "degraded", "notice"] as const;
+const MAX_TEXT_CHARACTERS = 1000;
+const DIAGNOSIS_GATEWAY_COUNT = 3;
+const MIN_DIAGNOSIS_INTERVAL_MS = 3000;
+
+export interface Problem {
+  severity: (typeof SEVERITIES)[number];
+  /** Such as `disk_full`. docs/monitoring.md lists them. */
+  kind: string;
+  /** The names of the nodes that have the problem or cause it. */
+  nodes: string[];
+  cause: string;
+  remedy: string;
+}
+
+export interface Health {
+  /** Whether every node works, and a message to any shard can settle. */
+  isHealthy: boolean;
+  canSettle: boolean;
+  /** The most severe first. */
+  problems: Problem[];
+}
+
+function convertText(json: unknown): string {
+  return String(json).slice(0, MAX_TEXT_CHARACTERS).replace(/\p{C}/gu, "?");
+}
+
+function convertProblem(json: unknown): Problem {
+  const severity = SEVERITIES.find((severity) => severity === getField(json, "severity"));
+  const nodes = getField(json, "nodes");
+  ensure(severity && Array.isArray(nodes), "a problem has no severity or no nodes");
+  const [kind = "", cause = "", remedy = ""] = ["kind", "cause", "remedy"].map((name) =>
+    convertText(getField(json, name)),
+  );
+  return { severity, kind, nodes: nodes.map(convertText), cause, remedy };
+}
+
+export async function fetchHealth(gateway: Gateway): Promise<Health> {
+  const json = await gateway.fetchJson({ path: "health" });
+  const problems = getField(json, "problems");
+  ensure(Array.isArray(problems), "the response has no field problems");
+  return {
+    isHealthy: getField(json, "healthy") === true,
+    canSettle: getField(json, "can_settle") === true,
+    problems: problems.map(convertProblem),
+  };
+}
+
+/** Looks for an outage while operations are slow, so that their timeouts can name it without delay. */
+export class OutageDiagnosis {
+  #outage: Problem | undefined;
+  #startTime = -Infinity;
+
+  /** Asks the first few of `urls`, unless a lookup has started recently. `signal` ends it. */
+  startLookup(urls: readonly string[], signal: AbortSignal): void {
+    if (performance.now() - this.#startTime < MIN_DIAGNOSIS_INTERVAL_MS) return;
+    this.#startTime = performance.now();
+    const requests = urls
+      .slice(0, DIAGNOSIS_GATEWAY_COUNT)
+      .map((url) => fetchHealth(new Gateway(url, signal)));
+    Promise.any(requests).then(
+      ({ problems }) => (this.#outage = problems.find(({ severity }) => severity === "outage")),
+      () => (this.#outage = undefined),
+    );
+  }
+
+  /** Returns the suffix for the message of a timeout. */
+  describeOutage(): string {
+    const outage = this.#outage;
+    return outage ? `; the network has an outage: ${outage.cause}. ${outage.remedy}` : "";
+  }
+}
