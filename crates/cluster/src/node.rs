@@ -127,10 +127,11 @@ impl LocalNode {
         let log = log.map_err(ConfigError::from_io("open", &self.log_file))?;
         let mut command = Command::new(executable);
         command.args(["node", "--config"]).arg(&self.config).process_group(0);
-        command.arg("--exit-on-pid-file-removal");
         command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(log);
         if exits_with_parent {
             command.arg("--exit-on-stdin-close").stdin(Stdio::piped());
+        } else {
+            command.arg("--exit-on-pid-file-removal");
         }
         Ok(command.spawn().map_err(ConfigError::from_io("execute", executable))?)
     }
