@@ -10,6 +10,7 @@ cd "$1"
 export VERACT_NETWORK=network.toml VERACT_KEY=client.key
 
 cat > inventory.toml << 'END'
+admission = "open"
 nodes = [
   { role = "storage", hosts = ["127.0.0.1"], port = 11860 },
   { role = "scheduler", hosts = ["127.0.0.1"], port = 11862, count = 2 },

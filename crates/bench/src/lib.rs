@@ -3,6 +3,7 @@
 //! `docs/benchmarks.md` defines the workloads and every reported value. The entry points block, and
 //! must be called outside an async runtime.
 
+mod admission;
 mod audit;
 mod driver;
 mod error;

@@ -128,7 +128,8 @@ impl<'a> Run<'a> {
         workload: &mut impl Workload,
     ) -> Result<(Clock, Option<NeighborProcess>)> {
         self.environment.report_progress("spawning the processes");
-        self.network.upload_modules(&workload.list_modules())?;
+        self.network
+            .upload_modules(&self.identity.derive_operator_key(), &workload.list_modules())?;
         self.spawn_processes(workload, 0)?;
         let spawn_neighbor =
             |kind| NeighborProcess::spawn(&self.network, kind, workload.get_hot_process(0).shard());

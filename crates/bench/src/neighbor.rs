@@ -36,8 +36,8 @@ pub struct NeighborProcess {
 impl NeighborProcess {
     /// Spawns the process in `shard`, and waits until it has built its state.
     pub fn spawn(network: &Network, neighbor: Neighbor, shard: ShardId) -> Result<Self> {
-        network.upload_modules(&[&STRESS])?;
         let (profile, owner) = (Profile::from(neighbor), SecretKey::generate());
+        network.upload_modules(&owner, &[&STRESS])?;
         let payload = format!("grow {}", profile.state_mib * 1024).into_bytes();
         let spawn = PlannedSpawn::with_parameters(
             Spawn::new(STRESS.hash(), owner.public_key()),

@@ -8,8 +8,9 @@ use veract_client::Client;
 use veract_cluster::{Cluster, Layout, LocalNode};
 use veract_config::read_registry;
 use veract_examples::ExampleModule;
-use veract_protocol::{NodeRole, Registry};
+use veract_protocol::{NodeRole, Registry, SecretKey};
 
+use crate::admission::Admissions;
 use crate::{BenchError, Environment, Result};
 
 /// Upper estimates for the free-space check. Messages take more space until they are compressed.
@@ -23,6 +24,7 @@ pub struct Network {
     runtime: Runtime,
     /// Present if every node runs on this machine. Dropping a temporary cluster deletes it.
     pub cluster: Option<Cluster>,
+    admissions: Admissions,
 }
 
 /// Cumulative resource use of a local cluster.
@@ -63,7 +65,8 @@ impl Network {
     ) -> Result<Self> {
         let registry = read_registry(network_file)?;
         let cluster = find_local_cluster(environment, network_file, &registry);
-        let network = Self::connect(registry, cluster)?;
+        let mut network = Self::connect(registry, cluster)?;
+        network.admissions = Admissions::new(network_file);
         let replicas = network.list_storage_nodes();
         if let Some(replica) = replicas.iter().find(|replica| replica.data_directory.exists()) {
             check_disk(environment, &replica.data_directory, replicas.len(), message_count)?;
@@ -77,16 +80,18 @@ impl Network {
             let client = Client::new(registry);
             client.refresh_registry().await.map(|_| client)
         })?;
-        Ok(Self { client, runtime, cluster })
+        Ok(Self { client, runtime, cluster, admissions: Admissions::default() })
     }
 
     pub fn block_on<T>(&self, future: impl Future<Output = T>) -> T {
         self.runtime.block_on(future)
     }
 
-    pub fn upload_modules(&self, modules: &[&ExampleModule]) -> Result<()> {
+    /// Uploads `modules` as `owner`, who may then spawn them.
+    pub fn upload_modules(&self, owner: &SecretKey, modules: &[&ExampleModule]) -> Result<()> {
+        self.block_on(self.admissions.admit_owner(&self.client, owner.public_key()))?;
         for module in modules {
-            self.block_on(self.client.upload_module(module.bytes))?;
+            self.block_on(self.client.upload_module_as(owner, module.bytes))?;
         }
         Ok(())
     }
@@ -109,6 +114,16 @@ impl Network {
             .flat_map(Cluster::nodes)
             .filter(|node| node.role == NodeRole::Storage)
             .collect()
+    }
+}
+
+impl Drop for Network {
+    fn drop(&mut self) {
+        if let Err(error) = self.block_on(self.admissions.revoke_owners(&self.client)) {
+            eprintln!(
+                "warning: the benchmark's keys are still admitted; see `veract policy show`: {error}"
+            );
+        }
     }
 }
 

@@ -4,7 +4,7 @@ use std::str::FromStr;
 
 use anyhow::anyhow;
 use veract_client::Client;
-use veract_protocol::{Body, Controller, ProcessId, PublicKey, Status};
+use veract_protocol::{Body, Controller, ProcessId, PublicKey, SecretKey, Status};
 
 use crate::connection::TimeoutArguments;
 use crate::display::format_outcome;
@@ -61,12 +61,12 @@ impl ControlArguments {
         options: &GlobalOptions,
         operation: &str,
         process: ProcessId,
-        build_body: impl AsyncFnOnce(&Client, PublicKey) -> CommandResult<Body>,
+        build_body: impl AsyncFnOnce(&Client, &SecretKey) -> CommandResult<Body>,
     ) -> CommandResult {
         let (key, submission) = (self.key.read_key()?, self.submission.with_wait());
         self.timeout.run_client(options, async |client| {
             let (body, nonce) =
-                (build_body(client, key.public_key()).await?, submission.choose_nonce());
+                (build_body(client, &key).await?, submission.choose_nonce());
             let receipt = submission.submit_message(client, &key, process, nonce, body).await?;
             receipt
                 .print(options.output, format!("{operation} has slot {}", receipt.assigned.slot()));

@@ -189,14 +189,14 @@ impl Client {
     ) -> Result<(AssignedMessage, Option<Cascade>)> {
         let (submitter, mut events) =
             self.open_stream(StreamOptions { completion, capacity: 1, timeout: self.timeout() });
-        let message_id = submitter.submit(message, 0).await;
+        let (target, message_id) = (message.target, submitter.submit(message, 0).await);
         drop(submitter);
         let (mut assigned, mut cascade) = (None, None);
         while let Some(event) = events.receive().await {
             match event.kind {
                 EventKind::Assigned(message) => assigned = Some(message),
                 EventKind::Settled(settled) => cascade = Some(settled),
-                EventKind::Failed(error) => return Err(error),
+                EventKind::Failed(error) => return Err(self.explain_hold(target, error).await),
             }
         }
         Ok((assigned.ok_or_else(|| build_shutdown_error(message_id))?, cascade))

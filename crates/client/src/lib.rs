@@ -9,7 +9,7 @@
 //! # async fn run(genesis: Genesis, module: Vec<u8>) -> veract_client::Result<()> {
 //! let client = veract_client::Client::connect(genesis).await?;
 //! let key = SecretKey::generate();
-//! let module = client.upload_module(module).await?;
+//! let module = client.upload_module_as(&key, module).await?;
 //! let process = client.spawn(&key, module, None, "").await?;
 //! let (assigned, cascade) = client.settle(client.sign_message(&key, process, "hello")).await?;
 //! println!("slot {} caused {} messages", assigned.slot(), cascade.messages().len());

@@ -5,7 +5,7 @@ use std::num::NonZeroU16;
 use std::ops::RangeInclusive;
 use std::path::Path;
 
-use veract_config::{Inventory, NodeGroup, ParameterOverrides};
+use veract_config::{Admission, Inventory, NodeGroup, ParameterOverrides};
 use veract_protocol::{NodeRole, Parameters};
 
 use crate::Result;
@@ -56,7 +56,7 @@ impl Layout {
             ..Default::default()
         };
         let nodes = build_loopback_groups(directory, &roles)?;
-        Ok(Inventory { nodes, parameters, ..Inventory::default() })
+        Ok(Inventory { nodes, parameters, admission: Admission::Open, ..Inventory::default() })
     }
 }
 

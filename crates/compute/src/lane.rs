@@ -166,6 +166,7 @@ impl LaneUnit {
             return;
         }
         self.poll_tasks(context);
+        self.executor.release_due_processes(context.now);
         if self.executor.has_ready_processes() {
             self.executor.run_ready_processes(context.now);
             self.executor.resume_speculation(context.now);
@@ -199,6 +200,7 @@ impl LaneUnit {
             self.standby.get_deadline(),
             self.executor.outbox.get_deadline(),
             self.executor.get_eviction_deadline(),
+            self.executor.get_policy_deadline(),
             self.results.get_deadline(),
             self.reads.get_deadline(),
         ];
@@ -252,6 +254,7 @@ impl LaneUnit {
         self.leave_expired_shard(context);
         self.executor.start_loads();
         self.executor.evict_states(context.now);
+        self.executor.report_usage(context.now);
         self.cursors.flush(context.now, &self.subscription, &mut self.executor);
         if let Some(monitor) = self.monitor.take_if(|monitor| monitor.next_check <= context.now) {
             self.io.start_task(|io| monitor.check_peers(io, self.cursors.entry_heights.clone()));

@@ -17,7 +17,7 @@ use crate::{
     delivery::{estimate_delivery_size, estimate_result_size},
     execution::{SliceEnd, SliceLimits, run_slice},
     modules::load_module,
-    replay_gate::{MAX_SMALL_ENTRY_FUEL, MAX_SMALL_REPLAY_BYTES, ReplayPermit},
+    replay_gate::{MAX_SMALL_ENTRY_FUEL, MAX_SMALL_REPLAY_BYTES, OwnerGate, ReplayPermit},
     storage,
     tasks::Io,
 };
@@ -110,6 +110,7 @@ pub struct Replay {
     /// The certified log hash at the `prefetch_slot` of [`Self::advance_to`], if it is known.
     pub prefetch_hash: Option<Hash>,
     pub kind: TaskKind,
+    pub owner_gate: Option<OwnerGate>,
     next_search: Instant,
 }
 
@@ -125,6 +126,7 @@ impl Replay {
             deadline: Instant::MAX,
             prefetch_hash: None,
             kind,
+            owner_gate: None,
             next_search: 0,
         }
     }
@@ -140,7 +142,7 @@ impl Replay {
         let restore_limit = self.collector.slots.first().map_or(slot, |first| first - 1);
         let mut should_search = restore_limit > self.get_buffered_slot() + MAX_DIRECT_REPLAY_SLOTS;
         let (mut permit, initial_bytes) =
-            (ReplayPermit::default(), self.snapshot.state.resident_bytes());
+            (ReplayPermit::new(self.owner_gate.clone()), self.snapshot.state.resident_bytes());
         while self.snapshot.slot() < slot && !self.collector.is_full() {
             if self.snapshot.state.resident_bytes() > initial_bytes + MAX_SMALL_REPLAY_BYTES {
                 permit.acquire(&io.replay_gate, self.kind).await;

@@ -22,13 +22,32 @@ impl Default for ReplayGate {
     }
 }
 
+/// Admits to the [`ReplayGate`] only as many replays of one owner as can run, so that another owner's
+/// waits for one of them and not for all.
+#[derive(Clone)]
+pub struct OwnerGate(Arc<Semaphore>);
+
+impl Default for OwnerGate {
+    fn default() -> Self {
+        Self(Arc::new(Semaphore::new(MAX_LARGE_REPLAYS)))
+    }
+}
+
 /// One replay's permit, once it has needed it.
-#[derive(Default)]
-pub struct ReplayPermit(Option<SemaphoreGuardArc>);
+pub struct ReplayPermit {
+    owner_gate: Option<OwnerGate>,
+    /// The lane's guard and the owner's. They are released in this order, so that the owner's next
+    /// replay finds those of other owners ahead of it.
+    guards: Option<(SemaphoreGuardArc, Option<SemaphoreGuardArc>)>,
+}
 
 impl ReplayPermit {
+    pub fn new(owner_gate: Option<OwnerGate>) -> Self {
+        Self { owner_gate, guards: None }
+    }
+
     pub fn is_acquired(&self) -> bool {
-        self.0.is_some()
+        self.guards.is_some()
     }
 
     pub async fn acquire(&mut self, ReplayGate(semaphores): &ReplayGate, kind: TaskKind) {
@@ -39,7 +58,11 @@ impl ReplayPermit {
             _ => 3,
         };
         if !self.is_acquired() {
-            self.0 = Some(semaphores[index].acquire_arc().await);
+            let owner_guard = match &self.owner_gate {
+                Some(OwnerGate(semaphore)) => Some(semaphore.acquire_arc().await),
+                None => None,
+            };
+            self.guards = Some((semaphores[index].acquire_arc().await, owner_guard));
         }
     }
 }

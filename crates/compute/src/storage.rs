@@ -148,6 +148,12 @@ pub async fn fetch_status(io: &Io, replica: NodeId) -> Result<LaneStatus> {
 }
 
 /// Returns the replica that names itself as the leader of the machine's lane.
+/// Returns the control lane's leader, if the replica that answers knows one.
+pub async fn find_control_leader(io: &Io) -> Result<Option<NodeId>> {
+    let response = request_from_replicas(io, LaneId::CONTROL, Request::GetStatus).await?;
+    unpack_response!(response, Response::Status(status) => status.leader)
+}
+
 async fn find_leader(io: &Io) -> Result<NodeId> {
     for _ in 0..MAX_ATTEMPT_COUNT {
         let replica = select_leader(io)?;

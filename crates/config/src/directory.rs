@@ -13,7 +13,7 @@ use std::collections::HashMap;
 use std::num::NonZeroU16;
 use std::path::{Path, PathBuf};
 
-use veract_protocol::{Error, Genesis, NodeRole, PROTOCOL_VERSION, Registry, SecretKey};
+use veract_protocol::{Error, Genesis, NodeRole, Registry, SecretKey};
 
 use crate::file::{WriteMode, write_toml};
 use crate::network_file::create_genesis_file;
@@ -64,12 +64,10 @@ impl NetworkDirectory {
         let nodes = inventory.plan_nodes()?;
         let administrator_key = key.cloned().unwrap_or_else(SecretKey::generate);
         let descriptors: Vec<_> = nodes.iter().map(|node| node.descriptor.clone()).collect();
-        let genesis = Genesis {
-            version: PROTOCOL_VERSION,
-            administrator: inventory.administrator.unwrap_or(administrator_key.public_key()),
-            parameters: inventory.parameters.size_parameters(&descriptors),
-            nodes: descriptors,
-        };
+        let administrator = inventory.administrator.unwrap_or(administrator_key.public_key());
+        let parameters = inventory.parameters.size_parameters(&descriptors);
+        let genesis =
+            inventory.apply_admission(Genesis::new(administrator, parameters, descriptors))?;
         let (registry, site_command) = Registry::new(genesis)
             .and_then(|registry| apply_sites(registry, &nodes, &administrator_key))
             .map_err(|error| match error {

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 
 use serde::Deserialize;
 use veract_protocol::limits::MAX_NODE_COUNT;
-use veract_protocol::{NodeDescriptor, NodeRole, PublicKey, SecretKey};
+use veract_protocol::{Genesis, NodeDescriptor, NodeRole, PublicKey, SecretKey};
 
 use crate::file::{check_version, read_toml};
 use crate::{ConfigError, ParameterOverrides, Result, Settings};
@@ -22,6 +22,11 @@ pub struct Inventory {
     pub version: Option<u32>,
     /// Generated if absent.
     pub administrator: Option<PublicKey>,
+    #[serde(default)]
+    pub admission: Admission,
+    /// The keys that may upload and spawn from the start, besides the administrator's.
+    #[serde(default)]
+    pub admitted_keys: Vec<PublicKey>,
     /// On every host, the parent of the nodes' data directories. The default is `data` beside the
     /// genesis file.
     pub data_directory: Option<PathBuf>,
@@ -31,6 +36,16 @@ pub struct Inventory {
     #[serde(default)]
     pub settings: Settings,
     pub nodes: Vec<NodeGroup>,
+}
+
+/// Who may upload modules and spawn, until the administrator changes it.
+#[derive(Clone, Copy, Debug, Default, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Admission {
+    /// Only admitted keys.
+    #[default]
+    Closed,
+    Open,
 }
 
 /// `count` nodes of one role on each of `hosts`.
@@ -69,6 +84,15 @@ impl Inventory {
         let inventory: Self = read_toml(path)?;
         check_version(path, inventory.version.unwrap_or(INVENTORY_VERSION), INVENTORY_VERSION)?;
         Ok(inventory)
+    }
+
+    /// Applies `admission` to the `genesis` of an open network.
+    pub(crate) fn apply_admission(&self, genesis: Genesis) -> Result<Genesis> {
+        match self.admission {
+            Admission::Closed => Ok(genesis.close_network(self.admitted_keys.clone())),
+            Admission::Open if self.admitted_keys.is_empty() => Ok(genesis),
+            Admission::Open => refuse("admitted_keys requires admission = \"closed\"".to_owned()),
+        }
     }
 
     pub(crate) fn plan_nodes(&self) -> Result<Vec<PlannedNode>> {

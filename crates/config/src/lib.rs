@@ -14,7 +14,7 @@ mod sizing;
 
 pub use directory::NetworkDirectory;
 pub use error::{ConfigError, Result};
-pub use inventory::{Inventory, NodeGroup, PlannedNode};
+pub use inventory::{Admission, Inventory, NodeGroup, PlannedNode};
 pub use key_file::{create_key_file, read_key_file, read_or_create_key_file};
 pub use network_file::{
     apply_registry_file, read_genesis_registry, read_registry, write_registry_file,

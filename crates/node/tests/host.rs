@@ -123,12 +123,7 @@ impl Fixture {
             http_url: "http://127.0.0.1:0".to_owned(),
         });
         let (administrator, parameters) = (derive_key(9).public_key(), Parameters::default());
-        let genesis = Genesis {
-            version: PROTOCOL_VERSION,
-            administrator,
-            parameters,
-            nodes: nodes.collect(),
-        };
+        let genesis = Genesis::new(administrator, parameters, nodes.collect());
         let network_id = genesis.compute_network_id();
         let options = HostOptions {
             identity: Identity { network_id, node_id: NodeId(0), secret_key: derive_key(0) },

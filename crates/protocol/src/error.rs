@@ -49,6 +49,11 @@ pub enum Error {
     Overloaded(String),
     #[error("unavailable: {0}")]
     Unavailable(String),
+    /// The policy refuses the message until an owner or the administrator changes it.
+    #[error("{0}")]
+    Refused(String),
+    #[error("rate limit: {0}")]
+    RateLimited(String),
 }
 
 impl Error {
@@ -61,6 +66,7 @@ impl Error {
                 | Self::NotHolder(_)
                 | Self::Overloaded(_)
                 | Self::Unavailable(_)
+                | Self::RateLimited(_)
         )
     }
 }

@@ -1,10 +1,13 @@
 //! The genesis file: the root of trust of one network.
 
+use std::io;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Domain, LaneId, NetworkId, PublicKey, Result, ShardId, ensure, hash_value, limits::check_limit,
+    Domain, LaneId, NetworkId, PROTOCOL_VERSION, PublicKey, Result, ShardId, ensure, hash_value,
+    limits::check_limit,
 };
 
 #[derive(
@@ -141,19 +144,75 @@ impl Parameters {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+/// The genesis version that has `admitted_keys`. It changes no other format.
+pub const CLOSED_GENESIS_VERSION: u8 = 2;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Genesis {
-    /// Equals [`crate::PROTOCOL_VERSION`].
+    /// [`crate::PROTOCOL_VERSION`], or [`CLOSED_GENESIS_VERSION`] with `admitted_keys`.
     pub version: u8,
     pub administrator: PublicKey,
+    /// If present, the network starts closed, and these keys are admitted.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub admitted_keys: Option<Vec<PublicKey>>,
     pub parameters: Parameters,
     /// A node's index in this list is its id.
     pub nodes: Vec<NodeDescriptor>,
 }
 
 impl Genesis {
+    /// Returns the genesis of an open network.
+    pub fn new(
+        administrator: PublicKey,
+        parameters: Parameters,
+        nodes: Vec<NodeDescriptor>,
+    ) -> Self {
+        Self { version: PROTOCOL_VERSION, administrator, admitted_keys: None, parameters, nodes }
+    }
+
+    /// Returns the genesis of a network that starts closed to all keys but `admitted_keys`.
+    pub fn close_network(self, admitted_keys: Vec<PublicKey>) -> Self {
+        Self { version: CLOSED_GENESIS_VERSION, admitted_keys: Some(admitted_keys), ..self }
+    }
+
     pub fn compute_network_id(&self) -> NetworkId {
         NetworkId(hash_value(Domain::Genesis, self).0)
+    }
+
+    /// Checks everything but the nodes.
+    pub(crate) fn validate(&self) -> Result<()> {
+        ensure!(
+            matches!(
+                (self.version, &self.admitted_keys),
+                (PROTOCOL_VERSION, None) | (CLOSED_GENESIS_VERSION, Some(_))
+            ),
+            Malformed,
+            "genesis version is {}, expected {PROTOCOL_VERSION} without admitted_keys or \
+             {CLOSED_GENESIS_VERSION} with them",
+            self.version
+        );
+        self.parameters.validate()?;
+        let mut keys = self.admitted_keys.iter().flatten().chain([&self.administrator]);
+        keys.try_for_each(PublicKey::validate)
+    }
+}
+
+impl BorshSerialize for Genesis {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let fields = (self.version, self.administrator, self.parameters, &self.nodes);
+        BorshSerialize::serialize(&fields, writer)?;
+        self.admitted_keys.iter().try_for_each(|keys| BorshSerialize::serialize(keys, writer))
+    }
+}
+
+impl BorshDeserialize for Genesis {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (version, administrator, parameters, nodes) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        let admitted_keys = (version == CLOSED_GENESIS_VERSION)
+            .then(|| Vec::deserialize_reader(reader))
+            .transpose()?;
+        Ok(Self { version, administrator, admitted_keys, parameters, nodes })
     }
 }

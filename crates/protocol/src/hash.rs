@@ -47,6 +47,8 @@ pub enum Domain {
     ExecutionResult = 32,
     DryRun = 33,
     LaneReport = 40,
+    PolicyCommand = 80,
+    ModuleUpload = 81,
 }
 
 /// Collects short fields before it hashes them, so that writing one is an inlined copy.

@@ -25,6 +25,7 @@ mod log_page;
 pub mod merkle;
 mod message;
 mod payload;
+pub mod policy;
 mod prefetch;
 mod premise;
 mod proposal;

@@ -13,6 +13,7 @@ use crate::{
     StateAnswer, Timestamp,
     admission::{Head, MessagePage, ShardSnapshot},
     limits::{MAX_BATCH_ITEMS, deserialize_list},
+    policy::{MeterReading, PolicyCommand, UploadSignature},
 };
 
 /// One frame: a packet from the sender's machine for `source_lane` to the receiver's for `target_lane`.
@@ -167,6 +168,8 @@ pub enum Packet {
     PrepareShards(Vec<ShardId>),
     /// Compute unit to the control lane's leader.
     UnitReport(UnitReport),
+    /// Compute unit to the control lane's leader. It replaces the last report from the same lane.
+    ReportUsage(Vec<MeterReading>),
     /// Compute unit to the other members of a committee: attest these messages, even if a memory
     /// limit keeps their source from being executed. There is no reply.
     RequestAttestations(ChannelRange),
@@ -264,6 +267,8 @@ pub enum Request {
     GetStatus,
     /// `Heads`, at slot 0 for an empty log.
     GetHeads(Vec<ProcessId>),
+    /// `ProcessCounts`: the number of spawned processes of each owner in each shard.
+    CountProcesses(Vec<(PublicKey, ShardId)>),
     /// `Done` once `slot` is certified, or the error `NotFound` after [`MAX_SLOT_WAIT`].
     WaitForSlot { process: ProcessId, slot: Slot },
     /// `Processes`: the `count` processes of the lane with the latest entries. In a large lane the
@@ -315,6 +320,10 @@ pub enum Request {
     SubmitFraudProof(Bytes),
     /// `Registered`, from the control lane.
     ChangeMembership(AdministratorCommand),
+    /// `Registered`, from the control lane.
+    UploadSignedModule(Bytes, UploadSignature),
+    /// `Registered`, from the control lane.
+    ChangePolicy(PolicyCommand),
 
     // To any node. The answers are those of the crate `veract-health`.
     /// `Json`: the node's `Observation` of itself.
@@ -342,6 +351,7 @@ pub enum Response {
     Done,
     Status(LaneStatus),
     Heads(Vec<Head>),
+    ProcessCounts(Vec<u64>),
     Processes(Vec<(ProcessId, Head)>),
     Channels {
         sequences: Vec<u64>,

@@ -9,6 +9,7 @@ use veract_protocol::{
     admission::{verify_client_messages, verify_deliveries, verify_proposal},
     ensure,
     limits::{MAX_BATCH_ITEMS, MAX_BLOB_BYTES, MAX_MODULE_BYTES, MAX_PROPOSAL_BYTES, check_limit},
+    policy::MeterReading,
     wire::{Packet, Penalty, Request, Response},
 };
 use veract_replication::{Prepared, Replica};
@@ -46,6 +47,7 @@ pub enum LeaderInput {
     EscalateDeliveries(Attested<Message>, Vec<Hash>),
     ReportPeer { reporter: NodeId, shard: ShardId, unit: NodeId },
     UnitReport(NodeId, veract_protocol::wire::UnitReport),
+    ReportUsage(NodeId, Vec<MeterReading>),
 }
 
 impl Input {
@@ -145,6 +147,10 @@ impl LeaderInput {
             (Packet::UnitReport(report), _) => {
                 Self::UnitReport(peer.require_role(registry, NodeRole::Compute)?, report)
             }
+            (Packet::ReportUsage(readings), _) => {
+                check_limit("meter reading count", readings.len(), MAX_BATCH_ITEMS)?;
+                Self::ReportUsage(peer.require_role(registry, NodeRole::Compute)?, readings)
+            }
             _ => return Err(Error::Malformed("packet is not for a storage node".to_owned())),
         })
     }
@@ -180,6 +186,7 @@ fn check_request(registry: &Registry, lane: LaneId, peer: Peer, request: &Reques
     let check_item_count = |count| check_limit("request item count", count, MAX_BATCH_ITEMS);
     match request {
         Request::GetHeads(items) => check_item_count(items.len()),
+        Request::CountProcesses(items) => check_item_count(items.len()),
         Request::GetChannels(items) => check_item_count(items.len()),
         Request::ReadEntries(items) => check_item_count(items.len()),
         Request::FindSlots(items) => check_item_count(items.len()),
@@ -198,7 +205,7 @@ fn check_request(registry: &Registry, lane: LaneId, peer: Peer, request: &Reques
             check_shards(registry, lane, &[checkpoint.statement.process.shard()])?;
             checkpoint.verify(registry)
         }
-        Request::UploadModule(module) => {
+        Request::UploadModule(module) | Request::UploadSignedModule(module, _) => {
             check_limit("module size in bytes", module.len(), MAX_MODULE_BYTES)
         }
         Request::SubmitFraudProof(proof) => {

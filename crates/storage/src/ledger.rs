@@ -22,7 +22,7 @@ use crate::{
 };
 
 /// Version of [`Snapshot`]. A snapshot of another version is ignored and rebuilt from the blocks.
-const SNAPSHOT_VERSION: u8 = 1;
+const SNAPSHOT_VERSION: u8 = 2;
 /// A snapshot is due after this many block bytes, plus [`SNAPSHOT_BYTES_PER_ITEM`] per state item.
 /// So a restart replays in proportion to the state, and snapshots add under a tenth to the writes.
 const SNAPSHOT_INTERVAL_BYTES: usize = 32 << 20;

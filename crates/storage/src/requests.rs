@@ -6,6 +6,7 @@ use veract_protocol::{
     Bytes, Checkpoint, Error, Hash, LaneId, Parent, ProcessId, Registry, RegistryChange, Result,
     Signed, ensure, hash_object,
     limits::TARGET_BATCH_BYTES,
+    policy::UploadSignature,
     wire::{LaneStatus, Request, Response},
 };
 use veract_store::Store;
@@ -38,6 +39,12 @@ pub fn plan_request(
         Request::GetStatus => Response::Status(get_status()).into(),
         Request::GetHeads(processes) => {
             defer_step(Response::Heads(processes.into_iter().map(get_head).collect::<Result<_>>()?))
+        }
+        Request::CountProcesses(owners) => {
+            let count = |(owner, shard)| Ok(state.get_shard(shard)?.get_process_count(&owner));
+            defer_step(Response::ProcessCounts(
+                owners.into_iter().map(count).collect::<Result<_>>()?,
+            ))
         }
         Request::GetChannels(channels) => {
             for (source, shard) in &channels {
@@ -128,14 +135,14 @@ fn plan_control_request(
             store.put_objects(&objects).map_err(convert_store_error)?;
             Ok(Response::Done)
         }),
-        Request::UploadModule(module) => Step::Validate(Box::new(move || {
-            let hash = hash_object(&module);
-            if !registry.has_module(hash) {
-                veract_vm::validate_module(&module)
-                    .map_err(|error| Error::InvalidModule(error.to_string()))?;
-            }
-            Ok(Append::Registry(RegistryChange::Module(hash), Some(module)).into())
-        })),
+        Request::UploadModule(module) => plan_upload(registry, module, None),
+        Request::UploadSignedModule(module, signature) => {
+            plan_upload(registry, module, Some(signature))
+        }
+        Request::ChangePolicy(command) => {
+            command.verify_signature(registry.network_id())?;
+            Append::Registry(RegistryChange::Policy(command), None).into()
+        }
         Request::SubmitFraudProof(proof) => Step::Validate(Box::new(move || {
             // A VM of its own frees the proof's module afterwards.
             let vm = veract_vm::Vm::new(registry.parameters())
@@ -150,6 +157,23 @@ fn plan_control_request(
         })),
         _ => return Err(Error::Malformed("only a compute unit serves this request".to_owned())),
     })
+}
+
+fn plan_upload(registry: Arc<Registry>, module: Bytes, signature: Option<UploadSignature>) -> Step {
+    Step::Validate(Box::new(move || {
+        let (hash, owner) = (hash_object(&module), signature.map(|signature| signature.owner));
+        if !registry.has_module(hash) {
+            signature.map_or(Ok(()), |signature| signature.verify(registry.network_id(), hash))?;
+            registry.policy().check_upload(owner)?;
+            veract_vm::validate_module(&module)
+                .map_err(|error| Error::InvalidModule(error.to_string()))?;
+        }
+        let change = match owner {
+            Some(owner) => RegistryChange::OwnedModule(hash, owner),
+            None => RegistryChange::Module(hash),
+        };
+        Ok(Append::Registry(change, Some(module)).into())
+    }))
 }
 
 /// Accepts a checkpoint's signature only once its parent counts. The parent state of a counted

@@ -53,6 +53,13 @@ export {
   type Message,
 } from "./protocol/message.js";
 export { CONTROL_LANE, type RegisteredNode } from "./protocol/placement.js";
+export {
+  isPaused,
+  type Policy,
+  type PolicyAction,
+  type PolicyScope,
+  type Runaway,
+} from "./protocol/policy.js";
 export type { Conviction, Registry } from "./protocol/registry.js";
 export {
   type ExecutionResult,

@@ -78,7 +78,8 @@ export class Market {
     operator: SecretKey,
     readModule: (name: MarketModule) => Promise<Uint8Array>,
   ): Promise<Market> {
-    const uploadModule = async (name: MarketModule) => client.uploadModule(await readModule(name));
+    const uploadModule = async (name: MarketModule) =>
+      client.uploadModule(await readModule(name), operator);
     return new Market(client, operator, {
       auction: await uploadModule("auction"),
       escrow: await uploadModule("escrow"),

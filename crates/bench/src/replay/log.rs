@@ -40,7 +40,7 @@ impl AuctionLog {
     ) -> Result<Self> {
         let log = Self::plan_market(identity, options.slots, shard);
         let operator = identity.derive_operator_key();
-        network.upload_modules(&MODULES)?;
+        network.upload_modules(&operator, &MODULES)?;
         run_setup(network, log.market.spawns().map(|spawn| Request::from_spawn(spawn, &operator)))?;
         let report_progress = |request: &Request| {
             if request.nonce.is_multiple_of(BIDS_PER_PROGRESS_REPORT) {

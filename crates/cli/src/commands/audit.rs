@@ -76,6 +76,7 @@ fn format_report(report: &AuditReport) -> String {
         ("slots replayed", report.slot_count),
         ("deliveries matched", report.delivery_count),
         ("messages in flight", report.in_flight_count),
+        ("messages held", report.held_count),
         ("checkpoints", report.checkpoint_count),
         ("committee answers", report.answer_count),
         ("violations", report.violation_count),

@@ -13,7 +13,10 @@ mod log;
 mod network;
 mod new;
 mod node;
+mod pause;
+mod policy;
 mod query;
+mod resume;
 mod retire;
 mod send;
 mod set_controller;
@@ -57,6 +60,9 @@ define_commands! {
     Upgrade => upgrade,
     SetController => set_controller,
     Retire => retire,
+    Pause => pause,
+    Resume => resume,
+    Policy => policy,
     Cluster => cluster,
     Node => node,
     Network => network,

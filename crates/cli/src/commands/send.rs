@@ -37,6 +37,7 @@ pub fn run(
         let receipt = submission
             .submit_message(client, &key, process, submission.choose_nonce(), body)
             .await?;
+        super::policy::warn_of_hold(client, process, options).await;
         let entry = receipt.assigned.entry();
         receipt.print(
             options.output,

@@ -29,6 +29,6 @@ pub fn run(
     options: &GlobalOptions,
 ) -> CommandResult {
     control.run_operation(options, "the change of controller", process, async |_, signer| {
-        Ok(Body::new(Action::SetController(controller.resolve(signer)), ""))
+        Ok(Body::new(Action::SetController(controller.resolve(signer.public_key())), ""))
     })
 }

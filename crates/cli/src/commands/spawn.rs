@@ -66,7 +66,7 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> CommandResult {
         let spawn = Spawn {
             limits,
             controller,
-            ..Spawn::new(client.upload_module(module).await?, key.public_key())
+            ..Spawn::new(client.upload_module_as(&key, module).await?, key.public_key())
         };
         let process =
             spawn.derive_process_id(shard, Creator::Key { key: spawn.owner, nonce }, &payload);

@@ -33,6 +33,7 @@ pub fn run(
 ) -> CommandResult {
     timeout.run_client(options, async |client| {
         let assigned = client.find_message(message, None).await?;
+        super::policy::warn_of_hold(client, assigned.entry().process(), options).await;
         let cascade = if wait {
             client.wait_for_settlement(&assigned).await?
         } else {

@@ -35,7 +35,7 @@ pub fn run(
     options: &GlobalOptions,
 ) -> CommandResult {
     let (module, payload) = (read_module(Path::new(""), &module)?, payload.read_payload()?);
-    control.run_operation(options, "the upgrade", process, async |client, _| {
-        Ok(Body::new(Action::Upgrade(client.upload_module(module).await?), payload))
+    control.run_operation(options, "the upgrade", process, async |client, key| {
+        Ok(Body::new(Action::Upgrade(client.upload_module_as(key, module).await?), payload))
     })
 }

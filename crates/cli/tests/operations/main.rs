@@ -11,6 +11,7 @@ mod load;
 mod membership;
 mod mistakes;
 mod monitoring;
+mod policy;
 mod recovery;
 mod sites;
 mod support;

@@ -19,7 +19,7 @@ fn sites_of_the_inventory_apply_at_the_first_start_and_change_under_load() {
     let directory = ClusterDirectory::new();
     let path = directory.path();
     let mut ports = reserve_port_pairs(path, 9).unwrap().into_iter();
-    let mut inventory = String::new();
+    let mut inventory = String::from("admission = 'open'\n");
     for site in ["EU", "us", "asia"] {
         for (role, port) in ["scheduler", "compute", "storage"].into_iter().zip(&mut ports) {
             inventory += &format!(

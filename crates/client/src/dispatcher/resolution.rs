@@ -56,6 +56,12 @@ async fn confirm_claim(
         return Ok(refusal);
     }
     let registry = requester.get_current_registry().await?;
+    if let Error::Refused(_) = claim {
+        return Ok(requester
+            .find_policy_refusal(&registry, message)
+            .await?
+            .map(Refusal::Temporary));
+    }
     Ok(check_registry(&registry, message).err().map(Refusal::Temporary))
 }
 

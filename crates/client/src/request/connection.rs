@@ -39,6 +39,7 @@ impl TrafficClass {
             | Request::GetBlob(_)
             | Request::GetObjects(_)
             | Request::UploadModule(_)
+            | Request::UploadSignedModule(..)
             | Request::SubmitFraudProof(_) => Self::Bulk,
             Request::WaitForSlot { .. } => Self::Waiting,
             _ => Self::Interactive,

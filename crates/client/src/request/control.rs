@@ -8,10 +8,11 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use parking_lot::{Mutex, RwLock};
 use veract_protocol::limits::{MAX_BATCH_ITEMS, MAX_BLOB_BYTES, MAX_MODULE_BYTES, check_limit};
+use veract_protocol::policy::UploadSignature;
 use veract_protocol::wire::{Request, Response};
 use veract_protocol::{
     AdministratorCommand, Error, Hash, LaneId, ProcessId, Registry, RegistryChange, RegistryRecord,
-    RegistryUpdate, RegistryVersion, ensure, hash_object,
+    RegistryUpdate, RegistryVersion, SecretKey, ensure, hash_object,
 };
 
 use super::{Requester, expect_response};
@@ -105,14 +106,38 @@ impl Requester {
         Ok(updates)
     }
 
-    /// Stores `module`, unless the registry has it, and returns its hash.
+    /// Stores `module`, unless the registry has it, and returns its hash. A closed network refuses
+    /// this anonymous upload.
     pub async fn upload_module(&self, module: impl Into<Bytes>) -> Result<Hash> {
-        let module = module.into();
+        self.submit_module(module.into(), None).await
+    }
+
+    /// Like [`Self::upload_module`], as the owner with `key`.
+    pub async fn upload_module_as(
+        &self,
+        key: &SecretKey,
+        module: impl Into<Bytes>,
+    ) -> Result<Hash> {
+        let (module, network_id) = (module.into(), self.registry().network_id());
+        let signature = UploadSignature::sign(network_id, key, hash_object(&module));
+        self.submit_module(module, Some(signature)).await
+    }
+
+    /// Like [`Self::upload_module`], with a `signature` that its owner has made elsewhere.
+    pub async fn submit_module(
+        &self,
+        module: Bytes,
+        signature: Option<UploadSignature>,
+    ) -> Result<Hash> {
         check_limit("module size in bytes", module.len(), MAX_MODULE_BYTES)
             .map_err(ClientError::Rejected)?;
         let hash = hash_object(&module);
         if !self.registry().has_module(hash) {
-            self.change_registry(Request::UploadModule(module)).await?;
+            let request = match signature {
+                Some(signature) => Request::UploadSignedModule(module, signature),
+                None => Request::UploadModule(module),
+            };
+            self.change_registry(request).await?;
         }
         Ok(hash)
     }
@@ -210,7 +235,7 @@ impl Requester {
         })
     }
 
-    async fn change_registry(&self, request: Request) -> Result<RegistryVersion> {
+    pub(super) async fn change_registry(&self, request: Request) -> Result<RegistryVersion> {
         let verify = |_: &Registry, response| expect_response!(response, Registered);
         let version = self.request_leader_first(LaneId::CONTROL, request, verify).await?;
         self.wait_for_registry(version).await.map(|_| version)

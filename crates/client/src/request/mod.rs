@@ -9,6 +9,7 @@ mod failover;
 mod lane;
 mod log;
 mod log_reader;
+mod policy;
 mod replicas;
 mod source;
 mod trace;

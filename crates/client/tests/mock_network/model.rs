@@ -226,7 +226,7 @@ impl Model {
     fn get_head(&self, process: ProcessId) -> Head {
         let slot = self.results.keys().filter(|(other, _)| *other == process).count() as Slot;
         let log_hash = self.results.get(&(process, slot)).map_or(Hash::ZERO, |last| last.log_hash);
-        Head { slot, log_hash, timestamp: 0, timer_slot: 0, is_spawned: slot > 0 }
+        Head { slot, log_hash, timestamp: 0, timer_slot: 0, is_spawned: slot > 0, owner: None }
     }
 
     fn answer_request(&self, node: NodeId, lane: LaneId, request: Request) -> Result<Response> {

@@ -4,16 +4,11 @@ use std::collections::BTreeMap;
 
 use veract_machine::{Address, Instant};
 use veract_protocol::{
-    Height, LaneId, NodeId, RegistryVersion, Result, SECOND, ShardId,
-    wire::{Packet, Request, Response},
+    Height, LaneId, NodeId, RegistryVersion, Result, SECOND, ShardId, wire::Packet,
 };
 
 use super::{format::CursorReader, recovery::fetch_cursors};
-use crate::{
-    lane::Event,
-    storage::{self, unpack_response},
-    tasks::Io,
-};
+use crate::{lane::Event, storage, tasks::Io};
 
 /// Time that a member has to log a cursor that covers an entry.
 const PROGRESS_TIMEOUT: u64 = 20 * SECOND;
@@ -97,11 +92,7 @@ impl PeerMonitor {
 }
 
 async fn send_reports(io: &Io, reports: &[(ShardId, NodeId)]) -> Result<()> {
-    let response = storage::request_from_replicas(io, LaneId::CONTROL, Request::GetStatus).await?;
-    let Some(leader) = unpack_response!(response, Response::Status(status) => status.leader)?
-    else {
-        return Ok(());
-    };
+    let Some(leader) = storage::find_control_leader(io).await? else { return Ok(()) };
     for &(shard, unit) in reports {
         tracing::warn!(%shard, %unit, "committee member makes no progress");
         io.send_packet(

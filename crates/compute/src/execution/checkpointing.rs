@@ -6,10 +6,7 @@ use super::{
     ExecutionEvent, Executor, ProcessKey,
     record::{Activity, CheckpointQueue},
 };
-use crate::{
-    checkpoint::{ChainLink, publish_checkpoint, publish_without_objects},
-    cursor::Obligation,
-};
+use crate::checkpoint::{ChainLink, publish_checkpoint, publish_without_objects};
 
 /// A checkpoint with this many later ones waiting is not stored, so that slow object holders do
 /// not throttle execution.
@@ -66,17 +63,9 @@ impl Executor {
         if record.snapshot.is_some() && record.origin_slot < revoked_slot {
             return;
         }
-        let unconfirmed = self.outbox.find_first_unconfirmed().remove(&key);
-        let (first_slot, head_slot) =
-            (unconfirmed.map_or(record.next_slot, |(slot, _)| slot), record.head_slot);
-        let logged_obligation = record.logged_obligation;
-        self.outbox.remove_channels(|source| source == process);
-        self.remove_records(|record| record.id == process);
+        self.restart_processes(&[key]);
         self.log.slots.retain(|(entry, _)| entry.process() != process);
         self.log.forks.retain(|fork| fork.state.id() != process);
         self.io.count("compute_revoked_states", 1);
-        self.add_obligation(process, Obligation::Replay(first_slot), (head_slot, None));
-        self.records[*self.keys.get(&process).expect("the process has a record")]
-            .logged_obligation = logged_obligation;
     }
 }

@@ -16,6 +16,9 @@ const URGENT_EXCESS_BYTES: usize = 2_200 << 20;
 const URGENT_SCAN_PERIOD: u64 = SECOND / 100;
 /// A state gains one credit each time that the replay that restores it doubles from this length.
 const CHEAP_REPLAY_SLOTS: u64 = 32;
+/// The states of an owner within an equal share of the budget age in only one of this many scans, so
+/// another owner's growth evicts that owner's own states first.
+const WITHIN_SHARE_SCAN_PERIOD: usize = 32;
 
 impl Executor {
     /// Updates the size of a process's state and protects it from the next eviction scans.
@@ -23,10 +26,9 @@ impl Executor {
         let record = &mut self.records[key];
         let Some(snapshot) = &record.snapshot else { return };
         let size = snapshot.state.resident_bytes();
-        self.state_bytes = self.state_bytes - record.state_bytes + size;
-        record.state_bytes = size;
         let replay_slots = snapshot.slot() - snapshot.state.checkpoint_slot();
         record.eviction_credit = 1 + (1 + replay_slots / CHEAP_REPLAY_SLOTS).ilog2() as u8;
+        self.owners.set_state_bytes(record, size);
     }
 
     /// Drops unused states while the lane is over its budget.
@@ -35,25 +37,37 @@ impl Executor {
             return;
         }
         let scanned_count = self.residents.len().min(MAX_SCANNED_PER_FLUSH);
-        let is_urgent = self.state_bytes > self.budget.states + URGENT_EXCESS_BYTES;
+        let is_urgent = self.owners.state_bytes > self.budget.states + URGENT_EXCESS_BYTES;
         let period = if is_urgent { URGENT_SCAN_PERIOD } else { MIN_SCAN_PERIOD };
         self.next_eviction = now + period * scanned_count as u64 / self.residents.len() as u64;
         let mut evicted_count = 0;
         for _ in 0..scanned_count {
-            let Some(key) = self.residents.pop_front_if(|_| self.state_bytes > self.budget.states)
+            let Some(key) =
+                self.residents.pop_front_if(|_| self.owners.state_bytes > self.budget.states)
             else {
                 break;
             };
             let Some(record) = self.records.get(key) else { continue };
+            self.eviction_step_count += 1;
+            if self.eviction_step_count >= WITHIN_SHARE_SCAN_PERIOD * (self.residents.len() + 1) {
+                self.eviction_step_count = 0;
+            }
+            let is_last_scan = self.eviction_step_count
+                >= (WITHIN_SHARE_SCAN_PERIOD - 1) * (self.residents.len() + 1);
+            if !is_last_scan && self.owners.is_within_state_share(record.owner, self.budget.states)
+            {
+                self.residents.push_back(key);
+                continue;
+            }
             let is_unused = match record.activity {
-                Activity::Idle => true,
+                Activity::Idle | Activity::Held(_) => true,
                 Activity::Ready | Activity::Throttled => self.is_throttled(record),
                 Activity::Waiting => false,
             };
             let record = &mut self.records[key];
             if is_unused && record.eviction_credit == 0 && !record.is_publishing_checkpoint() {
                 (record.snapshot, record.checkpoints, record.forks) = Default::default();
-                self.state_bytes -= std::mem::take(&mut record.state_bytes);
+                self.owners.set_state_bytes(record, 0);
                 self.cursor_candidates.insert(key);
                 evicted_count += 1;
             } else {
@@ -67,6 +81,6 @@ impl Executor {
     }
 
     pub fn get_eviction_deadline(&self) -> Option<Instant> {
-        (self.state_bytes > self.budget.states).then_some(self.next_eviction)
+        (self.owners.state_bytes > self.budget.states).then_some(self.next_eviction)
     }
 }

@@ -1,39 +1,66 @@
 //! Fetches what a process needs before it can run: its state, its backlog or its module.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 
 use veract_machine::TaskKind;
 use veract_protocol::{Hash, HashedEntry, ProcessId, Result, Slot};
 
-use super::{ExecutionEvent, Executor, ProcessKey, prefetch::Prefetcher, record::CheckpointQueue};
+use super::{
+    ExecutionEvent, Executor, OwnerKey, ProcessKey,
+    holding::Hold,
+    load_queue::{Backlog, LoadPool, OwnerCounts, TurnQueue, WaitingLoads},
+    owner_lookup::OwnerLookups,
+    prefetch::Prefetcher,
+    record::CheckpointQueue,
+};
 use crate::{
     checkpoint::ChainLink,
     modules::load_module,
     replay::{Replay, Snapshot},
+    replay_gate::OwnerGate,
     storage::{self, RETRY_DELAY},
     tasks::Io,
 };
-
-/// One in this many loads goes to recovery while live traffic also waits.
-const RECOVERY_LOAD_PERIOD: usize = 4;
 
 /// Concurrent loads divide the free queue budget by this size to choose how many entries to read.
 const TYPICAL_ENTRY_BYTES: usize = 512;
 const MIN_BACKLOG_READ_SLOTS: usize = 64;
 /// Short loads overtake at most this many long ones.
 const MAX_UNFETCHED_LOADS: usize = 256;
+/// No prefetch starts while this many loads, or entries of this size, wait for their replay.
+const MAX_FETCHED_LOADS: usize = 1_024;
+const MAX_FETCHED_BYTES: usize = 8 << 20;
+/// An owner with fewer planned loads than this may exceed those three limits by `RESERVE_FACTOR`.
+const RESERVED_PLANNED_LOADS: usize = 128;
+const RESERVE_FACTOR: usize = 8;
 
 /// Fetches the state before `next_slot` if `needs_state`, and a prefix of `next_slot..=gap_end`.
 pub struct Load {
     key: ProcessKey,
+    /// The owner in whose turn it runs.
+    pub owner: OwnerKey,
     pub process: ProcessId,
     pub needs_state: bool,
-    next_slot: Slot,
+    pub next_slot: Slot,
     pub gap_end: Slot,
     /// The certified log hash at `gap_end`, if it is known.
     pub end_hash: Option<Hash>,
     /// The log up to `gap_end`, if it was prefetched.
     pub entries: Vec<HashedEntry>,
+}
+
+impl Load {
+    pub fn estimate_size(&self) -> usize {
+        self.entries.iter().map(|entry| entry.message.estimate_size()).sum()
+    }
+}
+
+/// Identifies a load that has started.
+#[derive(Clone, Copy)]
+pub struct LoadTicket {
+    key: ProcessKey,
+    owner: OwnerKey,
+    is_fetched: bool,
 }
 
 pub struct Loaded {
@@ -45,89 +72,120 @@ pub struct Loaded {
 
 #[derive(Default)]
 pub struct Loader {
-    /// Processes with new entries, in order of arrival.
-    live: VecDeque<ProcessKey>,
-    /// Processes that only recovery needs. The other members have usually done their work.
-    recovery: BTreeSet<ProcessKey>,
-    pub prefetcher: Prefetcher,
-    /// Processes that are next, and that the prefetcher does not read.
-    unfetched: VecDeque<ProcessKey>,
+    pub lookups: OwnerLookups,
+    waiting: TurnQueue<WaitingLoads>,
+    /// The loads that have left `waiting` and have not ended.
+    planned: OwnerCounts,
+    prefetcher: Prefetcher,
     /// The two kinds of load have separate limits, so that long replays do not block short ones.
-    active_unfetched: BTreeSet<ProcessKey>,
-    active_fetched_count: usize,
-    started_count: usize,
+    fetched: LoadPool,
+    unfetched: LoadPool,
     module_waiters: BTreeMap<Hash, Vec<ProcessKey>>,
 }
 
 impl Loader {
     pub fn count_loads(&self) -> usize {
-        self.live.len()
-            + self.recovery.len()
-            + self.prefetcher.load_count()
-            + self.unfetched.len()
-            + self.active_unfetched.len()
-            + self.active_fetched_count
+        let waiting_count: usize =
+            self.waiting.backlogs().map(|(_, loads)| loads.load_count()).sum();
+        self.lookups.load_count() + waiting_count + self.planned.total
     }
 
-    pub fn enqueue_live_load(&mut self, key: ProcessKey) {
-        self.live.push_back(key);
-    }
-
-    pub fn enqueue_recovery_load(&mut self, key: ProcessKey) {
-        self.recovery.insert(key);
-    }
-
-    /// Turns a waiting recovery load of `key` into a live one.
-    pub fn promote_load(&mut self, key: ProcessKey) {
-        if self.recovery.remove(&key) {
-            self.enqueue_live_load(key);
+    /// Turns a waiting recovery load of `key`, a process of `owner`, into a live one.
+    pub fn promote_load(&mut self, owner: OwnerKey, key: ProcessKey) {
+        self.lookups.waiting.promote_load(key);
+        if let Some(loads) = self.waiting.find_backlog(owner) {
+            loads.promote_load(key);
         }
     }
 
-    fn pop_load(&mut self) -> Option<ProcessKey> {
-        let key = match self.started_count.is_multiple_of(RECOVERY_LOAD_PERIOD) {
-            true => self.recovery.pop_first().or_else(|| self.live.pop_front()),
-            false => self.live.pop_front().or_else(|| self.recovery.pop_first()),
-        };
-        key.inspect(|_| self.started_count += 1)
+    pub fn finish_prefetch(&mut self, loads: Vec<Load>) {
+        self.prefetcher.finish_request();
+        loads.into_iter().for_each(|load| self.fetched.push_load(load));
+    }
+
+    /// Whether the pools hold less than `factor` times their limits.
+    fn has_capacity(&self, factor: usize) -> bool {
+        self.unfetched.queued_count < factor * MAX_UNFETCHED_LOADS
+            && self.fetched.queued_count < factor * MAX_FETCHED_LOADS
+            && self.fetched.queued_bytes < factor * MAX_FETCHED_BYTES
+    }
+
+    /// Returns the next process to plan. Its owner is looked up first unless fewer than `limit` loads
+    /// are planned, in which case it waits for nobody.
+    fn pop_load(&mut self, limit: usize) -> Option<ProcessKey> {
+        if !self.prefetcher.has_capacity() || !self.has_capacity(RESERVE_FACTOR) {
+            return None;
+        }
+        let has_capacity = self.has_capacity(1);
+        let is_eligible =
+            |owner| has_capacity || self.planned.get_count(owner) < RESERVED_PLANNED_LOADS;
+        let load = self.waiting.pop_item(is_eligible);
+        let load = load.or_else(|| {
+            (self.planned.total < limit).then(|| self.lookups.waiting.pop_item()).flatten()
+        });
+        load.map(|(key, _)| key)
     }
 }
 
 impl Executor {
-    /// Returns the number of processes that recovery has not started to load.
+    /// Returns the number of processes that recovery has not started to load. The backlog of an owner
+    /// with a runaway is omitted, because it never ends.
     pub fn count_recovery_loads(&self) -> usize {
-        self.loader.recovery.len()
+        let has_runaway = |owner: &OwnerKey| {
+            let public_key = self.owners.get_public_key(*owner);
+            let rules = public_key.and_then(|key| self.policy.find_owner(&key));
+            rules.is_some_and(|rules| !rules.runaways.is_empty())
+        };
+        let backlogs = self.loader.waiting.backlogs().filter(|(owner, _)| !has_runaway(owner));
+        let waiting_count: usize = backlogs.map(|(_, loads)| loads.recovery_count()).sum();
+        self.loader.lookups.recovery_count() + waiting_count
+    }
+
+    /// Queues a load of `key`. It `is_live` unless only recovery needs it.
+    pub(super) fn enqueue_load(&mut self, key: ProcessKey, is_live: bool) {
+        match self.records[key].owner == self.owners.unknown {
+            true => self.loader.lookups.waiting.push_load(key, is_live),
+            false => self.enqueue_owned_load(key, is_live),
+        }
+    }
+
+    /// Like [`Self::enqueue_load`], without a lookup of the owner.
+    pub(super) fn enqueue_owned_load(&mut self, key: ProcessKey, is_live: bool) {
+        let record = &self.records[key];
+        match self.is_paused(record) {
+            true => self.hold_process(key, Hold::Pause),
+            false => self.loader.waiting.open_backlog(record.owner).push_load(key, is_live),
+        }
     }
 
     /// Starts waiting loads up to the concurrency limit.
     pub fn start_loads(&mut self) {
-        let limit = self.options.max_concurrent_loads.max(1);
+        let max_count = self.options.max_concurrent_loads.max(1);
         let free_bytes = (self.budget.queued_entries / 2).saturating_sub(self.owners.queued_bytes);
         let slot_count =
-            (free_bytes / limit / TYPICAL_ENTRY_BYTES).max(MIN_BACKLOG_READ_SLOTS) as u64;
+            (free_bytes / max_count / TYPICAL_ENTRY_BYTES).max(MIN_BACKLOG_READ_SLOTS) as u64;
         let is_queue_full = self.owners.queued_bytes > self.budget.queued_entries;
-        let limit = if is_queue_full { 1 } else { limit };
-        while self.loader.prefetcher.has_capacity()
-            && self.loader.unfetched.len() < MAX_UNFETCHED_LOADS
-            && let Some(key) = self.loader.pop_load()
-        {
-            let Some(load) = self.plan_load(key, slot_count) else { continue };
-            let unfetched = self.loader.prefetcher.add_load(&self.io, load);
-            self.loader.unfetched.extend(unfetched.map(|load| load.key));
+        let limit = if is_queue_full { 1 } else { max_count };
+        while let Some(key) = self.loader.pop_load(limit) {
+            if self.records.get(key).is_some_and(|record| self.is_paused(record)) {
+                self.hold_process(key, Hold::Pause);
+            } else if let Some(load) = self.plan_load(key, slot_count) {
+                self.loader.planned.increment_count(load.owner);
+                if let Some(load) = self.loader.prefetcher.add_load(&self.io, load) {
+                    self.loader.unfetched.push_load(load);
+                }
+            }
         }
         self.loader.prefetcher.send_request(&self.io);
-        while self.loader.active_unfetched.len() < limit
-            && let Some(key) = self.loader.unfetched.pop_front()
-        {
-            let Some(load) = self.plan_load(key, slot_count) else { continue };
-            self.loader.active_unfetched.insert(key);
-            self.start_load(load);
+        self.start_owner_lookups();
+        while let Some(load) = self.loader.unfetched.start_load(limit, max_count) {
+            // The backlog may have grown, and the budget shrunk, while the load waited.
+            let owner = load.owner;
+            let load = self.plan_load(load.key, slot_count).unwrap_or(load);
+            self.start_load(Load { owner, ..load }, false);
         }
-        while self.loader.active_fetched_count < limit
-            && let Some(load) = self.loader.prefetcher.pop_fetched()
-        {
-            self.loader.active_fetched_count += 1;
-            self.start_load(load);
+        while let Some(load) = self.loader.fetched.start_load(limit, max_count) {
+            self.start_load(load, true);
         }
     }
 
@@ -137,6 +195,7 @@ impl Executor {
         let gap_end = record.get_gap_end().min(record.next_slot + slot_count - 1);
         Some(Load {
             key,
+            owner: record.owner,
             process: record.id,
             needs_state: record.snapshot.is_none(),
             next_slot: record.next_slot,
@@ -146,24 +205,32 @@ impl Executor {
         })
     }
 
-    fn start_load(&self, load: Load) {
+    fn start_load(&self, load: Load, is_fetched: bool) {
+        let ticket = LoadTicket { key: load.key, owner: load.owner, is_fetched };
+        let gate =
+            self.records.get(load.key).map(|record| self.owners.get_replay_gate(record.owner));
         self.io.start_task(async move |io| {
-            let (key, process) = (load.key, load.process);
-            let loaded = load_process(&io, load).await;
+            // Without a gate, the record was removed.
+            let Some(gate) = gate else {
+                return io.emit_event(ExecutionEvent::Loaded(ticket, None));
+            };
+            let process = load.process;
+            let loaded = load_process(&io, load, gate).await;
             if let Err(error) = &loaded {
                 tracing::debug!(%process, %error, "load failed");
                 io.count("compute_load_failures", 1);
                 io.sleep(RETRY_DELAY).await;
             }
-            io.emit_event(ExecutionEvent::Loaded(key, loaded.ok().map(Box::new)));
+            io.emit_event(ExecutionEvent::Loaded(ticket, loaded.ok().map(Box::new)));
         });
     }
 
     /// Ends a load; `loaded` is `None` if it failed.
-    pub(super) fn finish_load(&mut self, key: ProcessKey, loaded: Option<Box<Loaded>>) {
-        if !self.loader.active_unfetched.remove(&key) {
-            self.loader.active_fetched_count -= 1;
-        }
+    pub(super) fn finish_load(&mut self, ticket: LoadTicket, loaded: Option<Box<Loaded>>) {
+        let LoadTicket { key, owner, is_fetched } = ticket;
+        let Loader { planned, fetched, unfetched, .. } = &mut self.loader;
+        planned.decrement_count(owner);
+        if is_fetched { fetched } else { unfetched }.finish_load(owner);
         if let Some((record, loaded)) = self.records.get_mut(key).zip(loaded) {
             for entry in loaded.entries.into_iter().rev() {
                 self.owners
@@ -214,10 +281,13 @@ impl Executor {
     }
 }
 
-async fn load_process(io: &Io, load: Load) -> Result<Loaded> {
+async fn load_process(io: &Io, load: Load, owner_gate: OwnerGate) -> Result<Loaded> {
     let Load { process, needs_state, next_slot, gap_end, end_hash, entries, .. } = load;
     if !needs_state {
         io.count("compute_backlog_reads", 1);
+        if !entries.is_empty() {
+            return Ok(Loaded { state: None, entries: entries.into() });
+        }
         let entries = storage::read_entries_to_hash(
             io,
             TaskKind::Compute,
@@ -230,6 +300,7 @@ async fn load_process(io: &Io, load: Load) -> Result<Loaded> {
     }
     let mut replay = Replay::new(Snapshot::new(&io.registry(), process), TaskKind::Compute);
     replay.rebuilds_checkpoints = true;
+    replay.owner_gate = Some(owner_gate);
     replay.prefetch_hash = end_hash;
     replay.entries = entries.into();
     let mut reached_slot = 0;

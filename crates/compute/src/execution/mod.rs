@@ -3,8 +3,12 @@
 mod cache_hints;
 mod checkpointing;
 mod eviction;
+mod holding;
+mod load_queue;
 mod loading;
+mod metering;
 mod obligations;
+mod owner_lookup;
 mod owners;
 mod prefetch;
 mod preloading;
@@ -18,7 +22,10 @@ use std::collections::VecDeque;
 
 use cache_hints::RECORD_PREFETCH_COUNT;
 use foldhash::HashSet;
-use loading::{Load, Loaded, Loader};
+use holding::{Hold, QuotaQueues};
+use loading::{Load, LoadTicket, Loaded, Loader};
+use metering::Meters;
+use owner_lookup::OwnerLookup;
 pub use owners::OwnerKey;
 use owners::Owners;
 pub use record::ProcessKey;
@@ -30,7 +37,7 @@ use speculation::WaitingEntries;
 use veract_machine::Instant;
 use veract_protocol::{
     ExecutionResult, Hash, HashedEntry, Height, Parent, ProcessId, ShardId, Slot,
-    admission::PartitionedMap,
+    admission::PartitionedMap, policy::Policy,
 };
 
 use crate::{
@@ -51,7 +58,8 @@ const MAX_SPARE_QUEUE_COUNT: usize = 4_096;
 /// What tasks report to the executor.
 pub enum ExecutionEvent {
     Prefetched(Vec<Load>),
-    Loaded(ProcessKey, Option<Box<Loaded>>),
+    OwnersFound(OwnerLookup),
+    Loaded(LoadTicket, Option<Box<Loaded>>),
     /// An attempt to load the module has ended.
     ModuleLoaded(Hash),
     WorkerFinished(Box<WorkerOutput>),
@@ -60,13 +68,16 @@ pub enum ExecutionEvent {
     CheckpointPublished(ProcessKey, ChainLink),
     CheckpointCounted(ProcessId, Parent),
     Polled(Poll),
+    UsageReported,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum BacklogStatus {
     Progressing,
-    /// Execution waits until deliveries are confirmed or checkpoints are hashed.
+    /// Execution waits until deliveries are confirmed, checkpoints are hashed or a quota has tokens.
     Throttled,
+    /// The policy forbids its deliveries.
+    Held,
 }
 
 /// What execution leaves for work that is off the path of deliveries.
@@ -90,12 +101,19 @@ pub struct Executor {
     cursor_candidates: HashSet<ProcessKey>,
     owners: Owners,
     loader: Loader,
+    policy: Policy,
+    shard_count: u16,
+    meters: Meters,
+    quotas: QuotaQueues,
+    /// The number of records that are [`Activity::Held`].
+    held_count: usize,
     /// Empty queues. The last one released is more likely in the CPU cache than a new allocation.
     spare_queues: Vec<VecDeque<HashedEntry>>,
     /// The processes with a state in memory, in the order in which eviction examines them.
     residents: VecDeque<ProcessKey>,
     next_eviction: Instant,
-    state_bytes: usize,
+    /// The states that eviction has examined since it last aged those of every owner.
+    eviction_step_count: usize,
 
     waiting_entries: WaitingEntries,
     pub outbox: Outbox,
@@ -104,6 +122,9 @@ pub struct Executor {
 
 impl Executor {
     pub fn new(io: Io, options: ComputeOptions) -> Self {
+        let registry = io.registry();
+        let mut meters = Meters::default();
+        meters.apply_policy(registry.policy());
         Self {
             outbox: Outbox::new(io.clone()),
             io,
@@ -114,10 +135,15 @@ impl Executor {
             cursor_candidates: HashSet::default(),
             owners: Owners::new(),
             loader: Loader::default(),
+            policy: registry.policy().clone(),
+            shard_count: registry.parameters().shard_count,
+            meters,
+            quotas: QuotaQueues::default(),
+            held_count: 0,
             spare_queues: Vec::new(),
             residents: VecDeque::new(),
             next_eviction: 0,
-            state_bytes: 0,
+            eviction_step_count: 0,
 
             waiting_entries: WaitingEntries::new(),
             log: ExecutionLog::default(),
@@ -137,23 +163,32 @@ impl Executor {
     /// Returns `None` unless `slot` of `process` is certified and not yet executed.
     pub fn get_backlog_status(&self, process: ProcessId, slot: Slot) -> Option<BacklogStatus> {
         let record = &self.records[*self.keys.get(&process)?];
-        let status = if self.is_throttled(record) {
-            BacklogStatus::Throttled
-        } else {
-            BacklogStatus::Progressing
-        };
+        let status =
+            if self.is_paused(record) || record.activity == Activity::Held(Hold::ProcessLimit) {
+                BacklogStatus::Held
+            } else if self.is_throttled(record) {
+                BacklogStatus::Throttled
+            } else {
+                BacklogStatus::Progressing
+            };
         (record.next_slot..=record.head_slot).contains(&slot).then_some(status)
+    }
+
+    /// Returns when a held process is released or usage is reported.
+    pub fn get_policy_deadline(&self) -> Option<Instant> {
+        self.quotas.get_deadline().into_iter().chain(self.meters.get_deadline()).min()
     }
 
     pub fn list_gauges(&self) -> Vec<(&'static str, u64)> {
         let gauges = [
             ("compute_processes", self.records.len()),
-            ("compute_state_bytes", self.state_bytes),
+            ("compute_state_bytes", self.owners.state_bytes),
             ("compute_backlog_bytes", self.owners.queued_bytes),
             ("compute_unconfirmed_bytes", self.owners.unconfirmed_bytes),
             ("compute_open_channels", self.outbox.count_channels()),
             ("compute_pending_timers", self.outbox.timers.count_timers()),
             ("compute_pending_loads", self.loader.count_loads()),
+            ("compute_held_processes", self.held_count),
         ];
         gauges.map(|(name, value)| (name, value as u64)).into()
     }
@@ -177,6 +212,13 @@ impl Executor {
             self.remove_record(key);
             key = self.find_or_insert_record(entry.process(), entry.slot - 1);
         }
+        let record = &mut self.records[key];
+        // The process id commits to the owner in a spawn.
+        if let Some(spawn) = entry.message.spawn()
+            && (record.owner, record.activity) == (self.owners.unknown, Activity::Idle)
+        {
+            self.owners.assign_process(record, spawn.owner);
+        }
         let has_room = self.has_queue_capacity(&self.records[key]);
         let record = &mut self.records[key];
         if !record.has_backlog() {
@@ -197,14 +239,16 @@ impl Executor {
         if record.activity == Activity::Idle {
             self.schedule_process(key);
         } else if record.snapshot.is_none() {
-            self.loader.promote_load(key);
+            self.loader.promote_load(record.owner, key);
         }
     }
 
     pub fn handle_event(&mut self, context: &mut Context, event: ExecutionEvent) {
         match event {
-            ExecutionEvent::Prefetched(loads) => self.loader.prefetcher.finish_request(loads),
-            ExecutionEvent::Loaded(key, loaded) => self.finish_load(key, loaded),
+            ExecutionEvent::Prefetched(loads) => self.loader.finish_prefetch(loads),
+            ExecutionEvent::OwnersFound(lookup) => self.finish_owner_lookup(lookup),
+            ExecutionEvent::Loaded(ticket, loaded) => self.finish_load(ticket, loaded),
+            ExecutionEvent::UsageReported => self.meters.finish_report(),
             ExecutionEvent::ModuleLoaded(module) => self.finish_module_load(module),
             ExecutionEvent::WorkerFinished(output) => self.finish_worker(context.now, *output),
             ExecutionEvent::RetryDue(key) => self.schedule_process(key),
@@ -213,7 +257,9 @@ impl Executor {
                 self.set_counted_parent(process, parent)
             }
             ExecutionEvent::Polled(poll) => {
-                let confirmed = self.outbox.handle_poll(context, poll, self.owners.has_throttled());
+                let is_throttled =
+                    self.owners.has_throttled() || self.quotas.get_deadline().is_some();
+                let confirmed = self.outbox.handle_poll(context, poll, is_throttled);
                 confirmed.iter().for_each(|(key, _)| self.prefetch_record(Some(*key)));
                 for (key, byte_count) in confirmed {
                     self.release_deliveries(key, byte_count);
@@ -230,15 +276,18 @@ impl Executor {
     }
 
     fn is_throttled(&self, record: &ProcessRecord) -> bool {
-        record.is_throttled() || self.owners.is_throttled(record.owner)
+        record.is_throttled() || record.is_held() || self.owners.is_throttled(record.owner)
     }
 
     fn has_queue_capacity(&self, record: &ProcessRecord) -> bool {
         let (total, budget) = (self.owners.queued_bytes, self.budget.queued_entries);
-        let is_within_share =
-            self.owners.get_queued_bytes(record.owner) <= budget / QUEUE_SHARE_COUNT;
         record.queued_bytes < MAX_QUEUED_BYTES
-            && total <= if is_within_share { budget } else { budget / 2 }
+            && !record.is_held()
+            && total <= if self.is_within_queue_share(record) { budget } else { budget / 2 }
+    }
+
+    fn is_within_queue_share(&self, record: &ProcessRecord) -> bool {
+        self.owners.get_queued_bytes(record.owner) <= self.budget.queued_entries / QUEUE_SHARE_COUNT
     }
 
     fn find_or_insert_record(&mut self, process: ProcessId, head_slot: Slot) -> ProcessKey {
@@ -264,7 +313,7 @@ impl Executor {
         self.cursor_candidates.remove(&key);
         self.owners.remove_process(&record);
         self.outbox.timers.replace_timer(&mut record.timer, None);
-        self.state_bytes -= record.state_bytes;
+        self.held_count -= usize::from(record.is_held());
     }
 
     /// Decides the next step of a process that is in no queue and has no task.
@@ -280,9 +329,15 @@ impl Executor {
         {
             self.owners.assign_process(record, owner);
         }
+        let is_paused = self.is_paused(&self.records[key]);
+        let record = &mut self.records[key];
         record.activity = if !record.has_backlog() {
             if let Some(snapshot) = &record.snapshot {
                 self.outbox.timers.replace_timer(&mut record.timer, snapshot.state.timer());
+            }
+            if is_paused {
+                // The record keeps its timer during a pause, for the cursor.
+                self.outbox.timers.replace_timer(&mut record.timer.clone(), None);
             }
             let queue = std::mem::take(&mut record.queue);
             if queue.is_empty()

@@ -1,11 +1,11 @@
 //! Converts between process records and the obligations that delivery cursors list.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use veract_protocol::{Hash, Height, ProcessId, ShardId, Slot};
 
 use super::{
-    Executor,
+    Executor, ProcessKey,
     record::{Activity, ProcessRecord},
 };
 use crate::{cursor::Obligation, delivery::build_timer_hint};
@@ -14,9 +14,14 @@ impl ProcessRecord {
     /// Whether a cursor needs no change for this record, unless a delivery of it stays unconfirmed.
     /// A record without a state or a timer is never quiescent, because it awaits removal.
     pub fn is_quiescent(&self) -> bool {
-        !self.has_backlog()
-            && self.logged_obligation == self.get_wake_obligation()
-            && (self.snapshot.is_some() || self.timer.is_some())
+        match self.is_held() {
+            true => self.logged_obligation == Some(Obligation::Replay(self.next_slot)),
+            false => {
+                !self.has_backlog()
+                    && self.logged_obligation == self.get_wake_obligation()
+                    && (self.snapshot.is_some() || self.timer.is_some())
+            }
+        }
     }
 
     fn get_wake_obligation(&self) -> Option<Obligation> {
@@ -37,13 +42,8 @@ impl Executor {
         }
         match obligation {
             Obligation::Replay(first_slot) => {
-                // At least the last slot is executed, which reveals a pending timer.
-                let key = self.find_or_insert_record(process, first_slot.clamp(1, head_slot) - 1);
-                let record = &mut self.records[key];
-                (record.head_slot, record.activity) = (head_slot, Activity::Waiting);
-                record.head_hash = head_hash;
-                self.loader.enqueue_recovery_load(key);
-                self.cursor_candidates.insert(key);
+                let key = self.insert_replay(process, first_slot, (head_slot, head_hash));
+                self.enqueue_load(key, false);
             }
             Obligation::Wake(wake_time) => {
                 let key = self.find_or_insert_record(process, head_slot);
@@ -52,6 +52,47 @@ impl Executor {
                 self.cursor_candidates.insert(key);
             }
         }
+    }
+
+    /// Drops the states, tasks and unconfirmed deliveries of the processes `keys`, and recovers them
+    /// from their first unfinished slots, as after a restart.
+    pub(super) fn restart_processes(&mut self, keys: &[ProcessKey]) {
+        if keys.is_empty() {
+            return;
+        }
+        let first_unconfirmed = self.outbox.find_first_unconfirmed();
+        let processes: BTreeSet<_> = keys.iter().map(|key| self.records[*key].id).collect();
+        self.outbox.remove_channels(|source| processes.contains(&source));
+        for &key in keys {
+            let ProcessRecord {
+                id, owner, next_slot, head_slot, head_hash, logged_obligation, ..
+            } = self.records[key];
+            let first_slot = first_unconfirmed.get(&key).map_or(next_slot, |(slot, _)| *slot);
+            let owner = self.owners.get_public_key(owner);
+            self.remove_record(key);
+            let key = self.insert_replay(id, first_slot, (head_slot, head_hash));
+            self.records[key].logged_obligation = logged_obligation;
+            if let Some(owner) = owner {
+                self.owners.assign_process(&mut self.records[key], owner);
+            }
+            self.enqueue_load(key, false);
+        }
+    }
+
+    /// Adds the record of a process that is to be executed again from `first_slot`.
+    fn insert_replay(
+        &mut self,
+        process: ProcessId,
+        first_slot: Slot,
+        (head_slot, head_hash): (Slot, Option<Hash>),
+    ) -> ProcessKey {
+        // At least the last slot is executed, which reveals a pending timer.
+        let key = self.find_or_insert_record(process, first_slot.clamp(1, head_slot.max(1)) - 1);
+        let record = &mut self.records[key];
+        (record.head_slot, record.head_hash) = (head_slot, head_hash);
+        record.activity = Activity::Waiting;
+        self.cursor_candidates.insert(key);
+        key
     }
 
     /// Executes the last slot of `process` again, to learn the timer that a cursor announced.

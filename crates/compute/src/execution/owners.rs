@@ -1,4 +1,4 @@
-//! Shares execution time, workers and delivery buffers fairly among owners.
+//! Shares execution time, workers, memory and delivery buffers fairly among owners.
 
 use std::collections::VecDeque;
 
@@ -7,6 +7,7 @@ use slotmap::SlotMap;
 use veract_protocol::PublicKey;
 
 use super::{ProcessKey, record::ProcessRecord};
+use crate::replay_gate::OwnerGate;
 
 /// The processes of an owner with more unconfirmed deliveries than this are not executed.
 const MAX_UNCONFIRMED_BYTES: usize = 8 << 20;
@@ -21,12 +22,14 @@ slotmap::new_key_type! {
 struct Owner {
     public_key: Option<PublicKey>,
     process_count: usize,
+    state_bytes: usize,
     queued_bytes: usize,
     unconfirmed_bytes: usize,
     /// The owner is in `rotation` or `throttled` exactly while this is not empty.
     ready: VecDeque<ProcessKey>,
     worker_count: usize,
     waiting_for_worker: VecDeque<ProcessKey>,
+    replay_gate: OwnerGate,
 }
 
 pub struct Owners {
@@ -37,6 +40,7 @@ pub struct Owners {
     /// The owners with ready processes, in round-robin order.
     rotation: VecDeque<OwnerKey>,
     throttled: Vec<OwnerKey>,
+    pub state_bytes: usize,
     pub queued_bytes: usize,
     pub unconfirmed_bytes: usize,
     pub unconfirmed_budget: usize,
@@ -53,6 +57,7 @@ impl Owners {
             unknown,
             rotation,
             throttled,
+            state_bytes: 0,
             queued_bytes: 0,
             unconfirmed_bytes: 0,
             unconfirmed_budget: 0,
@@ -69,6 +74,8 @@ impl Owners {
         self.owners[key].process_count += 1;
         self.owners[key].queued_bytes += record.queued_bytes;
         self.queued_bytes += record.queued_bytes;
+        self.owners[key].state_bytes += record.state_bytes;
+        self.state_bytes += record.state_bytes;
         self.add_unconfirmed(key, record.unconfirmed_bytes);
     }
 
@@ -77,6 +84,8 @@ impl Owners {
         self.remove_unconfirmed(key, record.unconfirmed_bytes);
         self.owners[key].queued_bytes -= record.queued_bytes;
         self.queued_bytes -= record.queued_bytes;
+        self.owners[key].state_bytes -= record.state_bytes;
+        self.state_bytes -= record.state_bytes;
         let owner = &mut self.owners[key];
         let Some(public_key) = owner.public_key else { return };
         owner.process_count -= 1;
@@ -86,8 +95,31 @@ impl Owners {
         }
     }
 
-    pub fn find_public_key(&self, key: OwnerKey) -> Option<PublicKey> {
+    /// Returns `None` for the unknown owner, and for one that has no processes left.
+    pub fn get_public_key(&self, key: OwnerKey) -> Option<PublicKey> {
         self.owners.get(key)?.public_key
+    }
+
+    /// In unspecified order.
+    pub fn list_owners(&self) -> impl Iterator<Item = (PublicKey, OwnerKey)> {
+        self.keys.iter().map(|(public_key, key)| (*public_key, *key))
+    }
+
+    pub fn get_replay_gate(&self, key: OwnerKey) -> OwnerGate {
+        self.owners[key].replay_gate.clone()
+    }
+
+    /// Whether the owner's states fit in an equal share of `budget`.
+    pub fn is_within_state_share(&self, key: OwnerKey, budget: usize) -> bool {
+        key != self.unknown && self.owners[key].state_bytes <= budget / self.keys.len()
+    }
+
+    /// Sets `record.state_bytes`, and adjusts the totals that include it.
+    pub fn set_state_bytes(&mut self, record: &mut ProcessRecord, byte_count: usize) {
+        let previous = std::mem::replace(&mut record.state_bytes, byte_count);
+        for total in [&mut self.owners[record.owner].state_bytes, &mut self.state_bytes] {
+            *total = *total - previous + byte_count;
+        }
     }
 
     pub fn get_queued_bytes(&self, key: OwnerKey) -> usize {

@@ -19,7 +19,7 @@ impl Executor {
 
     /// A quarter of the budget stays free, so that preloading never evicts a state.
     pub fn has_preload_capacity(&self) -> bool {
-        self.state_bytes < self.budget.states / 4 * 3
+        self.owners.state_bytes < self.budget.states / 4 * 3
     }
 
     /// Whether the state of `process` at `slot` is missing, and no message has started its load.

@@ -6,7 +6,7 @@ use veract_machine::Instant;
 use veract_protocol::{Hash, HashedEntry, Height, ProcessId, PublicKey, Slot, Timer};
 use veract_vm::Process;
 
-use super::{owners::OwnerKey, speculation::SpeculativeFork};
+use super::{holding::Hold, owners::OwnerKey, speculation::SpeculativeFork};
 use crate::{checkpoint::ChainLink, cursor::Obligation, replay::Snapshot};
 
 /// A process with this many bytes of unconfirmed deliveries is not executed.
@@ -29,6 +29,8 @@ pub enum Activity {
     Throttled,
     /// Waiting for storage, a module or a worker.
     Waiting,
+    /// It has a backlog that the policy does not let it execute now.
+    Held(Hold),
 }
 
 /// The checkpoints of one process, which are published in order.
@@ -78,6 +80,8 @@ pub struct ProcessRecord {
     pub last_fork: (Slot, Instant),
     /// Whether the next entries run on a worker.
     pub is_slow: bool,
+    /// Whether a quota has admitted its next slice.
+    pub is_released: bool,
     /// The number of eviction scans that the state survives unused.
     pub eviction_credit: u8,
 }
@@ -105,6 +109,7 @@ impl ProcessRecord {
             checkpoints: None,
             last_fork: (head_slot, 0),
             is_slow: false,
+            is_released: false,
             eviction_credit: 0,
         }
     }
@@ -134,6 +139,10 @@ impl ProcessRecord {
                 .checkpoints
                 .as_ref()
                 .is_some_and(|queue| queue.waiting.len() >= MAX_WAITING_CHECKPOINTS)
+    }
+
+    pub fn is_held(&self) -> bool {
+        matches!(self.activity, Activity::Held(_))
     }
 
     pub fn is_publishing_checkpoint(&self) -> bool {

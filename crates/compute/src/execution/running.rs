@@ -8,6 +8,7 @@ use veract_vm::{Applied, HostError, Process};
 
 use super::{
     ExecutionEvent, ExecutionLog, Executor, ProcessKey,
+    metering::SliceUsage,
     owners::OwnerKey,
     record::Activity,
     slice::{Slice, SliceEnd, SliceLimits, run_slice},
@@ -59,11 +60,20 @@ struct SliceEffects {
     now: Instant,
     entry_bytes: usize,
     delivery_bytes: usize,
+    usage: SliceUsage,
 }
 
 impl SliceEffects {
     fn new(key: ProcessKey, owner: OwnerKey, height: Height, now: Instant) -> Self {
-        Self { key, owner, height, now, entry_bytes: 0, delivery_bytes: 0 }
+        Self {
+            key,
+            owner,
+            height,
+            now,
+            entry_bytes: 0,
+            delivery_bytes: 0,
+            usage: SliceUsage::default(),
+        }
     }
 
     fn add_slot(
@@ -75,6 +85,7 @@ impl SliceEffects {
         is_sent: bool,
     ) {
         self.entry_bytes += entry.message.estimate_size();
+        self.usage.add_slot(&entry, &applied);
         for (message_id, delivery) in applied.deliveries {
             self.delivery_bytes += outbox.add_delivery(
                 self.now,
@@ -106,10 +117,15 @@ impl Executor {
 
     /// Returns the fuel that the turn used on this thread.
     fn run_turn(&mut self, now: Instant, key: ProcessKey) -> u64 {
-        let Some(record) = self.records.get_mut(key) else { return 0 };
+        if !self.records.contains_key(key) || self.hold_if_restricted(now, key) {
+            return 0;
+        }
+        // Only a worker's fork can be discarded if the slot turns out to spawn.
+        let needs_fork = self.is_at_process_limit(&self.records[key]);
+        let record = &mut self.records[key];
         record.activity = Activity::Waiting;
         if record.needs_load() {
-            self.loader.enqueue_live_load(key);
+            self.enqueue_load(key, true);
             return 0;
         }
         if !record.forks.is_empty() {
@@ -121,7 +137,7 @@ impl Executor {
                 None => self.io.count("compute_discarded_speculations", 1),
             }
         }
-        if record.is_slow {
+        if record.is_slow || needs_fork {
             if self.owners.acquire_worker(record.owner, key, self.options.max_workers_per_owner) {
                 self.start_worker(key);
             }
@@ -158,10 +174,12 @@ impl Executor {
 
     /// Runs the next entries of a process on a fork of its state; `None` if it was removed.
     fn start_worker(&mut self, key: ProcessKey) -> Option<()> {
-        let record = self.records.get_mut(key)?;
+        let is_limited = self.is_at_process_limit(self.records.get(key)?);
+        let max_entry_count = if is_limited { 1 } else { MAX_WORKER_ENTRIES };
+        let record = &mut self.records[key];
         let (owner, mut state) = (record.owner, record.snapshot.as_ref()?.state.fork());
         let mut unexecuted =
-            record.queue.drain(..record.queue.len().min(MAX_WORKER_ENTRIES)).collect();
+            record.queue.drain(..record.queue.len().min(max_entry_count)).collect();
         let work = move |io: &Io| {
             let mut executed = Vec::new();
             let sink = |entry, applied| executed.push((entry, applied));
@@ -182,7 +200,11 @@ impl Executor {
         while let Some(next) = self.owners.release_worker(owner)
             && self.start_worker(next).is_none()
         {}
-        let Some(record) = self.records.get_mut(key) else { return };
+        let Some(record) = self.records.get(key) else { return };
+        if let Some(hold) = self.find_output_hold(record, &executed) {
+            return self.hold_process(key, hold);
+        }
+        let record = &mut self.records[key];
         record.snapshot.as_mut().expect("a waiting process is not evicted").state = state;
         unexecuted.into_iter().rev().for_each(|entry| record.queue.push_front(entry));
         let mut effects = SliceEffects::new(key, record.owner, record.backlog_height, now);
@@ -193,7 +215,8 @@ impl Executor {
     }
 
     fn finish_slice(&mut self, effects: SliceEffects, slice: Slice) {
-        let SliceEffects { key, now, entry_bytes, delivery_bytes, .. } = effects;
+        let SliceEffects { key, now, entry_bytes, delivery_bytes, usage, .. } = effects;
+        self.account_slice(now, key, usage);
         let record = &mut self.records[key];
         self.owners.set_queued_bytes(record, record.queued_bytes - entry_bytes);
         let snapshot = record.snapshot.as_deref().expect("a slice ran on this state");

@@ -135,7 +135,8 @@ impl Executor {
             return;
         }
         let Some(&key) = self.keys.get(&entry.process()) else { return };
-        if self.records[key].is_slow || self.is_throttled(&self.records[key]) {
+        let record = &self.records[key];
+        if record.is_slow || self.is_throttled(record) || !self.is_unrestricted(record, entry) {
             return;
         }
         if self.records[key].drop_replaced_forks(entry) {

@@ -13,7 +13,7 @@ impl Executor {
         }
         let results = || self.log.slots.iter().map(|(_, result)| result);
         let find_owner = |process| {
-            self.owners.find_public_key(self.records.get(*self.keys.get(&process)?)?.owner)
+            self.owners.get_public_key(self.records.get(*self.keys.get(&process)?)?.owner)
         };
         let slots = results().map(|result| (result.process, find_owner(result.process)));
         self.options.workload.add_slots(slots);

@@ -65,6 +65,7 @@ impl LaneUnit {
         self.join_shards(served);
         self.update_budget(registry);
         self.executor.outbox.update_poll_interval(registry);
+        self.executor.apply_policy(registry.policy());
     }
 
     /// Follows `shards`, and tells the control lane's `leader` which of them this unit can serve.

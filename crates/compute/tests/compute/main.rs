@@ -4,5 +4,6 @@ mod checkpoints;
 mod delivery;
 mod fairness;
 mod harness;
+mod policy;
 mod reads;
 mod recovery;

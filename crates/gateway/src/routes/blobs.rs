@@ -1,11 +1,15 @@
 //! Modules and fraud proofs. The object hash in the path proves a download.
 
 use axum::Json;
-use axum::extract::{Path, State};
+use axum::extract::{Path, Query, State};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 use veract_client::Client;
-use veract_protocol::{Bytes, Conviction, Hash, NodeId, ProcessId, RegistryVersion, hash_object};
+use veract_protocol::policy::UploadSignature;
+use veract_protocol::{
+    Bytes, Conviction, Error, Hash, NodeId, ProcessId, PublicKey, RegistryVersion, Signature,
+    hash_object,
+};
 
 use crate::encoding::Binary;
 use crate::error::{ApiError, ApiResult};
@@ -25,15 +29,34 @@ pub(super) struct UploadResponse {
     registry_version: u64,
 }
 
+/// A closed network requires both, and an open one both or neither.
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+pub(super) struct UploadParameters {
+    /// The public key whose upload this is.
+    #[param(value_type = Option<String>)]
+    owner: Option<PublicKey>,
+    /// Its signature of the upload, in hexadecimal.
+    #[param(value_type = Option<String>)]
+    signature: Option<Signature>,
+}
+
 /// Upload a WebAssembly module
-#[utoipa::path(post, path = "/v1/modules", tag = "modules",
+#[utoipa::path(post, path = "/v1/modules", tag = "modules", params(UploadParameters),
     request_body(content = Binary, content_type = "application/octet-stream"),
     responses((status = OK, body = UploadResponse), ApiError))]
 pub(super) async fn upload_module(
     State(client): State<Client>,
+    Query(UploadParameters { owner, signature }): Query<UploadParameters>,
     module: Bytes,
 ) -> ApiResult<Json<UploadResponse>> {
-    let hash = client.upload_module(module).await?;
+    if owner.is_some() != signature.is_some() {
+        let reason = "the parameters owner and signature require each other".to_owned();
+        return Err(ApiError::from_invalid_input(Error::Malformed(reason)));
+    }
+    let signature =
+        owner.zip(signature).map(|(owner, signature)| UploadSignature { owner, signature });
+    let hash = client.submit_module(module, signature).await?;
     Ok(Json(UploadResponse { hash, registry_version: client.registry().version() }))
 }
 

@@ -5,6 +5,7 @@ mod bundle;
 mod log;
 mod messages;
 mod network;
+mod policy;
 mod processes;
 mod reports;
 
@@ -43,6 +44,8 @@ pub(crate) fn create_routes() -> OpenApiRouter<Client> {
             network::get_registry,
             network::get_network,
             network::get_health,
+            policy::get_policy,
+            policy::submit_command,
             processes::list_processes,
             processes::get_process,
             processes::get_state,

@@ -39,6 +39,8 @@ pub(super) struct ProcessView {
     spawned: bool,
     /// Whether the id proves that the code never changes.
     immutable: bool,
+    #[schema(value_type = Option<String>)]
+    owner: Option<PublicKey>,
 }
 
 impl From<(ProcessId, Head)> for ProcessView {
@@ -50,6 +52,7 @@ impl From<(ProcessId, Head)> for ProcessView {
             timestamp: head.timestamp,
             spawned: head.is_spawned,
             immutable: process.is_immutable(),
+            owner: head.owner,
         }
     }
 }

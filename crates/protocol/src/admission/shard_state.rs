@@ -6,8 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::partitioned_map::{MapCopy, PartitionedMap};
 use crate::{
-    ChannelPosition, Error, Hash, HashedEntry, Message, MessageId, NetworkId, ProcessId, Result,
-    SECOND, Slot, Timestamp, compute_initial_log_hash, ensure,
+    ChannelPosition, Error, Hash, HashedEntry, Message, MessageId, NetworkId, ProcessId, PublicKey,
+    Result, SECOND, Slot, Timestamp, compute_initial_log_hash, ensure,
     limits::{MAX_TIMESTAMP_SKEW, MAX_TTL, check_limit},
 };
 
@@ -29,6 +29,8 @@ pub struct Head {
     /// The `source_slot` of the last admitted timer.
     pub timer_slot: Slot,
     pub is_spawned: bool,
+    /// The owner in the spawn; `None` unless `is_spawned`.
+    pub owner: Option<PublicKey>,
 }
 
 /// Part of a [`ShardState`] in transferable form.
@@ -62,6 +64,8 @@ pub struct ShardState {
     expiry_queue: BTreeMap<u64, Vec<MessageId>>,
     /// Client messages appended since the last [`ShardState::remove_expired`].
     new_message_count: usize,
+    /// The number of `heads` with each owner.
+    process_counts: BTreeMap<PublicKey, u64>,
 }
 
 /// A [`ShardState`] as of [`ShardState::begin_copy`].
@@ -76,6 +80,12 @@ impl ShardCopy {
         let Self { heads, channels, client_messages } = self;
         build_snapshot(heads.into_items(), channels.into_items(), client_messages.into_items())
     }
+}
+
+/// Returns the owner of the process that `entry` spawns, if it does so after `head`.
+fn find_new_owner(entry: &HashedEntry, head: &Head) -> Option<PublicKey> {
+    let spawn = entry.message.spawn().filter(|_| !head.is_spawned && !entry.is_module_missing)?;
+    Some(spawn.owner)
 }
 
 fn copy_item<K: Copy, V: Copy>((key, value): (&K, &V)) -> (K, V) {
@@ -99,8 +109,16 @@ fn build_snapshot(
 
 impl ShardState {
     pub fn new(network_id: NetworkId) -> Self {
-        let (heads, channels, client_messages, expiry_queue) = Default::default();
-        Self { network_id, heads, channels, client_messages, expiry_queue, new_message_count: 0 }
+        let (heads, channels, client_messages, expiry_queue, process_counts) = Default::default();
+        Self {
+            network_id,
+            heads,
+            channels,
+            client_messages,
+            expiry_queue,
+            new_message_count: 0,
+            process_counts,
+        }
     }
 
     /// Returns the head of `process`, at slot 0 if its log is empty.
@@ -111,6 +129,7 @@ impl ShardState {
             timestamp: 0,
             timer_slot: 0,
             is_spawned: false,
+            owner: None,
         })
     }
 
@@ -122,6 +141,11 @@ impl ShardState {
     /// The number of processes with entries.
     pub fn process_count(&self) -> usize {
         self.heads.len()
+    }
+
+    /// Returns the number of spawned processes of `owner`.
+    pub fn get_process_count(&self, owner: &PublicKey) -> u64 {
+        self.process_counts.get(owner).copied().unwrap_or(0)
     }
 
     /// The number of heads, channels and client messages held.
@@ -240,7 +264,10 @@ impl ShardState {
             }
             Message::Timer(timer) => head.timer_slot = timer.source_slot,
         }
-        head.is_spawned |= entry.message.spawn().is_some() && !entry.is_module_missing;
+        if let Some(owner) = find_new_owner(entry, &head) {
+            (head.is_spawned, head.owner) = (true, Some(owner));
+            *self.process_counts.entry(owner).or_default() += 1;
+        }
         (head.slot, head.log_hash, head.timestamp) =
             (entry.slot, entry.log_hash(), entry.timestamp);
         self.heads.insert(entry.process(), head);
@@ -254,6 +281,9 @@ impl ShardState {
                 _ = self.channels.insert(delivery.source, delivery.sequence - 1)
             }
             Message::Timer(_) => {}
+        }
+        if let Some(owner) = find_new_owner(entry, &previous_head) {
+            self.process_counts.entry(owner).and_modify(|count| *count -= 1);
         }
         match previous_head.slot {
             0 => self.heads.remove(&entry.process()),
@@ -336,7 +366,12 @@ impl ShardState {
 
     pub fn import_snapshot(&mut self, part: ShardSnapshot) {
         match part {
-            ShardSnapshot::Heads(heads) => self.heads.extend(heads),
+            ShardSnapshot::Heads(heads) => {
+                for owner in heads.iter().filter_map(|(_, head)| head.owner) {
+                    *self.process_counts.entry(owner).or_default() += 1;
+                }
+                self.heads.extend(heads);
+            }
             ShardSnapshot::Channels(channels) => self.channels.extend(channels),
             ShardSnapshot::ClientMessages(messages) => {
                 messages.into_iter().for_each(|(id, value)| self.insert_client_message(id, value));

@@ -4,8 +4,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::SiteAssignment;
 use crate::{
-    Domain, Hash, NetworkId, NodeDescriptor, NodeId, ProcessId, RecordProof, SecretKey, Signature,
-    Slot, hash_value,
+    Domain, Hash, NetworkId, NodeDescriptor, NodeId, ProcessId, PublicKey, RecordProof, SecretKey,
+    Signature, Slot, hash_value,
+    policy::{PolicyCommand, Usage},
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -68,6 +69,10 @@ pub enum RegistryChange {
     /// The hash of a valid module, which is a blob in the control lane.
     Module(Hash),
     Conviction(Conviction),
+    Policy(PolicyCommand),
+    /// Like `Module`, with the key that signed the upload.
+    OwnedModule(Hash, PublicKey),
+    Usage(PublicKey, Usage),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -15,6 +15,7 @@ pub use sites::{SiteAssignment, SiteId};
 use crate::{
     CountedCheckpoint, Error, Genesis, Hash, LaneId, NetworkId, NodeDescriptor, NodeId, NodeRole,
     Parameters, ProcessId, PublicKey, RegistryVersion, Result, ShardId, SignatureBatch, ensure,
+    policy::Policy,
 };
 
 /// Number of storage nodes that hold the checkpoint objects of one process.
@@ -78,6 +79,7 @@ pub struct Registry {
     /// The version that added each module.
     modules: imbl::OrdMap<Hash, RegistryVersion>,
     convictions: Arc<Vec<(RegistryVersion, Conviction)>>,
+    policy: Policy,
     verified_quorums: Arc<quick_cache::sync::Cache<Hash, ()>>,
 }
 
@@ -116,6 +118,10 @@ impl Registry {
     /// Every conviction, with the version that recorded it.
     pub fn convictions(&self) -> &[(RegistryVersion, Conviction)] {
         &self.convictions
+    }
+
+    pub fn policy(&self) -> &Policy {
+        &self.policy
     }
 
     pub fn get_node(&self, id: NodeId) -> Result<&Node> {

@@ -7,9 +7,9 @@ use super::{
     RegistryRecord, RegistryUpdate,
 };
 use crate::{
-    Genesis, Hash, LaneId, NodeDescriptor, NodeId, NodeRole, PROTOCOL_VERSION, Record, Result,
-    ensure,
+    Genesis, Hash, LaneId, NodeDescriptor, NodeId, NodeRole, PublicKey, Record, Result, ensure,
     limits::{MAX_NODE_COUNT, check_limit},
+    policy::Policy,
 };
 
 const VERIFIED_QUORUM_CAPACITY: usize = 4_096;
@@ -17,14 +17,7 @@ const VERIFIED_QUORUM_CAPACITY: usize = 4_096;
 impl Registry {
     /// Validates `genesis` and returns version 0.
     pub fn new(genesis: Genesis) -> Result<Self> {
-        ensure!(
-            genesis.version == PROTOCOL_VERSION,
-            Malformed,
-            "genesis version is {}, expected {PROTOCOL_VERSION}",
-            genesis.version
-        );
-        genesis.parameters.validate()?;
-        genesis.administrator.validate()?;
+        genesis.validate()?;
         let network_id = genesis.compute_network_id();
         let genesis = Arc::new(genesis);
         let mut registry = Self {
@@ -38,6 +31,7 @@ impl Registry {
             placement: Arc::default(),
             modules: imbl::OrdMap::new(),
             convictions: Arc::default(),
+            policy: Policy::new(&genesis),
             verified_quorums: Arc::new(quick_cache::sync::Cache::new(VERIFIED_QUORUM_CAPACITY)),
         };
         registry.add_nodes(&genesis.nodes)?;
@@ -65,8 +59,16 @@ impl Registry {
         next.version += 1;
         next.last_record_hash = Record::Registry(record.clone()).compute_hash();
         match &record.change {
-            RegistryChange::Module(hash) => {
-                next.modules.entry(*hash).or_insert(next.version);
+            RegistryChange::Module(hash) => return next.add_module(*hash, None),
+            RegistryChange::OwnedModule(hash, owner) => {
+                return next.add_module(*hash, Some(*owner));
+            }
+            RegistryChange::Policy(command) => {
+                next.policy.apply_command(next.network_id, next.version, command)?;
+                return Ok(next);
+            }
+            RegistryChange::Usage(owner, usage) => {
+                next.policy.apply_usage(next.version, *owner, *usage);
                 return Ok(next);
             }
             RegistryChange::Membership(command) => next.apply_command(command)?,
@@ -100,6 +102,12 @@ impl Registry {
             update.proof.verify(&next, LaneId::CONTROL, next.last_record_hash)?;
         }
         Ok(next)
+    }
+
+    fn add_module(mut self, hash: Hash, owner: Option<PublicKey>) -> Result<Self> {
+        self.policy.add_module(owner)?;
+        self.modules.entry(hash).or_insert(self.version);
+        Ok(self)
     }
 
     fn apply_command(&mut self, command: &AdministratorCommand) -> Result<()> {

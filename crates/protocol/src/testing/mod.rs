@@ -34,7 +34,7 @@ pub fn build_genesis(
         .into_iter()
         .flat_map(|(role, count)| (0..count).map(move |index| build_descriptor(role, index)));
     let administrator = derive_key("administrator").public_key();
-    Genesis { version: PROTOCOL_VERSION, administrator, parameters, nodes: nodes.collect() }
+    Genesis::new(administrator, parameters, nodes.collect())
 }
 
 pub fn build_descriptor(role: NodeRole, index: usize) -> NodeDescriptor {
@@ -131,6 +131,17 @@ impl TestNetwork {
         let records = [Record::Registry(record.clone())].into_iter().chain(blob.map(Record::Blob));
         let proof = self.append_block(LaneId::CONTROL, records.collect());
         RegistryUpdate { base_version, records: vec![record], proof }
+    }
+
+    /// Applies `action` with the key named `signer`, unless the registry refuses it.
+    pub fn change_policy(&mut self, signer: &str, action: policy::PolicyAction) -> Result<()> {
+        let (key, registry) = (derive_key(signer), &self.registry);
+        let sequence = registry.policy().get_next_sequence(&key.public_key());
+        let command = policy::PolicyCommand::sign(registry.network_id(), &key, sequence, action);
+        let change = RegistryChange::Policy(command);
+        registry.apply_record(&registry.build_record(change.clone()))?;
+        self.change_registry(change, None);
+        Ok(())
     }
 
     pub fn upload_module(&mut self, module: &[u8]) -> Hash {

@@ -96,7 +96,11 @@ impl Sequencer {
                 self.client_queue.pop_nodes_first(|peer| window.is_admitted(draft.signed_at, peer))
         {
             let cascade = message.get_cascade(message_id);
-            match self.append_message(registry, view, draft, message, message_id) {
+            let checked =
+                self.check_policy(registry, view, draft.signed_at, client, &message, message_id);
+            match checked
+                .and_then(|()| self.append_message(registry, view, draft, message, message_id))
+            {
                 Ok(entry_index) => {
                     window.open_cascade(draft.signed_at, client.peer, cascade);
                     draft.clients.entry(client).or_default().push(entry_index);
@@ -161,6 +165,7 @@ impl Sequencer {
                 error => error,
             },
         )?;
+        self.limiter.record_message(registry.policy(), draft.signed_at, &head, &message);
         draft.byte_count += message.estimate_size();
         let (previous, slot, timestamp) =
             (head.log_hash, head.slot + 1, view.time.max(head.timestamp));

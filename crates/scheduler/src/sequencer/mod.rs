@@ -2,6 +2,7 @@
 
 mod builder;
 mod paging;
+mod policy;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -11,6 +12,7 @@ use veract_protocol::{
     ChannelPosition, Error, Hash, Height, Identity, Message, MessageId, NetworkId, RegistryVersion,
     ShardId, Timestamp,
     admission::{ShardSnapshot, ShardState},
+    policy::ClientLimiter,
 };
 
 use crate::{
@@ -69,6 +71,7 @@ pub struct Sequencer {
     shards: BTreeMap<ShardId, ShardState>,
     /// Attested timers whose wake time the lane has not reached.
     early_timers: BTreeSet<ChannelPosition>,
+    limiter: ClientLimiter,
 }
 
 impl Sequencer {
@@ -82,6 +85,7 @@ impl Sequencer {
             grant: None,
             shards: shards.iter().map(|shard| (*shard, ShardState::new(network_id))).collect(),
             early_timers: BTreeSet::new(),
+            limiter: ClientLimiter::default(),
         }
     }
 

@@ -234,7 +234,11 @@ fn is_recorded(registry: &Registry, change: &RegistryChange) -> bool {
     };
     match change {
         RegistryChange::Membership(_) => false,
-        RegistryChange::Module(hash) => registry.has_module(*hash),
+        RegistryChange::Module(hash) | RegistryChange::OwnedModule(hash, _) => {
+            registry.has_module(*hash)
+        }
+        RegistryChange::Policy(command) => registry.policy().has_command(command),
+        RegistryChange::Usage(owner, usage) => registry.policy().has_usage(owner, *usage),
         RegistryChange::Liveness { suspended, resumed } => {
             have_status(suspended, NodeStatus::Suspended)
                 && have_status(resumed, NodeStatus::Active)

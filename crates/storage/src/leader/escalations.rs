@@ -8,6 +8,7 @@ use veract_protocol::{
     Attested, Hash, MILLISECOND, Message, MessageId, NodeId, Proposal, Registry, SECOND, Timestamp,
     admission::{EXPIRY_MARGIN, LaneState, check_module},
     limits::MAX_TIMESTAMP_SKEW,
+    policy::ClientLimiter,
     wire::Packet,
 };
 
@@ -48,20 +49,30 @@ struct Escalation {
 #[derive(Default)]
 pub struct Escalations {
     escalations: BTreeMap<MessageId, Escalation>,
+    /// A scheduler exempts forwarded messages from the policy, so that a refusal under it never costs a
+    /// grant. The leader applies it instead.
+    limiter: ClientLimiter,
 }
 
 impl Escalations {
     pub fn add_client_messages(
         &mut self,
+        registry: &Registry,
+        state: &LaneState,
         now: Uptime,
         sender: Peer,
         messages: Vec<(MessageId, veract_protocol::Result<Message>)>,
     ) {
         for (message_id, message) in messages.into_iter().take(MAX_ESCALATIONS_PER_PEER) {
             if let Ok(message) = message
+                && !self.escalations.contains_key(&message_id)
                 && self.has_client_capacity(&message)
+                && let Ok(shard) = state.get_shard(message.target().shard())
+                && self.limiter.check_message(registry.policy(), now, shard, &message).is_ok()
+                && self.track_message(now, sender, message_id, &message).is_some()
             {
-                self.track_message(now, sender, message_id, &message);
+                let head = shard.get_head(message.target());
+                self.limiter.record_message(registry.policy(), now, &head, &message);
             }
         }
     }
@@ -183,7 +194,10 @@ impl Escalation {
         let margin = EXPIRY_MARGIN + MAX_TIMESTAMP_SKEW;
         let shard = state.get_shard(self.message.target().shard());
         shard
-            .and_then(|shard| shard.check_message(&self.message, message_id, block_time, margin))
+            .and_then(|shard| {
+                shard.check_message(&self.message, message_id, block_time, margin)?;
+                ClientLimiter::check_rules(registry.policy(), shard, &self.message)
+            })
             .is_ok()
             && self.message.minimum_timestamp() <= block_time
             && check_module(registry, registry.version(), &self.message).is_ok()

@@ -11,6 +11,7 @@ mod premises;
 mod receipts;
 mod seats;
 mod subscriptions;
+mod usage;
 mod watchers;
 
 use std::sync::Arc;
@@ -26,6 +27,7 @@ use handover::{send_grant, send_page};
 use premises::PremiseGate;
 use receipts::{repeat_receipt, send_receipt};
 use subscriptions::Subscriptions;
+use usage::UsageCollector;
 use veract_machine::{Address, Instant, Peer};
 use veract_protocol::{
     Block, Bytes, Checkpoint, Cursor, Error, HashedBlock, LaneId, NodeId, Proposal, ProposalHeader,
@@ -63,6 +65,7 @@ pub struct Leader {
     watchers: Watchers,
     checkpoints: CheckpointCollector,
     control: ControlLeader,
+    usage: UsageCollector,
     clock: Clock,
     /// Whether the holders or the registry version changed since the last pushed status.
     has_new_status: bool,
@@ -82,6 +85,7 @@ impl Leader {
             watchers: Watchers::default(),
             checkpoints: CheckpointCollector::default(),
             control: ControlLeader::default(),
+            usage: UsageCollector::default(),
             clock: Clock::new(now),
             has_new_status: false,
             announced_version: 0,
@@ -136,7 +140,14 @@ impl Leader {
                 self.watchers.add_watch(context, reader, from, heights)
             }
             LeaderInput::EscalateMessages(messages) => {
-                self.escalations.add_client_messages(self.clock.uptime(), from.peer, messages)
+                let (registry, now) = (&context.registry, self.clock.uptime());
+                self.escalations.add_client_messages(
+                    registry,
+                    &ledger.state,
+                    now,
+                    from.peer,
+                    messages,
+                )
             }
             LeaderInput::EscalateDeliveries(attested, message_ids) => {
                 self.escalations.add_deliveries(self.clock.uptime(), &attested, &message_ids)
@@ -147,6 +158,9 @@ impl Leader {
                 unit,
                 report,
             ),
+            LeaderInput::ReportUsage(unit, readings) => {
+                self.usage.add_report(&context.registry, context.now, unit, from.lane, readings)
+            }
             LeaderInput::ReportPeer { reporter, shard, unit } => self.control.handle_report(
                 &context.registry,
                 self.clock.uptime(),
@@ -308,6 +322,11 @@ impl Leader {
         }
         let elapsed = self.clock.advance_to(context.now, ledger.committed().height);
         if self.lane == LaneId::CONTROL {
+            for change in self.usage.find_changes(&context.registry, context.now) {
+                _ = self
+                    .builder
+                    .push(Peer::Operator, Pending::Registry { change, blob: None, caller: None });
+            }
             if self.builder.is_empty()
                 && let Some(change) =
                     self.control.find_liveness_change(context, self.clock.uptime())

@@ -12,7 +12,8 @@ mod settlement;
 use std::thread;
 
 use veract_protocol::{
-    Hash, HashedBlock, Height, LaneId, Outcome, ProcessId, SECOND, Slot, Timestamp,
+    Hash, HashedBlock, Height, LaneId, Outcome, ProcessId, Record, RegistryChange, RegistryRecord,
+    SECOND, Slot, Timestamp,
 };
 use veract_vm::Process;
 
@@ -170,6 +171,17 @@ impl Verifier<'_> {
     }
 
     fn replay_blocks(&self, blocks: &[HashedBlock], partitions: &mut [Partition]) -> Result<()> {
+        let is_policy_command = |record: &Record| {
+            matches!(
+                record,
+                Record::Registry(RegistryRecord { change: RegistryChange::Policy(_), .. })
+            )
+        };
+        if let Some(block) =
+            blocks.iter().rfind(|block| block.records.iter().any(is_policy_command))
+        {
+            partitions.iter_mut().for_each(|partition| partition.policy_time = block.metadata.time);
+        }
         let work = distribute_work(blocks, partitions.len());
         let mut tasks: Vec<_> = partitions.iter_mut().zip(work).collect();
         tasks.sort_by_key(|(_, items)| std::cmp::Reverse(items.len()));

@@ -81,12 +81,14 @@ pub(super) struct Partition<'a> {
     pub processes: BTreeMap<ProcessId, Box<AuditedProcess>>,
     pub unmatched: HashMap<MessageId, Unmatched>,
     pub report: AuditReport,
+    /// The time of the last policy command. What it released has waited only since then.
+    pub policy_time: Timestamp,
 }
 
 impl<'a> Partition<'a> {
     pub fn new(verifier: &'a Verifier<'a>, registry: Registry) -> Self {
         let (processes, unmatched, report) = Default::default();
-        Self { verifier, registry, processes, unmatched, report }
+        Self { verifier, registry, processes, unmatched, report, policy_time: 0 }
     }
 
     pub fn list_states(&self) -> impl Iterator<Item = &Process> {

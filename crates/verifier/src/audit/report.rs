@@ -60,6 +60,8 @@ pub struct AuditReport {
     pub delivery_count: u64,
     /// Outbox messages without a slot in the audited blocks that are recent or were scheduled later.
     pub in_flight_count: u64,
+    /// Outbox messages and due timers without a slot whose process is paused, throttled or limited.
+    pub held_count: u64,
     /// Unrevoked checkpoints that were compared with replay.
     pub checkpoint_count: u64,
     /// Answers of committee members that were compared with replay.
@@ -79,6 +81,7 @@ impl AuditReport {
         self.block_count += other.block_count;
         self.delivery_count += other.delivery_count;
         self.in_flight_count += other.in_flight_count;
+        self.held_count += other.held_count;
         self.checkpoint_count += other.checkpoint_count;
         self.answer_count += other.answer_count;
         self.violation_count += other.violation_count;

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use veract_protocol::{MessageId, Slot, Timestamp};
+use veract_protocol::{MessageId, ProcessId, Slot, Timestamp};
 
 use super::{
     AuditOptions, Promise, Violation,
@@ -72,11 +72,12 @@ impl Partition<'_> {
         options: &AuditOptions,
     ) -> Result<()> {
         let LaterOutboxes { replayed_slot, message_ids } = self.replay_later_outboxes(messages)?;
+        let is_held = self.is_held(messages[0].0.source);
         // The first source slot with a missing delivery to each shard. Channels deliver in order, so
         // the backlog behind it needs no look-ups.
         let mut stalled_slots = BTreeMap::new();
         for &(Unmatched { source, source_slot, target, timestamp, side }, message_id) in messages {
-            let is_overdue = options.is_overdue(timestamp);
+            let is_overdue = options.is_overdue(timestamp.max(self.policy_time));
             let is_blocked =
                 stalled_slots.get(&target.shard()).is_some_and(|slot| *slot < source_slot);
             match side {
@@ -93,6 +94,7 @@ impl Partition<'_> {
                     );
                     self.report.add_violation(Violation::at_slot(Promise::P4, target, slot, cause));
                 }
+                Side::Sent if is_held => self.report.held_count += 1,
                 Side::Sent
                     if is_overdue
                         && (is_blocked
@@ -115,11 +117,19 @@ impl Partition<'_> {
         Ok(())
     }
 
+    /// Whether the policy may be holding the outbox and the timer of `process`.
+    fn is_held(&self, process: ProcessId) -> bool {
+        let owner = self.processes.get(&process).and_then(|audited| audited.state.owner());
+        owner.is_some_and(|owner| self.registry.policy().describe_hold(process, owner).is_some())
+    }
+
     fn check_timers(&mut self, options: &AuditOptions) -> Result<()> {
         for (process, audited) in &self.processes {
-            if let Some((timer, set_time)) =
-                audited.last_timer.filter(|_| audited.state.timer().is_some())
-                && options.is_overdue(timer.wake_time.max(set_time))
+            let last_timer = audited.last_timer.filter(|_| audited.state.timer().is_some());
+            let Some((timer, set_time)) = last_timer else { continue };
+            if timer.wake_time <= options.now && self.is_held(*process) {
+                self.report.held_count += 1;
+            } else if options.is_overdue(timer.wake_time.max(set_time).max(self.policy_time))
                 && self.verifier.get_last_slot(*process)? <= audited.state.slot()
             {
                 let cause = format!(

@@ -6,6 +6,7 @@ import { encodePayload, type Hex, type Payload } from "../protocol/bytes.js";
 import { hashObject } from "../protocol/hash.js";
 import type { SecretKey } from "../protocol/keys.js";
 import { type ClientMessage, hashClientMessage, type HashedEntry } from "../protocol/message.js";
+import { hashModuleUpload, type PolicyAction, type PolicyScope } from "../protocol/policy.js";
 import type { Registry } from "../protocol/registry.js";
 import type { CheckContext } from "../protocol/signatures.js";
 import type { DryRunAnswer, Outcome } from "../protocol/statements.js";
@@ -31,6 +32,7 @@ import {
 } from "./log.js";
 import { getMessagePath, getProcessPath, validateId } from "./paths.js";
 import { defineMessageRule, defineReadRule } from "./refusals.js";
+import { changePolicy } from "./policy.js";
 import {
   awaitSubmission,
   type ControlOptions,
@@ -80,17 +82,33 @@ export class Client {
     );
   }
 
-  /** Uploads `module` unless the registry has it, and returns its hash. */
-  async uploadModule(module: Uint8Array): Promise<Hex> {
+  /** Uploads `module` unless the registry has it, and returns its hash. A closed network needs `key`. */
+  async uploadModule(module: Uint8Array, key?: SecretKey): Promise<Hex> {
     const hash = hashObject(module);
     if ((await this.refreshRegistry()).hasModule(hash)) return hash;
+    const signature = await key?.signDigest(this.registry.networkId, hashModuleUpload(hash));
+    const query = { owner: key?.publicKey, signature };
     return this.#connection.pool.runOperation(async (gateway) => {
-      await gateway.fetchJson({ path: "modules", body: module });
+      await gateway.fetchJson({ path: "modules", query, body: module });
       const registry = await this.#connection.refreshRegistry(gateway);
       if (!registry.hasModule(hash))
         throw new UnavailableError(`module ${hash} is not yet in the registry`);
       return hash;
     });
+  }
+
+  /** Holds the outboxes and timers of `scope`. `key` is the owner's or the administrator's. */
+  pause(key: SecretKey, scope: PolicyScope): Promise<Registry> {
+    return this.changePolicy(key, { kind: "pause", scope });
+  }
+
+  resume(key: SecretKey, scope: PolicyScope): Promise<Registry> {
+    return this.changePolicy(key, { kind: "resume", scope });
+  }
+
+  /** Signs and applies `action`, and returns a registry that includes it. */
+  changePolicy(key: SecretKey, action: PolicyAction): Promise<Registry> {
+    return changePolicy(this.#connection, key, action);
   }
 
   /** Spawns a process from a module or its hash, and waits for the outcome of its init call. */
@@ -99,7 +117,7 @@ export class Client {
     module: Uint8Array | Hex,
     options?: SpawnOptions,
   ): Promise<{ process: Hex; outcome: Outcome }> {
-    const hash = typeof module === "string" ? module : await this.uploadModule(module);
+    const hash = typeof module === "string" ? module : await this.uploadModule(module, key);
     const { entry, outcome } = await this.settleSigned(
       await signSpawn(this.registry, key, hash, options),
     );
@@ -113,7 +131,7 @@ export class Client {
     module: Uint8Array | Hex,
     options?: ControlOptions,
   ): Promise<Cascade & { outcome: Outcome }> {
-    const hash = typeof module === "string" ? module : await this.uploadModule(module);
+    const hash = typeof module === "string" ? module : await this.uploadModule(module, key);
     return this.settleSigned(
       await signControl(this.registry, key, process, { kind: "upgrade", module: hash }, options),
     );

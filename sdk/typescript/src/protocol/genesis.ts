@@ -2,7 +2,9 @@
 
 import { parse as parseToml } from "smol-toml";
 import { describeError, ensure, ensureEqual, InvalidInputError } from "../errors.js";
+import type { Hex } from "./bytes.js";
 import {
+  type Codec,
   decode,
   type Decoded,
   defineEnum,
@@ -33,23 +35,37 @@ const parametersCodec = defineStruct({
   checkpointSlots: u64,
   checkpointFuel: u64,
 });
-export const genesisCodec = defineStruct({
+const commonFieldsCodec = defineStruct({
   version: u8,
   administrator: publicKeyCodec,
   parameters: parametersCodec,
   nodes: defineList(nodeDescriptorCodec),
 });
+const admittedKeysCodec = defineList(publicKeyCodec);
+/** The version of a network that starts closed. It appends `admittedKeys`. */
+const CLOSED_GENESIS_VERSION = 2;
+export const genesisCodec: Codec<Genesis> = {
+  read(reader) {
+    const genesis = commonFieldsCodec.read(reader);
+    if (genesis.version !== CLOSED_GENESIS_VERSION) return genesis;
+    return { ...genesis, admittedKeys: admittedKeysCodec.read(reader) };
+  },
+  write(writer, genesis) {
+    commonFieldsCodec.write(writer, genesis);
+    if (genesis.admittedKeys) admittedKeysCodec.write(writer, genesis.admittedKeys);
+  },
+};
 
 export type NodeDescriptor = Decoded<typeof nodeDescriptorCodec>;
 export type Role = NodeDescriptor["role"];
 export type NetworkParameters = Decoded<typeof parametersCodec>;
-export type Genesis = Decoded<typeof genesisCodec>;
+export type Genesis = Decoded<typeof commonFieldsCodec> & { admittedKeys?: Hex[] };
 
 export const computeNetworkId = defineHash(HashTag.genesis, genesisCodec);
 
-export function checkParameters({ version, parameters }: Genesis): void {
+export function checkParameters({ version, parameters, admittedKeys }: Genesis): void {
   const { laneCount, shardCount, committeeSize, committeeThreshold } = parameters;
-  ensureEqual("genesis version", version, 1);
+  ensureEqual("genesis version", version, admittedKeys ? CLOSED_GENESIS_VERSION : 1);
   ensure(laneCount >= 1 && laneCount <= 1024, `lane count ${laneCount} is outside 1 to 1024`);
   ensure(
     shardCount > 0 && shardCount % laneCount === 0,
@@ -72,6 +88,7 @@ export function checkParameters({ version, parameters }: Genesis): void {
 interface GenesisFile {
   version: number;
   administrator: string;
+  admitted_keys?: string[];
   parameters: Record<
     "lane_count" | "shard_count" | "committee_size" | "committee_threshold",
     number
@@ -107,6 +124,7 @@ function convertGenesisFile(file: GenesisFile): Genesis {
   return {
     version,
     administrator,
+    ...(file.admitted_keys && { admittedKeys: file.admitted_keys }),
     parameters: {
       laneCount: parameters.lane_count,
       shardCount: parameters.shard_count,

@@ -30,6 +30,8 @@ export const HashTag = {
   executionResult: 32,
   dryRun: 33,
   laneReport: 40,
+  policyCommand: 80,
+  moduleUpload: 81,
 } as const;
 
 export const hashCodec = defineHex(32);

@@ -22,7 +22,14 @@ import {
   nodeDescriptorCodec,
   type Role,
 } from "./genesis.js";
-import { defineHash, hashCodec, HashTag, processIdCodec, signatureCodec } from "./hash.js";
+import {
+  defineHash,
+  hashCodec,
+  HashTag,
+  processIdCodec,
+  publicKeyCodec,
+  signatureCodec,
+} from "./hash.js";
 import { isPublicKeyValid } from "./keys.js";
 import {
   CONTROL_LANE,
@@ -34,6 +41,14 @@ import {
   placeReplicas,
   type RegisteredNode,
 } from "./placement.js";
+import {
+  applyPolicyCommand,
+  applyUsage,
+  createPolicy,
+  type Policy,
+  policyCommandCodec,
+  usageCodec,
+} from "./policy.js";
 import { type CheckContext, runChecks } from "./signatures.js";
 
 const MAX_NODE_COUNT = 20_000;
@@ -64,6 +79,9 @@ export const registryRecordCodec = defineStruct({
     liveness: defineStruct({ suspended: defineList(u16), resumed: defineList(u16) }),
     module: defineStruct({ module: hashCodec }),
     conviction: convictionCodec,
+    policy: policyCommandCodec,
+    ownedModule: defineStruct({ module: hashCodec, owner: publicKeyCodec }),
+    usage: usageCodec,
   }),
 });
 export const registryUpdateCodec = defineStruct({
@@ -92,6 +110,7 @@ export class Registry {
     moduleVersions: new Map<Hex, bigint>(),
     convictions: [] as Conviction[],
     placement: createPlacement(),
+    policy: createPolicy("", undefined),
   };
 
   /** Validates `genesis`, and builds version 0. */
@@ -99,6 +118,7 @@ export class Registry {
     checkParameters(genesis);
     ensure(isPublicKeyValid(genesis.administrator), "the administrator key is invalid");
     this.parameters = genesis.parameters;
+    this.#state.policy = createPolicy(genesis.administrator, genesis.admittedKeys);
     this.networkId = this.#state.lastRecordHash = computeNetworkId(genesis);
     for (const descriptor of genesis.nodes) this.#addNode(descriptor);
     for (const role of ["scheduler", "compute", "storage"] as const) this.#checkMemberCount(role);
@@ -115,6 +135,10 @@ export class Registry {
 
   get convictions(): readonly Conviction[] {
     return this.#state.convictions;
+  }
+
+  get policy(): Policy {
+    return this.#state.policy;
   }
 
   getNode(id: number): RegisteredNode {
@@ -183,7 +207,14 @@ export class Registry {
     state.lastRecordHash = hashRegistryRecord(record);
     state.version++;
     switch (change.kind) {
+      case "policy":
+        applyPolicyCommand(state.policy, change);
+        return;
+      case "usage":
+        applyUsage(state.policy, change);
+        return;
       case "module":
+      case "ownedModule":
         if (!this.hasModule(change.module)) state.moduleVersions.set(change.module, state.version);
         return;
       case "command":

@@ -12,6 +12,8 @@ use crate::options::GlobalOptions;
 const RECOMMENDED_REPLICA_COUNT: usize = 5;
 
 const INVENTORY_EXAMPLE: &str = r#"Example inventory:
+  admission = "closed"   # the default; "open" lets every key upload and spawn
+
   [[nodes]]
   role = "storage"
   hosts = ["s1.example", "s2.example", "s3.example", "s4.example", "s5.example"]
@@ -53,12 +55,18 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> CommandResult {
              smallest recommended number"
         ));
     }
+    if registry.policy().is_closed() {
+        options.output.print_progress(
+            "The network is closed: `veract policy admit KEY` lets a key upload and spawn.",
+        );
+    }
     let (network_id, parameters) = (registry.network_id(), registry.parameters());
     let network_file = directory.network_file().display().to_string();
     let result = json!({
         "network": network_file,
         "network_id": network_id,
         "parameters": parameters,
+        "closed": registry.policy().is_closed(),
         "nodes": registry.nodes(),
     });
     options.output.print_result(&result, || {

@@ -149,6 +149,12 @@ impl Backend {
             Request::GetHeads(processes) => Response::Heads(
                 processes.iter().map(|id| get_shard(id.shard()).get_head(*id)).collect(),
             ),
+            Request::CountProcesses(items) => Response::ProcessCounts(
+                items
+                    .iter()
+                    .map(|(owner, shard)| get_shard(*shard).get_process_count(owner))
+                    .collect(),
+            ),
             Request::GetChannels(channels) => {
                 let sequences = channels
                     .iter()

@@ -135,6 +135,16 @@ impl Harness {
         self.disconnect_peer(Peer::Operator);
     }
 
+    /// Applies `action` with the key named `signer`.
+    pub fn change_policy(&mut self, signer: &str, action: policy::PolicyAction) {
+        self.backend.network.change_policy(signer, action).unwrap();
+        self.disconnect_peer(Peer::Operator);
+    }
+
+    pub fn is_ready(&self) -> bool {
+        self.machines.values().all(|(machine, _)| machine.get_status().unready_reason.is_none())
+    }
+
     /// Stops `unit` and gives its shards to others.
     pub fn replace_unit(&mut self, unit: NodeId) {
         self.stop_unit(unit);

@@ -1,0 +1,177 @@
+//! `veract policy`.
+
+mod scope;
+mod show;
+
+use clap::value_parser;
+pub use scope::ScopeArguments;
+use serde_json::json;
+use veract_client::Client;
+use veract_protocol::policy::{OwnerLimits, Policy, PolicyAction, StrangerBounds};
+use veract_protocol::{ProcessId, PublicKey};
+
+use crate::connection::TimeoutArguments;
+use crate::failure::CommandResult;
+use crate::input::KeyArguments;
+use crate::options::GlobalOptions;
+
+const EXAMPLES: &str = "Examples:
+  veract policy admit KEY --key network/administrator.key
+  veract policy limit KEY --bytes-per-second 1000000 --processes 5000 --key network/administrator.key
+  veract policy bound PROCESS --payload-bytes 256 --messages-per-second 1000
+  veract policy show";
+
+/// Show or change admission, the limits of owners, and their bounds on strangers
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
+pub struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// List the pauses, throttles, limits, bounds and admitted keys
+    Show(show::Arguments),
+    /// Bound what all keys but the owner's send to a process (owner or administrator)
+    Bound(BoundArguments),
+    /// Let an owner's throttled runaways run until they pass the limit again (owner or administrator)
+    Unthrottle(OwnerArguments),
+    /// Change the limits of an owner; omitted ones are kept (administrator)
+    Limit(LimitArguments),
+    /// Let a key upload and spawn in a closed network (administrator)
+    Admit(OwnerArguments),
+    /// Withdraw an admission; the key's processes keep running (administrator)
+    Revoke(OwnerArguments),
+    /// Let only admitted keys upload and spawn (administrator)
+    Close(SignerArguments),
+    /// Let every key upload and spawn (administrator)
+    Open(SignerArguments),
+}
+
+#[derive(clap::Args)]
+struct SignerArguments {
+    #[command(flatten)]
+    key: KeyArguments,
+    #[command(flatten)]
+    timeout: TimeoutArguments,
+}
+
+#[derive(clap::Args)]
+struct OwnerArguments {
+    /// The owner's public key
+    #[arg(value_name = "KEY")]
+    owner: PublicKey,
+    #[command(flatten)]
+    signer: SignerArguments,
+}
+
+#[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("bounds").required(true).multiple(true))]
+struct BoundArguments {
+    /// Largest payload [default: unlimited]
+    #[arg(long, value_name = "BYTES", group = "bounds")]
+    payload_bytes: Option<u32>,
+    /// Rate of all strangers together, for each process; 0 admits only the owner [default: unlimited]
+    #[arg(long, value_name = "RATE", group = "bounds")]
+    messages_per_second: Option<u32>,
+    /// Set no bound, not even the default of a closed network
+    #[arg(long, group = "bounds", conflicts_with_all = ["payload_bytes", "messages_per_second", "reset"])]
+    unlimited: bool,
+    /// Restore the default
+    #[arg(long, group = "bounds", conflicts_with_all = ["payload_bytes", "messages_per_second"])]
+    reset: bool,
+    #[command(flatten)]
+    scope: ScopeArguments,
+}
+
+#[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("limits").required(true).multiple(true))]
+struct LimitArguments {
+    /// Stored bytes per second; a message counts as its payload and 256 bytes
+    #[arg(long, value_name = "RATE", group = "limits", value_parser = value_parser!(u64).range(1..))]
+    bytes_per_second: Option<u64>,
+    /// Processes, those that guests spawn included
+    #[arg(long, value_name = "COUNT", group = "limits")]
+    processes: Option<u64>,
+    /// Modules that the owner is the first to upload
+    #[arg(long, value_name = "COUNT", group = "limits")]
+    modules: Option<u64>,
+    /// Size from which a cascade is throttled, instead of 160 MiB
+    #[arg(long, value_name = "BYTES", group = "limits", value_parser = value_parser!(u64).range(1..))]
+    cascade_bytes: Option<u64>,
+    /// Remove the omitted limits
+    #[arg(long, group = "limits")]
+    reset: bool,
+    #[command(flatten)]
+    owner: OwnerArguments,
+}
+
+impl LimitArguments {
+    fn build_action(&self, policy: &Policy) -> PolicyAction {
+        let current = policy.find_owner(&self.owner.owner).filter(|_| !self.reset);
+        let current = current.map(|rules| rules.limits).unwrap_or_default();
+        let limits = OwnerLimits {
+            bytes_per_second: self.bytes_per_second.or(current.bytes_per_second),
+            max_processes: self.processes.or(current.max_processes),
+            max_modules: self.modules.or(current.max_modules),
+            max_cascade_bytes: self.cascade_bytes.or(current.max_cascade_bytes),
+        };
+        PolicyAction::SetLimits(self.owner.owner, limits)
+    }
+}
+
+impl SignerArguments {
+    /// Signs and applies the action that `build_action` derives from the current policy.
+    fn apply_action(
+        &self,
+        options: &GlobalOptions,
+        build_action: impl FnOnce(&Policy) -> PolicyAction,
+    ) -> CommandResult {
+        let key = self.key.read_key()?;
+        self.timeout.run_client(options, async |client| {
+            let action = build_action(client.registry().policy());
+            let version = client.change_policy(&key, action).await?;
+            options.output.print_result(&json!({ "registry_version": version }), || {
+                format!("applied in registry version {version}")
+            });
+            Ok(())
+        })
+    }
+}
+
+pub fn run(arguments: Arguments, options: &GlobalOptions) -> CommandResult {
+    let (signer, action) = match arguments.command {
+        Command::Show(arguments) => return show::run(arguments, options),
+        Command::Limit(limits) => {
+            return limits.owner.signer.apply_action(options, |policy| limits.build_action(policy));
+        }
+        Command::Bound(BoundArguments {
+            payload_bytes, messages_per_second, reset, scope, ..
+        }) => {
+            let bounds = StrangerBounds { max_payload_bytes: payload_bytes, messages_per_second };
+            let action =
+                PolicyAction::SetStrangerBounds(scope.get_scope(), (!reset).then_some(bounds));
+            (scope.signer, action)
+        }
+        Command::Unthrottle(OwnerArguments { owner, signer }) => {
+            (signer, PolicyAction::Unthrottle(owner))
+        }
+        Command::Admit(OwnerArguments { owner, signer }) => {
+            (signer, PolicyAction::SetAdmitted(owner, true))
+        }
+        Command::Revoke(OwnerArguments { owner, signer }) => {
+            (signer, PolicyAction::SetAdmitted(owner, false))
+        }
+        Command::Close(signer) => (signer, PolicyAction::SetClosed(true)),
+        Command::Open(signer) => (signer, PolicyAction::SetClosed(false)),
+    };
+    signer.apply_action(options, |_| action)
+}
+
+/// Warns if the policy may hold what `process` sends. A failure to find out is not reported.
+pub async fn warn_of_hold(client: &Client, process: ProcessId, options: &GlobalOptions) {
+    if let Ok(Some(hold)) = client.describe_hold(process).await {
+        options.output.print_progress(format_args!("warning: {hold}"));
+    }
+}

@@ -1,0 +1,128 @@
+//! Changes the policy, and explains its effects.
+
+use std::time::Duration;
+
+use veract_protocol::policy::{PolicyAction, PolicyCommand, Scope};
+use veract_protocol::wire::Request;
+use veract_protocol::{
+    ClientMessage, Error, ProcessId, PublicKey, Registry, RegistryChange, RegistryVersion,
+    SecretKey,
+};
+
+use super::Requester;
+use crate::{ClientError, Result};
+
+/// The longest time by which an error is delayed to name its cause.
+const EXPLANATION_TIMEOUT: Duration = Duration::from_millis(500);
+
+impl Requester {
+    /// Holds the outboxes and timers of `scope`, and makes it refuse client messages. `key` is the
+    /// owner's or the administrator's.
+    pub async fn pause(&self, key: &SecretKey, scope: Scope) -> Result<RegistryVersion> {
+        self.change_policy(key, PolicyAction::Pause(scope)).await
+    }
+
+    pub async fn resume(&self, key: &SecretKey, scope: Scope) -> Result<RegistryVersion> {
+        self.change_policy(key, PolicyAction::Resume(scope)).await
+    }
+
+    /// Signs and applies `action`, and returns a registry version that includes it.
+    pub async fn change_policy(
+        &self,
+        key: &SecretKey,
+        action: PolicyAction,
+    ) -> Result<RegistryVersion> {
+        let signer = key.public_key();
+        let mut registry = self.refresh_registry().await?;
+        loop {
+            let sequence = registry.policy().get_next_sequence(&signer);
+            let command = PolicyCommand::sign(registry.network_id(), key, sequence, action);
+            let outcome = self.submit_policy_command(command).await;
+            registry = self.registry();
+            // A concurrent command of the same key may have taken the sequence number.
+            let is_overtaken = registry.policy().get_next_sequence(&signer) > sequence;
+            if !(is_overtaken && matches!(outcome, Err(ClientError::Rejected(_)))) {
+                return outcome;
+            }
+        }
+    }
+
+    /// Applies `command`, and returns a registry version that includes it. Repeating the call is safe.
+    pub async fn submit_policy_command(&self, command: PolicyCommand) -> Result<RegistryVersion> {
+        self.check_process_owner(&command).await?;
+        let claim = match self.change_registry(Request::ChangePolicy(command.clone())).await {
+            Err(ClientError::Rejected(claim)) => claim,
+            outcome => return outcome,
+        };
+        let registry = self.get_current_registry().await?;
+        if registry.policy().has_command(&command) {
+            return Ok(registry.version());
+        }
+        let record = registry.build_record(RegistryChange::Policy(command));
+        registry.apply_record(&record).map_err(ClientError::Rejected)?;
+        let cause = format!("a storage node refused a valid command: {claim}");
+        Err(ClientError::Timeout { timeout: self.timeout, cause })
+    }
+
+    /// Returns why the outbox and timer of `process` may be waiting, by this client's registry.
+    pub async fn describe_hold(&self, process: ProcessId) -> Result<Option<String>> {
+        let registry = self.registry();
+        if !registry.policy().has_restrictions() {
+            return Ok(None);
+        }
+        let owner = self.get_head(process).await?.owner;
+        Ok(owner.and_then(|owner| registry.policy().describe_hold(process, owner)))
+    }
+
+    /// Adds any hold of `process` to an `error` about a cascade that has not settled.
+    pub(crate) async fn explain_hold(
+        &self,
+        process: ProcessId,
+        mut error: ClientError,
+    ) -> ClientError {
+        let requester = self.with_timeout(EXPLANATION_TIMEOUT);
+        if let ClientError::Unsettled { cause, .. } = &mut error
+            && requester.refresh_registry().await.is_ok()
+            && let Ok(Some(hold)) = requester.describe_hold(process).await
+        {
+            *cause = format!("{cause}; {hold}");
+        }
+        error
+    }
+
+    /// Returns the reason for which the policy of `registry` refuses `message`, if it does.
+    pub(crate) async fn find_policy_refusal(
+        &self,
+        registry: &Registry,
+        message: &ClientMessage,
+    ) -> Result<Option<Error>> {
+        let owner = match message.body.spawn() {
+            Some(spawn) => spawn.owner,
+            None => self.get_owner(message.target).await?,
+        };
+        Ok(registry.policy().check_message(message, owner, 0).err())
+    }
+
+    /// Returns the owner that a storage node reports for `process`.
+    pub async fn get_owner(&self, process: ProcessId) -> Result<PublicKey> {
+        let owner = self.get_head(process).await?.owner;
+        owner.ok_or_else(|| ClientError::NotFound(format!("process {process}")))
+    }
+
+    /// Refuses a command about another owner's process. The registry would record it without effect.
+    async fn check_process_owner(&self, command: &PolicyCommand) -> Result<()> {
+        let (PolicyAction::Pause(Scope::Process(process))
+        | PolicyAction::Resume(Scope::Process(process))
+        | PolicyAction::SetStrangerBounds(Scope::Process(process), _)) = command.action
+        else {
+            return Ok(());
+        };
+        let (signer, owner) = (command.signer, self.get_owner(process).await?);
+        if signer == owner || signer == self.registry().genesis().administrator {
+            return Ok(());
+        }
+        Err(ClientError::Rejected(Error::Unauthorized(format!(
+            "key {signer} is neither the administrator nor the owner of process {process}, {owner}"
+        ))))
+    }
+}

@@ -1,0 +1,156 @@
+//! Applies the policy to client messages: at a scheduler, and at a lane leader for escalations.
+
+use foldhash::{HashMap, HashSet};
+
+use super::{DEFAULT_STRANGER_BYTES_PER_SECOND, OwnerPolicy, Policy, TokenBucket};
+use crate::{
+    Message, ProcessId, PublicKey, Result, SECOND, ShardId,
+    admission::{Head, ShardState},
+    ensure,
+};
+
+/// Time for which a sender counts as recent, and between removals of full buckets.
+const SWEEP_INTERVAL: u64 = SECOND;
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Quota {
+    /// The administrator's limit of an owner's bytes, in one shard.
+    OwnerBytes(PublicKey, ShardId),
+    /// An owner's bound on the messages of strangers to one process.
+    StrangerMessages(ProcessId),
+    /// The default for the bytes of unadmitted keys to one owner's processes in one shard.
+    UnadmittedBytes(PublicKey, ShardId),
+}
+
+/// What a message takes from one quota.
+struct Charge {
+    quota: Quota,
+    /// Tokens per second.
+    rate: u64,
+    token_count: u64,
+}
+
+impl Charge {
+    fn describe_quota(&self) -> String {
+        let rate = self.rate;
+        match self.quota {
+            Quota::OwnerBytes(owner, shard) => format!(
+                "the administrator limits owner {owner} to {rate} bytes per second in shard {shard}"
+            ),
+            Quota::StrangerMessages(process) => format!(
+                "process {process} accepts {rate} messages per second from senders other than its owner"
+            ),
+            Quota::UnadmittedBytes(owner, shard) => format!(
+                "keys that are not admitted may send {rate} bytes per second to owner {owner} in \
+                 shard {shard}, until that owner runs `veract policy bound`"
+            ),
+        }
+    }
+}
+
+/// Times are microseconds on any monotonic clock.
+#[derive(Default)]
+pub struct ClientLimiter {
+    buckets: HashMap<Quota, TokenBucket>,
+    /// The strangers that have used a quota since the last sweep. The lower half of its bucket is
+    /// reserved for the others, so one sender cannot keep them out.
+    recent_senders: HashSet<(Quota, PublicKey)>,
+    next_sweep: u64,
+}
+
+impl ClientLimiter {
+    /// Checks the rules for `message` that do not depend on time. `state` is that of its shard.
+    pub fn check_rules(policy: &Policy, state: &ShardState, message: &Message) -> Result<()> {
+        if (policy.is_closed() || policy.has_restrictions())
+            && let Message::Client(client_message) = message
+            && let Some(owner) = find_owner(&state.get_head(message.target()), message)
+        {
+            policy.check_message(client_message, owner, state.get_process_count(&owner))?;
+        }
+        Ok(())
+    }
+
+    /// Checks the rules and the rates for `message`, and uses no quota.
+    pub fn check_message(
+        &mut self,
+        policy: &Policy,
+        now: u64,
+        state: &ShardState,
+        message: &Message,
+    ) -> Result<()> {
+        let Message::Client(client_message) = message else { return Ok(()) };
+        Self::check_rules(policy, state, message)?;
+        if self.buckets.is_empty() {
+            return Ok(());
+        }
+        self.remove_full_buckets(now);
+        for charge in list_charges(policy, &state.get_head(message.target()), message) {
+            let Some(bucket) = self.buckets.get_mut(&charge.quota) else { continue };
+            let is_recent = self.recent_senders.contains(&(charge.quota, client_message.sender));
+            let bucket = bucket.set_rate(charge.rate);
+            let has_quota =
+                if is_recent { bucket.is_half_full(now) } else { bucket.has_tokens(now) };
+            ensure!(has_quota, RateLimited, "{}", charge.describe_quota());
+        }
+        Ok(())
+    }
+
+    /// Charges `message`, which takes the slot after `head`, to its quotas.
+    pub fn record_message(&mut self, policy: &Policy, now: u64, head: &Head, message: &Message) {
+        if !policy.is_closed() && !policy.has_restrictions() {
+            return;
+        }
+        self.remove_full_buckets(now);
+        for Charge { quota, rate, token_count } in list_charges(policy, head, message) {
+            let bucket = self.buckets.entry(quota).or_default().set_rate(rate);
+            match (message, quota) {
+                (Message::Client(_), Quota::OwnerBytes(..)) => {}
+                (Message::Client(message), _) => {
+                    self.recent_senders.insert((quota, message.sender));
+                }
+                // Deliveries are never refused, so their debt would have no bound.
+                _ if !bucket.has_tokens(now) => continue,
+                _ => {}
+            }
+            bucket.take_tokens(now, token_count);
+        }
+    }
+
+    fn remove_full_buckets(&mut self, now: u64) {
+        if now >= self.next_sweep {
+            self.next_sweep = now + SWEEP_INTERVAL;
+            self.buckets.retain(|_, bucket| !bucket.is_full(now));
+            self.recent_senders.clear();
+        }
+    }
+}
+
+fn find_owner(head: &Head, message: &Message) -> Option<PublicKey> {
+    head.owner.or_else(|| Some(message.spawn()?.owner))
+}
+
+fn list_charges(policy: &Policy, head: &Head, message: &Message) -> impl Iterator<Item = Charge> {
+    let (target, size) = (message.target(), message.estimate_size() as u64);
+    let owner = find_owner(head, message);
+    let owner_charge = owner.and_then(|owner| {
+        let rate = policy.find_owner(&owner).and_then(OwnerPolicy::get_shard_rate)?;
+        Some(Charge { quota: Quota::OwnerBytes(owner, target.shard()), rate, token_count: size })
+    });
+    let stranger_charge = owner.and_then(|owner| {
+        let Message::Client(message) = message else { return None };
+        match policy.find_stranger_bounds(target, owner) {
+            _ if message.sender == owner => None,
+            Some(bounds) => Some(Charge {
+                quota: Quota::StrangerMessages(target),
+                rate: bounds.messages_per_second?.into(),
+                token_count: 1,
+            }),
+            None => (!policy.is_admitted(&message.sender)).then_some(Charge {
+                quota: Quota::UnadmittedBytes(owner, target.shard()),
+                rate: DEFAULT_STRANGER_BYTES_PER_SECOND,
+                token_count: size,
+            }),
+        }
+    });
+    owner_charge.into_iter().chain(stranger_charge)
+}

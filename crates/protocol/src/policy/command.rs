@@ -1,0 +1,113 @@
+//! The signed commands that change the policy.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::Serialize;
+
+use crate::{
+    Domain, Hash, NetworkId, ProcessId, PublicKey, Result, SecretKey, Signature, hash_value,
+};
+
+/// The processes to which a pause or a bound applies.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Scope {
+    Process(ProcessId),
+    /// Every present and future process of this owner.
+    Owner(PublicKey),
+}
+
+impl std::fmt::Display for Scope {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match self {
+            Self::Process(process) => write!(formatter, "process {process}"),
+            Self::Owner(owner) => write!(formatter, "owner {owner}"),
+        }
+    }
+}
+
+/// What all keys but its owner may together send to one process. `None` is unlimited.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize,
+)]
+pub struct StrangerBounds {
+    pub max_payload_bytes: Option<u32>,
+    pub messages_per_second: Option<u32>,
+}
+
+/// The administrator's limits for one owner. `None` is unlimited unless stated otherwise.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize,
+)]
+pub struct OwnerLimits {
+    /// In the unit of [`crate::Message::estimate_size`].
+    pub bytes_per_second: Option<u64>,
+    pub max_processes: Option<u64>,
+    pub max_modules: Option<u64>,
+    /// Replaces [`super::DEFAULT_MAX_CASCADE_BYTES`].
+    pub max_cascade_bytes: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum PolicyAction {
+    Pause(Scope),
+    /// The administrator's command also lifts the owner's pause of the same scope.
+    Resume(Scope),
+    /// `None` restores the default.
+    SetStrangerBounds(Scope, Option<StrangerBounds>),
+    /// Lifts the throttles of an owner's runaways, which are then metered from zero.
+    Unthrottle(PublicKey),
+    // Only the administrator signs the following.
+    SetLimits(PublicKey, OwnerLimits),
+    SetAdmitted(PublicKey, bool),
+    /// In a closed network only admitted keys upload modules, spawn and sign policy commands.
+    SetClosed(bool),
+}
+
+/// An action signed by an owner or by the administrator.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct PolicyCommand {
+    pub signer: PublicKey,
+    /// The number of earlier policy commands of `signer`. It prevents replay.
+    pub sequence: u64,
+    pub action: PolicyAction,
+    pub signature: Signature,
+}
+
+impl PolicyCommand {
+    pub fn sign(
+        network_id: NetworkId,
+        key: &SecretKey,
+        sequence: u64,
+        action: PolicyAction,
+    ) -> Self {
+        let (signer, signature) = (key.public_key(), Signature([0; 64]));
+        let mut command = Self { signer, sequence, action, signature };
+        command.signature = key.sign(network_id, command.compute_digest());
+        command
+    }
+
+    pub fn verify_signature(&self, network_id: NetworkId) -> Result<()> {
+        self.signer.verify(network_id, self.compute_digest(), &self.signature)
+    }
+
+    fn compute_digest(&self) -> Hash {
+        hash_value(Domain::PolicyCommand, &(self.signer, self.sequence, self.action))
+    }
+}
+
+/// The consent of `owner` to have one module counted as its upload.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct UploadSignature {
+    pub owner: PublicKey,
+    pub signature: Signature,
+}
+
+impl UploadSignature {
+    pub fn sign(network_id: NetworkId, key: &SecretKey, module: Hash) -> Self {
+        let signature = key.sign(network_id, hash_value(Domain::ModuleUpload, &module));
+        Self { owner: key.public_key(), signature }
+    }
+
+    pub fn verify(&self, network_id: NetworkId, module: Hash) -> Result<()> {
+        self.owner.verify(network_id, hash_value(Domain::ModuleUpload, &module), &self.signature)
+    }
+}

@@ -1,0 +1,306 @@
+//! Rules about owners: pauses, throttles, limits and admission. They are part of the registry.
+//!
+//! The policy only delays or refuses. No log, state root or proof depends on it, so each node applies
+//! the latest version that it knows, and replicas and verifiers do not check it.
+
+mod bucket;
+mod client_limiter;
+mod command;
+mod update;
+mod usage;
+mod view;
+
+pub use bucket::TokenBucket;
+pub use client_limiter::ClientLimiter;
+pub use command::*;
+use imbl::{OrdMap, OrdSet};
+pub use usage::*;
+pub use view::{OwnerView, PolicyView};
+
+use crate::{
+    ClientMessage, Genesis, ProcessId, PublicKey, RegistryVersion, Result, Signature, ensure,
+    limits::check_limit,
+};
+
+/// What one owner's processes may send in one cascade before it is throttled: 655,360 messages
+/// without payload. Sizes here are those of [`crate::Message::estimate_size`].
+pub const DEFAULT_MAX_CASCADE_BYTES: u64 = 160 << 20;
+/// What all throttled runaways of one owner send in the whole network: 159 GB in a week.
+pub const THROTTLED_BYTES_PER_SECOND: u64 = 256 << 10;
+/// In a closed network, the largest payload of a key that is not admitted, unless the owner sets bounds.
+pub const DEFAULT_STRANGER_PAYLOAD_BYTES: u32 = 16 << 10;
+/// Likewise, what all those keys together send to one owner's processes in one shard.
+pub const DEFAULT_STRANGER_BYTES_PER_SECOND: u64 = 64 << 10;
+/// Policy commands of keys other than the administrator's, in total and of one key. Each is a registry
+/// record, and a published fraud proof holds all records.
+pub const MAX_OWNER_COMMAND_COUNT: u64 = 20_000;
+pub const MAX_COMMAND_COUNT_PER_OWNER: u64 = 2_000;
+
+/// What the registry says about one key.
+#[derive(Clone, Debug, Default)]
+pub struct OwnerPolicy {
+    pub is_admitted: bool,
+    pub is_paused_by_owner: bool,
+    pub is_paused_by_administrator: bool,
+    pub limits: OwnerLimits,
+    pub stranger_bounds: Option<StrangerBounds>,
+    pub runaways: OrdSet<Runaway>,
+    pub module_count: u64,
+    /// From the last [`Usage::Processes`].
+    pub process_count: u64,
+    pub shard_count: u16,
+    /// The `sequence` of this key's next command.
+    pub command_count: u64,
+    last_signature: Option<Signature>,
+}
+
+impl OwnerPolicy {
+    pub fn is_at_process_limit(&self) -> bool {
+        self.limits.max_processes.is_some_and(|limit| self.process_count >= limit)
+    }
+
+    /// Returns the part of `limits.bytes_per_second` that each shard with processes of the owner gets.
+    pub fn get_shard_rate(&self) -> Option<u64> {
+        Some(self.limits.bytes_per_second?.div_ceil(self.shard_count.max(1).into()))
+    }
+
+    /// Whether compute units report the number of the owner's processes.
+    pub fn needs_process_count(&self) -> bool {
+        self.limits.max_processes.is_some() || self.limits.bytes_per_second.is_some()
+    }
+}
+
+/// What one signer has set for one process. It applies if the signer is the process's owner or the
+/// administrator, which the registry, holding no process, cannot check.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ProcessPolicy {
+    pub is_paused: bool,
+    pub stranger_bounds: Option<StrangerBounds>,
+}
+
+/// A pause that applies to a process.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Pause {
+    pub scope: Scope,
+    pub is_by_administrator: bool,
+}
+
+impl std::fmt::Display for Pause {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let signer = if self.is_by_administrator { "the administrator" } else { "the owner" };
+        match self.scope {
+            Scope::Process(_) => write!(formatter, "{} is paused by {signer}", self.scope),
+            Scope::Owner(_) => {
+                write!(formatter, "the processes of {} are paused by {signer}", self.scope)
+            }
+        }
+    }
+}
+
+/// Clones are cheap.
+#[derive(Clone, Debug)]
+pub struct Policy {
+    administrator: PublicKey,
+    version: RegistryVersion,
+    is_closed: bool,
+    owners: OrdMap<PublicKey, OwnerPolicy>,
+    /// By process and signer.
+    processes: OrdMap<(ProcessId, PublicKey), ProcessPolicy>,
+    owner_command_count: u64,
+    /// The owners that have a pause, a limit, a bound or a runaway.
+    restricted_owners: OrdSet<PublicKey>,
+}
+
+impl Policy {
+    pub(crate) fn new(genesis: &Genesis) -> Self {
+        let admitted = OwnerPolicy { is_admitted: true, ..OwnerPolicy::default() };
+        let admitted_keys = genesis.admitted_keys.iter().flatten();
+        Self {
+            administrator: genesis.administrator,
+            version: 0,
+            is_closed: genesis.admitted_keys.is_some(),
+            owners: admitted_keys.map(|key| (*key, admitted.clone())).collect(),
+            processes: OrdMap::new(),
+            owner_command_count: 0,
+            restricted_owners: OrdSet::new(),
+        }
+    }
+
+    /// The last registry version that changed a rule.
+    pub fn version(&self) -> RegistryVersion {
+        self.version
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.is_closed
+    }
+
+    /// Whether any existing process may be subject to a pause, a limit, a bound or a throttle.
+    pub fn has_restrictions(&self) -> bool {
+        !(self.restricted_owners.is_empty() && self.processes.is_empty())
+    }
+
+    pub fn owners(&self) -> impl Iterator<Item = (&PublicKey, &OwnerPolicy)> {
+        self.owners.iter()
+    }
+
+    /// Iterates over each process with rules of its own, their signer, and the rules.
+    pub fn processes(&self) -> impl Iterator<Item = (ProcessId, PublicKey, ProcessPolicy)> {
+        self.processes.iter().map(|((process, signer), policy)| (*process, *signer, *policy))
+    }
+
+    pub fn find_owner(&self, owner: &PublicKey) -> Option<&OwnerPolicy> {
+        self.owners.get(owner)
+    }
+
+    /// Returns the `sequence` of the next command of `signer`.
+    pub fn get_next_sequence(&self, signer: &PublicKey) -> u64 {
+        self.find_owner(signer).map_or(0, |policy| policy.command_count)
+    }
+
+    pub fn get_max_cascade_bytes(&self, owner: &PublicKey) -> u64 {
+        let limit = self.find_owner(owner).and_then(|policy| policy.limits.max_cascade_bytes);
+        limit.unwrap_or(DEFAULT_MAX_CASCADE_BYTES)
+    }
+
+    /// Whether `key` may upload modules, spawn and sign policy commands.
+    pub fn is_admitted(&self, key: &PublicKey) -> bool {
+        !self.is_closed
+            || *key == self.administrator
+            || self.find_owner(key).is_some_and(|policy| policy.is_admitted)
+    }
+
+    /// Returns a pause of `process`, the administrator's first. `owner` is `None` if it is not known.
+    pub fn find_pause(&self, process: ProcessId, owner: Option<PublicKey>) -> Option<Pause> {
+        let find_process_pause = |signer, is_by_administrator| {
+            let pause = Pause { scope: Scope::Process(process), is_by_administrator };
+            self.processes.get(&(process, signer))?.is_paused.then_some(pause)
+        };
+        let pauses = [
+            find_process_pause(self.administrator, true),
+            owner.and_then(|owner| self.find_owner_pause(owner)),
+            owner.and_then(|owner| find_process_pause(owner, false)),
+        ];
+        pauses.into_iter().flatten().min_by_key(|pause| !pause.is_by_administrator)
+    }
+
+    /// Returns the pause of all processes of `owner`, the administrator's first.
+    pub fn find_owner_pause(&self, owner: PublicKey) -> Option<Pause> {
+        let policy = self.find_owner(&owner)?;
+        let is_by_administrator = policy.is_paused_by_administrator;
+        (is_by_administrator || policy.is_paused_by_owner)
+            .then_some(Pause { scope: Scope::Owner(owner), is_by_administrator })
+    }
+
+    /// Returns the bounds that were set for `process`: the administrator's, the owner's for that
+    /// process, or those for all processes of `owner`.
+    pub fn find_stranger_bounds(
+        &self,
+        process: ProcessId,
+        owner: PublicKey,
+    ) -> Option<StrangerBounds> {
+        let find_bounds = |signer| self.processes.get(&(process, signer))?.stranger_bounds;
+        let bounds = [self.administrator, owner].into_iter().find_map(find_bounds);
+        bounds.or_else(|| self.find_owner(&owner)?.stranger_bounds)
+    }
+
+    /// Returns why the outbox and the timer of `process` may be waiting, if a rule can hold them.
+    pub fn describe_hold(&self, process: ProcessId, owner: PublicKey) -> Option<String> {
+        let pause = self.find_pause(process, Some(owner));
+        pause.map(|pause| pause.to_string()).or_else(|| self.describe_owner_hold(owner))
+    }
+
+    /// Like [`Self::describe_hold`], for the rules that apply to all processes of `owner`.
+    pub fn describe_owner_hold(&self, owner: PublicKey) -> Option<String> {
+        if let Some(pause) = self.find_owner_pause(owner) {
+            return Some(pause.to_string());
+        }
+        let policy = self.find_owner(&owner)?;
+        if let Some(runaway) = policy.runaways.get_min() {
+            return Some(format!(
+                "the runaways of owner {owner} are throttled to {THROTTLED_BYTES_PER_SECOND} bytes \
+                 per second, because {runaway} passed {} bytes; `veract policy unthrottle` lifts that",
+                self.get_max_cascade_bytes(&owner)
+            ));
+        }
+        let rate_limit = policy.limits.bytes_per_second.map(|rate| {
+            format!("the administrator limits owner {owner} to {rate} bytes per second")
+        });
+        describe_process_limit(owner, policy, 0).or(rate_limit)
+    }
+
+    /// Checks that `owner`, or an anonymous client, may add a module.
+    pub fn check_upload(&self, owner: Option<PublicKey>) -> Result<()> {
+        let Some(owner) = owner else {
+            ensure!(
+                !self.is_closed,
+                Unauthorized,
+                "the network is closed, so an upload must be signed by an admitted key"
+            );
+            return Ok(());
+        };
+        ensure!(self.is_admitted(&owner), Unauthorized, "{}", describe_unadmitted_key(owner));
+        let Some(policy) = self.find_owner(&owner) else { return Ok(()) };
+        let limit = policy.limits.max_modules.unwrap_or(u64::MAX);
+        check_limit(&format!("module count of owner {owner}"), policy.module_count + 1, limit)
+    }
+
+    /// Checks the rules for `message` that do not depend on time. `owner` owns its target, and is the
+    /// sender of a spawn. It has at least `process_count` processes.
+    pub fn check_message(
+        &self,
+        message: &ClientMessage,
+        owner: PublicKey,
+        process_count: u64,
+    ) -> Result<()> {
+        let ClientMessage { sender, target, body, .. } = message;
+        let find_spawn_refusal = || match self.is_admitted(sender) {
+            true => describe_process_limit(owner, self.find_owner(&owner)?, process_count),
+            false => Some(describe_unadmitted_key(*sender)),
+        };
+        let find_stranger_refusal = || {
+            let default = StrangerBounds {
+                max_payload_bytes: Some(DEFAULT_STRANGER_PAYLOAD_BYTES),
+                messages_per_second: None,
+            };
+            let bounds = self.find_stranger_bounds(*target, owner);
+            let bounds = bounds.or((!self.is_admitted(sender)).then_some(default))?;
+            if bounds.messages_per_second == Some(0) {
+                return Some(format!("process {target} accepts messages only from its owner"));
+            }
+            let (size, limit) = (body.count_variable_bytes(), bounds.max_payload_bytes? as usize);
+            (size > limit).then(|| {
+                format!(
+                    "payload size in bytes is {size}, above the limit of {limit} that process \
+                     {target} has for senders other than its owner"
+                )
+            })
+        };
+        let refusal = match self.find_pause(*target, Some(owner)) {
+            Some(pause) => Some(pause.to_string()),
+            None if body.spawn().is_some() => find_spawn_refusal(),
+            None if *sender != owner => find_stranger_refusal(),
+            None => None,
+        };
+        refusal.map_or(Ok(()), |cause| Err(crate::Error::Refused(cause)))
+    }
+}
+
+fn describe_unadmitted_key(key: PublicKey) -> String {
+    format!(
+        "key {key} is not admitted to this closed network; its administrator can run `veract \
+         policy admit {key}`"
+    )
+}
+
+/// Returns `None` unless `policy` or `process_count` shows that `owner` may have no more processes.
+fn describe_process_limit(
+    owner: PublicKey,
+    policy: &OwnerPolicy,
+    process_count: u64,
+) -> Option<String> {
+    let limit = policy.limits.max_processes?;
+    (policy.process_count.max(process_count) >= limit).then(|| {
+        format!("owner {owner} has reached the administrator's limit of {limit} processes")
+    })
+}

@@ -1,0 +1,203 @@
+//! Applies registry records to the policy.
+
+use super::{
+    MAX_COMMAND_COUNT_PER_OWNER, MAX_OWNER_COMMAND_COUNT, OwnerLimits, OwnerPolicy, Pause, Policy,
+    PolicyAction, PolicyCommand, ProcessPolicy, Scope, Usage, describe_unadmitted_key,
+};
+use crate::{
+    NetworkId, ProcessId, PublicKey, RegistryVersion, Result, ensure, limits::check_limit,
+};
+
+impl Policy {
+    /// Whether `command` is the last one of its signer.
+    pub fn has_command(&self, command: &PolicyCommand) -> bool {
+        self.find_owner(&command.signer).is_some_and(|policy| {
+            policy.last_signature == Some(command.signature)
+                && policy.command_count.checked_sub(1) == Some(command.sequence)
+        })
+    }
+
+    /// Whether recording `usage` for `owner` would change no rule.
+    pub fn has_usage(&self, owner: &PublicKey, usage: Usage) -> bool {
+        match (usage, self.find_owner(owner)) {
+            (Usage::Runaway(runaway), policy) => {
+                policy.is_some_and(|policy| policy.runaways.contains(&runaway))
+            }
+            (Usage::Processes { .. }, None) => true,
+            (Usage::Processes { process_count, shard_count }, Some(policy)) => {
+                let reaches_limit =
+                    policy.limits.max_processes.is_some_and(|limit| process_count >= limit);
+                (policy.is_at_process_limit() || !reaches_limit)
+                    && (policy.limits.bytes_per_second.is_none()
+                        || shard_count <= policy.shard_count)
+            }
+        }
+    }
+
+    /// After an error the policy is unspecified.
+    pub(crate) fn apply_command(
+        &mut self,
+        network_id: NetworkId,
+        version: RegistryVersion,
+        command: &PolicyCommand,
+    ) -> Result<()> {
+        let PolicyCommand { signer, sequence, action, signature } = *command;
+        command.verify_signature(network_id)?;
+        let expected = self.get_next_sequence(&signer);
+        ensure!(
+            sequence == expected,
+            Malformed,
+            "command sequence of key {signer} is {sequence}, expected {expected}"
+        );
+        if signer != self.administrator {
+            self.authorize_owner(signer, action)?;
+            self.owner_command_count += 1;
+            check_limit(
+                "policy command count of one key",
+                sequence + 1,
+                MAX_COMMAND_COUNT_PER_OWNER,
+            )?;
+            check_limit(
+                "policy command count of all owners",
+                self.owner_command_count,
+                MAX_OWNER_COMMAND_COUNT,
+            )?;
+        }
+        self.update_owner(signer, |policy| {
+            (policy.command_count, policy.last_signature) = (sequence + 1, Some(signature))
+        });
+        self.version = version;
+        self.apply_action(signer, action)
+    }
+
+    pub(crate) fn apply_usage(&mut self, version: RegistryVersion, owner: PublicKey, usage: Usage) {
+        self.version = version;
+        self.update_owner(owner, |policy| match usage {
+            Usage::Runaway(runaway) => _ = policy.runaways.insert(runaway),
+            Usage::Processes { process_count, shard_count } => {
+                policy.process_count = process_count.max(policy.process_count);
+                policy.shard_count = shard_count.max(policy.shard_count);
+            }
+        });
+    }
+
+    /// Counts a new module of `owner`, or an anonymous one, unless the policy refuses it.
+    pub(crate) fn add_module(&mut self, owner: Option<PublicKey>) -> Result<()> {
+        self.check_upload(owner)?;
+        if let Some(owner) = owner {
+            self.update_owner(owner, |policy| policy.module_count += 1);
+        }
+        Ok(())
+    }
+
+    fn authorize_owner(&self, signer: PublicKey, action: PolicyAction) -> Result<()> {
+        ensure!(self.is_admitted(&signer), Unauthorized, "{}", describe_unadmitted_key(signer));
+        let scope = match action {
+            PolicyAction::Pause(scope)
+            | PolicyAction::Resume(scope)
+            | PolicyAction::SetStrangerBounds(scope, _) => Some(scope),
+            PolicyAction::Unthrottle(owner) => Some(Scope::Owner(owner)),
+            PolicyAction::SetLimits(..)
+            | PolicyAction::SetAdmitted(..)
+            | PolicyAction::SetClosed(_) => None,
+        };
+        let pause = match scope {
+            Some(Scope::Process(process)) => self.find_pause(process, Some(signer)),
+            Some(Scope::Owner(owner)) => {
+                ensure!(
+                    owner == signer,
+                    Unauthorized,
+                    "key {signer} is neither owner {owner} nor the administrator"
+                );
+                self.find_owner_pause(owner)
+            }
+            None => {
+                let reason = format!("key {signer} is not the administrator key");
+                return Err(crate::Error::Unauthorized(reason));
+            }
+        };
+        if let (PolicyAction::Resume(_), Some(pause @ Pause { is_by_administrator, .. })) =
+            (action, pause)
+        {
+            ensure!(!is_by_administrator, Unauthorized, "{pause}, who alone can lift that pause");
+        }
+        Ok(())
+    }
+
+    fn apply_action(&mut self, signer: PublicKey, action: PolicyAction) -> Result<()> {
+        let is_administrator = signer == self.administrator;
+        match action {
+            PolicyAction::Pause(Scope::Process(process)) => {
+                self.update_process(process, signer, |policy| policy.is_paused = true)
+            }
+            PolicyAction::Resume(Scope::Process(process)) => {
+                let keys = (process, PublicKey([0; 32]))..=(process, PublicKey([u8::MAX; 32]));
+                let signers = self.processes.range(keys).map(|((_, signer), _)| *signer);
+                for other in Vec::from_iter(signers) {
+                    if is_administrator || other == signer {
+                        self.update_process(process, other, |policy| policy.is_paused = false);
+                    }
+                }
+            }
+            PolicyAction::SetStrangerBounds(Scope::Process(process), bounds) => {
+                self.update_process(process, signer, |policy| policy.stranger_bounds = bounds)
+            }
+            PolicyAction::Pause(Scope::Owner(owner)) => {
+                self.update_owner(owner, |policy| match is_administrator {
+                    true => policy.is_paused_by_administrator = true,
+                    false => policy.is_paused_by_owner = true,
+                })
+            }
+            PolicyAction::Resume(Scope::Owner(owner)) => self.update_owner(owner, |policy| {
+                (policy.is_paused_by_administrator, policy.is_paused_by_owner) = (false, false)
+            }),
+            PolicyAction::SetStrangerBounds(Scope::Owner(owner), bounds) => {
+                self.update_owner(owner, |policy| policy.stranger_bounds = bounds)
+            }
+            PolicyAction::Unthrottle(owner) => {
+                self.update_owner(owner, |policy| policy.runaways.clear())
+            }
+            PolicyAction::SetLimits(owner, limits) => {
+                ensure!(
+                    limits.bytes_per_second != Some(0) && limits.max_cascade_bytes != Some(0),
+                    Malformed,
+                    "bytes_per_second and max_cascade_bytes must be positive"
+                );
+                self.update_owner(owner, |policy| policy.limits = limits)
+            }
+            PolicyAction::SetAdmitted(key, is_admitted) => {
+                key.validate()?;
+                self.update_owner(key, |policy| policy.is_admitted = is_admitted)
+            }
+            PolicyAction::SetClosed(is_closed) => self.is_closed = is_closed,
+        }
+        Ok(())
+    }
+
+    fn update_owner(&mut self, owner: PublicKey, update: impl FnOnce(&mut OwnerPolicy)) {
+        let policy = self.owners.entry(owner).or_default();
+        update(policy);
+        let is_restricted = policy.is_paused_by_administrator
+            || policy.is_paused_by_owner
+            || policy.limits != OwnerLimits::default()
+            || policy.stranger_bounds.is_some()
+            || !policy.runaways.is_empty();
+        match is_restricted {
+            true => self.restricted_owners.insert(owner),
+            false => self.restricted_owners.remove(&owner),
+        };
+    }
+
+    fn update_process(
+        &mut self,
+        process: ProcessId,
+        signer: PublicKey,
+        update: impl FnOnce(&mut ProcessPolicy),
+    ) {
+        let mut policy = self.processes.remove(&(process, signer)).unwrap_or_default();
+        update(&mut policy);
+        if policy != ProcessPolicy::default() {
+            self.processes.insert((process, signer), policy);
+        }
+    }
+}

@@ -1,0 +1,185 @@
+use veract_protocol::{
+    admission::ShardState,
+    policy::{PolicyAction::*, *},
+    testing::{TestNetwork, build_genesis, derive_key},
+    *,
+};
+
+const ADMINISTRATOR: &str = "administrator";
+
+fn get_key(name: &str) -> PublicKey {
+    derive_key(name).public_key()
+}
+
+/// A scheduler's view of shard 0, which has one process of "owner".
+struct Fixture {
+    network: TestNetwork,
+    state: ShardState,
+    limiter: ClientLimiter,
+    module: Hash,
+    process: ProcessId,
+    now: u64,
+}
+
+impl Fixture {
+    fn new() -> Self {
+        let mut network = TestNetwork::new(Parameters::default());
+        let (module, state) =
+            (network.upload_module(b"module"), ShardState::new(network.registry.network_id()));
+        let (limiter, process) = (ClientLimiter::default(), ProcessId([0; 24]));
+        let mut fixture = Self { network, state, limiter, module, process, now: SECOND };
+        fixture.process = fixture.spawn_process("owner").unwrap();
+        fixture
+    }
+
+    fn spawn_process(&mut self, owner: &str) -> Result<ProcessId> {
+        let message = self.network.sign_spawn(&derive_key(owner), ShardId(0), self.module, b"");
+        let process = message.target;
+        self.submit_message(message.into()).map(|()| process)
+    }
+
+    fn send_bytes(&mut self, sender: &str, size: usize) -> Result<()> {
+        let message = self.network.sign_message(&derive_key(sender), self.process, &vec![0; size]);
+        self.submit_message(message.into())
+    }
+
+    /// Returns how many messages of `size` bytes pass in 10 s, of 1,000 per second.
+    fn count_admitted(&mut self, sender: &str, size: usize) -> usize {
+        let message: Message =
+            self.network.sign_message(&derive_key(sender), self.process, &vec![0; size]).into();
+        let is_admitted = |_: &u32| {
+            self.now += MILLISECOND;
+            self.charge_message(&message).is_ok()
+        };
+        (0..10_000).filter(is_admitted).count()
+    }
+
+    fn charge_message(&mut self, message: &Message) -> Result<()> {
+        let (policy, head) =
+            (self.network.registry.policy(), self.state.get_head(message.target()));
+        self.limiter.check_message(policy, self.now, &self.state, message)?;
+        self.limiter.record_message(policy, self.now, &head, message);
+        Ok(())
+    }
+
+    fn submit_message(&mut self, message: Message) -> Result<()> {
+        self.charge_message(&message)?;
+        let head = self.state.get_head(message.target());
+        self.state.append_entry(&self.network.build_entry(message), head);
+        Ok(())
+    }
+
+    fn add_module(&self, owner: &str) -> Result<Registry> {
+        let change = RegistryChange::OwnedModule(hash_object(owner.as_bytes()), get_key(owner));
+        self.network.registry.apply_record(&self.network.registry.build_record(change))
+    }
+}
+
+#[track_caller]
+fn assert_error<T: std::fmt::Debug>(result: Result<T>, expected_text: &str) {
+    let text = result.unwrap_err().to_string();
+    assert!(text.contains(expected_text), "{text}");
+}
+
+#[test]
+fn only_the_owner_and_the_administrator_pause_and_only_the_administrator_lifts_its_own() {
+    let mut fixture = Fixture::new();
+    let (process, owner) = (Scope::Process(fixture.process), Scope::Owner(get_key("owner")));
+    assert_error(fixture.network.change_policy("stranger", Pause(owner)), "neither owner");
+    fixture.network.change_policy("stranger", Pause(process)).unwrap();
+    fixture.send_bytes("stranger", 0).unwrap();
+    for scope in [process, owner] {
+        fixture.network.change_policy("owner", Pause(scope)).unwrap();
+        fixture.network.change_policy("stranger", Resume(process)).unwrap();
+        assert_error(fixture.send_bytes("owner", 0), "paused by the owner");
+        fixture.network.change_policy(ADMINISTRATOR, Pause(scope)).unwrap();
+        for lifted in [scope, process] {
+            assert_error(fixture.network.change_policy("owner", Resume(lifted)), "who alone");
+        }
+        assert_error(fixture.send_bytes("stranger", 0), "paused by the administrator");
+        assert_eq!(fixture.spawn_process("owner").is_ok(), scope == process);
+        fixture.network.change_policy(ADMINISTRATOR, Resume(scope)).unwrap();
+        fixture.send_bytes("stranger", 0).unwrap();
+    }
+}
+
+#[test]
+fn command_cannot_be_replayed_altered_or_signed_without_authority() {
+    let mut network = TestNetwork::new(Parameters::default());
+    let (key, scope) = (get_key("owner"), Scope::Owner(get_key("owner")));
+    for action in [SetClosed(true), SetAdmitted(key, true), SetLimits(key, Default::default())] {
+        assert_error(network.change_policy("owner", action), "not the administrator");
+    }
+    let command =
+        PolicyCommand::sign(network.registry.network_id(), &derive_key("owner"), 0, Pause(scope));
+    let apply_command = |registry: &Registry, command| {
+        registry.apply_record(&registry.build_record(RegistryChange::Policy(command)))
+    };
+    let altered = PolicyCommand { action: Resume(scope), ..command.clone() };
+    assert_error(apply_command(&network.registry, altered), "invalid signature");
+    let registry = apply_command(&network.registry, command.clone()).unwrap();
+    assert!(registry.policy().has_command(&command));
+    assert_error(apply_command(&registry, command), "is 0, expected 1");
+}
+
+#[test]
+fn closed_network_admits_listed_keys_and_bounds_the_others() {
+    let mut fixture = Fixture::new();
+    assert_eq!(fixture.count_admitted("stranger", 100_000), 10_000);
+    fixture.network.change_policy(ADMINISTRATOR, SetClosed(true)).unwrap();
+    assert_error(fixture.spawn_process("user"), "not admitted");
+    assert_error(fixture.add_module("user"), "not admitted");
+    assert_error(fixture.network.registry.policy().check_upload(None), "must be signed");
+    assert_error(fixture.send_bytes("user", 16_385), "above the limit of 16384");
+    assert!((640..=710).contains(&fixture.count_admitted("user", 768)));
+    fixture.network.change_policy(ADMINISTRATOR, SetAdmitted(get_key("user"), true)).unwrap();
+    fixture.spawn_process("user").unwrap();
+    fixture.add_module("user").unwrap();
+    assert_eq!(fixture.count_admitted("user", 100_000), 10_000);
+}
+
+#[test]
+fn stranger_at_the_rate_bound_does_not_keep_out_other_bidders_or_the_owner() {
+    let mut fixture = Fixture::new();
+    let bounds = StrangerBounds { max_payload_bytes: Some(64), messages_per_second: Some(100) };
+    let action = SetStrangerBounds(Scope::Process(fixture.process), Some(bounds));
+    fixture.network.change_policy("owner", action).unwrap();
+    assert_error(fixture.send_bytes("spammer", 65), "is 65, above the limit of 64");
+    assert!((1_000..=1_100).contains(&fixture.count_admitted("spammer", 64)));
+    let admitted = (0..200).filter(|index| fixture.send_bytes(&index.to_string(), 64).is_ok());
+    assert!((45..=55).contains(&admitted.count()));
+    assert_error(fixture.send_bytes("spammer", 0), "accepts 100 messages per second");
+    assert_eq!(fixture.count_admitted("owner", 1_000), 10_000);
+}
+
+#[test]
+fn administrator_limits_bytes_processes_and_modules() {
+    let (mut fixture, owner) = (Fixture::new(), get_key("owner"));
+    let limits = OwnerLimits {
+        bytes_per_second: Some(102_400),
+        max_processes: Some(2),
+        max_modules: Some(0),
+        max_cascade_bytes: None,
+    };
+    fixture.network.change_policy(ADMINISTRATOR, SetLimits(owner, limits)).unwrap();
+    assert_error(fixture.add_module("owner"), "is 1, above the limit of 0");
+    fixture.spawn_process("owner").unwrap();
+    assert_error(fixture.spawn_process("owner"), "limit of 2 processes");
+    assert!((1_000..=1_101).contains(&fixture.count_admitted("owner", 768)));
+    let usage = Usage::Processes { process_count: 2, shard_count: 2 };
+    fixture.network.change_registry(RegistryChange::Usage(owner, usage), None);
+    assert!((500..=551).contains(&fixture.count_admitted("stranger", 768)));
+}
+
+#[test]
+fn closed_genesis_appends_its_keys_to_the_open_encoding() {
+    let open = build_genesis(Parameters::default(), 1, 3, 1);
+    let closed = open.clone().close_network(vec![get_key("owner")]);
+    let suffix = encode(&vec![get_key("owner")]);
+    assert_eq!(encode(&closed), [&[2], &encode(&open)[1..], &suffix].concat());
+    assert_eq!(decode::<Genesis>(&encode(&closed)).unwrap(), closed);
+    assert_error(Registry::new(Genesis { version: 1, ..closed.clone() }), "genesis version is 1");
+    let registry = Registry::new(closed).unwrap();
+    let is_admitted = |name| registry.policy().is_admitted(&get_key(name));
+    assert_eq!(["owner", ADMINISTRATOR, "stranger"].map(is_admitted), [true, true, false]);
+}

@@ -1,0 +1,31 @@
+//! Refuses the client messages that the registry's policy excludes.
+
+use veract_machine::{Address, Instant, Peer};
+use veract_protocol::{Message, MessageId, Registry, Result, admission::EXPIRY_MARGIN};
+
+use super::{LaneView, Sequencer};
+
+impl Sequencer {
+    /// Checks the policy for `message` from `client`. An escalated message always passes: the lane
+    /// leader has applied the policy, and would replace a scheduler that refused it.
+    pub(super) fn check_policy(
+        &mut self,
+        registry: &Registry,
+        view: LaneView,
+        now: Instant,
+        client: Address,
+        message: &Message,
+        message_id: MessageId,
+    ) -> Result<()> {
+        let state = self.shards.get(&message.target().shard());
+        let Some(state) = state.filter(|_| !matches!(client.peer, Peer::Node(_))) else {
+            return Ok(());
+        };
+        self.limiter.check_message(registry.policy(), now, state, message).or_else(|refusal| {
+            // Any other cause is the better answer, above all that the message has a slot.
+            self.check_pages(message)?;
+            state.check_message(message, message_id, view.time, EXPIRY_MARGIN)?;
+            Err(refusal)
+        })
+    }
+}

@@ -1,0 +1,128 @@
+/** Pauses, throttles, limits and admission. No log or proof depends on them. */
+
+import type { Hex } from "./bytes.js";
+import {
+  bool,
+  type Decoded,
+  defineOption,
+  defineStruct,
+  defineUnion,
+  u16,
+  u32,
+  u64,
+} from "./codec.js";
+import {
+  cascadeIdCodec,
+  defineHash,
+  hashCodec,
+  HashTag,
+  processIdCodec,
+  publicKeyCodec,
+  signatureCodec,
+} from "./hash.js";
+
+const scopeCodec = defineUnion({
+  process: defineStruct({ process: processIdCodec }),
+  owner: defineStruct({ owner: publicKeyCodec }),
+});
+const boundsCodec = defineStruct({
+  maxPayloadBytes: defineOption(u32),
+  messagesPerSecond: defineOption(u32),
+});
+const limitsCodec = defineStruct({
+  bytesPerSecond: defineOption(u64),
+  maxProcesses: defineOption(u64),
+  maxModules: defineOption(u64),
+  maxCascadeBytes: defineOption(u64),
+});
+const actionCodec = defineUnion({
+  pause: defineStruct({ scope: scopeCodec }),
+  resume: defineStruct({ scope: scopeCodec }),
+  setStrangerBounds: defineStruct({ scope: scopeCodec, bounds: defineOption(boundsCodec) }),
+  unthrottle: defineStruct({ owner: publicKeyCodec }),
+  setLimits: defineStruct({ owner: publicKeyCodec, limits: limitsCodec }),
+  setAdmitted: defineStruct({ owner: publicKeyCodec, isAdmitted: bool }),
+  setClosed: defineStruct({ isClosed: bool }),
+});
+const commandFields = { signer: publicKeyCodec, sequence: u64, action: actionCodec };
+export const policyCommandCodec = defineStruct({ ...commandFields, signature: signatureCodec });
+const runawayCodec = defineUnion({
+  cascade: defineStruct({ cascade: cascadeIdCodec }),
+  timers: defineStruct({}),
+});
+export const usageCodec = defineStruct({
+  owner: publicKeyCodec,
+  usage: defineUnion({
+    runaway: defineStruct({ runaway: runawayCodec }),
+    processes: defineStruct({ processCount: u64, shardCount: u16 }),
+  }),
+});
+
+export type PolicyScope = Decoded<typeof scopeCodec>;
+export type PolicyAction = Decoded<typeof actionCodec>;
+export type PolicyCommand = Decoded<typeof policyCommandCodec>;
+export type Runaway = Decoded<typeof runawayCodec>;
+
+export const hashPolicyCommand = defineHash(HashTag.policyCommand, defineStruct(commandFields));
+export const hashModuleUpload = defineHash(HashTag.moduleUpload, hashCodec);
+
+/** What the certified registry records say about admission, pauses and throttles. */
+export interface Policy {
+  administrator: Hex;
+  isClosed: boolean;
+  admittedKeys: Set<Hex>;
+  /** The keys that have paused each process id or owner key. */
+  pauseSigners: Map<Hex, Set<Hex>>;
+  /** The throttled runaways of each owner. */
+  runaways: Map<Hex, Runaway[]>;
+  /** The signatures of each key's commands. A command's `sequence` is its index. */
+  signatures: Map<Hex, Hex[]>;
+}
+
+export function createPolicy(administrator: Hex, admittedKeys: Hex[] | undefined): Policy {
+  return {
+    administrator,
+    isClosed: admittedKeys !== undefined,
+    admittedKeys: new Set(admittedKeys),
+    pauseSigners: new Map(),
+    runaways: new Map(),
+    signatures: new Map(),
+  };
+}
+
+/** Whether `process`, which belongs to `owner`, is paused. */
+export function isPaused(policy: Policy, process: Hex, owner: Hex): boolean {
+  return [process, owner].some((id) =>
+    [owner, policy.administrator].some((signer) => policy.pauseSigners.get(id)?.has(signer)),
+  );
+}
+
+/** Applies a `command` that the control lane has certified, and so has found authorized. */
+export function applyPolicyCommand(policy: Policy, command: PolicyCommand): void {
+  const { signer, action, signature } = command;
+  appendItem(policy.signatures, signer, signature);
+  if (action.kind === "pause" || action.kind === "resume") {
+    const id = action.scope.kind === "process" ? action.scope.process : action.scope.owner;
+    const signers = policy.pauseSigners.get(id) ?? new Set();
+    policy.pauseSigners.set(id, signers);
+    if (action.kind === "pause") signers.add(signer);
+    else if (signer === policy.administrator) signers.clear();
+    else signers.delete(signer);
+  } else if (action.kind === "unthrottle") {
+    policy.runaways.delete(action.owner);
+  } else if (action.kind === "setAdmitted") {
+    policy.admittedKeys[action.isAdmitted ? "add" : "delete"](action.owner);
+  } else if (action.kind === "setClosed") {
+    policy.isClosed = action.isClosed;
+  }
+}
+
+export function applyUsage(policy: Policy, { owner, usage }: Decoded<typeof usageCodec>): void {
+  if (usage.kind === "runaway") appendItem(policy.runaways, owner, usage.runaway);
+}
+
+function appendItem<T>(lists: Map<Hex, T[]>, key: Hex, item: T): void {
+  const list = lists.get(key) ?? [];
+  list.push(item);
+  lists.set(key, list);
+}

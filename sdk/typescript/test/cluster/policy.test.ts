@@ -1,0 +1,53 @@
+import assert from "node:assert/strict";
+import { readFile, writeFile } from "node:fs/promises";
+import { join } from "node:path";
+import { after, test } from "node:test";
+import { setTimeout } from "node:timers/promises";
+import { computeNetworkId, isPaused, parseGenesis, SecretKey } from "@veract/sdk";
+import { TestCluster } from "../support/cluster.js";
+import { readModule } from "../support/fixtures.js";
+
+/** Every node has a policy change within this time. */
+const PROPAGATION_MS = 2000;
+
+const cluster = await TestCluster.start();
+after(() => cluster.stop());
+const client = await cluster.connectClient();
+const keyFile = await readFile(join(cluster.directory, "administrator.key"), "utf8");
+const administrator = SecretKey.fromSeed(/secret_key = "(\w+)"/.exec(keyFile)?.[1] ?? "");
+
+test("the administrator admits an owner, who pauses and resumes a process", async () => {
+  const [key, module] = [SecretKey.generate(), await readModule("counter")];
+  const owner = key.publicKey;
+  await client.changePolicy(administrator, { kind: "setClosed", isClosed: true });
+  await assert.rejects(client.uploadModule(module), /must be signed/);
+  await assert.rejects(client.spawnProcess(key, module), /is not admitted/);
+  const limits = { bytesPerSecond: null, maxProcesses: 9n, maxModules: 1n, maxCascadeBytes: null };
+  await Promise.all([
+    client.changePolicy(administrator, { kind: "setAdmitted", owner, isAdmitted: true }),
+    client.changePolicy(administrator, { kind: "setLimits", owner, limits }),
+  ]);
+  const { process } = await client.spawnProcess(key, module);
+  const scope = { kind: "process", process } as const;
+
+  await assert.rejects(client.pause(SecretKey.generate(), scope), /neither/);
+  assert(isPaused((await client.pause(key, scope)).policy, process, owner));
+  await setTimeout(PROPAGATION_MS);
+  await assert.rejects(client.sendMessage(key, process, ""), /is paused by the owner/);
+  const { stdout } = await cluster.runCommand("policy", "show", process);
+  assert.match(stdout, /"max_processes": ?9\b/);
+  assert(!isPaused((await client.resume(key, scope)).policy, process, owner));
+  assert.equal((await client.sendMessage(key, process, "")).slot, 2n);
+});
+
+test("the genesis of a closed network has the id that the command line gives it", async () => {
+  const [inventory, directory] = [join(cluster.directory, "in"), join(cluster.directory, "out")];
+  const groups = ["storage", "compute", "scheduler"].map(
+    (role) => `[[nodes]]\nrole = "${role}"\nhosts = ["127.0.0.1"]\ncount = 3\n`,
+  );
+  await writeFile(inventory, `admitted_keys = ["${administrator.publicKey}"]\n${groups.join("")}`);
+  const { stdout } = await cluster.runCommand("network", "init", inventory, "--out", directory);
+  const genesis = parseGenesis(await readFile(join(directory, "network.toml"), "utf8"));
+  assert.deepEqual(genesis.admittedKeys, [administrator.publicKey]);
+  assert(stdout.includes(computeNetworkId(genesis)), stdout);
+});
