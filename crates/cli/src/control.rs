@@ -65,8 +65,7 @@ impl ControlArguments {
     ) -> CommandResult {
         let (key, submission) = (self.key.read_key()?, self.submission.with_wait());
         self.timeout.run_client(options, async |client| {
-            let (body, nonce) =
-                (build_body(client, &key).await?, submission.choose_nonce());
+            let (body, nonce) = (build_body(client, &key).await?, submission.choose_nonce());
             let receipt = submission.submit_message(client, &key, process, nonce, body).await?;
             receipt
                 .print(options.output, format!("{operation} has slot {}", receipt.assigned.slot()));

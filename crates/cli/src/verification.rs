@@ -22,7 +22,9 @@ impl From<Error> for Failure {
             Error::Invalid(_) | Error::Source(InvalidProof(_) | InvalidSignature(_)) => {
                 Self::check_failed(error)
             }
-            Error::Host(_) | Error::Source(NotFound(_)) => Self::unavailable(error),
+            Error::Host(_) | Error::Compilation(_) | Error::Source(NotFound(_)) => {
+                Self::unavailable(error)
+            }
             Error::Source(cause) if cause.is_retryable() => Self::unavailable(error),
             Error::Source(_) => Self::invalid_input(error),
         }

@@ -6,32 +6,36 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use veract_machine::TaskKind;
+use veract_machine::{Instant, TaskKind};
 use veract_protocol::{
-    Error, Hash, LaneId, Result, ensure, hash_object,
+    Error, Hash, LaneId, Result, SECOND, ensure, hash_object,
     wire::{Request, Response},
 };
-use veract_vm::{Vm, is_slow_to_compile};
+use veract_vm::{CompileClass, Vm, classify_module};
 
 use crate::{
-    storage::{self, unpack_response},
+    storage::{self, RETRY_DELAY, unpack_response},
     tasks::Io,
 };
 
 /// Above either limit, the module that was compiled first is unloaded.
 const MAX_MODULE_COUNT: usize = 4_096;
 const MAX_TOTAL_MODULE_BYTES: usize = 1 << 30;
+/// A module that did not compile is tried again after this, since memory may have been short.
+const RECOMPILATION_DELAY: u64 = 300 * SECOND;
 
 /// A node's VM, with the bound on its compiled modules.
 pub struct ModuleCache {
     vm: Arc<Vm>,
     /// The hash and compiled size of each module, in order of compilation.
     compiled: Mutex<VecDeque<(Hash, usize)>>,
+    /// The modules that did not compile, with the cause and the time of the next attempt.
+    failures: Mutex<BTreeMap<Hash, (Error, Instant)>>,
 }
 
 impl ModuleCache {
     pub fn new(vm: Arc<Vm>) -> Self {
-        Self { vm, compiled: Mutex::default() }
+        Self { vm, compiled: Mutex::default(), failures: Mutex::default() }
     }
 
     pub fn vm(&self) -> &Vm {
@@ -39,7 +43,6 @@ impl ModuleCache {
     }
 
     fn compile_module(&self, hash: Hash, bytes: &[u8]) -> Result<()> {
-        ensure!(hash_object(bytes) == hash, InvalidProof, "blob differs from module {hash}");
         self.vm.load_module(bytes).map_err(|error| Error::Unavailable(error.to_string()))?;
         let mut compiled = self.compiled.lock();
         compiled.retain(|(other, _)| *other != hash);
@@ -75,12 +78,44 @@ pub async fn load_module(io: &Io, hash: Hash) -> Result<()> {
     if io.vm().has_module(hash) {
         return Ok(());
     }
+    if let Some((error, retry_time)) = io.modules.failures.lock().get(&hash)
+        && io.now() < *retry_time
+    {
+        return Err(error.clone());
+    }
     let response =
         storage::request_from_replicas(io, LaneId::CONTROL, Request::GetBlob(hash)).await?;
     let bytes = unpack_response!(response, Response::Blob(bytes) => bytes)?;
     io.count("compute_module_loads", 1);
     let module = bytes.clone();
-    let is_slow = io.run_on_worker(TaskKind::Compute, move |_| is_slow_to_compile(&module)).await;
-    let kind = if is_slow { TaskKind::SlowCompilation } else { TaskKind::Compute };
-    io.run_on_worker(kind, move |io| io.modules.compile_module(hash, &bytes)).await
+    let select_pool = move |_: &Io| {
+        ensure!(hash_object(&module) == hash, InvalidProof, "blob differs from module {hash}");
+        Ok(match classify_module(&module) {
+            Ok(CompileClass::Quick) | Err(_) => TaskKind::Compute,
+            Ok(CompileClass::Slow | CompileClass::Baseline) => TaskKind::SlowCompilation,
+        })
+    };
+    let kind = io.run_on_worker(TaskKind::Compute, select_pool).await?;
+    let result = io.run_on_worker(kind, move |io| io.modules.compile_module(hash, &bytes)).await;
+    record_compilation(io, hash, &result);
+    result
+}
+
+/// Returns how long a caller waits after a failed [`load_module`].
+pub fn get_module_retry_delay(io: &Io, hash: Hash) -> u64 {
+    let retry_time = io.modules.failures.lock().get(&hash).map_or(0, |(_, time)| *time);
+    retry_time.saturating_sub(io.now()).max(RETRY_DELAY)
+}
+
+/// Reports the first failure of a module, and none of its repetitions.
+fn record_compilation(io: &Io, module: Hash, result: &Result<()>) {
+    let mut failures = io.modules.failures.lock();
+    let Err(error) = result else {
+        failures.remove(&module);
+        return;
+    };
+    if failures.insert(module, (error.clone(), io.now() + RECOMPILATION_DELAY)).is_none() {
+        tracing::warn!(%module, %error, "cannot compile a module; only its processes are stopped");
+        io.count("compute_uncompilable_modules", 1);
+    }
 }

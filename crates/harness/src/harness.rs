@@ -91,6 +91,7 @@ impl Harness {
 
     /// Validates and compiles a module, as an upload does.
     pub fn load_module(&self, bytes: &[u8]) -> Result<Hash> {
+        veract_vm::validate_module(bytes).map_err(LoadError::from)?;
         Ok(self.vm.load_module(bytes)?)
     }
 

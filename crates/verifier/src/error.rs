@@ -17,13 +17,16 @@ pub enum Error {
     /// This machine could not run the replay, for example for lack of memory.
     #[error("replay failed on this host: {0}")]
     Host(String),
+    /// This machine's engine, or this version, cannot run a module that storage has accepted.
+    #[error("module cannot be compiled on this host: {0}")]
+    Compilation(String),
 }
 
 impl From<Error> for protocol::Error {
     fn from(error: Error) -> Self {
         match error {
             Error::Invalid(error) | Error::Source(error) => error,
-            Error::Host(_) => Self::Unavailable(error.to_string()),
+            Error::Host(_) | Error::Compilation(_) => Self::Unavailable(error.to_string()),
         }
     }
 }
@@ -39,6 +42,7 @@ impl From<HostError> for Error {
             HostError::Engine(_) | HostError::BudgetExceeded | HostError::ModuleNotLoaded(_) => {
                 Self::Host(error.to_string())
             }
+            HostError::CompilationFailed { reason, .. } => Self::Compilation(reason),
             _ => build_invalid_proof(error.to_string()),
         }
     }
@@ -47,7 +51,7 @@ impl From<HostError> for Error {
 impl From<LoadError> for Error {
     fn from(error: LoadError) -> Self {
         match error {
-            LoadError::Invalid(error) => protocol::Error::InvalidModule(error.to_string()).into(),
+            LoadError::Invalid(error) => Self::Compilation(error.to_string()),
             LoadError::Host(error) => error.into(),
         }
     }

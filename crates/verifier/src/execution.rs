@@ -105,7 +105,7 @@ impl Verifier<'_> {
             self.verify_checkpoint(counted)?;
             match self.restore_state(process, get_checkpoint_state(counted)) {
                 Ok(state) => return Ok((state, Some(counted))),
-                Err(error @ Error::Host(_)) => return Err(error),
+                Err(error @ (Error::Host(_) | Error::Compilation(_))) => return Err(error),
                 Err(_) => {}
             }
         }

@@ -24,6 +24,9 @@ pub enum HostError {
     /// The process was restored from a state that no execution of its module produces.
     #[error("state does not match module {module}: {reason}")]
     InconsistentState { module: Hash, reason: String },
+    /// The engine refused a valid module. Only the processes of that module are affected.
+    #[error("module {module} cannot be compiled on this host: {reason}")]
+    CompilationFailed { module: Hash, reason: String },
     /// The engine or the operating system failed, for example for lack of memory.
     #[error("execution engine failed: {0}")]
     Engine(String),

@@ -19,7 +19,7 @@ mod testing;
 mod timers;
 mod vm;
 
-pub use engine::is_slow_to_compile;
+pub use engine::{CompileClass, classify_module};
 pub use error::{HostError, LoadError};
 pub use process::Process;
 pub use rewrite::{ModuleError, exports, limits, rewrite_module, validate_module};

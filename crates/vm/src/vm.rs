@@ -27,7 +27,7 @@ pub struct Vm {
     modules: RwLock<BTreeMap<Hash, Arc<ModuleCell>>>,
     pub(crate) instances: InstanceCache,
     #[cfg(feature = "testing")]
-    pub(crate) failure_mask: crate::testing::FailureMask,
+    pub(crate) injected_failures: crate::testing::InjectedFailures,
 }
 
 impl Vm {
@@ -40,13 +40,19 @@ impl Vm {
             modules: RwLock::default(),
             instances: InstanceCache::new(MAX_RESIDENT_PROCESS_COUNT),
             #[cfg(feature = "testing")]
-            failure_mask: Default::default(),
+            injected_failures: Default::default(),
         })
     }
 
     /// Makes a guest memory above `max_memory_bytes` a failure of this host, which is never a result.
     pub fn with_memory_limit(self, max_memory_bytes: usize) -> Self {
         Self { max_memory_bytes, ..self }
+    }
+
+    /// Compiles every module with the baseline compiler: sooner, to slower code with the same results.
+    pub fn with_baseline_compiler(mut self) -> Self {
+        self.compiler.is_baseline_only = true;
+        self
     }
 
     /// The largest guest memory that this VM runs.
@@ -58,8 +64,10 @@ impl Vm {
     /// object hash. Compilation blocks for milliseconds to seconds.
     pub fn load_module(&self, bytes: &[u8]) -> Result<Hash, LoadError> {
         let hash = hash_object(bytes);
+        #[cfg(feature = "testing")]
+        self.injected_failures.check_compilation(hash)?;
         let cell = self.modules.write().entry(hash).or_default().clone();
-        match cell.get_or_init(|| self.compiler.compile_module(bytes).map(Arc::new)) {
+        match cell.get_or_init(|| self.compiler.compile_module(hash, bytes).map(Arc::new)) {
             Ok(_) => Ok(hash),
             Err(error) => {
                 self.unload_module(hash);
@@ -143,7 +151,7 @@ impl Vm {
         fuel_budget: u64,
     ) -> Result<Box<Instance>, HostError> {
         #[cfg(feature = "testing")]
-        self.failure_mask.check_transaction()?;
+        self.injected_failures.check_transaction()?;
         let mut instance = match InstanceCache::take_resident_instance(guest) {
             Some(instance) => instance,
             None => self.acquire_shared_instance(guest, fuel_budget)?,

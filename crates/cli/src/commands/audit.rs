@@ -83,6 +83,10 @@ fn format_report(report: &AuditReport) -> String {
     ];
     let mut lines = Vec::from(counts.map(|(label, count)| format!("{label:<20}{count}")));
     lines.extend(report.violations.iter().map(ToString::to_string));
+    lines.extend(report.uncompilable_modules.iter().map(|(hash, module)| {
+        let (count, cause) = (module.process_count, module.cause.escape_debug());
+        format!("not replayed: {count} processes of module {hash}, which this host cannot compile: {cause}")
+    }));
     lines.extend((!report.is_complete).then(|| "later blocks were not audited".to_owned()));
     lines.join("\n")
 }

@@ -110,8 +110,9 @@ fn new_network_is_closed_and_the_administrator_limits_owners() {
     let path = directory.path();
     let [owner, user] = ["owner", "user"].map(|name| generate_key(path, name));
     let ports = veract_cluster::reserve_port_pairs(path, 5).unwrap();
-    let format_node =
-        |(role, port)| format!("[[nodes]]\nrole = '{role}'\nhosts = ['127.0.0.1']\nport = {port}\n");
+    let format_node = |(role, port)| {
+        format!("[[nodes]]\nrole = '{role}'\nhosts = ['127.0.0.1']\nport = {port}\n")
+    };
     let roles = ["storage", "scheduler", "compute", "compute", "compute"];
     let nodes: String = roles.into_iter().zip(ports).map(format_node).collect();
     std::fs::write(path.join("inventory.toml"), format!("admitted_keys = ['{owner}']\n{nodes}"))

@@ -15,7 +15,7 @@ use super::{
 };
 use crate::{
     checkpoint::ChainLink,
-    modules::load_module,
+    modules::{get_module_retry_delay, load_module},
     replay::{Replay, Snapshot},
     replay_gate::OwnerGate,
     storage::{self, RETRY_DELAY},
@@ -267,7 +267,7 @@ impl Executor {
             self.io.start_task(async move |io| {
                 if let Err(error) = load_module(&io, module).await {
                     tracing::debug!(%module, %error, "module load failed");
-                    io.sleep(RETRY_DELAY).await;
+                    io.sleep(get_module_retry_delay(&io, module)).await;
                 }
                 io.emit_event(ExecutionEvent::ModuleLoaded(module));
             });

@@ -4,6 +4,7 @@ mod checkpoints;
 mod delivery;
 mod fairness;
 mod harness;
+mod modules;
 mod policy;
 mod reads;
 mod recovery;

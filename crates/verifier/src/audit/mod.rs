@@ -17,7 +17,7 @@ use veract_protocol::{
 };
 use veract_vm::Process;
 
-pub use self::report::{AuditReport, Promise, Violation};
+pub use self::report::{AuditReport, Promise, UncompilableModule, Violation};
 use self::{
     lane::{BlockMerger, LaneAudit},
     partition::{Partition, distribute_work},

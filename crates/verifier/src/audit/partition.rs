@@ -1,15 +1,15 @@
 //! The replay of a fixed subset of the processes.
 
-use std::collections::{BTreeMap, hash_map};
+use std::collections::{BTreeMap, BTreeSet, hash_map};
 
 use foldhash::HashMap;
 use veract_protocol::{
     CountedCheckpoint, HashedBlock, HashedEntry, Message, MessageId, ProcessId, Record, Registry,
     Slot, Timer, Timestamp,
 };
-use veract_vm::Process;
+use veract_vm::{Applied, HostError, Process};
 
-use super::{AuditReport, Promise, Violation};
+use super::{AuditReport, Promise, UncompilableModule, Violation};
 use crate::{
     Error, FalseCheckpoint, Level, Result, Verifier, execution::create_empty_state,
     process::CheckpointRoots,
@@ -80,6 +80,8 @@ pub(super) struct Partition<'a> {
     pub registry: Registry,
     pub processes: BTreeMap<ProcessId, Box<AuditedProcess>>,
     pub unmatched: HashMap<MessageId, Unmatched>,
+    /// Processes that need a module which this host cannot compile. They are not in `processes`.
+    pub unreplayed: BTreeSet<ProcessId>,
     pub report: AuditReport,
     /// The time of the last policy command. What it released has waited only since then.
     pub policy_time: Timestamp,
@@ -87,8 +89,8 @@ pub(super) struct Partition<'a> {
 
 impl<'a> Partition<'a> {
     pub fn new(verifier: &'a Verifier<'a>, registry: Registry) -> Self {
-        let (processes, unmatched, report) = Default::default();
-        Self { verifier, registry, processes, unmatched, report, policy_time: 0 }
+        let (processes, unmatched, unreplayed, report) = Default::default();
+        Self { verifier, registry, processes, unmatched, unreplayed, report, policy_time: 0 }
     }
 
     pub fn list_states(&self) -> impl Iterator<Item = &Process> {
@@ -103,12 +105,15 @@ impl<'a> Partition<'a> {
                 WorkItem::Compare(counted) => self.compare_checkpoint(counted)?,
             }
         }
-        self.report.process_count = self.processes.len() as u64;
+        self.report.process_count = (self.processes.len() + self.unreplayed.len()) as u64;
         Ok(())
     }
 
     fn execute_entry(&mut self, entry: &HashedEntry) -> Result<()> {
         let (source, source_slot) = (entry.process(), entry.slot);
+        if self.unreplayed.contains(&source) {
+            return Ok(());
+        }
         let audited = self.processes.entry(source).or_insert_with(|| {
             let state = create_empty_state(&self.registry, source);
             Box::new(AuditedProcess {
@@ -126,7 +131,13 @@ impl<'a> Partition<'a> {
             let cause = format!("replay of slot {} does not set this timer", timer.source_slot);
             self.report.add_violation(Violation::at_slot(Promise::P4, source, source_slot, cause));
         }
-        let applied = self.verifier.apply_entry(&mut audited.state, entry)?;
+        let Some(applied) =
+            apply_if_compilable(self.verifier, &mut audited.state, entry, &mut self.report)?
+        else {
+            self.processes.remove(&source);
+            self.unreplayed.insert(source);
+            return Ok(());
+        };
         if let Some(timer) = audited.state.timer().filter(|timer| timer.source_slot == source_slot)
         {
             audited.last_timer = Some((timer, entry.timestamp));
@@ -182,7 +193,9 @@ impl<'a> Partition<'a> {
     }
 
     fn compare_checkpoint(&mut self, counted: &CountedCheckpoint) -> Result<()> {
-        if self.registry.is_revoked(counted) {
+        if self.registry.is_revoked(counted)
+            || self.unreplayed.contains(&counted.checkpoint.process)
+        {
             return Ok(());
         }
         self.report.checkpoint_count += 1;
@@ -216,5 +229,32 @@ impl<'a> Partition<'a> {
             self.report.add_violation(Violation::at_slot(Promise::P3, process, slot, cause));
         }
         Ok(())
+    }
+}
+
+/// Applies `entry`, or counts its process in `report` if it needs a module that cannot be compiled.
+fn apply_if_compilable(
+    verifier: &Verifier,
+    state: &mut Process,
+    entry: &HashedEntry,
+    report: &mut AuditReport,
+) -> Result<Option<Applied>> {
+    loop {
+        let hash = match verifier.vm.apply(state, entry) {
+            Err(HostError::ModuleNotLoaded(hash)) => hash,
+            result => return Ok(Some(result?)),
+        };
+        if let Some(module) = report.uncompilable_modules.get_mut(&hash) {
+            module.process_count += 1;
+            return Ok(None);
+        }
+        match verifier.vm.load_module(&verifier.fetch_blob(hash)?).map_err(Error::from) {
+            Err(Error::Compilation(cause)) => {
+                report
+                    .uncompilable_modules
+                    .insert(hash, UncompilableModule { cause, process_count: 0 });
+            }
+            result => _ = result?,
+        }
     }
 }

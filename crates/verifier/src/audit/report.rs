@@ -1,9 +1,10 @@
 //! The result of an audit.
 
+use std::collections::BTreeMap;
 use std::fmt;
 
 use serde::Serialize;
-use veract_protocol::{Height, LaneId, ProcessId, Slot};
+use veract_protocol::{Hash, Height, LaneId, ProcessId, Slot};
 
 /// The number of violations that a report lists. It counts all of them.
 const MAX_LISTED_VIOLATIONS: usize = 1_000;
@@ -50,6 +51,12 @@ impl fmt::Display for Violation {
 }
 
 #[derive(Clone, Debug, Default, Serialize)]
+pub struct UncompilableModule {
+    pub cause: String,
+    pub process_count: u64,
+}
+
+#[derive(Clone, Debug, Default, Serialize)]
 pub struct AuditReport {
     /// False if a violation in a lane's log stopped the audit before the last block.
     pub is_complete: bool,
@@ -68,6 +75,8 @@ pub struct AuditReport {
     pub answer_count: u64,
     pub violation_count: u64,
     pub violations: Vec<Violation>,
+    /// Modules that this host cannot compile. The logs of their processes were checked but not replayed.
+    pub uncompilable_modules: BTreeMap<Hash, UncompilableModule>,
 }
 
 impl AuditReport {
@@ -87,5 +96,9 @@ impl AuditReport {
         self.violation_count += other.violation_count;
         self.violations.extend(other.violations);
         self.violations.truncate(MAX_LISTED_VIOLATIONS);
+        for (hash, UncompilableModule { cause, process_count }) in other.uncompilable_modules {
+            let module = self.uncompilable_modules.entry(hash).or_default();
+            (module.cause, module.process_count) = (cause, module.process_count + process_count);
+        }
     }
 }

@@ -29,6 +29,9 @@ impl Partition<'_> {
     pub fn check_settlement(&mut self, options: &AuditOptions) -> Result<()> {
         let mut unmatched: Vec<_> =
             self.unmatched.drain().map(|(message_id, message)| (message, message_id)).collect();
+        unmatched.retain(|(message, _)| {
+            message.side == Side::Sent || !self.unreplayed.contains(&message.source)
+        });
         unmatched.sort_unstable();
         for messages in unmatched.chunk_by(|left, right| left.0.source == right.0.source) {
             self.check_source(messages, options)?;

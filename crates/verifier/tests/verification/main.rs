@@ -7,6 +7,7 @@ mod compute_fraud;
 mod cuts;
 mod dispute;
 mod file_vectors;
+mod modules;
 mod network;
 mod premises;
 mod protocol_vectors;

@@ -1,93 +1,68 @@
-//! Compile time of function shapes that are expensive for Cranelift, each at the largest size that
-//! validation accepts.
+//! Compile time and peak memory of the function shapes that are expensive for some compiler.
+//!
+//! Each module is the largest of its class, and is compiled in a new process so that the peak is its
+//! own. A second argument names a directory for the rewritten uploads, to compile on other engines.
 
-use veract_vm::{Vm, validate_module};
+use std::io::{Read, Write};
+use std::path::Path;
+use std::process::{Command, Stdio};
 
-use crate::{measure_time, print_row};
+use veract_vm::{CompileClass, Vm, classify_module, rewrite_module, validate_module};
 
-/// Returns a function body whose size is proportional to its argument.
-type Shape = fn(usize) -> String;
+use crate::measure_time;
+use crate::shapes::{SHAPES, Shape, build_repeated_module, find_largest_count};
 
-const SHAPES: [(&str, Shape); 16] = [
-    ("arithmetic", |count| {
-        "(local.set 0 (i32.mul (i32.add (local.get 0) (i32.const 3)) (local.get 1)))".repeat(count)
-    }),
-    ("floats", |count| {
-        format!("i32.const 0 (f64.load (local.get 0)) {} f64.store", "f64.sqrt ".repeat(count))
-    }),
-    ("conversions", |count| {
-        format!("local.get 0 {} local.set 0", "f32.convert_i32_u i32.trunc_f32_u ".repeat(count))
-    }),
-    ("loads", |count| format!("local.get 0 {} local.set 0", "i32.load ".repeat(count))),
-    ("stores", |count| {
-        join_parts(count, |index| format!("(i32.store offset={index} (local.get 0) (local.get 1))"))
-    }),
-    ("repeated stores", |count| {
-        join_parts(count, |index| format!("(i32.store offset={index} (local.get 0) (local.get 1))"))
-            .repeat(2)
-    }),
-    ("calls", |count| "call $callee ".repeat(count)),
-    ("indirect calls", |count| "(call_indirect (local.get 0))".repeat(count)),
-    ("growths", |count| format!("local.get 0 {} local.set 0", "memory.grow ".repeat(count))),
-    ("branches", |count| "(br_if 0 (i32.load (local.get 0)))".repeat(count)),
-    ("conditionals", |count| {
-        "(if (local.get 0) (then (local.set 0 (i32.load (local.get 0)))))".repeat(count)
-    }),
-    ("loops", |count| "(loop (br_if 0 (local.get 0)))".repeat(count)),
-    ("nested loops", |count| "loop ".repeat(count) + &"(br_if 0 (local.get 0)) end ".repeat(count)),
-    ("switch", |count| {
-        let targets = join_parts(count, |index| format!("{index} "));
-        format!(
-            "{} (br_table {targets} (local.get 0)) {}",
-            "block ".repeat(count),
-            "end call $callee ".repeat(count)
-        )
-    }),
-    ("live locals", |count| {
-        let updates = join_parts(count, |index| {
-            format!("(br_if 0 (local.tee {index} (i32.load (local.get {index}))))")
-        });
-        format!("(local {}) (loop {updates})", "i32 ".repeat(count))
-    }),
-    ("live expressions", |count| {
-        let store =
-            |index| format!("(br_if 0 (i32.load (i32.mul (local.get 0) (i32.const {index}))))");
-        join_parts(count, store).repeat(2)
-    }),
-];
+const CHILD_VARIABLE: &str = "VERACT_MEASURE_STDIN_MODULE";
+
+/// Whether a module is in a class.
+type Filter = fn(&[u8]) -> bool;
 
 pub fn measure_compilation(vm: &Vm) {
-    for (name, shape) in SHAPES {
-        measure_largest_module(vm, &format!("{name} in one function"), |count| {
-            build_module("", &shape(count))
-        });
+    if std::env::var_os(CHILD_VARIABLE).is_some() {
+        return compile_standard_input(vm);
     }
-    let body =
-        "(if (local.get 0) (then (i32.store (local.get 0) (i32.load (local.get 1)))))".repeat(50);
-    let function = format!("(func (param i32 i32) {body})");
-    measure_largest_module(vm, "functions of conditional stores", |count| {
-        build_module(&function.repeat(count), "")
-    });
+    let is_upload: Filter = |module| validate_module(module).is_ok();
+    let filters: [(&str, Filter); 4] = [
+        ("quick", |module| classify_module(module) == Ok(CompileClass::Quick)),
+        ("Cranelift", |module| {
+            classify_module(module).is_ok_and(|class| class != CompileClass::Baseline)
+        }),
+        ("upload", is_upload),
+        ("stored", |module| classify_module(module).is_ok()),
+    ];
+    for (label, filter) in filters {
+        for (name, shape) in SHAPES {
+            let (duration, peak_mib) = compile_in_child(&build_largest_module(shape, filter));
+            println!("{label:<12}{name:<32}{duration:>8.2} s{peak_mib:>8} MiB");
+        }
+    }
+    if let Some(directory) = std::env::args().nth(2) {
+        for (name, shape) in SHAPES {
+            let module = rewrite_module(&build_largest_module(shape, is_upload)).unwrap();
+            std::fs::write(Path::new(&directory).join(format!("{name}.wasm")), module).unwrap();
+        }
+    }
 }
 
-fn measure_largest_module(vm: &Vm, label: &str, build: impl Fn(usize) -> Vec<u8>) {
-    let is_accepted = |count: &usize| validate_module(&build(*count)).is_ok();
-    let bound = (0..).map(|exponent| 1 << exponent).find(|count| !is_accepted(count)).unwrap();
-    let count = (1..bound).collect::<Vec<_>>().partition_point(is_accepted);
-    let module = build(count);
+/// Returns as many functions of the largest size as `filter` accepts.
+fn build_largest_module(shape: Shape, filter: Filter) -> Vec<u8> {
+    let body = shape(find_largest_count(|count| filter(&build_repeated_module(&shape(count), 1))));
+    let function_count = find_largest_count(|count| filter(&build_repeated_module(&body, count)));
+    build_repeated_module(&body, function_count)
+}
+
+/// Returns the seconds and the peak MiB.
+fn compile_in_child(module: &[u8]) -> (f64, u64) {
+    let mut command = Command::new(std::env::current_exe().unwrap());
+    command.arg("compile").env(CHILD_VARIABLE, "1").stdin(Stdio::piped()).stdout(Stdio::piped());
+    let mut child = command.spawn().unwrap();
+    child.stdin.take().unwrap().write_all(module).unwrap();
+    serde_json::from_slice(&child.wait_with_output().unwrap().stdout).unwrap()
+}
+
+fn compile_standard_input(vm: &Vm) {
+    let mut module = Vec::new();
+    std::io::stdin().read_to_end(&mut module).unwrap();
     let (_, duration) = measure_time(|| vm.load_module(&module).unwrap());
-    print_row(&format!("{count} {label}, {} bytes", module.len()), duration);
-}
-
-fn join_parts(count: usize, build_part: impl Fn(usize) -> String) -> String {
-    (0..count).map(build_part).collect()
-}
-
-fn build_module(fields: &str, body: &str) -> Vec<u8> {
-    wat::parse_str(format!(
-        r#"(module (memory (export "memory") 1) (table 9 funcref) (func $callee) {fields}
-             (func (export "veract_handle") (param i32 i32)
-               {body} (i32.store (local.get 1) (local.get 0))))"#
-    ))
-    .unwrap()
+    println!("[{}, {}]", duration.as_secs_f64(), crate::shapes::read_peak_mib());
 }

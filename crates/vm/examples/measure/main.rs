@@ -2,6 +2,9 @@
 
 mod compile;
 mod market;
+#[allow(dead_code)]
+#[path = "../../tests/vm/shapes.rs"]
+mod shapes;
 mod state;
 
 use std::time::{Duration, Instant};

@@ -88,9 +88,9 @@ impl Instance {
         self.store.data().memory.get_page_count()
     }
 
-    /// Returns an upper bound of the physical memory that the linear memory occupies.
+    /// Returns an upper bound of the physical memory that the linear memory and the table occupy.
     pub fn get_physical_bytes(&self) -> usize {
-        self.module.image.get_byte_count() + self.view.get_written_bytes()
+        self.module.image.get_byte_count() + self.module.table_bytes + self.view.get_written_bytes()
     }
 
     /// Returns the number of chunks that the last transaction wrote.

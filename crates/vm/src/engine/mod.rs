@@ -5,7 +5,7 @@
 //! the process (commit) or from it (rollback), so the state also serves as the undo log.
 
 mod cards;
-mod compile_pools;
+mod compile_plan;
 mod guest_memory;
 mod imports;
 mod instance;
@@ -14,7 +14,7 @@ mod pool;
 mod stack;
 mod view;
 
-pub use compile_pools::is_slow_to_compile;
+pub use compile_plan::{CompileClass, classify_module};
 pub use instance::Instance;
 pub use module::{CompiledModule, Compiler};
 pub use pool::{InstanceCache, MAX_SMALL_CHUNK_COUNT, Residence};

@@ -2,16 +2,19 @@
 
 use std::collections::HashMap;
 
-use veract_protocol::Spawn;
-use wasmtime::{Config, Engine, InstancePre, Linker, Module, OptLevel};
+use veract_protocol::{Hash, Spawn};
+use wasmtime::{Config, Engine, InstancePre, Linker, Module, OptLevel, Strategy};
 
-use super::compile_pools::select_pool;
+use super::compile_plan::{CompileClass, run_compilation};
 use super::imports::{StoreData, define_imports};
 use super::stack::MAX_GUEST_STACK_BYTES;
 use crate::error::{HostError, LoadError};
 use crate::memory::{CHUNK_BYTES, Chunk};
 use crate::process::{Globals, GuestState};
 use crate::rewrite::{Target, analyze_module, encode_module};
+
+/// A pointer, and the function reference that it points to.
+const BYTES_PER_TABLE_ELEMENT: usize = 40;
 
 /// A module's memory right after instantiation: its data segments, and zeros elsewhere.
 #[derive(Default)]
@@ -58,6 +61,8 @@ pub struct CompiledModule {
     initial_globals: Globals,
     pub initial_page_count: u32,
     max_page_count: u32,
+    /// The memory that the table takes in each instance once all its elements were called.
+    pub table_bytes: usize,
 }
 
 impl CompiledModule {
@@ -92,36 +97,40 @@ impl CompiledModule {
     }
 }
 
-/// Compiles modules for one Wasmtime engine.
+/// Compiles modules with Cranelift, or with Winch if that could be too expensive.
 pub struct Compiler {
-    linker: Linker<StoreData>,
+    optimizing_linker: Linker<StoreData>,
+    baseline_linker: Linker<StoreData>,
+    /// Off, because the code runs slower. On, compilation is faster (journal/module-profile.md).
+    pub is_baseline_only: bool,
 }
 
 impl Compiler {
     pub fn new() -> Result<Self, HostError> {
-        let mut config = Config::new();
-        // A memory never moves and its whole 32-bit address range is reserved, so the engine checks
-        // accesses by page protection alone. `GuestMemory` depends on this.
-        config.memory_reservation(1 << 32).memory_may_move(false).signals_based_traps(true);
-        config.max_wasm_stack(MAX_GUEST_STACK_BYTES).async_stack_size(MAX_GUEST_STACK_BYTES);
-        // Backtraces are not part of a result, and capturing them makes traps slow.
-        config.wasm_backtrace_max_frames(None).generate_address_map(false);
-        // Guests arrive optimized. Cranelift's own optimizer gains little on them, and can make
-        // compile time quadratic in ways that validation cannot see (journal/vm-rewrite.md).
-        config.cranelift_opt_level(OptLevel::None);
-        let mut linker = Linker::new(&Engine::new(&config)?);
-        define_imports(&mut linker)?;
-        Ok(Self { linker })
+        Ok(Self {
+            optimizing_linker: build_linker(Strategy::Cranelift)?,
+            baseline_linker: build_linker(Strategy::Winch)?,
+            is_baseline_only: false,
+        })
     }
 
-    pub fn compile_module(&self, bytes: &[u8]) -> Result<CompiledModule, LoadError> {
+    pub fn compile_module(&self, hash: Hash, bytes: &[u8]) -> Result<CompiledModule, LoadError> {
         let info = analyze_module(bytes)?;
-        let rewritten = encode_module(&info, Target::NodeLocal)?;
-        let module = select_pool(&info)?
-            .install(|| Module::from_binary(self.linker.engine(), &rewritten))
-            .map_err(HostError::from)?;
+        let class = CompileClass::from_module(&info);
+        let linker = if self.is_baseline_only || class == CompileClass::Baseline {
+            &self.baseline_linker
+        } else {
+            &self.optimizing_linker
+        };
+        let compile = || {
+            let rewritten = encode_module(&info, Target::NodeLocal)?;
+            linker.instantiate_pre(&compile_binary(linker.engine(), &rewritten)?)
+        };
+        let instance_template = run_compilation(class, compile)?.map_err(|error| {
+            HostError::CompilationFailed { module: hash, reason: format!("{error:#}") }
+        })?;
         Ok(CompiledModule {
-            instance_template: self.linker.instantiate_pre(&module).map_err(HostError::from)?,
+            instance_template,
             image: MemoryImage::from_segments(&info.data_segments),
             initial_globals: info
                 .mutable_globals
@@ -130,6 +139,33 @@ impl Compiler {
                 .collect(),
             initial_page_count: info.initial_page_count,
             max_page_count: info.max_page_count,
+            table_bytes: info.get_table_size() as usize * BYTES_PER_TABLE_ELEMENT,
         })
     }
+}
+
+/// Compiles with a temporary copy of `engine`, because an engine keeps the buffers of its largest
+/// compilations until it is dropped.
+#[allow(unsafe_code)]
+fn compile_binary(engine: &Engine, bytes: &[u8]) -> wasmtime::Result<Module> {
+    let artifact = Engine::new(engine.config())?.precompile_module(bytes)?;
+    // SAFETY: `artifact` is the unchanged output of `precompile_module` with the same configuration.
+    unsafe { Module::deserialize(engine, artifact) }
+}
+
+fn build_linker(strategy: Strategy) -> Result<Linker<StoreData>, HostError> {
+    let mut config = Config::new();
+    config.strategy(strategy);
+    // A memory never moves and its whole 32-bit address range is reserved, so the engine checks
+    // accesses by page protection alone. `GuestMemory` depends on this.
+    config.memory_reservation(1 << 32).memory_may_move(false).signals_based_traps(true);
+    config.max_wasm_stack(MAX_GUEST_STACK_BYTES).async_stack_size(MAX_GUEST_STACK_BYTES);
+    // Backtraces are not part of a result, and capturing them makes traps slow.
+    config.wasm_backtrace_max_frames(None).generate_address_map(false);
+    // Guests arrive optimized. Cranelift's own optimizer gains little on them, and can make
+    // compile time quadratic in ways that validation cannot see (journal/vm-rewrite.md).
+    config.cranelift_opt_level(OptLevel::None);
+    let mut linker = Linker::new(&Engine::new(&config)?);
+    define_imports(&mut linker)?;
+    Ok(linker)
 }

@@ -3,8 +3,8 @@
 use wasmparser::{
     ConstExpr, DataKind, DataSectionReader, ElementItems, ElementKind, ElementSectionReader,
     ExportSectionReader, ExternalKind, FuncType, GlobalSectionReader, ImportSectionReader,
-    MemoryType, Operator, Parser, Payload, TypeRef, TypeSectionReader, ValType, ValidPayload,
-    Validator, WasmFeatures,
+    MemoryType, Operator, Parser, Payload, TableType, TypeRef, TypeSectionReader, ValType,
+    ValidPayload, Validator, WasmFeatures,
 };
 
 use super::error::{ModuleError, check_limit, truncate_text};
@@ -43,7 +43,7 @@ pub(crate) struct ModuleInfo<'a> {
     pub functions: Vec<FunctionProfile<'a>>,
     pub global_count: u32,
     pub mutable_globals: Vec<MutableGlobal>,
-    pub table_size: Option<u64>,
+    pub table: Option<TableType>,
     pub initial_page_count: u32,
     /// The declared maximum, capped at [`MAX_PAGE_COUNT`].
     pub max_page_count: u32,
@@ -53,7 +53,15 @@ pub(crate) struct ModuleInfo<'a> {
     pub start_function: Option<u32>,
 }
 
+/// Validates a module that storage may hold.
 pub(crate) fn analyze_module(bytes: &[u8]) -> Result<ModuleInfo<'_>, ModuleError> {
+    analyze_with_limit(bytes, MAX_FUNCTION_COMPILE_COST)
+}
+
+pub(super) fn analyze_with_limit(
+    bytes: &[u8],
+    max_function_cost: u64,
+) -> Result<ModuleInfo<'_>, ModuleError> {
     check_limit("module size in bytes", bytes.len() as u64, MAX_MODULE_BYTES)?;
     if !bytes.starts_with(MODULE_HEADER) {
         return Err(ModuleError::NotWebAssembly);
@@ -67,7 +75,12 @@ pub(crate) fn analyze_module(bytes: &[u8]) -> Result<ModuleInfo<'_>, ModuleError
     for payload in parser.parse_all(bytes) {
         let payload = payload?;
         if let ValidPayload::Func(function, body) = validator.payload(&payload)? {
+            let index = function.index;
             let profile = profile_function(function, body)?;
+            if profile.compile_cost > max_function_cost {
+                let (cost, limit) = (profile.compile_cost, max_function_cost);
+                return Err(ModuleError::FunctionTooComplex { index, cost, limit });
+            }
             compile_cost += profile.compile_cost;
             check_limit("module compile cost", compile_cost, MAX_MODULE_COMPILE_COST)?;
             info.functions.push(profile);
@@ -91,6 +104,10 @@ impl<'a> ModuleInfo<'a> {
         &self.types[self.function_types[function_index as usize] as usize]
     }
 
+    pub fn get_table_size(&self) -> u64 {
+        self.table.map_or(0, |table| table.initial)
+    }
+
     /// Reads a section that the validator has accepted.
     fn read_section(&mut self, payload: Payload<'a>) -> Result<(), ModuleError> {
         match payload {
@@ -104,9 +121,8 @@ impl<'a> ModuleInfo<'a> {
             }
             Payload::TableSection(section) => {
                 for table in section {
-                    let size = table?.ty.initial;
-                    check_limit("table size", size, MAX_TABLE_ELEMENT_COUNT)?;
-                    self.table_size = Some(size);
+                    let table = self.table.insert(table?.ty);
+                    check_limit("table size", table.initial, MAX_TABLE_ELEMENT_COUNT)?;
                 }
             }
             Payload::MemorySection(section) => {
@@ -206,7 +222,7 @@ impl<'a> ModuleInfo<'a> {
                 return Err(ModuleError::UnsupportedSegment { kind: "element", index });
             };
             let end = evaluate_constant(&offset_expr)? + u64::from(functions.count());
-            check_segment_end("element", index, end, self.table_size.unwrap_or(0))?;
+            check_segment_end("element", index, end, self.get_table_size())?;
             element_count += u64::from(functions.count());
         }
         check_limit("element count", element_count, MAX_TABLE_ELEMENT_COUNT)

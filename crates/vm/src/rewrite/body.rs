@@ -3,7 +3,9 @@
 use wasm_encoder::{BlockType, Function, Ieee32, Ieee64, InstructionSink, ValType};
 use wasmparser::Operator;
 
+use super::branch_table::{MAX_ENGINE_TARGET_COUNT, emit_split_branch_table};
 use super::helpers::Layout;
+use super::locals::{Locals, convert_type};
 use super::operators::{
     classify_float_arithmetic, classify_store, get_replacement, is_run_terminator,
 };
@@ -12,26 +14,6 @@ use super::{ModuleError, ModuleInfo, Target, node_local};
 
 const CANONICAL_NAN_F32: u32 = 0x7fc0_0000;
 const CANONICAL_NAN_F64: u64 = 0x7ff8_0000_0000_0000;
-
-/// Locals appended to every function: one value of each type, then a store address.
-const SCRATCH_TYPES: [ValType; 5] =
-    [ValType::I32, ValType::I64, ValType::F32, ValType::F64, ValType::I32];
-
-#[derive(Clone, Copy)]
-struct ScratchLocals {
-    first_index: u32,
-}
-
-impl ScratchLocals {
-    fn get_value_local(self, value_type: ValType) -> u32 {
-        let position = SCRATCH_TYPES.iter().position(|candidate| *candidate == value_type);
-        self.first_index + position.expect("every numeric type has a scratch local") as u32
-    }
-
-    fn get_address_local(self) -> u32 {
-        self.first_index + SCRATCH_TYPES.len() as u32 - 1
-    }
-}
 
 /// Returns the instrumented body of the function at `function_index`.
 ///
@@ -43,7 +25,8 @@ pub(super) fn instrument_function(
     function_index: u32,
     profile: &FunctionProfile,
 ) -> Result<Function, ModuleError> {
-    let mut function = Function::new(read_locals(profile)?);
+    let locals = Locals::new(profile, layout.target)?;
+    let mut function = Function::new(locals.declarations.iter().copied());
     let mut run_lengths = profile.run_lengths.iter().copied();
     let result_type = info.get_function_type(function_index).results().first();
     let block_type =
@@ -55,7 +38,6 @@ pub(super) fn instrument_function(
     layout.emit_fuel_check(sink);
     sink.block(block_type);
 
-    let scratch = ScratchLocals { first_index: profile.local_count };
     let body_offset = profile.body.range().start;
     let mut operators = profile.body.get_operators_reader()?;
     while !operators.eof() {
@@ -64,7 +46,7 @@ pub(super) fn instrument_function(
         if matches!(operator, Operator::Return) {
             layout.emit_frame_exit(&mut function.instructions(), profile.frame_units);
         }
-        emit_operator(&mut function, layout, scratch, &operator, &profile.body.as_bytes()[range]);
+        emit_operator(&mut function, layout, &locals, &operator, &profile.body.as_bytes()[range])?;
         if is_run_terminator(&operator)
             && let Some(run_length) = run_lengths.next()
         {
@@ -77,16 +59,6 @@ pub(super) fn instrument_function(
     layout.emit_frame_exit(&mut function.instructions(), profile.frame_units);
     function.instructions().end();
     Ok(function)
-}
-
-fn read_locals(profile: &FunctionProfile) -> Result<Vec<(u32, ValType)>, ModuleError> {
-    let mut locals = Vec::new();
-    for declaration in profile.body.get_locals_reader()? {
-        let (count, value_type) = declaration?;
-        locals.push((count, convert_type(value_type)));
-    }
-    locals.extend(SCRATCH_TYPES.map(|value_type| (1, value_type)));
-    Ok(locals)
 }
 
 /// With checks on function entry, at loop headers and after calls, at most one function body runs
@@ -104,35 +76,49 @@ fn needs_fuel_check(operator: &Operator, import_count: u32) -> bool {
 fn emit_operator(
     function: &mut Function,
     layout: &Layout,
-    scratch: ScratchLocals,
+    locals: &Locals,
     operator: &Operator,
     encoded: &[u8],
-) {
+) -> Result<(), ModuleError> {
     let is_node_local = layout.target == Target::NodeLocal;
     if let Some(helper) = get_replacement(operator) {
         function.instructions().call(layout.get_function_index(helper));
+    } else if let Operator::LocalGet { local_index } = *operator
+        && let Some(index) = locals.get_new_index(local_index)
+    {
+        function.instructions().local_get(index);
+    } else if let Operator::LocalSet { local_index } = *operator
+        && let Some(index) = locals.get_new_index(local_index)
+    {
+        function.instructions().local_set(index);
+    } else if let Operator::LocalTee { local_index } = *operator
+        && let Some(index) = locals.get_new_index(local_index)
+    {
+        function.instructions().local_tee(index);
+    } else if let Operator::BrTable { targets } = operator
+        && targets.len() > MAX_ENGINE_TARGET_COUNT
+    {
+        let index_local = locals.get_value_local(ValType::I32);
+        emit_split_branch_table(&mut function.instructions(), targets, index_local)?;
     } else if is_node_local && matches!(operator, Operator::MemorySize { .. }) {
         layout.emit_memory_size(&mut function.instructions());
     } else if is_node_local && let Some((value_type, offset)) = classify_store(operator) {
-        let (value, address) = (scratch.get_value_local(value_type), scratch.get_address_local());
+        let (value, address) = (locals.get_value_local(value_type), locals.get_address_local());
         function.instructions().local_set(value).local_tee(address).local_get(value);
         function.raw(encoded.iter().copied());
         node_local::emit_store_barrier(&mut function.instructions(), address, offset);
     } else {
         function.raw(encoded.iter().copied());
         if let Some(float_type) = classify_float_arithmetic(operator) {
-            emit_nan_canonicalization(&mut function.instructions(), scratch, float_type);
+            emit_nan_canonicalization(&mut function.instructions(), locals, float_type);
         }
     }
+    Ok(())
 }
 
 /// Replaces a NaN of type `float_type` on the operand stack by the canonical NaN.
-fn emit_nan_canonicalization(
-    sink: &mut InstructionSink,
-    scratch: ScratchLocals,
-    float_type: ValType,
-) {
-    let value = scratch.get_value_local(float_type);
+fn emit_nan_canonicalization(sink: &mut InstructionSink, locals: &Locals, float_type: ValType) {
+    let value = locals.get_value_local(float_type);
     sink.local_tee(value);
     if float_type == ValType::F32 {
         sink.f32_const(Ieee32::new(CANONICAL_NAN_F32)).local_get(value).local_get(value).f32_eq();
@@ -140,14 +126,4 @@ fn emit_nan_canonicalization(
         sink.f64_const(Ieee64::new(CANONICAL_NAN_F64)).local_get(value).local_get(value).f64_eq();
     }
     sink.select();
-}
-
-fn convert_type(value_type: wasmparser::ValType) -> ValType {
-    match value_type {
-        wasmparser::ValType::I32 => ValType::I32,
-        wasmparser::ValType::I64 => ValType::I64,
-        wasmparser::ValType::F32 => ValType::F32,
-        wasmparser::ValType::F64 => ValType::F64,
-        other => unreachable!("validation refuses the value type {other}"),
-    }
 }

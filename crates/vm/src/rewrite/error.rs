@@ -12,6 +12,12 @@ pub enum ModuleError {
     /// A static limit is exceeded.
     #[error("{quantity} is {value}, which exceeds the limit of {limit}")]
     LimitExceeded { quantity: &'static str, value: u64, limit: u64 },
+    /// A function has too many instructions, or too many locals for its branches.
+    #[error(
+        "function compile cost is {cost} for function {index}, which exceeds the limit of {limit}; \
+         split the function, inline less into it, or build with optimizations"
+    )]
+    FunctionTooComplex { index: u32, cost: u64, limit: u64 },
     /// An import is not a function of the guest ABI.
     #[error("import {module:?}.{name:?} is not a host function of the \"veract\" guest ABI")]
     UnknownImport { module: String, name: String },

@@ -30,6 +30,9 @@ pub const MAX_OPERAND_COUNT: u64 = 1_000;
 pub const MAX_LOOP_DEPTH: u64 = 64;
 /// Largest compile cost of one function: an estimate of compile time in units of about 2 µs.
 pub const MAX_FUNCTION_COMPILE_COST: u64 = 1 << 21;
+/// Largest compile cost of one function in a new upload, which bounds V8's optimizing compiler. It
+/// is an admission rule and no part of the VM version: stored modules run without it.
+pub const MAX_UPLOADED_FUNCTION_COMPILE_COST: u64 = 1 << 19;
 /// Largest sum of the compile costs of a module's functions.
 pub const MAX_MODULE_COMPILE_COST: u64 = 1 << 25;
 

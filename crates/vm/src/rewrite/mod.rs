@@ -1,15 +1,18 @@
 //! Module validation and the deterministic rewrite, specified in `docs/spec/vm.md`.
 //!
 //! The rewrite only appends types, functions, globals and locals, so every index of the original
-//! module stays valid and its instructions are copied verbatim.
+//! module stays valid. Encodings that some engine refuses are replaced by equivalent ones.
 
 mod analysis;
 mod body;
+mod branch_table;
 mod error;
 mod helpers;
 pub mod limits;
+mod locals;
 pub(crate) mod node_local;
 mod operators;
+mod optimizer_cost;
 mod profile;
 mod sections;
 
@@ -46,10 +49,10 @@ pub(crate) enum Target {
     NodeLocal,
 }
 
-/// Checks `bytes` against the feature allow-list, the guest ABI and the static limits, in time
+/// Checks an upload against the feature allow-list, the guest ABI and the static limits, in time
 /// linear in its length and without compiling it.
 pub fn validate_module(bytes: &[u8]) -> Result<(), ModuleError> {
-    analyze_module(bytes).map(drop)
+    analysis::analyze_with_limit(bytes, limits::MAX_UPLOADED_FUNCTION_COMPILE_COST).map(drop)
 }
 
 /// Validates `bytes` and returns the portable rewritten module, which gives the same memory,

@@ -39,7 +39,7 @@ fn address_control_memory(offset: usize) -> MemArg {
 }
 
 pub(super) fn get_resize_table_index(info: &ModuleInfo) -> u32 {
-    info.table_size.is_some().into()
+    info.table.is_some().into()
 }
 
 /// Marks the cards of the byte at local `address` plus `offset`, which must be in bounds.

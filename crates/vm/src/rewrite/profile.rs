@@ -7,6 +7,7 @@ use super::limits::*;
 use super::operators::{
     classify_float_arithmetic, classify_store, get_replacement, is_run_terminator,
 };
+use super::optimizer_cost::OptimizerCounts;
 
 /// A validated function body and its static costs.
 pub(crate) struct FunctionProfile<'a> {
@@ -17,7 +18,10 @@ pub(crate) struct FunctionProfile<'a> {
     pub run_lengths: Vec<u32>,
     /// The stack units that a call of this function holds until it returns.
     pub frame_units: u32,
+    /// The quantity that validation limits.
     pub compile_cost: u64,
+    /// An upper estimate of Cranelift's time and memory, which only selects a compiler.
+    pub optimizer_cost: u64,
 }
 
 pub(super) fn profile_function<'a>(
@@ -26,6 +30,7 @@ pub(super) fn profile_function<'a>(
 ) -> Result<FunctionProfile<'a>, ModuleError> {
     check_limit("function size in bytes", body.as_bytes().len() as u64, MAX_FUNCTION_BYTES)?;
     let mut validator = function.into_validator(Default::default());
+    let mut optimizer_counts = OptimizerCounts::new(validator.len_locals());
     let mut reader = body.get_binary_reader();
     validator.read_locals(&mut reader)?;
     let local_count = validator.len_locals();
@@ -46,6 +51,7 @@ pub(super) fn profile_function<'a>(
             check_limit("loop nesting depth", open_loops.len() as u64, MAX_LOOP_DEPTH)?;
         }
         edge_count += count_edges(&operator);
+        optimizer_counts.add_operator(&operator);
         compile_cost += estimate_compile_cost(&operator);
         run_length += 1;
         if is_run_terminator(&operator) {
@@ -56,12 +62,21 @@ pub(super) fn profile_function<'a>(
     check_limit("operand stack depth", max_operand_count.into(), MAX_OPERAND_COUNT)?;
 
     // SSA construction and register allocation do work for each live value on each edge.
-    compile_cost += u64::from(local_count + max_operand_count) * edge_count / 4;
-    check_limit("function compile cost", compile_cost, MAX_FUNCTION_COMPILE_COST)?;
+    let value_count = u64::from(local_count + max_operand_count);
+    let optimizer_cost =
+        compile_cost + optimizer_counts.compute_extra_cost(value_count, edge_count);
+    compile_cost += value_count * edge_count / 4;
     let instruction_count: u32 = run_lengths.iter().sum();
     let frame_units =
         FRAME_BASE_UNITS + local_count + instruction_count / INSTRUCTIONS_PER_STACK_UNIT;
-    Ok(FunctionProfile { body, local_count, run_lengths, frame_units, compile_cost })
+    Ok(FunctionProfile {
+        body,
+        local_count,
+        run_lengths,
+        frame_units,
+        compile_cost,
+        optimizer_cost,
+    })
 }
 
 /// Approximates the control-flow edges that `operator` adds to the rewritten function.

@@ -2,15 +2,14 @@
 
 use wasm_encoder::{
     CodeSection, ConstExpr, Encode, ExportKind, ExportSection, GlobalType, MemoryType, Module,
-    RawSection, RefType, SectionId, TableType, ValType,
+    RawSection, RefType, SectionId, TableSection, TableType, TypeSection, ValType,
 };
 use wasmparser::BinaryReader;
 
 use super::body::instrument_function;
 use super::helpers::{Helper, Layout};
+use super::locals::convert_type;
 use super::{ModuleError, ModuleInfo, Target, exports, node_local};
-
-const FUNCTION_TYPE_TAG: u8 = 0x60;
 
 const RESIZE_TABLE: TableType = TableType {
     element_type: RefType::FUNCREF,
@@ -34,16 +33,18 @@ pub(crate) fn encode_module(info: &ModuleInfo, target: Target) -> Result<Vec<u8>
     let layout = Layout::new(info, target);
     let helpers = Helper::list_for_target(target);
     let mut writer = SectionWriter { info, module: Module::new() };
-    writer.extend_section(SectionId::Type, helpers, encode_helper_type)?;
+    writer.module.section(&build_types(info, helpers));
     writer.copy_section(SectionId::Import);
     writer.extend_section(SectionId::Function, helpers, |helper, sink| {
         layout.get_type_index(*helper).encode(sink);
     })?;
+    let tables = build_tables(info, target);
+    if !tables.is_empty() {
+        writer.module.section(&tables);
+    }
     if target == Target::NodeLocal {
-        writer.extend_section(SectionId::Table, &[RESIZE_TABLE], Encode::encode)?;
         writer.extend_section(SectionId::Memory, &[CONTROL_MEMORY], Encode::encode)?;
     } else {
-        writer.copy_section(SectionId::Table);
         writer.copy_section(SectionId::Memory);
     }
     writer.extend_section(SectionId::Global, layout.get_global_types(), encode_zero_global)?;
@@ -94,11 +95,30 @@ impl SectionWriter<'_> {
     }
 }
 
-fn encode_helper_type(helper: &Helper, sink: &mut Vec<u8>) {
-    let (parameters, results) = helper.get_signature();
-    sink.push(FUNCTION_TYPE_TAG);
-    parameters.encode(sink);
-    results.encode(sink);
+/// Encodes every type again, because validation also accepts the `sub final` prefix.
+fn build_types(info: &ModuleInfo, helpers: &[Helper]) -> TypeSection {
+    let mut section = TypeSection::new();
+    for function_type in &info.types {
+        let [parameters, results] = [function_type.params(), function_type.results()]
+            .map(|types| types.iter().copied().map(convert_type));
+        section.ty().function(parameters, results);
+    }
+    for (parameters, results) in helpers.iter().map(|helper| helper.get_signature()) {
+        section.ty().function(parameters.iter().copied(), results.iter().copied());
+    }
+    section
+}
+
+/// Encodes the table again, because validation also accepts the long form of `funcref`.
+fn build_tables(info: &ModuleInfo, target: Target) -> TableSection {
+    let mut section = TableSection::new();
+    if let Some(table) = info.table {
+        section.table(TableType { minimum: table.initial, maximum: table.maximum, ..RESIZE_TABLE });
+    }
+    if target == Target::NodeLocal {
+        section.table(RESIZE_TABLE);
+    }
+    section
 }
 
 fn encode_zero_global(value_type: &ValType, sink: &mut Vec<u8>) {

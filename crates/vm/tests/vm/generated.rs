@@ -11,7 +11,7 @@ use crate::state::restore_from_objects;
 use crate::validation::build_module;
 
 /// Set `VERACT_SEED_COUNT` for a longer run.
-fn get_seed_count(default_count: u64) -> u64 {
+pub fn get_seed_count(default_count: u64) -> u64 {
     std::env::var("VERACT_SEED_COUNT").map_or(default_count, |text| text.parse().unwrap())
 }
 
@@ -48,7 +48,7 @@ fn generate_address(random: &mut StdRng, memory_bytes: u32) -> u32 {
     boundary.max(8_192) + random.random_range(0..16) - 12
 }
 
-fn generate_script(random: &mut StdRng, memory_bytes: u32) -> Vec<Command> {
+pub fn generate_script(random: &mut StdRng, memory_bytes: u32) -> Vec<Command> {
     let command_count = random.random_range(0..5);
     let generate_command = |_| {
         let address = generate_address(random, memory_bytes);

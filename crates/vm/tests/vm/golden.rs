@@ -53,6 +53,6 @@ fn record_slot(process: &mut Process, entry: &HashedEntry, query_payload: &[u8])
     })
 }
 
-fn describe_outcome(outcome: &Outcome) -> Value {
+pub fn describe_outcome(outcome: &Outcome) -> Value {
     json!({ "status": outcome.status, "fuel_used": outcome.fuel_used, "output": hex::encode(&outcome.output) })
 }

@@ -102,13 +102,19 @@ fn modules_that_are_expensive_to_compile_are_refused() {
         (String::new(), locals(10_000), "local count"),
         (String::new(), "nop ".repeat(300_000), "function size"),
         (String::new(), "(i32.const 0)".repeat(1_001) + "return", "operand stack depth"),
-        (String::new(), locals(5_000) + &branches(5_000), "function compile cost"),
         (String::new(), "loop ".repeat(65) + &"end ".repeat(65), "loop nesting depth is 65"),
         (costly_function.repeat(200), String::new(), "module compile cost"),
         ("(func)".repeat(50_000), String::new(), "function count"),
         ("(table 10000000 funcref)".to_owned(), String::new(), "table size"),
     ] {
         assert_refused(&build_module(&fields, &body), expected);
+    }
+    let module = build_module("", &(locals(5_000) + &branches(5_000)));
+    for (error, limit) in [
+        (validate_module(&module).unwrap_err().to_string(), "524288"),
+        (SHARED_VM.load_module(&module).unwrap_err().to_string(), "2097152"),
+    ] {
+        assert!(error.contains("function compile cost") && error.contains(limit), "{error}");
     }
 }
 

@@ -14,6 +14,8 @@ import {
 import { rewriteModule, type RewrittenModule } from "./rewrite.js";
 
 const STACK_UNITS = 65_536;
+const LARGER_STACK_ADVICE =
+  "; use `veract verify`, or a Node.js Worker with resourceLimits.stackSizeMb = 32";
 
 export interface CompiledModule extends RewrittenModule {
   compiled: WebAssembly.Module;
@@ -44,17 +46,23 @@ interface GuestExports {
   veract_handle: GuestFunction;
 }
 
-/** Rewrites and compiles a module as it was uploaded. */
+/**
+ * Rewrites and compiles a module as it was uploaded. Storage has validated every module in the
+ * registry, so a failure here is a limit of this engine or SDK version and says nothing about a log.
+ */
 export async function compileModule(module: Uint8Array): Promise<CompiledModule> {
-  const rewritten = rewriteModule(module);
-  return {
-    ...rewritten,
-    compiled: await WebAssembly.compile(rewritten.bytes).catch(throwHostFailure),
-  };
+  try {
+    const rewritten = rewriteModule(module);
+    return { ...rewritten, compiled: await WebAssembly.compile(rewritten.bytes) };
+  } catch (error) {
+    throwHostFailure(error);
+  }
 }
 
-function throwHostFailure(cause: unknown): never {
-  throw new ResourceError(`the WebAssembly engine failed: ${describeError(cause)}`, { cause });
+function throwHostFailure(cause: unknown, advice = ""): never {
+  throw new ResourceError(`the WebAssembly engine failed: ${describeError(cause)}${advice}`, {
+    cause,
+  });
 }
 
 /**
@@ -139,6 +147,7 @@ export class Instance {
     } catch (error) {
       if (error instanceof HostCallError) return error;
       // Engines report the exhaustion of their own stack as a RangeError or InternalError.
+      if (error instanceof RangeError) throwHostFailure(error, LARGER_STACK_ADVICE);
       if (!(error instanceof WebAssembly.RuntimeError)) throwHostFailure(error);
       if (exports["veract:page_limit"].value === -1) throwHostFailure("out of memory");
       return {

@@ -15,6 +15,13 @@ import {
   skipInteger,
   ValueType,
 } from "./binary.js";
+import {
+  type BranchTable,
+  deduplicateLabels,
+  encodeBranchTable,
+  encodeSplitBranchTable,
+  MAX_ENGINE_TARGET_COUNT,
+} from "./branch-table.js";
 import { type FunctionType, HelperOffset, type Metering } from "./metering.js";
 
 const RUN_TERMINATORS = new Set<number>([
@@ -72,6 +79,8 @@ interface Immediates {
   callee?: number;
   /** The helper that replaces the instruction. */
   helperOffset?: number;
+  /** A `br_table` that engines refuse for its size. */
+  largeTable?: BranchTable;
 }
 
 interface Instruction extends Immediates {
@@ -112,8 +121,8 @@ function readImmediates(reader: Reader, opcode: number): Immediates {
     const blockType = reader.readByte();
     if (blockType !== EMPTY_BLOCK_TYPE) checkValueType(blockType);
   } else if (opcode === Opcode.brTable) {
-    readVector(reader, readUnsigned);
-    skipInteger(reader);
+    const table = { targets: readVector(reader, readUnsigned), defaultLabel: readUnsigned(reader) };
+    if (table.targets.length > MAX_ENGINE_TARGET_COUNT) return { largeTable: table };
   } else if (opcode === Opcode.f32Const || opcode === Opcode.f64Const) {
     reader.skipBytes(opcode === Opcode.f32Const ? 4 : 8);
   } else {
@@ -128,8 +137,9 @@ function readImmediates(reader: Reader, opcode: number): Immediates {
 export function readInstruction(reader: Reader): Instruction {
   const start = reader.offset;
   const opcode = reader.readByte();
-  const { callee, helperOffset } = readImmediates(reader, opcode);
-  return { opcode, callee, helperOffset, bytes: reader.bytes.subarray(start, reader.offset) };
+  const { callee, helperOffset, largeTable } = readImmediates(reader, opcode);
+  const bytes = reader.bytes.subarray(start, reader.offset);
+  return { opcode, callee, helperOffset, largeTable, bytes };
 }
 
 /** Splits the remaining instructions into runs, each of which is charged at its start. */
@@ -158,10 +168,14 @@ function getFloatType(opcode: number) {
 
 function writeInstruction(
   writer: Writer,
-  { opcode, bytes, callee, helperOffset }: Instruction,
+  { opcode, bytes, callee, helperOffset, largeTable }: Instruction,
   layout: ModuleLayout,
   localCount: number,
 ): void {
+  if (largeTable) {
+    writer.writeBytes(encodeSplitBranchTable(largeTable, localCount));
+    return;
+  }
   writer.writeBytes(
     helperOffset === undefined
       ? bytes
@@ -179,6 +193,30 @@ function writeInstruction(
   }
 }
 
+function readLocalDeclarations(reader: Reader): { count: number; type: number }[] {
+  return readVector(reader, () => ({ count: readUnsigned(reader), type: readValueType(reader) }));
+}
+
+/** Returns a body that is valid if and only if `body` is, in encodings that every engine reads. */
+export function normalizeForValidation(body: Uint8Array): Uint8Array {
+  const reader = new Reader(body);
+  const writer = new Writer();
+  readLocalDeclarations(reader);
+  writer.writeBytes(body.subarray(0, reader.offset));
+  while (reader.remainingLength > 0) {
+    const { bytes, helperOffset, largeTable } = readInstruction(reader);
+    if (largeTable) {
+      writer.writeBytes(encodeBranchTable(deduplicateLabels(largeTable)));
+    } else if (helperOffset === HelperOffset.copy || helperOffset === HelperOffset.fill) {
+      // The two instructions have the same type.
+      writer.writeBytes([Opcode.prefix, PrefixedOpcode.memoryFill, 0]);
+    } else {
+      writer.writeBytes(bytes);
+    }
+  }
+  return writer.getBytes();
+}
+
 export function instrumentBody(
   body: Uint8Array,
   type: FunctionType,
@@ -186,10 +224,7 @@ export function instrumentBody(
 ): Uint8Array {
   const { metering } = layout;
   const reader = new Reader(body);
-  const declarations = readVector(reader, () => ({
-    count: readUnsigned(reader),
-    type: readValueType(reader),
-  }));
+  const declarations = readLocalDeclarations(reader);
   const runs = readRuns(reader);
   const localCount = declarations.reduce((sum, { count }) => sum + count, type.parameters.length);
   const instructionCount = runs.reduce((sum, run) => sum + run.length, 0);

@@ -12,16 +12,27 @@ import {
   readVector,
   ValueType,
 } from "./binary.js";
-import { instrumentBody, type ModuleLayout, readInstruction } from "./instrument.js";
+import {
+  instrumentBody,
+  type ModuleLayout,
+  normalizeForValidation,
+  readInstruction,
+} from "./instrument.js";
 import { buildHelpers, type FunctionType, HelperOffset, Metering } from "./metering.js";
 
 const HEADER_BYTES = 8;
 const FUNCTION_TYPE_TAG = 0x60;
+/** `sub final` without supertypes, which is what a plain function type abbreviates. */
+const FINAL_SUBTYPE_TAG = 0x4f;
+const FUNCTION_REFERENCE_TYPE = 0x70;
+/** `ref null`, which the short form of a reference type omits. */
+const NULLABLE_REFERENCE_TAG = 0x63;
 const SectionId = {
   custom: 0,
   type: 1,
   import: 2,
   function: 3,
+  table: 4,
   memory: 5,
   global: 6,
   export: 7,
@@ -93,13 +104,29 @@ function encodeSized(content: ArrayLike<number>): Uint8Array {
 }
 
 function readType(reader: Reader): FunctionType {
-  ensure(reader.readByte() === FUNCTION_TYPE_TAG, "only function types are supported");
+  let tag = reader.readByte();
+  if (tag === FINAL_SUBTYPE_TAG && readUnsigned(reader) === 0) tag = reader.readByte();
+  ensure(tag === FUNCTION_TYPE_TAG, "only function types are supported");
   const type = {
     parameters: readVector(reader, readValueType),
     results: readVector(reader, readValueType),
   };
   ensureAtMost("result count", type.results.length, 1);
   return type;
+}
+
+function encodeType({ parameters, results }: FunctionType): number[] {
+  return [FUNCTION_TYPE_TAG, ...encodeSized(parameters), ...encodeSized(results)];
+}
+
+/** Reads a table and returns its shortest encoding. */
+function normalizeTable(reader: Reader): number[] {
+  const tag = reader.readByte();
+  const elementType = tag === NULLABLE_REFERENCE_TAG ? reader.readByte() : tag;
+  const flags = reader.readByte();
+  ensure(elementType === FUNCTION_REFERENCE_TYPE && flags <= 1, "unsupported table type");
+  const limits = Array.from({ length: flags + 1 }, () => readUnsigned(reader));
+  return [elementType, flags, ...limits.flatMap(encodeUnsigned)];
 }
 
 /** Returns the import's type index. */
@@ -136,7 +163,12 @@ function readExport(reader: Reader) {
   };
 }
 
-function buildExports(sections: Sections, { functionCount, metering }: ModuleLayout): number[][] {
+function encodeExport(name: string, kind: number, index: number): number[] {
+  return [...encodeSized(encodePayload(name)), kind, ...encodeUnsigned(index)];
+}
+
+/** Returns the function index of `veract_handle`. */
+function findHandler(sections: Sections): number {
   const handler = sections
     .readItems(SectionId.export, readExport)
     .find(({ name }) => name === "veract_handle");
@@ -144,6 +176,24 @@ function buildExports(sections: Sections, { functionCount, metering }: ModuleLay
     handler?.kind === ExternalKind.function,
     "the module does not export the function veract_handle",
   );
+  return handler.index;
+}
+
+/** Encodes the original module without the valid parts that some engines refuse. */
+function encodeForValidation(original: Sections, handler: number): Uint8Array<ArrayBuffer> {
+  const sections = new Sections(original.encodeModule());
+  const bodies = sections.readItems(SectionId.code, readSized).map(normalizeForValidation);
+  sections.replaceItems(SectionId.code, bodies.map(encodeSized));
+  sections.replaceItems(SectionId.export, [encodeExport("", ExternalKind.function, handler)]);
+  sections.contents.delete(SectionId.dataCount);
+  return sections.encodeModule();
+}
+
+function buildExports(
+  sections: Sections,
+  { functionCount, metering }: ModuleLayout,
+  handler: number,
+): number[][] {
   const exports: [name: string, kind: number, index: number][] = [
     ["memory", ExternalKind.memory, 0],
     ["veract:fuel", ExternalKind.global, metering.fuelGlobal],
@@ -151,7 +201,7 @@ function buildExports(sections: Sections, { functionCount, metering }: ModuleLay
     ["veract:page_limit", ExternalKind.global, metering.pageLimitGlobal],
     ["veract:get_global", ExternalKind.function, functionCount + HelperOffset.getGlobal],
     ["veract:set_global", ExternalKind.function, functionCount + HelperOffset.setGlobal],
-    ["veract_handle", ExternalKind.function, handler.index],
+    ["veract_handle", ExternalKind.function, handler],
   ];
   if (sections.contents.has(SectionId.start)) {
     exports.push([
@@ -160,19 +210,25 @@ function buildExports(sections: Sections, { functionCount, metering }: ModuleLay
       readUnsigned(sections.openSection(SectionId.start)),
     ]);
   }
-  return exports.map(([name, kind, index]) => [
-    ...encodeSized(encodePayload(name)),
-    kind,
-    ...encodeUnsigned(index),
-  ]);
+  return exports.map((entry) => encodeExport(...entry));
 }
 
 /** Returns the metered form of `module`, byte for byte as the VM specification defines it. */
 export function rewriteModule(module: Uint8Array): RewrittenModule {
-  // A valid module cannot refer to the globals, locals and functions that the rewrite appends.
-  ensure(WebAssembly.validate(module.slice()), "the module is not valid WebAssembly");
   const sections = new Sections(module);
   const types = sections.readItems(SectionId.type, readType);
+  sections.replaceItems(SectionId.type, types.map(encodeType));
+  const tables = sections.readItems(SectionId.table, normalizeTable);
+  if (tables.length > 0) sections.replaceItems(SectionId.table, tables);
+  else sections.contents.delete(SectionId.table);
+  sections.contents.delete(SectionId.custom);
+  const handler = findHandler(sections);
+  // A valid module cannot refer to the globals, locals and functions that the rewrite appends.
+  ensure(
+    WebAssembly.validate(module.slice()) ||
+      WebAssembly.validate(encodeForValidation(sections, handler)),
+    "the module is not valid WebAssembly",
+  );
   const importCount = sections.readItems(SectionId.import, readImport).length;
   const functionTypes = sections.readItems(
     SectionId.function,
@@ -193,25 +249,17 @@ export function rewriteModule(module: Uint8Array): RewrittenModule {
     ensure(type, `function ${index} has no type`);
     return instrumentBody(body, type, layout);
   });
-  sections.appendItems(
-    SectionId.type,
-    helpers.map(({ parameters, results }) => [
-      FUNCTION_TYPE_TAG,
-      ...encodeSized(parameters),
-      ...encodeSized(results),
-    ]),
-  );
+  sections.appendItems(SectionId.type, helpers.map(encodeType));
   sections.appendItems(
     SectionId.function,
     helpers.map((_, offset) => encodeUnsigned(types.length + offset)),
   );
   sections.appendItems(SectionId.global, [ZERO_I64_GLOBAL, ZERO_I32_GLOBAL, ZERO_I32_GLOBAL]);
-  sections.replaceItems(SectionId.export, buildExports(sections, layout));
+  sections.replaceItems(SectionId.export, buildExports(sections, layout, handler));
   sections.replaceItems(
     SectionId.code,
     [...bodies, ...helpers.map(({ body }) => body)].map(encodeSized),
   );
-  for (const id of [SectionId.custom, SectionId.start, SectionId.dataCount])
-    sections.contents.delete(id);
+  for (const id of [SectionId.start, SectionId.dataCount]) sections.contents.delete(id);
   return { bytes: sections.encodeModule(), ...memory, mutableGlobalCount: mutableGlobals.length };
 }

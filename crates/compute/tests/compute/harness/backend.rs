@@ -183,7 +183,10 @@ impl Backend {
                     records.filter(|(height, _)| *height > after_height).cloned().collect(),
                 )
             }
-            Request::GetBlob(_) => Response::Blob(veract_examples::STRESS.bytes.into()),
+            Request::GetBlob(hash) => {
+                let mut modules = veract_examples::EXAMPLE_MODULES.iter();
+                Response::Blob(modules.find(|module| module.hash() == hash).unwrap().bytes.into())
+            }
             Request::GetObjects(hashes) => Response::Objects(
                 hashes.iter().map(|hash| self.objects.get(hash).cloned()).collect(),
             ),

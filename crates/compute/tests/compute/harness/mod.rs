@@ -37,7 +37,7 @@ pub struct Harness {
     /// The results, escalations and peer reports that units sent.
     pub recorded: Vec<(NodeId, Packet)>,
     options: ComputeOptions,
-    vm: Arc<Vm>,
+    pub vm: Arc<Vm>,
     machines: BTreeMap<MachineId, (ComputeMachine, Vec<Input>)>,
     /// The shards of each subscriber, and the last height sent to it.
     subscriptions: BTreeMap<MachineId, (Vec<ShardId>, Height)>,

@@ -23,6 +23,8 @@ pub struct CallData {
     pub output: Vec<u8>,
     pub host_fuel: u64,
     pub failure: Option<Failure>,
+    /// A handler that is an import has no calling instance to ask for it.
+    pub memory: Option<wasmi::Memory>,
 }
 
 type Failure = (Status, Vec<u8>);
@@ -59,6 +61,7 @@ impl PortableModule {
         let mut store = Store::new(self.module.engine(), data);
         let instance = self.linker.instantiate_and_start(&mut store, &self.module).unwrap();
         write_state(&mut store, instance, state);
+        store.data_mut().memory = instance.get_memory(&store, "memory");
         let declared_maximum = instance.get_memory(&store, "memory").unwrap().ty(&store).maximum();
         let max_page_count = declared_maximum.unwrap_or(u64::MAX).min(limits.memory_pages.into());
         let [fuel, stack, page_limit] = ["veract:fuel", "veract:stack", "veract:page_limit"]
@@ -215,7 +218,7 @@ fn run_host_call(
     mut caller: HostCaller,
     function: impl FnOnce(&mut [u8], &mut CallData) -> Result<u32, Failure>,
 ) -> Result<(), Error> {
-    let memory = caller.get_export("memory").unwrap().into_memory().unwrap();
+    let memory = caller.data().memory.unwrap();
     let (memory, data) = memory.data_and_store_mut(&mut caller);
     match function(memory, data) {
         Ok(byte_count) => data.host_fuel += 100 + u64::from(byte_count),
