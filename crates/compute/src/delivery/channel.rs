@@ -7,17 +7,14 @@ use veract_protocol::{
     Delivery, Hash, Height, MILLISECOND, Message, MessageId, SECOND, wire::ChannelRange,
 };
 
-use super::estimate_delivery_size;
+use super::{
+    estimate_delivery_size,
+    window::{Backlog, Window},
+};
 use crate::execution::{OwnerKey, ProcessKey};
 
-/// Limits of what is sent and not yet confirmed.
-const WINDOW_MESSAGES: usize = 4_096;
+/// Limit of what is sent and not yet confirmed.
 const WINDOW_BYTES: usize = 2 << 20;
-/// The window of a channel that floods a lane which other owners use. Their messages share blocks
-/// with its batches, so the size of a batch adds to their latency.
-const SHARED_WINDOW_MESSAGES: usize = 192;
-/// A channel floods once this many consecutive polls have left messages outside its window.
-const FLOOD_POLL_COUNT: u32 = 8;
 const MIN_SPECULATION_TIMEOUT: u64 = 30 * MILLISECOND;
 const MIN_RETRY_DELAY: u64 = 300 * MILLISECOND;
 /// Below the time for which a scheduler keeps one member's attestation, so that retries meet there.
@@ -83,8 +80,7 @@ pub struct Channel {
     sent_bytes: usize,
     /// Whether a message in flight may have been attested only with a premise.
     is_speculative: bool,
-    backlogged_poll_count: u32,
-    window_messages: usize,
+    window: Window,
 }
 
 impl Channel {
@@ -99,8 +95,7 @@ impl Channel {
             sent_count: 0,
             sent_bytes: 0,
             is_speculative: false,
-            backlogged_poll_count: 0,
-            window_messages: WINDOW_MESSAGES,
+            window: Window::default(),
         }
     }
 
@@ -138,7 +133,7 @@ impl Channel {
 
     /// Passes the unsent messages that fit in the window to `send`.
     pub fn fill_window(&mut self, mut send: impl FnMut(&PendingDelivery)) {
-        while self.sent_count < self.window_messages
+        while self.sent_count < self.window.message_limit()
             && self.sent_bytes < WINDOW_BYTES
             && let Some(message) = self.messages.get(self.sent_count)
         {
@@ -150,12 +145,16 @@ impl Channel {
 
     /// Adapts the window after a poll. `is_lane_shared` tells whether other owners use the target lane.
     /// `window_scale` multiplies the message limit.
-    pub fn resize_window(&mut self, is_lane_shared: bool, window_scale: usize) {
-        self.backlogged_poll_count =
-            if self.has_unsent() { self.backlogged_poll_count.saturating_add(1) } else { 0 };
-        let is_flooding = self.backlogged_poll_count >= FLOOD_POLL_COUNT;
-        self.window_messages = window_scale
-            * if is_flooding && is_lane_shared { SHARED_WINDOW_MESSAGES } else { WINDOW_MESSAGES };
+    pub fn resize_window(&mut self, now: Instant, is_lane_shared: bool, window_scale: usize) {
+        let Some(first_sequence) = self.first().map(|first| first.delivery.sequence) else {
+            return;
+        };
+        let backlog = Backlog {
+            first_sequence,
+            sent_count: self.sent_count,
+            message_count: self.messages.len(),
+        };
+        self.window.resize(now, backlog, is_lane_shared, window_scale);
     }
 
     /// Treats every message as unsent.

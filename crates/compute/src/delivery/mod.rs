@@ -7,6 +7,7 @@ mod outbox;
 mod results;
 mod route;
 mod timers;
+mod window;
 
 pub use channel::PendingDelivery;
 pub use outbox::Outbox;

@@ -325,6 +325,7 @@ impl Outbox {
                 *owner != channel.owner && context.now < *until
             };
             channel.resize_window(
+                context.now,
                 recent_owners.iter().any(is_other_user),
                 compute_window_scale(self.poll_interval),
             );

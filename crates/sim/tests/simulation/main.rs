@@ -4,6 +4,7 @@ mod collusion;
 mod delivery;
 mod dishonest;
 mod failover;
+mod flow_control;
 mod handover;
 mod limits;
 mod recovery;

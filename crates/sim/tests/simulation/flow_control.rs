@@ -1,0 +1,50 @@
+//! Overloads that must end by themselves.
+
+use veract_protocol::{MILLISECOND, SECOND};
+use veract_sim::Layout;
+
+use crate::support::Simulation;
+
+#[test]
+fn channel_drains_a_burst_under_steady_load_while_another_owner_uses_its_lane() {
+    const INTERVAL: u64 = 50 * MILLISECOND;
+    const MESSAGES_PER_INTERVAL: u64 = 300;
+    // With these round trips, the steady load is several times the smallest window per round trip.
+    let layout = Layout { network_delay: 20 * MILLISECOND, ..Layout::default() };
+    let Simulation { mut world, mut workload, process, .. } = Simulation::with_layout(1, layout);
+    let target = workload.stress[2];
+    let registry = world.oracle.registry().clone();
+    assert_eq!(registry.get_lane(target.shard()), registry.get_lane(process.shard()));
+    let key = veract_protocol::testing::derive_key("neighbor");
+    let neighbor = veract_examples::PlannedSpawn::new(
+        &veract_examples::STRESS,
+        key.public_key(),
+        process.shard(),
+        0,
+        Vec::new(),
+    );
+    world.submit_messages([neighbor.sign(
+        registry.network_id(),
+        &key,
+        world.get_time() + 60 * SECOND,
+    )]);
+    world.wait_until_settled();
+
+    let (mut expected_slot, mut backlogs) = (world.oracle.get_last_slot(target), Vec::new());
+    for step in 0..80 {
+        let counts = if step == 20 { &[4_000; 6][..] } else { &[MESSAGES_PER_INTERVAL] };
+        for count in counts {
+            let message =
+                workload.sign_message(&world, process, format!("fanout {count} {target} "));
+            world.submit_messages([message]);
+            expected_slot += count;
+        }
+        let message = workload.sign_message(&world, neighbor.process, "relay 1");
+        world.submit_messages([message]);
+        world.run_for(INTERVAL);
+        backlogs.push(expected_slot - world.oracle.get_last_slot(target));
+    }
+    let [before, after] = [10..20, 70..80].map(|steps| *backlogs[steps].iter().max().unwrap());
+    assert!(after <= before + MESSAGES_PER_INTERVAL, "backlog by step: {backlogs:?}");
+    world.heal_and_verify();
+}
