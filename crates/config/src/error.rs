@@ -19,6 +19,8 @@ pub enum ConfigError {
          generate --out {0}`"
     )]
     MissingKeyFile(PathBuf),
+    #[error("{} has no backup.toml, so it is no backup or its copy was interrupted", .0.display())]
+    IncompleteBackup(PathBuf),
     #[error("invalid network layout: {0}")]
     InvalidLayout(String),
 }

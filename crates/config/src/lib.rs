@@ -1,6 +1,7 @@
 //! The formats that operators handle: key files, the genesis file, node configurations, the
 //! inventory from which all three are generated, and the status that a node reports.
 
+mod backup_record;
 mod directory;
 mod error;
 mod file;
@@ -12,6 +13,7 @@ mod report;
 mod sites;
 mod sizing;
 
+pub use backup_record::BackupRecord;
 pub use directory::NetworkDirectory;
 pub use error::{ConfigError, Result};
 pub use inventory::{Admission, Inventory, NodeGroup, PlannedNode};

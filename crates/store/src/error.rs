@@ -35,6 +35,14 @@ pub enum StoreError {
     /// The data directory was written by another release.
     #[error("file {file_name} has format version {found}; this release reads version {expected}")]
     UnsupportedVersion { file_name: String, found: u32, expected: u32 },
+    /// The directory is a copy, whose use the operator or its peers have to allow.
+    #[error("the directory is a backup or was restored from one; start it with `veract node`")]
+    Restored,
+    /// The store to be copied cannot be read whole.
+    #[error(
+        "{file_name} is damaged; use another node or backup, or wait for the node to repair it"
+    )]
+    DamagedSource { file_name: String },
     /// A size in [`StoreOptions`](crate::StoreOptions) is out of range.
     #[error("store option {name} is {value}, but must be between 1 KiB and 1 GiB")]
     InvalidOption { name: &'static str, value: usize },

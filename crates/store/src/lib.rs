@@ -4,6 +4,7 @@
 //! into compressed, indexed segments. The crate starts no threads and reads no clock: callers run
 //! its blocking calls on their own workers.
 
+mod backup;
 mod cache;
 mod checksum;
 mod compression;
@@ -21,8 +22,11 @@ mod segment;
 mod store;
 mod wal;
 
+pub use backup::{CopySummary, RESTORE_MARKER_NAME, copy_store};
 pub use compression::Compression;
-pub use disk::{DirectoryDisk, Disk, DiskFile, DiskSnapshot, MemoryDisk, Placement, VolumeStatus};
+pub use disk::{
+    DirectoryDisk, Disk, DiskFile, DiskSnapshot, MemoryDisk, Placement, ReadOnlyDisk, VolumeStatus,
+};
 pub use error::{Result, StoreError};
 pub use health::StoreHealth;
 pub use lane::LaneLog;

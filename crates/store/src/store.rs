@@ -6,10 +6,11 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
-use veract_protocol::{Hash, LaneId, NetworkId};
+use veract_protocol::{Hash, Height, LaneId, NetworkId};
 
+use crate::backup::RESTORE_MARKER_NAME;
 use crate::disk::{Disk, Placement, VolumeStatus};
-use crate::error::{Result, StoreError};
+use crate::error::{Result, StoreError, ignore_damage};
 use crate::files::Files;
 use crate::health::StoreHealth;
 use crate::lane::{
@@ -71,6 +72,9 @@ impl Store {
         options: StoreOptions,
     ) -> Result<Arc<Self>> {
         options.validate()?;
+        if ignore_damage(disk.open_file(RESTORE_MARKER_NAME))?.is_some() {
+            return Err(StoreError::Restored);
+        }
         let files = Files::new(disk, network_id.0);
         let (mut states, sealed_lanes) = (BTreeMap::new(), list_sealed_lanes(&files)?);
         for &lane in &sealed_lanes {
@@ -232,6 +236,10 @@ impl Store {
         };
         self.lanes.read().values().for_each(|lane| lane.add_statistics(&mut statistics));
         statistics
+    }
+
+    pub(crate) fn list_heights(&self) -> BTreeMap<LaneId, Height> {
+        self.lanes.read().iter().map(|(lane, log)| (*lane, log.get_last_height())).collect()
     }
 
     fn list_lanes(&self) -> Vec<LaneLog> {

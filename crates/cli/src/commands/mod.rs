@@ -2,6 +2,7 @@
 //! `run(Arguments, &GlobalOptions) -> CommandResult`.
 
 mod audit;
+mod backup;
 mod bench;
 mod cluster;
 mod completions;
@@ -16,6 +17,7 @@ mod node;
 mod pause;
 mod policy;
 mod query;
+mod restore;
 mod resume;
 mod retire;
 mod send;
@@ -67,6 +69,8 @@ define_commands! {
     Node => node,
     Network => network,
     Key => key,
+    Backup => backup,
+    Restore => restore,
     Verify => verify,
     Audit => audit,
     Dispute => dispute,

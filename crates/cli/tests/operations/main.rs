@@ -1,6 +1,7 @@
 //! Operating a network through the `veract` binary, with one OS process per node.
 
 mod authorization;
+mod backup;
 mod benchmarks;
 mod cluster_commands;
 mod compatibility;

@@ -190,7 +190,7 @@ impl Disk for DirectoryDisk {
 }
 
 /// Returns the paths of the removed files that the volumes of `data_directory` may still hold.
-pub(crate) fn read_tombstones(data_directory: &Path) -> io::Result<BTreeSet<PathBuf>> {
+pub(super) fn read_tombstones(data_directory: &Path) -> io::Result<BTreeSet<PathBuf>> {
     let bytes = match fs::read(data_directory.join(TOMBSTONE_FILE_NAME)) {
         Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
         result => result?,
@@ -200,7 +200,7 @@ pub(crate) fn read_tombstones(data_directory: &Path) -> io::Result<BTreeSet<Path
 }
 
 /// Returns the base names of the files directly in `directory`.
-pub(crate) fn list_directory(directory: &Path) -> io::Result<Vec<String>> {
+pub(super) fn list_directory(directory: &Path) -> io::Result<Vec<String>> {
     let mut names = Vec::new();
     for entry in fs::read_dir(directory)? {
         let entry = entry?;
@@ -216,7 +216,7 @@ fn is_write_protection(error: &io::Error) -> bool {
 }
 
 /// Creates `directory` and its missing ancestors, and makes each of them durable.
-pub(crate) fn create_directory(directory: &Path) -> io::Result<()> {
+pub(super) fn create_directory(directory: &Path) -> io::Result<()> {
     if directory.is_dir() {
         return Ok(());
     }

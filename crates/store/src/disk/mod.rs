@@ -2,6 +2,7 @@
 
 mod directory;
 mod memory;
+mod read_only;
 mod volume;
 
 use std::io;
@@ -10,6 +11,7 @@ use std::time::Duration;
 
 pub use directory::DirectoryDisk;
 pub use memory::{DiskSnapshot, MemoryDisk};
+pub use read_only::ReadOnlyDisk;
 
 /// The volumes on which a new file may be created.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

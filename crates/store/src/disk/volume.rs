@@ -33,7 +33,9 @@ impl Volume {
     /// Creates and locks the directory at `path`.
     pub fn open(path: &Path) -> io::Result<Arc<Self>> {
         let open = || {
-            let path = std::path::absolute(path)?;
+            create_directory(&std::path::absolute(path)?)?;
+            // Tombstones name their files by this path.
+            let path = path.canonicalize()?;
             Ok(Arc::new(Self {
                 _lock_file: lock_directory(&path)?,
                 failure: Mutex::default(),
@@ -161,7 +163,6 @@ fn query_space(directory: &Path) -> io::Result<(u64, u64)> {
 }
 
 fn lock_directory(directory: &Path) -> io::Result<File> {
-    create_directory(directory)?;
     let path = directory.join(LOCK_FILE_NAME);
     // A volume that has become read-only still serves its files.
     let file = File::create(&path).or_else(|error| File::open(&path).map_err(|_| error))?;

@@ -199,6 +199,18 @@ impl Index {
     }
 }
 
+/// Returns the names of the runs in `directory` that are within sources `0..source_count`.
+pub(crate) fn list_run_files(
+    files: &Files,
+    directory: &str,
+    source_count: u32,
+) -> io::Result<Vec<(String, Placement)>> {
+    let parse_end = |name: &str| name.strip_suffix(RUN_SUFFIX)?.split_once('-')?.1.parse().ok();
+    let mut names = files.disk.list_files(directory)?;
+    names.retain(|name| parse_end(name).is_some_and(|end: u32| end <= source_count));
+    Ok(names.iter().map(|name| (format!("{directory}/{name}"), Placement::AnyVolume)).collect())
+}
+
 /// Returns how many sources, from the first, intact runs cover without a gap.
 fn count_covered_sources(runs: &[Arc<Run>]) -> u32 {
     runs.iter().fold(0, |count, run| {

@@ -1,13 +1,13 @@
 //! The list of a lane's segments. Writing it is the commit point of sealing.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::RangeInclusive;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use veract_protocol::{Hash, Height, LaneId};
 
-use crate::error::Result;
+use crate::error::{Result, StoreError};
 use crate::files::{Files, Format};
 use crate::segment::Segment;
 
@@ -18,7 +18,7 @@ const COPY_SUFFIXES: [&str; 2] = [".manifest", ".manifest-copy"];
 const MANIFEST_DIRECTORY: &str = "manifests";
 
 #[derive(Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
-pub(super) struct Manifest {
+pub(crate) struct Manifest {
     /// Indexed by segment number.
     pub segments: Vec<SegmentDescriptor>,
     /// The Merkle peaks at the last sealed block.
@@ -31,7 +31,7 @@ pub(super) struct Manifest {
 }
 
 #[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
-pub(super) struct SegmentDescriptor {
+pub(crate) struct SegmentDescriptor {
     pub last_height: Height,
     /// The lane's root at `last_height`. It authenticates a repair even if the file is lost.
     pub root: Hash,
@@ -41,7 +41,7 @@ pub(super) fn get_lane_path(lane: LaneId, name: &str) -> String {
     format!("lane-{lane}/{name}")
 }
 
-pub(super) fn get_segment_name(lane: LaneId, segment_number: u32) -> String {
+pub(crate) fn get_segment_name(lane: LaneId, segment_number: u32) -> String {
     get_lane_path(lane, &format!("segments/{segment_number:010}.segment"))
 }
 
@@ -53,6 +53,22 @@ pub(crate) fn list_sealed_lanes(files: &Files) -> Result<BTreeSet<LaneId>> {
         lanes.extend(stems.iter().filter_map(|stem| stem.parse().ok()).map(LaneId));
     }
     Ok(lanes)
+}
+
+/// Reads all manifests of a store that may be running.
+pub(crate) fn read_manifests(files: &Files) -> Result<BTreeMap<LaneId, Manifest>> {
+    let names = files.disk.list_files(MANIFEST_DIRECTORY)?;
+    let stems = COPY_SUFFIXES
+        .iter()
+        .flat_map(|suffix| names.iter().filter_map(move |name| name.strip_suffix(suffix)));
+    let lanes = BTreeSet::from_iter(stems.filter_map(|stem| stem.parse().ok()).map(LaneId));
+    let read_manifest = |lane| match Manifest::read(files, lane)? {
+        manifest if manifest.segments.is_empty() => {
+            Err(StoreError::DamagedSource { file_name: format!("the manifest of lane {lane}") })
+        }
+        manifest => Ok((lane, manifest)),
+    };
+    lanes.into_iter().map(read_manifest).collect()
 }
 
 fn get_copy_names(lane: LaneId) -> [String; 2] {

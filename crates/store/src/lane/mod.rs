@@ -24,20 +24,22 @@ use parking_lot::{Mutex, RwLock};
 use veract_protocol::{Certificate, HashedBlock, Height, LaneId};
 
 pub(crate) use self::blocks::scan_recent_segments;
-pub(crate) use self::manifest::list_sealed_lanes;
-use self::manifest::{Manifest, get_lane_path};
+use self::manifest::get_lane_path;
+pub(crate) use self::manifest::{Manifest, get_segment_name, list_sealed_lanes, read_manifests};
 pub(crate) use self::operation::Operation;
 use self::repair::SegmentDamage;
 use self::scrub::ScrubCursor;
 pub(crate) use self::state::LaneState;
 use crate::cache::Cache;
+use crate::disk::Placement;
 use crate::error::Result;
 use crate::files::Files;
-use crate::index::{Index, PageCache};
+use crate::index::{Index, PageCache, list_run_files};
 use crate::segment::{IndexedBlock, Segment};
 use crate::wal::Wal;
 use crate::{StoreOptions, StoreStatistics};
 
+const INDEX_DIRECTORY: &str = "index";
 const MAX_OPEN_SEGMENT_COUNT: usize = 128;
 const TYPICAL_BLOCK_BYTES: usize = 16 << 10;
 
@@ -90,7 +92,7 @@ struct Lane {
 impl LaneLog {
     /// Returns a log whose index has no runs yet; see [`Self::load_index`].
     pub(crate) fn new(shared: Arc<SharedResources>, state: LaneState) -> Self {
-        let index_directory = get_lane_path(state.lane, "index");
+        let index_directory = get_lane_path(state.lane, INDEX_DIRECTORY);
         Self(Arc::new(Lane {
             id: state.lane,
             index: Index::new(&shared.files, &shared.page_cache, index_directory),
@@ -190,4 +192,17 @@ impl LaneLog {
     fn get_manifest(&self) -> Arc<Manifest> {
         self.0.state.read().manifest.clone()
     }
+}
+
+/// Returns the files of `lane` that can be rebuilt from its blocks: its snapshot and index runs.
+/// A run beyond `manifest` is left out, since its segment may yet be sealed with other blocks.
+pub(crate) fn list_derived_files(
+    files: &Files,
+    lane: LaneId,
+    manifest: &Manifest,
+) -> Result<Vec<(String, Placement)>> {
+    let directory = get_lane_path(lane, INDEX_DIRECTORY);
+    let mut names = list_run_files(files, &directory, manifest.get_segment_count())?;
+    names.push((get_lane_path(lane, snapshot::SNAPSHOT_NAME), Placement::Primary));
+    Ok(names)
 }

@@ -10,7 +10,7 @@ use crate::error::Result;
 use crate::files::Format;
 
 const SNAPSHOT_FORMAT: Format = Format { magic: *b"VRCT-SNP", version: 1 };
-const SNAPSHOT_NAME: &str = "snapshot";
+pub(super) const SNAPSHOT_NAME: &str = "snapshot";
 
 impl LaneLog {
     /// Durably replaces the snapshot with `bytes`, the state after the block at `height`. Blocking.

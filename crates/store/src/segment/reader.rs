@@ -53,6 +53,13 @@ impl Segment {
         self.get_height_at(start)..end_height.min(self.get_height_at(u32::MAX))
     }
 
+    /// Checks the checksum of every frame.
+    pub fn verify_frames(&self) -> io::Result<()> {
+        let mut buffer = Vec::new();
+        (0..self.get_frame_count())
+            .try_for_each(|index| self.read_frame(index, &mut buffer).map(drop))
+    }
+
     /// Reads a frame into `buffer` and returns its verified, still compressed contents.
     pub fn read_frame<'a>(
         &self,

@@ -3,6 +3,7 @@
 //! The log is read only at startup. Every start opens a new file, so bytes after a torn record are
 //! never mistaken for new records.
 
+mod capture;
 mod file;
 mod pool;
 mod recovery;
@@ -12,6 +13,7 @@ mod writer;
 use bytes::Bytes;
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
+pub(crate) use self::capture::{CapturedFiles, capture_log};
 use self::file::WalFile;
 use self::pool::FilePool;
 pub(crate) use self::upgrade::SealedBlockScanner;

@@ -1,5 +1,6 @@
 //! Tests of the store through its public API, against an in-memory model.
 
+mod backup;
 mod concurrency;
 mod contract;
 mod crash;

@@ -14,7 +14,7 @@ use crate::options::GlobalOptions;
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// Configuration of the running storage node on this machine; its key authorizes the command
+    /// Configuration of the running or restored storage node on this machine; its key authorizes the command
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
     /// Confirm that assignments which only the missing members hold may be lost and their slots
@@ -25,6 +25,9 @@ pub struct Arguments {
 
 pub fn run(arguments: Arguments, options: &GlobalOptions) -> CommandResult {
     let config = NodeConfig::read(&arguments.config)?;
+    if crate::commands::restore::accept_restore(&config, arguments.yes, options)? {
+        return Ok(());
+    }
     let network_id = read_registry(&config.network_file)?.network_id();
     let report = fetch_local_report(&config, network_id);
     let report = report.map_err(anyhow::Error::msg).or_unavailable()?;

@@ -15,10 +15,11 @@ use crate::compression::{Compression, compress_into, decompress_into};
 use crate::disk::{DiskFile, Placement};
 use crate::error::{Result, create_damage_error, ignore_damage};
 use crate::files::{Files, Format, WRITEBACK_BYTES};
-use crate::index::{Index, PageCache, Table, join_fields};
+use crate::index::{Index, PageCache, Table, join_fields, list_run_files};
 
 const PACK_FORMAT: Format = Format { magic: *b"VRCT-OBJ", version: 1 };
 const PACK_DIRECTORY: &str = "objects/packs";
+const INDEX_DIRECTORY: &str = "objects/index";
 const PACK_SUFFIX: &str = ".pack";
 
 /// Rows of hash prefix (8), pack (4), offset (4) and length (4).
@@ -56,7 +57,7 @@ impl ObjectStore {
         let stems = files.recover_directory(PACK_DIRECTORY, PACK_SUFFIX)?;
         let number = stems.iter().filter_map(|stem| stem.parse().ok()).max().unwrap_or(0);
         let active_pack = RwLock::new(scan_pack(files, number)?);
-        let index = Index::new(files, cache, "objects/index".to_owned());
+        let index = Index::new(files, cache, INDEX_DIRECTORY.to_owned());
         index.load_runs(number)?;
         Ok(Self {
             active_pack,
@@ -230,6 +231,19 @@ fn scan_pack(files: &Files, number: u32) -> Result<PackContents> {
         pack.is_closed = pack.length < bytes.len() as u64;
     }
     Ok(pack)
+}
+
+/// Returns the names of the index runs and then the packs, so that no run is newer than the packs.
+pub(crate) fn list_object_files(files: &Files) -> io::Result<Vec<(String, Placement)>> {
+    let mut names = list_run_files(files, INDEX_DIRECTORY, u32::MAX)?;
+    let numbers = list_pack_numbers(files)?.into_iter();
+    names.extend(numbers.map(|number| (get_pack_name(number), Placement::AnyVolume)));
+    Ok(names)
+}
+
+fn list_pack_numbers(files: &Files) -> io::Result<Vec<u32>> {
+    let names = files.disk.list_files(PACK_DIRECTORY)?;
+    Ok(names.iter().filter_map(|name| name.strip_suffix(PACK_SUFFIX)?.parse().ok()).collect())
 }
 
 fn get_pack_name(number: u32) -> String {

@@ -1,0 +1,94 @@
+//! Backup and restore, with the commands of docs/operations.md.
+
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+
+use crate::load::Load;
+use crate::support::*;
+
+/// Runs the `sh` block that follows `heading` in docs/operations.md.
+fn run_documented_commands(directory: &Path, heading: &str) {
+    let (_, section) = include_str!("../../../../docs/operations.md").split_once(heading).unwrap();
+    let script = section.split("```").nth(1).unwrap().strip_prefix("sh").unwrap();
+    let executable_directory = Path::new(EXECUTABLE).parent().unwrap().display();
+    let mut command = Command::new("/bin/sh");
+    command.args(["-ec", script]).current_dir(directory).env("VERACT_NETWORK", "network.toml");
+    command.env("PATH", format!("{executable_directory}:{}", std::env::var("PATH").unwrap()));
+    let output = command.output().unwrap();
+    assert!(output.status.success(), "{script}{}", String::from_utf8_lossy(&output.stderr));
+}
+
+fn start_network() -> ClusterDirectory {
+    let directory = ClusterDirectory::new();
+    run_json(directory.path(), "cluster up --dir . --schedulers 2 --compute 3 --storage 3");
+    run_json(directory.path(), "key generate --out user.key");
+    directory
+}
+
+/// Spawns a process, and returns the command that sends it a message.
+fn spawn_counter(directory: &Path) -> String {
+    let spawned = run_json(directory, "spawn example:counter --key user.key --wait");
+    format!("send {} --key user.key --wait", spawned["process"].as_str().unwrap())
+}
+
+#[test]
+fn network_restored_from_a_backup_taken_under_load_passes_the_audit() {
+    let directory = start_network();
+    let (path, cluster) = (directory.path(), directory.open_cluster().unwrap());
+    let load = Load::start(&cluster);
+    load.wait_for_progress();
+    run_documented_commands(path, "## Backups");
+    load.finish_and_verify(&cluster);
+    // The backup lacks these changes.
+    let lost_send = spawn_counter(path);
+    run_json(path, "network remove-node scheduler-1 --no-wait");
+
+    run_documented_commands(path, "### Restoring the whole network");
+    assert_failure(path, &lost_send, 2, "unknown process");
+    assert_eq!(run_json(path, &spawn_counter(path))["slot"], 2);
+    assert!(run_json(path, "audit")["slot_count"].as_u64().unwrap() > 20);
+}
+
+#[test]
+fn restored_node_rejoins_a_running_tier_and_loses_nothing() {
+    let directory = start_network();
+    let (path, cluster) = (directory.path(), directory.open_cluster().unwrap());
+    let send = spawn_counter(path);
+    run_documented_commands(path, "## Backups");
+    assert_eq!(run_json(path, &send)["slot"], 2);
+    let restore = "restore backups/monday --config nodes/storage-0/node.toml";
+    assert_failure(path, restore, 2, "is not empty");
+    cluster.kill_node("storage-0").unwrap();
+    run_documented_commands(path, "### Restoring one node");
+    cluster.kill_node("storage-1").unwrap();
+    assert_eq!(run_json(path, &send)["slot"], 3);
+}
+
+#[test]
+fn restored_tier_binds_no_slot_without_consent() {
+    let directory = start_network();
+    let path = directory.path();
+    let backup = "backup --config nodes/storage-0/node.toml --out saved";
+    run_json(path, backup);
+    assert_failure(path, backup, 2, "is not empty");
+    assert_failure(path, "backup --config nodes/compute-0/node.toml --out other", 2, "no store");
+    assert_failure(path, "restore data --config nodes/storage-0/node.toml", 2, "no backup");
+    assert_failure(path, "restore saved --config nodes/compute-0/node.toml", 2, "not a storage");
+    spawn_counter(path);
+    run_json(path, "cluster down --dir .");
+
+    // storage-2 keeps its disk, but cannot show that it has every certified block.
+    for name in ["storage-0", "storage-1"] {
+        fs::remove_dir_all(path.join("data").join(name)).unwrap();
+    }
+    run_json(path, "restore saved --config nodes/storage-0/node.toml");
+    // Moving the backup into place is no way around the consent.
+    fs::rename(path.join("saved"), path.join("data/storage-1")).unwrap();
+    assert_failure(path, "cluster up --dir .", 3, "accept-data-loss");
+    for name in ["storage-0", "storage-1"] {
+        let config = format!("--config nodes/{name}/node.toml");
+        assert_failure(path, &format!("node {config}"), 3, "was restored from a backup");
+        assert_failure(path, &format!("network accept-data-loss {config}"), 2, "--yes");
+    }
+}

@@ -1,0 +1,67 @@
+//! `backup.toml`, which describes a backup or a restored data directory and marks it complete.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::path::Path;
+
+use serde::{Deserialize, Serialize};
+use veract_protocol::{Height, LaneId, NetworkId};
+
+use crate::file::{WriteMode, check_version, read_toml, write_toml};
+use crate::{ConfigError, Result, format_lane};
+
+const BACKUP_RECORD_VERSION: u32 = 1;
+const FILE_NAME: &str = "backup.toml";
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct BackupRecord {
+    version: u32,
+    pub network_id: NetworkId,
+    /// Seconds since the Unix epoch. The backup holds everything that the node had stored by then.
+    pub created_at: u64,
+    /// The height of the last block, by lane.
+    pub heights: BTreeMap<String, Height>,
+}
+
+impl BackupRecord {
+    pub fn new(network_id: NetworkId, created_at: u64, heights: BTreeMap<LaneId, Height>) -> Self {
+        let heights =
+            heights.into_iter().map(|(lane, height)| (format_lane(lane), height)).collect();
+        Self { version: BACKUP_RECORD_VERSION, network_id, created_at, heights }
+    }
+
+    pub fn read(directory: &Path) -> Result<Self> {
+        let path = directory.join(FILE_NAME);
+        if path.try_exists().is_ok_and(|exists| !exists) {
+            return Err(ConfigError::IncompleteBackup(directory.to_owned()));
+        }
+        let record: Self = read_toml(&path)?;
+        check_version(&path, record.version, BACKUP_RECORD_VERSION)?;
+        Ok(record)
+    }
+
+    pub fn write(&self, directory: &Path) -> Result<()> {
+        let comment = "Backup of a Veract storage node. See `veract restore --help`.";
+        write_toml(&directory.join(FILE_NAME), comment, self, WriteMode::Create)
+    }
+
+    pub fn remove(directory: &Path) -> Result<()> {
+        let path = directory.join(FILE_NAME);
+        std::fs::remove_file(&path).map_err(ConfigError::from_io("remove", &path))
+    }
+}
+
+impl fmt::Display for BackupRecord {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        let time = std::time::UNIX_EPOCH
+            + std::time::Duration::from_secs(self.created_at.min(u32::MAX.into()));
+        let block_count = self.heights.values().fold(0, |sum, height| height.saturating_add(sum));
+        write!(
+            formatter,
+            "{block_count} blocks of {} lanes as of {}",
+            self.heights.len(),
+            humantime::format_rfc3339_seconds(time)
+        )
+    }
+}
