@@ -1,6 +1,6 @@
 //! `node.toml`. A node's name and role come from the registry entry of its key.
 
-use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::net::{Ipv4Addr, SocketAddr};
 use std::num::{NonZeroU16, NonZeroU32};
 use std::path::{Path, PathBuf};
 
@@ -45,6 +45,9 @@ pub struct Settings {
     pub speculation: Option<bool>,
     /// A storage node accepts no blocks while its data directory has less free space than this.
     pub disk_reserve_mib: Option<NonZeroU32>,
+    /// How often a storage node considers freeing checkpoint objects. An upload that takes more than
+    /// three periods may lose objects, which then have to be recomputed.
+    pub collection_period_ms: Option<NonZeroU32>,
     pub max_client_connections: Option<NonZeroU32>,
     pub max_http_connections: Option<NonZeroU32>,
     /// Sends deliveries, results and confirmation polls over UDP, which saves packets and
@@ -89,10 +92,11 @@ impl NodeConfig {
     }
 }
 
+/// A node that listens on `[::]` also accepts IPv4, and a host may lack `::1`.
 fn replace_wildcard(address: SocketAddr) -> SocketAddr {
-    match address {
-        _ if !address.ip().is_unspecified() => address,
-        SocketAddr::V4(_) => (Ipv4Addr::LOCALHOST, address.port()).into(),
-        SocketAddr::V6(_) => (Ipv6Addr::LOCALHOST, address.port()).into(),
+    if address.ip().is_unspecified() {
+        (Ipv4Addr::LOCALHOST, address.port()).into()
+    } else {
+        address
     }
 }

@@ -6,6 +6,7 @@ mod http;
 mod logging;
 mod monitor;
 mod node;
+mod object_collector;
 mod operator;
 mod pid_file;
 mod registry_cache;

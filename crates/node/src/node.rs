@@ -20,6 +20,7 @@ use veract_transport::bind_listener;
 use crate::http::{create_monitoring_router, serve_http};
 use crate::logging::initialize_logging;
 use crate::monitor::{Monitor, RoleSources};
+use crate::object_collector::start_object_collector;
 use crate::pid_file::{lock_pid_file, retry_while_busy};
 use crate::registry_cache::{apply_cached_registry, maintain_registry_cache};
 use crate::resources::Resources;
@@ -88,6 +89,7 @@ impl Node {
             node_runtimes: self.node_runtimes.clone(),
             client_runtime: self.client_runtime.clone(),
         };
+        let store = self.sources.store.clone();
         let host = Host::new(role, options);
         let _runtime_guard = self.client_runtime.enter();
         let monitor = Monitor::start(
@@ -111,6 +113,9 @@ impl Node {
         ));
         if let Some(command) = self.site_command.clone() {
             tokio::spawn(crate::sites::submit_site_command(command, host.subscribe_registry()));
+        }
+        if let Some(store) = store {
+            start_object_collector(store, host.subscribe_registry(), &self.config.settings)?;
         }
         let gateway = veract_gateway::create_router(
             create_client(&host, veract_gateway::CLIENT_LIMITS),

@@ -30,5 +30,6 @@ pub use disk::{
 pub use error::{Result, StoreError};
 pub use health::StoreHealth;
 pub use lane::LaneLog;
+pub use objects::{CollectionSummary, ObjectSet};
 pub use options::StoreOptions;
 pub use store::{Store, StoreStatistics};

@@ -16,7 +16,7 @@ use crate::health::StoreHealth;
 use crate::lane::{
     LaneLog, LaneState, Operation, SharedResources, list_sealed_lanes, scan_recent_segments,
 };
-use crate::objects::ObjectStore;
+use crate::objects::{CollectionSummary, ObjectSet, ObjectStore};
 use crate::options::StoreOptions;
 use crate::wal::Wal;
 
@@ -54,6 +54,8 @@ pub struct StoreStatistics {
     pub segment_bytes: u64,
     /// The length of the index files.
     pub index_bytes: u64,
+    /// The length of the packs of checkpoint objects.
+    pub object_bytes: u64,
     /// The size of the blocks that are only in memory and in the write-ahead log.
     pub unsealed_bytes: u64,
     /// Segments that await repair.
@@ -185,6 +187,23 @@ impl Store {
         self.objects.read_objects(hashes).map(|object| Ok(object?))
     }
 
+    /// Passes every stored object to `visit`, possibly more than once. Blocking.
+    pub fn scan_objects(&self, visit: impl FnMut(Hash, &[u8])) -> Result<()> {
+        Ok(self.objects.scan_objects(visit)?)
+    }
+
+    /// Starts a period. [`Self::retain_objects`] keeps the objects of every put in this period and
+    /// the three before it, and frees nothing during the first three.
+    pub fn start_object_period(&self) {
+        self.objects.start_period();
+    }
+
+    /// Frees objects that are neither `needed` nor recently put, where that shrinks a filled pack
+    /// by a quarter. One thread at a time. Blocking.
+    pub fn retain_objects(&self, needed: &ObjectSet) -> Result<CollectionSummary> {
+        Ok(self.objects.retain_objects(needed)?)
+    }
+
     /// Whether [`Self::run_maintenance`] has work, other than scrubbing, that no thread is doing.
     /// It is `false` on a full disk, where the periodic call retries instead.
     pub fn needs_maintenance(&self) -> bool {
@@ -231,6 +250,7 @@ impl Store {
         let mut statistics = StoreStatistics {
             sync_count: counters.sync_count,
             wal_written_bytes: counters.written_bytes,
+            object_bytes: self.objects.stored_bytes.load(Ordering::Relaxed),
             index_bytes: self.objects.index.get_stored_bytes(),
             ..StoreStatistics::default()
         };

@@ -26,6 +26,6 @@ pub use rewrite::{ModuleError, exports, limits, rewrite_module, validate_module}
 pub use slot::{Applied, DryRun};
 pub use state::{
     FieldDifference, MAX_STATE_OBJECT_BYTES, MemoryDifference, RestoreError, StateDiff,
-    StateManifest, StateRestore, restore_process,
+    StateManifest, StateRestore, parse_root_position, restore_process,
 };
 pub use vm::Vm;

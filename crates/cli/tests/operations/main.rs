@@ -3,6 +3,7 @@
 mod authorization;
 mod backup;
 mod benchmarks;
+mod checkpoint_space;
 mod cluster_commands;
 mod compatibility;
 mod datagrams;

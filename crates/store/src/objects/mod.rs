@@ -2,14 +2,19 @@
 //!
 //! Objects can be recomputed, so a damaged one reads as missing and the next put stores it again.
 
+mod collection;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 use veract_protocol::{Hash, hash_object};
 
+use self::collection::RecentPuts;
+pub use self::collection::{CollectionSummary, ObjectSet};
 use crate::checksum::{RECORD_HEADER_BYTES, append_record, parse_record, scan_records};
 use crate::compression::{Compression, compress_into, decompress_into};
 use crate::disk::{DiskFile, Placement};
@@ -37,7 +42,11 @@ pub(crate) struct ObjectStore {
     files: Files,
     max_pack_bytes: u64,
     active_pack: RwLock<PackContents>,
-    write_lock: Mutex<()>,
+    write_lock: Mutex<RecentPuts>,
+    /// The length of all packs.
+    pub stored_bytes: AtomicU64,
+    /// Rises after a pack's objects have moved, and before it is removed.
+    removed_pack_count: AtomicU64,
 }
 
 /// The durable objects of one pack.
@@ -59,7 +68,14 @@ impl ObjectStore {
         let active_pack = RwLock::new(scan_pack(files, number)?);
         let index = Index::new(files, cache, INDEX_DIRECTORY.to_owned());
         index.load_runs(number)?;
+        let mut stored_bytes = 0;
+        for number in list_pack_numbers(files)? {
+            let file = files.disk.open_file(&get_pack_name(number));
+            stored_bytes += ignore_damage(file.and_then(|file| file.get_length()))?.unwrap_or(0);
+        }
         Ok(Self {
+            stored_bytes: stored_bytes.into(),
+            removed_pack_count: AtomicU64::new(0),
             active_pack,
             index,
             files: files.clone(),
@@ -74,8 +90,9 @@ impl ObjectStore {
         let hashes: Vec<_> = objects.iter().map(|object| hash_object(object)).collect();
         // The members of a committee put the same objects at the same time, so the lock also covers
         // the search for an existing copy.
-        let _write_guard = self.write_lock.lock();
+        let mut recent_puts = self.write_lock.lock();
         for (object, hash) in objects.iter().zip(hashes) {
+            recent_puts.insert(&hash);
             if !seen_hashes.insert(hash) || self.read_object(&hash, &mut open_pack)?.is_some() {
                 continue;
             }
@@ -134,6 +151,7 @@ impl ObjectStore {
         };
         write_records().inspect_err(|_| self.active_pack.write().is_closed = true)?;
         self.active_pack.write().add_records(batch, offset);
+        self.stored_bytes.fetch_add(batch.len() as u64, Ordering::Relaxed);
         Ok(())
     }
 
@@ -163,6 +181,19 @@ impl ObjectStore {
 
     /// Returns the first intact copy of an object.
     fn read_object(&self, hash: &Hash, open_pack: &mut OpenPack) -> io::Result<Option<Bytes>> {
+        loop {
+            let removed_pack_count = self.removed_pack_count.load(Ordering::SeqCst);
+            let object = self.find_object(hash, open_pack)?;
+            // A collection may have moved the object during the search.
+            if object.is_some()
+                || removed_pack_count == self.removed_pack_count.load(Ordering::SeqCst)
+            {
+                return Ok(object);
+            }
+        }
+    }
+
+    fn find_object(&self, hash: &Hash, open_pack: &mut OpenPack) -> io::Result<Option<Bytes>> {
         // The active pack comes first: sealing adds its run before it clears its locations.
         let mut locations = Vec::from_iter(self.active_pack.read().locations.get(hash).copied());
         let prefix = &hash.0[..HASH_PREFIX_BYTES];

@@ -1,6 +1,7 @@
 //! Tests of the store through its public API, against an in-memory model.
 
 mod backup;
+mod collection;
 mod concurrency;
 mod contract;
 mod crash;

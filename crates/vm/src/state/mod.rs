@@ -10,3 +10,4 @@ mod root;
 pub use export::StateManifest;
 pub use inspect::{FieldDifference, MemoryDifference, StateDiff};
 pub use restore::{MAX_STATE_OBJECT_BYTES, RestoreError, StateRestore, restore_process};
+pub use root::parse_root_position;

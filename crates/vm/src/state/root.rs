@@ -197,6 +197,14 @@ impl RootObject {
     }
 }
 
+/// Returns the process and slot of `object` if it is a root object.
+pub fn parse_root_position(
+    object: &[u8],
+) -> Option<(veract_protocol::ProcessId, veract_protocol::Slot)> {
+    let root = object.starts_with(&[ROOT_TAG]).then(|| RootObject::from_bytes(object).ok())??;
+    Some((root.record.process, root.record.slot))
+}
+
 fn is_ascending_below(indexes: impl Iterator<Item = u16>, bound: usize) -> bool {
     indexes.map(usize::from).chain([bound]).is_sorted_by(|left, right| left < right)
 }
