@@ -227,7 +227,7 @@ impl Planner {
 }
 
 /// Returns `host` as it appears in a URL, and the address to listen on: loopback for a loopback
-/// host, and every interface otherwise.
+/// host, and every interface otherwise. A name may resolve to either family, and `[::]` covers both.
 fn parse_host(host: &str) -> Result<(String, IpAddr)> {
     let host = host.trim().to_ascii_lowercase();
     Ok(match host.trim_matches(['[', ']']).parse() {
@@ -238,7 +238,7 @@ fn parse_host(host: &str) -> Result<(String, IpAddr)> {
             (format!("[{ip}]"), if ip.is_loopback() { ip } else { Ipv6Addr::UNSPECIFIED }.into())
         }
         Err(_) if host == "localhost" => (host, Ipv4Addr::LOCALHOST.into()),
-        Err(_) if is_identifier(&host) => (host, Ipv4Addr::UNSPECIFIED.into()),
+        Err(_) if is_identifier(&host) => (host, Ipv6Addr::UNSPECIFIED.into()),
         Err(_) => {
             return refuse(format!("host {host:?} must be a name or IP address, without port"));
         }

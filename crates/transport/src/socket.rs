@@ -1,10 +1,10 @@
 //! Socket options. The kernel detects dead connections, so an idle one costs no timer or wake-up.
 
 use std::io;
-use std::net::{SocketAddr, UdpSocket};
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::time::Duration;
 
-use socket2::{SockRef, TcpKeepalive};
+use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
 /// How long data to a node may stay unacknowledged. TCP doubles its retransmission delay, so after
@@ -25,7 +25,9 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// Listens on `address`, even while connections of a previous run are in TIME_WAIT.
 /// Requires a runtime context.
 pub fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
-    let socket = if address.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
+    let (socket, address) = create_socket(address, Type::STREAM)?;
+    socket.set_nonblocking(true)?;
+    let socket = TcpSocket::from_std_stream(socket.into());
     socket.set_reuseaddr(true)?;
     socket.bind(address)?;
     socket.listen(LISTEN_BACKLOG)
@@ -33,17 +35,32 @@ pub fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
 
 /// Binds a socket whose sends fail instead of fragmenting.
 pub(crate) fn bind_udp_socket(address: SocketAddr) -> io::Result<UdpSocket> {
-    let socket = UdpSocket::bind(address)?;
+    let (socket, address) = create_socket(address, Type::DGRAM)?;
+    socket.bind(&address.into())?;
+    let socket = UdpSocket::from(socket);
     SockRef::from(&socket).set_recv_buffer_size(UDP_RECEIVE_BUFFER_BYTES)?;
     #[cfg(target_os = "linux")]
     {
         use rustix::net::sockopt::{self, Ipv4PathMtuDiscovery, Ipv6PathMtuDiscovery};
-        match address {
-            SocketAddr::V4(_) => sockopt::set_ip_mtu_discover(&socket, Ipv4PathMtuDiscovery::DO)?,
-            SocketAddr::V6(_) => sockopt::set_ipv6_mtu_discover(&socket, Ipv6PathMtuDiscovery::DO)?,
+        sockopt::set_ip_mtu_discover(&socket, Ipv4PathMtuDiscovery::DO)?;
+        if address.is_ipv6() {
+            sockopt::set_ipv6_mtu_discover(&socket, Ipv6PathMtuDiscovery::DO)?;
         }
     }
     Ok(socket)
+}
+
+/// Returns a socket and the address to bind it to. `[::]` means every interface in both address
+/// families, or in IPv4 alone on a host without IPv6.
+fn create_socket(address: SocketAddr, kind: Type) -> io::Result<(Socket, SocketAddr)> {
+    let is_dual_stack = address.ip() == Ipv6Addr::UNSPECIFIED;
+    match Socket::new(Domain::for_address(address), kind, None) {
+        Ok(socket) if is_dual_stack => socket.set_only_v6(false).map(|()| (socket, address)),
+        Err(_) if is_dual_stack => {
+            create_socket((Ipv4Addr::UNSPECIFIED, address.port()).into(), kind)
+        }
+        result => Ok((result?, address)),
+    }
 }
 
 /// Returns the next connection, configured for a client. Failures are retried.

@@ -1,5 +1,6 @@
 //! Operating a network through the `veract` binary, with one OS process per node.
 
+mod addresses;
 mod authorization;
 mod backup;
 mod benchmarks;

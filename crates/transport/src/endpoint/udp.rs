@@ -30,7 +30,7 @@ const ADDRESS_LIFETIME: Duration = Duration::from_secs(20);
 
 pub(super) struct UdpEndpoint {
     socket: UdpSocket,
-    is_ipv4: bool,
+    local_address: SocketAddr,
     is_sending_enabled: bool,
     peers: RwLock<HashMap<NodeId, Arc<UdpPeer>>>,
 }
@@ -57,8 +57,10 @@ impl Endpoint {
         address: SocketAddr,
         is_sending_enabled: bool,
     ) -> io::Result<()> {
-        let (socket, is_ipv4) = (bind_udp_socket(address)?, address.is_ipv4());
-        let udp = UdpEndpoint { socket, is_ipv4, is_sending_enabled, peers: RwLock::default() };
+        let socket = bind_udp_socket(address)?;
+        let local_address = socket.local_addr()?;
+        let udp =
+            UdpEndpoint { socket, local_address, is_sending_enabled, peers: RwLock::default() };
         let (endpoint, udp) = (self.clone(), self.udp.get_or_init(|| Arc::new(udp)).clone());
         let builder = std::thread::Builder::new().name("udp".to_owned());
         builder.spawn(move || endpoint.receive_datagrams(&udp)).map(drop)
@@ -132,8 +134,13 @@ impl UdpEndpoint {
     /// A failure keeps the previous address.
     async fn resolve_address(self: Arc<Self>, peer: Arc<UdpPeer>) {
         let addresses = tokio::net::lookup_host(&peer.registered_address).await;
+        let is_reachable = |address: &SocketAddr| {
+            address.is_ipv4() == self.local_address.is_ipv4()
+                || self.local_address.ip() == std::net::Ipv6Addr::UNSPECIFIED
+        };
+        // A peer with addresses of both families may listen on 0.0.0.0.
         let address =
-            addresses.into_iter().flatten().find(|address| address.is_ipv4() == self.is_ipv4);
+            addresses.into_iter().flatten().filter(is_reachable).min_by_key(SocketAddr::is_ipv6);
         let mut route = peer.route.lock();
         route.address = address.or(route.address);
         if let Some((unsent, address)) = route.unsent.take().zip(address) {
