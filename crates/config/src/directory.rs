@@ -15,7 +15,7 @@ use std::path::{Path, PathBuf};
 
 use veract_protocol::{Error, Genesis, NodeRole, Registry, SecretKey};
 
-use crate::file::{WriteMode, write_toml};
+use crate::file::{WriteMode, read_toml, write_toml};
 use crate::network_file::create_genesis_file;
 use crate::node_config::NODE_CONFIG_VERSION;
 use crate::sites::{apply_sites, write_site_command};
@@ -101,6 +101,26 @@ impl NetworkDirectory {
             self.create_node_files(node, inventory.data_directory.as_deref(), settings)?;
         }
         Ok(())
+    }
+
+    /// Makes the configuration of node `name` listen like `planned`, and returns its path. Returns
+    /// `None` if this directory has no such configuration.
+    pub fn update_listen_addresses(
+        &self,
+        name: &str,
+        planned: &PlannedNode,
+    ) -> Result<Option<PathBuf>> {
+        let path = self.node_config_file(name);
+        if !path.exists() {
+            return Ok(None);
+        }
+        let mut config: NodeConfig = read_toml(&path)?;
+        let addresses = (planned.listen_address, planned.http_listen_address);
+        if (config.listen_address, config.http_listen_address) != addresses {
+            (config.listen_address, config.http_listen_address) = addresses;
+            write_toml(&path, &format!("Veract node {name}."), &config, WriteMode::Replace)?;
+        }
+        Ok(Some(path))
     }
 
     /// Writes the configuration of `node`, and its key unless the operator keeps that. Its data

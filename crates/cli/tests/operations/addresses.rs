@@ -4,6 +4,7 @@ use std::fs;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, TcpListener, TcpStream};
 use std::process::Stdio;
 
+use crate::load::Load;
 use crate::support::*;
 
 #[test]
@@ -31,4 +32,37 @@ fn node_registered_by_name_listens_on_both_address_families() {
         });
     }
     node.wait().unwrap();
+}
+
+#[test]
+fn nodes_move_under_load_after_the_administrator_key_is_rotated() {
+    let directory = ClusterDirectory::new();
+    let path = directory.path();
+    run_json(path, "cluster up --dir . --schedulers 1 --compute 3 --storage 3");
+    let cluster = directory.open_cluster().unwrap();
+    let load = Load::start(&cluster);
+    let new_key = run_json(path, "key generate --out new.key")["public_key"].clone();
+    for _ in 0..2 {
+        assert_eq!(
+            run_json(path, "network rotate-administrator new.key")["administrator"],
+            new_key
+        );
+    }
+    let arguments = "network set-address storage-0 --host 127.0.0.1";
+    assert_failure(path, arguments, 2, "is not the administrator key");
+    fs::rename(path.join("new.key"), path.join("administrator.key")).unwrap();
+    let taken_port = cluster.find_node("storage-1").unwrap().address.replace("127.0.0.1:", "");
+    assert_failure(path, &format!("{arguments} --port {taken_port}"), 2, "is in use");
+
+    let ports = veract_cluster::reserve_port_pairs(path, 3).unwrap();
+    for (name, port) in ["storage-0", "scheduler-0", "compute-0"].into_iter().zip(ports) {
+        run_json(path, &format!("network set-address {name} --host 127.0.0.1 --port {port}"));
+        cluster.kill_node(name).unwrap();
+        run_json(path, "cluster up --dir .");
+        assert!(TcpStream::connect((Ipv4Addr::LOCALHOST, port.get())).is_ok());
+        load.wait_for_progress();
+    }
+    // Progress now needs the three nodes that have moved.
+    ["storage-1", "compute-1"].iter().for_each(|name| cluster.kill_node(name).unwrap());
+    load.finish_and_verify(&cluster);
 }

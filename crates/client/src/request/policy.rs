@@ -118,7 +118,7 @@ impl Requester {
             return Ok(());
         };
         let (signer, owner) = (command.signer, self.get_owner(process).await?);
-        if signer == owner || signer == self.registry().genesis().administrator {
+        if signer == owner || signer == self.registry().administrator() {
             return Ok(());
         }
         Err(ClientError::Rejected(Error::Unauthorized(format!(

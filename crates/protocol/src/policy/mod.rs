@@ -6,6 +6,7 @@
 mod bucket;
 mod client_limiter;
 mod command;
+mod rotation;
 mod update;
 mod usage;
 mod view;

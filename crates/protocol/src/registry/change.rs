@@ -21,6 +21,13 @@ pub enum MembershipChange {
         descriptor: NodeDescriptor,
         site: String,
     },
+    /// Replaces the key that signs later commands.
+    SetAdministrator(PublicKey),
+    SetAddress {
+        node: NodeId,
+        address: String,
+        http_url: String,
+    },
 }
 
 /// A membership change signed by the administrator key.

@@ -2,6 +2,7 @@
 
 mod change;
 mod placement;
+mod rotation;
 mod sites;
 mod update;
 

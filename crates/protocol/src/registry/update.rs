@@ -112,7 +112,7 @@ impl Registry {
 
     fn apply_command(&mut self, command: &AdministratorCommand) -> Result<()> {
         let digest = AdministratorCommand::compute_digest(command.sequence, &command.change);
-        let administrator = self.genesis.administrator;
+        let administrator = self.administrator();
         ensure!(
             administrator.verify(self.network_id, digest, &command.signature).is_ok(),
             Unauthorized,
@@ -138,6 +138,10 @@ impl Registry {
                 return assignments.iter().try_for_each(|assignment| {
                     self.assign_site(assignment.site.as_deref(), &assignment.nodes)
                 });
+            }
+            MembershipChange::SetAdministrator(key) => return self.set_administrator(*key),
+            MembershipChange::SetAddress { node, address, http_url } => {
+                return self.set_address(*node, address, http_url);
             }
             MembershipChange::Drain(id) => (*id, NodeStatus::Draining),
             MembershipChange::Remove(id) => (*id, NodeStatus::Removed),

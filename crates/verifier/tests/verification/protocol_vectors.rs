@@ -212,6 +212,23 @@ fn build_site_vector(replication_factor: Option<u16>, counts: [u16; 3], site_cou
     describe_steps(registry.clone(), changes)
 }
 
+/// The administrator's key is replaced, and the new key moves and drains a node.
+fn build_rotation_vector() -> Value {
+    let parameters = Parameters { lane_count: 1, shard_count: 2, ..Parameters::default() };
+    let (registry, node) = (Registry::new(build_genesis(parameters, 1, 4, 3)).unwrap(), NodeId(1));
+    let (address, http_url) = ("[::1]:7400".to_owned(), "http://[::1]:7401".to_owned());
+    let commands = [
+        ("administrator", MembershipChange::SetAdministrator(derive_key("new").public_key())),
+        ("new", MembershipChange::SetAddress { node, address, http_url }),
+        ("new", MembershipChange::Drain(node)),
+    ];
+    let changes = (0..).zip(commands).map(|(sequence, (signer, change))| {
+        let (network_id, key) = (registry.network_id(), derive_key(signer));
+        RegistryChange::Membership(AdministratorCommand::sign(network_id, &key, sequence, change))
+    });
+    describe_steps(registry.clone(), changes.collect())
+}
+
 fn build_vectors() -> Value {
     let (mut network, process) = compute_fraud::build_network();
     let signatures = build_edge_case_messages(&network, process).map(|(name, message, is_valid)| {
@@ -229,7 +246,7 @@ fn build_vectors() -> Value {
         "placement": [
             build_placement_vector(None, 4), build_placement_vector(Some(3), 14),
             build_site_vector(None, [4, 5, 5], 3), build_site_vector(None, [3, 3, 3], 3),
-            build_site_vector(Some(3), [8, 44, 9], 4)],
+            build_site_vector(Some(3), [8, 44, 9], 4), build_rotation_vector()],
     })
 }
 

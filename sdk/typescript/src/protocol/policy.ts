@@ -117,6 +117,13 @@ export function applyPolicyCommand(policy: Policy, command: PolicyCommand): void
   }
 }
 
+/** Makes `key` the administrator, and the signer of the previous one's pauses. */
+export function replaceAdministrator(policy: Policy, key: Hex): void {
+  for (const signers of policy.pauseSigners.values())
+    if (signers.delete(policy.administrator)) signers.add(key);
+  policy.administrator = key;
+}
+
 export function applyUsage(policy: Policy, { owner, usage }: Decoded<typeof usageCodec>): void {
   if (usage.kind === "runaway") appendItem(policy.runaways, owner, usage.runaway);
 }

@@ -47,6 +47,7 @@ import {
   createPolicy,
   type Policy,
   policyCommandCodec,
+  replaceAdministrator,
   usageCodec,
 } from "./policy.js";
 import { type CheckContext, runChecks } from "./signatures.js";
@@ -64,6 +65,8 @@ const commandFields = {
       assignments: defineList(defineStruct({ site: defineOption(text), nodes: defineList(u16) })),
     }),
     addToSite: defineStruct({ descriptor: nodeDescriptorCodec, site: text }),
+    setAdministrator: defineStruct({ key: publicKeyCodec }),
+    setAddress: defineStruct({ node: u16, address: text, httpUrl: text }),
   }),
 };
 const commandCodec = defineStruct({ ...commandFields, signature: signatureCodec });
@@ -95,6 +98,13 @@ export type Conviction = Decoded<typeof convictionCodec> & { version: bigint };
 
 const hashCommand = defineHash(HashTag.administratorCommand, defineStruct(commandFields));
 export const hashRegistryRecord = defineRecordHash(RecordTag.registry, registryRecordCodec);
+
+function checkNodeStrings(id: number, strings: readonly string[]): void {
+  ensure(
+    strings.every((field) => /^[!-~]{1,300}$/.test(field)),
+    `the strings of node ${id} must be 1 to 300 printable ASCII characters`,
+  );
+}
 
 /** One version of the registry. {@link Registry.applyUpdate} returns a later one. */
 export class Registry {
@@ -242,7 +252,7 @@ export class Registry {
     const { sequence, change, signature } = command;
     ensureEqual("administrator command sequence", sequence, this.#state.commandCount++);
     context.requireSignature(
-      this.genesis.administrator,
+      this.#state.policy.administrator,
       hashCommand(command),
       signature,
       "the administrator",
@@ -252,6 +262,13 @@ export class Registry {
     } else if (change.kind === "addToSite") {
       this.#addNode(change.descriptor);
       this.#assignSite(change.site, [this.nodes.length - 1]);
+    } else if (change.kind === "setAdministrator") {
+      ensure(isPublicKeyValid(change.key), "the new administrator key is invalid");
+      replaceAdministrator(this.#state.policy, change.key);
+    } else if (change.kind === "setAddress") {
+      const { node, address, httpUrl } = change;
+      checkNodeStrings(node, [address, httpUrl]);
+      Object.assign(this.getNode(node), { address, httpUrl });
     } else if (change.kind === "setSites") {
       for (const { site, nodes } of change.assignments) this.#assignSite(site ?? undefined, nodes);
     } else {
@@ -265,10 +282,7 @@ export class Registry {
     const id = this.nodes.length;
     ensureAtMost("node count", id + 1, MAX_NODE_COUNT);
     ensure(isPublicKeyValid(publicKey), `the key of node ${id} is invalid`);
-    ensure(
-      [name, address, httpUrl].every((field) => /^[!-~]{1,300}$/.test(field)),
-      `the strings of node ${id} must be 1 to 300 printable ASCII characters`,
-    );
+    checkNodeStrings(id, [name, address, httpUrl]);
     const { lowercaseNames, publicKeys } = this.#state;
     ensure(
       !lowercaseNames.has(name.toLowerCase()) && !publicKeys.has(publicKey),

@@ -30,8 +30,25 @@ pub struct Administrator {
 }
 
 impl Administrator {
-    /// Checks the key against the genesis file, and loads the current registry.
+    /// Loads the current registry, and checks the key against it.
     pub async fn connect(
+        arguments: &AdministratorArguments,
+        options: &GlobalOptions,
+    ) -> CommandResult<Self> {
+        let administrator = Self::connect_unchecked(arguments, options).await?;
+        administrator.check_key().map(|()| administrator)
+    }
+
+    pub fn check_key(&self) -> CommandResult {
+        let (actual, expected) = (self.key.public_key(), self.client.registry().administrator());
+        if actual == expected {
+            return Ok(());
+        }
+        Err(Failure::invalid_input(anyhow!("key {actual} is not the administrator key {expected}")))
+    }
+
+    /// Like [`Self::connect`], without checking the key.
+    pub async fn connect_unchecked(
         arguments: &AdministratorArguments,
         options: &GlobalOptions,
     ) -> CommandResult<Self> {
@@ -41,11 +58,6 @@ impl Administrator {
             NetworkDirectory(network_file.parent().unwrap_or(Path::new("/")).to_owned());
         let key_file = arguments.administrator_key.clone();
         let key = read_key_file(&key_file.unwrap_or(directory.administrator_key_file()))?;
-        let (actual, expected) = (key.public_key(), registry.genesis().administrator);
-        if actual != expected {
-            let error = anyhow!("key {actual} is not the administrator key {expected}");
-            return Err(Failure::invalid_input(error));
-        }
         let client = Client::new(registry);
         client.refresh_registry().await?;
         // Commands are checked against this registry, so it must not be a deposed leader's.
@@ -78,7 +90,8 @@ impl Administrator {
         Ok(version)
     }
 
-    async fn save_registry(&self, minimum_version: RegistryVersion) -> CommandResult {
+    /// Updates the registry file beside the genesis file.
+    pub async fn save_registry(&self, minimum_version: RegistryVersion) -> CommandResult {
         let updates = self.client.get_registry_history(minimum_version).await?;
         write_registry_updates(&self.network_file, &updates)?;
         Ok(())

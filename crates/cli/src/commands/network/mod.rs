@@ -6,6 +6,8 @@ mod administrator;
 mod init;
 mod remove_node;
 mod restart;
+mod rotate_administrator;
+mod set_address;
 mod set_site;
 mod status;
 
@@ -29,6 +31,10 @@ enum Command {
     AddNode(add_node::Arguments),
     /// Record the region or data centre of nodes, so that work is placed close together
     SetSite(set_site::Arguments),
+    /// Change the host or port at which a node is reached
+    SetAddress(set_address::Arguments),
+    /// Replace the administrator's key
+    RotateAdministrator(rotate_administrator::Arguments),
     /// Move a node's work to other nodes, permanently
     DrainNode(remove_node::Arguments),
     /// Drain a node, then make all nodes refuse its key
@@ -46,6 +52,10 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> CommandResult {
         Command::Status => status::run(options),
         Command::AddNode(arguments) => block_on(add_node::run(arguments, options)),
         Command::SetSite(arguments) => block_on(set_site::run(arguments, options)),
+        Command::SetAddress(arguments) => block_on(set_address::run(arguments, options)),
+        Command::RotateAdministrator(arguments) => {
+            block_on(rotate_administrator::run(arguments, options))
+        }
         Command::DrainNode(arguments) => block_on(remove_node::run_drain(arguments, options)),
         Command::RemoveNode(arguments) => block_on(remove_node::run_remove(arguments, options)),
         Command::Restart(arguments) => restart::run(arguments, options),

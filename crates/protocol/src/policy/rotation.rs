@@ -1,0 +1,23 @@
+//! Transfers the administrator's rules to a new key.
+
+use super::Policy;
+use crate::{PublicKey, RegistryVersion};
+
+impl Policy {
+    pub(crate) fn administrator(&self) -> PublicKey {
+        self.administrator
+    }
+
+    /// Makes `key` the administrator and the signer of the previous one's rules for processes.
+    pub(crate) fn replace_administrator(&mut self, version: RegistryVersion, key: PublicKey) {
+        let previous = std::mem::replace(&mut self.administrator, key);
+        let rules = Vec::from_iter(self.processes().filter(|(_, signer, _)| *signer == previous));
+        for (process, _, rule) in rules {
+            self.processes.remove(&(process, previous));
+            let merged = self.processes.entry((process, key)).or_default();
+            merged.is_paused |= rule.is_paused;
+            merged.stranger_bounds = rule.stranger_bounds.or(merged.stranger_bounds);
+        }
+        self.version = version;
+    }
+}
