@@ -112,7 +112,8 @@ impl LaneUnit {
                 self.executor.drop_waiting_entries(self.subscription.certified_height());
             }
             (Packet::TentativeBlock { shards, block }, _)
-                if self.is_speculative && block.height() > self.subscription.certified_height() =>
+                if self.is_speculative
+                    && self.subscription.accepts_tentative_block(from, &block) =>
             {
                 if let Some(block) = self.subscription.tentative_blocks.insert_block(shards, *block)
                 {

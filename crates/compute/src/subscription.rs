@@ -58,6 +58,13 @@ impl Subscription {
         self.expected_height
     }
 
+    /// Whether `block` is uncertified, and comes from the lane's leader in the latest generation.
+    pub fn accepts_tentative_block(&self, sender: Address, block: &FeedBlock) -> bool {
+        self.tracker.get_leader() == Some(sender)
+            && block.height() > self.expected_height
+            && block.header.metadata.term >= self.tentative_blocks.generation()
+    }
+
     pub fn list_shards(&self) -> Vec<ShardId> {
         self.heights.keys().copied().collect()
     }
@@ -143,7 +150,12 @@ impl Subscription {
             self.reported_height = status.height;
             self.reported_time = Some((status.time, context.now));
         }
-        if let Some(leader) = self.tracker.handle_hint(replica, status.leader) {
+        let previous_leader = self.tracker.get_leader();
+        let hinted_leader = self.tracker.handle_hint(replica, status.leader);
+        // A new leader announces itself before it has any subscription.
+        let new_leader =
+            self.tracker.get_leader().filter(|leader| Some(*leader) != previous_leader);
+        if let Some(leader) = hinted_leader.or(new_leader) {
             self.send_renewal(context, leader);
         }
     }

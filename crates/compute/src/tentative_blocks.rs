@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use veract_protocol::{Feed, FeedBlock, ShardId};
+use veract_protocol::{Feed, FeedBlock, Height, ShardId};
 
 const MAX_BYTES: usize = 32 << 20;
 
@@ -12,20 +12,34 @@ struct TentativeBlock {
     byte_count: usize,
 }
 
-/// In ascending height order.
 #[derive(Default)]
-pub struct TentativeBlocks(VecDeque<TentativeBlock>);
+pub struct TentativeBlocks {
+    /// In ascending height order.
+    blocks: VecDeque<TentativeBlock>,
+    byte_count: usize,
+}
 
 impl TentativeBlocks {
+    /// The generation of the last stored block, or 0.
+    pub fn generation(&self) -> u64 {
+        self.blocks.back().map_or(0, |last| last.block.header.metadata.term)
+    }
+
     /// Stores the verified entries of `shards` in `block`, which replaces those of its height and
     /// above. Returns `None` if too many blocks wait.
     pub fn insert_block(&mut self, shards: Vec<ShardId>, block: FeedBlock) -> Option<&FeedBlock> {
-        while self.0.pop_back_if(|last| last.block.height() >= block.height()).is_some() {}
-        if self.0.iter().map(|stored| stored.byte_count).sum::<usize>() >= MAX_BYTES {
+        while let Some(replaced) =
+            self.blocks.pop_back_if(|last| last.block.height() >= block.height())
+        {
+            self.byte_count -= replaced.byte_count;
+        }
+        if self.byte_count >= MAX_BYTES {
             return None;
         }
-        self.0.push_back(TentativeBlock { shards, byte_count: block.estimate_size(), block });
-        self.0.back().map(|stored| &stored.block)
+        let byte_count = block.estimate_size();
+        self.byte_count += byte_count;
+        self.blocks.push_back(TentativeBlock { shards, byte_count, block });
+        self.blocks.back().map(|stored| &stored.block)
     }
 
     /// Fills the verified `feed`, if it has no shards, with the stored entries of `shards`, and cuts
@@ -38,14 +52,18 @@ impl TentativeBlocks {
             feed.blocks.truncate(missing.unwrap_or(usize::MAX));
             feed.shards = if feed.blocks.is_empty() { Vec::new() } else { shards };
         }
-        while self.0.pop_front_if(|first| first.block.height() <= last_height).is_some() {}
+        while self.pop_block(last_height).is_some() {}
+    }
+
+    fn pop_block(&mut self, max_height: Height) -> Option<TentativeBlock> {
+        let first = self.blocks.pop_front_if(|first| first.block.height() <= max_height)?;
+        self.byte_count -= first.byte_count;
+        Some(first)
     }
 
     /// Returns whether `certified` now has every entry of `shards`.
     fn complete_block(&mut self, certified: &mut FeedBlock, shards: &[ShardId]) -> bool {
-        while let Some(stored) =
-            self.0.pop_front_if(|first| first.block.height() <= certified.height())
-        {
+        while let Some(stored) = self.pop_block(certified.height()) {
             if stored.block.header == certified.header && stored.shards == shards {
                 *certified = stored.block;
                 return true;

@@ -62,8 +62,10 @@ pub enum TaskKind {
 pub enum Effect<C> {
     /// Sends a packet, connecting if necessary. Delivery is not guaranteed.
     Send(Address, Packet),
-    /// Sends one packet to this lane's machine on each node, encoding it once.
+    /// Sends one packet to the source lane's machine on each node, encoding it once.
     Broadcast(Vec<NodeId>, Packet),
+    /// Makes this lane the source of the round's later packets, in a machine with several lanes.
+    SelectLane(LaneId),
     /// Runs a task and passes its result to `Machine::handle_completion`.
     Spawn(TaskKind, Box<dyn FnOnce() -> C + Send>),
     /// Makes a registry current for the whole node, unless a later version already is.
@@ -96,6 +98,11 @@ impl<C> Context<C> {
 
     pub fn broadcast(&mut self, nodes: Vec<NodeId>, packet: Packet) {
         self.effects.push(Effect::Broadcast(nodes, packet));
+    }
+
+    pub fn select_lane(&mut self, lane: LaneId) {
+        self.effects.pop_if(|effect| matches!(effect, Effect::SelectLane(_)));
+        self.effects.push(Effect::SelectLane(lane));
     }
 
     pub fn send_request(&mut self, to: Address, id: u64, request: Request) {

@@ -4,6 +4,7 @@
 //! inputs and a [`Context`], and leaves [`Effect`]s in the context. The node runtime and the
 //! simulator host the same machines.
 
+mod base_latency;
 mod context;
 mod fair_queue;
 mod histogram;
@@ -12,6 +13,7 @@ mod pacer;
 mod registry_follower;
 mod scheduler_probe;
 
+pub use base_latency::BaseLatency;
 pub use context::*;
 pub use fair_queue::FairQueue;
 pub use histogram::*;
@@ -32,6 +34,11 @@ pub trait Role: Send + Sync + 'static {
     /// after each registry change. It also creates a machine when a packet arrives for another
     /// existing lane. Machines run until the node stops.
     fn list_lanes(&self, registry: &Registry) -> Vec<LaneId>;
+
+    /// Returns the lane whose machine also handles the packets for `lane`.
+    fn get_machine_lane(&self, _registry: &Registry, lane: LaneId) -> LaneId {
+        lane
+    }
 
     /// Creates the machine for `lane`; it may block on the disk. `seed` differs on every start.
     /// An error stops the node.
@@ -88,6 +95,11 @@ pub trait Machine: Send + 'static {
     fn get_deadline(&self) -> Option<Instant>;
 
     fn get_status(&self) -> MachineStatus;
+
+    /// Returns the status of each other lane that this machine handles.
+    fn list_lane_statuses(&self) -> Vec<(LaneId, MachineStatus)> {
+        Vec::new()
+    }
 }
 
 /// What a machine reports to health checks and metrics.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use veract_compute::{ComputeOptions, ComputeRole};
 use veract_config::NodeConfig;
-use veract_protocol::{LaneId, NodeRole, Registry};
+use veract_protocol::{LaneId, NodeRole};
 use veract_scheduler::SchedulerRole;
 use veract_storage::StorageRole;
 use veract_store::{DirectoryDisk, Store, StoreOptions};
@@ -13,10 +13,6 @@ use veract_store::{DirectoryDisk, Store, StoreOptions};
 use crate::pid_file::retry_while_busy;
 use crate::resources::get_disk_reserve_bytes;
 use crate::{Node, NodeError};
-
-/// Under speculation each leader verifies the certificates of every other lane. Beyond this many
-/// replicas over all lanes, that costs more time than speculation saves (journal/scale.md).
-const MAX_SPECULATIVE_REPLICA_COUNT: usize = 40;
 
 /// Runs the node configured at `config_file` until it is signalled or halts.
 pub fn run_node(config_file: &Path) -> Result<(), NodeError> {
@@ -26,8 +22,7 @@ pub fn run_node(config_file: &Path) -> Result<(), NodeError> {
     let disk =
         retry_while_busy(|| DirectoryDisk::open(&config.data_directory, &config.added_volumes))
             .map_err(|error| describe_disk_error(config, error))?;
-    let is_speculative =
-        config.settings.speculation.unwrap_or_else(|| is_speculation_faster(&node.registry));
+    let is_speculative = config.settings.speculation.unwrap_or(true);
     match node.descriptor.role {
         NodeRole::Scheduler => node.serve(SchedulerRole::new(identity)),
         NodeRole::Compute => {
@@ -57,12 +52,6 @@ pub fn run_node(config_file: &Path) -> Result<(), NodeError> {
             node.serve(StorageRole::new(identity, store).with_speculation(is_speculative))
         }
     }
-}
-
-fn is_speculation_faster(registry: &Registry) -> bool {
-    let count_replicas = |lane: LaneId| registry.get_replicas(lane).len();
-    registry.parameters().lanes().map(count_replicas).sum::<usize>()
-        <= MAX_SPECULATIVE_REPLICA_COUNT
 }
 
 fn describe_disk_error(config: &NodeConfig, error: impl ToString) -> NodeError {

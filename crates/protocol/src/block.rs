@@ -35,7 +35,7 @@ pub struct Block {
 
 impl Block {
     /// The proposals, each with its record index.
-    pub fn proposals(&self) -> impl Iterator<Item = (u16, &Proposal)> {
+    pub fn proposals(&self) -> impl Iterator<Item = (u16, &Proposal)> + Clone {
         (0..=u16::MAX).zip(&self.records).filter_map(|(index, record)| match record {
             Record::Proposal(proposal) => Some((index, proposal)),
             _ => None,

@@ -10,6 +10,7 @@ mod body;
 mod certificate;
 mod checkpoint;
 mod cut;
+mod cut_wire;
 mod encoding;
 mod entry;
 mod error;

@@ -33,8 +33,6 @@ pub const MAX_BATCH_ITEMS: usize = 4_096;
 /// Size at which senders close a batch. The last item may exceed it.
 pub const TARGET_BATCH_BYTES: usize = 2 << 20;
 pub const MAX_PROPOSAL_BYTES: usize = 12 << 20;
-/// Proposals of one grant from the first that lacks a receipt to the last that is signed.
-pub const MAX_PROPOSALS_IN_FLIGHT: u64 = 32;
 /// A module or published fraud proof.
 pub const MAX_BLOB_BYTES: usize = 24 << 20;
 pub const MAX_FRAME_BYTES: usize = 32 << 20;

@@ -119,6 +119,12 @@ pub fn compute_proven_root(
     )
 }
 
+/// Returns the root over the first `leaf_count` leaves, given a valid `proof` whose first leaf follows them.
+pub fn compute_prefix_root(leaf_count: u64, proof: &[Hash]) -> Hash {
+    let peaks = proof.iter().copied().take(leaf_count.count_ones() as usize);
+    peaks.rev().reduce(|right, left| hash_node(&left, &right)).unwrap_or(Hash::ZERO)
+}
+
 /// Some leaves of a batch, with the proof that links them to its root.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Pruned<T> {

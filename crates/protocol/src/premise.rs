@@ -1,10 +1,10 @@
 //! Premises: the blocks on whose certification a speculative attestation depends.
 
-use std::{collections::BTreeSet, io, num::NonZeroU64};
+use std::{io, num::NonZeroU64};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{BlockHeader, Hash, Height, LaneId, LaneProof, Parameters, Proposal, Registry, Result};
+use crate::{Block, BlockHeader, Hash, Height, LaneId, LaneProof, Registry, Result};
 
 /// Identifies a block, whether or not it is certified.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -67,17 +67,15 @@ impl Premise {
     }
 }
 
-impl Proposal {
-    /// Returns the premises of the attestations in this proposal.
-    pub fn list_premises(&self) -> BTreeSet<BlockId> {
-        self.evidence.iter().filter_map(|attestation| Some(attestation.premise?.block)).collect()
-    }
-}
-
-impl Parameters {
-    /// Whether a premise may name another lane. Every voter must store that lane to check it.
-    pub fn allows_speculation(&self) -> bool {
-        self.replication_factor.is_none()
+impl Block {
+    /// Returns the premises of the attestations in this block, each once.
+    pub fn list_premises(&self) -> Vec<BlockId> {
+        let evidence = self.proposals().flat_map(|(_, proposal)| &proposal.evidence);
+        let mut premises =
+            Vec::from_iter(evidence.filter_map(|evidence| Some(evidence.premise?.block)));
+        premises.sort_unstable();
+        premises.dedup();
+        premises
     }
 }
 

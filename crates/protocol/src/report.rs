@@ -41,8 +41,9 @@ impl ReportQuery {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct LaneReport {
     pub query: ReportQuery,
-    /// The replica set, term and time of the last block.
+    /// The replica set of the last block in the log that commits the lane.
     pub membership: u32,
+    /// The term and time of the lane's last block.
     pub term: u64,
     pub block_time: Timestamp,
     /// The time that the replica would give a new block.

@@ -5,12 +5,13 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
+pub use crate::cut_wire::*;
 use crate::{
     AdministratorCommand, Assignment, Attested, BlockRange, CascadeId, CertifiedGrant, Checkpoint,
     ClientMessage, CountedCheckpoint, Cursor, DryRunAnswer, Entry, Error, ExecutionResult, Feed,
-    FeedBlock, Hash, Height, LaneId, LaneProof, LogPage, Message, MessageId, NodeId, ProcessId,
-    Proposal, PublicKey, RecordProof, RegistryUpdate, RegistryVersion, ShardId, Signed, Slot,
-    StateAnswer, Timestamp,
+    FeedBlock, Hash, Height, LaneId, LogPage, Message, MessageId, NodeId, ProcessId, Proposal,
+    PublicKey, RecordProof, RegistryUpdate, RegistryVersion, ShardId, Signed, Slot, StateAnswer,
+    Timestamp,
     admission::{Head, MessagePage, ShardSnapshot},
     limits::{MAX_BATCH_ITEMS, deserialize_list},
     policy::{MeterReading, PolicyCommand, UploadSignature},
@@ -103,7 +104,7 @@ pub enum Packet {
     },
     /// Scheduler to lane leader. Resending is harmless.
     Propose(Arc<Proposal>),
-    /// Lane leader to scheduler: the proposal is certified.
+    /// Lane leader to scheduler: the proposal and all earlier ones of its grant are certified.
     Receipt {
         grant: Hash,
         sequence: u64,
@@ -135,18 +136,17 @@ pub enum Packet {
     /// A feed without shards certifies tentative blocks, and does not repeat their entries.
     Feed(Box<Feed>),
 
-    /// Lane leader to the leader of another lane: push `CertifiedBlocks` for those of these heights
-    /// that are within [`MAX_WATCHED_BLOCKS`] of the certified one. The reply is `Status`.
-    WatchBlocks {
-        first_height: Height,
-        last_height: Height,
+    /// Lane leader to scheduler: a new generation has replaced one of its grants by this successor.
+    /// `bases` is indexed by lane.
+    Renewed {
+        grant: Box<CertifiedGrant>,
+        bases: Vec<LaneBase>,
     },
-    CertifiedBlocks {
-        first_height: Height,
-        hashes: Vec<Hash>,
-        proof: LaneProof,
-    },
+    /// Scheduler to lane leader: it lacks the state from which this successor starts.
+    ReleaseGrant(Hash),
 
+    /// Between storage nodes, in the lane of cuts.
+    Cuts(CutPacket),
     /// Between the replicas of a lane.
     Replication(Bytes),
     /// The same, for the acknowledgements of a wide lane, which may travel as datagrams.
@@ -219,9 +219,6 @@ pub const SCHEDULER_HEARTBEAT_INTERVAL: u64 = 50 * crate::MILLISECOND;
 pub const SUBSCRIPTION_LEASE: u64 = 2 * crate::SECOND;
 /// Time for which a replica holds a [`Request::WaitForSlot`].
 pub const MAX_SLOT_WAIT: u64 = crate::SECOND / 2;
-
-/// See [`Packet::WatchBlocks`].
-pub const MAX_WATCHED_BLOCKS: Height = 4_096;
 
 /// The longest list in [`UnitReport::Isolated`].
 pub const MAX_UNANSWERED_SCHEDULERS: usize = 12;

@@ -8,7 +8,12 @@ use std::{
 use borsh::{BorshDeserialize, BorshSerialize};
 use veract_protocol::NodeId;
 
-use crate::{clock::Uptime, log::Position, membership::get_active_range, sync_queue::WriteOffset};
+use crate::{
+    clock::Uptime,
+    log::Position,
+    membership::{get_active_range, has_majority},
+    sync_queue::WriteOffset,
+};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Gate {
@@ -30,6 +35,8 @@ pub(crate) enum Gate {
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) struct PollAnswer {
     pub is_ready: bool,
+    /// Whether an operator has accepted data loss on the member, which is not past its gate yet.
+    pub is_overridden: bool,
     pub term: u64,
     pub last: Position,
     pub certified_membership: u32,
@@ -54,6 +61,35 @@ pub(crate) fn get_rollback_tolerance(member_count: usize) -> usize {
     if member_count < 5 { 1 } else { (member_count / 5).max(2) }
 }
 
+fn count_minority(members: &[NodeId]) -> usize {
+    members.len() - raft::majority(members.len())
+}
+
+/// Returns whether every quorum of `members` has one that answered `poller` from an intact disk.
+fn intersects_quorums(
+    poller: NodeId,
+    members: &[NodeId],
+    has_answered: impl Fn(NodeId) -> bool,
+) -> bool {
+    let others = members.iter().filter(|member| **member != poller);
+    // A member's own disk is one of those that are assumed to be rolled back.
+    let tolerance = get_rollback_tolerance(members.len()) + usize::from(!members.contains(&poller));
+    others.clone().filter(|member| has_answered(**member)).count()
+        >= (count_minority(members) + tolerance).min(others.count())
+}
+
+/// Returns whether the members that answered `poller`, all of which may have restarted, hold every
+/// committed block of a log. The memberships are the highest that they reported.
+pub fn is_restart_quorum(
+    poller: NodeId,
+    replica_sets: &[Vec<NodeId>],
+    (certified_membership, last_membership): (u32, u32),
+    has_answered: impl Fn(NodeId) -> bool,
+) -> bool {
+    let sets = replica_sets.get(get_active_range(certified_membership, last_membership));
+    sets.is_some_and(|sets| sets.iter().all(|set| intersects_quorums(poller, set, &has_answered)))
+}
+
 impl Poll {
     /// Returns the indexes of the replica sets in which an earlier incarnation may have counted.
     pub fn get_memberships(&self) -> RangeInclusive<usize> {
@@ -70,13 +106,17 @@ impl Poll {
 
     fn covers_set(&self, poller: NodeId, members: &[NodeId]) -> bool {
         let others = members.iter().filter(|member| **member != poller);
-        let answers = others.clone().filter_map(|member| self.answers.get(member));
-        let minority = members.len() - raft::majority(members.len());
-        // A member's own disk is one of those that are assumed to be rolled back.
-        let tolerance =
-            get_rollback_tolerance(members.len()) + usize::from(!members.contains(&poller));
-        answers.clone().filter(|answer| answer.is_ready).count() > minority
-            || answers.count() >= (minority + tolerance).min(others.count())
+        let answers = others.filter_map(|member| self.answers.get(member));
+        answers.filter(|answer| answer.is_ready).count() > count_minority(members)
+            || intersects_quorums(poller, members, |member| self.answers.contains_key(&member))
+    }
+
+    /// Returns whether operators have accepted data loss on a majority of every replica set.
+    pub fn is_overridden(&self, replica_sets: &[Vec<NodeId>]) -> bool {
+        let is_overridden =
+            |member| self.answers.get(&member).is_some_and(|answer| answer.is_overridden);
+        let sets = replica_sets.get(self.get_memberships());
+        sets.is_some_and(|sets| sets.iter().all(|members| has_majority(members, is_overridden)))
     }
 
     /// Returns the most up-to-date log of a voter. A learner's log could never win an election.
@@ -99,6 +139,7 @@ mod tests {
         let sets = [(0..member_count).map(NodeId).collect::<Vec<_>>()];
         let answer = PollAnswer {
             is_ready,
+            is_overridden: false,
             term: 0,
             last: Position::default(),
             certified_membership: 0,

@@ -4,6 +4,7 @@
 //! its timers are unused: a block is committed only by a certificate, and timeouts come from the
 //! host's clock. `docs/replication.md` describes the protocol.
 
+mod block_clock;
 mod clock;
 mod gate;
 mod incarnation;
@@ -17,19 +18,29 @@ mod wire;
 use std::sync::Arc;
 
 use borsh::BorshSerialize;
-pub use replica::{Completion, Replica};
+pub use gate::is_restart_quorum;
+pub use log::read_batch;
+pub use replica::{Completion, Replica, compute_transmission_time};
 pub use status::{GateStatus, Status};
 use veract_protocol::{HashedBlock, Height, Result, encode, hash_object};
 pub use wire::Prepared;
+
+/// What became of a valid block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Admission {
+    Applied,
+    /// The block refers to data that has not arrived. It is offered again at each [`Replica::flush`].
+    Deferred,
+}
 
 /// The state that a replica's owner derives from the log, uncommitted blocks included.
 pub trait Application {
     /// Checks and applies the next block, before it enters the log. It is called for every block
     /// except those passed to [`Replica::propose`]. An error refuses the block, and must leave the
     /// state unchanged.
-    fn apply_block(&mut self, block: &Arc<HashedBlock>) -> Result<()>;
+    fn apply_block(&mut self, block: &Arc<HashedBlock>) -> Result<Admission>;
 
-    /// Undoes the blocks above `height`, which is at least [`Replica::get_committed_height`].
+    /// Undoes the blocks above `height`, which have left the log. None of them is committed.
     fn revert_after(&mut self, height: Height);
 }
 

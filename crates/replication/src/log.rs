@@ -55,7 +55,7 @@ fn collect_batch(
 }
 
 /// Reads one message's worth of `heights`, up to the first damaged block. Blocking.
-pub(crate) fn read_batch(lane_log: &LaneLog, heights: RangeInclusive<Height>) -> Vec<Bytes> {
+pub fn read_batch(lane_log: &LaneLog, heights: RangeInclusive<Height>) -> Vec<Bytes> {
     collect_batch(heights, |height| lane_log.read_block_bytes(height).ok())
 }
 

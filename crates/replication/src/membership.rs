@@ -5,7 +5,7 @@ use std::{
     ops::RangeInclusive,
 };
 
-use veract_protocol::{LaneId, NodeId, Registry, RegistryVersion};
+use veract_protocol::{LaneId, NodeId, Registry, RegistryVersion, SiteId};
 
 use crate::compute_short_hash;
 
@@ -19,6 +19,24 @@ pub(crate) fn get_active_range(
 ) -> RangeInclusive<usize> {
     let first = certified_membership.clamp(last_membership.saturating_sub(1), last_membership);
     first as usize..=last_membership as usize
+}
+
+/// Replicas of one site, of which one passes packets on to the others.
+pub type RelayGroup = (Option<SiteId>, usize);
+
+/// Divides `replicas` into groups whose size is about the square root of their number. A group does
+/// not depend on which nodes respond, since a change of path can reorder packets.
+fn assign_relay_groups(
+    registry: &Registry,
+    replicas: &BTreeSet<NodeId>,
+) -> BTreeMap<NodeId, RelayGroup> {
+    let mut sites = BTreeMap::<_, Vec<NodeId>>::new();
+    replicas.iter().for_each(|node| sites.entry(registry.get_site(*node)).or_default().push(*node));
+    let assign_site = |(site, nodes): (_, Vec<NodeId>)| {
+        let group_count = (nodes.len() / replicas.len().isqrt()).max(1);
+        nodes.into_iter().enumerate().map(move |(index, node)| (node, (site, index % group_count)))
+    };
+    sites.into_iter().flat_map(assign_site).collect()
 }
 
 /// A replica's view of the registry's replica sets, as of the end of its log.
@@ -36,8 +54,9 @@ pub(crate) struct Membership {
     pub members: BTreeSet<NodeId>,
     /// The latest set, most preferred leader first.
     pub ranking: Vec<NodeId>,
-    /// The nodes of the latest set that are no lane's preferred leader, in ascending order.
+    /// The nodes of the latest set that are no log's preferred leader, in ascending order.
     pub relay_candidates: Vec<NodeId>,
+    pub relay_groups: BTreeMap<NodeId, RelayGroup>,
 }
 
 impl Membership {
@@ -66,9 +85,11 @@ impl Membership {
                 compute_short_hash(&(lane, *node)),
             )
         });
+        let replicas = active_sets.iter().chain(&next_set).flatten().copied().collect();
         Self {
             source: Some((active, announced, registry.version())),
-            replicas: active_sets.iter().chain(&next_set).flatten().copied().collect(),
+            relay_groups: assign_relay_groups(registry, &replicas),
+            replicas,
             members: sets[first_known..].iter().flatten().copied().collect(),
             ranking,
             relay_candidates,
@@ -119,5 +140,6 @@ fn select_preferred_leaders(registry: &Registry) -> BTreeMap<LaneId, NodeId> {
         *lane_counts.entry(leader).or_default() += 1;
         Some((lane, leader))
     };
-    registry.parameters().lanes().chain([LaneId::CONTROL]).filter_map(select_leader).collect()
+    let lanes = registry.parameters().lanes().chain([LaneId::CONTROL, LaneId::CUTS]);
+    lanes.filter_map(select_leader).collect()
 }

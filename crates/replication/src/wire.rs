@@ -15,7 +15,7 @@ use crate::{
     log::{MAX_BATCH_BLOCKS, Position},
 };
 
-const FORMAT_VERSION: u8 = 1;
+const FORMAT_VERSION: u8 = 2;
 /// Bounds terms and heights, so that arithmetic on them cannot overflow.
 const MAX_COUNTER: u64 = 1 << 62;
 
@@ -27,6 +27,8 @@ pub(crate) struct Header {
     /// Empty in an append, and when the receiver's last message had the same digest.
     pub incarnations: IncarnationMap,
     pub wall_time: Timestamp,
+    /// From a leader, the time that a block would get now; otherwise 0.
+    pub block_time: Timestamp,
     pub certified_height: Height,
     pub is_ready: bool,
     pub can_lead: bool,
@@ -102,6 +104,7 @@ pub(crate) enum Body {
         membership: u32,
     },
     RepairRequest {
+        lane: LaneId,
         first_height: Height,
         last_height: Height,
     },

@@ -13,6 +13,7 @@ use smallvec::SmallVec;
 use veract_machine::Instant;
 use veract_protocol::{
     Attested, ChannelPosition, Evidence, Hash, Message, MessageId, NodeId, Premise, SECOND,
+    wire::LaneBase,
 };
 
 /// Messages that are not scheduled within this time are dropped; their senders retry.
@@ -71,8 +72,35 @@ impl Attestation {
 
 pub type Attestations = SmallVec<[Attestation; 3]>;
 
+/// Tells the premises that the lane's leader admits from those that are void.
+#[derive(Default)]
+pub struct PremiseFilter {
+    /// That of the sequencer's grant; 0 before it has one.
+    pub generation: u64,
+    /// What `generation` has kept of its predecessor in each lane, if that is known.
+    pub bases: Vec<LaneBase>,
+}
+
+impl PremiseFilter {
+    fn is_void(&self, premise: Option<Premise>) -> bool {
+        premise.is_some_and(|Premise { block, generation }| {
+            let is_kept =
+                |base: &LaneBase| base.generation == generation && block.height <= base.height;
+            generation < self.generation
+                && !self.bases.get(usize::from(block.lane.0)).is_some_and(is_kept)
+        })
+    }
+
+    /// Whether `premise` is of a generation that this sequencer has yet to adopt.
+    fn is_early(&self, premise: Option<Premise>) -> bool {
+        premise.is_some_and(|premise| premise.generation > self.generation)
+    }
+}
+
 #[derive(Default)]
 pub struct DeliveryPool {
+    /// No attestation in the pool is void under it.
+    filter: PremiseFilter,
     /// The latest attestation of each signer for each position.
     positions: HashMap<ChannelPosition, Attestations>,
     /// Positions that may be ready. A channel's next position joins at the back, so channels alternate.
@@ -99,6 +127,12 @@ impl DeliveryPool {
         is_needed: impl Fn(&ChannelPosition) -> bool,
     ) -> bool {
         let VerifiedDeliveries { attested, message_ids, is_escalated } = deliveries;
+        if self.filter.is_void(attested.premise) {
+            return true;
+        }
+        // The next generation may undo the entries that have passed its positions.
+        let is_early = self.filter.is_early(attested.premise);
+        let is_needed = |position: &ChannelPosition| is_early || is_needed(position);
         let signer = attested.signer;
         let signer_usage = self.signer_usage.entry(signer).or_default().clone();
         let byte_count = attested.batch.values().map(Message::estimate_size).sum();
@@ -132,6 +166,28 @@ impl DeliveryPool {
         true
     }
 
+    /// Returns the attestations of undone entries to the pool, unless their signers have sent others.
+    pub fn restore_attestations(&mut self, restored: Vec<Attestation>) {
+        for attestation in restored {
+            let Some(position) = attestation.message().get_channel_position() else { continue };
+            let attestations = self.positions.entry(position).or_default();
+            if attestations.iter().all(|other| other.signer() != attestation.signer()) {
+                attestations.push(attestation);
+            }
+        }
+    }
+
+    /// Drops the attestations that are void under `filter`, and makes every position a candidate.
+    pub fn set_filter(&mut self, filter: PremiseFilter) {
+        self.positions.retain(|_, attestations| {
+            attestations.retain(|attestation| !filter.is_void(attestation.batch.attested.premise));
+            !attestations.is_empty()
+        });
+        self.candidates = self.positions.keys().copied().collect();
+        self.candidates.make_contiguous().sort_unstable();
+        self.filter = filter;
+    }
+
     pub fn pop_candidate(&mut self) -> Option<ChannelPosition> {
         self.candidates.pop_front()
     }
@@ -151,8 +207,9 @@ impl DeliveryPool {
         committee: &[NodeId],
         threshold: usize,
     ) -> Option<Attestations> {
-        let valid =
-            self.positions.get(position)?.iter().filter(|item| committee.contains(&item.signer()));
+        let valid = self.positions.get(position)?.iter().filter(|item| {
+            committee.contains(&item.signer()) && !self.filter.is_early(item.batch.attested.premise)
+        });
         valid.clone().find_map(|first| {
             let matching = valid.clone().filter(|other| other.get_claim() == first.get_claim());
             Some(matching.take(threshold).cloned().collect::<Attestations>())
@@ -178,23 +235,28 @@ impl DeliveryPool {
 pub struct EvidenceBuilder {
     /// By batch number: the batch, and the entry index of each of its items in use.
     batches: BTreeMap<u64, (Arc<Batch>, Vec<Option<u16>>)>,
+    attestations: Vec<Attestation>,
 }
 
 impl EvidenceBuilder {
     pub fn add_entry(&mut self, entry_index: u16, quorum: Attestations) {
-        for Attestation { batch, item_index } in quorum {
+        for Attestation { batch, item_index } in &quorum {
             let item_count = batch.message_ids.len();
-            let (_, entry_indexes) =
-                self.batches.entry(batch.number).or_insert_with(|| (batch, vec![None; item_count]));
-            entry_indexes[item_index] = Some(entry_index);
+            let (_, entry_indexes) = self
+                .batches
+                .entry(batch.number)
+                .or_insert_with(|| (batch.clone(), vec![None; item_count]));
+            entry_indexes[*item_index] = Some(entry_index);
         }
+        self.attestations.extend(quorum);
     }
 
-    pub fn build(self) -> Vec<Evidence> {
+    /// Also returns the attestations, which an undo restores.
+    pub fn build(self) -> (Vec<Evidence>, Vec<Attestation>) {
         let prune_batch = |(batch, entry_indexes): (Arc<Batch>, Vec<Option<u16>>)| {
             let indexed = batch.attested.to_item_indexes();
             indexed.filter_map(|index| batch.message_ids[*index], |index| entry_indexes[*index])
         };
-        self.batches.into_values().filter_map(prune_batch).collect()
+        (self.batches.into_values().filter_map(prune_batch).collect(), self.attestations)
     }
 }

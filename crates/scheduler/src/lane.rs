@@ -6,7 +6,7 @@ use veract_protocol::{
     Attested, CertifiedGrant, Error, ExecutionResult, Hash, Identity, LaneId, Message, MessageId,
     NodeId, Result, SECOND, ShardId, Timestamp,
     limits::MAX_BATCH_ITEMS,
-    wire::{LaneStatus, Packet, SCHEDULER_HEARTBEAT_INTERVAL},
+    wire::{LaneBase, LaneStatus, Packet, SCHEDULER_HEARTBEAT_INTERVAL},
 };
 
 use crate::{
@@ -178,11 +178,12 @@ impl LaneScheduler {
     ) -> Result<()> {
         let (shard, cascade) = (message.target().shard(), message.get_cascade(message_id));
         let sequencer = self.sequencers.iter_mut().find(|sequencer| sequencer.has_shard(shard));
-        sequencer.ok_or(Error::NotHolder(shard))?.client_queue.push(
-            client.peer,
-            message.estimate_size(),
-            Submission { client, message_id, message, received_at },
-        )?;
+        sequencer.ok_or(Error::NotHolder(shard))?.queue_submission(Submission {
+            client,
+            message_id,
+            message,
+            received_at,
+        })?;
         if watch {
             self.relay.add_watch(client.peer, cascade);
         }
@@ -249,6 +250,9 @@ impl LaneScheduler {
             Packet::Granted { grant, term, part_count, paged_shards } => {
                 self.handle_grant(context, &grant, term, part_count, paged_shards)
             }
+            Packet::Renewed { grant, bases } => {
+                self.handle_successor(context, replica, *grant, bases)
+            }
             Packet::Snapshot { grant, term, part_index, shard, part } => {
                 let lane = self.lane;
                 if let Some(sequencer) =
@@ -300,13 +304,39 @@ impl LaneScheduler {
         };
         let Some(sequencer) = self.sequencers.iter_mut().find(is_requester) else { return };
         match certified.verify(&context.registry) {
-            Ok(hash) if grant.scheduler == self.identity.node_id => {
-                sequencer.adopt_grant(hash, grant.epoch, term, part_count, paged_shards)
+            Ok(_) if grant.scheduler == self.identity.node_id => {
+                let generation = certified.proof.header.metadata.term;
+                sequencer.adopt_grant((grant.clone(), generation), term, part_count, paged_shards)
             }
             result => {
                 tracing::warn!(lane = %self.lane, ?result, "ignoring an invalid or foreign grant")
             }
         }
+    }
+
+    fn handle_successor(
+        &mut self,
+        context: &mut Context,
+        replica: NodeId,
+        certified: CertifiedGrant,
+        bases: Vec<LaneBase>,
+    ) {
+        let Ok(hash) = certified.verify(&context.registry) else { return };
+        if self.find_sequencer(hash).is_some() {
+            return;
+        }
+        let leader = Address::for_node(replica, self.lane);
+        let find_kept_count = |sequencer: &Sequencer| sequencer.find_kept_count(&certified.grant);
+        let mut sequencers = self.sequencers.iter_mut();
+        let Some((kept_count, sequencer)) =
+            sequencers.find_map(|item| Some((find_kept_count(item)?, item)))
+        else {
+            return context.send(leader, Packet::ReleaseGrant(hash));
+        };
+        let successor = (certified.grant, certified.proof.header.metadata.term);
+        sequencer.adopt_successor(context, successor, kept_count, bases, &mut self.rejections);
+        self.tracker.handle_hint(replica, Some(replica));
+        self.next_heartbeat = context.now;
     }
 
     /// Returns the status of the current leader, if it is responsive and is not `replica`.
@@ -331,13 +361,15 @@ impl LaneScheduler {
             return;
         }
         let parameters = *context.registry.parameters();
-        let get_epoch =
-            |shard| Some(status.holders.get(parameters.get_shard_index(shard)).copied()??.epoch);
+        // Another grant of this scheduler is a successor, which `Renewed` brings.
+        let node_id = self.identity.node_id;
+        let is_held = |shard| {
+            let holder = status.holders.get(parameters.get_shard_index(shard)).copied().flatten();
+            holder.is_some_and(|holder| holder.scheduler == node_id)
+        };
         self.abandon_sequencers(|sequencer| {
-            sequencer.grant().is_some_and(|grant| {
-                status.height >= grant.epoch
-                    && sequencer.shards().any(|shard| get_epoch(shard) != Some(grant.epoch))
-            })
+            sequencer.grant().is_some_and(|grant| status.height >= grant.record.epoch)
+                && !sequencer.shards().all(is_held)
         });
         let leader = Address::for_node(replica, self.lane);
         for sequencer in &mut self.sequencers {
@@ -382,7 +414,7 @@ impl LaneScheduler {
             .sequencers
             .iter()
             .filter(|_| is_leader_heard)
-            .filter_map(|sequencer| Some(sequencer.grant()?.epoch))
+            .filter_map(|sequencer| Some(sequencer.grant()?.record.epoch))
             .collect();
         let registry_version = context.registry.version();
         context.send(target, Packet::Heartbeat { registry_version, epochs });

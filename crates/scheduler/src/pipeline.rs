@@ -2,36 +2,39 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
+    ops::RangeInclusive,
     sync::Arc,
 };
 
-use veract_machine::{ASSIGNMENT_LATENCY, Address, COMMIT_LATENCY, Instant, Pacer};
+use veract_machine::{ASSIGNMENT_LATENCY, Address, BaseLatency, COMMIT_LATENCY, Instant, Pacer};
 use veract_protocol::{
-    Assignment, Error, MILLISECOND, Proposal, RecordProof,
-    limits::{MAX_PROPOSALS_IN_FLIGHT, TARGET_BATCH_BYTES},
-    merkle::Tree,
-    wire::Packet,
+    Assignment, Error, MILLISECOND, Proposal, RecordProof, SECOND, admission::Head,
+    limits::TARGET_BATCH_BYTES, merkle::Tree, wire::Packet,
 };
 
-use crate::Context;
+use crate::{Context, delivery_pool::Attestation};
 
 /// The least average time between proposals while one is in flight. Each costs the network dozens of
 /// packets and signatures (journal/batch-overhead.md).
 const PROPOSAL_INTERVAL: u64 = 6 * MILLISECOND / 5;
-/// Proposals are also spaced by this fraction of the time for which the oldest has waited. A slow
-/// leader then gets fewer, larger proposals instead of a queue whose timestamps go out of date.
+/// Proposals are also spaced by this fraction of the time for which the oldest has waited beyond two
+/// unhindered commits. A slow leader then gets fewer, larger proposals instead of a queue whose
+/// timestamps go out of date.
 const WAIT_DIVISOR: u64 = 4;
-/// Microseconds between proposals for each replica of the lane, all of which verify each proposal.
+/// Without cuts a hop waits for a commit anyway. So proposals are spaced by this many microseconds for
+/// each replica of the lane, all of which verify each proposal.
 const INTERVAL_PER_REPLICA: u64 = 250;
 const MAX_PROPOSAL_INTERVAL: u64 = 100 * MILLISECOND;
+/// No proposal is signed while those without a receipt have this size, or the first is this old.
 const MAX_BYTES_IN_FLIGHT: usize = 4 * TARGET_BATCH_BYTES;
+const MAX_TIME_IN_FLIGHT: u64 = 3 * SECOND;
 /// Bounds of the time without a receipt after which everything in flight is sent again. The leader
 /// verifies each copy, so the timeout is a multiple of the last receipt's latency, and grows with each resend.
 const MIN_RESEND_TIMEOUT: u64 = 200 * MILLISECOND;
 const MAX_RESEND_TIMEOUT: u64 = 1_000 * MILLISECOND;
 const RESEND_LATENCY_FACTOR: u64 = 4;
 
-/// A signed proposal, with what its assignments need.
+/// A signed proposal, with what its assignments and an undo need.
 pub struct PendingProposal {
     pub proposal: Arc<Proposal>,
     pub tree: Tree,
@@ -39,6 +42,9 @@ pub struct PendingProposal {
     pub clients: BTreeMap<Address, Vec<u16>>,
     /// When each client message arrived.
     pub received_times: Vec<Instant>,
+    /// The head that each entry replaced.
+    pub previous_heads: Vec<Head>,
+    pub attestations: Vec<Attestation>,
     pub byte_count: usize,
     pub signed_at: Instant,
 }
@@ -61,10 +67,12 @@ impl PendingProposal {
 pub struct Pipeline {
     /// In sequence order.
     pending: VecDeque<PendingProposal>,
+    byte_count: usize,
     next_sequence: u64,
     pacer: Pacer,
     resend_at: Instant,
     receipt_latency: u64,
+    base_latency: BaseLatency,
 }
 
 impl Pipeline {
@@ -77,20 +85,29 @@ impl Pipeline {
     }
 
     pub fn is_pending(&self, sequence: u64) -> bool {
-        self.pending.iter().any(|pending| pending.proposal.header.sequence == sequence)
+        sequence < self.next_sequence && self.list_unconfirmed_counts().contains(&sequence)
+    }
+
+    /// Returns each number of proposals that the log may end up with.
+    pub fn list_unconfirmed_counts(&self) -> RangeInclusive<u64> {
+        self.next_sequence - self.pending.len() as u64..=self.next_sequence
     }
 
     /// Returns when the next proposal may be signed; `None` while the window is full.
     pub fn get_next_proposal_time(&self) -> Option<Instant> {
-        let window = self
-            .pending
-            .front()
-            .map_or(0, |first| self.next_sequence - first.proposal.header.sequence);
-        let byte_count: usize = self.pending.iter().map(|pending| pending.byte_count).sum();
-        if window >= MAX_PROPOSALS_IN_FLIGHT || byte_count >= MAX_BYTES_IN_FLIGHT {
-            return None;
-        }
-        Some(if self.pending.is_empty() { 0 } else { self.pacer.next_batch_at() })
+        let Some((first, last)) = self.pending.front().zip(self.pending.back()) else {
+            return Some(0);
+        };
+        (self.byte_count < MAX_BYTES_IN_FLIGHT
+            && last.signed_at < first.signed_at + MAX_TIME_IN_FLIGHT)
+            .then_some(self.pacer.next_batch_at())
+    }
+
+    /// Starts at sequence 0 of a successor that keeps `kept_count` proposals, and returns the others.
+    pub fn restart(&mut self, context: &mut Context, kept_count: u64) -> VecDeque<PendingProposal> {
+        self.confirm_proposals(context, kept_count);
+        (self.next_sequence, self.byte_count, self.pacer) = Default::default();
+        std::mem::take(&mut self.pending)
     }
 
     pub fn send_proposal(
@@ -104,12 +121,18 @@ impl Pipeline {
         }
         context.send(leader, Packet::Propose(pending.proposal.clone()));
         let oldest_wait = context.now - self.pending.front().unwrap_or(&pending).signed_at;
-        let replica_count = context.registry.get_replicas(leader.lane).len() as u64;
-        let interval = (oldest_wait / WAIT_DIVISOR)
+        let queueing_delay = oldest_wait.saturating_sub(2 * self.base_latency.get().unwrap_or(0));
+        let replica_count = match context.registry.parameters().has_cuts() {
+            true => 0,
+            false => context.registry.get_replicas(leader.lane).len() as u64,
+        };
+        let interval = (queueing_delay / WAIT_DIVISOR)
             .max(replica_count * INTERVAL_PER_REPLICA)
             .clamp(PROPOSAL_INTERVAL, MAX_PROPOSAL_INTERVAL);
         self.pacer.record_batch(context.now, interval);
+        context.count("scheduler_proposals", 1);
         self.next_sequence += 1;
+        self.byte_count += pending.byte_count;
         self.pending.push_back(pending);
     }
 
@@ -136,14 +159,14 @@ impl Pipeline {
         sequence: u64,
         proof: Option<&RecordProof>,
     ) {
-        let index =
-            self.pending.iter().position(|pending| pending.proposal.header.sequence == sequence);
-        let Some(pending) = index.and_then(|index| self.pending.remove(index)) else { return };
-        if index == Some(0) {
-            self.receipt_latency = context.now - pending.signed_at;
-            self.schedule_resend(context.now);
+        if !self.is_pending(sequence) {
+            return;
         }
-        context.count("scheduler_assigned_messages", pending.proposal.entries.len() as u64);
+        self.confirm_proposals(context, sequence);
+        let Some(pending) = self.pop_certified(context) else { return };
+        self.receipt_latency = context.now - pending.signed_at;
+        self.base_latency.add_sample(context.now, self.receipt_latency);
+        self.schedule_resend(context.now);
         context.observe_latencies(&COMMIT_LATENCY, [pending.signed_at]);
         context.observe_latencies(&ASSIGNMENT_LATENCY, pending.received_times.iter().copied());
         let Some(proof) = proof else { return pending.redirect_clients(context) };
@@ -155,6 +178,22 @@ impl Pipeline {
                 Packet::Assigned(Box::new(Assignment { slice, proof: proof.clone() })),
             );
         }
+    }
+
+    /// Removes the proposals before `end_sequence`, which are certified and will get no proof.
+    fn confirm_proposals(&mut self, context: &mut Context, end_sequence: u64) {
+        while *self.list_unconfirmed_counts().start() < end_sequence
+            && let Some(pending) = self.pop_certified(context)
+        {
+            pending.redirect_clients(context);
+        }
+    }
+
+    fn pop_certified(&mut self, context: &mut Context) -> Option<PendingProposal> {
+        let pending = self.pending.pop_front()?;
+        self.byte_count -= pending.byte_count;
+        context.count("scheduler_assigned_messages", pending.proposal.entries.len() as u64);
+        Some(pending)
     }
 
     fn schedule_resend(&mut self, now: Instant) {

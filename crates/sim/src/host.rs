@@ -9,7 +9,8 @@ pub type Completion = Box<dyn Any + Send>;
 
 #[allow(clippy::large_enum_variant, reason = "nearly every input is a packet")]
 pub enum Input {
-    Packet(Address, Packet),
+    /// With its sender and target lane.
+    Packet(Address, LaneId, Packet),
     Completion(Completion),
     Disconnect(Peer),
 }
@@ -25,6 +26,7 @@ pub struct Round {
 
 pub trait AnyRole {
     fn list_lanes(&self, registry: &Registry) -> Vec<LaneId>;
+    fn get_machine_lane(&self, registry: &Registry, lane: LaneId) -> LaneId;
     fn create_machine(
         &self,
         lane: LaneId,
@@ -36,12 +38,17 @@ pub trait AnyRole {
 pub trait AnyMachine {
     fn run_round(&mut self, round: Round) -> Vec<Effect<Completion>>;
     fn get_deadline(&self) -> Option<Instant>;
-    fn get_status(&self) -> MachineStatus;
+    /// Returns the status of each lane of the machine for `lane`.
+    fn list_statuses(&self, lane: LaneId) -> Vec<(LaneId, MachineStatus)>;
 }
 
 impl<R: Role> AnyRole for R {
     fn list_lanes(&self, registry: &Registry) -> Vec<LaneId> {
         Role::list_lanes(self, registry)
+    }
+
+    fn get_machine_lane(&self, registry: &Registry, lane: LaneId) -> LaneId {
+        Role::get_machine_lane(self, registry, lane)
     }
 
     fn create_machine(
@@ -59,13 +66,17 @@ impl<M: Machine> AnyMachine for M {
         let mut context = Context::new(round.now, round.wall_time, round.registry);
         for input in round.inputs {
             match input {
-                Input::Packet(from, packet) => {
+                Input::Packet(from, lane, packet) => {
                     let request_id =
                         if let Packet::Request { id, .. } = packet { Some(id) } else { None };
                     let is_proposal = matches!(packet, Packet::Propose(_));
-                    match (M::prepare(&context.registry, round.lane, from, packet), request_id) {
+                    match (M::prepare(&context.registry, lane, from, packet), request_id) {
                         (Ok(input), _) => self.handle_input(&mut context, from, input),
-                        (Err(error), Some(id)) => context.send_response(from, id, Err(error)),
+                        (Err(error), Some(id)) => {
+                            context.select_lane(lane);
+                            context.send_response(from, id, Err(error));
+                            context.select_lane(round.lane);
+                        }
                         (Err(error), None) => {
                             tracing::debug!(?from, %error, "packet rejected");
                             context.count("sim_rejected_packets", 1);
@@ -90,8 +101,8 @@ impl<M: Machine> AnyMachine for M {
         Machine::get_deadline(self)
     }
 
-    fn get_status(&self) -> MachineStatus {
-        Machine::get_status(self)
+    fn list_statuses(&self, lane: LaneId) -> Vec<(LaneId, MachineStatus)> {
+        [vec![(lane, self.get_status())], self.list_lane_statuses()].concat()
     }
 }
 
@@ -101,6 +112,7 @@ fn erase_effect<C: Send + 'static>(effect: Effect<C>) -> Effect<Completion> {
         Effect::Broadcast(nodes, packet) => Effect::Broadcast(nodes, packet),
         Effect::Spawn(kind, task) => Effect::Spawn(kind, Box::new(|| Box::new(task()))),
         Effect::PublishRegistry(registry) => Effect::PublishRegistry(registry),
+        Effect::SelectLane(lane) => Effect::SelectLane(lane),
         Effect::Count(name, amount) => Effect::Count(name, amount),
         Effect::Halt(reason) => Effect::Halt(reason),
     }

@@ -1,11 +1,11 @@
 //! The checks on incoming packets that need no lane state. They run off the lane's thread.
 
-use std::{ops::RangeInclusive, sync::Arc};
+use std::sync::Arc;
 
 use veract_machine::{Address, Peer};
 use veract_protocol::{
-    Attested, Error, Hash, Height, LaneId, Message, MessageId, NodeId, NodeRole, Proposal,
-    Registry, RegistryVersion, Result, ShardId, SignatureBatch, Timestamp,
+    Attested, Error, Hash, HashedBlock, Height, LaneId, Message, MessageId, NodeId, NodeRole,
+    Proposal, Registry, RegistryVersion, Result, ShardId, SignatureBatch, Timestamp,
     admission::{verify_client_messages, verify_deliveries, verify_proposal},
     ensure,
     limits::{MAX_BATCH_ITEMS, MAX_BLOB_BYTES, MAX_MODULE_BYTES, MAX_PROPOSAL_BYTES, check_limit},
@@ -14,25 +14,22 @@ use veract_protocol::{
 };
 use veract_replication::{Prepared, Replica};
 
-use crate::leader::MAX_ESCALATIONS_PER_PEER;
+use crate::{cuts::CutInput, leader::MAX_ESCALATIONS_PER_PEER};
 
 /// A packet whose sender's role and signatures are verified.
 pub enum Input {
     Replication(NodeId, Prepared),
-    Request(u64, Result<Box<Request>>),
-    Leader(LeaderInput),
-    /// From a replica of the sender's lane.
-    Notice(NodeId, LaneNotice),
-    Penalties(Vec<Penalty>),
+    Cuts(NodeId, CutInput),
+    Lane(LaneId, LaneInput),
     /// The registry that results from a verified update, if the peer had one.
     Registry(Option<Arc<Registry>>),
     AcceptDataLoss,
 }
 
-/// An answer to [`Packet::WatchBlocks`].
-pub enum LaneNotice {
-    Leader(Option<NodeId>),
-    CertifiedBlocks { first_height: Height, hashes: Vec<Hash> },
+pub enum LaneInput {
+    Request(u64, Result<Box<Request>>),
+    Leader(LeaderInput),
+    Penalties(Vec<Penalty>),
 }
 
 /// A packet that only the lane's leader acts on.
@@ -42,7 +39,7 @@ pub enum LeaderInput {
     RequestPage { grant: Hash, shard: ShardId, end: Timestamp },
     Propose(Proposal),
     Subscribe { unit: NodeId, shards: Vec<ShardId>, after_height: Height },
-    WatchBlocks(RangeInclusive<Height>),
+    ReleaseGrant { scheduler: NodeId, grant: Hash },
     EscalateMessages(Vec<(MessageId, Result<Message>)>),
     EscalateDeliveries(Attested<Message>, Vec<Hash>),
     ReportPeer { reporter: NodeId, shard: ShardId, unit: NodeId },
@@ -57,22 +54,28 @@ impl Input {
         from: Address,
         packet: Packet,
     ) -> Result<Self> {
-        let build_notice = |notice| {
-            from.peer
-                .require_role(registry, NodeRole::Storage)
-                .map(|node| Self::Notice(node, notice))
-        };
+        let for_lane = |input| Self::Lane(lane, input);
         Ok(match packet {
             Packet::Replication(bytes) | Packet::UnorderedReplication(bytes) => {
                 let replica = from.peer.require_role(registry, NodeRole::Storage)?;
+                ensure!(
+                    registry.parameters().get_committing_lane(lane) == lane,
+                    Malformed,
+                    "lane {lane} has no Raft log of its own"
+                );
                 let message = Replica::prepare(registry, lane, bytes)?;
-                verify_scheduler_signatures(registry, &message)?;
+                verify_scheduler_signatures(registry, message.appended_blocks())?;
                 Self::Replication(replica, message)
             }
-            Packet::Request { id, request } => Self::Request(
-                id,
-                check_request(registry, lane, from.peer, &request).map(|()| request),
-            ),
+            Packet::Cuts(packet) => {
+                let replica = from.peer.require_role(registry, NodeRole::Storage)?;
+                Self::Cuts(replica, CutInput::from_packet(registry, packet)?)
+            }
+            Packet::Request { id, request } => {
+                ensure!(lane != LaneId::CUTS, Malformed, "the lane of cuts serves no requests");
+                let request = check_request(registry, lane, from.peer, &request).map(|()| request);
+                for_lane(LaneInput::Request(id, request))
+            }
             Packet::Response { response, .. } => {
                 from.peer.require_role(registry, NodeRole::Storage)?;
                 Self::Registry(match *response {
@@ -82,17 +85,14 @@ impl Input {
                     _ => None,
                 })
             }
-            Packet::Status(status) => build_notice(LaneNotice::Leader(status.leader))?,
-            Packet::CertifiedBlocks { first_height, hashes, proof } => {
-                proof.verify_hashes(registry, from.lane, first_height, &hashes)?;
-                build_notice(LaneNotice::CertifiedBlocks { first_height, hashes })?
-            }
             Packet::Penalties(penalties) => {
                 from.peer.require_role(registry, NodeRole::Storage)?;
-                Self::Penalties(penalties)
+                for_lane(LaneInput::Penalties(penalties))
             }
             Packet::AcceptDataLoss if from.peer == Peer::Operator => Self::AcceptDataLoss,
-            packet => Self::Leader(LeaderInput::from_packet(registry, lane, from.peer, packet)?),
+            packet => for_lane(LaneInput::Leader(LeaderInput::from_packet(
+                registry, lane, from.peer, packet,
+            )?)),
         })
     }
 }
@@ -125,9 +125,8 @@ impl LeaderInput {
                     after_height,
                 }
             }
-            (Packet::WatchBlocks { first_height, last_height }, _) => {
-                peer.require_role(registry, NodeRole::Storage)?;
-                Self::WatchBlocks(first_height..=last_height)
+            (Packet::ReleaseGrant(grant), Peer::Node(scheduler)) => {
+                Self::ReleaseGrant { scheduler, grant }
             }
             (Packet::Submit { mut messages, .. }, _) => {
                 messages.truncate(MAX_ESCALATIONS_PER_PEER);
@@ -158,9 +157,12 @@ impl LeaderInput {
 
 /// Keeps a leader from inventing entries. The scheduler and the leader have each checked the far more
 /// numerous client and committee signatures (journal/trust-gaps.md).
-fn verify_scheduler_signatures(registry: &Registry, message: &Prepared) -> Result<()> {
+pub(crate) fn verify_scheduler_signatures<'a>(
+    registry: &Registry,
+    blocks: impl Iterator<Item = &'a HashedBlock>,
+) -> Result<()> {
     let mut batch = SignatureBatch::new(registry.network_id());
-    for (_, proposal) in message.appended_blocks().flat_map(|block| block.proposals()) {
+    for (_, proposal) in blocks.flat_map(|block| block.proposals()) {
         let key = registry.get_key(proposal.header.scheduler, NodeRole::Scheduler)?;
         batch.push(key, proposal.compute_digest(), proposal.signature);
     }

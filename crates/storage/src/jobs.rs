@@ -1,7 +1,7 @@
 //! Runs the slow part of requests on workers, with bounded concurrency and fairness between peers.
 
 use veract_machine::{Address, FairQueue, Instant, Peer, TaskKind};
-use veract_protocol::{Error, Result, wire::Response};
+use veract_protocol::{Error, LaneId, Result, wire::Response};
 
 use crate::{Completion, Context, leader::Append};
 
@@ -67,17 +67,15 @@ pub struct JobQueues {
     validations: JobQueue,
 }
 
-impl Default for JobQueues {
-    fn default() -> Self {
+impl JobQueues {
+    pub fn new(lane: LaneId) -> Self {
         Self {
-            node_reads: JobQueue::new(TaskKind::Read, READ_WORKER_COUNT),
-            client_reads: JobQueue::new(TaskKind::ExpensiveRead, READ_WORKER_COUNT),
-            validations: JobQueue::new(TaskKind::Compute, VALIDATION_WORKER_COUNT),
+            node_reads: JobQueue::new(lane, TaskKind::Read, READ_WORKER_COUNT),
+            client_reads: JobQueue::new(lane, TaskKind::ExpensiveRead, READ_WORKER_COUNT),
+            validations: JobQueue::new(lane, TaskKind::Compute, VALIDATION_WORKER_COUNT),
         }
     }
-}
 
-impl JobQueues {
     pub fn push_read(
         &mut self,
         caller: Caller,
@@ -117,14 +115,16 @@ impl JobQueues {
 }
 
 struct JobQueue {
+    lane: LaneId,
     kind: TaskKind,
     free_worker_count: usize,
     queue: FairQueue<(Caller, Instant, Job)>,
 }
 
 impl JobQueue {
-    fn new(kind: TaskKind, worker_count: usize) -> Self {
+    fn new(lane: LaneId, kind: TaskKind, worker_count: usize) -> Self {
         Self {
+            lane,
             kind,
             free_worker_count: worker_count,
             queue: FairQueue::new(MAX_QUEUED_BYTES_PER_PEER),
@@ -157,8 +157,8 @@ impl JobQueue {
                 continue;
             }
             self.free_worker_count -= 1;
-            let kind = self.kind;
-            context.spawn(kind, move || Completion::Job { kind, caller, step: job() });
+            let (lane, kind) = (self.lane, self.kind);
+            context.spawn(kind, move || Completion::Job { lane, kind, caller, step: job() });
         }
     }
 }
@@ -166,7 +166,7 @@ impl JobQueue {
 #[cfg(test)]
 mod tests {
     use veract_machine::Effect;
-    use veract_protocol::{LaneId, Parameters, testing::TestNetwork, wire::Packet};
+    use veract_protocol::{Parameters, testing::TestNetwork, wire::Packet};
 
     use super::*;
 
@@ -174,7 +174,7 @@ mod tests {
     fn job_past_its_deadline_is_refused_and_takes_no_worker() {
         let registry = TestNetwork::new(Parameters::default()).registry;
         let mut context = Context::new(100, 0, registry.into());
-        let mut queue = JobQueue::new(TaskKind::Read, 1);
+        let mut queue = JobQueue::new(LaneId(0), TaskKind::Read, 1);
         let address = Address { peer: Peer::Client(0), lane: LaneId(0) };
         for deadline in [99, 100] {
             let caller = Caller { address, request_id: deadline };

@@ -8,15 +8,15 @@ use std::{
 use borsh::{BorshDeserialize, BorshSerialize};
 use rayon::prelude::*;
 use veract_protocol::{
-    BlockMetadata, Hash, HashedBlock, Height, LaneId, NodeId, Registry, Result,
+    BlockId, BlockMetadata, Hash, HashedBlock, Height, LaneId, Message, NodeId, ProcessId,
+    Registry, Result, ShardId,
     admission::{BlockUndo, LaneCopy, LaneSnapshot, LaneState, ShardState},
     decode,
-    limits::MAX_PROPOSALS_IN_FLIGHT,
 };
-use veract_replication::Application;
 use veract_store::LaneLog;
 
 use crate::{
+    cuts::HEAVY_BLOCK_BYTES,
     reader::convert_store_error,
     registry_log::{LocatedRecord, RegistryLog},
 };
@@ -32,6 +32,8 @@ const SNAPSHOT_BYTES_PER_ITEM: [usize; 5] = [380, 410, 440, 470, 500];
 const MIN_COPIED_ITEM_COUNT: usize = 400;
 /// It copies one more for this many new block bytes, so that the copy outpaces the changes.
 const BLOCK_BYTES_PER_COPIED_ITEM: usize = 32;
+/// Per grant. The receipt of an older proposal is repeated without a proof.
+const MAX_RECENT_PROPOSALS: usize = 512;
 const REPLAY_BATCH_BYTES: usize = 4 << 20;
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -58,13 +60,25 @@ pub struct ProposalLocation {
     pub record_index: u16,
 }
 
+/// An uncommitted block.
+struct TailBlock {
+    block: Arc<HashedBlock>,
+    undo: BlockUndo,
+    premises: Vec<BlockId>,
+}
+
 pub struct Ledger {
     pub log: LaneLog,
     /// Includes the tail.
     pub state: LaneState,
     pub registry_log: RegistryLog,
     committed: BlockMetadata,
-    tail: VecDeque<(Arc<HashedBlock>, BlockUndo)>,
+    tail: VecDeque<TailBlock>,
+    tail_bytes: usize,
+    /// The heavy blocks in `tail`, in ascending order.
+    heavy_heights: VecDeque<Height>,
+    /// The highest term of a block that this process has held, even if it was undone.
+    highest_term: u64,
     /// The latest committed proposals of each active grant, so that any leader can repeat a receipt.
     /// It lacks those before the snapshot that this replica started from.
     recent_proposals: BTreeMap<Hash, VecDeque<ProposalLocation>>,
@@ -86,6 +100,8 @@ impl Ledger {
         };
         let (state, registry_records) =
             load_snapshot().unwrap_or_else(|| (LaneState::new(registry, lane), Vec::new()));
+        // A snapshot holds only committed blocks.
+        log.set_committed_height(state.metadata().height);
         let initial_registry = match lane {
             LaneId::CONTROL => Registry::new(registry.genesis().clone())?,
             _ => registry.clone(),
@@ -96,6 +112,9 @@ impl Ledger {
             log,
             state,
             tail: VecDeque::new(),
+            tail_bytes: 0,
+            heavy_heights: VecDeque::new(),
+            highest_term: 0,
             recent_proposals: BTreeMap::new(),
             is_current: false,
             bytes_since_snapshot: 0,
@@ -137,20 +156,120 @@ impl Ledger {
         &self.committed
     }
 
+    pub fn lane(&self) -> LaneId {
+        self.committed.lane
+    }
+
+    /// The height of the last applied block.
+    pub fn last_height(&self) -> Height {
+        self.state.metadata().height
+    }
+
+    pub fn highest_term(&self) -> u64 {
+        self.highest_term
+    }
+
     pub fn tail(&self) -> impl ExactSizeIterator<Item = &Arc<HashedBlock>> {
-        self.tail.iter().map(|(block, _)| block)
+        self.tail.iter().map(|item| &item.block)
+    }
+
+    pub fn tail_bytes(&self) -> usize {
+        self.tail_bytes
+    }
+
+    pub fn heavy_heights(&self) -> impl Iterator<Item = Height> {
+        self.heavy_heights.iter().copied()
+    }
+
+    /// Returns the premises that the block at `height` still has to check, or `None` above the last.
+    pub fn get_premises(&self, height: Height) -> Option<&[BlockId]> {
+        match height.checked_sub(self.committed.height + 1) {
+            Some(index) => Some(&self.tail.get(index as usize)?.premises),
+            None => Some(&[]),
+        }
+    }
+
+    /// Returns the last sequence number of each channel in the committed blocks.
+    pub fn list_committed_sequences(&self, channels: &[(ProcessId, ShardId)]) -> Result<Vec<u64>> {
+        let mut sequences =
+            foldhash::HashMap::with_capacity_and_hasher(channels.len(), Default::default());
+        for (source, shard) in channels {
+            self.state.get_shard(*shard)?.prefetch_channel(*source);
+        }
+        for channel @ (source, shard) in channels {
+            sequences.insert(*channel, self.state.get_shard(*shard)?.get_sequence(*source));
+        }
+        for entry in self.tail().filter(|_| !channels.is_empty()).flat_map(|block| block.entries())
+        {
+            if let Message::Delivery(delivery) = &entry.message
+                && let Some(sequence) =
+                    sequences.get_mut(&(delivery.source, delivery.target.shard()))
+            {
+                *sequence = (delivery.sequence - 1).min(*sequence);
+            }
+        }
+        Ok(channels.iter().map(|channel| sequences[channel]).collect())
     }
 
     /// Records a block that is already applied to `state`.
     pub fn push_block(&mut self, block: Arc<HashedBlock>, undo: BlockUndo) {
-        self.bytes_since_snapshot += block.bytes().len();
-        self.tail.push_back((block, undo));
+        let byte_count = block.bytes().len();
+        self.bytes_since_snapshot += byte_count;
+        self.tail_bytes += byte_count;
+        self.heavy_heights.extend((byte_count >= HEAVY_BLOCK_BYTES).then_some(block.height()));
+        self.highest_term = self.highest_term.max(block.metadata.term);
+        self.tail.push_back(TailBlock { premises: block.list_premises(), block, undo });
+    }
+
+    /// Checks and applies the next `block`, which the caller appends to the log.
+    pub fn apply_block(&mut self, block: &Arc<HashedBlock>) -> Result<()> {
+        // Otherwise `replay_log` checks the block after the repair, before this replica serves it.
+        if self.is_current {
+            let undo = self.state.apply_block(block)?;
+            self.push_block(block.clone(), undo);
+        }
+        Ok(())
+    }
+
+    /// Undoes the blocks above `height`, which the caller removes from the log.
+    pub fn revert_after(&mut self, height: Height) {
+        while let Some(TailBlock { block, undo, .. }) =
+            self.tail.pop_back_if(|last| last.block.height() > height)
+        {
+            self.tail_bytes -= block.bytes().len();
+            self.state.revert_block(&block, undo);
+        }
+        self.heavy_heights.retain(|heavy| *heavy <= height);
+        if self
+            .pending_snapshot
+            .as_ref()
+            .is_some_and(|pending| pending.copy.metadata().height > height)
+        {
+            self.begin_snapshot();
+        }
+    }
+
+    /// Checks the next `block` of a lane under cuts, and appends it to the log.
+    pub fn append_block(&mut self, block: Arc<HashedBlock>) -> Result<()> {
+        self.apply_block(&block)?;
+        self.log.append(block);
+        Ok(())
+    }
+
+    /// Removes the blocks above `height` from a lane under cuts.
+    pub fn truncate_after(&mut self, height: Height) {
+        self.log.truncate_after(height);
+        self.revert_after(height);
     }
 
     /// Makes the blocks up to `height` irreversible, and returns those that were not.
     pub fn commit_blocks(&mut self, height: Height) -> Result<Vec<Arc<HashedBlock>>> {
         let mut blocks = Vec::new();
-        while let Some((block, _)) = self.tail.pop_front_if(|(block, _)| block.height() <= height) {
+        while let Some(TailBlock { block, .. }) =
+            self.tail.pop_front_if(|first| first.block.height() <= height)
+        {
+            self.tail_bytes -= block.bytes().len();
+            self.heavy_heights.pop_front_if(|heavy| *heavy == block.height());
             self.registry_log.apply_block(&block)?;
             for (record_index, proposal) in block.proposals() {
                 let locations = self.recent_proposals.entry(proposal.header.grant).or_default();
@@ -159,7 +278,7 @@ impl Ledger {
                     height: block.height(),
                     record_index,
                 });
-                locations.truncate(MAX_PROPOSALS_IN_FLIGHT as usize);
+                locations.truncate(MAX_RECENT_PROPOSALS);
             }
             self.committed = block.metadata;
             blocks.push(block);
@@ -191,9 +310,8 @@ impl Ledger {
         &mut self,
     ) -> Option<impl FnOnce() -> veract_store::Result<()> + use<>> {
         let item_count = || self.state.shards().iter().map(ShardState::item_count).sum::<usize>();
-        if self.bytes_since_snapshot
-            > SNAPSHOT_INTERVAL_BYTES + self.snapshot_bytes_per_item * item_count()
-        {
+        let excess_bytes = self.bytes_since_snapshot.checked_sub(SNAPSHOT_INTERVAL_BYTES);
+        if excess_bytes.is_some_and(|bytes| bytes > self.snapshot_bytes_per_item * item_count()) {
             self.begin_snapshot();
         }
         let is_writable = |PendingSnapshot { copy, accounted_bytes }: &mut PendingSnapshot| {
@@ -244,29 +362,4 @@ fn read_blocks_after(log: &LaneLog, height: Height) -> Result<Vec<Arc<HashedBloc
         }
     }
     encodings.into_par_iter().map(|bytes| HashedBlock::decode(bytes).map(Arc::new)).collect()
-}
-
-impl Application for Ledger {
-    fn apply_block(&mut self, block: &Arc<HashedBlock>) -> Result<()> {
-        // Otherwise `replay_log` checks the block after the repair, before this replica serves it.
-        if self.is_current {
-            let undo = self.state.apply_block(block)?;
-            self.push_block(block.clone(), undo);
-        }
-        Ok(())
-    }
-
-    fn revert_after(&mut self, height: Height) {
-        while let Some((block, undo)) = self.tail.pop_back_if(|(block, _)| block.height() > height)
-        {
-            self.state.revert_block(&block, undo);
-        }
-        if self
-            .pending_snapshot
-            .as_ref()
-            .is_some_and(|pending| pending.copy.metadata().height > height)
-        {
-            self.begin_snapshot();
-        }
-    }
 }

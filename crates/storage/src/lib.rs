@@ -2,10 +2,13 @@
 //!
 //! `veract-replication` orders and certifies a lane's blocks, and `veract-store` keeps them on disk.
 
+mod clock;
 mod conviction_checker;
+mod cuts;
 mod deferred_steps;
 mod input;
 mod jobs;
+mod lane;
 mod leader;
 mod ledger;
 mod machine;

@@ -16,6 +16,7 @@ pub fn plan_report(
     registry: &Registry,
     identity: Arc<Identity>,
     ledger: &Ledger,
+    membership: u32,
     status: LaneStatus,
 ) -> Result<Step> {
     let block = ledger.state.metadata();
@@ -31,7 +32,7 @@ pub fn plan_report(
     let head = query.process.map(get_head).transpose()?;
     let report = LaneReport {
         query,
-        membership: block.membership,
+        membership,
         term: block.term,
         block_time: block.time,
         clock_time: status.time,

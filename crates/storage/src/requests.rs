@@ -47,16 +47,8 @@ pub fn plan_request(
             ))
         }
         Request::GetChannels(channels) => {
-            for (source, shard) in &channels {
-                state.get_shard(*shard)?.prefetch_channel(*source);
-            }
-            let sequences = channels
-                .into_iter()
-                .map(|(source, shard)| Ok(state.get_shard(shard)?.get_sequence(source)));
-            defer_step(Response::Channels {
-                sequences: sequences.collect::<Result<_>>()?,
-                status: get_status(),
-            })
+            let sequences = ledger.list_committed_sequences(&channels)?;
+            Response::Channels { sequences, status: get_status() }.into()
         }
         Request::ReadLog { process, first_slot, last_slot, with_provenance } => {
             let head_slot = get_head(process)?.slot;

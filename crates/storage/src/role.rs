@@ -31,7 +31,16 @@ impl Role for StorageRole {
 
     fn list_lanes(&self, registry: &Registry) -> Vec<LaneId> {
         let lanes = [LaneId::CONTROL].into_iter().chain(registry.parameters().lanes());
-        lanes.filter(|lane| registry.get_replicas(*lane).contains(&self.identity.node_id)).collect()
+        let lanes =
+            lanes.filter(|lane| registry.get_replicas(*lane).contains(&self.identity.node_id));
+        let mut machine_lanes =
+            Vec::from_iter(lanes.map(|lane| self.get_machine_lane(registry, lane)));
+        machine_lanes.dedup();
+        machine_lanes
+    }
+
+    fn get_machine_lane(&self, registry: &Registry, lane: LaneId) -> LaneId {
+        registry.parameters().get_committing_lane(lane)
     }
 
     fn create_machine(
@@ -46,7 +55,7 @@ impl Role for StorageRole {
             registry,
             lane,
             seed,
-            self.is_speculative && registry.parameters().allows_speculation(),
+            self.is_speculative,
         )
     }
 }

@@ -144,6 +144,18 @@ impl Requester {
         .await
     }
 
+    /// Returns the index of the replica set that signed a replica's last certificate of `lane`.
+    pub async fn get_certified_membership(&self, lane: LaneId) -> Result<Option<u32>> {
+        let verify = |registry: &Registry, response| {
+            let Some(range) = expect_response!(response, Blocks)? else { return Ok(None) };
+            let membership = range.proof.certificate.certificate.vote.membership;
+            range.verify(registry, lane, 1)?;
+            Ok(Some(membership))
+        };
+        let request = Request::ReadBlocks { first_height: 1, last_height: 1 };
+        self.request_leader_first(lane, request, verify).await
+    }
+
     pub async fn get_grant(&self, lane: LaneId, hash: Hash) -> Result<CertifiedGrant> {
         let verify = |registry: &Registry, response| {
             let grant = expect_response!(response, Grant)?;

@@ -22,9 +22,11 @@ use crate::delivery::estimate_delivery_size;
 
 /// Speculative sends bypass the channel windows. A process with this many bytes of unconfirmed
 /// deliveries therefore waits for certificates.
-const MAX_UNCONFIRMED_BYTES: usize = 512 << 10;
-/// Far more than the blocks that are uncertified at one time.
-const MAX_FORKS_PER_PROCESS: usize = 64;
+const MAX_UNCONFIRMED_BYTES: usize = 2 << 20;
+/// A process whose forks may hold this much memory waits for certificates.
+const MAX_FORK_BYTES: usize = 64 << 20;
+/// A slot's cost beyond its fuel is 1,000 for each written chunk, which may copy 16 KiB.
+const COPIED_BYTES_PER_WRITE_COST: usize = 16;
 
 /// Consecutive slots of one process and one block, executed before their certification.
 pub struct SpeculativeFork {
@@ -33,7 +35,15 @@ pub struct SpeculativeFork {
     pub state: Process,
     pub slots: SmallVec<[SpeculativeSlot; 1]>,
     pub slice: Slice,
+    /// The running totals of the process's forks before and after this one.
+    start: ForkTotals,
+    end: ForkTotals,
+}
+
+#[derive(Clone, Copy, Default)]
+struct ForkTotals {
     delivery_bytes: usize,
+    state_bytes: usize,
 }
 
 pub struct SpeculativeSlot {
@@ -60,10 +70,18 @@ impl ProcessRecord {
         is_confirmed.then_some(fork)
     }
 
-    /// Drops the forks if `entry` takes the slot of the first, whose block is then lost. Returns
-    /// whether there were any.
-    fn drop_replaced_forks(&mut self, entry: &HashedEntry) -> bool {
-        entry.slot == self.next_slot && !std::mem::take(&mut self.forks).is_empty()
+    /// Drops the forks of earlier generations from the slot of `entry` on, whose blocks are void.
+    /// Returns whether there were any.
+    fn drop_void_forks(&mut self, generation: u64, entry: &HashedEntry) -> bool {
+        let is_void = |fork: &mut SpeculativeFork| {
+            fork.premise.generation < generation && fork.state.slot() >= entry.slot
+        };
+        std::iter::from_fn(|| self.forks.pop_back_if(is_void)).count() > 0
+    }
+
+    /// Returns the running totals before the first fork, or before `open` if there is no other.
+    fn get_start_totals(&self, open: &SpeculativeFork) -> ForkTotals {
+        self.forks.front().unwrap_or(open).start
     }
 
     /// Returns the fork that `entry` of the block `premise` extends; `None` if no state precedes it.
@@ -71,7 +89,10 @@ impl ProcessRecord {
         let certified = &self.snapshot.as_ref()?.state;
 
         let latest = self.forks.back().map_or(certified, |fork| &fork.state);
-        if entry.previous != latest.log_hash() || self.forks.len() >= MAX_FORKS_PER_PROCESS {
+        let totals = self.forks.back().map(|fork| fork.end).unwrap_or_default();
+        let first_bytes = self.forks.front().map_or(0, |fork| fork.start.state_bytes);
+        if entry.previous != latest.log_hash() || totals.state_bytes - first_bytes >= MAX_FORK_BYTES
+        {
             return None;
         }
         let is_open = |fork: &SpeculativeFork| {
@@ -86,7 +107,8 @@ impl ProcessRecord {
             state: latest.fork(),
             slots: SmallVec::new(),
             slice,
-            delivery_bytes: 0,
+            start: totals,
+            end: totals,
         })
     }
 }
@@ -94,7 +116,9 @@ impl ProcessRecord {
 impl Executor {
     /// Executes the cheap ones of `entries`, which are in the uncertified block `premise`.
     pub fn speculate_on_block(&mut self, now: Instant, premise: Premise, entries: &[HashedEntry]) {
-        self.waiting_entries.retain(|(other, _)| other.block.height < premise.block.height);
+        let is_replaced =
+            |(other, _): &mut (Premise, _)| other.block.height >= premise.block.height;
+        while self.waiting_entries.pop_back_if(is_replaced).is_some() {}
         let mut cost = 0;
         for entries in entries.chunks(RECORD_PREFETCH_COUNT) {
             let keys = self.prefetch_records(entries);
@@ -139,7 +163,7 @@ impl Executor {
         if record.is_slow || self.is_throttled(record) || !self.is_unrestricted(record, entry) {
             return;
         }
-        if self.records[key].drop_replaced_forks(entry) {
+        if self.records[key].drop_void_forks(premise.generation, entry) {
             self.io.count("compute_discarded_speculations", 1);
         }
         let Some(mut fork) = self.records[key].open_fork(premise, entry) else {
@@ -173,11 +197,13 @@ impl Executor {
             fork.slice.end = SliceEnd::Checkpoint;
         }
         let (record, deliveries) = (&self.records[key], &applied.deliveries);
-        fork.delivery_bytes +=
+        let write_cost = cost.saturating_sub(applied.result.outcome.fuel_used) as usize;
+        fork.end.state_bytes +=
+            fork.state.resident_bytes().min(write_cost * COPIED_BYTES_PER_WRITE_COST);
+        fork.end.delivery_bytes +=
             deliveries.iter().map(|(_, item)| estimate_delivery_size(item)).sum::<usize>();
-        let earlier_bytes: usize = record.forks.iter().map(|fork| fork.delivery_bytes).sum();
-        let is_sent = record.unconfirmed_bytes + earlier_bytes + fork.delivery_bytes
-            <= MAX_UNCONFIRMED_BYTES
+        let delivery_bytes = fork.end.delivery_bytes - record.get_start_totals(fork).delivery_bytes;
+        let is_sent = record.unconfirmed_bytes + delivery_bytes <= MAX_UNCONFIRMED_BYTES
             && self.outbox.send_speculative(now, fork.premise, deliveries);
         let overhead = MESSAGE_OVERHEAD_FUEL * (1 + deliveries.len() as u64);
         fork.slots.push(SpeculativeSlot { applied, is_sent });

@@ -45,11 +45,11 @@ impl<R: Role> Handler for Dispatcher<R> {
         let mut pending = PendingLanes(Vec::new());
         for (node, frame) in frames {
             let peer = Peer::Node(node);
-            if let Ok(Envelope { source_lane, target_lane, packet }) = decode_envelope(peer, &frame)
-                && let Some(lane) = self.0.get_or_start_lane(target_lane)
+            if let Ok(envelope) = decode_envelope(peer, &frame)
+                && let Some(lane) = self.0.get_or_start_lane(envelope.target_lane)
                 && let Some(permit) = lane.capacity.try_reserve(peer, frame.len())
             {
-                lane.accept_packet(Address { peer, lane: source_lane }, packet, Some(permit));
+                lane.accept_envelope(peer, envelope, Some(permit));
                 pending.insert(lane);
             } else {
                 self.0.rejected_packet_count.fetch_add(1, Ordering::Relaxed);
@@ -75,7 +75,7 @@ impl<R: Role> Dispatcher<R> {
                 pending.wake_threads();
                 dispatch_time = self.0.read_clock() + MAX_DISPATCH_DELAY;
             }
-            let Envelope { source_lane, target_lane, packet } = decode_envelope(peer, &frame)?;
+            let envelope @ Envelope { target_lane, .. } = decode_envelope(peer, &frame)?;
             let lane = self.0.get_or_start_lane(target_lane).ok_or_else(|| {
                 TransportError::MalformedFrame(format!("lane {target_lane} does not exist"))
             })?;
@@ -84,7 +84,7 @@ impl<R: Role> Dispatcher<R> {
                 pending.wake_threads();
                 permit = Some(lane.capacity.reserve(peer, frame.len()).await);
             }
-            lane.accept_packet(Address { peer, lane: source_lane }, packet, permit);
+            lane.accept_envelope(peer, envelope, permit);
             pending.insert(lane);
         }
         pending.run_or_wake();
@@ -129,23 +129,25 @@ impl<R: Role> Drop for PendingLanes<R> {
 }
 
 impl<R: Role> Lane<R> {
-    /// Prepares and queues `packet`. A request that fails preparation is answered with the error.
-    pub(super) fn accept_packet(
+    /// Prepares and queues a packet. A request that fails preparation is answered with the error.
+    pub(super) fn accept_envelope(
         &self,
-        from: Address,
-        packet: Packet,
+        peer: Peer,
+        Envelope { source_lane, target_lane, packet }: Envelope,
         permit: Option<OwnedSemaphorePermit>,
     ) {
+        let from = Address { peer, lane: source_lane };
         let request_id = if let Packet::Request { id, .. } = packet { Some(id) } else { None };
-        let error = match R::Machine::prepare(&self.host.get_registry(), self.id, from, packet) {
+        let error = match R::Machine::prepare(&self.host.get_registry(), target_lane, from, packet)
+        {
             Ok(input) => return self.push_event(Event::Input { from, input, permit }),
             Err(error) => error,
         };
-        tracing::debug!(peer = ?from.peer, lane = %self.id, %error, "packet rejected");
+        tracing::debug!(peer = ?from.peer, lane = %target_lane, %error, "packet rejected");
         self.host.rejected_packet_count.fetch_add(1, Ordering::Relaxed);
         if let Some(id) = request_id.filter(|_| from.peer != Peer::Node(self.host.node_id)) {
             let packet = Packet::Response { id, response: Box::new(Err(error)) };
-            let envelope = Envelope { source_lane: self.id, target_lane: from.lane, packet };
+            let envelope = Envelope { source_lane: target_lane, target_lane: source_lane, packet };
             self.host.endpoint().send_frames([(from.peer, encode(&envelope).into())]);
         }
     }

@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use veract_machine::{Address, Effect, Machine, Peer, Role, TaskKind};
+use veract_machine::{Effect, Machine, Peer, Role, TaskKind};
+use veract_protocol::encode;
 use veract_protocol::wire::{Envelope, Packet, Request, Response};
-use veract_protocol::{LaneId, encode};
 
 use super::inbox::Event;
 use super::lane::Lane;
@@ -31,20 +31,18 @@ impl<R: Role> Lane<R> {
         effects: Vec<Effect<Completion<R>>>,
         counters: &mut BTreeMap<&'static str, u64>,
     ) {
-        let mut frames = Vec::new();
+        let (mut frames, mut source_lane) = (Vec::new(), self.id);
         for effect in effects {
             match effect {
                 Effect::Send(to, packet) => {
-                    self.route_packet([to.peer], to.lane, packet, &mut frames)
+                    let envelope = Envelope { source_lane, target_lane: to.lane, packet };
+                    self.route_envelope([to.peer], envelope, &mut frames)
                 }
                 Effect::Broadcast(nodes, packet) => {
-                    self.route_packet(
-                        nodes.into_iter().map(Peer::Node),
-                        self.id,
-                        packet,
-                        &mut frames,
-                    );
+                    let envelope = Envelope { source_lane, target_lane: source_lane, packet };
+                    self.route_envelope(nodes.into_iter().map(Peer::Node), envelope, &mut frames);
                 }
+                Effect::SelectLane(lane) => source_lane = lane,
                 Effect::Spawn(kind, task) => self.spawn_task(kind, task),
                 Effect::PublishRegistry(registry) => self.host.publish_registry(registry),
                 Effect::Count(name, amount) => *counters.entry(name).or_default() += amount,
@@ -56,15 +54,13 @@ impl<R: Role> Lane<R> {
         }
     }
 
-    /// Encodes `packet` once for all `peers`. A packet to this node bypasses the network.
-    fn route_packet(
+    /// Encodes `envelope` once for all `peers`. A packet to this node bypasses the network.
+    fn route_envelope(
         &self,
         peers: impl IntoIterator<Item = Peer>,
-        target_lane: LaneId,
-        packet: Packet,
+        envelope: Envelope,
         frames: &mut Vec<(Peer, Bytes)>,
     ) {
-        let envelope = Envelope { source_lane: self.id, target_lane, packet };
         let frame = Bytes::from(encode(&envelope));
         let is_datagram = is_datagram_packet(&envelope.packet);
         for peer in peers {
@@ -76,8 +72,8 @@ impl<R: Role> Lane<R> {
             }
             if peer != Peer::Node(self.host.node_id) {
                 frames.push((peer, frame.clone()));
-            } else if let Some(lane) = self.host.get_or_start_lane(target_lane) {
-                lane.accept_packet(Address { peer, lane: self.id }, envelope.packet.clone(), None);
+            } else if let Some(lane) = self.host.get_or_start_lane(envelope.target_lane) {
+                lane.accept_envelope(peer, envelope.clone(), None);
                 lane.wake_thread();
             }
         }

@@ -103,24 +103,38 @@ impl<R: Role> Lane<R> {
         }
     }
 
-    pub fn build_report(&self) -> LaneReport {
-        let describe = |reason: &str| MachineStatus {
-            unready_reason: Some(reason.to_owned()),
-            ..MachineStatus::default()
+    /// Returns a report for each lane of the machine. That of its own lane has the counters.
+    pub fn build_reports(&self) -> Vec<LaneReport> {
+        let describe = |reason: &str| {
+            let unready_reason = Some(reason.to_owned());
+            (
+                MachineStatus { unready_reason, ..MachineStatus::default() },
+                Vec::new(),
+                BTreeMap::new(),
+            )
         };
-        let (status, counters) = match self.runner.try_lock_for(STATUS_TIMEOUT).as_deref() {
-            Some(Some(runner)) => (runner.machine.get_status(), runner.list_counters()),
-            Some(None) => (describe("starting"), BTreeMap::new()),
-            None => (describe("the machine is unresponsive"), BTreeMap::new()),
-        };
-        let inbox_gauge = ("inbox_bytes", self.capacity.get_used_bytes() as u64);
-        let gauges = status.gauges.into_iter().chain([inbox_gauge]);
-        LaneReport {
-            lane: self.id,
+        let (mut status, other_statuses, counters) =
+            match self.runner.try_lock_for(STATUS_TIMEOUT).as_deref() {
+                Some(Some(runner @ Runner { machine, .. })) => {
+                    (machine.get_status(), machine.list_lane_statuses(), runner.list_counters())
+                }
+                Some(None) => describe("starting"),
+                None => describe("the machine is unresponsive"),
+            };
+        status.gauges.push(("inbox_bytes", self.capacity.get_used_bytes() as u64));
+        let others =
+            other_statuses.into_iter().map(|(lane, status)| (lane, status, BTreeMap::new()));
+        let build_report = |(lane, status, counters): (LaneId, MachineStatus, _)| LaneReport {
+            lane,
             unready_reason: status.unready_reason,
-            gauges: gauges.map(|(name, value)| (name.to_owned(), value)).collect(),
+            gauges: status
+                .gauges
+                .into_iter()
+                .map(|(name, value)| (name.to_owned(), value))
+                .collect(),
             counters,
-        }
+        };
+        others.chain([(self.id, status, counters)]).map(build_report).collect()
     }
 
     fn create_machine(&self) -> veract_protocol::Result<()> {

@@ -46,6 +46,7 @@ pub struct Host<R: Role> {
     node_id: NodeId,
     /// Its version never decreases.
     registry: watch::Sender<Arc<Registry>>,
+    /// Several lanes may share a machine.
     lanes: RwLock<BTreeMap<LaneId, Arc<Lane<R>>>>,
     pools: Pools,
     /// Set by `new`. The endpoint's handler refers back to the host.
@@ -121,8 +122,8 @@ impl<R: Role> Host<R> {
     pub(crate) fn take_snapshot(&self) -> Snapshot {
         let registry = self.get_registry();
         let node = registry.get_node(self.node_id).expect("the registry contains this node");
-        let lanes: Vec<_> = self.lanes.read().values().cloned().collect();
-        let lanes: Vec<_> = lanes.iter().map(|lane| lane.build_report()).collect();
+        let machines = self.list_machines();
+        let lanes: Vec<_> = machines.iter().flat_map(|machine| machine.build_reports()).collect();
         let report = NodeReport {
             name: node.name.clone(),
             role: node.role,
@@ -152,18 +153,32 @@ impl<R: Role> Host<R> {
         self.start_time.elapsed().as_micros() as Instant
     }
 
-    /// Returns `None` if the network has no such lane.
+    /// Returns the machine that handles `id`, or `None` if the network has no such lane.
     fn get_or_start_lane(self: &Arc<Self>, id: LaneId) -> Option<Arc<Lane<R>>> {
         if let Some(lane) = self.lanes.read().get(&id) {
             return Some(lane.clone());
         }
-        let exists = id == LaneId::CONTROL || id.0 < self.get_registry().parameters().lane_count;
-        let start_lane = || Lane::start(self.clone(), id);
-        exists.then(|| self.lanes.write().entry(id).or_insert_with(start_lane).clone())
+        let registry = self.get_registry();
+        let machine_id = self.role.get_machine_lane(&registry, id);
+        let exists = id == LaneId::CONTROL
+            || id.0 < registry.parameters().lane_count
+            || id == self.role.get_machine_lane(&registry, LaneId(0));
+        exists.then(|| {
+            let mut lanes = self.lanes.write();
+            let start_lane = || Lane::start(self.clone(), machine_id);
+            let lane = lanes.entry(machine_id).or_insert_with(start_lane).clone();
+            lanes.entry(id).or_insert(lane).clone()
+        })
+    }
+
+    /// Returns each machine once.
+    fn list_machines(&self) -> Vec<Arc<Lane<R>>> {
+        let lanes = self.lanes.read();
+        lanes.iter().filter(|(id, lane)| **id == lane.id).map(|(_, lane)| lane.clone()).collect()
     }
 
     fn notify_lanes(&self, create_event: impl Fn() -> Event<R::Machine>) {
-        for lane in self.lanes.read().values() {
+        for lane in self.list_machines() {
             lane.push_event(create_event());
             lane.wake_thread();
         }

@@ -54,6 +54,8 @@ pub struct TestNetwork {
     pub registry: Registry,
     /// The timestamp of new entries and blocks.
     pub time: Timestamp,
+    /// The term of new blocks in data lanes.
+    pub generation: u64,
     pub lanes: BTreeMap<LaneId, Vec<Arc<HashedBlock>>>,
     heads: ShardState,
     /// The header of the next proposal in each lane.
@@ -74,6 +76,7 @@ impl TestNetwork {
         Self {
             registry,
             time: START_TIME,
+            generation: 1,
             lanes: BTreeMap::new(),
             heads,
             next_headers: BTreeMap::new(),
@@ -239,7 +242,7 @@ impl TestNetwork {
         let metadata = BlockMetadata {
             lane,
             height,
-            term: 1,
+            term: if lane.0 < self.registry.parameters().lane_count { self.generation } else { 1 },
             time: self.time,
             registry_version: 0,
             membership,
@@ -247,6 +250,17 @@ impl TestNetwork {
         let block = Arc::new(HashedBlock::new(Block { metadata, records }));
         self.lanes.entry(lane).or_default().push(block.clone());
         block.prove_record(0, self.prove_blocks(lane, height..=height))
+    }
+
+    /// Appends a `block` that a storage node has built. Later proposals use its grant, if it has one.
+    pub fn adopt_block(&mut self, block: Arc<HashedBlock>) {
+        let lane = block.metadata.lane;
+        if let (Some(Record::Grant(grant)), Some(header)) =
+            (block.records.last(), self.next_headers.get_mut(&lane))
+        {
+            (header.grant, header.sequence) = (grant.compute_hash(), 0);
+        }
+        self.lanes.entry(lane).or_default().push(block);
     }
 
     /// Proves `heights` under a certificate, with the smallest quorum, for the lane's last block.

@@ -9,7 +9,7 @@ use veract_protocol::{
 };
 
 use super::{
-    Completion, Replica, TaskResult, durability::Acknowledgement, leader::MAX_UNCERTIFIED_BLOCKS,
+    Completion, Replica, TaskResult, durability::Acknowledgement, leader::MAX_UNCERTIFIED_CUTS,
 };
 use crate::{
     gate::Gate,
@@ -19,7 +19,7 @@ use crate::{
 /// Up to this many signatures verify faster on the lane's thread than through a worker.
 const MAX_INLINE_SIGNATURES: usize = 5;
 /// The pipeline, plus the blocks that start a term or change the membership.
-const MAX_VOTES_PER_ACKNOWLEDGEMENT: usize = MAX_UNCERTIFIED_BLOCKS as usize + 2;
+const MAX_VOTES_PER_ACKNOWLEDGEMENT: usize = MAX_UNCERTIFIED_CUTS as usize + 2;
 
 /// The unverified votes for the leader's uncertified blocks.
 #[derive(Default)]
@@ -73,9 +73,7 @@ impl Replica {
         let Acknowledgement { leader, term, first_height, last_height } = acknowledgement;
         let vote_count = if self.gate == Gate::Polling { 0 } else { MAX_VOTES_PER_ACKNOWLEDGEMENT };
         let first_height = first_height.max(self.announced_height + 1);
-        let votable_height =
-            if first_height <= last_height { self.check_premises(context, last_height) } else { 0 };
-        let votes = (first_height..=votable_height)
+        let votes = (first_height..=last_height)
             .rev()
             .take(vote_count)
             .filter_map(|height| self.log().build_vote(height).filter(|vote| vote.term == term))
@@ -165,6 +163,10 @@ impl Replica {
             if self.membership.is_changing() {
                 // The last message to a removed replica tells it that its removal is committed.
                 self.announce_certificate(context);
+            } else {
+                let peers =
+                    self.list_other_replicas().filter(|node| self.priority_peers.contains(node));
+                self.send_certificate(context, peers.collect());
             }
             self.schedule_announcement();
             return self.advance_gate(context);

@@ -49,8 +49,13 @@ impl Replica {
     }
 
     /// Returns whether the disk can take more blocks. Its reserve is only for those without records.
-    pub(super) fn can_write_blocks(&self, has_records: bool) -> bool {
+    pub fn can_write_blocks(&self, has_records: bool) -> bool {
         self.sync_queue.has_capacity() && !(has_records && self.store.is_full())
+    }
+
+    /// Counts bytes that the owner has written to the store, so that a slow disk limits them too.
+    pub fn record_write(&mut self, byte_count: usize) {
+        self.sync_queue.record_write(byte_count);
     }
 
     pub(super) fn send_after_sync(&mut self, recipients: Vec<NodeId>, body: Body) {

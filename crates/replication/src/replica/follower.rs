@@ -1,13 +1,36 @@
 //! Appends and certificates as a follower receives them.
 
-use std::sync::Arc;
+use std::{collections::VecDeque, sync::Arc};
 
 use raft::eraftpb::{Entry, Message, MessageType};
 use veract_machine::Context;
 use veract_protocol::{Certificate, HashedBlock, Height, NodeId, Result, ensure, get_encoded_size};
 
 use super::Replica;
-use crate::{Application, log::Position};
+use crate::{Admission, Application, log::Position};
+
+/// Later blocks are dropped, and the leader sends them again.
+const MAX_DEFERRED_BLOCKS: usize = 4_096;
+const MAX_PENDING_CERTIFICATES: usize = 32;
+
+/// The blocks that follow this replica's log in that of the leader of `term`. There is at least one.
+pub(super) struct DeferredBlocks {
+    leader: NodeId,
+    term: u64,
+    blocks: VecDeque<Arc<HashedBlock>>,
+}
+
+impl DeferredBlocks {
+    fn extend(&mut self, blocks: &[Arc<HashedBlock>]) {
+        for block in blocks {
+            let is_next =
+                self.blocks.back().is_some_and(|last| last.height() + 1 == block.height());
+            if is_next && self.blocks.len() < MAX_DEFERRED_BLOCKS {
+                self.blocks.push_back(block.clone());
+            }
+        }
+    }
+}
 
 impl Replica {
     /// Returns the height up to which the log now matches the sender's, or 0 if that is unknown.
@@ -20,6 +43,14 @@ impl Replica {
         previous: Position,
         blocks: &[Arc<HashedBlock>],
     ) -> Height {
+        if let Some(deferred) = &mut self.deferred_blocks
+            && (deferred.term, self.raft.term) == (term, term)
+        {
+            deferred.extend(blocks);
+            self.step_raft(self.build_raft_message(MessageType::MsgHeartbeat, from, term));
+            self.raft.msgs.clear();
+            return self.log().get_last().height;
+        }
         let entries = blocks.iter().map(|block| Entry {
             index: block.height(),
             term: block.metadata.term,
@@ -36,48 +67,79 @@ impl Replica {
             return 0;
         }
         let new_count = self.raft.raft_log.unstable_entries().len();
-        let result = self.store_blocks(context, application, &blocks[blocks.len() - new_count..]);
         self.stabilize_raft_log();
-        if let Err(error) = result {
-            if !error.is_retryable() {
-                tracing::error!(lane = %self.lane, leader = %from, %error, "refused a block");
-            }
+        let matched_height = previous.height + (blocks.len() - new_count) as u64;
+        if new_count == 0 {
+            let first_height = matched_height.min(previous.height + 1);
+            self.acknowledge_after_sync(from, first_height, matched_height);
+            return matched_height;
+        }
+        if matched_height < self.get_committed_height() {
+            self.diverged_height = Some(matched_height + 1);
             context.count("replication_refused_appends", 1);
             return 0;
         }
-        let matched_height = previous.height + blocks.len() as u64;
-        self.acknowledge_after_sync(from, matched_height.min(previous.height + 1), matched_height);
-        matched_height
+        if matched_height < self.log().get_last().height {
+            context.count("replication_truncations", 1);
+            self.raft.mut_store().truncate_after(matched_height);
+            self.stabilize_raft_log();
+            application.revert_after(matched_height);
+        }
+        let blocks = blocks[blocks.len() - new_count..].iter().cloned().collect();
+        self.deferred_blocks = Some(DeferredBlocks { leader: from, term, blocks });
+        self.resume_append(context, application);
+        self.log().get_last().height
     }
 
-    /// Replaces the log from the first of `blocks` on.
-    fn store_blocks<C>(
+    /// Returns the leader's blocks that wait for the application, in order.
+    pub fn deferred_blocks(&self) -> impl DoubleEndedIterator<Item = &Arc<HashedBlock>> {
+        let deferred =
+            self.deferred_blocks.iter().filter(|deferred| deferred.term == self.raft.term);
+        deferred.flat_map(|deferred| &deferred.blocks)
+    }
+
+    /// Appends and acknowledges the deferred blocks that the application now accepts.
+    pub(super) fn resume_append<C>(
         &mut self,
         context: &mut Context<C>,
         application: &mut impl Application,
-        blocks: &[Arc<HashedBlock>],
+    ) {
+        let Some(DeferredBlocks { leader, term, mut blocks }) =
+            self.deferred_blocks.take().filter(|deferred| deferred.term == self.raft.term)
+        else {
+            return;
+        };
+        let first_height = self.log().get_last().height + 1;
+        if let Err(error) = self.store_blocks(application, &mut blocks) {
+            if !error.is_retryable() {
+                tracing::error!(lane = %self.lane, %leader, %error, "refused a block");
+            }
+            context.count("replication_refused_appends", 1);
+        } else if !blocks.is_empty() {
+            self.deferred_blocks = Some(DeferredBlocks { leader, term, blocks });
+        }
+        let last_height = self.log().get_last().height;
+        if first_height <= last_height {
+            self.stabilize_raft_log();
+            self.acknowledge_after_sync(leader, first_height, last_height);
+            self.apply_certificates(context, last_height);
+        }
+    }
+
+    /// Moves `blocks` to the log, up to the first that the application defers.
+    fn store_blocks(
+        &mut self,
+        application: &mut impl Application,
+        blocks: &mut VecDeque<Arc<HashedBlock>>,
     ) -> Result<()> {
-        let Some(first_height) = blocks.first().map(|block| block.height()) else { return Ok(()) };
-        let has_records = blocks.iter().any(|block| !block.records.is_empty());
-        ensure!(self.can_write_blocks(has_records), Overloaded, "the disk is full or stalled");
-        let is_committed = first_height <= self.get_committed_height();
-        if is_committed {
-            self.diverged_height = Some(first_height);
-        }
-        ensure!(
-            !is_committed,
-            Unavailable,
-            "block {first_height} conflicts with a committed block"
-        );
-        if first_height <= self.log().get_last().height {
-            context.count("replication_truncations", 1);
-            application.revert_after(first_height - 1);
-            self.premises.checked_height = self.premises.checked_height.min(first_height - 1);
-            self.raft.mut_store().truncate_after(first_height - 1);
-        }
-        for block in blocks {
-            application.apply_block(block)?;
+        while let Some(block) = blocks.front() {
+            let has_records = !block.records.is_empty();
+            ensure!(self.can_write_blocks(has_records), Overloaded, "the disk is full or stalled");
+            if application.apply_block(block)? == Admission::Deferred {
+                break;
+            }
             self.write_block(block.clone());
+            blocks.pop_front();
         }
         Ok(())
     }
@@ -113,20 +175,30 @@ impl Replica {
             return;
         }
         self.renew_lease();
-        self.balancer.predecessor_latency =
-            self.peers.get(&from).map_or(0, |peer| peer.header.sync_latency);
+        if let Some(peer) = self.peers.get(&from) {
+            self.balancer.predecessor_latency = peer.header.sync_latency;
+            self.block_clock.follow_leader(context.now, peer.header.block_time);
+        }
         let Some(certificate) = certificate else { return };
         let height = certificate.vote.height;
         self.announced_height = self.announced_height.max(height);
-        // Under load a lagging log never reaches the newest certificate, so the oldest one is kept.
-        for certificate in self.pending_certificate.take().into_iter().chain([certificate]) {
-            if !self.adopt_certificate(&certificate)
-                && certificate.vote.height > self.get_committed_height()
-            {
-                self.pending_certificate.get_or_insert(certificate);
-            }
+        // Under load a lagging log never reaches the newest certificates, so the oldest ones are kept.
+        if self.pending_certificates.back().is_none_or(|last| last.vote.height < height) {
+            self.pending_certificates.truncate(MAX_PENDING_CERTIFICATES - 1);
+            self.pending_certificates.push_back(certificate);
         }
-        self.raft.mut_store().commit_to(height.min(matched_height));
+        self.apply_certificates(context, matched_height);
+    }
+
+    /// Commits what is certified of a log that matches the leader's up to `matched_height`.
+    fn apply_certificates<C>(&mut self, context: &mut Context<C>, matched_height: Height) {
+        while let Some(certificate) = self.pending_certificates.front().cloned()
+            && (self.adopt_certificate(&certificate)
+                || certificate.vote.height <= self.get_committed_height())
+        {
+            self.pending_certificates.pop_front();
+        }
+        self.raft.mut_store().commit_to(self.announced_height.min(matched_height));
         self.advance_gate(context);
     }
 

@@ -6,20 +6,24 @@ use std::{
 };
 
 use raft::StateRole;
-use veract_machine::Context;
-use veract_protocol::{Block, BlockMetadata, HashedBlock, Height, MILLISECOND, NodeId, Timestamp};
+use veract_machine::{BaseLatency, Context};
+use veract_protocol::{
+    Block, BlockMetadata, HashedBlock, Height, LaneId, MILLISECOND, NodeId, Timestamp,
+};
 
 use super::{
     Completion, Replica, balancing::Transfer, certification::Tally, messaging::Peer,
     relay::RelayPlan,
 };
-use crate::{Application, clock::Uptime, sync_queue::WriteOffset, wire::RaftBody};
+use crate::{Admission, Application, clock::Uptime, sync_queue::WriteOffset, wire::RaftBody};
 
 pub(super) const HEARTBEAT_INTERVAL: u64 = 50 * MILLISECOND;
 /// A leader that hears no quorum for this long steps down.
 const QUORUM_TIMEOUT: u64 = 700 * MILLISECOND;
 /// Blocks in the pipeline. Beyond it, proposals wait and the next block grows.
-pub(super) const MAX_UNCERTIFIED_BLOCKS: u64 = 4;
+const MAX_UNCERTIFIED_BLOCKS: u64 = 4;
+/// Cuts are small, so their pipeline can span a round trip between continents.
+pub(super) const MAX_UNCERTIFIED_CUTS: u64 = 16;
 /// Microseconds between blocks, for each block that is still uncertified.
 const INTERVAL_PER_UNCERTIFIED_BLOCK: u64 = 250;
 /// While a block is uncertified, the next waits this percentage of the average commit latency.
@@ -55,6 +59,7 @@ pub(super) struct Leadership {
     proposal_times: VecDeque<(Height, Uptime)>,
     /// The moving average of the time from a block's proposal to its certificate.
     commit_latency: u64,
+    base_commit_latency: BaseLatency,
     has_unsent_blocks: bool,
     /// When pacing admits the block that `begin_block` refused.
     paced_block_at: Option<Uptime>,
@@ -76,6 +81,7 @@ impl Leadership {
             self.proposal_times.pop_front_if(|(height, _)| *height <= certified_height)
         {
             let latency = now - proposed_at;
+            self.base_commit_latency.add_sample(now, latency);
             self.commit_latency = (7 * self.commit_latency + latency.min(MAX_LATENCY_SAMPLE)) / 8;
             context.count("replication_committed_blocks", 1);
             context.count("replication_commit_microseconds", latency);
@@ -102,10 +108,9 @@ impl Replica {
         if uncertified_count > 0 {
             interval = interval.max(leadership.commit_latency * INTERVAL_LATENCY_PERCENT / 100);
         }
-        if uncertified_count >= MAX_UNCERTIFIED_BLOCKS
-            || leadership.transfer.is_some()
-            || !can_write
-        {
+        let max_count =
+            if self.lane == LaneId::CUTS { MAX_UNCERTIFIED_CUTS } else { MAX_UNCERTIFIED_BLOCKS };
+        if uncertified_count >= max_count || leadership.transfer.is_some() || !can_write {
             return None;
         }
         if self.clock.get_elapsed(leadership.last_block_at) < interval {
@@ -137,15 +142,28 @@ impl Replica {
         }
     }
 
-    /// Returns the time of a block that began now. A follower hears too few clocks for a median,
-    /// so it uses its own. The result is never below the time of the last block.
+    /// Returns the time of a block that began now: the leader's, or before one is known the local
+    /// wall clock. The result is never below the time of the last block.
     pub fn get_block_time<C>(&self, context: &Context<C>) -> Timestamp {
-        let estimate = if self.leadership.is_some() {
-            self.estimate_median_time(context)
-        } else {
-            Some(context.wall_time)
-        };
-        estimate.max(self.log().get_last_metadata().map(|previous| previous.time)).unwrap_or(0)
+        let time = self.block_clock.read_time(context.now).unwrap_or(context.wall_time);
+        time.max(self.get_last_block_time())
+    }
+
+    /// On the leader, returns the time that a commit takes when it meets no queue.
+    pub fn get_commit_latency(&self) -> u64 {
+        self.leadership
+            .as_ref()
+            .and_then(|leadership| leadership.base_commit_latency.get())
+            .unwrap_or(0)
+    }
+
+    fn get_last_block_time(&self) -> Timestamp {
+        self.log().get_last_metadata().map_or(0, |previous| previous.time)
+    }
+
+    fn update_block_clock<C>(&mut self, context: &Context<C>) {
+        let median = self.estimate_median_time(context).unwrap_or(0);
+        self.block_clock.follow_median(context.now, median, self.get_last_block_time());
     }
 
     pub(super) fn get_uncertified_count(&self) -> u64 {
@@ -200,9 +218,9 @@ impl Replica {
         block.metadata.membership = membership;
         let block = Arc::new(HashedBlock::new(block));
         match application.apply_block(&block) {
-            Ok(()) => self.propose(block),
-            Err(error) => {
-                tracing::error!(lane = %self.lane, %error, "the application refused an empty block");
+            Ok(Admission::Applied) => self.propose(block),
+            result => {
+                tracing::error!(lane = %self.lane, ?result, "the application refused an empty block");
                 self.step_down(self.raft.term);
             }
         }
@@ -232,6 +250,7 @@ impl Replica {
         let term_offset = if is_sole_voter { self.sync_queue.get_written_offset() } else { 0 };
         let started_at = self.clock.uptime;
         self.leadership = Some(Leadership { started_at, term_offset, ..Leadership::default() });
+        self.update_block_clock(context);
         self.append_empty_block(context, application, self.log().get_last_membership());
     }
 
@@ -253,11 +272,15 @@ impl Replica {
     }
 
     pub(super) fn announce_certificate<C>(&self, context: &mut Context<C>) {
+        self.send_certificate(context, self.list_other_replicas().collect());
+    }
+
+    pub(super) fn send_certificate<C>(&self, context: &mut Context<C>, recipients: Vec<NodeId>) {
         let heartbeat = RaftBody::Heartbeat {
             certificate: self.get_certificate().cloned(),
             needs_response: false,
         };
-        self.send_raft_message(context, self.list_other_replicas().collect(), heartbeat);
+        self.send_raft_message(context, recipients, heartbeat);
     }
 
     pub(super) fn run_leader<C: From<Completion>>(
@@ -270,7 +293,7 @@ impl Replica {
         let is_heartbeat_due = now >= leadership.heartbeat_at;
         if is_heartbeat_due {
             leadership.heartbeat_at = now + HEARTBEAT_INTERVAL;
-            self.repeat_withheld_vote();
+            self.update_block_clock(context);
             self.check_quorum(context);
             self.advance_membership(context, application);
             self.balance_leadership(context);

@@ -127,6 +127,7 @@ impl Replica {
                 BTreeMap::new()
             },
             wall_time: context.wall_time,
+            block_time: self.leadership.as_ref().map_or(0, |_| self.get_block_time(context)),
             certified_height: self.log().get_certified_height(),
             is_ready: self.is_ready(),
             can_lead: self.can_lead(),
@@ -216,6 +217,14 @@ impl Replica {
             groups.entry(key).or_insert_with(|| (message, Vec::new())).1.push(recipient);
         }
         for (message, mut recipients) in groups.into_values() {
+            // The library asks only the last replica set, and a change needs ballots of both.
+            if matches!(
+                message.msg_type,
+                MessageType::MsgRequestPreVote | MessageType::MsgRequestVote
+            ) {
+                let replicas = self.list_other_replicas();
+                recipients = replicas.filter(|node| self.membership.is_voter(*node)).collect();
+            }
             recipients.sort_unstable();
             self.dispatch_raft_message(context, message, recipients);
         }

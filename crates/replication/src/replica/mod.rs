@@ -7,15 +7,18 @@ mod election;
 mod follower;
 mod leader;
 mod messaging;
+mod peers;
 mod polling;
-mod premises;
 mod progress;
 mod reconfiguration;
 mod refill;
 mod relay;
 mod repair;
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    sync::Arc,
+};
 
 use bytes::Bytes;
 use raft::Raft;
@@ -23,18 +26,20 @@ use veract_machine::{Context, Instant};
 use veract_protocol::{Certificate, Height, Identity, LaneId, NodeId, NodeRole, Registry, Result};
 use veract_store::{Store, StoreError};
 
+pub use self::progress::compute_transmission_time;
 use self::{
     balancing::Balancer,
     durability::{Metadata, Output},
     election::Election,
+    follower::DeferredBlocks,
     leader::Leadership,
     messaging::Peer,
-    premises::PremiseCheck,
     relay::DeferredAppends,
     repair::Repair,
 };
 use crate::{
     Application, Prepared, Status,
+    block_clock::BlockClock,
     clock::{Clock, Uptime},
     gate::{Gate, Poll},
     incarnation::Incarnations,
@@ -71,17 +76,22 @@ pub struct Replica {
     store: Arc<Store>,
     seed: u64,
     clock: Clock,
+    block_clock: BlockClock,
     /// Between calls its commit index is 0 and it has no unstable entries.
     raft: Raft<Log>,
     membership: Membership,
     incarnations: Incarnations,
     peers: BTreeMap<NodeId, Peer>,
+    priority_peers: BTreeSet<NodeId>,
 
     is_started: bool,
     gate: Gate,
     /// Present while polling, and while a replica below its floor finds no leader.
     poll: Option<Poll>,
     is_data_loss_accepted: bool,
+    /// Whether the last poll ended without the answers that it needed.
+    is_gate_overridden: bool,
+    is_application_complete: bool,
     diverged_height: Option<Height>,
 
     sync_queue: SyncQueue<Output>,
@@ -91,13 +101,13 @@ pub struct Replica {
     election: Election,
     /// Present exactly while `raft` is the leader.
     leadership: Option<Leadership>,
-    /// A certificate above the end of the log, kept until the log reaches it.
-    pending_certificate: Option<Arc<Certificate>>,
+    deferred_blocks: Option<DeferredBlocks>,
+    /// Certificates above the end of the log, in ascending order, kept until the log reaches them.
+    pending_certificates: VecDeque<Arc<Certificate>>,
     /// The highest height that is known to be certified.
     announced_height: Height,
     /// The highest certified replica set that a peer reported in order to exclude this node.
     announced_membership: u32,
-    premises: PremiseCheck,
     balancer: Balancer,
     deferred_appends: Option<DeferredAppends>,
     repair: Repair,
@@ -141,23 +151,27 @@ impl Replica {
             store,
             seed,
             clock: Clock::default(),
+            block_clock: BlockClock::default(),
             announced_height: raft.store().get_certified_height(),
             raft,
             membership: Membership::default(),
             incarnations: Incarnations::new(metadata.incarnations),
             peers: BTreeMap::new(),
+            priority_peers: BTreeSet::new(),
             is_started: false,
             gate: Gate::Polling,
             poll: None,
             is_data_loss_accepted: false,
+            is_gate_overridden: false,
+            is_application_complete: true,
             diverged_height: None,
             sync_queue: SyncQueue::new(),
             written_metadata: Default::default(),
             election: Election::default(),
             leadership: None,
-            pending_certificate: None,
+            deferred_blocks: None,
+            pending_certificates: VecDeque::new(),
             announced_membership: 0,
-            premises: PremiseCheck::default(),
             balancer: Balancer::default(),
             deferred_appends: None,
             repair: Repair::default(),
@@ -207,8 +221,8 @@ impl Replica {
             Body::Removed { membership } => {
                 self.announced_membership = self.announced_membership.max(membership)
             }
-            Body::RepairRequest { first_height, last_height } => {
-                self.handle_repair_request(context, from, first_height, last_height)
+            Body::RepairRequest { lane, first_height, last_height } => {
+                self.handle_repair_request(context, from, lane, first_height..=last_height)
             }
             Body::RepairResponse => self.handle_repair_response(context, blocks),
         }
@@ -263,6 +277,7 @@ impl Replica {
         application: &mut impl Application,
     ) {
         self.observe_context(context);
+        self.resume_append(context, application);
         self.advance_poll(context);
         self.run_election_timer(context, application);
         self.run_leader(context, application);
@@ -293,6 +308,15 @@ impl Replica {
         (self.raft.leader_id != raft::INVALID_ID).then(|| to_node_id(self.raft.leader_id))
     }
 
+    pub fn get_term(&self) -> u64 {
+        self.raft.term
+    }
+
+    /// Returns the highest height that is known to be certified. It may be above the log.
+    pub fn get_announced_height(&self) -> Height {
+        self.announced_height
+    }
+
     /// Returns the term in which this replica leads. The term's first block is already in the log.
     pub fn get_leading_term(&self) -> Option<u64> {
         self.leadership.as_ref().map(|_| self.raft.term)
@@ -300,7 +324,7 @@ impl Replica {
 
     /// Returns whether this replica is a member, is past its restart gate and may answer clients.
     pub fn is_ready(&self) -> bool {
-        self.is_past_gate() && self.is_member()
+        self.is_past_gate() && self.is_member() && self.is_application_complete
     }
 
     /// Returns whether this node is in the lane's current replica set or a later one.
@@ -320,6 +344,11 @@ impl Replica {
     }
 
     /// Returns a snapshot for health checks and metrics.
+    /// Returns the index of the replica set that the last block names.
+    pub fn get_last_membership(&self) -> u32 {
+        self.log().get_last_membership()
+    }
+
     pub fn get_status(&self) -> Status {
         let last_height = self.log().get_last().height;
         let followers = self.list_other_replicas().filter(|_| self.leadership.is_some());
@@ -332,7 +361,7 @@ impl Replica {
             certified_height: self.log().get_certified_height(),
             lag: self.announced_height.saturating_sub(self.get_committed_height()),
             peer_lags: followers.map(|node| (node, self.get_peer_lag(node))).collect(),
-            membership: self.log().get_last_membership(),
+            membership: self.get_last_membership(),
             is_changing_membership: self.is_member()
                 && (self.membership.is_changing() || self.membership.next_set.is_some()),
             damaged_range_count: self.log().lane_log.get_damaged_ranges().len(),

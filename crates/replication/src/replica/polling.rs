@@ -28,6 +28,11 @@ impl Replica {
             self.is_member() && matches!(self.gate, Gate::Polling | Gate::CatchingUp { .. });
     }
 
+    /// Returns whether this process passed, or is passing, its gate by an operator's override.
+    pub fn is_gate_overridden(&self) -> bool {
+        self.is_gate_overridden
+    }
+
     /// Closes the gate under an incarnation above every one that this replica knows of itself.
     pub(super) fn start_incarnation(&mut self, wall_time: Timestamp) {
         let node_id = self.identity.node_id;
@@ -56,6 +61,7 @@ impl Replica {
     fn build_poll_answer(&self) -> PollAnswer {
         PollAnswer {
             is_ready: self.is_past_gate(),
+            is_overridden: self.is_gate_overridden && !self.is_past_gate(),
             term: self.raft.term,
             last: self.log().get_last(),
             certified_membership: self.log().get_certified_membership(),
@@ -113,15 +119,19 @@ impl Replica {
         let mut poll = current.unwrap_or_else(|| Poll { started_at: now, ..Poll::default() });
         poll.answers.insert(self.identity.node_id, self.build_poll_answer());
 
-        if poll.is_complete(self.identity.node_id, context.registry.get_replica_sets(self.lane)) {
+        let registry = context.registry.clone();
+        let replica_sets = registry.get_replica_sets(self.lane);
+        if poll.is_complete(self.identity.node_id, replica_sets) {
             return self.complete_poll(context, &poll);
         }
-        if self.is_data_loss_accepted && now - poll.started_at >= OVERRIDE_DELAY {
+        // A majority's override applies to the others too: one of them may hold that majority's floor.
+        let is_overridden = self.is_data_loss_accepted
+            || self.gate == Gate::Polling && poll.is_overridden(replica_sets);
+        if is_overridden && now - poll.started_at >= OVERRIDE_DELAY {
             tracing::warn!(lane = %self.lane, answer_count = poll.answers.len() - 1, "operator overrode the restart gate");
             context.count("replication_gate_overrides", 1);
-            self.complete_poll(context, &poll);
-            self.premises.exempt_term = self.raft.term;
-            return;
+            self.is_gate_overridden = true;
+            return self.complete_poll(context, &poll);
         }
         if now >= poll.retry_at {
             poll.retry_at = now + RETRY_INTERVAL;

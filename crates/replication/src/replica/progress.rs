@@ -14,6 +14,11 @@ const MIN_BYTES_PER_MICROSECOND: usize = 50;
 /// A shorter transmission fits in the election timeout.
 const MIN_LEASE_EXTENSION: u64 = 250 * MILLISECOND;
 
+/// Returns the microseconds that a node may take to send `byte_count` bytes.
+pub fn compute_transmission_time(byte_count: usize) -> u32 {
+    (byte_count / MIN_BYTES_PER_MICROSECOND).try_into().unwrap_or(u32::MAX)
+}
+
 impl Replica {
     /// Discards what the leader knows about the log of `node`, and probes it from the end.
     pub(super) fn reset_progress(&mut self, node: NodeId) {
@@ -102,9 +107,7 @@ impl Replica {
         recipients: &[NodeId],
         byte_count: usize,
     ) {
-        let duration = (byte_count * recipients.len() / MIN_BYTES_PER_MICROSECOND)
-            .try_into()
-            .unwrap_or(u32::MAX);
+        let duration = compute_transmission_time(byte_count * recipients.len());
         if u64::from(duration) >= MIN_LEASE_EXTENSION {
             self.handle_lease_extension(self.identity.node_id, self.raft.term, duration);
             self.send_raft_message(

@@ -16,6 +16,7 @@ use super::{Completion, Replica, to_raft_id};
 use crate::{
     Application, Prepared,
     clock::Uptime,
+    membership::RelayGroup,
     wire::{Body, Header, RelayBody, encode_message},
 };
 
@@ -62,11 +63,29 @@ fn send_enclosed<C>(
 
 impl Replica {
     /// Whether the lane has enough followers for relays.
-    pub(super) fn is_wide(&self) -> bool {
+    pub fn is_wide(&self) -> bool {
         self.membership.replicas.len() > MIN_RELAYED_RECIPIENTS
     }
 
-    /// Defers first the other lanes' leaders, whose cores limit the network, and then the slowest.
+    pub fn get_relay_group(&self, node: NodeId) -> Option<RelayGroup> {
+        self.membership.relay_groups.get(&node).copied()
+    }
+
+    /// On the leader, returns the followers that keep up, those that are fit to relay first, and the
+    /// number of those.
+    pub fn list_healthy_followers(&self) -> (Vec<NodeId>, usize) {
+        let Some(leadership) = &self.leadership else { return Default::default() };
+        let followers = self.list_other_replicas().filter(|node| self.is_relay_eligible(*node));
+        let (mut nodes, others): (Vec<_>, Vec<_>) = followers.partition(|node| {
+            !leadership.relay_plan.slow.contains(node) && !self.priority_peers.contains(node)
+        });
+        let relay_count = nodes.len();
+        nodes.extend(others);
+        (nodes, relay_count)
+    }
+
+    /// Defers first the other logs' leaders, whose cores limit the network, and then the slowest.
+    /// Priority peers are never deferred.
     pub(super) fn update_relay_plan(&mut self) {
         if !self.is_wide() {
             return;
@@ -88,8 +107,14 @@ impl Replica {
         followers
             .sort_by_key(|(node, _)| self.membership.relay_candidates.binary_search(node).is_err());
         let quorum = raft::majority(self.membership.get_voters().len());
-        let deferred = followers.iter().skip(quorum * IMMEDIATE_QUORUM_PERCENT / 100);
-        let deferred = deferred.map(|(node, _)| *node).collect();
+        // Across sites, distance and not sync latency decides which followers make the first quorum.
+        let sites =
+            BTreeSet::from_iter(self.membership.relay_groups.values().map(|(site, _)| site));
+        let immediate_count =
+            if sites.len() > 1 { usize::MAX } else { quorum * IMMEDIATE_QUORUM_PERCENT / 100 };
+        let deferred = followers.iter().skip(immediate_count);
+        let deferred = deferred.map(|(node, _)| *node);
+        let deferred = deferred.filter(|node| !self.priority_peers.contains(node)).collect();
         if let Some(leadership) = &mut self.leadership {
             leadership.relay_plan =
                 RelayPlan { average_latencies: followers.into_iter().collect(), slow, deferred };
@@ -107,19 +132,15 @@ impl Replica {
         if healthy_count >= MIN_RELAYED_RECIPIENTS
             && let Some(plan) = self.leadership.as_ref().map(|leadership| &leadership.relay_plan)
         {
-            // A group depends only on node ids, since a change of path can reorder appends.
-            let group_count = self.membership.replicas.len().isqrt();
-            let mut groups = BTreeMap::<usize, Vec<NodeId>>::new();
-            for (index, node) in self.membership.replicas.iter().enumerate() {
+            let mut groups = BTreeMap::<RelayGroup, Vec<NodeId>>::new();
+            for (node, group) in &self.membership.relay_groups {
                 if let Ok(position) = recipients.binary_search(node)
                     && self.is_relay_eligible(*node)
                 {
-                    groups
-                        .entry(index % group_count)
-                        .or_default()
-                        .push(recipients.remove(position));
+                    groups.entry(*group).or_default().push(recipients.remove(position));
                 }
             }
+            let group_count = groups.len();
             for group in groups.into_values() {
                 let relay = self.select_relay(plan, &group, group_count);
                 let others = group.into_iter().filter(|node| *node != relay);
@@ -153,7 +174,7 @@ impl Replica {
             let offset = usize::from(self.lane.0) * group_count;
             let index = candidates.binary_search(node);
             let distance = index.map_or(usize::MAX, |index| (index + offset) % candidates.len());
-            (plan.slow.contains(node), distance)
+            (self.priority_peers.contains(node), plan.slow.contains(node), distance)
         };
         group.iter().copied().min_by_key(compute_rank).expect("a group has a member")
     }

@@ -1,10 +1,10 @@
 //! Replaces damaged blocks with copies from peers. The store checks them against its Merkle tree.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{collections::BTreeSet, ops::RangeInclusive, sync::Arc};
 
 use bytes::Bytes;
 use veract_machine::{Context, TaskKind};
-use veract_protocol::{HashedBlock, Height, MILLISECOND, NodeId};
+use veract_protocol::{HashedBlock, Height, LaneId, MILLISECOND, NodeId, Registry};
 use veract_store::StoreError;
 
 use super::{Completion, Replica, TaskResult};
@@ -25,17 +25,28 @@ pub(super) struct Repair {
 }
 
 impl Replica {
+    /// The lanes that this replica repairs: its own, and those that its log commits.
+    fn list_repaired_lanes(&self, registry: &Registry) -> impl Iterator<Item = LaneId> + use<> {
+        let has_data_lanes = self.lane == LaneId::CUTS;
+        [self.lane].into_iter().chain(registry.parameters().lanes().filter(move |_| has_data_lanes))
+    }
+
     pub(super) fn run_repair<C>(&mut self, context: &mut Context<C>) {
         if self.repair.is_writing || self.clock.uptime < self.repair.request_at {
             return;
         }
         self.repair.request_at = self.clock.uptime + REQUEST_INTERVAL;
-        let Some(heights) = self.log().lane_log.get_damaged_ranges().into_iter().next() else {
-            if self.log().get_last_metadata().is_none() {
-                self.raft.mut_store().load_last_block();
-            }
-            return;
+        let find_damage = |lane| {
+            let heights = self.store.open_lane(lane).get_damaged_ranges().into_iter().next()?;
+            Some((lane, heights))
         };
+        let damage = self.list_repaired_lanes(&context.registry).find_map(find_damage);
+        if damage.as_ref().is_none_or(|(lane, _)| *lane != self.lane)
+            && self.log().get_last_metadata().is_none()
+        {
+            self.raft.mut_store().load_last_block();
+        }
+        let Some((lane, heights)) = damage else { return };
         let sources: Vec<_> =
             self.membership.members.iter().filter(|node| **node != self.identity.node_id).collect();
         if let Some(index) = self.repair.request_count.checked_rem(sources.len()) {
@@ -44,7 +55,7 @@ impl Replica {
             self.send(
                 context,
                 vec![*sources[index]],
-                Body::RepairRequest { first_height, last_height },
+                Body::RepairRequest { lane, first_height, last_height },
                 &[],
             );
         }
@@ -54,15 +65,16 @@ impl Replica {
         &mut self,
         context: &mut Context<C>,
         requester: NodeId,
-        first_height: Height,
-        last_height: Height,
+        lane: LaneId,
+        heights: RangeInclusive<Height>,
     ) {
-        if self.repair.served_peers.len() < MAX_SERVED_PEERS
+        if self.list_repaired_lanes(&context.registry).any(|other| other == lane)
+            && self.repair.served_peers.len() < MAX_SERVED_PEERS
             && self.repair.served_peers.insert(requester)
         {
-            let lane_log = self.log().lane_log.clone();
+            let lane_log = self.store.open_lane(lane);
             context.spawn(TaskKind::Read, move || {
-                let blocks = read_batch(&lane_log, first_height..=last_height);
+                let blocks = read_batch(&lane_log, heights);
                 Completion(TaskResult::RepairRead { requester, blocks }).into()
             });
         }
@@ -85,13 +97,18 @@ impl Replica {
         context: &mut Context<C>,
         mut blocks: Vec<Arc<HashedBlock>>,
     ) {
+        let is_response_lane =
+            |lane: &LaneId| blocks.first().is_some_and(|block| block.metadata.lane == *lane);
+        let Some(lane) = self.list_repaired_lanes(&context.registry).find(is_response_lane) else {
+            return;
+        };
+        let lane_log = self.store.open_lane(lane);
         // The sender may hold an uncommitted block of another term at a requested height.
-        blocks.retain(|block| self.log().get_term(block.height()) == Some(block.metadata.term));
+        blocks.retain(|block| lane_log.get_term(block.height()) == Some(block.metadata.term));
         if self.repair.is_writing || blocks.is_empty() {
             return;
         }
         self.repair.is_writing = true;
-        let lane_log = self.log().lane_log.clone();
         context.spawn(TaskKind::Background, move || {
             Completion(TaskResult::RepairWrite(lane_log.repair(blocks))).into()
         });

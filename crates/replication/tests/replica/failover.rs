@@ -143,7 +143,12 @@ fn block_time_never_decreases() {
     cluster.nodes.iter_mut().for_each(|node| node.wall_clock_offset = -YEAR);
     cluster.run_for(SECOND);
     cluster.commit_blocks(1);
-    assert_eq!(cluster.get_process(0).get_last_metadata().time, previous_time);
+    // It advances at half speed, so that timers and expiry work while the clocks are behind.
+    let time = cluster.get_process(0).get_last_metadata().time;
+    assert!(
+        (previous_time + SECOND / 2..previous_time + 6 * SECOND / 10).contains(&time),
+        "{time}"
+    );
 }
 
 #[test]

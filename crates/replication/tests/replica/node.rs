@@ -5,17 +5,17 @@ use std::sync::Arc;
 use veract_protocol::{
     BlockMetadata, HashedBlock, Height, LaneId, NodeId, Registry, Result, testing::build_identity,
 };
-use veract_replication::{Application, Replica};
+use veract_replication::{Admission, Application, Replica};
 use veract_store::{LaneLog, MemoryDisk, Store, StoreOptions};
 
 /// Asserts that the replica reports each block once, in order.
 pub struct HeightTracker(pub Height);
 
 impl Application for HeightTracker {
-    fn apply_block(&mut self, block: &Arc<HashedBlock>) -> Result<()> {
+    fn apply_block(&mut self, block: &Arc<HashedBlock>) -> Result<Admission> {
         self.0 += 1;
         assert_eq!(block.height(), self.0);
-        Ok(())
+        Ok(Admission::Applied)
     }
 
     fn revert_after(&mut self, height: Height) {

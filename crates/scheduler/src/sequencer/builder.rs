@@ -6,7 +6,7 @@ use veract_machine::{Address, Instant};
 use veract_protocol::{
     ChannelPosition, Entry, Error, HashedEntry, Identity, Message, MessageId, Proposal,
     ProposalHeader, Registry, Result,
-    admission::{EXPIRY_MARGIN, check_module},
+    admission::{EXPIRY_MARGIN, Head, check_module},
     limits::{MAX_BATCH_ITEMS, TARGET_BATCH_BYTES},
 };
 
@@ -20,6 +20,7 @@ const CLIENT_SHARE_DIVISOR: usize = 16;
 #[derive(Default)]
 struct Draft {
     entries: Vec<HashedEntry>,
+    previous_heads: Vec<Head>,
     evidence: EvidenceBuilder,
     clients: BTreeMap<Address, Vec<u16>>,
     received_times: Vec<Instant>,
@@ -67,15 +68,20 @@ impl Sequencer {
             self.append_delivery(registry, view, &mut draft, position);
         }
         self.append_client_messages(registry, view, &mut draft, 1, window, rejections);
-        let Draft { entries, evidence, clients, received_times, byte_count, .. } = draft;
+        let Draft {
+            entries, previous_heads, evidence, clients, received_times, byte_count, ..
+        } = draft;
         entries.first()?;
 
-        let (proposal, tree) = Proposal::sign(identity, header, entries, evidence.build());
+        let (evidence, attestations) = evidence.build();
+        let (proposal, tree) = Proposal::sign(identity, header, entries, evidence);
         Some(PendingProposal {
             proposal: Arc::new(proposal),
             tree,
             clients,
             received_times,
+            previous_heads,
+            attestations,
             byte_count,
             signed_at,
         })
@@ -175,6 +181,7 @@ impl Sequencer {
         );
         state.append_entry(&entry, head);
         draft.entries.push(entry);
+        draft.previous_heads.push(head);
         Ok(draft.entries.len() as u16 - 1)
     }
 }

@@ -3,21 +3,22 @@
 mod builder;
 mod paging;
 mod policy;
+mod renewal;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use paging::MissingPages;
 use veract_machine::{Address, FairQueue, Instant};
 use veract_protocol::{
-    ChannelPosition, Error, Hash, Height, Identity, Message, MessageId, NetworkId, RegistryVersion,
-    ShardId, Timestamp,
+    ChannelPosition, Error, Grant, Hash, Identity, Message, MessageId, NetworkId, RegistryVersion,
+    Result, ShardId, Timestamp,
     admission::{ShardSnapshot, ShardState},
     policy::ClientLimiter,
 };
 
 use crate::{
     Context,
-    delivery_pool::{DeliveryPool, VerifiedDeliveries},
+    delivery_pool::{DeliveryPool, PremiseFilter, VerifiedDeliveries},
     pipeline::Pipeline,
     window::CascadeWindow,
 };
@@ -48,7 +49,7 @@ pub struct LaneView {
 /// A grant whose certificate is verified.
 pub struct AdoptedGrant {
     pub hash: Hash,
-    pub epoch: Height,
+    pub record: Grant,
     /// The term of the leader whose snapshot parts are loaded. A mixture of two leaders' parts may
     /// lack heads, and to sign such a head's next slot would be fraud.
     term: u64,
@@ -59,8 +60,8 @@ pub struct AdoptedGrant {
 
 /// Orders the messages of the shards of one grant.
 ///
-/// A sequencer adopts one grant, which carries its random nonce, and is never recreated. So all
-/// signatures under a grant extend one state, and an honest scheduler cannot bind a slot twice.
+/// A sequencer adopts one grant, which carries its random nonce, and then only later successors of it.
+/// It is never recreated. So all signatures under a grant extend one state, and an honest scheduler cannot bind a slot twice.
 pub struct Sequencer {
     pub nonce: u128,
     pub requested_at: Instant,
@@ -112,16 +113,19 @@ impl Sequencer {
 
     pub fn adopt_grant(
         &mut self,
-        hash: Hash,
-        epoch: Height,
+        (record, generation): (Grant, u64),
         term: u64,
         part_count: u32,
         paged_shards: Vec<(ShardId, Timestamp)>,
     ) {
         let part_count = part_count as usize;
-        self.grant.get_or_insert(AdoptedGrant {
-            hash,
-            epoch,
+        if self.grant.is_some() {
+            return;
+        }
+        self.pool.set_filter(PremiseFilter { generation, bases: Vec::new() });
+        self.grant = Some(AdoptedGrant {
+            hash: record.compute_hash(),
+            record,
             term,
             part_count,
             loaded_parts: BTreeSet::new(),
@@ -146,6 +150,14 @@ impl Sequencer {
         {
             state.import_snapshot(part);
         }
+    }
+
+    pub fn queue_submission(&mut self, submission: Submission) -> Result<()> {
+        self.client_queue.push(
+            submission.client.peer,
+            submission.message.estimate_size(),
+            submission,
+        )
     }
 
     pub fn add_deliveries(&mut self, context: &mut Context, deliveries: VerifiedDeliveries) {

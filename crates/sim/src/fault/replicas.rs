@@ -1,7 +1,10 @@
 //! Invalid votes, lost blocks, and the operator who overrides the restart gate.
 
 use veract_machine::{Address, Peer};
-use veract_protocol::{Bytes, Height, LaneId, NodeId, Signature, decode, wire::Packet};
+use veract_protocol::{
+    Bytes, Height, LaneId, NodeId, Signature, decode,
+    wire::{CutPacket, Packet},
+};
 
 use crate::{Fault, World};
 
@@ -16,9 +19,15 @@ impl World {
         lane: LaneId,
         packet: &Packet,
     ) -> bool {
-        matches!(packet, Packet::Replication(_)) && self.has_fault(|fault| {
-matches!(*fault, Fault::ReplicationLoss(node, faulty) if (node, faulty) == (sender, lane))
-})
+        let lane = match packet {
+            Packet::Replication(_) => lane,
+            Packet::Cuts(CutPacket::Push { lane, .. }) => *lane,
+            Packet::Cuts(CutPacket::Fetched { head, .. }) => head.lane,
+            _ => return false,
+        };
+        self.has_fault(|fault| {
+            matches!(*fault, Fault::ReplicationLoss(node, faulty) if (node, faulty) == (sender, lane))
+        })
     }
 
     /// Corrupts a vote in the outgoing `packet` if a fault of `sender` requires it.

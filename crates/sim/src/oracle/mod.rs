@@ -1,5 +1,6 @@
 //! The true history, rebuilt from certified blocks without the production admission rules.
 
+mod commits;
 mod forgery;
 mod packets;
 mod premises;
@@ -12,8 +13,8 @@ use std::{
 };
 
 use veract_protocol::{
-    Attested, BlockId, Certificate, CountedCheckpoint, Delivery, ExecutionResult, Grant, Hash,
-    HashedBlock, HashedEntry, Height, LaneId, Message, MessageId, NodeId, ProcessId, Record,
+    Attested, BlockId, CountedCheckpoint, Delivery, ExecutionResult, Grant, Hash, HashedBlock,
+    HashedEntry, Height, LaneCertificate, LaneId, Message, MessageId, NodeId, ProcessId, Record,
     Registry, ShardId, Slot, limits::MAX_TIMESTAMP_SKEW,
 };
 use veract_store::LaneLog;
@@ -28,7 +29,7 @@ struct LaneHistory {
     blocks: Vec<Arc<HashedBlock>>,
     /// The Merkle root after each block.
     roots: Vec<Hash>,
-    certificate: Option<Arc<Certificate>>,
+    certificate: Option<Arc<LaneCertificate>>,
 }
 
 pub struct Oracle {
@@ -112,6 +113,11 @@ impl Oracle {
     }
 
     /// Returns the last certified grant of `shard`.
+    /// Counts the certified grants that are not successors.
+    pub fn count_requested_grants(&self) -> usize {
+        self.grants.values().filter(|grant| grant.nonce & Grant::DERIVED_NONCE_BIT == 0).count()
+    }
+
     pub fn get_grant(&self, shard: ShardId) -> Option<&Grant> {
         self.grants.get(self.shard_grants.get(&shard)?)
     }
@@ -128,10 +134,10 @@ impl Oracle {
         run: impl FnOnce(&Verifier) -> veract_verifier::Result<T>,
     ) -> veract_verifier::Result<T> {
         let mut source = MemorySource::default();
-        for lane in self.lanes.values() {
-            lane.certificate.iter().for_each(|certificate| {
-                source.add_lane(lane.blocks.clone(), Arc::new(certificate.clone().into()))
-            });
+        for (_, lane) in self.lanes.iter().filter(|(id, _)| **id != LaneId::CUTS) {
+            lane.certificate
+                .iter()
+                .for_each(|certificate| source.add_lane(lane.blocks.clone(), certificate.clone()));
         }
         let mut verifier = Verifier::new(self.registry.genesis().clone(), &self.vm, &source)?;
         verifier.set_thread_count(1);
@@ -170,53 +176,6 @@ impl Oracle {
             log.get_term(height) == Some(term),
             "P1: node {node} voted for block {height} of lane {lane} and lost it in a restart"
         );
-    }
-
-    /// Compares the committed prefix of `log` with the history, and adds the blocks that are new.
-    /// Returns their certificate.
-    pub(crate) fn observe_log(
-        &mut self,
-        node: NodeId,
-        lane: LaneId,
-        log: &LaneLog,
-    ) -> Option<Arc<Certificate>> {
-        let history = self.lanes.entry(lane).or_default();
-        let (known_height, committed_height) =
-            (history.blocks.len() as Height, log.get_committed_height());
-        let height = known_height.min(committed_height);
-        assert!(
-            height == 0
-                || log
-                    .get_root(height)
-                    .ok()
-                    .is_none_or(|root| root == history.roots[height as usize - 1]),
-            "P1: node {node} committed a fork of lane {lane} at or below height {height}"
-        );
-        if committed_height <= known_height {
-            return None;
-        }
-        let certificate = log.get_certificate().filter(|certificate| {
-            certificate.vote.height == committed_height
-                && certificate.verify(&self.registry).is_ok()
-        });
-        assert!(
-            certificate.is_some(),
-            "P1: node {node} committed block {committed_height} of lane {lane} without a certificate"
-        );
-        history.certificate = certificate.map(Arc::new);
-        for height in known_height + 1..=committed_height {
-            history.blocks.push(log.read_block(height).expect("a new block is in memory"));
-            history.roots.push(log.get_root(height).expect("a new root is in memory"));
-        }
-        let (blocks, certificate) =
-            (history.blocks[known_height as usize..].to_vec(), history.certificate.clone());
-        for block in &blocks {
-            self.check_premises(block).unwrap_or_else(|violation| panic!("{violation}"));
-            self.add_block(block);
-            self.check_conditional_attestations(block)
-                .unwrap_or_else(|violation| panic!("{violation}"));
-        }
-        certificate
     }
 
     fn add_block(&mut self, block: &HashedBlock) {

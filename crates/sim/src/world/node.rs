@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, fmt::Write, mem, sync::Arc};
 
 use rand::RngExt;
 use veract_compute::{ComputeOptions, ComputeRole};
-use veract_machine::{Address, Effect, Instant, Peer};
+use veract_machine::{Address, Effect, Instant, MachineStatus, Peer};
 use veract_protocol::{Height, LaneId, NodeId, NodeRole, Registry, testing::build_identity};
 use veract_scheduler::SchedulerRole;
 use veract_storage::StorageRole;
@@ -42,14 +42,14 @@ pub(crate) struct Process {
     pub registry: Arc<Registry>,
     pub lanes: BTreeMap<LaneId, Lane>,
     role: Box<dyn AnyRole>,
-    store: Option<Arc<Store>>,
+    pub store: Option<Arc<Store>>,
     started_at: Instant,
 }
 
 pub(crate) struct Lane {
     pub machine: Box<dyn AnyMachine>,
     /// On a storage node.
-    pub log: Option<LaneLog>,
+    log: Option<LaneLog>,
     /// The committed height of `log` that the oracle has seen.
     observed_height: Height,
     inputs: Vec<Input>,
@@ -59,16 +59,22 @@ pub(crate) struct Lane {
 impl Node {
     pub fn find_unready_reason(&self) -> Option<String> {
         let Some(process) = &self.process else { return Some("down".to_owned()) };
-        process.lanes.iter().find_map(|(id, lane)| {
-            Some(format!("lane {id}: {}", lane.machine.get_status().unready_reason?))
-        })
+        let mut statuses = process.list_statuses();
+        statuses.find_map(|(id, status)| Some(format!("lane {id}: {}", status.unready_reason?)))
+    }
+}
+
+impl Process {
+    fn list_statuses(&self) -> impl Iterator<Item = (LaneId, MachineStatus)> {
+        self.lanes.iter().flat_map(|(id, lane)| lane.machine.list_statuses(*id))
     }
 }
 
 impl World {
     /// Returns the value of a gauge of one machine; `None` if the machine does not run.
     pub fn get_gauge(&self, node: NodeId, lane: LaneId, name: &str) -> Option<u64> {
-        let status = self.nodes[&node].process.as_ref()?.lanes.get(&lane)?.machine.get_status();
+        let (_, status) =
+            self.nodes[&node].process.as_ref()?.list_statuses().find(|(id, _)| *id == lane)?;
         status.gauges.iter().find(|(gauge, _)| *gauge == name).map(|(_, value)| *value)
     }
 
@@ -181,6 +187,7 @@ impl World {
         let Some(process) = self.nodes.get_mut(&id).and_then(|node| node.process.as_mut()) else {
             return;
         };
+        let lane = process.role.get_machine_lane(&process.registry, lane);
         let state = process.lanes.entry(lane).or_insert_with(|| Lane {
             machine: (process.role.create_machine(lane, &process.registry, self.random.random()))
                 .unwrap_or_else(|error| {
@@ -226,8 +233,7 @@ impl World {
                 "node {} {} {:?}, lie {:?}, registry {version:?}",
                 registered.id, node.role, registered.status, node.lie
             );
-            for (id, lane) in node.process.iter().flat_map(|process| &process.lanes) {
-                let mut status = lane.machine.get_status();
+            for (id, mut status) in node.process.iter().flat_map(Process::list_statuses) {
                 status.gauges.retain(|(_, value)| *value > 0);
                 if !status.gauges.is_empty() || status.unready_reason.is_some() {
                     _ = writeln!(
@@ -277,9 +283,9 @@ impl World {
             .map(|deadline| deadline.saturating_add(process.started_at));
         let committed_height = state.log.as_ref().map_or(0, LaneLog::get_committed_height);
         if mem::replace(&mut state.observed_height, committed_height) != committed_height
-            && let Some(log) = state.log.clone()
+            && let Some(store) = process.store.clone()
         {
-            self.observe_commit(id, lane, &log);
+            self.observe_commit(id, lane, &store);
         }
         if let Some(deadline) = deadline {
             let time = deadline.max(self.draw_time(self.layout.round_delay));
@@ -289,27 +295,30 @@ impl World {
     }
 
     /// Runs before the effects of the round, so the oracle knows a block before any other node does.
-    fn observe_commit(&mut self, id: NodeId, lane: LaneId, log: &LaneLog) {
-        let Some(certificate) = self.oracle.observe_log(id, lane, log) else { return };
+    fn observe_commit(&mut self, id: NodeId, lane: LaneId, store: &Store) {
+        let Some(certificate) = self.oracle.observe_log(id, lane, store) else { return };
+        let heights = self.oracle.list_committed_heights(lane);
         for (signer, _) in &certificate.signatures {
             let node = self.get_node_mut(*signer);
             if !node.is_rolled_back {
-                node.voted_heights.insert(lane, certificate.vote.height);
+                node.voted_heights.extend(heights.iter().copied());
             }
         }
         self.start_registered_nodes();
     }
 
     fn perform_effects(&mut self, id: NodeId, lane: LaneId, effects: Vec<Effect<Completion>>) {
+        let mut source_lane = lane;
         for effect in effects {
             match effect {
-                Effect::Send(to, packet) => self.send_from_node(id, lane, to, packet),
+                Effect::SelectLane(selected) => source_lane = selected,
+                Effect::Send(to, packet) => self.send_from_node(id, source_lane, to, packet),
                 Effect::Broadcast(nodes, packet) => {
                     for node in nodes {
                         self.send_from_node(
                             id,
-                            lane,
-                            Address::for_node(node, lane),
+                            source_lane,
+                            Address::for_node(node, source_lane),
                             packet.clone(),
                         );
                     }

@@ -82,7 +82,7 @@ impl World {
         {
             match node.lie.filter(|lie| lie.is_ignoring(&packet)) {
                 Some(lie) => self.add_count(lie.get_counter_name(), 1),
-                None => self.push_input(id, to.lane, Some(Input::Packet(from, packet))),
+                None => self.push_input(id, to.lane, Some(Input::Packet(from, to.lane, packet))),
             }
         } else if !self.is_powered_off(id) {
             self.fail_connection(from.peer, to.peer);

@@ -67,7 +67,7 @@ impl World {
             let (lane, height) = (block.metadata.lane, block.height());
             for id in self.oracle.registry().get_replicas(lane) {
                 let process = self.nodes[id].process.as_ref();
-                let log = process.and_then(|process| process.lanes.get(&lane)?.log.as_ref());
+                let log = process.and_then(|process| Some(process.store.as_ref()?.open_lane(lane)));
                 let log = log.filter(|log| log.get_committed_height() >= height);
                 match log.map(|log| log.read_block_bytes(height)) {
                     Some(Ok(bytes)) => assert!(

@@ -220,7 +220,7 @@ fn scheduler_signs_nothing_under_a_grant_that_never_commits() {
     assert_eq!(simulation.get_holder(), simulation.home);
     simulation.world.wait_until("assignment", 5 * SECOND, |world| world.client.is_idle());
     simulation.heal_and_verify();
-    assert!(simulation.world.get_count("replication_truncations") > 0);
+    assert!(simulation.world.get_count("storage_voided_blocks") > 0);
 }
 
 #[test]

@@ -51,8 +51,8 @@ fn substitute_is_replaced_after_its_first_invalid_proposal() {
 #[test]
 fn deposed_leader_that_resumes_ends_no_grant() {
     let mut simulation = Simulation::new(4);
-    let (leader, shard) = (simulation.get_leader(), simulation.process.shard());
-    let grant = simulation.world.oracle.get_grant(shard).cloned();
+    let leader = simulation.get_leader();
+    let grant_count = simulation.world.oracle.count_requested_grants();
     // The leader reads its schedulers' packets before it learns of the next term.
     simulation.world.start_fault(Fault::Partition {
         sources: [Peer::Node(leader)].into(),
@@ -66,7 +66,9 @@ fn deposed_leader_that_resumes_ends_no_grant() {
         simulation.world.run_for(100 * MILLISECOND);
     }
     assert!(simulation.world.get_count("storage_proposals_refused") > 0);
-    assert_eq!(simulation.world.oracle.get_grant(shard), grant.as_ref());
+    // Each generation replaces the grants by their successors, which no scheduler has to request.
+    assert_eq!(simulation.world.oracle.count_requested_grants(), grant_count);
+    assert_eq!(simulation.get_holder(), simulation.home);
     simulation.heal_and_verify();
 }
 

@@ -4,11 +4,12 @@ use veract_machine::{Address, Peer};
 use veract_protocol::{MILLISECOND, wire::Packet};
 use veract_sim::{Layout, Workload, World};
 
-/// Repeats the first result batch of a cascade with a changed slot, and lets the cascade settle.
+/// Repeats the first result batch of a cascade with a changed slot, and lets the cascade settle. The
+/// cascade spans several cuts, so that its client still watches it then.
 fn inject_invalid_results(is_registered: bool) -> World {
     let mut world = World::new(0, Layout::default());
     let mut workload = Workload::spawn_processes(&mut world);
-    let message = workload.sign_message(&world, workload.stress[0], "relay 5".to_owned());
+    let message = workload.sign_message(&world, workload.stress[0], "relay 200".to_owned());
     world.recorded_packets = Some(Vec::new());
     world.submit_messages(vec![message]);
     let (from, to, mut results) = (0..10_000)
@@ -32,7 +33,6 @@ fn inject_invalid_results(is_registered: bool) -> World {
         world.oracle.add_injected_results(&results);
     }
     world.send_packet(from, to, Packet::Results(results));
-    world.run_for(100 * MILLISECOND);
     world.wait_until_settled();
     world
 }

@@ -107,11 +107,12 @@ fn restarted_nodes_find_a_control_leader_that_genesis_does_not_list() {
     simulation.heal_and_verify();
 }
 
-/// A voter must store each premise, but the two lanes have few replicas in common.
+/// The two lanes have few replicas in common. Only lanes with Raft logs of their own move separately.
 #[test]
 fn lanes_that_move_to_new_replicas_at_different_times_exchange_messages() {
-    let mut simulation =
-        Simulation::with_layout(6, Layout { storage_count: 3, ..Layout::default() });
+    let mut layout = Layout { storage_count: 3, ..Layout::default() };
+    layout.parameters.replication_factor = Some(3);
+    let mut simulation = Simulation::with_layout(6, layout);
     let (source, target) = (simulation.process, simulation.find_remote_process());
     let world = &mut simulation.world;
     let registry = world.oracle.registry().clone();

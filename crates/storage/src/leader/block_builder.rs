@@ -77,7 +77,7 @@ impl BlockBuilder {
         self.announcements.push_back((now + REGISTRY_NOTICE, version));
     }
 
-    pub fn refuse_queued(mut self, context: &mut Context) {
+    pub fn refuse_queued(&mut self, context: &mut Context) {
         while let Some(pending) = self.queue.pop() {
             if let Pending::Record(_, Some((caller, _)))
             | Pending::Registry { caller: Some(caller), .. } = pending

@@ -9,8 +9,7 @@ use veract_protocol::{
     wire::{Packet, UnitReport},
 };
 
-use super::clock::Uptime;
-use crate::{Context, ledger::Ledger, reader::Reader};
+use crate::{Context, clock::Uptime, ledger::Ledger, reader::Reader};
 
 use super::seats::{Handover, LivenessChange, find_urgent_change, list_stalled_shards};
 

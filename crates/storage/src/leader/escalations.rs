@@ -12,8 +12,7 @@ use veract_protocol::{
     wire::Packet,
 };
 
-use super::clock::Uptime;
-use crate::{Context, ledger::Ledger};
+use crate::{Context, clock::Uptime, ledger::Ledger};
 
 /// Time that a scheduler has to order an escalated message.
 const DEADLINE: u64 = 3 * SECOND;

@@ -7,12 +7,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use veract_machine::Address;
 use veract_protocol::{
     Grant, Hash, Height, MILLISECOND, NodeId, NodeStatus, Registry, SECOND, ShardId,
-    admission::LaneState,
+    admission::{ActiveGrant, LaneState},
     wire::{Packet, SCHEDULER_HEARTBEAT_INTERVAL},
 };
 
-use super::clock::Uptime;
-use crate::{Context, penalties::Penalties};
+use crate::{Context, clock::Uptime, penalties::Penalties};
 
 /// Time without a heartbeat or proposal after which a grant's shards are offered again.
 const GRANT_TIMEOUT: u64 = 6 * SCHEDULER_HEARTBEAT_INTERVAL;
@@ -90,7 +89,12 @@ impl GrantManager {
     }
 
     pub fn handle_disconnect(&mut self, now: Uptime, state: &LaneState, node: NodeId) {
-        if self.is_live_for(now, node, 0) || self.offers.iter().any(|offer| offer.scheduler == node)
+        let is_working = |(hash, active): (&Hash, &ActiveGrant)| {
+            active.grant.scheduler == node && self.deadlines.get(hash).is_some_and(Option::is_some)
+        };
+        if self.is_live_for(now, node, 0)
+            || self.offers.iter().any(|offer| offer.scheduler == node)
+            || state.grants().iter().any(is_working)
         {
             self.exclude_scheduler(now, state, node);
         }
@@ -109,6 +113,17 @@ impl GrantManager {
     pub fn begin_grant(&mut self, now: Uptime, grant: &Grant) {
         self.offers.retain(|offer| offer.shards != grant.shards);
         self.deadlines.insert(grant.compute_hash(), Some(now + GRACE_PERIOD));
+    }
+
+    /// Drops the offers of an ended generation, and awaits the holders of the successors in `state`.
+    /// The successor of a scheduler that has failed ends at once.
+    pub fn begin_generation(&mut self, now: Uptime, state: &LaneState) {
+        self.offers.clear();
+        for (hash, active) in state.grants() {
+            let health = self.schedulers.get(&active.grant.scheduler);
+            let has_failed = health.is_some_and(|health| health.live_until == 0);
+            self.deadlines.insert(*hash, (!has_failed).then_some(now + GRACE_PERIOD));
+        }
     }
 
     pub fn confirm_grant(&mut self, now: Uptime, grant: Hash) {

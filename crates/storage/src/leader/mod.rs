@@ -1,47 +1,42 @@
-//! The duties of a lane's leader. Their state lasts for one term, and none of it is needed for safety.
+//! The duties of a lane's leader. Their state lasts for one term, or for consecutive generations, and none of it is needed for safety.
 
 mod block_builder;
 mod checkpoints;
-mod clock;
 mod control;
 mod escalations;
 mod grants;
 mod handover;
-mod premises;
 mod receipts;
+mod renewals;
 mod seats;
 mod subscriptions;
 mod usage;
-mod watchers;
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use block_builder::{BlockBuilder, Pending, Responses};
 use checkpoints::CheckpointCollector;
-use clock::Clock;
 use control::ControlLeader;
 use escalations::Escalations;
 pub use escalations::MAX_ESCALATIONS_PER_PEER;
 use grants::GrantManager;
 use handover::{send_grant, send_page};
-use premises::PremiseGate;
-use receipts::{repeat_receipt, send_receipt};
+use receipts::{repeat_receipt, send_receipts};
+use renewals::Renewals;
 use subscriptions::Subscriptions;
 use usage::UsageCollector;
 use veract_machine::{Address, Instant, Peer};
 use veract_protocol::{
-    Block, Bytes, Checkpoint, Cursor, Error, HashedBlock, LaneId, NodeId, Proposal, ProposalHeader,
-    Record, RegistryChange, RegistryVersion, Result, Signed, Timestamp, ensure,
-    wire::{Packet, Response},
+    Block, BlockId, Bytes, Checkpoint, Cursor, Error, HashedBlock, Height, LaneId, NodeId,
+    Proposal, ProposalHeader, Record, Registry, RegistryChange, RegistryVersion, Result, Signed,
+    Timestamp,
+    admission::check_premises,
+    ensure,
+    wire::{LaneBase, Packet, Response},
 };
-use watchers::Watchers;
 
 use crate::{
-    Context,
-    input::{LaneNotice, LeaderInput},
-    jobs::Caller,
-    ledger::Ledger,
-    penalties::Penalties,
+    Context, clock::Clock, input::LeaderInput, jobs::Caller, ledger::Ledger, penalties::Penalties,
     reader::Reader,
 };
 
@@ -61,14 +56,19 @@ pub struct Leader {
     grants: GrantManager,
     escalations: Escalations,
     subscriptions: Subscriptions,
-    premises: PremiseGate,
-    watchers: Watchers,
+    renewals: Renewals,
+    /// The height of the generation's first block, whose grants are successors; 0 without cuts.
+    start_height: Height,
+    /// Set from the end of a generation until the next, which reappoints this node, is certified.
+    is_suspended: bool,
     checkpoints: CheckpointCollector,
     control: ControlLeader,
     usage: UsageCollector,
     clock: Clock,
     /// Whether the holders or the registry version changed since the last pushed status.
     has_new_status: bool,
+    /// Whether the lane's schedulers and units have been told of this leader.
+    is_announced: bool,
     announced_version: RegistryVersion,
 }
 
@@ -81,13 +81,15 @@ impl Leader {
             grants: GrantManager::default(),
             escalations: Escalations::default(),
             subscriptions: Subscriptions::default(),
-            premises: PremiseGate::default(),
-            watchers: Watchers::default(),
+            renewals: Renewals::default(),
+            start_height: 0,
+            is_suspended: false,
             checkpoints: CheckpointCollector::default(),
             control: ControlLeader::default(),
             usage: UsageCollector::default(),
             clock: Clock::new(now),
             has_new_status: false,
+            is_announced: false,
             announced_version: 0,
         }
     }
@@ -96,8 +98,40 @@ impl Leader {
         self.term
     }
 
-    pub fn get_deadline(&self) -> Instant {
-        self.subscriptions.get_deadline().unwrap_or(Instant::MAX).min(self.clock.get_next_tick())
+    pub fn get_deadline(&self) -> Option<Instant> {
+        let tick = (!self.is_suspended).then_some(self.clock.get_next_tick());
+        self.subscriptions.get_deadline().into_iter().chain(tick).min()
+    }
+
+    pub fn suspend(&mut self) {
+        self.is_suspended = true;
+    }
+
+    /// Drops what was queued for the generation before `generation`, whose first block has `start_height`.
+    pub fn begin_generation(
+        &mut self,
+        context: &mut Context,
+        generation: u64,
+        start_height: Height,
+    ) {
+        (self.term, self.start_height) = (generation, start_height);
+        (self.is_suspended, self.has_new_status) = (false, true);
+        self.builder.refuse_queued(context);
+        self.subscriptions.interrupt_tentative_blocks();
+        self.clock.clear_blocks();
+    }
+
+    /// Sends the successors in the generation's first block to their schedulers.
+    pub fn renew_grants(
+        &mut self,
+        context: &mut Context,
+        ledger: &Ledger,
+        reader: &Reader,
+        bases: &[LaneBase],
+    ) -> Result<()> {
+        self.grants.begin_generation(self.clock.uptime(), &ledger.state);
+        self.renewals = Renewals::send_successors(context, reader, self.start_height, bases)?;
+        Ok(())
     }
 
     pub fn queued_bytes(&self) -> usize {
@@ -109,16 +143,20 @@ impl Leader {
         context: &mut Context,
         ledger: &Ledger,
         reader: &Reader,
+        has_block: impl Fn(&BlockId) -> bool,
         from: Address,
         input: LeaderInput,
     ) {
         match input {
+            // Its grant has a successor, which the scheduler gets with the next certificate.
+            LeaderInput::Propose(_) if self.is_suspended => {}
             LeaderInput::Heartbeat { node, registry_version, .. }
                 if self.lane == LaneId::CONTROL =>
             {
                 self.control.handle_heartbeat(self.clock.uptime(), node, registry_version);
             }
             LeaderInput::Heartbeat { node, epochs, .. } => {
+                self.renewals.handle_heartbeat(context, &ledger.state, node, &epochs);
                 self.grants.handle_heartbeat(self.clock.uptime(), &ledger.state, node, &epochs)
             }
             LeaderInput::GrantRequest { scheduler, nonce, shards } => {
@@ -131,13 +169,21 @@ impl Leader {
                 send_page(context, ledger, from, grant, shard, end)
             }
             LeaderInput::Propose(proposal) => {
-                self.handle_proposal(context, ledger, reader, proposal)
+                self.handle_proposal(context, ledger, reader, has_block, proposal)
             }
             LeaderInput::Subscribe { unit, shards, after_height } => {
                 self.subscriptions.renew_subscription(context, reader, unit, shards, after_height)
             }
-            LeaderInput::WatchBlocks(heights) => {
-                self.watchers.add_watch(context, reader, from, heights)
+            LeaderInput::ReleaseGrant { scheduler, grant } => {
+                if ledger
+                    .state
+                    .grants()
+                    .get(&grant)
+                    .is_some_and(|active| active.grant.scheduler == scheduler)
+                {
+                    context.count("storage_grants_released", 1);
+                    self.grants.end_grant(grant);
+                }
             }
             LeaderInput::EscalateMessages(messages) => {
                 let (registry, now) = (&context.registry, self.clock.uptime());
@@ -174,37 +220,14 @@ impl Leader {
     pub fn handle_disconnect(&mut self, ledger: &Ledger, node: NodeId) {
         self.grants.handle_disconnect(self.clock.uptime(), &ledger.state, node);
         self.subscriptions.remove_subscription(node);
-        self.premises.handle_disconnect(node);
     }
 
-    pub fn handle_notice(
-        &mut self,
-        context: &mut Context,
-        replica: NodeId,
-        lane: LaneId,
-        notice: LaneNotice,
-    ) {
-        self.premises.handle_notice(context, replica, lane, notice);
-    }
-
-    /// Queues the proposals whose premises are true, and refuses those with a false one.
-    pub fn release_proposals(&mut self, context: &mut Context, ledger: &Ledger) {
-        for decision in self.premises.take_decided(context, ledger) {
-            match decision {
-                // A scheduler that exceeds its window loses the proposal and resends it.
-                Ok(proposal) => {
-                    let scheduler = Peer::Node(proposal.header.scheduler);
-                    _ = self
-                        .builder
-                        .push(scheduler, Pending::Record(Record::Proposal(proposal), None));
-                }
-                Err((header, error)) => self.refuse_proposal(context, header, error),
-            }
+    /// Lets the units execute the new `block` before its certificate, unless it is `None`.
+    pub fn send_tentative_block(&mut self, context: &mut Context, block: Option<&HashedBlock>) {
+        match block {
+            Some(block) => self.subscriptions.send_tentative_block(context, block),
+            None => self.subscriptions.interrupt_tentative_blocks(),
         }
-    }
-
-    pub fn send_tentative_block(&mut self, context: &mut Context, block: &HashedBlock) {
-        self.subscriptions.send_tentative_block(context, block);
     }
 
     pub fn send_due_feeds(&mut self, context: &mut Context, reader: &Reader) {
@@ -247,7 +270,7 @@ impl Leader {
     }
 
     /// Tells the callers of queued records that this term has ended.
-    pub fn refuse_queued(self, context: &mut Context) {
+    pub fn refuse_queued(&mut self, context: &mut Context) {
         self.builder.refuse_queued(context);
     }
 
@@ -284,24 +307,32 @@ impl Leader {
         reader: &Reader,
         blocks: &[Arc<HashedBlock>],
     ) {
-        self.watchers.send_hashes(context, reader);
+        let (block_count, total_latency) =
+            self.clock.record_certified(context.now, reader.height());
+        context.count("storage_certified_blocks", block_count);
+        context.count("storage_certification_microseconds", total_latency);
         self.subscriptions.record_certified(context.now, blocks);
         self.subscriptions.send_due_feeds(context, reader);
-        for block in blocks {
+        let mut results = vec![send_receipts(context, reader, blocks)];
+        for block in
+            blocks.iter().filter(|block| block.height() > self.start_height && !self.is_suspended)
+        {
             for (record_index, record) in (0..=u16::MAX).zip(&block.records) {
-                let result = match record {
-                    Record::Proposal(proposal) => {
-                        send_receipt(context, reader, block, record_index, proposal)
-                    }
-                    Record::Grant(grant) => {
-                        send_grant(context, ledger, reader, self.term, block, record_index, grant)
-                    }
-                    _ => Ok(()),
-                };
-                if let Err(error) = result {
-                    tracing::warn!(lane = %self.lane, %error, "a certified record cannot be announced");
+                if let Record::Grant(grant) = record {
+                    results.push(send_grant(
+                        context,
+                        ledger,
+                        reader,
+                        self.term,
+                        block,
+                        record_index,
+                        grant,
+                    ));
                 }
             }
+        }
+        for error in results.into_iter().filter_map(Result::err) {
+            tracing::warn!(lane = %self.lane, %error, "a certified record cannot be announced");
         }
         self.control.announce_registry(context, self.clock.uptime(), ledger, reader);
     }
@@ -320,7 +351,7 @@ impl Leader {
         if context.now < self.clock.get_next_tick() {
             return;
         }
-        let elapsed = self.clock.advance_to(context.now, ledger.committed().height);
+        let elapsed = self.clock.advance_to(context.now);
         if self.lane == LaneId::CONTROL {
             for change in self.usage.find_changes(&context.registry, context.now) {
                 _ = self
@@ -352,21 +383,25 @@ impl Leader {
         self.grants.send_offers(context, self.clock.uptime(), &ledger.state, penalties);
     }
 
-    /// Returns the nodes to which a changed status is due.
-    pub fn take_status_listeners(&mut self) -> Vec<NodeId> {
-        match std::mem::take(&mut self.has_new_status) {
-            true => self
-                .subscriptions
-                .units()
-                .chain(self.grants.list_live_schedulers(self.clock.uptime()))
-                .collect(),
-            false => Vec::new(),
+    /// Returns the nodes to which a changed status is due. A new leader's is due to every committee.
+    pub fn take_status_listeners(&mut self, registry: &Registry) -> Vec<NodeId> {
+        let is_new = !std::mem::replace(&mut self.is_announced, true);
+        if !std::mem::take(&mut self.has_new_status) && !is_new {
+            return Vec::new();
         }
+        let shards = registry.parameters().get_shards(self.lane).filter(|_| is_new);
+        let members = shards.flat_map(|shard| registry.get_committee(shard)).copied();
+        let schedulers =
+            self.grants.list_live_schedulers(self.clock.uptime()).chain(self.renewals.schedulers());
+        Vec::from_iter(BTreeSet::from_iter(
+            members.chain(self.subscriptions.units()).chain(schedulers),
+        ))
     }
 
     fn refuse_proposal(&mut self, context: &mut Context, header: ProposalHeader, error: Error) {
         let ProposalHeader { scheduler, grant, sequence, .. } = header;
-        self.grants.end_grant(grant);
+        context.count("storage_false_premises", 1);
+        self.grants.handle_refusal(self.clock.uptime(), grant, scheduler);
         context.send(
             Address::for_node(scheduler, self.lane),
             Packet::Refused { grant, sequence, error },
@@ -379,12 +414,17 @@ impl Leader {
         context: &mut Context,
         ledger: &Ledger,
         reader: &Reader,
+        has_block: impl Fn(&BlockId) -> bool,
         proposal: Proposal,
     ) {
         let header = proposal.header;
         let active = ledger.state.grants().get(&header.grant);
         if active.is_some_and(|active| active.grant.scheduler != header.scheduler) {
             // A refusal would let this scheduler end another's grant.
+            return;
+        }
+        // A refusal would end a sequencer that its next heartbeat gets the successor for.
+        if active.is_none() && self.renewals.schedulers().any(|node| node == header.scheduler) {
             return;
         }
         if active.is_some_and(|active| header.sequence < active.next_sequence)
@@ -395,8 +435,19 @@ impl Leader {
         self.grants.confirm_grant(self.clock.uptime(), header.grant);
         self.escalations.record_attesters(&proposal);
         // A proposal in the tail gets its receipt at certification.
-        if active.is_none_or(|active| header.sequence >= active.next_sequence) {
-            self.premises.hold_proposal(context.now, proposal);
+        if active.is_some_and(|active| header.sequence < active.next_sequence) {
+            return;
+        }
+        let generation = context.registry.parameters().has_cuts().then_some(self.term);
+        match check_premises(&proposal, generation, has_block) {
+            // A scheduler that exceeds its window loses the proposal and resends it.
+            Ok(()) => {
+                _ = self.builder.push(
+                    Peer::Node(header.scheduler),
+                    Pending::Record(Record::Proposal(proposal), None),
+                )
+            }
+            Err(error) => self.refuse_proposal(context, header, error),
         }
     }
 }

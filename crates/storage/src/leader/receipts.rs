@@ -1,5 +1,7 @@
 //! Tells a scheduler that its proposal is certified.
 
+use std::{collections::BTreeMap, sync::Arc};
+
 use veract_machine::Address;
 use veract_protocol::{HashedBlock, Message, Proposal, ProposalHeader, Result, wire::Packet};
 
@@ -25,17 +27,41 @@ pub fn repeat_receipt(
     }
 }
 
-pub fn send_receipt(
+/// Sends a receipt for each proposal of `blocks` that needs a proof, and for the last of each grant.
+pub fn send_receipts(
+    context: &mut Context,
+    reader: &Reader,
+    blocks: &[Arc<HashedBlock>],
+) -> Result<()> {
+    let proposals =
+        blocks.iter().flat_map(|block| block.proposals().map(move |item| (block, item)));
+    let get_position =
+        |(_, (_, proposal)): (_, (_, &Proposal))| (proposal.header.grant, proposal.header.sequence);
+    let last_sequences: BTreeMap<_, _> = proposals.clone().map(get_position).collect();
+    for (block, (record_index, proposal)) in proposals {
+        if has_client_message(proposal)
+            || last_sequences[&proposal.header.grant] == proposal.header.sequence
+        {
+            send_receipt(context, reader, block, record_index, proposal)?;
+        }
+    }
+    Ok(())
+}
+
+fn has_client_message(proposal: &Proposal) -> bool {
+    proposal.entries.iter().any(|entry| matches!(entry.message, Message::Client(_)))
+}
+
+fn send_receipt(
     context: &mut Context,
     reader: &Reader,
     block: &HashedBlock,
     record_index: u16,
     proposal: &Proposal,
 ) -> Result<()> {
-    let Proposal { header, entries, .. } = proposal;
-    let has_client = entries.iter().any(|entry| matches!(entry.message, Message::Client(_)));
-    let proof =
-        has_client.then(|| reader.prove_record(block, record_index).map(Box::new)).transpose()?;
+    let header = &proposal.header;
+    let prove_record = || reader.prove_record(block, record_index).map(Box::new);
+    let proof = has_client_message(proposal).then(prove_record).transpose()?;
     let scheduler = Address::for_node(header.scheduler, block.metadata.lane);
     context
         .send(scheduler, Packet::Receipt { grant: header.grant, sequence: header.sequence, proof });

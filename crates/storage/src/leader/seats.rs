@@ -10,8 +10,8 @@ use veract_protocol::{
     LaneId, NodeId, Registry, RegistryChange, RegistryVersion, SECOND, ShardId, wire::Packet,
 };
 
-use super::clock::Uptime;
 use crate::Context;
+use crate::clock::Uptime;
 
 /// A change takes effect after this long even if a unit is not prepared.
 const PREPARATION_TIMEOUT: u64 = 30 * SECOND;

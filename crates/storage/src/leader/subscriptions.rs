@@ -12,7 +12,7 @@ use veract_protocol::{
 use crate::{Context, reader::Reader};
 
 /// The most blocks that a new subscriber is sent, or that are held back for lack of relevant entries.
-const MAX_BLOCK_LAG: Height = 64;
+const MAX_BLOCK_LAG: Height = 256;
 /// The average time between the feeds that only certify tentative blocks. A cascade waits for one of
 /// them, after its last hop.
 const MAX_CERTIFICATE_INTERVAL: u64 = 5 * MILLISECOND / 2;
@@ -101,14 +101,16 @@ impl Subscriptions {
         self.subscriptions.remove(&unit);
     }
 
+    /// Makes later feeds carry their entries, because subscribers lack a tentative block or hold void ones.
+    pub fn interrupt_tentative_blocks(&mut self) {
+        self.subscriptions.values_mut().for_each(|item| item.first_tentative_height = None);
+    }
+
     /// Sends the uncertified `block` to each subscriber with entries in it, unless the lane is too busy.
     pub fn send_tentative_block(&mut self, context: &mut Context, block: &HashedBlock) {
         self.entry_rate.record_entries(context.now, block.entries().count());
         if self.entry_rate.is_above_limit {
-            return self
-                .subscriptions
-                .values_mut()
-                .for_each(|item| item.first_tentative_height = None);
+            return self.interrupt_tentative_blocks();
         }
         for (unit, Subscription { shards, first_tentative_height, .. }) in &mut self.subscriptions {
             first_tentative_height.get_or_insert(block.height());

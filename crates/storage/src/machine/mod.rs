@@ -1,37 +1,33 @@
-//! One lane on one storage node: connects the replica, the ledger, the leader's duties and requests.
+//! One Raft log on one storage node, with the lanes that it commits: its own, or under cuts all data lanes.
 
-mod leading;
 mod maintenance;
-mod serving;
 
 use std::sync::Arc;
 
+use rayon::prelude::*;
 use veract_machine::{Address, Instant, Machine, MachineStatus, Peer, TaskKind};
 use veract_protocol::{
-    Conviction, Error, Identity, LaneId, NodeId, Registry, RegistryUpdate, RegistryVersion, Result,
-    wire::{Holder, LaneStatus, Packet},
+    Conviction, HashedBlock, Height, Identity, LaneId, NodeId, Registry, Result,
+    wire::{CutPacket, Packet},
 };
-use veract_replication::{Prepared, Replica};
+use veract_replication::{Admission, Application, Prepared, Replica};
 use veract_store::Store;
 
 use self::maintenance::report_background_error;
 use crate::{
     Context, Input,
     conviction_checker::ConvictionChecker,
-    deferred_steps::DeferredSteps,
-    jobs::{Caller, JobQueues, Step},
-    leader::Leader,
-    ledger::Ledger,
-    penalties::Penalties,
-    process_ranking::ProcessRanking,
-    reader::Reader,
+    cuts::{CutLog, Cuts, seed_cut_log},
+    input::LaneInput,
+    jobs::{Caller, Step},
+    lane::{Lane, ReplicaState},
     registry_fetcher::RegistryFetcher,
-    slot_waiters::SlotWaiters,
 };
 
 pub enum Completion {
     Replication(veract_replication::Completion),
-    Job { kind: TaskKind, caller: Caller, step: Result<Step> },
+    Job { lane: LaneId, kind: TaskKind, caller: Caller, step: Result<Step> },
+    BlocksRead(NodeId, CutPacket),
     ConvictionChecked(Conviction, Result<()>),
     Maintenance(veract_store::Result<()>),
     Snapshot(veract_store::Result<()>),
@@ -43,24 +39,45 @@ impl From<veract_replication::Completion> for Completion {
     }
 }
 
+/// What the replica's log commits.
+struct Lanes {
+    /// Indexed by lane under cuts. Otherwise the one lane whose blocks are that log.
+    lanes: Vec<Lane>,
+    cuts: Option<Cuts>,
+}
+
+impl Lanes {
+    fn get_lane(&mut self, id: LaneId) -> Option<&mut Lane> {
+        let index = if self.cuts.is_some() { id.0.into() } else { 0 };
+        self.lanes.get_mut(index).filter(|lane| lane.id() == id)
+    }
+}
+
+impl Application for Lanes {
+    fn apply_block(&mut self, block: &Arc<HashedBlock>) -> Result<Admission> {
+        match &mut self.cuts {
+            Some(cuts) => cuts.log.apply_block(&mut self.lanes, block),
+            None => self.lanes[0].ledger.apply_block(block).map(|()| Admission::Applied),
+        }
+    }
+
+    fn revert_after(&mut self, height: Height) {
+        match &mut self.cuts {
+            Some(cuts) => cuts.log.reload(&self.lanes),
+            None => self.lanes[0].ledger.revert_after(height),
+        }
+    }
+}
+
 pub struct StorageMachine {
     node_id: NodeId,
-    identity: Arc<Identity>,
+    /// The lane of the Raft log.
     lane: LaneId,
     store: Arc<Store>,
     replica: Replica,
-    ledger: Ledger,
-    leader: Option<Leader>,
-    is_speculative: bool,
-    /// The index of a replica set that every lane is known to have certified.
-    common_membership: u32,
-    penalties: Penalties,
+    committed: Lanes,
     registry_fetcher: RegistryFetcher,
-    jobs: JobQueues,
-    process_ranking: ProcessRanking,
-    slot_waiters: SlotWaiters,
     conviction_checker: ConvictionChecker,
-    deferred_steps: DeferredSteps,
     next_poll: Instant,
     /// When maintenance last ended; `None` while it runs.
     last_maintenance: Option<Instant>,
@@ -75,76 +92,33 @@ impl StorageMachine {
         seed: u64,
         is_speculative: bool,
     ) -> Result<Self> {
-        let mut ledger = Ledger::open(store.open_lane(lane), registry, lane, identity.node_id)?;
-        if let Err(error) = ledger.replay_log() {
-            tracing::warn!(%lane, %error, "the log cannot be replayed until it is repaired");
-        }
+        let node_id = identity.node_id;
+        let shared_identity = Arc::new(identity.clone());
+        let open_lane = |id, is_speculative| {
+            Lane::open(shared_identity.clone(), store.clone(), registry, id, is_speculative)
+        };
+        let committed = if lane == LaneId::CUTS {
+            seed_cut_log(&store)?;
+            let ids = Vec::from_iter(registry.parameters().lanes());
+            let mut log = CutLog::open(&store, ids.len());
+            let lanes = ids.into_par_iter().map(|id| open_lane(id, is_speculative));
+            let lanes = lanes.collect::<Result<Vec<_>>>()?;
+            log.reload(&lanes);
+            Lanes { cuts: Some(Cuts::new(log, lanes.len())), lanes }
+        } else {
+            Lanes { lanes: vec![open_lane(lane, false)?], cuts: None }
+        };
         Ok(Self {
-            node_id: identity.node_id,
-            identity: Arc::new(identity.clone()),
-            registry_fetcher: RegistryFetcher::new(identity.node_id),
+            node_id,
+            registry_fetcher: RegistryFetcher::new(node_id),
             lane,
             replica: Replica::new(lane, identity, store.clone(), registry, seed),
             store,
-            ledger,
-            leader: None,
-            is_speculative,
-            common_membership: 0,
-            penalties: Penalties::default(),
-            jobs: JobQueues::default(),
-            process_ranking: ProcessRanking::default(),
-            slot_waiters: SlotWaiters::default(),
+            committed,
             conviction_checker: ConvictionChecker::default(),
-            deferred_steps: DeferredSteps::default(),
             next_poll: 0,
             last_maintenance: Some(0),
         })
-    }
-
-    /// Returns the view of the certified log, unless this replica must not answer yet.
-    fn get_reader(&self) -> Result<Reader> {
-        let certificate = self
-            .replica
-            .get_certificate()
-            .filter(|_| self.replica.is_ready() && self.ledger.is_current());
-        let certificate = certificate.ok_or_else(|| {
-            Error::Unavailable(format!("replica of lane {} has not caught up", self.lane))
-        })?;
-        Ok(Reader {
-            log: self.ledger.log.clone(),
-            certificate: Arc::new(certificate.clone().into()),
-        })
-    }
-
-    /// Returns the certified registry records after `version`. Unlike other reads it ignores the
-    /// restart gate: an update proves itself, and its receiver may need it to form a quorum.
-    fn read_registry_update(&self, version: RegistryVersion) -> Result<Option<RegistryUpdate>> {
-        let Some(certificate) = self.replica.get_certificate().cloned() else { return Ok(None) };
-        let reader =
-            Reader { log: self.ledger.log.clone(), certificate: Arc::new(certificate.into()) };
-        reader.read_registry_update(&self.ledger.registry_log, version)
-    }
-
-    fn get_leader_id(&self) -> Option<NodeId> {
-        self.replica.get_leader().filter(|leader| *leader != self.node_id || self.leader.is_some())
-    }
-
-    fn build_lane_status(&self, context: &Context) -> LaneStatus {
-        let mut holders = vec![None; self.ledger.state.shards().len()];
-        for grant in self.ledger.state.grants().values().map(|active| &active.grant) {
-            for shard in &grant.shards {
-                holders[context.registry.parameters().get_shard_index(*shard)] =
-                    Some(Holder { scheduler: grant.scheduler, epoch: grant.epoch });
-            }
-        }
-        LaneStatus {
-            leader: self.get_leader_id(),
-            height: self.ledger.committed().height,
-            certified_time: self.ledger.committed().time,
-            time: self.replica.get_block_time(context),
-            registry_version: context.registry.version(),
-            holders,
-        }
     }
 
     fn handle_replication(&mut self, context: &mut Context, replica: NodeId, message: Prepared) {
@@ -153,42 +127,80 @@ impl StorageMachine {
             _ => Some(message),
         };
         if let Some(message) = message {
-            self.replica.handle_message(context, &mut self.ledger, replica, message);
+            self.replica.handle_message(context, &mut self.committed, replica, message);
         }
     }
 
-    /// Follows the replica: starts or ends the leader's duties, and acts on newly certified blocks.
+    fn handle_lane_input(
+        &mut self,
+        context: &mut Context,
+        from: Address,
+        id: LaneId,
+        input: LaneInput,
+    ) {
+        let Some(lane) = self.committed.get_lane(id) else { return };
+        lane.needs_flush = true;
+        context.select_lane(id);
+        match input {
+            LaneInput::Request(request_id, request) => {
+                let caller = Caller { address: from, request_id };
+                let result =
+                    request.and_then(|request| lane.handle_request(context, caller, *request));
+                caller.report_error(context, result);
+            }
+            LaneInput::Leader(input) => lane.handle_leader_input(context, from, input),
+            // The transit time would extend a leader's own penalties with each announcement.
+            LaneInput::Penalties(_) if from.peer == Peer::Node(self.node_id) => {}
+            LaneInput::Penalties(penalties) => lane.merge_penalties(context.now, penalties),
+        }
+        context.select_lane(self.lane);
+    }
+
+    /// Passes the replica's state on to the lanes, which start or end their leaders' duties and act
+    /// on newly certified blocks.
     fn follow_replica(&mut self, context: &mut Context) {
-        let reader = self.get_reader().ok();
-        let term = self.replica.get_leading_term().filter(|_| reader.is_some());
-        if self.leader.as_ref().map(Leader::term) != term {
-            let leader = term.map(|term| Leader::new(self.lane, term, context.now));
-            if let Some(previous) = std::mem::replace(&mut self.leader, leader) {
-                previous.refuse_queued(context);
-            }
+        let (replica, Lanes { lanes, cuts }) = (&mut self.replica, &mut self.committed);
+        if let Some(cuts) = cuts {
+            cuts.log.follow_replica(context, replica, lanes);
         }
-        // A leader announces each block as it commits it, for which it needs the certificate.
-        let committed_height = match (&self.leader, &reader) {
-            (Some(_), Some(reader)) => reader.height(),
-            _ => self.replica.get_committed_height(),
+        let state = ReplicaState {
+            is_ready: replica.is_ready(),
+            membership: replica.get_last_membership(),
+            block_time: (replica.get_block_time(context), context.now),
         };
-        let blocks = match self.ledger.commit_blocks(committed_height) {
-            Ok(blocks) => blocks,
-            Err(error) => {
-                return context.halt(format!("a committed registry record is invalid: {error}"));
+        lanes.iter_mut().for_each(|lane| lane.set_replica_state(state));
+        if let Some(cuts) = cuts {
+            cuts.follow_appointments(context, replica, lanes);
+        } else {
+            let lane = &mut lanes[0];
+            if let Some(certificate) = replica.get_certificate()
+                && certificate.vote.height != lane.certified_height()
+            {
+                lane.set_certificate(certificate.clone().into());
             }
-        };
-        if self.lane == LaneId::CONTROL {
-            context.publish_registry(self.ledger.registry_log.registry().clone());
+            lane.commit_blocks(replica.get_committed_height());
+            lane.set_leader_hint(replica.get_leader());
+            lane.follow_election(context, replica.get_leading_term());
         }
-        self.slot_waiters.answer_waiters(context, &blocks);
-        let Some(reader) = reader else { return };
-        match &mut self.leader {
-            Some(leader) if blocks.is_empty() => leader.send_due_feeds(context, &reader),
-            Some(leader) => leader.announce_blocks(context, &self.ledger, &reader, &blocks),
-            None => {}
+        lanes.iter_mut().for_each(|lane| lane.flush(context));
+        context.select_lane(self.lane);
+    }
+
+    fn run_leaders(&mut self, context: &mut Context) {
+        let (replica, Lanes { lanes, cuts }) = (&mut self.replica, &mut self.committed);
+        if let Some(cuts) = cuts {
+            cuts.run_lane_leaders(context, replica, lanes);
+            return cuts.run_proposer(context, replica, lanes);
         }
-        self.resume_deferred_steps(context, &reader);
+        let lane = &mut lanes[0];
+        lane.run_leader(context);
+        while lane.has_queued_records()
+            && let Some(block) = replica.begin_block(context)
+            && let Some(block) = lane.build_block(context, block)
+        {
+            replica.propose(block);
+        }
+        lane.announce_status(context);
     }
 }
 
@@ -205,21 +217,12 @@ impl Machine for StorageMachine {
             Input::Replication(replica, prepared) => {
                 self.handle_replication(context, replica, prepared)
             }
-            Input::Request(request_id, request) => {
-                let caller = Caller { address: from, request_id };
-                let result =
-                    request.and_then(|request| self.handle_request(context, caller, *request));
-                caller.report_error(context, result);
-            }
-            Input::Leader(input) => self.handle_leader_input(context, from, input),
-            Input::Notice(replica, notice) => {
-                if let Some(leader) = &mut self.leader {
-                    leader.handle_notice(context, replica, from.lane, notice)
+            Input::Cuts(node, input) => {
+                if let Lanes { lanes, cuts: Some(cuts) } = &mut self.committed {
+                    cuts.handle_input(context, &self.replica, lanes, node, input);
                 }
             }
-            // The transit time would extend a leader's own penalties with each announcement.
-            Input::Penalties(_) if from.peer == Peer::Node(self.node_id) => {}
-            Input::Penalties(penalties) => self.penalties.merge_penalties(context.now, penalties),
+            Input::Lane(lane, input) => self.handle_lane_input(context, from, lane, input),
             Input::Registry(registry) => {
                 registry.into_iter().for_each(|registry| context.publish_registry(registry))
             }
@@ -230,12 +233,19 @@ impl Machine for StorageMachine {
     fn handle_completion(&mut self, context: &mut Context, completion: Completion) {
         match completion {
             Completion::Replication(completion) => {
-                self.replica.handle_completion(context, &mut self.ledger, completion)
+                self.replica.handle_completion(context, &mut self.committed, completion)
             }
-            Completion::Job { kind, caller, step } => {
-                self.jobs.release_worker(kind);
-                let result = step.and_then(|step| self.run_step(context, caller, 0, step));
-                caller.report_error(context, result);
+            Completion::Job { lane, kind, caller, step } => {
+                let lane =
+                    self.committed.get_lane(lane).expect("a lane of this machine ran the job");
+                context.select_lane(lane.id());
+                lane.finish_job(context, kind, caller, step);
+                context.select_lane(self.lane);
+            }
+            Completion::BlocksRead(requester, answer) => {
+                if let Some(cuts) = &mut self.committed.cuts {
+                    cuts.fetcher.finish_read(context, requester, answer);
+                }
             }
             Completion::ConvictionChecked(conviction, result) => {
                 if let Some((replica, message)) =
@@ -253,43 +263,64 @@ impl Machine for StorageMachine {
     }
 
     fn handle_disconnect(&mut self, context: &mut Context, peer: Peer) {
-        let Peer::Node(node) = peer else { return self.jobs.remove_client_reads(peer) };
-        self.replica.handle_disconnect(context, &mut self.ledger, node);
-        if let Some(leader) = &mut self.leader {
-            leader.handle_disconnect(&self.ledger, node);
+        self.committed.lanes.iter_mut().for_each(|lane| lane.handle_disconnect(peer));
+        if let Peer::Node(node) = peer {
+            self.replica.handle_disconnect(context, &mut self.committed, node);
+            self.committed
+                .cuts
+                .iter_mut()
+                .for_each(|cuts| cuts.handle_disconnect(context.now, node));
         }
     }
 
     fn flush(&mut self, context: &mut Context) {
-        self.follow_replica(context);
-        self.run_leader(context);
-        self.replica.flush(context, &mut self.ledger);
-        self.follow_replica(context);
-        self.jobs.start_jobs(context);
         self.run_background_work(context);
+        self.follow_replica(context);
+        self.run_leaders(context);
+        self.replica.flush(context, &mut self.committed);
+        self.follow_replica(context);
+        if let Lanes { lanes, cuts: Some(cuts) } = &mut self.committed {
+            self.replica.record_write(cuts.fetcher.take_fetched_bytes());
+            cuts.exchange_blocks(context, &self.replica, lanes);
+        }
     }
 
     fn get_deadline(&self) -> Option<Instant> {
-        let needs_poll = self.lane == LaneId::CONTROL || !self.ledger.is_current();
-        let leader = self.leader.as_ref().map(Leader::get_deadline);
-        [self.replica.get_deadline(), leader, needs_poll.then_some(self.next_poll)]
-            .into_iter()
-            .flatten()
-            .min()
+        let Lanes { lanes, cuts } = &self.committed;
+        let needs_poll =
+            self.lane == LaneId::CONTROL || lanes.iter().any(|lane| !lane.ledger.is_current());
+        let deadlines = [
+            self.replica.get_deadline(),
+            cuts.as_ref().and_then(Cuts::get_deadline),
+            needs_poll.then_some(self.next_poll),
+        ];
+        deadlines.into_iter().flatten().chain(lanes.iter().filter_map(Lane::get_deadline)).min()
     }
 
     fn get_status(&self) -> MachineStatus {
         let mut status = MachineStatus::from(self.replica.get_status());
-        if !self.ledger.is_current() {
-            status.unready_reason = Some("waiting for the repair of damaged blocks".to_owned());
+        match &self.committed {
+            Lanes { cuts: None, lanes } => return lanes[0].extend_status(status),
+            Lanes { cuts: Some(cuts), .. }
+                if !cuts.log.is_complete() && self.replica.is_member() =>
+            {
+                status.unready_reason =
+                    Some("fetching the blocks that the disk has lost".to_owned());
+            }
+            _ => {}
         }
-        let process_count =
-            self.ledger.state.shards().iter().map(|shard| shard.process_count() as u64).sum();
-        let backlog_bytes = self.leader.as_ref().map_or(0, Leader::queued_bytes) as u64;
-        status.gauges.extend([
-            ("storage_processes", process_count),
-            ("storage_backlog_bytes", backlog_bytes),
-        ]);
         status
+    }
+
+    fn list_lane_statuses(&self) -> Vec<(LaneId, MachineStatus)> {
+        let Lanes { lanes, cuts: Some(_) } = &self.committed else { return Vec::new() };
+        let shared = self.get_status();
+        let build_status = |lane: &Lane| {
+            let (mut status, own_gauges) = (shared.clone(), lane.list_cut_gauges());
+            status.gauges.retain(|(name, _)| own_gauges.iter().all(|(own, _)| own != name));
+            status.gauges.extend(own_gauges);
+            (lane.id(), lane.extend_status(status))
+        };
+        lanes.iter().map(build_status).collect()
     }
 }

@@ -8,14 +8,17 @@ use veract_protocol::{
 };
 use veract_verifier::{FraudProof, Proof, ProofFile};
 
-use crate::harness::{CLIENT, Harness, LANE, SCHEDULER, build_network, build_proposal};
+use crate::harness::{
+    CLIENT, Harness, LANE, SCHEDULER, build_network, build_network_with, build_proposal,
+};
 
 #[test]
 fn proposal_with_a_small_order_component_is_certified_only_if_valid() {
     let (network, process) = build_network();
     let key = derive_key("client");
     for (name, message, is_valid) in network.sign_edge_case_messages(&key, process) {
-        let (mut harness, mut network) = (Harness::new(&network, LANE), network.clone());
+        let mut network = network.clone();
+        let mut harness = Harness::new(&mut network, LANE);
         let messages = [network.sign_message(&key, process, b""), message];
         let result = harness.send_packet(SCHEDULER, build_proposal(&mut network, messages));
         harness.run_for(5 * MILLISECOND);
@@ -26,11 +29,16 @@ fn proposal_with_a_small_order_component_is_certified_only_if_valid() {
     }
 }
 
-/// A scheduler that gets no receipt resends for ever, and its window fills.
-#[test]
-fn resent_proposal_is_answered_after_a_restart_from_a_snapshot() {
-    let (mut network, process) = build_network();
-    let mut harness = Harness::new(&network, LANE);
+/// Certifies proposals until there is a snapshot, restarts the node, and returns the last proposal.
+fn restart_from_snapshot(replication_factor: Option<u16>) -> (Harness, Packet, Grant) {
+    let (mut network, process) = build_network_with(replication_factor);
+    let mut harness = Harness::new(&mut network, LANE);
+    let mut records = network.lanes[&LANE].iter().flat_map(|block| &block.records);
+    let Some(Record::Grant(grant)) =
+        records.rfind(|record| matches!(record, Record::Grant(_))).cloned()
+    else {
+        panic!("the lane has no grant")
+    };
     let mut last_proposal = None;
     while harness.store.open_lane(LANE).read_snapshot().unwrap().is_none() {
         let message =
@@ -44,15 +52,38 @@ fn resent_proposal_is_answered_after_a_restart_from_a_snapshot() {
         harness.run_for(5 * MILLISECOND);
         assert!(matches!(harness.sent_packets.drain(..).as_slice(), [Packet::Receipt { .. }]));
     }
-    let mut harness = Harness::start_leader(harness.store, &network.registry, LANE);
-    harness.send_packet(SCHEDULER, last_proposal.unwrap()).unwrap();
+    (Harness::start_leader(harness.store, &network.registry, LANE), last_proposal.unwrap(), grant)
+}
+
+/// A scheduler that gets no receipt resends for ever, and its window fills.
+#[test]
+fn resent_proposal_is_answered_after_a_restart_from_a_snapshot() {
+    let (mut harness, proposal, _) = restart_from_snapshot(Some(1));
+    harness.send_packet(SCHEDULER, proposal).unwrap();
     harness.run_for(5 * MILLISECOND);
     assert!(matches!(harness.sent_packets[..], [Packet::Receipt { .. }]));
 }
 
+/// Under cuts a restart starts a generation, whose grant confirms the proposals that it keeps.
+#[test]
+fn resent_proposal_is_confirmed_by_the_successor_of_its_grant() {
+    let (mut harness, packet, grant) = restart_from_snapshot(None);
+    let Packet::Propose(proposal) = &packet else { panic!("expected a proposal") };
+    let proposal_count = proposal.header.sequence + 1;
+    harness.send_packet(SCHEDULER, packet).unwrap();
+    let heartbeat = Packet::Heartbeat { registry_version: 1, epochs: vec![grant.epoch] };
+    harness.send_packet(SCHEDULER, heartbeat).unwrap();
+    harness.run_for(5 * MILLISECOND);
+    let [Packet::Renewed { grant: successor, .. }, Packet::Status(_)] = &harness.sent_packets[..]
+    else {
+        panic!("the answers are {:?}", harness.sent_packets)
+    };
+    assert_eq!(successor.grant, grant.derive_successor(proposal_count, successor.grant.epoch));
+}
+
 #[test]
 fn first_proof_of_a_fork_is_published_although_it_names_no_culprit() {
-    let (network, process) = build_network();
+    let (mut network, process) = build_network();
     let [first, second] = [b"a", b"b"].map(|payload| {
         let mut fork = network.clone();
         if payload == b"b" {
@@ -61,7 +92,7 @@ fn first_proof_of_a_fork_is_published_although_it_names_no_culprit() {
         let message = fork.sign_message(&derive_key("client"), process, payload);
         fork.append_messages(vec![message.into()])
     });
-    let mut harness = Harness::new(&network, LaneId::CONTROL);
+    let mut harness = Harness::new(&mut network, LaneId::CONTROL);
     for (left, right, is_published) in [(&first, &second, true), (&second, &first, false)] {
         let proof = Proof::Fraud(FraudProof::from_conflict(left, right).unwrap().into());
         let network_id = network.registry.network_id();
@@ -75,8 +106,8 @@ fn first_proof_of_a_fork_is_published_although_it_names_no_culprit() {
 
 #[test]
 fn delivery_that_one_member_escalates_is_requested_once_from_the_others() {
-    let (network, process) = build_network();
-    let mut harness = Harness::new(&network, LANE);
+    let (mut network, process) = build_network();
+    let mut harness = Harness::new(&mut network, LANE);
     let delivery = Delivery {
         source: process,
         source_slot: 1,

@@ -1,4 +1,4 @@
-//! Hosts one lane of the only storage node of a network.
+//! Hosts the machine that commits one lane on the only storage node of a network.
 
 use std::{mem, sync::Arc};
 
@@ -17,7 +17,12 @@ pub const SCHEDULER: Peer = Peer::Node(NodeId(0));
 
 /// Returns a network with one storage node, in which [`SCHEDULER`] has spawned one process.
 pub fn build_network() -> (TestNetwork, ProcessId) {
-    let parameters = Parameters { lane_count: 1, shard_count: 1, ..Parameters::default() };
+    build_network_with(None)
+}
+
+pub fn build_network_with(replication_factor: Option<u16>) -> (TestNetwork, ProcessId) {
+    let parameters =
+        Parameters { lane_count: 1, shard_count: 1, replication_factor, ..Parameters::default() };
     let mut network = TestNetwork::from_genesis(build_genesis(parameters, 1, 3, 1));
     let module = network.upload_module(b"module");
     let spawn = network.sign_spawn(&derive_key("client"), ShardId(0), module, b"");
@@ -33,31 +38,45 @@ pub fn build_proposal(
     Packet::Propose(network.build_proposal(entries).into())
 }
 
+pub fn build_store(network: &TestNetwork) -> Arc<Store> {
+    let disk = Arc::new(MemoryDisk::new(0));
+    let store = Store::open(disk, network.registry.network_id(), StoreOptions::default()).unwrap();
+    for (lane, blocks) in &network.lanes {
+        blocks.iter().for_each(|block| store.open_lane(*lane).append(block.clone()));
+    }
+    store
+}
+
 pub struct Harness {
     pub store: Arc<Store>,
     pub context: Context<Completion>,
     /// Every packet that the machine has sent.
     pub sent_packets: Vec<Packet>,
-    lane: LaneId,
+    /// The lane to which packets go.
+    pub lane: LaneId,
     machine: StorageMachine,
     tasks: Vec<Box<dyn FnOnce() -> Completion + Send>>,
 }
 
 impl Harness {
-    /// Starts from a store that holds the blocks of `lane` in `network`.
-    pub fn new(network: &TestNetwork, lane: LaneId) -> Self {
-        let disk = Arc::new(MemoryDisk::new(0));
-        let store =
-            Store::open(disk, network.registry.network_id(), StoreOptions::default()).unwrap();
-        network.lanes[&lane].iter().for_each(|block| store.open_lane(lane).append(block.clone()));
-        Self::start_leader(store, &network.registry, lane)
+    /// Starts from a store that holds the blocks of `network`, which adopts those of the start.
+    pub fn new(network: &mut TestNetwork, lane: LaneId) -> Self {
+        let harness = Self::start_leader(build_store(network), &network.registry, lane);
+        for lane in network.registry.parameters().lanes() {
+            let log = harness.store.open_lane(lane);
+            for height in network.get_height(lane) + 1..=log.get_last_height() {
+                network.adopt_block(log.read_block(height).unwrap());
+            }
+        }
+        harness
     }
 
     /// Starts the machine, and returns once it leads and has certified its log.
     pub fn start_leader(store: Arc<Store>, registry: &Registry, lane: LaneId) -> Self {
         let identity = testing::build_identity(registry, registry.get_replicas(lane)[0]);
+        let role = StorageRole::new(identity, store.clone());
         let machine =
-            StorageRole::new(identity, store.clone()).create_machine(lane, registry, 0).unwrap();
+            role.create_machine(role.get_machine_lane(registry, lane), registry, 0).unwrap();
         let context = Context::new(0, testing::START_TIME, Arc::new(registry.clone()));
         let mut harness =
             Self { store, context, sent_packets: Vec::new(), lane, machine, tasks: Vec::new() };
@@ -69,10 +88,7 @@ impl Harness {
 
     /// Handles `packet` without a flush. An error is a failed check of its sender or signatures.
     pub fn send_packet(&mut self, peer: Peer, packet: Packet) -> Result<()> {
-        self.send_packet_from(Address { peer, lane: self.lane }, packet)
-    }
-
-    pub fn send_packet_from(&mut self, from: Address, packet: Packet) -> Result<()> {
+        let from = Address { peer, lane: self.lane };
         let input = StorageMachine::prepare(&self.context.registry, self.lane, from, packet)?;
         self.machine.handle_input(&mut self.context, from, input);
         Ok(())

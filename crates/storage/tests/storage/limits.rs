@@ -12,7 +12,7 @@ use crate::harness::{CLIENT, Harness, LANE, SCHEDULER, build_network, build_prop
 
 #[test]
 fn module_uploads_cannot_grow_the_registry_beyond_one_frame() {
-    let mut harness = Harness::new(&build_network().0, LaneId::CONTROL);
+    let mut harness = Harness::new(&mut build_network().0, LaneId::CONTROL);
     let text =
         r#"(module (memory (export "memory") 1) (func (export "veract_handle") (param i32 i32)))"#;
     let module = wat::parse_str(text).unwrap();
@@ -40,7 +40,7 @@ fn module_uploads_cannot_grow_the_registry_beyond_one_frame() {
 #[test]
 fn responses_that_await_a_certificate_count_against_the_memory_limit() {
     let (mut network, _) = build_network();
-    let mut harness = Harness::new(&network, LANE);
+    let mut harness = Harness::new(&mut network, LANE);
     let (key, module) = (derive_key("client"), hash_object(b"module"));
     let spawns =
         Vec::from_iter((0..1_000).map(|_| network.sign_spawn(&key, ShardId(0), module, b"")));
@@ -55,7 +55,7 @@ fn responses_that_await_a_certificate_count_against_the_memory_limit() {
 #[test]
 fn large_escalations_fit_in_a_scheduler_queue_and_displace_no_small_one() {
     let (mut network, process) = build_network();
-    let mut harness = Harness::new(&network, LANE);
+    let mut harness = Harness::new(&mut network, LANE);
     for (client, payload_bytes) in (0..).zip([MAX_PAYLOAD_BYTES; 8].into_iter().chain([1])) {
         let message = network.sign_message(&derive_key("client"), process, &vec![0; payload_bytes]);
         let escalation = Packet::Submit { messages: vec![message], watch: false };
@@ -75,7 +75,7 @@ fn large_escalations_fit_in_a_scheduler_queue_and_displace_no_small_one() {
 #[test]
 #[cfg(target_os = "linux")]
 fn request_for_many_large_objects_reads_only_those_in_its_response() {
-    let mut harness = Harness::new(&build_network().0, LaneId::CONTROL);
+    let mut harness = Harness::new(&mut build_network().0, LaneId::CONTROL);
     let object = Bytes::from(vec![0; 16 << 20]);
     let unit = Peer::Node(harness.context.registry.get_committee(ShardId(0))[0]);
     harness.fetch_response(unit, Request::PutObjects(vec![object.clone()])).unwrap();
@@ -90,7 +90,7 @@ fn request_for_many_large_objects_reads_only_those_in_its_response() {
 #[test]
 fn wait_for_a_slot_ends_with_its_certificate_or_a_timeout() {
     let (mut network, process) = build_network();
-    let mut harness = Harness::new(&network, LANE);
+    let mut harness = Harness::new(&mut network, LANE);
     (1..=3).for_each(|slot| harness.send_request(CLIENT, Request::WaitForSlot { process, slot }));
     let message = network.sign_message(&derive_key("client"), process, b"");
     harness.send_packet(SCHEDULER, build_proposal(&mut network, [message])).unwrap();

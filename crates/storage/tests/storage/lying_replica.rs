@@ -2,16 +2,18 @@
 
 use std::{mem, sync::Arc};
 
-use veract_machine::{Address, Context, Effect, Machine, Role};
+use veract_machine::{Address, Context, Effect, Machine, Peer, Role};
 use veract_protocol::{
     testing::{TestNetwork, build_genesis, derive_key},
     *,
 };
 use veract_storage::{StorageMachine, StorageRole};
-use veract_store::{MemoryDisk, Store, StoreOptions};
 use veract_verifier::{FraudProof, Proof, ProofFile};
 
-use crate::harness::LANE;
+use crate::{
+    harness::{LANE, build_store},
+    premises::TwoLanes,
+};
 
 /// Returns a network of three storage nodes, and a valid proposal that is in none of its blocks.
 fn build_network() -> (TestNetwork, Proposal) {
@@ -24,38 +26,42 @@ fn build_network() -> (TestNetwork, Proposal) {
     (network, proposal)
 }
 
-/// Gives the last block of `lane` to one replica only, and returns whether it becomes certified.
-fn is_last_block_certified(network: &TestNetwork, lane: LaneId) -> bool {
-    let (registry, blocks) = (Arc::new(network.registry.clone()), &network.lanes[&lane]);
-    let node_ids = registry.get_replicas(lane);
+/// Gives `network` to one replica and `honest` to the others, and returns whether the last block of
+/// `lane` in `network` becomes certified.
+fn is_last_block_certified(honest: &TestNetwork, network: &TestNetwork, lane: LaneId) -> bool {
+    let (registry, blocks) = (Arc::new(honest.registry.clone()), &network.lanes[&lane]);
+    let (node_ids, machine_lane) =
+        (registry.get_replicas(lane), registry.parameters().get_committing_lane(lane));
     let (mut replicas, mut logs) = (Vec::new(), Vec::new());
     for (index, node_id) in node_ids.iter().enumerate() {
-        let disk = Arc::new(MemoryDisk::new(0));
-        let store = Store::open(disk, registry.network_id(), StoreOptions::default()).unwrap();
-        let log = logs.push_mut(store.open_lane(lane));
-        blocks[..blocks.len() - index.min(1)].iter().for_each(|block| log.append(block.clone()));
+        let store = build_store(if index == 0 { network } else { honest });
+        logs.push(store.open_lane(lane));
         let role = StorageRole::new(network.get_identity(*node_id), store);
-        let machine = role.create_machine(lane, &registry, index as u64).unwrap();
+        let machine = role.create_machine(machine_lane, &registry, index as u64).unwrap();
         replicas.push((machine, Context::new(0, testing::START_TIME, registry.clone())));
     }
     for index in (0..3).cycle().take(6_000) {
         let (machine, context) = &mut replicas[index];
         context.now += MILLISECOND;
         machine.flush(context);
-        let mut broadcasts = Vec::new();
+        let mut packets = Vec::new();
         for effect in mem::take(&mut context.effects) {
             match effect {
                 Effect::Spawn(_, task) => machine.handle_completion(context, task()),
-                Effect::Broadcast(recipients, packet) => broadcasts.push((recipients, packet)),
+                Effect::Broadcast(recipients, packet) => packets.push((recipients, packet)),
+                Effect::Send(Address { peer: Peer::Node(node), .. }, packet) => {
+                    packets.push((vec![node], packet))
+                }
                 _ => {}
             }
         }
-        let from = Address::for_node(node_ids[index], lane);
+        let from = Address::for_node(node_ids[index], machine_lane);
         for ((machine, context), node_id) in replicas.iter_mut().zip(node_ids) {
-            for (_, packet) in
-                broadcasts.iter().filter(|(recipients, _)| recipients.contains(node_id))
+            for (_, packet) in packets.iter().filter(|(recipients, _)| recipients.contains(node_id))
             {
-                if let Ok(input) = StorageMachine::prepare(&registry, lane, from, packet.clone()) {
+                if let Ok(input) =
+                    StorageMachine::prepare(&registry, machine_lane, from, packet.clone())
+                {
                     machine.handle_input(context, from, input);
                 }
             }
@@ -75,8 +81,45 @@ fn entry_that_no_scheduler_signed_is_never_certified() {
         let mut entry = proposal.entries.remove(0).into_entry();
         entry.timestamp += u64::from(is_altered);
         proposal.entries.push(HashedEntry::new(entry));
+        let honest = network.clone();
         network.append_proposal(proposal);
-        assert_eq!(is_last_block_certified(&network, LANE), !is_altered);
+        assert_eq!(is_last_block_certified(&honest, &network, LANE), !is_altered);
+    }
+}
+
+#[test]
+fn cut_is_certified_only_if_it_covers_the_premises_of_its_blocks() {
+    #[derive(Debug, PartialEq)]
+    enum Case {
+        Covered,
+        Omitted,
+        Replaced,
+    }
+    for case in [Case::Covered, Case::Omitted, Case::Replaced] {
+        let mut lanes = TwoLanes::new(3);
+        lanes.network.generation = Generation::MIN_NUMBER;
+        for lane in [LANE, LaneId(1)] {
+            let message = lanes.sign_message(lane, b"first of its generation");
+            lanes.network.append_messages(vec![message.into()]);
+        }
+        lanes.network.append_cut();
+        let (honest, mut fork) = (lanes.network.clone(), lanes.clone());
+        let message = fork.sign_message(LaneId(1), b"premise");
+        fork.network.append_messages(vec![message.into()]);
+        let premise = Premise::new(fork.network.lanes[&LaneId(1)].last().unwrap().header());
+        match case {
+            Case::Covered => lanes = fork,
+            Case::Omitted => {}
+            Case::Replaced => {
+                let message = lanes.sign_message(LaneId(1), b"replacement");
+                lanes.network.append_messages(vec![message.into()]);
+            }
+        }
+        let proposal = lanes.build_delivery([Some(premise); 2]);
+        lanes.network.append_proposal(proposal);
+        lanes.network.append_cut();
+        let is_certified = is_last_block_certified(&honest, &lanes.network, LaneId::CUTS);
+        assert_eq!(is_certified, case == Case::Covered, "{case:?}");
     }
 }
 
@@ -104,7 +147,6 @@ fn conviction_is_certified_only_with_a_proof_against_its_culprit() {
             Conviction { proof, culprits: vec![NodeId(culprit)], revoked_checkpoint: None };
         let mut extended = network.clone();
         extended.change_registry(RegistryChange::Conviction(conviction), blob);
-        extended.registry = network.registry.clone();
-        assert_eq!(is_last_block_certified(&extended, LaneId::CONTROL), expected);
+        assert_eq!(is_last_block_certified(&network, &extended, LaneId::CONTROL), expected);
     }
 }

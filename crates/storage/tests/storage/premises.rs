@@ -1,49 +1,44 @@
 //! Proposals whose attestations depend on a block.
 
-use veract_machine::Address;
 use veract_protocol::{
     testing::{TestNetwork, build_genesis, derive_key},
-    wire::Packet,
+    wire::{Packet, Request, Response},
     *,
 };
 
-use crate::harness::{Harness, LANE, SCHEDULER, build_proposal};
+use crate::harness::{CLIENT, Harness, LANE, SCHEDULER};
 
 const SOURCE_LANE: LaneId = LaneId(1);
 
-/// The leader of [`LANE`], in a network with one process in each of two lanes.
-struct Fixture {
-    network: TestNetwork,
-    harness: Harness,
-    target: ProcessId,
-    source: ProcessId,
+/// A network with one process in each of two lanes.
+#[derive(Clone)]
+pub struct TwoLanes {
+    pub network: TestNetwork,
+    /// Indexed by lane.
+    processes: [ProcessId; 2],
 }
 
-impl Fixture {
-    fn new() -> Self {
+impl TwoLanes {
+    pub fn new(storage_count: usize) -> Self {
         let parameters = Parameters { lane_count: 2, shard_count: 2, ..Parameters::default() };
-        let mut network = TestNetwork::from_genesis(build_genesis(parameters, 1, 3, 1));
+        let mut network = TestNetwork::from_genesis(build_genesis(parameters, 1, 3, storage_count));
         let module = network.upload_module(b"module");
-        let [target, source] = [0, 1].map(|shard| {
+        let processes = [0, 1].map(|shard| {
             let spawn = network.sign_spawn(&derive_key("client"), ShardId(shard), module, b"");
             network.append_messages(vec![spawn.clone().into()]);
             spawn.target
         });
-        Self { harness: Harness::new(&network, LANE), network, target, source }
+        Self { network, processes }
     }
 
-    fn store_source_lane(&self) {
-        let log = self.harness.store.open_lane(SOURCE_LANE);
-        self.network.lanes[&SOURCE_LANE].iter().for_each(|block| log.append(block.clone()));
+    pub fn sign_message(&mut self, lane: LaneId, payload: &[u8]) -> ClientMessage {
+        let process = self.processes[usize::from(lane.0)];
+        self.network.sign_message(&derive_key("client"), process, payload)
     }
 
-    fn get_last_block(&self, lane: LaneId) -> BlockId {
-        BlockId::new(self.network.lanes[&lane].last().unwrap().header())
-    }
-
-    /// Proposes a delivery of which one attestation has `premise`, and then a client's message.
-    fn send_proposals(&mut self, premise: BlockId) {
-        let Self { network, harness, target, source } = self;
+    /// Returns a proposal of a delivery from [`SOURCE_LANE`], whose two attestations have `premises`.
+    pub fn build_delivery(&mut self, premises: [Option<Premise>; 2]) -> Proposal {
+        let Self { network, processes: [target, source] } = self;
         let entry = network.build_entry(Message::Delivery(Delivery {
             source: *source,
             source_slot: 1,
@@ -55,97 +50,125 @@ impl Fixture {
         }));
         let leaves = [entry.message_id().into()];
         let Proposal { header, entries, mut evidence, .. } = network.build_proposal(vec![entry]);
-        let unit = network.get_identity(evidence[1].signer);
-        evidence[1] = Attested::sign_with_premise(
-            &unit,
-            Some(Premise { block: premise, generation: 0 }),
-            vec![0],
-            &leaves,
-        );
-        let scheduler = network.get_identity(header.scheduler);
-        let (proposal, _) = Proposal::sign(&scheduler, header, entries, evidence);
-        harness.send_packet(SCHEDULER, Packet::Propose(proposal.into())).unwrap();
-        let message = network.sign_message(&derive_key("client"), *target, b"");
-        harness.send_packet(SCHEDULER, build_proposal(network, [message])).unwrap();
+        for (attestation, premise) in evidence.iter_mut().zip(premises) {
+            let unit = network.get_identity(attestation.signer);
+            *attestation = Attested::sign_with_premise(&unit, premise, vec![0], &leaves);
+        }
+        Proposal::sign(&network.get_identity(header.scheduler), header, entries, evidence).0
+    }
+}
+
+/// The leader of both lanes.
+struct Fixture {
+    lanes: TwoLanes,
+    harness: Harness,
+}
+
+impl Fixture {
+    fn new() -> Self {
+        let mut lanes = TwoLanes::new(1);
+        let harness = Harness::new(&mut lanes.network, LANE);
+        Self { lanes, harness }
     }
 
-    /// Reports `block` as certified, with the proof of the true block at its height.
-    fn report_block(&mut self, BlockId { lane, height, hash }: BlockId) -> Result<()> {
-        let from = Address::for_node(self.network.registry.get_replicas(lane)[0], lane);
-        let proof = self.network.prove_blocks(lane, height..=height);
-        let packet = Packet::CertifiedBlocks { first_height: height, hashes: vec![hash], proof };
-        self.harness.send_packet_from(from, packet)
+    fn get_last_block(&self, lane: LaneId) -> Premise {
+        Premise::new(self.lanes.network.lanes[&lane].last().unwrap().header())
     }
 
-    /// Runs for `duration`, and returns the total number of receipts and whether there is a refusal.
-    fn collect_answers(&mut self, duration: u64) -> (usize, bool) {
+    fn send_proposal(&mut self, lane: LaneId, proposal: Proposal) {
+        self.harness.lane = lane;
+        self.harness.send_packet(SCHEDULER, Packet::Propose(proposal.into())).unwrap();
+    }
+
+    fn build_message_proposal(&mut self, lane: LaneId) -> Proposal {
+        let message = self.lanes.sign_message(lane, b"");
+        let entry = self.lanes.network.build_entry(message.into());
+        self.lanes.network.build_proposal(vec![entry])
+    }
+
+    /// Proposes a delivery whose attestations have `premises`, and then a client's message.
+    fn send_proposals(&mut self, premises: [Option<Premise>; 2]) {
+        let delivery = self.lanes.build_delivery(premises);
+        self.send_proposal(LANE, delivery);
+        let message = self.build_message_proposal(LANE);
+        self.send_proposal(LANE, message);
+    }
+
+    /// Runs for `duration`, and returns the number of certified entries after the spawn in [`LANE`],
+    /// and whether there is a refusal.
+    fn collect_answers(&mut self, duration: u64) -> (u64, bool) {
         self.harness.run_for(duration);
-        let packets = self.harness.sent_packets.iter();
-        (
-            packets.clone().filter(|packet| matches!(packet, Packet::Receipt { .. })).count(),
-            packets.clone().any(|packet| matches!(packet, Packet::Refused { .. })),
-        )
+        let is_refusal = |packet: &Packet| matches!(packet, Packet::Refused { .. });
+        let has_refusal = self.harness.sent_packets.iter().any(is_refusal);
+        let request = Request::GetHeads(vec![self.lanes.processes[0]]);
+        self.harness.lane = LANE;
+        let Ok(Response::Heads(heads)) = self.harness.fetch_response(CLIENT, request) else {
+            panic!("the process has no head")
+        };
+        (heads[0].slot - 1, has_refusal)
     }
 }
 
 #[test]
-fn proposal_and_its_successor_wait_for_the_proof_of_a_premise() {
+fn proposal_is_certified_with_its_uncertified_premise_in_one_cut() {
     let mut fixture = Fixture::new();
-    let premise = fixture.get_last_block(SOURCE_LANE);
-    fixture.send_proposals(premise);
-    assert_eq!(fixture.collect_answers(20 * MILLISECOND), (0, false));
-    let is_watch = |packet: &Packet| matches!(packet, Packet::WatchBlocks { first_height, .. } if *first_height == premise.height);
-    assert!(fixture.harness.sent_packets.iter().any(is_watch));
-    fixture.store_source_lane();
-    fixture.report_block(premise).unwrap();
+    let cut_log = fixture.harness.store.open_lane(LaneId::CUTS);
+    let cut_height = cut_log.get_last_height();
+    let source_log = fixture.harness.store.open_lane(SOURCE_LANE);
+    let proposal = fixture.build_message_proposal(SOURCE_LANE);
+    fixture.send_proposal(SOURCE_LANE, proposal);
+    fixture.harness.flush_machine();
+    let block = source_log.read_block(source_log.get_last_height()).unwrap();
+    fixture.send_proposals([Some(Premise::new(block.header())); 2]);
+    // No fsync ends, so nothing is certified.
+    for _ in 0..5 {
+        fixture.harness.context.now += MILLISECOND;
+        fixture.harness.flush_machine();
+    }
+    assert_eq!(cut_log.get_committed_height(), cut_height);
+    let last_cut = cut_log.read_block(cut_log.get_last_height()).unwrap();
+    let heights = Cut::from_block(&last_cut, 2).unwrap().unwrap().list_heights();
+    assert_eq!(heights, [fixture.lanes.network.get_height(LANE) + 1, block.height()]);
     assert_eq!(fixture.collect_answers(5 * MILLISECOND), (2, false));
 }
 
 #[test]
-fn replica_votes_only_once_it_stores_the_premise() {
-    let mut fixture = Fixture::new();
-    let premise = fixture.get_last_block(SOURCE_LANE);
-    fixture.send_proposals(premise);
-    fixture.harness.run_for(MILLISECOND);
-    fixture.report_block(premise).unwrap();
-    assert_eq!(fixture.collect_answers(200 * MILLISECOND), (0, false));
-    let log = fixture.harness.store.open_lane(LANE);
-    assert!(log.get_last_height() > log.get_committed_height());
-    fixture.store_source_lane();
-    assert_eq!(fixture.collect_answers(100 * MILLISECOND), (2, false));
-}
-
-#[test]
-fn lost_premise_cannot_be_reported_as_certified_and_is_refused_once_replaced() {
-    let mut fixture = Fixture::new();
-    let replacement = fixture.get_last_block(SOURCE_LANE);
-    let lost = BlockId { hash: Hash::ZERO, ..replacement };
-    fixture.send_proposals(lost);
-    assert_eq!(fixture.collect_answers(5 * MILLISECOND), (0, false));
-    assert!(matches!(fixture.report_block(lost), Err(Error::InvalidProof(_))));
-    fixture.report_block(replacement).unwrap();
-    assert_eq!(fixture.collect_answers(5 * MILLISECOND), (0, true));
-}
-
-#[test]
-fn proposal_is_refused_if_the_lane_of_its_premise_is_silent() {
-    let mut fixture = Fixture::new();
-    fixture.send_proposals(fixture.get_last_block(SOURCE_LANE));
-    assert_eq!(fixture.collect_answers(1_100 * MILLISECOND), (0, true));
-}
-
-#[test]
-fn premise_in_the_own_lane_or_in_no_lane_is_decided_at_once() {
-    let block = Fixture::new().get_last_block(LANE);
-    for (premise, expected) in [
-        (block, (2, false)),
-        (BlockId { hash: Hash::ZERO, ..block }, (0, true)),
-        (BlockId { height: 0, ..block }, (0, true)),
-        (BlockId { height: Height::MAX, ..block }, (0, true)),
-        (BlockId { lane: LaneId::CONTROL, ..block }, (0, true)),
+fn proposal_with_a_premise_that_does_not_exist_is_never_certified() {
+    let block = Fixture::new().get_last_block(SOURCE_LANE);
+    for absent in [
+        BlockId { hash: Hash::ZERO, ..block.block },
+        BlockId { height: 0, ..block.block },
+        BlockId { height: Height::MAX, ..block.block },
+        BlockId { lane: LANE, ..block.block },
+        BlockId { lane: LaneId::CONTROL, ..block.block },
     ] {
         let mut fixture = Fixture::new();
-        fixture.send_proposals(premise);
-        assert_eq!(fixture.collect_answers(5 * MILLISECOND), expected, "{premise}");
+        fixture.send_proposals([Some(Premise { block: absent, ..block }); 2]);
+        assert_eq!(fixture.collect_answers(5 * SECOND).0, 0, "{absent}");
+        let log = fixture.harness.store.open_lane(LANE);
+        assert_eq!(log.get_committed_height(), log.get_last_height(), "{absent} blocks the lane");
+    }
+}
+
+#[test]
+fn premise_of_an_earlier_generation_is_decided_at_once() {
+    let kept = Premise::new(Fixture::new().lanes.network.lanes[&SOURCE_LANE][1].header());
+    let void = Premise { block: BlockId { hash: Hash::ZERO, ..kept.block }, ..kept };
+    for (premise, expected) in [(kept, (2, false)), (void, (0, true))] {
+        let mut fixture = Fixture::new();
+        fixture.send_proposals([Some(premise); 2]);
+        assert_eq!(fixture.collect_answers(5 * MILLISECOND), expected, "{premise:?}");
+    }
+}
+
+/// One lying unit could otherwise name a premise that never exists, and stop the lane.
+#[test]
+fn attestations_with_different_premises_are_refused() {
+    let block = Fixture::new().get_last_block(SOURCE_LANE);
+    let absent = Premise { block: BlockId { hash: Hash::ZERO, ..block.block }, ..block };
+    for premises in [[Some(block), Some(absent)], [None, Some(absent)], [Some(block), None]] {
+        let mut fixture = Fixture::new();
+        fixture.send_proposals(premises);
+        assert_eq!(fixture.collect_answers(5 * MILLISECOND), (0, true), "{premises:?}");
     }
 }

@@ -173,6 +173,13 @@ impl LaneLog {
         self.0.state.read().get_term(height)
     }
 
+    /// Returns the height of the last block whose term is below `term`, or 0.
+    pub fn find_height_before_term(&self, term: u64) -> Height {
+        let state = self.0.state.read();
+        let index = state.term_starts.partition_point(|(_, other)| *other < term);
+        state.term_starts.get(index).map_or(state.get_last_height(), |(height, _)| height - 1)
+    }
+
     /// Returns a recent block without I/O or decoding.
     pub fn get_cached_block(&self, height: Height) -> Option<Arc<HashedBlock>> {
         self.0.state.read().get_cached_block(height)

@@ -93,8 +93,8 @@ async fn has_left_lane(
         NodeRole::Storage => {
             let last_set =
                 registry.get_replica_sets(lane).iter().rposition(|set| set.contains(&node.id));
-            let blocks = client.read_blocks(lane, status.height..=status.height).await?;
-            blocks.iter().any(|block| Some(block.metadata.membership as usize) > last_set)
+            let membership = client.get_certified_membership(lane).await?;
+            membership.map(|membership| membership as usize) > last_set
         }
     })
 }

@@ -1,12 +1,12 @@
 //! Runs the steps of each request until it has a response.
 
-use veract_machine::Peer;
+use veract_machine::{Peer, TaskKind};
 use veract_protocol::{
     Error, Result, ensure, get_encoded_size,
     wire::{Request, Response},
 };
 
-use super::StorageMachine;
+use super::Lane;
 use crate::{
     Context,
     deferred_steps::DeferredStep,
@@ -16,8 +16,8 @@ use crate::{
     requests::{defer_step, plan_request},
 };
 
-impl StorageMachine {
-    pub(super) fn handle_request(
+impl Lane {
+    pub fn handle_request(
         &mut self,
         context: &mut Context,
         caller: Caller,
@@ -49,7 +49,14 @@ impl StorageMachine {
             }
             Request::GetReport(query) => {
                 let (identity, status) = (self.identity.clone(), self.build_lane_status(context));
-                plan_report(query, &context.registry, identity, &self.ledger, status)?
+                plan_report(
+                    query,
+                    &context.registry,
+                    identity,
+                    &self.ledger,
+                    self.replica.membership,
+                    status,
+                )?
             }
             request => plan_request(
                 request,
@@ -62,7 +69,20 @@ impl StorageMachine {
         self.run_step(context, caller, request_size, step)
     }
 
-    pub(super) fn run_step(
+    pub fn finish_job(
+        &mut self,
+        context: &mut Context,
+        kind: TaskKind,
+        caller: Caller,
+        step: Result<Step>,
+    ) {
+        self.needs_flush = true;
+        self.jobs.release_worker(kind);
+        let result = step.and_then(|step| self.run_step(context, caller, 0, step));
+        caller.report_error(context, result);
+    }
+
+    fn run_step(
         &mut self,
         context: &mut Context,
         caller: Caller,

@@ -1,0 +1,48 @@
+//! What a replica tells its owner about the other replicas, for work that the log does not order.
+
+use veract_protocol::{Appointment, NodeId};
+
+use super::Replica;
+
+impl Replica {
+    /// Identifies this process. It changes if another process with the same key supersedes it.
+    pub fn get_appointment(&self) -> Appointment {
+        self.build_appointment(self.identity.node_id)
+    }
+
+    /// On the leader, returns the processes of the latest replica set that could lead, in node order.
+    pub fn list_candidates(&self) -> Vec<Appointment> {
+        let can_lead = |node: &NodeId| match *node == self.identity.node_id {
+            true => self.can_lead(),
+            false => self.is_caught_up(*node) && self.peers[node].header.can_lead,
+        };
+        let mut nodes = Vec::from_iter(self.membership.ranking.iter().copied().filter(can_lead));
+        nodes.sort_unstable();
+        nodes.into_iter().map(|node| self.build_appointment(node)).collect()
+    }
+
+    /// The nodes of the active replica sets and of the next one.
+    pub fn replicas(&self) -> impl ExactSizeIterator<Item = NodeId> {
+        self.membership.replicas.iter().copied()
+    }
+
+    /// The nodes of the last certified replica set and of all later ones.
+    pub fn members(&self) -> impl Iterator<Item = NodeId> {
+        self.membership.members.iter().copied()
+    }
+
+    /// Names the peers for which others wait. They get each certificate at once, and never relay.
+    pub fn set_priority_peers(&mut self, nodes: impl IntoIterator<Item = NodeId>) {
+        self.priority_peers = nodes.into_iter().collect();
+    }
+
+    /// Sets whether the owner holds everything that the log refers to. Until it does, this replica
+    /// neither campaigns nor answers clients.
+    pub fn set_application_complete(&mut self, is_complete: bool) {
+        self.is_application_complete = is_complete;
+    }
+
+    fn build_appointment(&self, node: NodeId) -> Appointment {
+        Appointment { node, incarnation: self.incarnations.get(node).nonce }
+    }
+}

@@ -1,0 +1,73 @@
+//! The clock behind a leader's timeouts.
+//!
+//! A leader must not blame its peers for its own delay, because each failover adds to its load. Votes
+//! wait in the same queues as heartbeats and proposals, so the commit latency measures that delay.
+
+use std::collections::VecDeque;
+
+use veract_machine::{BaseLatency, Instant};
+use veract_protocol::{Height, MILLISECOND};
+
+const TICK_INTERVAL: u64 = 20 * MILLISECOND;
+/// While a block has waited `n` times the nominal latency for its certificate, timeouts are `n` times
+/// longer. That is this, or twice the latency of a recent commit that met no queue.
+const MIN_NOMINAL_LATENCY: u64 = 50 * MILLISECOND;
+
+/// Microseconds for which a leader has been responsive.
+pub type Uptime = u64;
+
+pub struct Clock {
+    uptime: Uptime,
+    last_tick: Instant,
+    /// The uncertified blocks of this term, and when each was built.
+    blocks: VecDeque<(Height, Instant)>,
+    base_latency: BaseLatency,
+}
+
+impl Clock {
+    pub fn new(now: Instant) -> Self {
+        Self {
+            uptime: 0,
+            last_tick: now,
+            blocks: VecDeque::new(),
+            base_latency: BaseLatency::default(),
+        }
+    }
+
+    pub fn uptime(&self) -> Uptime {
+        self.uptime
+    }
+
+    pub fn get_next_tick(&self) -> Instant {
+        self.last_tick + TICK_INTERVAL
+    }
+
+    pub fn add_block(&mut self, now: Instant, height: Height) {
+        self.blocks.push_back((height, now));
+    }
+
+    /// Returns the number of blocks up to `height` that were uncertified, and the sum of their latencies.
+    pub fn record_certified(&mut self, now: Instant, height: Height) -> (u64, u64) {
+        let (mut block_count, mut total_latency) = (0, 0);
+        while let Some((_, built_at)) = self.blocks.pop_front_if(|(built, _)| *built <= height) {
+            self.base_latency.add_sample(now, now - built_at);
+            (block_count, total_latency) = (block_count + 1, total_latency + now - built_at);
+        }
+        (block_count, total_latency)
+    }
+
+    /// Forgets the uncertified blocks, which a new generation has voided or certified.
+    pub fn clear_blocks(&mut self) {
+        self.blocks.clear();
+    }
+
+    /// Ticks, and returns the increase of the uptime. A pause of the leader counts as two ticks.
+    pub fn advance_to(&mut self, now: Instant) -> u64 {
+        let latency = self.blocks.front().map_or(0, |(_, built_at)| now - built_at);
+        let nominal_latency = MIN_NOMINAL_LATENCY.max(2 * self.base_latency.get().unwrap_or(0));
+        let elapsed = (now - self.last_tick).min(2 * TICK_INTERVAL) * nominal_latency
+            / latency.max(nominal_latency);
+        (self.uptime, self.last_tick) = (self.uptime + elapsed, now);
+        elapsed
+    }
+}

@@ -1,0 +1,170 @@
+//! Finds the logs on which the first cut builds: those that the lanes' own elections left.
+//!
+//! For each lane that is the log with the highest term and height among a restart quorum, which by
+//! Raft's election rule holds every certified block. In a new network all are empty.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use veract_machine::Instant;
+use veract_protocol::{
+    Block, BlockMetadata, Generation, HashedBlock, Height, LaneHead, LaneId, MILLISECOND, NodeId,
+    Result, SECOND, extend_closed_heights,
+    wire::{CutPacket, LaneTail, Packet},
+};
+use veract_replication::{Replica, is_restart_quorum};
+use veract_store::Store;
+
+use super::{
+    fetcher::Target,
+    log::{LedgerGraph, has_head},
+};
+use crate::{Context, lane::Lane, reader::convert_store_error};
+
+const REQUEST_INTERVAL: u64 = 100 * MILLISECOND;
+/// The answers expire if the chosen logs cannot be fetched in this time, as when their holder fails.
+const FETCH_TIMEOUT: u64 = 5 * SECOND;
+
+/// Gives an empty log of cuts the replica set that lane 0 had in its own Raft log. Blocking.
+///
+/// Every node derives this first block by itself. Its term grows with the replica set, so equal
+/// positions hold equal blocks, and a node that missed a change cannot win an election.
+pub fn seed_cut_log(store: &Store) -> Result<()> {
+    let (cut_log, lane_log) = (store.open_lane(LaneId::CUTS), store.open_lane(LaneId(0)));
+    let height = lane_log.find_height_before_term(Generation::MIN_NUMBER);
+    if cut_log.get_last_height() == 0 && height > 0 {
+        let previous = lane_log.read_block(height).map_err(convert_store_error)?.metadata;
+        let (membership, term) = (previous.membership, u64::from(previous.membership) + 1);
+        let metadata = BlockMetadata {
+            lane: LaneId::CUTS,
+            height: 1,
+            term,
+            time: 0,
+            registry_version: 0,
+            membership,
+        };
+        cut_log.append(Arc::new(HashedBlock::new(Block { metadata, records: Vec::new() })));
+    }
+    Ok(())
+}
+
+/// Returns the end of each lane's blocks from before any generation; `None` while one is damaged.
+pub fn read_tails(lanes: &[Lane]) -> Option<Vec<LaneTail>> {
+    let read_tail = |Lane { ledger, .. }: &Lane| {
+        let log = &ledger.log;
+        let height = log.find_height_before_term(Generation::MIN_NUMBER);
+        let last_membership = match height {
+            0 => 0,
+            _ => log.read_block(height).ok()?.metadata.membership,
+        };
+        Some(LaneTail {
+            term: log.get_term(height)?,
+            head: LaneHead { lane: ledger.lane(), height, root: log.get_root(height).ok()? },
+            committed_height: log.get_committed_height().min(height),
+            certified_membership: log
+                .get_certificate()
+                .map_or(0, |certificate| certificate.vote.membership),
+            last_membership,
+        })
+    };
+    lanes.iter().map(read_tail).collect()
+}
+
+#[derive(Default)]
+pub struct Adoption {
+    answers: BTreeMap<NodeId, Vec<LaneTail>>,
+    next_request: Instant,
+    /// The chosen log of each lane, once a quorum has answered.
+    targets: Vec<Target>,
+    /// The total height of the lanes, and since when it has stood still.
+    progress: (Height, Instant),
+}
+
+impl Adoption {
+    pub fn add_answer(&mut self, node: NodeId, tails: Vec<LaneTail>) {
+        self.answers.insert(node, tails);
+    }
+
+    pub fn targets(&self) -> &[Target] {
+        &self.targets
+    }
+
+    /// Returns the heights to adopt, once `lanes` hold the chosen logs.
+    pub fn advance(
+        &mut self,
+        context: &mut Context,
+        replica: &Replica,
+        lanes: &[Lane],
+    ) -> Option<Vec<Height>> {
+        let total_height = lanes.iter().map(|lane| lane.ledger.last_height()).sum();
+        if self.targets.is_empty() || total_height != self.progress.0 {
+            self.progress = (total_height, context.now);
+        } else if context.now >= self.progress.1 + FETCH_TIMEOUT {
+            *self = Self::default();
+        }
+        if self.targets.is_empty() {
+            self.targets = self.choose_targets(context, replica, lanes)?;
+        }
+        let is_held = |(lane, target): (&Lane, &Target)| has_head(&lane.ledger.log, &target.head);
+        if !lanes.iter().zip(&self.targets).all(is_held) {
+            return None;
+        }
+        // No voter may have checked the premises of an uncertified block.
+        let get_committed = |(lane, target): (&Lane, &Target)| {
+            target.committed_height.max(lane.ledger.log.get_committed_height())
+        };
+        let mut heights = Vec::from_iter(lanes.iter().zip(&self.targets).map(get_committed));
+        let limits = Vec::from_iter(self.targets.iter().map(|target| target.head.height));
+        extend_closed_heights(&LedgerGraph(lanes), &mut heights, &limits);
+        Some(heights)
+    }
+
+    fn choose_targets(
+        &mut self,
+        context: &mut Context,
+        replica: &Replica,
+        lanes: &[Lane],
+    ) -> Option<Vec<Target>> {
+        let (node, registry) = (replica.get_appointment().node, context.registry.clone());
+        self.answers.insert(node, read_tails(lanes)?);
+        let replica_sets = registry.get_replica_sets(LaneId::CUTS);
+        let has_answered = |member: NodeId| self.answers.contains_key(&member);
+        let choose_target = |index: usize| {
+            let tails = self.answers.iter().map(|(source, tails)| (*source, tails[index]));
+            let get_highest =
+                |get: fn(&LaneTail) -> u32| tails.clone().map(|(_, tail)| get(&tail)).max();
+            let memberships = (
+                get_highest(|tail| tail.certified_membership)?,
+                get_highest(|tail| tail.last_membership)?,
+            );
+            let latest = registry.get_replicas(LaneId::CUTS);
+            let is_overridden = replica.is_gate_overridden()
+                && 2 * latest.iter().filter(|member| has_answered(**member)).count() > latest.len();
+            if !is_overridden && !is_restart_quorum(node, replica_sets, memberships, has_answered) {
+                return None;
+            }
+            let (source, tail) =
+                tails.clone().max_by_key(|(_, tail)| (tail.term, tail.head.height))?;
+            let committed_height =
+                tails.map(|(_, tail)| tail.committed_height).max()?.min(tail.head.height);
+            Some(Target {
+                head: tail.head,
+                required_height: tail.head.height,
+                committed_height,
+                source: Some(source),
+            })
+        };
+        let targets = (0..lanes.len()).map(choose_target).collect::<Option<Vec<_>>>();
+        if targets.is_none() && context.now >= self.next_request {
+            self.next_request = context.now + REQUEST_INTERVAL;
+            let mut nodes = replica_sets.concat();
+            nodes.sort_unstable();
+            nodes.dedup();
+            nodes.retain(|other| {
+                !has_answered(*other)
+                    && registry.get_node(*other).is_ok_and(|other| other.can_connect())
+            });
+            context.broadcast(nodes, Packet::Cuts(CutPacket::RequestTails));
+        }
+        targets
+    }
+}

@@ -1,0 +1,91 @@
+//! The checks on packets of the lane of cuts that need no state. They run off the machine's thread.
+
+use std::sync::Arc;
+
+use veract_protocol::{
+    Bytes, Hash, HashedBlock, Height, LaneHead, LaneId, NodeId, Registry, Result, ensure,
+    limits::{MAX_BATCH_ITEMS, check_limit},
+    merkle::compute_prefix_root,
+    wire::CutPacket,
+};
+
+use crate::input::verify_scheduler_signatures;
+
+/// A packet whose lanes exist, and whose blocks are decoded and signed by their schedulers.
+pub enum CutInput {
+    Push {
+        lane: LaneId,
+        blocks: Vec<Arc<HashedBlock>>,
+        forward_to: Vec<NodeId>,
+    },
+    Fetched(FetchedBlocks),
+    /// Any packet without blocks.
+    Packet(CutPacket),
+}
+
+/// Consecutive blocks that are proven to be under `head`.
+pub struct FetchedBlocks {
+    pub head: LaneHead,
+    pub first_height: Height,
+    /// Empty if the sender lacks them.
+    pub blocks: Vec<Arc<HashedBlock>>,
+    /// The root of the blocks before `first_height`.
+    pub prefix_root: Hash,
+}
+
+impl CutInput {
+    pub fn from_packet(registry: &Registry, packet: CutPacket) -> Result<Self> {
+        let lane_count = registry.parameters().lane_count;
+        let check_lane = |lane: LaneId| check_limit("lane", lane.0, lane_count - 1);
+        match &packet {
+            CutPacket::Push { lane, .. } | CutPacket::Holding { lane, .. } => check_lane(*lane)?,
+            CutPacket::Fetch { head, .. } | CutPacket::Fetched { head, .. } => {
+                check_lane(head.lane)?
+            }
+            CutPacket::Report(report) => check_lane(report.head.lane)?,
+            CutPacket::Tails(tails) => ensure!(
+                tails.iter().map(|tail| tail.head.lane).eq(registry.parameters().lanes()),
+                Malformed,
+                "expected one tail for each of {lane_count} lanes"
+            ),
+            CutPacket::Followers { .. } | CutPacket::RequestTails => {}
+        }
+        Ok(match packet {
+            CutPacket::Push { lane, blocks, mut forward_to } => {
+                forward_to.retain(|node| registry.get_node(*node).is_ok());
+                Self::Push { lane, blocks: decode_blocks(registry, lane, blocks)?, forward_to }
+            }
+            CutPacket::Fetched { head, first_height, blocks, path } => {
+                let blocks = decode_blocks(registry, head.lane, blocks)?;
+                if !blocks.is_empty() {
+                    let hashes: Vec<_> = blocks.iter().map(|block| block.hash()).collect();
+                    head.check_blocks(first_height, &hashes, &path)?;
+                }
+                let prefix_root = compute_prefix_root(first_height.saturating_sub(1), &path);
+                Self::Fetched(FetchedBlocks { head, first_height, blocks, prefix_root })
+            }
+            packet => Self::Packet(packet),
+        })
+    }
+}
+
+fn decode_blocks(
+    registry: &Registry,
+    lane: LaneId,
+    encodings: Vec<Bytes>,
+) -> Result<Vec<Arc<HashedBlock>>> {
+    check_limit("block count", encodings.len(), MAX_BATCH_ITEMS)?;
+    let blocks = encodings.into_iter().map(|bytes| HashedBlock::decode(bytes).map(Arc::new));
+    let blocks = blocks.collect::<Result<Vec<_>>>()?;
+    for block in &blocks {
+        ensure!(
+            block.metadata.lane == lane
+                && block.records.iter().all(|record| record.is_allowed_in(lane)),
+            Malformed,
+            "block {} does not belong in lane {lane}",
+            block.height()
+        );
+    }
+    verify_scheduler_signatures(registry, blocks.iter().map(Arc::as_ref))?;
+    Ok(blocks)
+}

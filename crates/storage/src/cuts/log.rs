@@ -1,0 +1,357 @@
+//! Keeps the lanes' logs consistent with the log of cuts.
+//!
+//! A cut enters the log only after its blocks, so one fsync covers both. Blocks above the last cut
+//! count for nothing, and only the blocks of a leader's cut replace them.
+
+use std::{collections::BTreeMap, mem, sync::Arc};
+
+use veract_protocol::{
+    BlockGraph, BlockId, Certificate, Cut, CutPath, HashedBlock, Height, LaneCertificate, LaneHead,
+    LaneId, Result, Timestamp, ensure, extend_closed_heights, wire::CutPacket,
+};
+use veract_replication::{Admission, Replica};
+use veract_store::{LaneLog, Store};
+
+use super::pusher::{HEAVY_BLOCK_BYTES, MAX_UNCERTIFIED_BYTES};
+use crate::{Context, lane::Lane, ledger::Ledger, reader::convert_store_error};
+
+/// The pushed blocks of all lanes that may wait for a predecessor.
+const MAX_BUFFERED_BYTES: usize = 128 << 20;
+/// The replica learns of the lanes' writes in steps of this size. Each step starts an fsync.
+const WRITE_ACCOUNTING_BYTES: usize = 2 << 20;
+
+/// The pushed blocks of one lane that do not follow its log yet, by generation and height.
+#[derive(Default)]
+struct PushBuffer {
+    blocks: BTreeMap<(u64, Height), Arc<HashedBlock>>,
+    byte_count: usize,
+}
+
+impl PushBuffer {
+    fn pop_first_if(
+        &mut self,
+        is_match: impl Fn((u64, Height)) -> bool,
+    ) -> Option<Arc<HashedBlock>> {
+        let block = self.blocks.first_entry().filter(|first| is_match(*first.key()))?.remove();
+        self.byte_count -= block.bytes().len();
+        Some(block)
+    }
+}
+
+pub struct CutLog {
+    log: LaneLog,
+    /// The last cut in `log`; `None` also while it is unreadable.
+    last: Option<Cut>,
+    /// Whether `last` is known, and the ledgers hold its blocks. Only damage makes it false.
+    is_complete: bool,
+    buffers: Vec<PushBuffer>,
+    /// Indexed by lane: the number of pushed blocks that were appended.
+    pushed_counts: Vec<u64>,
+    holdings: Vec<CutPacket>,
+    can_write: bool,
+    unaccounted_bytes: usize,
+    voided_count: u64,
+    /// The heights in `log` up to which the lanes are committed, and have certificates.
+    committed_height: Height,
+    certified_height: Height,
+    certified_generation: u64,
+}
+
+/// The ledgers as [`extend_closed_heights`] reads them.
+pub struct LedgerGraph<'a>(pub &'a [Lane]);
+
+impl BlockGraph for LedgerGraph<'_> {
+    fn get_premises(&self, lane: LaneId, height: Height) -> Option<&[BlockId]> {
+        self.0[usize::from(lane.0)].ledger.get_premises(height)
+    }
+
+    fn has_block(&self, id: &BlockId) -> bool {
+        let lane = self.0.get(usize::from(id.lane.0));
+        lane.is_some_and(|lane| lane.ledger.log.read_block_hash(id.height) == Ok(id.hash))
+    }
+}
+
+/// Whether the log of `head`'s lane has its blocks.
+pub fn has_head(log: &LaneLog, head: &LaneHead) -> bool {
+    log.get_root(head.height) == Ok(head.root)
+}
+
+/// Returns the last cut at or below `height`, with its block. It blocks only after a restart.
+fn read_last_cut(
+    log: &LaneLog,
+    height: Height,
+    lane_count: usize,
+) -> Result<Option<(Arc<HashedBlock>, Cut)>> {
+    for height in (1..=height).rev() {
+        let block = log.read_block(height).map_err(convert_store_error)?;
+        if let Some(cut) = Cut::from_block(&block, lane_count)? {
+            return Ok(Some((block, cut)));
+        }
+    }
+    Ok(None)
+}
+
+impl CutLog {
+    /// Removes the uncommitted cuts whose blocks a damaged disk has lost, and marks the blocks of
+    /// the committed cuts. It precedes the opening of the replica and the ledgers. Blocking.
+    pub fn open(store: &Store, lane_count: usize) -> Self {
+        let log = store.open_lane(LaneId::CUTS);
+        let is_stored = |head: &LaneHead| {
+            let lane_log = store.open_lane(head.lane);
+            head.height <= lane_log.get_committed_height() || has_head(&lane_log, head)
+        };
+        while let Ok(Some((block, cut))) = read_last_cut(&log, log.get_last_height(), lane_count)
+            && block.height() > log.get_committed_height()
+            && !cut.heads.iter().all(is_stored)
+        {
+            log.truncate_after(block.height() - 1);
+        }
+        if let Ok(Some((_, cut))) = read_last_cut(&log, log.get_committed_height(), lane_count) {
+            for head in cut.heads.iter().filter(|head| is_stored(head)) {
+                store.open_lane(head.lane).set_committed_height(head.height);
+            }
+        }
+        Self {
+            log,
+            last: None,
+            is_complete: false,
+            buffers: (0..lane_count).map(|_| PushBuffer::default()).collect(),
+            pushed_counts: vec![0; lane_count],
+            holdings: Vec::new(),
+            can_write: true,
+            unaccounted_bytes: 0,
+            voided_count: 0,
+            committed_height: 0,
+            certified_height: 0,
+            certified_generation: 0,
+        }
+    }
+
+    pub fn last(&self) -> Option<&Cut> {
+        self.last.as_ref()
+    }
+
+    pub fn is_complete(&self) -> bool {
+        self.is_complete
+    }
+
+    pub fn certified_generation(&self) -> u64 {
+        self.certified_generation
+    }
+
+    pub fn get_pushed_count(&self, lane: LaneId) -> u64 {
+        self.pushed_counts[usize::from(lane.0)]
+    }
+
+    /// Returns the height up to which the blocks of `ledger` are never replaced while the log stands.
+    pub fn get_floor(&self, ledger: &Ledger) -> Height {
+        let cut = self.last.as_ref().filter(|_| self.is_complete);
+        let cut_height = cut.map_or(0, |cut| cut.heads[usize::from(ledger.lane().0)].height);
+        cut_height.max(ledger.log.get_committed_height())
+    }
+
+    /// Returns what the cut leader should learn about heavy blocks that have arrived.
+    pub fn take_holdings(&mut self) -> Vec<CutPacket> {
+        mem::take(&mut self.holdings)
+    }
+
+    /// Appends the pushed `blocks` to `ledger`, or keeps them until they follow it.
+    pub fn add_blocks(&mut self, ledger: &mut Ledger, blocks: Vec<Arc<HashedBlock>>) {
+        let max_bytes = (MAX_BUFFERED_BYTES / self.buffers.len()).max(HEAVY_BLOCK_BYTES);
+        let index = usize::from(ledger.lane().0);
+        let buffer = &mut self.buffers[index];
+        for block in blocks {
+            buffer.byte_count += block.bytes().len();
+            let replaced = buffer.blocks.insert((block.metadata.term, block.height()), block);
+            buffer.byte_count -= replaced.map_or(0, |block| block.bytes().len());
+        }
+        self.append_buffered_blocks(ledger);
+        // A replica that catches up needs the latest blocks when it arrives.
+        while self.buffers[index].byte_count > max_bytes {
+            self.buffers[index].pop_first_if(|_| true);
+        }
+    }
+
+    /// Appends the buffered blocks that continue the generation of the last cut.
+    pub fn append_buffered_blocks(&mut self, ledger: &mut Ledger) {
+        let Some(cut) = self.last.as_ref().filter(|_| self.is_complete) else { return };
+        let (generation, lane) = (cut.generation.number, ledger.lane());
+        let buffer = &mut self.buffers[usize::from(lane.0)];
+        while buffer.pop_first_if(|key| key <= (generation, ledger.last_height())).is_some() {}
+        while self.can_write
+            && ledger.state.metadata().term == generation
+            && ledger.tail_bytes() < 2 * MAX_UNCERTIFIED_BYTES
+            && let Some(block) =
+                buffer.pop_first_if(|key| key == (generation, ledger.last_height() + 1))
+        {
+            let (height, byte_count) = (block.height(), block.bytes().len());
+            if let Err(error) = ledger.append_block(block) {
+                return tracing::error!(%lane, height, %error, "refused a pushed block");
+            }
+            self.unaccounted_bytes += byte_count;
+            self.pushed_counts[usize::from(lane.0)] += 1;
+            if byte_count >= HEAVY_BLOCK_BYTES {
+                self.holdings.push(CutPacket::Holding { lane, generation, height });
+            }
+        }
+    }
+
+    /// Stores a block that this node's leader has applied to `ledger`.
+    pub fn append_built_block(&mut self, ledger: &Ledger, block: Arc<HashedBlock>) {
+        self.unaccounted_bytes += block.bytes().len();
+        ledger.log.append(block);
+    }
+
+    /// Replaces the blocks of `ledger` above `base_height` by the first block of `generation`.
+    pub fn start_generation(
+        &mut self,
+        ledger: &mut Ledger,
+        base_height: Height,
+        generation: u64,
+        time: Timestamp,
+    ) -> Result<()> {
+        self.voided_count += ledger.last_height() - base_height;
+        ledger.truncate_after(base_height);
+        let block = ledger.state.build_start_block(generation, time);
+        ledger.append_block(Arc::new(HashedBlock::new(block)))
+    }
+
+    /// Checks the next `block` of the log of cuts against `lanes`.
+    pub fn apply_block(&mut self, lanes: &mut [Lane], block: &HashedBlock) -> Result<Admission> {
+        if !self.is_complete {
+            return Ok(Admission::Deferred);
+        }
+        let Some(cut) = Cut::from_block(block, lanes.len())? else { return Ok(Admission::Applied) };
+        let is_start = self.check_succession(&cut)?;
+        let generation = cut.generation.number;
+        let mut has_every_head = true;
+        for (Lane { ledger, .. }, head) in lanes.iter_mut().zip(&cut.heads) {
+            let base_height = head.height - 1;
+            if is_start
+                && (self.get_floor(ledger)..=ledger.last_height()).contains(&base_height)
+                && ledger.log.get_term(head.height) != Some(generation)
+            {
+                self.start_generation(ledger, base_height, generation, block.metadata.time)?;
+            }
+            self.append_buffered_blocks(ledger);
+            has_every_head &= head.height <= ledger.last_height();
+        }
+        let is_held = |(lane, head): (&Lane, &LaneHead)| has_head(&lane.ledger.log, head);
+        if !has_every_head || !lanes.iter().zip(&cut.heads).all(is_held) {
+            return Ok(Admission::Deferred);
+        }
+        let is_own = |(lane, head): (&Lane, &LaneHead)| {
+            lane.ledger.log.get_term(head.height) == Some(generation)
+        };
+        ensure!(
+            lanes.iter().zip(&cut.heads).all(is_own),
+            Inadmissible,
+            "cut {} covers a block of another generation than {generation}",
+            block.height()
+        );
+        // The first cut adopts blocks whose premises their own lanes' voters checked.
+        if let Some(previous) = &self.last {
+            let (mut heights, limits) = (previous.list_heights(), cut.list_heights());
+            extend_closed_heights(&LedgerGraph(lanes), &mut heights, &limits);
+            ensure!(heights == limits, Inadmissible, "cut {} is not closed", block.height());
+        }
+        self.last = Some(cut);
+        Ok(Admission::Applied)
+    }
+
+    /// Records a cut that this node has built from its own lanes.
+    pub fn record_own_cut(&mut self, cut: Cut) {
+        self.last = Some(cut);
+    }
+
+    /// Reads the last cut again, after the log was opened, truncated or repaired.
+    pub fn reload(&mut self, lanes: &[Lane]) {
+        let last = read_last_cut(&self.log, self.log.get_last_height(), lanes.len());
+        let is_readable = last.is_ok();
+        self.last = last.ok().flatten().map(|(_, cut)| cut);
+        let mut heads = self.last.iter().flat_map(|cut| &cut.heads).zip(lanes);
+        self.is_complete = is_readable
+            && lanes.iter().all(|lane| lane.ledger.is_current())
+            && heads.all(|(head, lane)| has_head(&lane.ledger.log, head));
+    }
+
+    /// Commits the blocks of the committed cuts, and gives each lane its part of the certificate.
+    pub fn follow_replica(
+        &mut self,
+        context: &mut Context,
+        replica: &mut Replica,
+        lanes: &mut [Lane],
+    ) {
+        if self.unaccounted_bytes >= WRITE_ACCOUNTING_BYTES {
+            replica.record_write(mem::take(&mut self.unaccounted_bytes));
+        }
+        if self.voided_count > 0 {
+            context.count("storage_voided_blocks", mem::take(&mut self.voided_count));
+        }
+        self.can_write = replica.can_write_blocks(true);
+        replica.set_application_complete(self.is_complete);
+        if !self.is_complete {
+            return;
+        }
+        let height = replica.get_committed_height();
+        if self.committed_height < height
+            && let Ok(cut) = read_last_cut(&self.log, height, lanes.len())
+        {
+            self.committed_height = height;
+            for (lane, head) in lanes.iter_mut().zip(cut.iter().flat_map(|(_, cut)| &cut.heads)) {
+                lane.commit_blocks(head.height);
+            }
+        }
+        if let Some(certificate) = replica.get_certificate()
+            && self.certified_height < certificate.vote.height
+            && let Err(error) = self.distribute_certificate(certificate, lanes)
+        {
+            context.count("storage_unreadable_cuts", 1);
+            tracing::debug!(%error, "the certified cut cannot be read until it is repaired");
+        }
+    }
+
+    fn distribute_certificate(
+        &mut self,
+        certificate: &Arc<Certificate>,
+        lanes: &mut [Lane],
+    ) -> Result<()> {
+        let height = certificate.vote.height;
+        if let Some((block, cut)) = read_last_cut(&self.log, height, lanes.len())? {
+            let path = self.log.prove_blocks(block.height()..=block.height(), height);
+            let path = path.map_err(convert_store_error)?;
+            for (lane, head) in lanes.iter_mut().zip(cut.heads) {
+                let location = block.locate_record(head.lane.0);
+                let cut = Some(CutPath { head, location, path: path.clone() });
+                lane.set_certificate(LaneCertificate { certificate: certificate.clone(), cut });
+            }
+            self.certified_generation = cut.generation.number;
+        }
+        self.certified_height = height;
+        Ok(())
+    }
+
+    /// Checks that `cut` may follow the last one, and returns whether it starts a generation.
+    fn check_succession(&self, cut: &Cut) -> Result<bool> {
+        let number = cut.generation.number;
+        ensure!(
+            cut.heads.iter().all(|head| head.height > 0),
+            Inadmissible,
+            "a cut has an empty lane"
+        );
+        let Some(previous) = &self.last else { return Ok(true) };
+        let is_start = number > previous.generation.number;
+        let mut heights =
+            previous.heads.iter().zip(&cut.heads).map(|(old, new)| (old.height, new.height));
+        let is_valid = match is_start {
+            true => heights.all(|(old, new)| old + 1 == new),
+            false => cut.generation == previous.generation && heights.all(|(old, new)| old <= new),
+        };
+        ensure!(
+            is_valid,
+            Inadmissible,
+            "a cut of generation {number} does not follow the last one"
+        );
+        Ok(is_start)
+    }
+}

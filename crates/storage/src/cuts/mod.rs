@@ -1,0 +1,285 @@
+//! Commits all data lanes with one Raft log (docs/replication.md).
+//!
+//! Appointed lane leaders push their blocks to the replicas. The Raft leader proposes cuts over the
+//! blocks that it holds, and a replica appends a cut once it holds them too.
+
+mod adoption;
+mod appointments;
+mod fetcher;
+mod input;
+mod log;
+mod proposer;
+mod pusher;
+
+use std::{collections::BTreeSet, sync::Arc};
+
+pub use adoption::seed_cut_log;
+use fetcher::{Fetcher, Target};
+pub use input::CutInput;
+pub use log::CutLog;
+use proposer::Proposer;
+pub use pusher::HEAVY_BLOCK_BYTES;
+use pusher::Pusher;
+use veract_machine::{Address, Instant};
+use veract_protocol::{
+    Cut, HashedBlock, Height, LaneId, MILLISECOND, NodeId,
+    wire::{CutPacket, LaneBase, Packet},
+};
+use veract_replication::Replica;
+
+use crate::{Context, lane::Lane};
+
+/// A lane leader that knows no cut leader for this long resigns, so that its schedulers and units
+/// look for a successor. With the election timeout, it outlasts an election across continents.
+const LEADERLESS_TIMEOUT: u64 = 600 * MILLISECOND;
+
+pub struct Cuts {
+    pub log: CutLog,
+    pub fetcher: Fetcher,
+    /// Present while this node leads the lane of cuts.
+    proposer: Option<Proposer>,
+    /// Indexed by lane; present while this node leads that lane in a certified generation.
+    pushers: Vec<Option<Pusher>>,
+    /// The last generation whose certification this node has acted on. It leads in each at most once.
+    started_generation: u64,
+    leaderless_since: Option<Instant>,
+    /// The nodes whose connection has closed since their last packet.
+    disconnected: BTreeSet<NodeId>,
+}
+
+fn send_packet(context: &mut Context, node: NodeId, packet: CutPacket) {
+    context.send(Address::for_node(node, LaneId::CUTS), Packet::Cuts(packet));
+}
+
+impl Cuts {
+    pub fn new(log: CutLog, lane_count: usize) -> Self {
+        Self {
+            log,
+            fetcher: Fetcher::new(lane_count),
+            proposer: None,
+            pushers: (0..lane_count).map(|_| None).collect(),
+            started_generation: 0,
+            leaderless_since: None,
+            disconnected: BTreeSet::new(),
+        }
+    }
+
+    pub fn handle_input(
+        &mut self,
+        context: &mut Context,
+        replica: &Replica,
+        lanes: &mut [Lane],
+        from: NodeId,
+        input: CutInput,
+    ) {
+        self.disconnected.remove(&from);
+        match input {
+            CutInput::Push { lane, blocks, forward_to } => {
+                forward_blocks(context, lane, &blocks, forward_to);
+                self.log.add_blocks(&mut lanes[usize::from(lane.0)].ledger, blocks);
+            }
+            CutInput::Fetched(fetched) => {
+                self.fetcher.add_blocks(context, &self.log, lanes, fetched)
+            }
+            CutInput::Packet(CutPacket::Fetch { head, first_height }) => {
+                let log = lanes[usize::from(head.lane.0)].ledger.log.clone();
+                self.fetcher.serve_request(context, from, log, head, first_height);
+            }
+            CutInput::Packet(CutPacket::RequestTails) => {
+                if let Some(tails) = adoption::read_tails(lanes) {
+                    send_packet(context, from, CutPacket::Tails(tails));
+                }
+            }
+            CutInput::Packet(CutPacket::Followers { nodes, relay_count }) => {
+                for pusher in self.pushers.iter_mut().flatten() {
+                    pusher.set_followers(replica, &nodes, relay_count.into());
+                }
+            }
+            CutInput::Packet(packet) => {
+                if let Some(proposer) = &mut self.proposer {
+                    proposer.handle_packet(context, replica, from, packet);
+                }
+            }
+        }
+    }
+
+    pub fn handle_disconnect(&mut self, now: Instant, node: NodeId) {
+        self.disconnected.insert(node);
+        self.fetcher.handle_disconnect(now, node);
+        self.pushers.iter_mut().flatten().for_each(|pusher| pusher.handle_disconnect(node));
+        if let Some(proposer) = &mut self.proposer {
+            proposer.handle_disconnect(node);
+        }
+    }
+
+    /// Starts and ends the leaders of `lanes`, as the last cut appoints them.
+    pub fn follow_appointments(
+        &mut self,
+        context: &mut Context,
+        replica: &mut Replica,
+        lanes: &mut [Lane],
+    ) {
+        let since = self.leaderless_since.unwrap_or(context.now);
+        self.leaderless_since = replica.get_leader().is_none().then_some(since);
+        let can_lead = replica.is_ready() && context.now < since + LEADERLESS_TIMEOUT;
+        let generation = self.log.last().map(|cut| &cut.generation);
+        let number = generation.map_or(0, |generation| generation.number);
+        let is_starting = can_lead
+            && number == self.log.certified_generation()
+            && number > self.started_generation;
+        let bases = if is_starting { list_bases(lanes, number) } else { Vec::new() };
+        if let Some(generation) = generation.filter(|_| is_starting) {
+            self.started_generation = number;
+            replica.set_priority_peers(generation.leaders.iter().map(|leader| leader.node));
+        }
+        for (index, (lane, pusher)) in lanes.iter_mut().zip(&mut self.pushers).enumerate() {
+            let appointment = generation.map(|generation| generation.leaders[index]);
+            // A block of a later generation may have replaced this leader's own.
+            let is_appointed = can_lead
+                && appointment == Some(replica.get_appointment())
+                && lane.ledger.highest_term() == number;
+            pusher.take_if(|pusher| !is_appointed || pusher.generation() != number);
+            lane.set_leader_hint(appointment.map(|leader| leader.node));
+            if is_appointed && is_starting {
+                *pusher = Some(Pusher::new(&lane.ledger));
+                lane.begin_generation(context, number, &bases);
+            } else if pusher.is_none() {
+                lane.suspend_leader(context, is_appointed && number > self.started_generation);
+            }
+        }
+    }
+
+    /// Builds and pushes the blocks of the lanes that this node leads.
+    pub fn run_lane_leaders(
+        &mut self,
+        context: &mut Context,
+        replica: &Replica,
+        lanes: &mut [Lane],
+    ) {
+        for (lane, pusher) in lanes.iter_mut().zip(&mut self.pushers) {
+            let Some(pusher) = pusher else { continue };
+            context.select_lane(lane.id());
+            lane.run_leader(context);
+            while lane.has_queued_records()
+                && let Some(block) = pusher.begin_block(context, replica, &lane.ledger)
+                && let Some(block) = lane.build_block(context, block)
+            {
+                pusher.record_block(context, replica);
+                self.log.append_built_block(&lane.ledger, block);
+            }
+            lane.announce_status(context);
+            context.select_lane(LaneId::CUTS);
+            if let Some(report) = pusher.push_blocks(context, replica, &lane.ledger)
+                && let Some(proposer) = &mut self.proposer
+            {
+                proposer.handle_packet(context, replica, replica.get_appointment().node, report);
+            }
+        }
+    }
+
+    /// Proposes the next cut if this node is the cut leader.
+    pub fn run_proposer(
+        &mut self,
+        context: &mut Context,
+        replica: &mut Replica,
+        lanes: &mut [Lane],
+    ) {
+        let term = replica.get_leading_term().filter(|_| replica.is_ready());
+        if self.proposer.as_ref().map(Proposer::term) != term {
+            let create_proposer =
+                |term| Proposer::new(context.now, term, &self.log, &self.disconnected);
+            self.proposer = term.map(create_proposer);
+        }
+        if let Some(proposer) = &mut self.proposer {
+            let get_limit = |lane: &Lane, pusher: &Option<Pusher>| {
+                pusher.as_ref().map_or(lane.ledger.last_height(), Pusher::pushed_height)
+            };
+            let limits = Vec::from_iter(
+                lanes.iter().zip(&self.pushers).map(|(lane, pusher)| get_limit(lane, pusher)),
+            );
+            proposer.propose_cut(context, replica, &mut self.log, lanes, limits);
+        }
+    }
+
+    /// Requests the blocks that pushes have not supplied, and reports the large ones that they have.
+    pub fn exchange_blocks(&mut self, context: &mut Context, replica: &Replica, lanes: &[Lane]) {
+        for packet in self.log.take_holdings() {
+            if let Some(leader) = replica.get_leader().filter(|_| self.proposer.is_none()) {
+                send_packet(context, leader, packet);
+            }
+        }
+        let generation = self.log.last().map_or(0, |cut| cut.generation.number);
+        self.fetcher.set_epoch((replica.get_term(), generation));
+        let targets = match &self.proposer {
+            Some(proposer) => proposer.list_targets(),
+            None => self.list_follower_targets(replica, lanes),
+        };
+        self.fetcher.request_blocks(context, replica, &self.log, lanes, targets);
+    }
+
+    pub fn get_deadline(&self) -> Option<Instant> {
+        let pushers = self.pushers.iter().flatten().map(Pusher::get_deadline);
+        let proposer = self.proposer.as_ref().map(Proposer::get_deadline);
+        pushers.chain(proposer).chain(self.fetcher.get_deadline()).min()
+    }
+
+    /// Returns the heads that the log already has, if a damaged disk lacks their blocks, and
+    /// otherwise those of the deferred cuts.
+    fn list_follower_targets(&self, replica: &Replica, lanes: &[Lane]) -> Vec<Target> {
+        let parse_cut = |block: &Arc<HashedBlock>| {
+            Some((block.height(), Cut::from_block(block, lanes.len()).ok()??))
+        };
+        let commit_all = |cut: &Cut| Vec::from_iter(cut.heads.iter().map(Target::for_committed));
+        if !self.log.is_complete() {
+            return self.log.last().map(commit_all).unwrap_or_default();
+        }
+        let Some((first_height, first)) = replica.deferred_blocks().find_map(parse_cut) else {
+            return Vec::new();
+        };
+        // The first cut covers a whole earlier history, which does not fit in memory uncommitted.
+        if self.log.last().is_none() && first_height <= replica.get_announced_height() {
+            return commit_all(&first);
+        }
+        let (last_height, last) =
+            replica.deferred_blocks().rev().find_map(parse_cut).expect("the first is a cut");
+        let is_recent = last_height - first_height < fetcher::MAX_RECENT_CUTS;
+        let is_same_generation =
+            self.log.last().is_some_and(|cut| cut.generation == last.generation);
+        let build_target = |(index, head): (usize, &_)| Target {
+            head: *head,
+            required_height: first.heads[index].height,
+            committed_height: 0,
+            source: match replica.is_wide() && is_same_generation {
+                true => Some(last.generation.leaders[index].node),
+                false => replica.get_leader(),
+            }
+            .filter(|_| is_recent),
+        };
+        last.heads.iter().enumerate().map(build_target).collect()
+    }
+}
+
+fn forward_blocks(
+    context: &mut Context,
+    lane: LaneId,
+    blocks: &[Arc<HashedBlock>],
+    nodes: Vec<NodeId>,
+) {
+    if !nodes.is_empty() {
+        context.count("storage_relayed_pushes", 1);
+        let blocks = blocks.iter().map(|block| block.bytes().clone()).collect();
+        context.broadcast(
+            nodes,
+            Packet::Cuts(CutPacket::Push { lane, blocks, forward_to: Vec::new() }),
+        );
+    }
+}
+
+/// Returns the block before the first of `generation` in each lane.
+fn list_bases(lanes: &[Lane], generation: u64) -> Vec<LaneBase> {
+    let find_base = |lane: &Lane| {
+        let height: Height = lane.ledger.log.find_height_before_term(generation);
+        LaneBase { generation: lane.ledger.log.get_term(height).unwrap_or(0), height }
+    };
+    lanes.iter().map(find_base).collect()
+}
