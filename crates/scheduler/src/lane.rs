@@ -390,8 +390,10 @@ impl LaneScheduler {
         self.sequencers.iter_mut().for_each(Sequencer::retry_early_timers);
         let oldest =
             self.sequencers.iter().filter_map(|sequencer| sequencer.pipeline.pending().front());
-        self.window
-            .run_timers(now, oldest.map(|pending| now - pending.signed_at).max().unwrap_or(0));
+        let storage_delay = oldest.map(|pending| now - pending.signed_at).max().unwrap_or(0);
+        let latencies =
+            self.sequencers.iter().filter_map(|sequencer| sequencer.pipeline.get_commit_latency());
+        self.window.run_timers(now, storage_delay, latencies.min().unwrap_or(0));
         if let Some((status, _)) = self.status.as_ref().filter(|_| now >= self.next_cleanup) {
             self.next_cleanup = now + CLEANUP_INTERVAL;
             self.sequencers

@@ -84,6 +84,11 @@ impl Pipeline {
         &self.pending
     }
 
+    /// Returns the time that a receipt takes when it meets no queue.
+    pub fn get_commit_latency(&self) -> Option<u64> {
+        self.base_latency.get()
+    }
+
     pub fn is_pending(&self, sequence: u64) -> bool {
         sequence < self.next_sequence && self.list_unconfirmed_counts().contains(&sequence)
     }

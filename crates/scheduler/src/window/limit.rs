@@ -7,6 +7,8 @@ pub const MAX_LIMIT: usize = 8_192;
 /// By Little's law, the limit is reached only once the mean hop takes this long. That is below the
 /// timeouts after which units resend and replicas campaign.
 const TARGET_HOP_TIME: u64 = 200 * MILLISECOND;
+/// A cascade's results follow its commits, so across continents they take longer without any queue.
+const COMMITS_PER_HOP_TIME: u64 = 5;
 
 pub struct Limit {
     value: usize,
@@ -29,12 +31,16 @@ impl Limit {
         self.result_count += 1;
     }
 
-    /// Moves the limit towards the results of [`TARGET_HOP_TIME`], if the `elapsed` time had any.
-    pub fn update_value(&mut self, elapsed: u64) {
-        let target = std::mem::take(&mut self.result_count) * TARGET_HOP_TIME / elapsed;
+    /// Moves the limit towards the results of the target time, if the `elapsed` time had any.
+    /// `commit_latency` is that of a commit that meets no queue.
+    pub fn update_value(&mut self, elapsed: u64, commit_latency: u64) {
+        let hop_time = TARGET_HOP_TIME.max(COMMITS_PER_HOP_TIME * commit_latency);
+        let scale = |limit: usize| limit * hop_time as usize / TARGET_HOP_TIME as usize;
+        let target = std::mem::take(&mut self.result_count) * hop_time / elapsed;
         if target > 0 {
-            self.value = ((3 * self.value + target as usize) / 4).clamp(MIN_LIMIT, MAX_LIMIT);
+            self.value = (3 * self.value + target as usize) / 4;
         }
+        self.value = self.value.clamp(scale(MIN_LIMIT).min(MAX_LIMIT), MAX_LIMIT);
     }
 
     pub fn increase_value(&mut self, amount: usize) {

@@ -156,11 +156,13 @@ impl CascadeWindow {
         }
     }
 
-    /// `storage_delay` is the time for which the scheduler's oldest proposal has awaited its receipt.
-    pub fn run_timers(&mut self, now: Instant, storage_delay: u64) {
+    /// `storage_delay` is the time for which the scheduler's oldest proposal has awaited its receipt,
+    /// and `commit_latency` the time that a receipt takes when it meets no queue.
+    pub fn run_timers(&mut self, now: Instant, storage_delay: u64, commit_latency: u64) {
         self.longest_hop = self.longest_hop.max(storage_delay).min(MAX_STALL_TIMEOUT / 2);
         if now >= self.last_scan + SCAN_INTERVAL {
-            self.limit.update_value(now - std::mem::replace(&mut self.last_scan, now));
+            self.limit
+                .update_value(now - std::mem::replace(&mut self.last_scan, now), commit_latency);
             self.release_stalled(now);
         }
     }

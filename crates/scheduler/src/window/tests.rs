@@ -34,7 +34,7 @@ impl Harness {
 
     fn advance_time(&mut self, duration: u64) {
         self.now += duration;
-        self.window.run_timers(self.now, 0);
+        self.window.run_timers(self.now, 0, 0);
     }
 }
 
