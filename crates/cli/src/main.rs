@@ -12,6 +12,7 @@ mod options;
 mod output;
 mod output_file;
 mod submission;
+mod trace_display;
 mod verification;
 
 use std::process::ExitCode;

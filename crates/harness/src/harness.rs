@@ -7,9 +7,10 @@ use veract_protocol::{
     Message, NetworkId, Outcome, Parameters, ProcessId, PublicKey, SECOND, SecretKey, ShardId,
     Signature, Spawn, Timestamp, hash_object,
 };
-use veract_vm::{HostError, LoadError, Process, Vm};
+use veract_vm::{HostError, LoadError, Process, Trace, Vm};
 
 use crate::channels::Channels;
+use crate::race::{Overtaking, Race, Racer};
 
 const NETWORK_ID: NetworkId = NetworkId([0; 32]);
 /// Limits of one call, which turn an endless exchange of messages or timers into an error.
@@ -53,6 +54,7 @@ pub struct Harness {
     shard_count: u16,
     processes: BTreeMap<ProcessId, Process>,
     channels: Channels,
+    racer: Option<Racer>,
     /// The wake time of every process that has a timer.
     timers: BTreeSet<(Timestamp, ProcessId)>,
     time: Timestamp,
@@ -66,17 +68,36 @@ impl Harness {
     pub const START_TIME: Timestamp = 1_800_000_000 * SECOND;
 
     pub fn new() -> Result<Self> {
-        let parameters = Parameters::default();
-        Ok(Self {
-            vm: Vm::new(&parameters)?,
-            shard_count: parameters.shard_count,
+        Ok(Self::from_vm(Vm::new(&Parameters::default())?))
+    }
+
+    /// Like [`Harness::new`], and records what [`Harness::take_trace`] returns. Guests run slower.
+    pub fn with_tracing() -> Result<Self> {
+        Ok(Self::from_vm(Vm::new(&Parameters::default())?.with_tracing()?))
+    }
+
+    fn from_vm(vm: Vm) -> Self {
+        Self {
+            vm,
+            shard_count: Parameters::default().shard_count,
             processes: BTreeMap::new(),
             channels: Channels::default(),
+            racer: None,
             timers: BTreeSet::new(),
             time: Self::START_TIME,
             next_nonce: 0,
             produced_bytes: 0,
-        })
+        }
+    }
+
+    /// Returns to the initial state, but keeps the loaded modules.
+    pub fn reset(self) -> Self {
+        Self::from_vm(self.vm)
+    }
+
+    /// Returns the log lines, failures and fuel by function since the last call.
+    pub fn take_trace(&self) -> Trace {
+        self.vm.take_trace()
     }
 
     /// The timestamp that the next entry gets.
@@ -87,6 +108,13 @@ impl Harness {
     /// Delivers in a seeded random order that a network could produce, instead of in send order.
     pub fn shuffle_deliveries(&mut self, seed: u64) {
         self.channels.set_seed(seed);
+    }
+
+    /// Like [`Harness::shuffle_deliveries`], and also lets time pass between deliveries, so that
+    /// timers fire while messages are in flight.
+    pub fn race_timers(&mut self, race: Race) {
+        self.shuffle_deliveries(race.seed);
+        self.racer = Some(Racer::new(race));
     }
 
     /// Validates and compiles a module, as an upload does.
@@ -189,14 +217,38 @@ impl Harness {
 
     /// Lets `duration_us` pass. Messages take no time, and each timer fires at its wake time.
     pub fn advance_time(&mut self, duration_us: u64) -> Result<Vec<Execution>> {
+        let start_time = self.time;
+        self.run_for(duration_us, |harness| {
+            let timer = harness.overtake_delivery(start_time);
+            timer.or_else(|| harness.channels.take_delivery().map(Message::Delivery))
+        })
+    }
+
+    /// Like [`Harness::advance_time`], but messages between processes stay in flight.
+    pub fn fire_timers(&mut self, duration_us: u64) -> Result<Vec<Execution>> {
+        self.run_for(duration_us, |_| None)
+    }
+
+    /// In a race, may move the clock to the earliest timer, and may return that timer.
+    fn overtake_delivery(&mut self, start_time: Timestamp) -> Option<Message> {
+        let racer = self.racer.as_mut().filter(|_| !self.channels.queue.is_empty())?;
+        let &(wake_time, _) = self.timers.first()?;
+        let overtaking = racer.choose_overtaking(start_time, wake_time)?;
+        let timer = self.reach_next_timer(wake_time);
+        timer.filter(|_| matches!(overtaking, Overtaking::TimerEntry))
+    }
+
+    /// Executes what `take_message` returns, and else the next timer that is due in `duration_us`.
+    fn run_for(
+        &mut self,
+        duration_us: u64,
+        mut take_message: impl FnMut(&mut Self) -> Option<Message>,
+    ) -> Result<Vec<Execution>> {
         let (end_time, initial_bytes) =
             (self.time.saturating_add(duration_us), self.produced_bytes);
         let mut executions = Vec::new();
-        while let Some(message) = self
-            .channels
-            .take_delivery()
-            .map(Message::Delivery)
-            .or_else(|| self.reach_next_timer(end_time))
+        while let Some(message) =
+            take_message(self).or_else(|| self.reach_next_timer(end_time.max(self.time)))
         {
             executions.push(self.execute_message(message)?);
             let (execution_count, byte_count) =
@@ -205,7 +257,7 @@ impl Harness {
                 return Err(HarnessError::Unbounded { execution_count, byte_count });
             }
         }
-        self.time = end_time;
+        self.time = end_time.max(self.time);
         Ok(executions)
     }
 

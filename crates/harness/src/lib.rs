@@ -17,7 +17,10 @@
 
 mod channels;
 mod harness;
+mod race;
 mod scenario;
 
 pub use harness::{Execution, Harness, HarnessError, derive_public_key};
-pub use scenario::{Scenario, ScenarioError, StepReport};
+pub use race::Race;
+pub use scenario::{RunOptions, Scenario, ScenarioError, ScenarioReport, StepReport};
+pub use veract_vm::{CallTrace, FailureTrace, Frame, FunctionFuel, Trace};

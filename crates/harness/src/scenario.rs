@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use veract_protocol::{Bytes, FiredTimer, MILLISECOND, Outcome, ProcessId, Status};
 
-use crate::{Harness, HarnessError, derive_public_key};
+use crate::{Harness, HarnessError, Race, Trace, derive_public_key};
 
 const DEFAULT_SENDER: &str = "default";
 
@@ -31,6 +31,8 @@ struct Step {
     data: String,
     expect_output: Option<String>,
     expect_trap: Option<String>,
+    /// Leaves the messages between processes in flight.
+    hold: bool,
 }
 
 /// A scenario that cannot be run. A result that differs from the expected one is not an error.
@@ -54,6 +56,31 @@ pub struct StepReport {
     pub delivery_count: usize,
     /// How the step differs from its expectations.
     pub failure: Option<String>,
+    /// Its `functions` are empty unless the step failed or the run is profiled.
+    #[serde(flatten)]
+    pub trace: Trace,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct RunOptions {
+    pub is_profiled: bool,
+    /// The runs after the one in send order. Each has the seed after that of the previous one.
+    pub race_count: u64,
+    pub first_race: Race,
+}
+
+/// The first run that failed, or else the run in send order.
+#[derive(Clone, Debug, Serialize)]
+pub struct ScenarioReport {
+    pub steps: Vec<StepReport>,
+    /// Present if the scenario passed in send order, and failed in this race.
+    pub race: Option<Race>,
+}
+
+impl ScenarioReport {
+    pub fn get_failure(&self) -> Option<&str> {
+        self.steps.last()?.failure.as_deref()
+    }
 }
 
 impl Scenario {
@@ -66,25 +93,61 @@ impl Scenario {
         &self,
         modules: &BTreeMap<String, Bytes>,
     ) -> Result<Vec<StepReport>, ScenarioError> {
-        let harness = Harness::new()
+        Ok(self.run(modules, &RunOptions::default())?.steps)
+    }
+
+    /// Like [`Self::run_steps`], and then repeats the steps in the races of `options`.
+    pub fn run(
+        &self,
+        modules: &BTreeMap<String, Bytes>,
+        options: &RunOptions,
+    ) -> Result<ScenarioReport, ScenarioError> {
+        let harness = Harness::with_tracing()
             .map_err(|cause| ScenarioError::Step { number: 1, cause: cause.into() })?;
-        let mut runner = Runner { harness, variables: BTreeMap::new() };
+        let mut variables = BTreeMap::new();
         for (name, bytes) in modules {
-            let hash = runner
-                .harness
+            let hash = harness
                 .load_module(bytes)
                 .map_err(|cause| ScenarioError::Module { name: name.clone(), cause })?;
-            runner.variables.insert(format!("module:{name}"), hash.to_string());
+            variables.insert(format!("module:{name}"), hash.to_string());
         }
-        let mut reports = Vec::new();
+        let mut runner = Runner { harness, variables: variables.clone() };
+        let mut report = self.run_once(&mut runner, None, options)?;
+        for offset in 0..options.race_count {
+            if report.get_failure().is_some() {
+                break;
+            }
+            let seed = options.first_race.seed.wrapping_add(offset);
+            runner = Runner { harness: runner.harness.reset(), variables: variables.clone() };
+            let raced =
+                self.run_once(&mut runner, Some(Race { seed, ..options.first_race }), options)?;
+            if raced.get_failure().is_some() {
+                report = raced;
+            }
+        }
+        Ok(report)
+    }
+
+    fn run_once(
+        &self,
+        runner: &mut Runner,
+        race: Option<Race>,
+        options: &RunOptions,
+    ) -> Result<ScenarioReport, ScenarioError> {
+        race.inspect(|race| runner.harness.race_timers(*race));
+        let mut steps = Vec::new();
         for (number, step) in (1..).zip(&self.steps) {
             let report =
                 runner.run_step(step).map_err(|cause| ScenarioError::Step { number, cause })?;
-            if reports.push_mut(report).failure.is_some() {
+            let report = steps.push_mut(report);
+            if report.failure.is_some() {
                 break;
             }
+            if !options.is_profiled {
+                report.trace.functions = Vec::new();
+            }
         }
-        Ok(reports)
+        Ok(ScenarioReport { steps, race })
     }
 }
 
@@ -97,8 +160,13 @@ struct Runner {
 impl Runner {
     fn run_step(&mut self, step: &Step) -> Result<StepReport, StepError> {
         let (description, outcome, timers) = self.run_call(step)?;
-        let executions =
-            self.harness.advance_time(step.advance_ms.unwrap_or(0).saturating_mul(MILLISECOND))?;
+        let duration_us = step.advance_ms.unwrap_or(0).saturating_mul(MILLISECOND);
+        let executions = if step.hold {
+            self.harness.fire_timers(duration_us)?
+        } else {
+            self.harness.advance_time(duration_us)?
+        };
+        let trace = self.harness.take_trace();
         let outcomes: Vec<_> = outcome
             .iter()
             .chain(timers.iter().map(|timer| &timer.outcome))
@@ -108,7 +176,14 @@ impl Runner {
             |outcome: &Outcome| String::from_utf8_lossy(&outcome.output).into_owned();
         let output = outcomes.first().map(|outcome| format_output(outcome)).unwrap_or_default();
         let trap = outcomes.iter().find(|outcome| outcome.status != Status::Success);
-        let trap = trap.map(|outcome| format!("{:?}: {}", outcome.status, format_output(outcome)));
+        let trap = trap.map(|outcome| {
+            // A trap and an exhausted limit have no output, but the trace knows their cause.
+            let mut failures = trace.calls.iter().filter_map(|call| call.failure.as_ref());
+            match failures.next().filter(|_| outcome.output.is_empty() && outcome.fuel_used > 0) {
+                Some(failure) => format!("{:?}: {}", outcome.status, failure.cause),
+                None => format!("{:?}: {}", outcome.status, format_output(outcome)),
+            }
+        });
         let expand = |text: &Option<String>| {
             text.as_deref().map(|text| self.expand_variables(text)).transpose()
         };
@@ -123,7 +198,7 @@ impl Runner {
             }
             _ => None,
         };
-        Ok(StepReport { description, output, delivery_count: executions.len(), failure })
+        Ok(StepReport { description, output, delivery_count: executions.len(), failure, trace })
     }
 
     /// Returns a description of the step, the outcome of its own call if it has one, and the timers

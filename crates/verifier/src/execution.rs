@@ -54,13 +54,20 @@ impl Verifier<'_> {
     /// Runs `operation`, and fetches the modules that it turns out to need.
     pub(crate) fn with_modules<T>(
         &self,
+        operation: impl FnMut(&Vm) -> Result<T, HostError>,
+    ) -> Result<T> {
+        self.run_with_modules(self.vm, operation)
+    }
+
+    /// Like [`Self::with_modules`], on any `vm`.
+    pub(crate) fn run_with_modules<T>(
+        &self,
+        vm: &Vm,
         mut operation: impl FnMut(&Vm) -> Result<T, HostError>,
     ) -> Result<T> {
         loop {
-            match operation(self.vm) {
-                Err(HostError::ModuleNotLoaded(hash)) => {
-                    self.vm.load_module(&self.fetch_blob(hash)?)?
-                }
+            match operation(vm) {
+                Err(HostError::ModuleNotLoaded(hash)) => vm.load_module(&self.fetch_blob(hash)?)?,
                 result => return Ok(result?),
             };
         }

@@ -17,6 +17,7 @@ mod state;
 #[cfg(feature = "testing")]
 mod testing;
 mod timers;
+mod trace;
 mod vm;
 
 pub use engine::{CompileClass, classify_module};
@@ -28,4 +29,5 @@ pub use state::{
     FieldDifference, MAX_STATE_OBJECT_BYTES, MemoryDifference, RestoreError, StateDiff,
     StateManifest, StateRestore, parse_root_position, restore_process,
 };
+pub use trace::{CallTrace, FailureTrace, Frame, FunctionFuel, Trace};
 pub use vm::Vm;

@@ -8,7 +8,7 @@ use veract_protocol::{Hash, HashedEntry, Outcome, Parameters, Payload, PublicKey
 
 use crate::engine::{CompiledModule, Compiler, Instance, InstanceCache, MAX_SMALL_CHUNK_COUNT};
 use crate::process::GuestState;
-use crate::{Applied, DryRun, HostError, LoadError, Process, slot};
+use crate::{Applied, DryRun, HostError, LoadError, Process, Trace, slot};
 
 /// Processes that may keep an instance of their own. An instance takes about five memory mappings,
 /// and Linux allows 65,530 by default.
@@ -35,7 +35,7 @@ impl Vm {
     pub fn new(parameters: &Parameters) -> Result<Self, HostError> {
         Ok(Self {
             parameters: *parameters,
-            compiler: Compiler::new()?,
+            compiler: Compiler::new(false)?,
             max_memory_bytes: usize::MAX,
             modules: RwLock::default(),
             instances: InstanceCache::new(MAX_RESIDENT_PROCESS_COUNT),
@@ -53,6 +53,20 @@ impl Vm {
     pub fn with_baseline_compiler(mut self) -> Self {
         self.compiler.is_baseline_only = true;
         self
+    }
+
+    /// Records a [`Trace`] of every transaction. Guests run slower, with the same results. Call it
+    /// before the first [`Vm::load_module`].
+    pub fn with_tracing(self) -> Result<Self, HostError> {
+        let mut compiler = Compiler::new(true)?;
+        compiler.is_baseline_only = self.compiler.is_baseline_only;
+        Ok(Self { compiler, ..self })
+    }
+
+    /// Returns what was recorded since the last call, which is nothing without [`Vm::with_tracing`].
+    pub fn take_trace(&self) -> Trace {
+        let buffer = self.compiler.trace_buffer.as_ref();
+        buffer.map(|buffer| std::mem::take(&mut *buffer.lock()).into_trace()).unwrap_or_default()
     }
 
     /// The largest guest memory that this VM runs.
@@ -152,7 +166,10 @@ impl Vm {
     ) -> Result<Box<Instance>, HostError> {
         #[cfg(feature = "testing")]
         self.injected_failures.check_transaction()?;
-        let mut instance = match InstanceCache::take_resident_instance(guest) {
+        // The state may come from another VM, with an instance of that VM's code.
+        let is_tracing = self.compiler.trace_buffer.is_some();
+        let resident = InstanceCache::take_resident_instance(guest);
+        let mut instance = match resident.filter(|instance| instance.is_traced() == is_tracing) {
             Some(instance) => instance,
             None => self.acquire_shared_instance(guest, fuel_budget)?,
         };

@@ -6,6 +6,7 @@ mod backup;
 mod bench;
 mod cluster;
 mod completions;
+mod debug;
 mod demo;
 mod dispute;
 mod dry_run;
@@ -76,6 +77,7 @@ define_commands! {
     Dispute => dispute,
     New => new,
     Test => test,
+    Debug => debug,
     Bench => bench,
     Completions => completions,
 }

@@ -5,6 +5,7 @@ use wasmtime::{AsContextMut, Caller, Linker, Memory, Result, Trap};
 use super::cards;
 use super::guest_memory::GuestMemory;
 use crate::host::{HostCallResult, Transaction};
+use crate::trace::{CallRecorder, handle_hook_event};
 
 const IMPORT_MODULE: &str = "veract";
 
@@ -16,6 +17,8 @@ pub struct StoreData {
     /// Present while guest code runs.
     pub transaction: Option<Transaction>,
     pub fuel_limit: u64,
+    /// Stays empty unless the module is traced.
+    pub recorder: CallRecorder,
 }
 
 type HostCaller<'a> = Caller<'a, StoreData>;
@@ -60,6 +63,12 @@ pub fn define_imports(linker: &mut Linker<StoreData>) -> Result<()> {
 pub fn resize_guest_memory(mut caller: HostCaller, page_count: u32) -> Result<u32> {
     GuestMemory::resize(caller.as_context_mut(), page_count)?;
     Ok(page_count)
+}
+
+/// Implements the hook of a traced module.
+pub fn record_hook_event(mut caller: HostCaller, event: u32, first: u32, second: u32) {
+    let (memory, data) = GuestMemory::access(caller.as_context_mut());
+    handle_hook_event(&mut data.recorder, memory, event, [first, second]);
 }
 
 /// Runs `function`, marks the memory that it wrote, and traps if the transaction must end.

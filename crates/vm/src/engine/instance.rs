@@ -7,7 +7,7 @@ use wasmtime::{AsContextMut, Extern, Func, Global, Memory, Ref, Store, Trap, Typ
 
 use super::cards;
 use super::guest_memory::GuestMemory;
-use super::imports::{StoreData, resize_guest_memory};
+use super::imports::{StoreData, record_hook_event, resize_guest_memory};
 use super::module::CompiledModule;
 use super::stack::run_on_guest_stack;
 use super::view::MemoryView;
@@ -17,7 +17,8 @@ use crate::host::Transaction;
 use crate::memory::{CHUNKS_PER_PAGE, Chunk, SparseMemory, Version};
 use crate::packed::ProcessMemory;
 use crate::process::GuestState;
-use crate::rewrite::node_local;
+use crate::rewrite::{node_local, tracing};
+use crate::trace::CallLimits;
 
 /// The widest store, and so a bound of how far one extends into the next chunk.
 const MAX_STORE_BYTES: usize = 8;
@@ -67,6 +68,14 @@ impl Instance {
         };
         let resize_function = Func::wrap(&mut store, resize_guest_memory);
         resize_table.set(&mut store, 0, Ref::Func(Some(resize_function)))?;
+        if module.tracer.is_some() {
+            let hook = Func::wrap(&mut store, record_hook_event);
+            resize_table.set(
+                &mut store,
+                tracing::HOOK_TABLE_INDEX.into(),
+                Ref::Func(Some(hook)),
+            )?;
+        }
         store.data_mut().control_memory = Some(control_memory);
         GuestMemory::attach(store.as_context_mut(), memory, max_memory_bytes)?;
         module.image.write_to(access_chunks(&mut store));
@@ -96,6 +105,10 @@ impl Instance {
     /// Returns the number of chunks that the last transaction wrote.
     pub fn count_dirty_chunks(&self) -> usize {
         self.dirty_chunks.len()
+    }
+
+    pub fn is_traced(&self) -> bool {
+        self.module.tracer.is_some()
     }
 
     pub fn is_loaded_with(&self, guest: &GuestState) -> bool {
@@ -135,11 +148,20 @@ impl Instance {
         let remaining_fuel = match result {
             Ok(remaining_fuel) => remaining_fuel,
             Err(error) => {
+                if self.is_traced() {
+                    self.store.data_mut().recorder.record_trap(&error, &transaction);
+                }
                 let status = self.classify_trap(error)?;
                 transaction.failure.get_or_insert(status.into());
                 self.fuel_global.get(&mut self.store).unwrap_i64()
             }
         };
+        if let Some(tracer) = &self.module.tracer {
+            let (control_memory, data) = self.control_memory.data_and_store_mut(&mut self.store);
+            let limits = CallLimits { fuel: initial_fuel, page_count: page_limit };
+            let recorder = std::mem::take(&mut data.recorder);
+            tracer.finish_call(recorder, &transaction, control_memory, limits, remaining_fuel);
+        }
         let chunk_count = self.get_page_count() as usize * CHUNKS_PER_PAGE;
         self.dirty_chunks.clear();
         cards::drain_marked_chunks(

@@ -1,7 +1,10 @@
 //! Engine configuration and compiled modules.
 
 use std::collections::HashMap;
+use std::num::NonZero;
+use std::sync::Arc;
 
+use parking_lot::Mutex;
 use veract_protocol::{Hash, Spawn};
 use wasmtime::{Config, Engine, InstancePre, Linker, Module, OptLevel, Strategy};
 
@@ -9,9 +12,11 @@ use super::compile_plan::{CompileClass, run_compilation};
 use super::imports::{StoreData, define_imports};
 use super::stack::MAX_GUEST_STACK_BYTES;
 use crate::error::{HostError, LoadError};
+use crate::limits::STACK_UNIT_LIMIT;
 use crate::memory::{CHUNK_BYTES, Chunk};
 use crate::process::{Globals, GuestState};
 use crate::rewrite::{Target, analyze_module, encode_module};
+use crate::trace::{ModuleTracer, TraceBuffer};
 
 /// A pointer, and the function reference that it points to.
 const BYTES_PER_TABLE_ELEMENT: usize = 40;
@@ -63,6 +68,7 @@ pub struct CompiledModule {
     max_page_count: u32,
     /// The memory that the table takes in each instance once all its elements were called.
     pub table_bytes: usize,
+    pub tracer: Option<ModuleTracer>,
 }
 
 impl CompiledModule {
@@ -103,21 +109,29 @@ pub struct Compiler {
     baseline_linker: Linker<StoreData>,
     /// Off, because the code runs slower. On, compilation is faster (journal/module-profile.md).
     pub is_baseline_only: bool,
+    /// If present, modules are traced into it.
+    pub trace_buffer: Option<Arc<Mutex<TraceBuffer>>>,
 }
 
 impl Compiler {
-    pub fn new() -> Result<Self, HostError> {
+    pub fn new(is_tracing: bool) -> Result<Self, HostError> {
         Ok(Self {
-            optimizing_linker: build_linker(Strategy::Cranelift)?,
-            baseline_linker: build_linker(Strategy::Winch)?,
+            optimizing_linker: build_linker(Strategy::Cranelift, is_tracing)?,
+            baseline_linker: build_linker(Strategy::Winch, is_tracing)?,
             is_baseline_only: false,
+            trace_buffer: is_tracing.then(Arc::default),
         })
     }
 
     pub fn compile_module(&self, hash: Hash, bytes: &[u8]) -> Result<CompiledModule, LoadError> {
-        let info = analyze_module(bytes)?;
+        let mut info = analyze_module(bytes)?;
+        let tracer = (self.trace_buffer.clone())
+            .map(|buffer| ModuleTracer::attach(hash, bytes, &mut info, buffer));
         let class = CompileClass::from_module(&info);
-        let linker = if self.is_baseline_only || class == CompileClass::Baseline {
+        // The class does not price the instrumentation of a traced module.
+        let is_expensive =
+            class == CompileClass::Baseline || (class == CompileClass::Slow && tracer.is_some());
+        let linker = if self.is_baseline_only || is_expensive {
             &self.baseline_linker
         } else {
             &self.optimizing_linker
@@ -140,6 +154,7 @@ impl Compiler {
             initial_page_count: info.initial_page_count,
             max_page_count: info.max_page_count,
             table_bytes: info.get_table_size() as usize * BYTES_PER_TABLE_ELEMENT,
+            tracer,
         })
     }
 }
@@ -153,7 +168,7 @@ fn compile_binary(engine: &Engine, bytes: &[u8]) -> wasmtime::Result<Module> {
     unsafe { Module::deserialize(engine, artifact) }
 }
 
-fn build_linker(strategy: Strategy) -> Result<Linker<StoreData>, HostError> {
+fn build_linker(strategy: Strategy, is_tracing: bool) -> Result<Linker<StoreData>, HostError> {
     let mut config = Config::new();
     config.strategy(strategy);
     // A memory never moves and its whole 32-bit address range is reserved, so the engine checks
@@ -161,7 +176,8 @@ fn build_linker(strategy: Strategy) -> Result<Linker<StoreData>, HostError> {
     config.memory_reservation(1 << 32).memory_may_move(false).signals_based_traps(true);
     config.max_wasm_stack(MAX_GUEST_STACK_BYTES).async_stack_size(MAX_GUEST_STACK_BYTES);
     // Backtraces are not part of a result, and capturing them makes traps slow.
-    config.wasm_backtrace_max_frames(None).generate_address_map(false);
+    let max_frame_count = NonZero::new(STACK_UNIT_LIMIT as usize).filter(|_| is_tracing);
+    config.wasm_backtrace_max_frames(max_frame_count).generate_address_map(false);
     // Guests arrive optimized. Cranelift's own optimizer gains little on them, and can make
     // compile time quadratic in ways that validation cannot see (journal/vm-rewrite.md).
     config.cranelift_opt_level(OptLevel::None);

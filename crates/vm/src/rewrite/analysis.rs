@@ -2,15 +2,17 @@
 
 use wasmparser::{
     ConstExpr, DataKind, DataSectionReader, ElementItems, ElementKind, ElementSectionReader,
-    ExportSectionReader, ExternalKind, FuncType, GlobalSectionReader, ImportSectionReader,
+    ExportSectionReader, ExternalKind, FuncType, GlobalSectionReader, Import, ImportSectionReader,
     MemoryType, Operator, Parser, Payload, TableType, TypeRef, TypeSectionReader, ValType,
     ValidPayload, Validator, WasmFeatures,
 };
 
 use super::error::{ModuleError, check_limit, truncate_text};
 use super::exports;
+use super::import_advice::advise_on_imports;
 use super::limits::*;
 use super::profile::{FunctionProfile, profile_function};
+use super::tracing::LogFunctions;
 
 const MODULE_HEADER: &[u8] = b"\0asm\x01\0\0\0";
 
@@ -51,6 +53,8 @@ pub(crate) struct ModuleInfo<'a> {
     pub data_segments: Vec<(usize, &'a [u8])>,
     pub handle_function: u32,
     pub start_function: Option<u32>,
+    /// Present if the node-local rewrite adds the instrumentation for debugging.
+    pub log_functions: Option<LogFunctions>,
 }
 
 /// Validates a module that storage may hold.
@@ -154,20 +158,20 @@ impl<'a> ModuleInfo<'a> {
     }
 
     fn read_imports(&mut self, section: ImportSectionReader) -> Result<(), ModuleError> {
-        check_limit("import count", section.count().into(), MAX_IMPORT_COUNT)?;
-        for import in section.into_imports() {
+        for import in section.clone().into_imports() {
             let import = import?;
-            let ("veract", TypeRef::Func(type_index), Some(parameters)) =
-                (import.module, import.ty, get_host_parameters(import.name))
-            else {
+            let Some((type_index, parameters)) = find_host_function(&import) else {
                 let (module, name) = (truncate_text(import.module), truncate_text(import.name));
-                return Err(ModuleError::UnknownImport { module, name });
+                let advice =
+                    advise_on_imports(section, |import| find_host_function(import).is_some());
+                return Err(ModuleError::UnknownImport { module, name, advice });
             };
             check_signature(import.name, &self.types[type_index as usize], parameters)?;
             self.function_types.push(type_index);
             self.import_count += 1;
         }
-        Ok(())
+        // A module that uses `wasm-bindgen` may have hundreds, and their names are the better error.
+        check_limit("import count", section.count().into(), MAX_IMPORT_COUNT)
     }
 
     fn read_memory(&mut self, memory: MemoryType) -> Result<(), ModuleError> {
@@ -242,6 +246,12 @@ impl<'a> ModuleInfo<'a> {
         }
         Ok(())
     }
+}
+
+/// Returns the type index of `import` and the expected parameters, if it names a host function.
+fn find_host_function(import: &Import) -> Option<(u32, &'static [ValType])> {
+    let ("veract", TypeRef::Func(type_index)) = (import.module, import.ty) else { return None };
+    Some((type_index, get_host_parameters(import.name)?))
 }
 
 /// The parameter types of the host function `name`. No host function has a result.

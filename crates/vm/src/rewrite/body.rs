@@ -10,6 +10,7 @@ use super::operators::{
     classify_float_arithmetic, classify_store, get_replacement, is_run_terminator,
 };
 use super::profile::FunctionProfile;
+use super::tracing::FunctionTracer;
 use super::{ModuleError, ModuleInfo, Target, node_local};
 
 const CANONICAL_NAN_F32: u32 = 0x7fc0_0000;
@@ -32,9 +33,20 @@ pub(super) fn instrument_function(
     let block_type =
         result_type.map_or(BlockType::Empty, |result| BlockType::Result(convert_type(*result)));
 
+    let tracer = FunctionTracer { info, layout, function_index };
+    let emit_charge = |sink: &mut InstructionSink, cost| {
+        layout.emit_fuel_charge(sink, cost);
+        tracer.emit_charge(sink, cost);
+    };
+    let emit_exit = |sink: &mut InstructionSink| {
+        layout.emit_frame_exit(sink, profile.frame_units);
+        tracer.emit_exit(sink);
+    };
+
     let sink = &mut function.instructions();
     layout.emit_frame_entry(sink, profile.frame_units);
-    layout.emit_fuel_charge(sink, profile.local_count + run_lengths.next().unwrap_or(0));
+    tracer.emit_entry(sink);
+    emit_charge(sink, profile.local_count + run_lengths.next().unwrap_or(0));
     layout.emit_fuel_check(sink);
     sink.block(block_type);
 
@@ -44,19 +56,19 @@ pub(super) fn instrument_function(
         let (operator, start) = operators.read_with_offset()?;
         let range = start - body_offset..operators.original_position() - body_offset;
         if matches!(operator, Operator::Return) {
-            layout.emit_frame_exit(&mut function.instructions(), profile.frame_units);
+            emit_exit(&mut function.instructions());
         }
         emit_operator(&mut function, layout, &locals, &operator, &profile.body.as_bytes()[range])?;
         if is_run_terminator(&operator)
             && let Some(run_length) = run_lengths.next()
         {
-            layout.emit_fuel_charge(&mut function.instructions(), run_length);
+            emit_charge(&mut function.instructions(), run_length);
         }
         if needs_fuel_check(&operator, info.import_count) {
             layout.emit_fuel_check(&mut function.instructions());
         }
     }
-    layout.emit_frame_exit(&mut function.instructions(), profile.frame_units);
+    emit_exit(&mut function.instructions());
     function.instructions().end();
     Ok(function)
 }

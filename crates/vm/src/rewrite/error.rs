@@ -19,8 +19,10 @@ pub enum ModuleError {
     )]
     FunctionTooComplex { index: u32, cost: u64, limit: u64 },
     /// An import is not a function of the guest ABI.
-    #[error("import {module:?}.{name:?} is not a host function of the \"veract\" guest ABI")]
-    UnknownImport { module: String, name: String },
+    #[error(
+        "import {module:?}.{name:?} is not a host function of the \"veract\" guest ABI: {advice}"
+    )]
+    UnknownImport { module: String, name: String, advice: &'static str },
     /// An imported or exported function does not have the type that the guest ABI specifies.
     #[error("function {name:?} has type {actual}, expected {expected}")]
     WrongSignature { name: String, actual: String, expected: String },
@@ -42,7 +44,7 @@ impl From<wasmparser::BinaryReaderError> for ModuleError {
 }
 
 /// Bounds text taken from a module, whose names may have 100,000 bytes.
-pub(super) fn truncate_text(text: &str) -> String {
+pub(crate) fn truncate_text(text: &str) -> String {
     text.chars().take(200).collect()
 }
 

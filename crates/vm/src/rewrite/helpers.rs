@@ -5,6 +5,7 @@ use wasm_encoder::{BlockType, Function, InstructionSink, ValType};
 
 use super::analysis::MutableGlobal;
 use super::limits::{BULK_FUEL_SHIFT, GROW_FUEL_PER_PAGE};
+use super::tracing::{HookEvent, emit_hook_call};
 use super::{ModuleInfo, Target, node_local};
 
 /// An appended function. Its discriminant is its position among the appended functions and among
@@ -138,7 +139,11 @@ impl Layout {
         sink.local_set(page_count);
         // The page count never exceeds the page limit, so the subtraction cannot wrap.
         sink.local_get(delta).global_get(self.page_limit_global).local_get(page_count).i32_sub();
-        sink.i32_gt_u().if_(BlockType::Empty).i32_const(-1).return_().end();
+        sink.i32_gt_u().if_(BlockType::Empty);
+        if info.log_functions.is_some() {
+            emit_hook_call(sink, info, self, HookEvent::RefusedGrowth, [delta, page_count]);
+        }
+        sink.i32_const(-1).return_().end();
 
         sink.global_get(self.fuel_global).local_get(delta).i64_extend_i32_u();
         sink.i64_const(GROW_FUEL_PER_PAGE.into()).i64_mul().i64_sub().global_set(self.fuel_global);

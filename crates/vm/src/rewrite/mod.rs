@@ -8,6 +8,7 @@ mod body;
 mod branch_table;
 mod error;
 mod helpers;
+mod import_advice;
 pub mod limits;
 mod locals;
 pub(crate) mod node_local;
@@ -15,9 +16,11 @@ mod operators;
 mod optimizer_cost;
 mod profile;
 mod sections;
+pub(crate) mod tracing;
 
 pub(crate) use analysis::{ModuleInfo, analyze_module};
 pub use error::ModuleError;
+pub(crate) use error::truncate_text;
 
 /// Export names of a rewritten module. The rewrite drops the guest's other exports.
 pub mod exports {

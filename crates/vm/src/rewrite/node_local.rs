@@ -16,7 +16,7 @@ use crate::memory::CHUNK_BYTES;
 /// `(kind, payload_length, fuel, page_count, page_limit) -> remaining fuel`.
 pub const ENTER_EXPORT: &str = "veract:enter";
 pub const CONTROL_MEMORY_EXPORT: &str = "veract:control";
-/// A table whose only element the host sets to its `(page_count) -> page_count` resize function.
+/// A table whose first element the host sets to its `(page_count) -> page_count` resize function.
 /// An import would shift every function index.
 pub const RESIZE_TABLE_EXPORT: &str = "veract:resize";
 
@@ -34,7 +34,7 @@ pub const CONTROL_PAGE_COUNT: usize =
     (CHUNK_CARDS_OFFSET + MAX_MEMORY_BYTES / CHUNK_BYTES).div_ceil(PAGE_BYTES);
 pub const CONTROL_MEMORY_INDEX: u32 = 1;
 
-fn address_control_memory(offset: usize) -> MemArg {
+pub(super) fn address_control_memory(offset: usize) -> MemArg {
     MemArg { offset: offset as u64, align: 0, memory_index: CONTROL_MEMORY_INDEX }
 }
 

@@ -9,22 +9,14 @@ use wasmparser::BinaryReader;
 use super::body::instrument_function;
 use super::helpers::{Helper, Layout};
 use super::locals::convert_type;
-use super::{ModuleError, ModuleInfo, Target, exports, node_local};
+use super::{ModuleError, ModuleInfo, Target, exports, node_local, tracing};
 
 const RESIZE_TABLE: TableType = TableType {
     element_type: RefType::FUNCREF,
     table64: false,
-    minimum: 1,
+    minimum: tracing::HOOK_TABLE_INDEX as u64 + 1,
     maximum: None,
     shared: false,
-};
-
-const CONTROL_MEMORY: MemoryType = MemoryType {
-    minimum: node_local::CONTROL_PAGE_COUNT as u64,
-    maximum: Some(node_local::CONTROL_PAGE_COUNT as u64),
-    memory64: false,
-    shared: false,
-    page_size_log2: None,
 };
 
 /// Returns the rewritten module. Custom, start and data count sections are dropped. So is the data
@@ -43,7 +35,7 @@ pub(crate) fn encode_module(info: &ModuleInfo, target: Target) -> Result<Vec<u8>
         writer.module.section(&tables);
     }
     if target == Target::NodeLocal {
-        writer.extend_section(SectionId::Memory, &[CONTROL_MEMORY], Encode::encode)?;
+        writer.extend_section(SectionId::Memory, &[build_control_memory(info)], Encode::encode)?;
     } else {
         writer.copy_section(SectionId::Memory);
     }
@@ -119,6 +111,19 @@ fn build_tables(info: &ModuleInfo, target: Target) -> TableSection {
         section.table(RESIZE_TABLE);
     }
     section
+}
+
+fn build_control_memory(info: &ModuleInfo) -> MemoryType {
+    let counter_page_count =
+        if info.log_functions.is_some() { tracing::count_counter_pages(info) } else { 0 };
+    let minimum = (node_local::CONTROL_PAGE_COUNT + counter_page_count) as u64;
+    MemoryType {
+        minimum,
+        maximum: Some(minimum),
+        memory64: false,
+        shared: false,
+        page_size_log2: None,
+    }
 }
 
 fn encode_zero_global(value_type: &ValType, sink: &mut Vec<u8>) {

@@ -16,5 +16,6 @@ mod reference;
 mod script;
 mod shapes;
 mod state;
+mod tracing;
 mod validation;
 mod version_2;

@@ -1,0 +1,59 @@
+//! Traces and races in scenarios.
+
+use std::collections::BTreeMap;
+
+use veract_harness::{Race, RunOptions, Scenario, ScenarioReport};
+use veract_protocol::{Bytes, SECOND};
+
+/// `a` asks `b` for a message that cancels the trap of its timer.
+const REQUEST: &str = "send='a', data='timer 5000000 trap timed out; send ${b} send ${a} timer 9000000 echo answered'";
+
+fn run_scenario(steps: &str, options: &RunOptions) -> ScenarioReport {
+    let file = format!(
+        "modules = {{}}\nsteps = [{{spawn='a', module='m'}}, {{spawn='b', module='m'}}, {steps}]"
+    );
+    let modules = BTreeMap::from([("m".to_owned(), Bytes::from(veract_examples::STRESS.bytes))]);
+    Scenario::parse(file.as_bytes()).unwrap().run(&modules, options).unwrap()
+}
+
+#[test]
+fn held_messages_wait_while_timers_fire() {
+    let steps = format!(
+        "{{{REQUEST}, hold=true}}, {{advance_ms=5000, hold=true, expect_trap='timed out'}},
+        {{advance_ms=0}}, {{advance_ms=9000, expect_output='answered'}}"
+    );
+    let report = run_scenario(&steps, &RunOptions::default());
+    assert_eq!(report.get_failure(), None);
+    let delivery_counts: Vec<_> = report.steps.iter().map(|step| step.delivery_count).collect();
+    assert_eq!(delivery_counts, [0, 0, 0, 1, 2, 1]);
+}
+
+#[test]
+fn race_finds_a_timer_that_overtakes_a_reply_and_its_seed_reproduces_it() {
+    let steps = format!("{{{REQUEST}}}");
+    let run_race = |seed, race_count, max_delay_us| {
+        let first_race = Race { seed, max_delay_us };
+        run_scenario(&steps, &RunOptions { first_race, race_count, ..RunOptions::default() })
+    };
+    assert_eq!(run_race(0, 0, 60 * SECOND).get_failure(), None);
+    let unreachable = run_race(0, 50, 4 * SECOND);
+    assert_eq!((unreachable.get_failure(), unreachable.race), (None, None));
+
+    let found = run_race(0, 50, 60 * SECOND);
+    assert!(found.get_failure().unwrap().contains("timed out"));
+    let failed_call = &found.steps[2].trace.calls[0];
+    assert_eq!(failed_call.handler, "timer");
+    let repeated = run_race(found.race.unwrap().seed, 1, 60 * SECOND);
+    assert_eq!(repeated.steps[2].trace, found.steps[2].trace);
+}
+
+#[test]
+fn fuel_by_function_is_kept_for_a_failed_step_or_on_request() {
+    let steps = "{send='a', data='echo x'}, {send='a', data='trap y'}";
+    let list_profiled = |is_profiled| {
+        let report = run_scenario(steps, &RunOptions { is_profiled, ..RunOptions::default() });
+        Vec::from_iter(report.steps.iter().map(|step| !step.trace.functions.is_empty()))
+    };
+    assert_eq!(list_profiled(false), [false, false, false, true]);
+    assert_eq!(list_profiled(true), [true; 4]);
+}
