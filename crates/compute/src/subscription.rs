@@ -14,6 +14,8 @@ use crate::{Context, lane::Event, storage, tasks::Io, tentative_blocks::Tentativ
 const RENEWAL_INTERVAL: u64 = 100 * MILLISECOND;
 /// Time between renewals while the leader is unknown.
 const PROBE_INTERVAL: u64 = 25 * MILLISECOND;
+/// A longer gap is read from any replica, so that units that return together do not slow the leader.
+const MAX_LEADER_GAP: Height = 1_024;
 /// Limit of the pushed feeds that wait for a gap to be filled.
 const MAX_BUFFERED_BYTES: usize = 32 << 20;
 
@@ -203,13 +205,11 @@ impl Subscription {
         self.io.count("compute_feed_gap_reads", 1);
         self.io.start_task(async move |io| {
             let read = async {
-                storage::read_feed(
-                    &io,
-                    storage::select_leader(&io)?,
-                    shards,
-                    height + 1..=last_height,
-                )
-                .await
+                let replica = match last_height - height > MAX_LEADER_GAP {
+                    true => storage::select_replica(&io, io.lane)?,
+                    false => storage::select_leader(&io)?,
+                };
+                storage::read_feed(&io, replica, shards, height + 1..=last_height).await
             };
             let feed =
                 read.await.inspect_err(|error| tracing::debug!(%error, "feed read failed")).ok();

@@ -6,7 +6,8 @@ use rand::seq::IndexedRandom;
 use veract_examples::{PlannedSpawn, chain};
 use veract_machine::Peer;
 use veract_protocol::{
-    CascadeId, MILLISECOND, NodeId, NodeRole, NodeStatus, SECOND, ShardId, testing::derive_key,
+    CascadeId, LaneId, MILLISECOND, NodeId, NodeRole, NodeStatus, SECOND, ShardId,
+    testing::derive_key,
 };
 use veract_sim::{CutKind, Fault, Layout};
 
@@ -192,4 +193,57 @@ fn committee_across_regions_is_replaced_within_two_seconds() {
     units.retain(|unit| layout.get_site_index(*unit) == site);
     let [first, _, _] = traffic.measure_fault(Fault::PowerLoss(units));
     assert!(first < normal_latency + 2 * SECOND, "{first} us, normally {normal_latency} us");
+}
+
+#[test]
+fn region_is_cut_off_and_returns() {
+    for site in 0..3 {
+        let layout = Layout::create_standard_size().with_three_regions();
+        let nodes = layout.list_site_nodes(site);
+        let (mut traffic, normal_latency) = Traffic::start(6, layout);
+        let fault = traffic.simulation.world.build_isolation(&nodes);
+        let [first, rest, after] = traffic.measure_fault(fault);
+        assert!(first < 3_500 * MILLISECOND, "site {site}: {first} us");
+        // The remaining sites may be further apart.
+        assert!(rest < 2 * normal_latency, "site {site}: {rest} us, normally {normal_latency} us");
+        // The lanes' leaders and schedulers move back, which pauses them once.
+        assert!(after < normal_latency + SECOND, "site {site}: {after} us");
+        let last_second = traffic.latencies.values().rev().take((SECOND / SEND_INTERVAL) as usize);
+        assert_normal(*last_second.max().unwrap(), normal_latency);
+    }
+}
+
+#[test]
+fn leader_that_is_cut_off_for_a_moment_suspends_no_unit() {
+    let (mut traffic, _) = Traffic::start(7, Layout::create_standard_size());
+    let world = &mut traffic.simulation.world;
+    let leader = Peer::Node(world.find_leader(LaneId::CONTROL).unwrap());
+    let units = world.list_nodes(NodeRole::Compute).into_iter().skip(2);
+    let fault = Fault::Partition {
+        sources: [leader].into(),
+        targets: world
+            .list_nodes(NodeRole::Scheduler)
+            .into_iter()
+            .chain(units)
+            .map(Peer::Node)
+            .collect(),
+        is_symmetric: true,
+        kind: CutKind::Stall,
+    };
+    world.inject_fault(fault, 2 * SECOND);
+    traffic.run_for(4 * SECOND);
+    assert_eq!(traffic.simulation.world.get_count("storage_units_suspended"), 0);
+    traffic.simulation.heal_and_verify();
+}
+
+#[test]
+fn sites_shorten_a_cascade_across_regions() {
+    let layout = Layout::create_standard_size().with_three_regions();
+    let [(_, without_sites), (_, with_sites)] = [false, true].map(|has_registered_sites| {
+        Traffic::start(8, Layout { has_registered_sites, ..layout.clone() })
+    });
+    assert!(
+        4 * with_sites < 3 * without_sites,
+        "{with_sites} us, without sites {without_sites} us"
+    );
 }

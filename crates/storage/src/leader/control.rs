@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use veract_machine::{CONTROL_HEARTBEAT_INTERVAL, ISOLATION_ROUND_COUNT};
 use veract_protocol::{
-    MILLISECOND, NodeId, NodeRole, NodeStatus, Registry, RegistryChange, RegistryVersion, SECOND,
-    ShardId,
+    MILLISECOND, Node, NodeId, NodeRole, NodeStatus, Registry, RegistryChange, RegistryVersion,
+    SECOND, ShardId,
     wire::{Packet, UnitReport},
 };
 
@@ -183,9 +183,7 @@ impl ControlLeader {
         let mut silent = Vec::new();
         for node in context.registry.nodes() {
             let state = self.nodes.entry(node.id).or_default();
-            let is_expected =
-                node.role != NodeRole::Storage && node.status <= NodeStatus::Suspended;
-            if is_expected && now >= state.next_ping {
+            if is_heartbeat_expected(node) && now >= state.next_ping {
                 state.next_ping = now + PING_DELAY.max(now - state.last_heartbeat);
                 silent.push(node.id);
             }
@@ -225,11 +223,25 @@ impl ControlLeader {
         })
     }
 
+    /// Whether most schedulers and compute units reach this leader. Otherwise it may be the one that
+    /// is cut off, and its change would take effect when the partition ends.
+    fn is_majority_heard(&self, registry: &Registry, now: Uptime) -> bool {
+        let nodes = registry.nodes().iter().filter(|node| is_heartbeat_expected(node));
+        let is_heard = |node: &&Node| {
+            let state = self.nodes.get(&node.id);
+            state.is_some_and(|state| now < state.last_heartbeat + JOINT_FAILURE_TIMEOUT)
+        };
+        2 * nodes.clone().filter(is_heard).count() > nodes.count()
+    }
+
     /// Returns a change that gives committees their threshold back.
     fn find_urgent_change(&mut self, context: &mut Context, now: Uptime) -> Option<LivenessChange> {
         let registry = &context.registry;
         let failed = self.list_failed_units(registry, now, STALL_TIMEOUT);
-        if failed.is_empty() || list_stalled_shards(registry, &failed).is_empty() {
+        if failed.is_empty()
+            || list_stalled_shards(registry, &failed).is_empty()
+            || !self.is_majority_heard(registry, now)
+        {
             return None;
         }
         let failed = self.list_failed_units(registry, now, JOINT_FAILURE_TIMEOUT);
@@ -273,6 +285,10 @@ impl ControlLeader {
         }
         self.handover.prepare_change(context, now, &change).then_some(change)
     }
+}
+
+fn is_heartbeat_expected(node: &Node) -> bool {
+    node.role != NodeRole::Storage && node.status <= NodeStatus::Suspended
 }
 
 /// Sends `nodes` the registry records after `version`, if there are any.

@@ -183,7 +183,14 @@ impl GrantManager {
             let delay = if holder.is_some() { FAILBACK_DELAY } else { 0 };
             let available_home =
                 home.filter(|home| self.is_live_for(now, *home, delay) && get_exclusion(home) == 0);
+            // A lane that works in its fallback site returns as a whole, when its committees do.
+            let is_in_site = |home: &NodeId| {
+                registry
+                    .get_lane_site(lane)
+                    .is_none_or(|site| registry.get_site(*home) == Some(site))
+            };
             let target = available_home
+                .filter(|home| holder.is_none() || holder == Some(*home) || is_in_site(home))
                 .or(holder)
                 .or_else(|| self.select_substitute(&registry, now, shard, get_exclusion));
             if let Some(target) = target.filter(|_| target != holder) {
