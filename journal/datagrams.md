@@ -55,4 +55,20 @@ per second and machine. They stay on connections.
 - There is no congestion control beyond the channel windows and the retry backoff.
 - Anyone who can reach the port can flood the one receive buffer, which connections do not share.
 
-For these reasons, and because firewalls must pass UDP, `send_datagrams` is off by default.
+For these reasons `send_datagrams` is off by default.
+
+## Encryption, and paths that fail
+
+The first release had three faults: datagrams were readable, a firewall that blocked UDP stopped the network, and a name
+was resolved only every 20 to 40 s, so settlements took that long after an address changed. The last two have one
+cause: a sender never learned that its datagrams were lost.
+
+| Option | Verdict |
+| --- | --- |
+| `quinn` with unreliable datagrams | Not built or measured. It brings encryption, path validation and congestion control. But it needs a handshake per pair, and acknowledges datagrams, which are the two costs that the table above shows this protocol to save. It would need the same fallback to TCP. |
+| Resolve every second | 200,000 look-ups per second at 1,000 nodes, and no help against a firewall. |
+| Use a path only once it is acknowledged | Every pair would first open a connection. |
+| Assume that it works, request an acknowledgement every 2 s, and use the connection after 500 ms without one | Chosen. By arithmetic, a pair with two frames per second sends a quarter more packets; TCP doubles them. |
+
+Keys last as long as the node keys, and a busy pair would pass AES-GCM's limit of 2^32 random nonces within days. GCM-SIV has
+no such limit in practice, and needs no counter that survives a restart. The gain at 400 nodes was not measured again.

@@ -1,20 +1,33 @@
-//! The format and keys of authenticated UDP datagrams: `sender id || frame || HMAC-SHA256 tag`.
+//! The format and keys of UDP datagrams: `sender id || nonce || AES-256-GCM-SIV(kind || token || frame)`.
 //!
-//! Keys come from X25519 over the two nodes' registered keys, so no handshake is needed. A datagram
-//! is not encrypted, and anyone on the path can replay it to the same receiver.
+//! Keys come from X25519 over the two nodes' registered keys, so no handshake is needed. They last as
+//! long as those keys, which GCM-SIV allows with random nonces. Anyone on the path can replay a
+//! datagram to the same receiver.
 
-use bytes::Bytes;
+use aws_lc_rs::aead::{
+    AES_256_GCM_SIV, Aad, LessSafeKey, MAX_TAG_LEN, NONCE_LEN, Nonce, UnboundKey,
+};
+use aws_lc_rs::{digest, hkdf};
+use borsh::{BorshDeserialize, BorshSerialize};
 use curve25519_dalek::edwards::CompressedEdwardsY;
-use ring::{digest, hkdf, hmac};
 use veract_protocol::{NetworkId, NodeId, PublicKey, SecretKey};
 
 use crate::handshake::WIRE_VERSION;
 
 const KEY_LABEL: &[u8] = b"veract datagram key";
 const SENDER_BYTES: usize = size_of::<u16>();
-const TAG_BYTES: usize = digest::SHA256_OUTPUT_LEN;
-/// The bytes that a datagram adds to its frame.
-pub(crate) const OVERHEAD_BYTES: usize = SENDER_BYTES + TAG_BYTES;
+const PREFIX_BYTES: usize = SENDER_BYTES + NONCE_LEN;
+/// The most bytes that a datagram adds to its frame.
+pub(crate) const OVERHEAD_BYTES: usize = PREFIX_BYTES + 1 + size_of::<u64>() + MAX_TAG_LEN;
+
+/// What precedes the frame, which is empty in probes and acknowledgements.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Header {
+    Plain,
+    /// Asks for an acknowledgement with this token.
+    Request(u64),
+    Acknowledgement(u64),
+}
 
 /// One node's side of the key agreement.
 pub(crate) struct DatagramIdentity {
@@ -27,8 +40,8 @@ pub(crate) struct DatagramIdentity {
 /// The keys between this node and one peer. Each direction has its own, so nothing can be reflected.
 pub(crate) struct DatagramKeys {
     node: NodeId,
-    outbound: hmac::Key,
-    inbound: hmac::Key,
+    outbound: LessSafeKey,
+    inbound: LessSafeKey,
 }
 
 impl DatagramIdentity {
@@ -48,7 +61,7 @@ impl DatagramIdentity {
         let expand_key = |sender: NodeId, receiver: NodeId| {
             let numbers = [WIRE_VERSION, sender.0, receiver.0].map(u16::to_le_bytes);
             let label = [KEY_LABEL, numbers.as_flattened()];
-            secret.expand(&label, hmac::HMAC_SHA256).ok().map(hmac::Key::from)
+            secret.expand(&label, &AES_256_GCM_SIV).ok().map(UnboundKey::from).map(LessSafeKey::new)
         };
         let (outbound, inbound) = (expand_key(self.node, peer)?, expand_key(peer, self.node)?);
         Some(DatagramKeys { node: self.node, outbound, inbound })
@@ -61,20 +74,28 @@ pub(crate) fn read_sender(datagram: &[u8]) -> Option<NodeId> {
 }
 
 impl DatagramKeys {
-    pub fn seal_frame(&self, frame: &[u8]) -> Vec<u8> {
+    pub fn seal_frame(&self, header: Header, frame: &[u8]) -> Vec<u8> {
+        let nonce: [u8; NONCE_LEN] = rand::random();
         let mut datagram = Vec::with_capacity(frame.len() + OVERHEAD_BYTES);
-        datagram.extend(self.node.0.to_le_bytes());
+        (self.node, nonce, header).serialize(&mut datagram).expect("a vector accepts any write");
         datagram.extend_from_slice(frame);
-        let tag = hmac::sign(&self.outbound, &datagram);
-        datagram.extend_from_slice(tag.as_ref());
+        let (nonce, content) = (Nonce::assume_unique_for_key(nonce), &mut datagram[PREFIX_BYTES..]);
+        let tag = self.outbound.seal_in_place_separate_tag(
+            nonce,
+            Aad::from(self.node.0.to_le_bytes()),
+            content,
+        );
+        datagram.extend_from_slice(tag.expect("a datagram is short enough").as_ref());
         datagram
     }
 
-    /// Returns the frame of `datagram` if the peer sealed it for this node.
-    pub fn open_frame(&self, datagram: &[u8]) -> Option<Bytes> {
-        let (content, tag) = datagram.split_last_chunk::<TAG_BYTES>()?;
-        hmac::verify(&self.inbound, content, tag).ok()?;
-        content.get(SENDER_BYTES..).map(Bytes::copy_from_slice)
+    /// Decrypts `datagram` in place, if the peer sealed it for this node.
+    pub fn open_frame<'a>(&self, datagram: &'a mut [u8]) -> Option<(Header, &'a [u8])> {
+        let (prefix, content) = datagram.split_first_chunk_mut::<PREFIX_BYTES>()?;
+        let (sender, nonce) = prefix.split_at(SENDER_BYTES);
+        let nonce = Nonce::try_assume_unique_for_key(nonce).ok()?;
+        let mut content = &*self.inbound.open_in_place(nonce, Aad::from(sender), content).ok()?;
+        Some((Header::deserialize(&mut content).ok()?, content))
     }
 }
 
@@ -93,23 +114,29 @@ mod tests {
     }
 
     #[test]
-    fn only_the_intended_receiver_opens_a_datagram() {
-        let datagram = derive_keys(0, 1, 2).seal_frame(b"frame");
-        assert_eq!(read_sender(&datagram), Some(NodeId(1)));
-        assert_eq!(derive_keys(0, 2, 1).open_frame(&datagram), Some("frame".into()));
+    fn only_the_intended_receiver_reads_a_datagram() {
+        let (header, frame) = (Header::Request(7), b"a frame in plain text".as_slice());
+        let datagram = derive_keys(0, 1, 2).seal_frame(header, frame);
+        assert_eq!(
+            (read_sender(&datagram), datagram.len()),
+            (Some(NodeId(1)), frame.len() + OVERHEAD_BYTES)
+        );
+        assert!(datagram.windows(frame.len()).all(|bytes| bytes != frame));
+        assert_eq!(derive_keys(0, 2, 1).open_frame(&mut datagram.clone()), Some((header, frame)));
         for (network, node, peer) in [(0, 1, 2), (0, 3, 1), (0, 2, 3), (1, 2, 1)] {
-            assert_eq!(derive_keys(network, node, peer).open_frame(&datagram), None);
+            assert_eq!(derive_keys(network, node, peer).open_frame(&mut datagram.clone()), None);
         }
     }
 
     #[test]
     fn changed_and_truncated_datagrams_are_refused() {
-        let (datagram, keys) = (derive_keys(0, 1, 2).seal_frame(b"frame"), derive_keys(0, 2, 1));
+        let datagram = derive_keys(0, 1, 2).seal_frame(Header::Plain, b"frame");
+        let keys = derive_keys(0, 2, 1);
         for index in 0..datagram.len() {
             let mut changed = datagram.clone();
             changed[index] ^= 1;
-            assert_eq!(keys.open_frame(&changed), None);
-            assert_eq!(keys.open_frame(&datagram[..index]), None);
+            assert_eq!(keys.open_frame(&mut changed), None);
+            assert_eq!(keys.open_frame(&mut datagram.clone()[..index]), None);
         }
     }
 

@@ -87,6 +87,8 @@ impl FrameQueue {
 /// pins no receive buffer, and an idle connection holds no memory.
 pub(crate) struct FrameDecoder {
     pub limit: usize,
+    /// Replaces `limit` for the first frame.
+    pub hello_limit: Option<usize>,
     pub reservation: Reservation,
     header: [u8; HEADER_BYTES],
     header_length: usize,
@@ -96,7 +98,7 @@ pub(crate) struct FrameDecoder {
 impl FrameDecoder {
     pub fn new(limit: usize) -> Self {
         let (header, reservation) = Default::default();
-        Self { limit, reservation, header, header_length: 0, body: Vec::new() }
+        Self { limit, hello_limit: None, reservation, header, header_length: 0, body: Vec::new() }
     }
 
     pub fn has_partial_frame(&self) -> bool {
@@ -110,8 +112,9 @@ impl FrameDecoder {
         frames: &mut VecDeque<Bytes>,
     ) -> Result<(), TransportError> {
         while let Some(length) = self.read_header(&mut input) {
-            if length > self.limit {
-                return Err(TransportError::FrameTooLarge { length, limit: self.limit });
+            let limit = self.hello_limit.unwrap_or(self.limit);
+            if length > limit {
+                return Err(TransportError::FrameTooLarge { length, limit });
             }
             let (bytes, rest) = input.split_at(input.len().min(length - self.body.len()));
             input = rest;
@@ -120,7 +123,7 @@ impl FrameDecoder {
                 break;
             }
             frames.push_back(std::mem::take(&mut self.body).into());
-            self.header_length = 0;
+            (self.header_length, self.hello_limit) = (0, None);
         }
         self.reservation.resize(self.body.capacity())
     }

@@ -1,7 +1,7 @@
 //! Opening a connection: TCP, TLS, then one hello frame from the dialer and one in reply.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use rustls::pki_types::ServerName;
@@ -17,7 +17,7 @@ use crate::error::{Refusal, TransportError, run_with_timeout};
 use crate::frame::FrameQueue;
 use crate::receiver::FrameReceiver;
 use crate::sender::FrameSender;
-use crate::socket::{CLIENT_STALL_TIMEOUT, NODE_STALL_TIMEOUT, configure_socket};
+use crate::socket::configure_socket;
 use crate::tls;
 
 /// The version of the hello and of everything inside frames. Peers must agree on it.
@@ -26,11 +26,11 @@ pub const WIRE_VERSION: u16 = 2;
 /// Covers two SYN packets, a second apart. Dialing again is quicker than TCP's next retransmission.
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(1500);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
-const MAX_HELLO_BYTES: usize = 1024;
+pub(crate) const MAX_HELLO_BYTES: usize = 1024;
 
 /// Every version of the hello starts with `version`, so that a mismatch can be named.
 #[derive(BorshSerialize, BorshDeserialize)]
-struct Hello {
+pub(crate) struct Hello {
     version: u16,
     network_id: NetworkId,
     /// Equal in the hellos that a node sends to one peer between two disconnects.
@@ -44,7 +44,7 @@ impl Hello {
     }
 
     /// Checks the peer's hello, and returns its link nonce.
-    fn parse(frame: &[u8], network_id: NetworkId) -> Result<u64, TransportError> {
+    pub fn parse(frame: &[u8], network_id: NetworkId) -> Result<u64, TransportError> {
         let describe = |error| TransportError::MalformedFrame(format!("invalid hello: {error}"));
         let version = u16::deserialize(&mut &*frame).map_err(describe)?;
         if version != WIRE_VERSION {
@@ -105,29 +105,65 @@ impl Connector {
         Ok((receiver.create_sender(MAX_FRAME_BYTES, Reservation::default()), receiver))
     }
 
+    /// Like [`Self::connect`], but saves a round trip: frames may follow the hello at once, and a
+    /// mismatch or refusal closes the connection later. `record_round_trip` gets the time of the
+    /// TCP handshake.
+    pub async fn connect_pipelined(
+        &self,
+        address: &str,
+        node_key: PublicKey,
+        record_round_trip: impl FnOnce(Duration),
+    ) -> Result<(FrameSender, FrameReceiver), TransportError> {
+        let (stream, round_trip) = self.open_stream(address).await?;
+        record_round_trip(round_trip);
+        let handshake = Box::pin(self.send_hello(stream, node_key, rand::random()));
+        let mut receiver = run_with_timeout("handshake", HANDSHAKE_TIMEOUT, handshake).await?;
+        receiver.expected_hello = Some(self.network_id);
+        Ok((receiver.create_sender(MAX_FRAME_BYTES, Reservation::default()), receiver))
+    }
+
     pub(crate) async fn dial(
         &self,
         address: &str,
         node_key: PublicKey,
         link_nonce: u64,
     ) -> Result<Connection, TransportError> {
-        let connect = async { Ok(TcpStream::connect(address).await?) };
-        let stream = run_with_timeout("TCP connect", CONNECT_TIMEOUT, connect).await?;
-        let is_node = self.key.is_some();
-        configure_socket(&stream, if is_node { NODE_STALL_TIMEOUT } else { CLIENT_STALL_TIMEOUT })?;
+        let (stream, _) = self.open_stream(address).await?;
         let handshake = async {
-            let connector =
-                TlsConnector::from(tls::build_client_config(self.key.as_ref(), node_key));
-            // The key identifies the node. The name is neither sent nor checked.
-            let server_name = ServerName::from(stream.peer_addr()?.ip());
-            let (stream, tls) = connector.connect(server_name, stream).await?.into_inner();
-            let mut receiver = FrameReceiver::new(stream, tls.into(), MAX_FRAME_BYTES)?;
-            Hello::new(self.network_id, link_nonce).send(&receiver).await?;
+            let mut receiver = self.send_hello(stream, node_key, link_nonce).await?;
             let peer_link_nonce = Hello::parse(&receiver.receive().await?, self.network_id)?;
             Ok(Connection { receiver, peer_link_nonce })
         };
         // Boxed, so that the handshake's state does not enlarge every idle link's task.
         run_with_timeout("handshake", HANDSHAKE_TIMEOUT, Box::pin(handshake)).await
+    }
+
+    /// Returns a TCP connection, and the time that it took after the resolution of `address`.
+    async fn open_stream(&self, address: &str) -> Result<(TcpStream, Duration), TransportError> {
+        let connect = async {
+            let addresses: Vec<_> = tokio::net::lookup_host(address).await?.collect();
+            let started_at = Instant::now();
+            Ok((TcpStream::connect(&addresses[..]).await?, started_at.elapsed()))
+        };
+        let (stream, round_trip) =
+            run_with_timeout("TCP connect", CONNECT_TIMEOUT, connect).await?;
+        configure_socket(&stream)?;
+        Ok((stream, round_trip))
+    }
+
+    async fn send_hello(
+        &self,
+        stream: TcpStream,
+        node_key: PublicKey,
+        link_nonce: u64,
+    ) -> Result<FrameReceiver, TransportError> {
+        let connector = TlsConnector::from(tls::build_client_config(self.key.as_ref(), node_key));
+        // The key identifies the node. The name is neither sent nor checked.
+        let server_name = ServerName::from(stream.peer_addr()?.ip());
+        let (stream, tls) = connector.connect(server_name, stream).await?.into_inner();
+        let receiver = FrameReceiver::new(stream, tls.into())?;
+        Hello::new(self.network_id, link_nonce).send(&receiver).await?;
+        Ok(receiver)
     }
 }
 
@@ -155,11 +191,10 @@ impl Acceptor {
             let presented_key = tls.peer_certificates().and_then(<[_]>::first);
             let peer_key = presented_key.map(|der| tls::parse_public_key(der)).transpose()?;
             if let Some(runtime) = peer_key.as_ref().and_then(find_runtime) {
-                configure_socket(&stream, NODE_STALL_TIMEOUT)?;
                 let _runtime_guard = runtime.enter();
                 stream = TcpStream::from_std(stream.into_std()?)?;
             }
-            let receiver = FrameReceiver::new(stream, tls.into(), MAX_HELLO_BYTES)?;
+            let receiver = FrameReceiver::new(stream, tls.into())?;
             let connection = self.read_hello(receiver).await?;
             Ok(Request { connection, peer_key, network_id: self.network_id })
         };
@@ -187,8 +222,7 @@ pub(crate) struct Request {
 }
 
 impl Request {
-    pub async fn accept(mut self, link_nonce: u64) -> Result<Connection, TransportError> {
-        self.connection.receiver.decoder.limit = MAX_FRAME_BYTES;
+    pub async fn accept(self, link_nonce: u64) -> Result<Connection, TransportError> {
         Hello::new(self.network_id, link_nonce).send(&self.connection.receiver).await?;
         Ok(self.connection)
     }

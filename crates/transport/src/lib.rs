@@ -11,6 +11,7 @@
 mod budget;
 mod datagram;
 mod endpoint;
+mod entropy;
 mod error;
 mod frame;
 mod handshake;

@@ -11,10 +11,13 @@ use bytes::Bytes;
 use tokio::io::{AsyncRead, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::net::tcp::OwnedReadHalf;
+use veract_protocol::NetworkId;
+use veract_protocol::limits::MAX_FRAME_BYTES;
 
 use crate::budget::Reservation;
 use crate::error::TransportError;
 use crate::frame::FrameDecoder;
+use crate::handshake::{Hello, MAX_HELLO_BYTES};
 use crate::sender::FrameSender;
 use crate::session::Session;
 
@@ -31,18 +34,18 @@ pub struct FrameReceiver {
     pub(crate) decoder: FrameDecoder,
     socket: OwnedReadHalf,
     frames: VecDeque<Bytes>,
+    /// The network that the next frame, a hello, must name.
+    pub(crate) expected_hello: Option<NetworkId>,
 }
 
 impl FrameReceiver {
     /// Wraps `stream`, on which `tls` has completed its handshake.
-    pub(crate) fn new(
-        stream: TcpStream,
-        tls: rustls::Connection,
-        frame_limit: usize,
-    ) -> Result<Self, TransportError> {
+    pub(crate) fn new(stream: TcpStream, tls: rustls::Connection) -> Result<Self, TransportError> {
         let (session, socket) = Session::new(stream, tls);
-        let decoder = FrameDecoder::new(frame_limit);
-        let mut receiver = Self { session, decoder, socket, frames: VecDeque::new() };
+        let mut decoder = FrameDecoder::new(MAX_FRAME_BYTES);
+        decoder.hello_limit = Some(MAX_HELLO_BYTES);
+        let mut receiver =
+            Self { session, decoder, socket, frames: VecDeque::new(), expected_hello: None };
         // The handshake's last read may have included frames.
         receiver.decode_ciphertext(&[])?;
         Ok(receiver)
@@ -98,7 +101,15 @@ impl FrameReceiver {
     }
 
     fn decode_ciphertext(&mut self, ciphertext: &[u8]) -> Result<(), TransportError> {
-        self.session.decrypt(ciphertext, |bytes| self.decoder.decode(bytes, &mut self.frames))
+        let decoding =
+            self.session.decrypt(ciphertext, |bytes| self.decoder.decode(bytes, &mut self.frames));
+        if let Some(network_id) = self.expected_hello
+            && let Some(hello) = self.frames.pop_front()
+        {
+            self.expected_hello = None;
+            Hello::parse(&hello, network_id).inspect_err(|_| self.frames.clear())?;
+        }
+        decoding
     }
 }
 

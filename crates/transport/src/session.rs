@@ -9,8 +9,10 @@ use socket2::SockRef;
 use tokio::net::TcpStream;
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::runtime::Handle;
+use tokio::sync::Notify;
 
 use crate::error::TransportError;
+use crate::socket::follow_writes;
 
 /// An upper bound on the bytes that TLS adds to the plaintext of one write.
 const ENCRYPTION_OVERHEAD_BYTES: usize = 256;
@@ -20,6 +22,8 @@ pub(crate) struct Session {
     tls: Mutex<rustls::Connection>,
     socket: OwnedWriteHalf,
     close_reason: OnceLock<TransportError>,
+    /// Signalled by each write.
+    writes: Notify,
     /// The runtime that polls the socket.
     pub runtime: Handle,
 }
@@ -34,6 +38,7 @@ impl Session {
             tls: Mutex::new(tls),
             socket,
             close_reason: OnceLock::new(),
+            writes: Notify::new(),
             runtime: Handle::current(),
         };
         (Arc::new(session), read_half)
@@ -77,6 +82,7 @@ impl Session {
 
     /// Writes what the socket buffer accepts, and removes it from `ciphertext`.
     pub fn write_nonblocking(&self, ciphertext: &mut Vec<u8>) -> io::Result<()> {
+        self.writes.notify_one();
         match self.socket.try_write(ciphertext) {
             Ok(byte_count) => drop(ciphertext.drain(..byte_count)),
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
@@ -91,6 +97,12 @@ impl Session {
             self.write_nonblocking(&mut ciphertext)?;
         }
         Ok(())
+    }
+
+    /// Gives the connection the stall timeout of nodes, until it fails.
+    pub async fn detect_stalls(&self) -> TransportError {
+        let Err(error) = follow_writes(self.socket.as_ref(), &self.writes).await;
+        error.into()
     }
 
     /// Shuts the socket down, which wakes the receiver. Returns the reason of the first call.

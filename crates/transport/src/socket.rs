@@ -1,17 +1,21 @@
 //! Socket options. The kernel detects dead connections, so an idle one costs no timer or wake-up.
 
+use std::convert::Infallible;
 use std::io;
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::time::Duration;
 
 use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::sync::Notify;
+use tokio::time::{sleep, timeout};
 
 /// How long data to a node may stay unacknowledged. TCP doubles its retransmission delay, so after
 /// a longer partition a new connection recovers sooner than the old one.
-pub(crate) const NODE_STALL_TIMEOUT: Duration = Duration::from_secs(3);
-/// The same for client connections, where backpressure keeps the receive window closed for longer.
-pub(crate) const CLIENT_STALL_TIMEOUT: Duration = Duration::from_secs(15);
+const NODE_STALL_TIMEOUT: Duration = Duration::from_secs(3);
+/// The same for clients, whose receive window backpressure keeps closed for longer. It is also the
+/// silence after which an idle connection closes, so it spans several keepalive probes.
+const STALL_TIMEOUT: Duration = Duration::from_secs(15);
 
 /// Idle time before the first keepalive probe.
 const KEEPALIVE_IDLE_TIME: Duration = Duration::from_secs(5);
@@ -63,33 +67,103 @@ fn create_socket(address: SocketAddr, kind: Type) -> io::Result<(Socket, SocketA
     }
 }
 
-/// Returns the next connection, configured for a client. Failures are retried.
+/// Returns the next connection, configured. Failures are retried.
 pub async fn accept_stream(listener: &TcpListener) -> (TcpStream, SocketAddr) {
     loop {
         match listener.accept().await {
             Ok((stream, address)) => {
-                if configure_socket(&stream, CLIENT_STALL_TIMEOUT).is_ok() {
+                if configure_socket(&stream).is_ok() {
                     return (stream, address);
                 }
             }
             Err(error) if error.kind() == io::ErrorKind::ConnectionAborted => {}
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a connection");
-                tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+                sleep(ACCEPT_RETRY_DELAY).await;
             }
         }
     }
 }
 
-/// Disables Nagle's algorithm, and makes the connection fail once it stalls for `stall_timeout`.
-pub(crate) fn configure_socket(stream: &TcpStream, stall_timeout: Duration) -> io::Result<()> {
+/// Disables Nagle's algorithm, and makes the connection fail once it stalls.
+pub(crate) fn configure_socket(stream: &TcpStream) -> io::Result<()> {
     let socket = SockRef::from(stream);
     socket.set_tcp_nodelay(true)?;
     let keepalive = TcpKeepalive::new()
         .with_time(KEEPALIVE_IDLE_TIME)
         .with_interval(KEEPALIVE_INTERVAL)
-        .with_retries(stall_timeout.div_duration_f32(KEEPALIVE_INTERVAL) as u32);
-    #[cfg(target_os = "linux")]
-    socket.set_tcp_user_timeout(Some(stall_timeout))?;
+        .with_retries(
+            (STALL_TIMEOUT - KEEPALIVE_IDLE_TIME).div_duration_f32(KEEPALIVE_INTERVAL) as u32
+        );
+    set_stall_timeout(stream, STALL_TIMEOUT)?;
     socket.set_tcp_keepalive(&keepalive)
+}
+
+/// Applies [`NODE_STALL_TIMEOUT`] after each of `writes`, and lifts it before the first keepalive
+/// probe. Linux has one timeout for both, and the short one would end with a single lost probe.
+pub(crate) async fn follow_writes(stream: &TcpStream, writes: &Notify) -> io::Result<Infallible> {
+    loop {
+        writes.notified().await;
+        set_stall_timeout(stream, NODE_STALL_TIMEOUT)?;
+        while timeout(KEEPALIVE_IDLE_TIME - KEEPALIVE_INTERVAL, writes.notified()).await.is_ok() {
+            // A busy connection wakes this task once per interval, not for each write.
+            sleep(KEEPALIVE_INTERVAL).await;
+        }
+        set_stall_timeout(stream, STALL_TIMEOUT)?;
+    }
+}
+
+#[cfg_attr(not(target_os = "linux"), expect(unused_variables))]
+fn set_stall_timeout(stream: &TcpStream, timeout: Duration) -> io::Result<()> {
+    #[cfg(target_os = "linux")]
+    SockRef::from(stream).set_tcp_user_timeout(Some(timeout))?;
+    Ok(())
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use socket2::SockFilter;
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+    use super::*;
+
+    /// The BPF instruction `ret #0`, which drops every packet.
+    const DROP_PACKET: SockFilter = SockFilter::new(0x06, 0, 0, 0);
+
+    /// Writes one byte to a peer that drops every packet for `loss_time` from `loss_delay` on, and
+    /// returns whether the connection survives.
+    async fn survives_loss(loss_delay: Duration, loss_time: Duration) -> bool {
+        let listener = bind_listener(([127, 0, 0, 1], 0).into()).unwrap();
+        let mut stream = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        let (mut peer, writes) = (listener.accept().await.unwrap().0, Notify::new());
+        configure_socket(&stream).unwrap();
+        if !loss_delay.is_zero() {
+            stream.write_all(&[0]).await.unwrap();
+            peer.read_u8().await.unwrap();
+        }
+        writes.notify_one();
+        let lose_packets = async {
+            sleep(loss_delay).await;
+            SockRef::from(&peer).attach_filter(&[DROP_PACKET]).unwrap();
+            if loss_delay.is_zero() {
+                stream.try_write(&[0]).unwrap();
+            }
+            sleep(loss_time).await;
+        };
+        tokio::select! {
+            biased;
+            _ = follow_writes(&stream, &writes) => false,
+            _ = stream.readable() => false,
+            () = lose_packets => true,
+        }
+    }
+
+    #[tokio::test]
+    async fn lost_keepalive_probes_keep_a_connection_that_lost_data_would_end() {
+        let outcomes = tokio::join!(
+            survives_loss(KEEPALIVE_INTERVAL, KEEPALIVE_IDLE_TIME + 2 * KEEPALIVE_INTERVAL),
+            survives_loss(Duration::ZERO, 3 * NODE_STALL_TIMEOUT),
+        );
+        assert_eq!(outcomes, (true, false));
+    }
 }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::client::{AlwaysResolvesClientRawPublicKeys, Resumption};
-use rustls::crypto::{CryptoProvider, WebPkiSupportedAlgorithms, ring};
+use rustls::crypto::{CryptoProvider, WebPkiSupportedAlgorithms, aws_lc_rs};
 use rustls::pki_types::{CertificateDer, ServerName, SubjectPublicKeyInfoDer, UnixTime};
 use rustls::server::AlwaysResolvesServerRawPublicKeys;
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
@@ -17,6 +17,8 @@ use rustls::{
     PeerIncompatible, ServerConfig, SignatureScheme,
 };
 use veract_protocol::{PublicKey, SecretKey};
+
+use crate::entropy::{ThreadRandom, X25519Group};
 
 /// DER prefix of an Ed25519 `SubjectPublicKeyInfo` (RFC 8410, section 4).
 const PUBLIC_KEY_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
@@ -66,7 +68,8 @@ pub(crate) fn build_server_config(key: Arc<CertifiedKey>) -> Arc<ServerConfig> {
 /// Converts a node key to the form in which rustls signs with it.
 pub(crate) fn convert_secret_key(key: &SecretKey) -> Arc<CertifiedKey> {
     let secret_der = [SECRET_KEY_PREFIX, &key.to_seed()].concat();
-    let signer = ring::sign::any_eddsa_type(&secret_der.into()).expect("every seed is a valid key");
+    let signer =
+        aws_lc_rs::sign::any_eddsa_type(&secret_der.into()).expect("every seed is a valid key");
     let public_der = [PUBLIC_KEY_PREFIX, key.public_key().0.as_slice()].concat();
     Arc::new(CertifiedKey::new(vec![public_der.into()], signer))
 }
@@ -77,12 +80,13 @@ pub(crate) fn parse_public_key(der: &[u8]) -> Result<PublicKey, Error> {
     bytes.map(PublicKey).ok_or(Error::InvalidCertificate(CertificateError::BadEncoding))
 }
 
-#[allow(deprecated, reason = "all traffic is public data, so it needs no post-quantum secrecy")]
+/// All traffic is public data, so it needs no post-quantum secrecy.
 fn build_provider() -> Arc<CryptoProvider> {
     Arc::new(CryptoProvider {
-        cipher_suites: vec![ring::cipher_suite::TLS13_AES_128_GCM_SHA256],
-        kx_groups: vec![ring::kx_group::X25519],
-        ..ring::default_provider()
+        cipher_suites: vec![aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256],
+        kx_groups: vec![&X25519Group],
+        secure_random: &ThreadRandom,
+        ..aws_lc_rs::default_provider()
     })
 }
 

@@ -326,3 +326,59 @@ async fn datagrams_need_no_connection_and_come_only_from_registered_nodes() {
     assert!(!first.endpoint.send_datagram(NodeId(3), b"unregistered"));
     assert!(!second.endpoint.send_datagram(NodeId(1), b"disabled"));
 }
+
+impl TestNode {
+    fn listen_udp(&self) {
+        self.endpoint.listen_udp(self.contact.address.parse().unwrap(), true).unwrap();
+    }
+
+    /// Sends frames to node 2 until `send_datagram` returns `is_sent`.
+    async fn send_datagrams_until(&self, is_sent: bool) {
+        let send_frames = async {
+            while self.endpoint.send_datagram(NodeId(2), b"frame") != is_sent {
+                tokio::time::sleep(Duration::from_millis(10)).await;
+            }
+        };
+        timeout(Duration::from_secs(10), send_frames).await.expect("the path's state changes");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn frames_use_the_connection_while_datagrams_do_not_arrive() {
+    let (_registry, first, mut second) = start_pair();
+    first.listen_udp();
+    first.send_datagrams_until(false).await;
+    second.listen_udp();
+    first.send_datagrams_until(true).await;
+    assert_eq!(second.receive_event().await, Event::Datagram(NodeId(1), "frame".into()));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn datagrams_follow_a_node_to_its_new_address() {
+    let (registry, first, _second) = start_pair();
+    first.listen_udp();
+    first.send_datagrams_until(false).await;
+    let mut moved = TestNode::start(&registry, 2, Limits::default());
+    moved.listen_udp();
+    first.send_datagrams_until(true).await;
+    assert_eq!(moved.receive_event().await, Event::Datagram(NodeId(1), "frame".into()));
+}
+
+#[tokio::test]
+async fn pipelined_connection_carries_large_frames_and_names_a_mismatch() {
+    let (_registry, mut node, _) = start_pair();
+    let Contact { address, key } = node.contact.clone();
+    let connect = async |network_id| {
+        Connector::anonymous(network_id).connect_pipelined(&address, key, drop).await.unwrap()
+    };
+    let ((sender, mut receiver), frame) =
+        (connect(NETWORK_ID).await, Bytes::from(vec![1; 100_000]));
+    sender.send(frame.clone()).unwrap();
+    let Event::Frame(peer, received) = node.receive_event().await else { panic!("no frame") };
+    node.send_frame(peer, received);
+    assert_eq!(receiver.receive().await.unwrap(), frame);
+
+    let (_sender, mut receiver) = connect(NetworkId([8; 32])).await;
+    let error = receiver.receive().await.unwrap_err();
+    assert!(matches!(error, TransportError::NetworkMismatch { .. }), "{error}");
+}

@@ -193,11 +193,13 @@ impl LinkTask {
             state.is_connected = true;
             state.sender.clone()
         };
-        sender.attach_session(receiver.session.clone());
+        let session = receiver.session.clone();
+        sender.attach_session(session.clone());
         let (error, replacement) = tokio::select! {
             Err(error) = self.endpoint.read_frames(Peer::Node(self.peer), &mut receiver) => {
                 (error, None)
             }
+            error = session.detect_stalls() => (error, None),
             request = wait_for_replacement(requests, peer_link_nonce) => {
                 (TransportError::Closed, request)
             }

@@ -4,6 +4,7 @@ mod client;
 mod link;
 mod link_history;
 mod listener;
+mod path;
 mod udp;
 
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -262,11 +263,11 @@ impl Endpoint {
         self.handler.handle_frames(source, frames).await
     }
 
-    /// Delivers frames from `source` until the connection fails.
     fn get_runtime(&self, node: NodeId) -> &Handle {
         &self.node_runtimes[usize::from(node.0) % self.node_runtimes.len()]
     }
 
+    /// Delivers frames from `source` until the connection fails.
     async fn read_frames(
         &self,
         source: Peer,

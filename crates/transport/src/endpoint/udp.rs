@@ -7,16 +7,17 @@ use std::io;
 use std::net::{SocketAddr, UdpSocket};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use bytes::Bytes;
 use foldhash::HashMap;
 use parking_lot::{Mutex, RwLock};
-use rustix::net::{RecvFlags, SendFlags, recv, sendto};
+use rustix::net::{RecvFlags, SendFlags, recvfrom, sendto};
 use veract_protocol::NodeId;
 
 use super::Endpoint;
-use crate::datagram::{DatagramKeys, OVERHEAD_BYTES, read_sender};
+use super::path::{Action, Path};
+use crate::datagram::{DatagramKeys, Header, OVERHEAD_BYTES, read_sender};
 use crate::socket::bind_udp_socket;
 
 /// A frame also uses the connection if its datagram would exceed the path's MTU.
@@ -25,8 +26,6 @@ const MAX_DATAGRAM_BYTES: usize = 16 << 10;
 const MAX_RECEIVED_DATAGRAMS: usize = 32;
 /// Datagrams to one node that wait for its address.
 const MAX_UNSENT_DATAGRAMS: usize = 16;
-/// Time after which a host name is resolved again, randomized by up to this much more.
-const ADDRESS_LIFETIME: Duration = Duration::from_secs(20);
 
 pub(super) struct UdpEndpoint {
     socket: UdpSocket,
@@ -37,16 +36,15 @@ pub(super) struct UdpEndpoint {
 
 struct UdpPeer {
     keys: DatagramKeys,
-    /// As in the registry: a host name or IP address, and a port.
-    registered_address: String,
     route: Mutex<Route>,
 }
 
 struct Route {
     address: Option<SocketAddr>,
-    resolve_at: Instant,
-    /// `None` once the first resolution has ended.
-    unsent: Option<Vec<Vec<u8>>>,
+    path: Path,
+    is_resolving: bool,
+    /// The datagrams that wait for the resolution in progress.
+    unsent: Vec<Vec<u8>>,
 }
 
 impl Endpoint {
@@ -73,21 +71,53 @@ impl Endpoint {
             return false;
         };
         let Some(peer) = self.find_udp_peer(udp, node) else { return false };
-        let (datagram, now) = (peer.keys.seal_frame(frame), Instant::now());
-        let mut route = peer.route.lock();
-        if now >= route.resolve_at {
-            route.resolve_at = now + ADDRESS_LIFETIME.mul_f32(rand::random_range(1.0..2.0));
-            self.get_runtime(node).spawn(udp.clone().resolve_address(peer.clone()));
-        }
-        let is_sent = if let Some(address) = route.address {
-            drop(route);
-            udp.send_to(&datagram, address)
-        } else {
-            let unsent = route.unsent.as_mut().filter(|unsent| unsent.len() < MAX_UNSENT_DATAGRAMS);
-            unsent.map(|unsent| unsent.push(datagram)).is_some()
+        let (action, address) = {
+            let mut route = peer.route.lock();
+            (route.path.choose_action(Instant::now()), route.address)
+        };
+        let is_sent = match action {
+            Action::Send(token) => {
+                let datagram =
+                    peer.keys.seal_frame(token.map_or(Header::Plain, Header::Request), frame);
+                let is_sent = match address {
+                    Some(address) => udp.send_to(&datagram, address),
+                    None => self.send_after_resolution(udp, node, &peer, datagram),
+                };
+                // The request must leave even if its frame exceeds the path's MTU.
+                if let Some((token, address)) = token.zip(address).filter(|_| !is_sent) {
+                    udp.send_to(&peer.keys.seal_frame(Header::Request(token), &[]), address);
+                }
+                is_sent
+            }
+            Action::Probe(token) => {
+                let probe = peer.keys.seal_frame(Header::Request(token), &[]);
+                self.send_after_resolution(udp, node, &peer, probe);
+                false
+            }
+            Action::UseConnection => false,
         };
         self.counters.sent_datagrams.fetch_add(is_sent.into(), Ordering::Relaxed);
         is_sent
+    }
+
+    /// Resolves the registered address of `node`, and then sends `datagram`. Returns false if too
+    /// many wait.
+    fn send_after_resolution(
+        &self,
+        udp: &Arc<UdpEndpoint>,
+        node: NodeId,
+        peer: &Arc<UdpPeer>,
+        datagram: Vec<u8>,
+    ) -> bool {
+        let Some(contact) = self.handler.find_contact(node) else { return false };
+        let mut route = peer.route.lock();
+        if !std::mem::replace(&mut route.is_resolving, true) {
+            self.get_runtime(node)
+                .spawn(udp.clone().resolve_address(peer.clone(), contact.address));
+        }
+        let has_room = route.unsent.len() < MAX_UNSENT_DATAGRAMS;
+        route.unsent.extend(has_room.then_some(datagram));
+        has_room
     }
 
     /// Returns `None` unless `node` is registered now.
@@ -97,8 +127,9 @@ impl Endpoint {
             return Some(peer.clone());
         }
         let keys = self.datagram_identity.derive_keys(node, contact.key)?;
-        let route = Route { address: None, resolve_at: Instant::now(), unsent: Some(Vec::new()) };
-        let peer = UdpPeer { keys, registered_address: contact.address, route: Mutex::new(route) };
+        let path = Path::new(Instant::now());
+        let route = Route { address: None, path, is_resolving: false, unsent: Vec::new() };
+        let peer = UdpPeer { keys, route: Mutex::new(route) };
         Some(udp.peers.write().entry(node).or_insert(Arc::new(peer)).clone())
     }
 
@@ -108,9 +139,13 @@ impl Endpoint {
             let mut frames = Vec::new();
             for index in 0..MAX_RECEIVED_DATAGRAMS {
                 let flags = if index == 0 { RecvFlags::empty() } else { RecvFlags::DONTWAIT };
-                let Ok((length, _)) = recv(&udp.socket, &mut buffer[..], flags) else { break };
-                match self.open_datagram(udp, &buffer[..length]) {
-                    Some(frame) => frames.push(frame),
+                let Ok((length, _, source)) = recvfrom(&udp.socket, &mut buffer[..], flags) else {
+                    break;
+                };
+                let source = source.and_then(|source| source.try_into().ok());
+                match self.handle_datagram(udp, source, &mut buffer[..length]) {
+                    Some((_, [])) => {}
+                    Some((sender, frame)) => frames.push((sender, Bytes::copy_from_slice(frame))),
                     None => _ = self.counters.invalid_datagrams.fetch_add(1, Ordering::Relaxed),
                 }
             }
@@ -119,9 +154,27 @@ impl Endpoint {
         }
     }
 
-    fn open_datagram(&self, udp: &UdpEndpoint, datagram: &[u8]) -> Option<(NodeId, Bytes)> {
+    /// Acts on the header of a valid `datagram`, and returns its sender and frame.
+    fn handle_datagram<'a>(
+        &self,
+        udp: &UdpEndpoint,
+        source: Option<SocketAddr>,
+        datagram: &'a mut [u8],
+    ) -> Option<(NodeId, &'a [u8])> {
         let sender = read_sender(datagram)?;
-        Some((sender, self.find_udp_peer(udp, sender)?.keys.open_frame(datagram)?))
+        let peer = self.find_udp_peer(udp, sender)?;
+        let (header, frame) = peer.keys.open_frame(datagram)?;
+        match header {
+            Header::Plain => {}
+            // The answer is no larger than the request, so a replay with a false source amplifies nothing.
+            Header::Request(token) => {
+                udp.send_to(&peer.keys.seal_frame(Header::Acknowledgement(token), &[]), source?);
+            }
+            Header::Acknowledgement(token) => {
+                peer.route.lock().path.handle_acknowledgement(Instant::now(), token)
+            }
+        }
+        Some((sender, frame))
     }
 }
 
@@ -132,8 +185,8 @@ impl UdpEndpoint {
     }
 
     /// A failure keeps the previous address.
-    async fn resolve_address(self: Arc<Self>, peer: Arc<UdpPeer>) {
-        let addresses = tokio::net::lookup_host(&peer.registered_address).await;
+    async fn resolve_address(self: Arc<Self>, peer: Arc<UdpPeer>, registered_address: String) {
+        let addresses = tokio::net::lookup_host(registered_address).await;
         let is_reachable = |address: &SocketAddr| {
             address.is_ipv4() == self.local_address.is_ipv4()
                 || self.local_address.ip() == std::net::Ipv6Addr::UNSPECIFIED
@@ -142,8 +195,9 @@ impl UdpEndpoint {
         let address =
             addresses.into_iter().flatten().filter(is_reachable).min_by_key(SocketAddr::is_ipv6);
         let mut route = peer.route.lock();
-        route.address = address.or(route.address);
-        if let Some((unsent, address)) = route.unsent.take().zip(address) {
+        (route.address, route.is_resolving) = (address.or(route.address), false);
+        let unsent = std::mem::take(&mut route.unsent);
+        if let Some(address) = route.address {
             unsent.iter().for_each(|datagram| _ = self.send_to(datagram, address));
         }
     }
