@@ -1,18 +1,24 @@
 //! Verification of a whole cascade: every sender and every receiver is replayed.
 
-use std::collections::BTreeMap;
+use std::{
+    collections::BTreeMap,
+    sync::atomic::{AtomicUsize, Ordering::Relaxed},
+};
 
 use serde::Serialize;
 use veract_protocol::{
-    self as protocol, HashedEntry, Message, MessageId, ProcessId, Slot, Status, Timestamp, ensure,
-    limits::check_limit,
+    self as protocol, HashedEntry, Message, MessageId, ProcessId, SentMessages, Slot, Status,
+    Timestamp, ensure, limits::check_limit,
 };
 use veract_vm::Process;
 
-use crate::{Error, Level, Result, SlotEffects, Verifier, parallel::map_parallel};
+use crate::{Error, Level, LogDetail, Result, SlotEffects, Verifier, parallel::map_parallel};
 
 /// The largest cascade that is verified. A process may send messages without end.
 pub const MAX_CASCADE_MESSAGES: usize = 100_000;
+
+/// Hops of one process that are at most this many slots apart are read together.
+const MAX_SLOT_GAP: Slot = 16;
 
 /// One certified message of a cascade, with the result of its replay.
 #[derive(Clone, Debug, Serialize)]
@@ -59,8 +65,22 @@ impl CascadeReport {
     }
 }
 
-/// A certified entry, and the message whose execution sent it.
-type Hop = (HashedEntry, Option<MessageId>);
+/// A message, the unproven slot that the source reports for it, and the message that sent it.
+struct Hop {
+    slot: Slot,
+    message_id: MessageId,
+    parent: Option<MessageId>,
+}
+
+/// The hops of one depth, by process.
+type Hops = BTreeMap<ProcessId, Vec<Hop>>;
+
+/// The replay of one process's hops.
+struct ReplayedHops {
+    state: Process,
+    level: Level,
+    messages: Vec<(VerifiedMessage, SentMessages)>,
+}
 
 impl Verifier<'_> {
     /// Verifies the cascade to which `message_id` belongs, from its first message to its last.
@@ -72,7 +92,9 @@ impl Verifier<'_> {
         let mut report =
             CascadeReport { level: Level::Full, messages: Vec::new(), pending: Vec::new() };
         let mut states = BTreeMap::new();
-        let mut hops = vec![(self.find_first_entry(entry)?, None)];
+        let first = self.find_first_entry(entry)?;
+        let hop = Hop { slot: first.slot, message_id: first.message_id(), parent: None };
+        let mut hops = Hops::from([(first.process(), vec![hop])]);
         while !hops.is_empty() {
             hops = self.replay_hops(hops, level, &mut states, &mut report)?;
         }
@@ -83,16 +105,6 @@ impl Verifier<'_> {
             "message {message_id} is in the log, but the replay of its senders does not send it"
         );
         Ok(report)
-    }
-
-    fn find_entry(
-        &self,
-        message_id: MessageId,
-        target: Option<ProcessId>,
-    ) -> Result<Option<HashedEntry>> {
-        Ok(self
-            .find_message(message_id, target)?
-            .and_then(|assignment| assignment.entries().next().cloned()))
     }
 
     /// Follows the claimed senders of `entry` back to a client message or timer.
@@ -117,62 +129,111 @@ impl Verifier<'_> {
     /// Replays the hops of one depth and returns those of the next.
     fn replay_hops(
         &self,
-        mut hops: Vec<Hop>,
+        hops: Hops,
         level: Level,
         states: &mut BTreeMap<ProcessId, Process>,
         report: &mut CascadeReport,
-    ) -> Result<Vec<Hop>> {
-        hops.sort_by_key(|(entry, _)| (entry.timestamp, entry.slot));
-        let (depth, mut outbox) = (report.depth() + 1, Vec::new());
-        for (entry, parent) in hops {
-            let (process, slot, message_id) = (entry.process(), entry.slot, entry.message_id());
-            let mut state = match states.remove(&process).filter(|state| state.slot() < slot) {
-                Some(state) => state,
-                None => {
-                    let (state, level) = self.load_state(process, slot.saturating_sub(1), level)?;
-                    report.level = report.level.min(level);
-                    state
-                }
-            };
-            self.advance_state(&mut state, slot.saturating_sub(1))?;
-            let result = self.apply_entry(&mut state, &self.read_entry(process, slot)?)?.result;
-            ensure!(
-                result.message_id == message_id,
-                InvalidProof,
-                "slot {slot} of process {process} has two assignments"
-            );
-            let effects = SlotEffects::new(&result, VerifiedMessage::MAX_OUTPUT_BYTES);
-            outbox.extend(
-                result.outbox.into_iter().map(|(target, child)| (target, child, message_id)),
-            );
-            let (status, mut output) = (result.outcome.status, result.outcome.output);
-            output.truncate(VerifiedMessage::MAX_OUTPUT_BYTES);
-            report.messages.push(VerifiedMessage {
-                message_id,
-                parent,
-                depth,
-                process,
-                slot,
-                timestamp: entry.timestamp,
-                status,
-                output: String::from_utf8_lossy(&output).into_owned(),
-                effects,
-                state_root: state.get_state_root(),
+    ) -> Result<Hops> {
+        let (depth, hop_count) = (report.depth() + 1, hops.values().map(Vec::len).sum::<usize>());
+        let message_count =
+            AtomicUsize::new(report.messages.len() + report.pending.len() + hop_count);
+        let tasks = Vec::from_iter(
+            hops.into_iter().map(|(process, hops)| (process, hops, states.remove(&process))),
+        );
+        let replays =
+            map_parallel(self.thread_count, tasks.into_iter(), |(process, hops, state)| {
+                self.replay_process_hops(process, hops, state, level, depth, &message_count)
             });
-            states.insert(process, state);
-            check_cascade_size(report.messages.len() + report.pending.len() + outbox.len())?;
+        let mut messages = Vec::with_capacity(hop_count);
+        for replayed in replays {
+            let ReplayedHops { state, level, messages: replayed } = replayed?;
+            report.level = report.level.min(level);
+            states.insert(state.id(), state);
+            messages.extend(replayed);
         }
-        let entries = map_parallel(self.thread_count, outbox.iter(), |(target, child, _)| {
-            self.find_entry(*child, Some(*target))
-        });
-        let mut next_hops = Vec::new();
-        for ((_, child, parent), entry) in outbox.into_iter().zip(entries) {
-            match entry? {
-                Some(entry) => next_hops.push((entry, Some(parent))),
-                None => report.pending.push(child),
+        messages.sort_by_key(|(message, _)| (message.timestamp, message.slot));
+        let (mut children, mut parents) = (Vec::new(), Vec::new());
+        for (message, outbox) in messages {
+            children.extend(outbox);
+            parents.resize(children.len(), message.message_id);
+            report.messages.push(message);
+        }
+        let mut slots = self.source.find_slots(&children).map_err(Error::Source)?.into_iter();
+        let mut next_hops = Hops::new();
+        for ((target, message_id), parent) in children.into_iter().zip(parents) {
+            match slots.next().flatten().filter(|slot| (1..Slot::MAX).contains(slot)) {
+                Some(slot) => next_hops.entry(target).or_default().push(Hop {
+                    slot,
+                    message_id,
+                    parent: Some(parent),
+                }),
+                None => report.pending.push(message_id),
             }
         }
         Ok(next_hops)
+    }
+
+    /// Replays the non-empty `hops` from `state`, if it precedes them. `message_count` is the size of
+    /// the cascade so far.
+    fn replay_process_hops(
+        &self,
+        process: ProcessId,
+        mut hops: Vec<Hop>,
+        state: Option<Process>,
+        level: Level,
+        depth: usize,
+        message_count: &AtomicUsize,
+    ) -> Result<ReplayedHops> {
+        hops.sort_by_key(|hop| hop.slot);
+        let (mut state, level) = match state.filter(|state| state.slot() < hops[0].slot) {
+            Some(state) => (state, Level::Full),
+            None => self.load_state(process, hops[0].slot.saturating_sub(1), level)?,
+        };
+        let mut messages = Vec::with_capacity(hops.len());
+        for run in hops.chunk_by(|left, right| right.slot - left.slot <= MAX_SLOT_GAP) {
+            self.advance_state(&mut state, run[0].slot.saturating_sub(1))?;
+            let mut remaining = run.iter().peekable();
+            let mut replay_entry = |state: &mut Process, entry: &HashedEntry| {
+                let result = self.apply_entry(state, entry)?.result;
+                while let Some(&Hop { slot, message_id, parent }) =
+                    remaining.next_if(|hop| hop.slot == entry.slot)
+                {
+                    ensure!(
+                        result.message_id == message_id,
+                        InvalidProof,
+                        "slot {slot} of process {process} does not hold message {message_id}"
+                    );
+                    let sent_count = result.outbox.len();
+                    check_cascade_size(message_count.fetch_add(sent_count, Relaxed) + sent_count)?;
+                    let output = &result.outcome.output;
+                    let output = &output[..output.len().min(VerifiedMessage::MAX_OUTPUT_BYTES)];
+                    let message = VerifiedMessage {
+                        message_id,
+                        parent,
+                        depth,
+                        process,
+                        slot,
+                        timestamp: entry.timestamp,
+                        status: result.outcome.status,
+                        output: String::from_utf8_lossy(output).into_owned(),
+                        effects: SlotEffects::new(&result, VerifiedMessage::MAX_OUTPUT_BYTES),
+                        state_root: state.get_state_root(),
+                    };
+                    messages.push((message, result.outbox.clone()));
+                }
+                Ok(())
+            };
+            let (last_slot, detail) = (run[run.len() - 1].slot, LogDetail::Provenance);
+            self.read_until(&mut state, last_slot, detail, self.thread_count, |state, entries| {
+                entries.iter().try_for_each(|entry| replay_entry(state, entry))
+            })?;
+        }
+        ensure!(
+            messages.len() == hops.len(),
+            InvalidProof,
+            "the log of process {process} lacks a hop"
+        );
+        Ok(ReplayedHops { state, level, messages })
     }
 }
 

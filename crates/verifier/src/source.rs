@@ -64,6 +64,17 @@ pub trait DataSource: Sync {
         target: Option<ProcessId>,
     ) -> Result<Option<Assignment>>;
 
+    /// Returns the unproven slot of each message at its target. A remote source overrides this with
+    /// one request.
+    fn find_slots(&self, messages: &[(ProcessId, MessageId)]) -> Result<Vec<Option<Slot>>> {
+        let find_slot = |&(target, message_id): &(ProcessId, MessageId)| {
+            let found = self.find_message(message_id, Some(target))?;
+            let mut entries = found.iter().flat_map(Assignment::entries);
+            Ok(entries.find(|entry| entry.message_id() == message_id).map(|entry| entry.slot))
+        };
+        messages.iter().map(find_slot).collect()
+    }
+
     /// Returns the grant with `hash`.
     fn get_grant(&self, lane: LaneId, hash: Hash) -> Result<CertifiedGrant>;
 
