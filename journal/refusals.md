@@ -43,6 +43,7 @@ of them name, in one term. This still assumes that a leader's block time does no
 | Module check | "Unknown module" from the registry of a deposed control leader. |
 | `verify`, `dispute` | Exit code 2 for a process or slot that one replica lacked, also for `--from`. |
 | `change_membership` | "Command sequence is 3, expected 2" from a lagging replica, or "expected 4" after an earlier attempt had applied the command. It now finds the command in the registry. |
+| Uploads | "Not admitted" from a replica that lacked the admission. |
 | Administrator commands, `spawn --scheduler` | A local check against a stale registry. |
 | Two messages with one cascade id | `Rejected`, although the second is valid once the first completes. |
 | TypeScript | Any refusal that two gateways, or the only one, agreed on. |

@@ -5,23 +5,28 @@ use std::time::Duration;
 use anyhow::Context;
 use tokio::runtime::Builder;
 use veract_client::{Client, ClientError, DEFAULT_TIMEOUT, ErrorKind};
+use veract_protocol::ProcessId;
 
 use crate::diagnosis::append_outage_cause;
 use crate::failure::{Classify, CommandResult, Failure};
 use crate::options::GlobalOptions;
 
-/// Time after which a network without any answering storage node is reported as unavailable.
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
-
-/// Reads the genesis file and loads the current registry.
+/// Reads the genesis file, and loads the current registry and the network's time.
 pub async fn connect_client(options: &GlobalOptions) -> CommandResult<Client> {
+    connect_client_for(options, None).await
+}
+
+/// With a `target`, it also connects to that process's scheduler.
+async fn connect_client_for(
+    options: &GlobalOptions,
+    target: Option<ProcessId>,
+) -> CommandResult<Client> {
     let path = options.find_network_file()?;
     let client = Client::new(veract_config::read_registry(&path).or_invalid_input()?);
-    let registry = client.with_timeout(CONNECT_TIMEOUT).refresh_registry().await;
-    let registry =
-        registry.with_context(|| format!("cannot reach the network of {}", path.display()));
-    match registry.or_unavailable() {
-        Ok(_) => Ok(client),
+    let state = client.load_network_state(target).await;
+    let state = state.with_context(|| format!("cannot reach the network of {}", path.display()));
+    match state.or_unavailable() {
+        Ok(()) => Ok(client),
         Err(failure) => Err(append_outage_cause(&client, failure).await),
     }
 }
@@ -41,10 +46,20 @@ impl TimeoutArguments {
         options: &GlobalOptions,
         command: impl AsyncFnOnce(&Client) -> CommandResult,
     ) -> CommandResult {
+        self.run_client_for(options, None, command)
+    }
+
+    /// Like [`Self::run_client`], and quicker if `command` sends a message to `target`.
+    pub fn run_client_for(
+        self,
+        options: &GlobalOptions,
+        target: Option<ProcessId>,
+        command: impl AsyncFnOnce(&Client) -> CommandResult,
+    ) -> CommandResult {
         // One message or read needs no worker threads, and starting them would dominate its time.
         let runtime = Builder::new_current_thread().enable_all().build().or_unavailable()?;
         let result = runtime.block_on(async {
-            let client = connect_client(options)
+            let client = connect_client_for(options, target)
                 .await?
                 .with_timeout(Duration::from_secs(self.timeout.into()));
             let result = command(&client).await;

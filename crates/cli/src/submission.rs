@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::anyhow;
 use serde::Serialize;
-use veract_client::{AssignedMessage, Cascade, Client, ClientError, get_wall_time};
+use veract_client::{AssignedMessage, Cascade, Client, ClientError};
 use veract_gateway::view::{AssignmentView, CascadeView, EffectsView};
 use veract_protocol::limits::DEFAULT_TTL;
 use veract_protocol::{Body, ClientMessage, ProcessId, SecretKey, Timestamp};
@@ -82,7 +82,7 @@ impl SubmissionArguments {
         body: Body,
     ) -> CommandResult<Receipt> {
         self.out.as_deref().map(check_output).transpose()?;
-        let expires_at = self.expires_at.unwrap_or_else(|| get_wall_time() + DEFAULT_TTL);
+        let expires_at = self.expires_at.unwrap_or_else(|| client.get_network_time() + DEFAULT_TTL);
         let message = ClientMessage::sign(
             client.registry().network_id(),
             key,

@@ -34,16 +34,23 @@ impl Default for ClientLimits {
 pub(crate) type Reservation = OwnedSemaphorePermit;
 
 #[derive(Clone)]
-pub(crate) struct MemoryBudget(Arc<Semaphore>);
+pub(crate) struct MemoryBudget {
+    available: Arc<Semaphore>,
+    total_bytes: usize,
+}
 
 impl MemoryBudget {
     pub fn new(byte_count: usize) -> Self {
-        Self(Arc::new(Semaphore::new(byte_count)))
+        Self { available: Arc::new(Semaphore::new(byte_count)), total_bytes: byte_count }
+    }
+
+    pub fn is_half_used(&self) -> bool {
+        self.available.available_permits() < self.total_bytes / 2
     }
 
     /// Reserves `byte_count` bytes, which is at most the size of a frame.
     pub fn reserve_bytes(&self, byte_count: usize) -> Result<Reservation> {
-        let reservation = self.0.clone().try_acquire_many_owned(byte_count as u32);
+        let reservation = self.available.clone().try_acquire_many_owned(byte_count as u32);
         reservation.map_err(|_| {
             Error::Overloaded(format!("the client's memory budget lacks {byte_count} bytes"))
         })

@@ -204,6 +204,17 @@ impl CascadeTracker {
         tracker
     }
 
+    /// Continues under the committees from `registry` on. Returns `None` if a conviction since the
+    /// start may void a result that was counted.
+    pub fn resume_at(mut self, registry: &Registry) -> Option<Self> {
+        let last_conviction = registry.convictions().last();
+        if last_conviction.is_some_and(|(version, _)| *version > self.since_version) {
+            return None;
+        }
+        self.since_version = self.since_version.max(registry.version());
+        Some(self)
+    }
+
     pub fn cascade(&self) -> &Cascade {
         &self.cascade
     }

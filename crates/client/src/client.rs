@@ -18,9 +18,6 @@ use crate::{
     AssignedMessage, Cascade, ClientError, Completion, EventKind, Requester, Result, StreamOptions,
 };
 
-/// Time that [`Client::connect`] waits for a storage node.
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
-
 /// Returns this machine's wall clock in microseconds since the Unix epoch.
 pub fn get_wall_time() -> Timestamp {
     SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_micros() as Timestamp)
@@ -35,11 +32,25 @@ pub struct Client {
 }
 
 impl Client {
-    /// Validates `genesis` and loads the current registry.
+    /// Validates `genesis` and loads the current registry and the network's time.
     pub async fn connect(genesis: Genesis) -> Result<Self> {
         let client = Self::new(Registry::new(genesis).map_err(ClientError::Rejected)?);
-        client.with_timeout(CONNECT_TIMEOUT).refresh_registry().await?;
+        client.load_network_state(None).await?;
         Ok(client)
+    }
+
+    /// Loads the registry and the network's time, and fails within seconds if no storage node answers.
+    ///
+    /// With a `target`, it connects to that process's scheduler meanwhile and accepts the registry
+    /// of any replica, which is the quickest way to a first message.
+    pub async fn load_network_state(&self, target: Option<ProcessId>) -> Result<()> {
+        let requester = self.with_lookup_timeout(2);
+        target.inspect(|target| self.prepare_shard(target.shard()));
+        requester.synchronize().await?;
+        if target.is_none() {
+            requester.refresh_registry().await?;
+        }
+        Ok(())
     }
 
     /// Creates a client from a trusted `registry` without any I/O. It connects on first use.
@@ -62,7 +73,8 @@ impl Client {
         }
     }
 
-    /// Signs a message with a random nonce and the default validity period.
+    /// Signs a message with a random nonce, and the default validity period from
+    /// [`Requester::get_network_time`].
     pub fn sign_message(
         &self,
         key: &SecretKey,
@@ -122,12 +134,9 @@ impl Client {
         scheduler: Option<&str>,
         payload: impl Into<Bytes>,
     ) -> Result<ProcessId> {
-        let message = self.sign_spawn(
-            key,
-            self.resolve_shard(scheduler, rand::random()).await?,
-            Spawn::new(module, key.public_key()),
-            payload,
-        );
+        let shard = self.resolve_shard(scheduler, rand::random()).await?;
+        self.prepare_submission(shard).await;
+        let message = self.sign_spawn(key, shard, Spawn::new(module, key.public_key()), payload);
         Ok(self.submit(message).await?.entry().process())
     }
 
@@ -138,6 +147,7 @@ impl Client {
         target: ProcessId,
         payload: impl Into<Bytes>,
     ) -> Result<AssignedMessage> {
+        self.prepare_submission(target.shard()).await;
         self.submit(self.sign_message(key, target, payload)).await
     }
 
@@ -158,11 +168,27 @@ impl Client {
         if let Err(error) = message.validate(parameters.shard_count) {
             return subscriber.send_last_event(EventKind::Failed(ClientError::Rejected(error)));
         }
-        let lane = parameters.get_lane(message.target.shard());
+        self.get_dispatcher(message.target.shard()).submit(message, subscriber);
+    }
+
+    /// Waits for a recent registry and time, and connects to the scheduler of `shard` meanwhile.
+    pub(crate) async fn prepare_submission(&self, shard: ShardId) {
+        if !self.has_recent_registry() {
+            self.prepare_shard(shard);
+        }
+        self.get_recent_registry().await;
+    }
+
+    fn prepare_shard(&self, shard: ShardId) {
+        if shard.0 < self.registry().parameters().shard_count {
+            self.get_dispatcher(shard).prepare_shard(shard);
+        }
+    }
+
+    fn get_dispatcher(&self, shard: ShardId) -> &DispatcherHandle {
+        let lane = self.registry().get_lane(shard);
         let start_dispatcher = || DispatcherHandle::start(&self.requester, lane);
-        self.dispatchers[usize::from(lane.0)]
-            .get_or_init(start_dispatcher)
-            .submit(message, subscriber);
+        self.dispatchers[usize::from(lane.0)].get_or_init(start_dispatcher)
     }
 
     pub(crate) fn sign_body(
@@ -177,7 +203,7 @@ impl Client {
             key,
             target,
             nonce,
-            get_wall_time() + DEFAULT_TTL,
+            self.get_network_time() + DEFAULT_TTL,
             body,
         )
     }

@@ -30,7 +30,7 @@ impl Client {
         module: Hash,
         payload: impl Into<Bytes>,
     ) -> Result<ExecutionResult> {
-        self.fetch_result(self.sign_action(key, process, Action::Upgrade(module), payload)).await
+        self.apply_action(key, process, Action::Upgrade(module), payload.into()).await
     }
 
     /// Passes control of `process` to `controller`. `None` makes the process immutable for ever.
@@ -40,8 +40,7 @@ impl Client {
         process: ProcessId,
         controller: Option<Controller>,
     ) -> Result<ExecutionResult> {
-        self.fetch_result(self.sign_action(key, process, Action::SetController(controller), ""))
-            .await
+        self.apply_action(key, process, Action::SetController(controller), Bytes::new()).await
     }
 
     /// Discards the memory and timers of `process`. Every later message fails.
@@ -50,11 +49,18 @@ impl Client {
         key: &SecretKey,
         process: ProcessId,
     ) -> Result<ExecutionResult> {
-        self.fetch_result(self.sign_action(key, process, Action::Retire, "")).await
+        self.apply_action(key, process, Action::Retire, Bytes::new()).await
     }
 
-    async fn fetch_result(&self, message: ClientMessage) -> Result<ExecutionResult> {
-        let (_, cascade) = self.settle(message).await?;
+    async fn apply_action(
+        &self,
+        key: &SecretKey,
+        process: ProcessId,
+        action: Action,
+        payload: Bytes,
+    ) -> Result<ExecutionResult> {
+        self.prepare_submission(process.shard()).await;
+        let (_, cascade) = self.settle(self.sign_action(key, process, action, payload)).await?;
         Ok(cascade.root().result().expect("a settled cascade has every result").clone())
     }
 }

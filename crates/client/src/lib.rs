@@ -26,9 +26,11 @@ mod client;
 mod control;
 mod dispatcher;
 mod error;
+mod progress;
 mod pruning;
 mod request;
 mod stream;
+mod timing;
 
 pub use attestation::AttestedResult;
 pub use budget::ClientLimits;

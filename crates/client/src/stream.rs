@@ -153,7 +153,7 @@ impl Submitter {
         let permit = self.capacity.clone().acquire_many_owned(unit_count as u32).await;
         if completion == Completion::Settled {
             // The registry at submission decides which committees count.
-            self.client.get_recent_registry().await;
+            self.client.prepare_submission(message.target.shard()).await;
         }
         let subscriber = Subscriber {
             completion,

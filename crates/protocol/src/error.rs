@@ -23,7 +23,9 @@ pub enum Error {
     Inadmissible(String),
     #[error("{name} is {value}, above the limit of {limit}")]
     LimitExceeded { name: String, value: u64, limit: u64 },
-    #[error("message expired: expires_at is {expires_at} and must be at least {minimum}")]
+    #[error(
+        "message expired: expires_at is {expires_at} and must be at least {minimum} by the network's clock"
+    )]
     Expired { expires_at: Timestamp, minimum: Timestamp },
     #[error("message already has slot {slot}")]
     DuplicateMessage { slot: Slot },

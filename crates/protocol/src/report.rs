@@ -157,7 +157,11 @@ impl ReportQuorum {
             (false, false) => Some(Refusal::Temporary(Error::UnknownProcess(target))),
             _ => {
                 let lifetime = expires_at.saturating_sub(time);
-                let check = check_limit("time to expiry in microseconds", lifetime, MAX_TTL);
+                let check = check_limit(
+                    "time to expiry in microseconds by the network's clock",
+                    lifetime,
+                    MAX_TTL,
+                );
                 check.err().map(Refusal::Temporary)
             }
         }
@@ -180,8 +184,8 @@ impl ReportQuorum {
         })
     }
 
-    /// Returns the median of the reported clocks.
-    fn get_time(&self) -> Timestamp {
+    /// Returns the network's time: the median of the reported clocks, or the last block's if later.
+    pub fn get_time(&self) -> Timestamp {
         let mut times: Vec<_> =
             self.reports.iter().map(|report| report.statement.clock_time).collect();
         times.sort_unstable();

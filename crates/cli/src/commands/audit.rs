@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::anyhow;
 use tokio::sync::mpsc;
-use veract_client::{Client, ErrorKind, get_wall_time};
+use veract_client::{Client, ErrorKind};
 use veract_protocol::{ProcessId, SECOND, hash_object};
 use veract_verifier::{
     AuditOptions, AuditReport, Error, Refutation, Verifier, Watcher, WatcherUpdate,
@@ -54,11 +54,12 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> CommandResult {
 
 async fn audit_network(client: &Client, delivery_timeout: u64, output: Output) -> CommandResult {
     let print_progress = build_progress_printer(output, "blocks");
+    let time = client.get_network_time();
     let audit = client.run_verifier(move |verifier| {
         let options = AuditOptions {
             delivery_timeout,
             on_progress: Some(&print_progress),
-            ..AuditOptions::new(get_wall_time())
+            ..AuditOptions::new(time)
         };
         verifier.audit(&options, &|_| Ok(()))
     });

@@ -7,7 +7,7 @@ use std::time::Instant;
 use anyhow::{Context, anyhow};
 use futures::future::try_join_all;
 use serde::Serialize;
-use veract_client::{Cascade, Client, get_wall_time};
+use veract_client::{Cascade, Client};
 use veract_cluster::{Cluster, Layout};
 use veract_examples::market::{MODULES, Market};
 use veract_gateway::view::CascadeView;
@@ -114,7 +114,8 @@ async fn create_market(client: &Client, bidders: &[SecretKey; 2]) -> CommandResu
     market.add_bot(ShardId(3));
     let price_bot = market.add_bot(ShardId(4));
     market.add_auction(ShardId(5), seller, price_bot, None);
-    let (network_id, expires_at) = (client.registry().network_id(), get_wall_time() + DEFAULT_TTL);
+    let (network_id, expires_at) =
+        (client.registry().network_id(), client.get_network_time() + DEFAULT_TTL);
     try_join_all(
         market.spawns().map(|spawn| client.settle(spawn.sign(network_id, &operator, expires_at))),
     )

@@ -33,7 +33,7 @@ pub fn run(
     options: &GlobalOptions,
 ) -> CommandResult {
     let (body, key) = (Body::from_payload(payload.read_payload()?), key.read_key()?);
-    timeout.run_client(options, async |client| {
+    timeout.run_client_for(options, Some(process), async |client| {
         let receipt = submission
             .submit_message(client, &key, process, submission.choose_nonce(), body)
             .await?;

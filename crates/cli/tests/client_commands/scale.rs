@@ -61,3 +61,40 @@ async fn deep_and_wide_cascades_settle_and_trace() {
         assert!(client.trace(&root).await.unwrap().results().eq(cascade.results()));
     }
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 8)]
+async fn burst_of_concurrent_queries_has_no_failure() {
+    const QUERY_COUNT: usize = 100_000;
+    let fixture = Fixture::start();
+    let counter = fixture.spawn_example(&COUNTER, 0).await;
+    let client = fixture.client.with_timeout(std::time::Duration::from_secs(120));
+    let start_query = |_| {
+        let client = client.clone();
+        tokio::spawn(async move { client.query(counter, None, "").await.unwrap().value.output })
+    };
+    let outputs = try_join_all((0..QUERY_COUNT).map(start_query)).await.unwrap();
+    assert!(outputs.iter().all(|output| output == "0"));
+}
+
+/// One read per message would take several times the limit.
+#[tokio::test(flavor = "multi_thread")]
+async fn large_cascade_verifies_with_batched_reads() {
+    let fixture = Fixture::start();
+    let client = fixture.client.with_timeout(std::time::Duration::from_secs(120));
+    let (first, second) =
+        (fixture.spawn_example(&STRESS, 0).await, fixture.spawn_example(&STRESS, 1).await);
+    let message = client.sign_message(&fixture.key, first, format!("multiply 15 {second}"));
+    let (root, cascade) = client.settle(message).await.unwrap();
+    let (message_id, started_at) = (root.entry().message_id(), std::time::Instant::now());
+    let verification = client.run_verifier(move |verifier| {
+        verifier.verify_cascade(message_id, veract_verifier::Level::Segment)
+    });
+    let report = verification.await.unwrap();
+    assert!(started_at.elapsed().as_secs() < 30, "{:?}", started_at.elapsed());
+    let mut expected =
+        Vec::from_iter(cascade.results().map(|result| (result.message_id, result.slot)));
+    let mut actual = Vec::from_iter(report.messages.iter().map(|hop| (hop.message_id, hop.slot)));
+    expected.sort_unstable();
+    actual.sort_unstable();
+    assert!(actual == expected && actual.len() == 65_535, "{} messages", actual.len());
+}

@@ -5,10 +5,10 @@ use std::time::{Duration, Instant};
 /// Further messages wait in the client, so that its queue at a scheduler stays within the limit.
 const MAX_WINDOW: usize = 8_192;
 const MIN_WINDOW: usize = 32;
-/// Without a refusal, the window grows by an eighth at this interval, besides one for each completion.
-const GROWTH_INTERVAL: Duration = Duration::from_millis(100);
-/// Sending pauses for this long after a refusal.
-const REFUSAL_PAUSE: Duration = Duration::from_millis(50);
+/// Without a refusal, the window grows by an eighth after this many steps, besides one for each completion.
+const GROWTH_STEP_COUNT: u32 = 5;
+/// Sending pauses for this many steps after a refusal.
+const PAUSE_STEP_COUNT: u32 = 2;
 
 /// Look-ups that find nothing go in few requests, because each costs storage a scan of its recent entries.
 const REFILL_INTERVAL: Duration = Duration::from_millis(500);
@@ -29,10 +29,10 @@ impl SendWindow {
     }
 
     /// Lets the window grow, and returns its size at `now`.
-    pub fn update_size(&mut self, now: Instant) -> usize {
+    pub fn update_size(&mut self, now: Instant, step_time: Duration) -> usize {
         if now >= self.next_growth {
             self.size = MAX_WINDOW.min(self.size + self.size / 8);
-            self.next_growth = now + GROWTH_INTERVAL;
+            self.next_growth = now + step_time * GROWTH_STEP_COUNT;
         }
         if now < self.paused_until { 0 } else { self.size }
     }
@@ -42,9 +42,10 @@ impl SendWindow {
     }
 
     /// Shrinks the window to those of the `sent_count` incomplete messages that the scheduler has kept.
-    pub fn record_refusal(&mut self, now: Instant, sent_count: usize) {
+    pub fn record_refusal(&mut self, now: Instant, step_time: Duration, sent_count: usize) {
         self.size = self.size.min(sent_count).saturating_sub(1).max(MIN_WINDOW);
-        (self.paused_until, self.next_growth) = (now + REFUSAL_PAUSE, now + GROWTH_INTERVAL);
+        (self.paused_until, self.next_growth) =
+            (now + step_time * PAUSE_STEP_COUNT, now + step_time * GROWTH_STEP_COUNT);
     }
 }
 
@@ -87,12 +88,12 @@ mod tests {
     #[test]
     fn refusals_pause_and_shrink_the_window_until_they_end() {
         let start = Instant::now();
-        let mut window = SendWindow::new(start);
-        (0..200).for_each(|_| window.record_refusal(start, 1_000));
-        let delays = [Duration::ZERO, REFUSAL_PAUSE, GROWTH_INTERVAL];
-        assert_eq!(delays.map(|delay| window.update_size(start + delay)), [0, 800, 900]);
+        let (mut window, step_time) = (SendWindow::new(start), Duration::from_millis(20));
+        (0..200).for_each(|_| window.record_refusal(start, step_time, 1_000));
+        let times = [0, PAUSE_STEP_COUNT, GROWTH_STEP_COUNT].map(|count| start + step_time * count);
+        assert_eq!(times.map(|time| window.update_size(time, step_time)), [0, 800, 900]);
         (0..900).for_each(|_| window.record_completion());
-        assert_eq!(window.update_size(start + GROWTH_INTERVAL), 1_800);
+        assert_eq!(window.update_size(times[2], step_time), 1_800);
     }
 
     #[test]

@@ -6,9 +6,7 @@ use std::time::Instant;
 use veract_protocol::{CascadeId, ClientMessage, Error, MessageId, Slot, prefetch_value};
 
 use super::resolution::{Resolution, resolve_message};
-use super::routing::{FAST_POLL_INTERVAL, SLOW_POLL_INTERVAL};
 use super::submission::{ResolutionState, Submission};
-use super::timers::update_average;
 use super::{Dispatcher, Input};
 use crate::attestation::ResultBatch;
 use crate::request::Conflict;
@@ -25,13 +23,13 @@ impl Dispatcher {
         subscriber: Subscriber,
         now: Instant,
     ) {
-        self.poll_status(SLOW_POLL_INTERVAL, now);
+        self.prepare_route(message.target.shard(), now);
         let cascade = CascadeId::new(message.target, subscriber.message_id);
         if self.submissions.contains_key(&cascade) {
             return self.join_submission(cascade, message, subscriber, now);
         }
         let mut submission = Box::new(Submission::new(message, &subscriber, now));
-        submission.add_subscriber(subscriber, self.registry.version());
+        submission.add_subscriber(subscriber, &self.registry, self.requester.progress());
         self.submissions.insert(cascade, submission);
         self.queue_message(cascade);
     }
@@ -64,7 +62,7 @@ impl Dispatcher {
             submission.message = message;
         }
         let was_watched = submission.tracker.is_some();
-        submission.add_subscriber(subscriber, self.registry.version());
+        submission.add_subscriber(subscriber, &self.registry, self.requester.progress());
         if !was_watched && submission.tracker.is_some() {
             submission.record_loss(now);
             self.start_watch(cascade);
@@ -92,7 +90,7 @@ impl Dispatcher {
             if submission.is_complete() {
                 self.complete_submission(cascade);
             }
-            self.assignment_latency = update_average(self.assignment_latency, latency);
+            self.pacing.record_assignment(latency);
         }
     }
 
@@ -176,10 +174,11 @@ impl Dispatcher {
         submission.rejection_count += 1;
         if is_retryable {
             submission.schedule_retry(now);
+            let step_time = self.pacing.step_time;
             if is_congested && let Some(link) = self.find_link(cascade.shard()) {
-                link.record_refusal(now);
+                link.record_refusal(now, step_time);
             }
-            self.poll_status(FAST_POLL_INTERVAL, now);
+            self.poll_status(step_time, now);
         } else {
             self.start_resolution(cascade);
         }
@@ -253,7 +252,7 @@ impl Dispatcher {
 
     pub(super) fn complete_submission(&mut self, cascade: CascadeId) {
         if let Some(submission) = self.remove_submission(cascade) {
-            submission.complete();
+            submission.complete(self.requester.progress());
         }
     }
 

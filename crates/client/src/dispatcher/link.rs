@@ -2,7 +2,6 @@
 
 use std::collections::VecDeque;
 use std::convert::Infallible;
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
@@ -10,18 +9,16 @@ use tokio::sync::mpsc;
 use tokio::task::AbortHandle;
 use veract_protocol::limits::{MAX_BATCH_ITEMS, TARGET_BATCH_BYTES};
 use veract_protocol::wire::{Envelope, Packet};
-use veract_protocol::{CascadeId, Error, LaneId, NodeId, Registry, decode};
+use veract_protocol::{CascadeId, Error, LaneId, NodeId, decode};
 use veract_transport::FrameSender;
 
 use super::Input;
 use super::congestion::SendWindow;
 use super::submission::Submission;
 use super::verification::{Content, Unverified};
-use crate::budget::MemoryBudget;
-use crate::request::{dial_node, encode_frame};
+use crate::Requester;
+use crate::request::encode_frame;
 
-/// Shortest time between two attempts to connect to one scheduler.
-const RECONNECT_INTERVAL: Duration = Duration::from_millis(25);
 /// Messages stay in the link's queue while the connection holds this much.
 const MAX_QUEUED_BYTES: usize = 8 << 20;
 /// Packets are spaced by the time that one scheduler thread needs for their signatures. At higher
@@ -50,18 +47,19 @@ pub(super) struct Link {
 }
 
 impl Link {
-    /// Starts connecting. `inputs` gets `Connected` and pushed packets, and at last `Disconnected`.
+    /// Connects after `delay`. `inputs` gets `Connected` and pushed packets, and at last `Disconnected`.
     pub fn open(
-        registry: Arc<Registry>,
+        requester: Requester,
         lane: LaneId,
         scheduler: NodeId,
         inputs: mpsc::Sender<Input>,
-        budget: MemoryBudget,
+        delay: Duration,
     ) -> Self {
         let task = tokio::spawn(async move {
-            let reconnect_delay = tokio::time::sleep(RECONNECT_INTERVAL);
-            let Err(error) = read_packets(&registry, scheduler, &inputs, &budget).await;
-            reconnect_delay.await;
+            if !delay.is_zero() {
+                tokio::time::sleep(delay).await;
+            }
+            let Err(error) = read_packets(&requester, scheduler, &inputs).await;
             // This fails only if the dispatcher has ended.
             let _ = inputs.send(Input::Disconnected(scheduler, error)).await;
         });
@@ -84,8 +82,8 @@ impl Link {
     }
 
     /// Slows down after the scheduler has refused a message for lack of capacity or of a grant.
-    pub fn record_refusal(&mut self, now: Instant) {
-        self.window.record_refusal(now, self.unanswered.len());
+    pub fn record_refusal(&mut self, now: Instant, step_time: Duration) {
+        self.window.record_refusal(now, step_time, self.unanswered.len());
     }
 
     pub fn has_finished_watches(&self) -> bool {
@@ -93,14 +91,14 @@ impl Link {
     }
 
     /// Sends the new watches, and as many queued messages as the connection accepts.
-    pub fn flush(&mut self, submissions: &mut Submissions) {
+    pub fn flush(&mut self, submissions: &mut Submissions, step_time: Duration) {
         let Some(sender) = self.sender.clone() else { return };
         for cascades in std::mem::take(&mut self.new_watches).chunks(MAX_BATCH_ITEMS) {
             self.enqueue_packet(Packet::Watch(cascades.to_vec()));
         }
         while self.unanswered.pop_front_if(|cascade| is_answered(submissions, cascade)).is_some() {}
         let (now, queued_count) = (Instant::now(), self.queue.len());
-        let window_size = self.window.update_size(now);
+        let window_size = self.window.update_size(now, step_time);
         while now >= self.next_submit_at
             && sender.get_queued_bytes() < MAX_QUEUED_BYTES
             && let Some(packet) = self.build_submit_packet(submissions, window_size)
@@ -178,12 +176,12 @@ impl Drop for Link {
 }
 
 async fn read_packets(
-    registry: &Registry,
+    requester: &Requester,
     scheduler: NodeId,
     inputs: &mpsc::Sender<Input>,
-    budget: &MemoryBudget,
 ) -> Result<Infallible, Error> {
-    let (sender, mut receiver) = dial_node(registry, scheduler).await?;
+    let (sender, mut receiver) =
+        requester.peers().dial_node(&requester.registry(), scheduler).await?;
     let mut input = Some(Input::Connected(scheduler, sender));
     loop {
         if let Some(input) = input {
@@ -192,7 +190,7 @@ async fn read_packets(
         let frame =
             receiver.receive().await.map_err(|error| Error::Unavailable(error.to_string()))?;
         let reserve_memory = |content| {
-            let reservation = budget.reserve_bytes(frame.len()).ok()?;
+            let reservation = requester.push_budget().reserve_bytes(frame.len()).ok()?;
             Some(Input::Pushed(Unverified { content, reservation }))
         };
         input = match decode::<Envelope>(&frame)?.packet {

@@ -6,6 +6,7 @@
 mod congestion;
 mod events;
 mod link;
+mod pacing;
 mod pull;
 mod resolution;
 mod routing;
@@ -20,31 +21,34 @@ use foldhash::HashMap;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use veract_protocol::wire::{Holder, LaneStatus};
-use veract_protocol::{CascadeId, ClientMessage, Error, LaneId, MessageId, NodeId, Registry, Slot};
+use veract_protocol::{
+    CascadeId, ClientMessage, Error, LaneId, MessageId, NodeId, Registry, ShardId, Slot,
+};
 use veract_transport::FrameSender;
 
 use self::congestion::PullBudget;
 use self::link::Link;
+use self::pacing::Pacing;
 use self::pull::Puller;
 use self::resolution::Resolution;
 use self::submission::Submission;
 use self::verification::{Unverified, Verified};
 use crate::attestation::ResultBatch;
 use crate::stream::Subscriber;
-use crate::{Requester, Result};
+use crate::{DEFAULT_TIMEOUT, Requester, Result};
 
 /// Inputs that may wait for the task. A full queue stops the connections from reading.
 const INPUT_CAPACITY: usize = 1_024;
 /// Verification tasks of one lane. At this count the dispatcher takes no further input.
 const MAX_VERIFICATION_TASKS: usize = 8;
-/// Timeout of the dispatcher's own requests, which it repeats as long as they are needed.
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 /// Pause before a backlog is offered to a full connection again.
 const BACKLOG_DELAY: Duration = Duration::from_millis(1);
 
 type Command = (ClientMessage, Subscriber);
 
 enum Input {
+    /// A message to this shard is about to follow.
+    Expected(ShardId),
     Connected(NodeId, FrameSender),
     Disconnected(NodeId, Error),
     Pushed(Unverified),
@@ -60,15 +64,23 @@ enum Input {
 pub(crate) struct DispatcherHandle {
     /// The capacity of each stream bounds this queue.
     commands: mpsc::UnboundedSender<Command>,
+    inputs: mpsc::Sender<Input>,
 }
 
 impl DispatcherHandle {
     pub fn start(requester: &Requester, lane: LaneId) -> Self {
         let (commands, command_receiver) = mpsc::unbounded_channel();
         let (inputs, input_receiver) = mpsc::channel(INPUT_CAPACITY);
-        let dispatcher = Dispatcher::new(requester.with_timeout(REQUEST_TIMEOUT), lane, inputs);
+        let dispatcher =
+            Dispatcher::new(requester.with_timeout(DEFAULT_TIMEOUT), lane, inputs.clone());
         tokio::spawn(dispatcher.run(command_receiver, input_receiver));
-        Self { commands }
+        Self { commands, inputs }
+    }
+
+    /// Starts to find and connect to the holder of `shard`.
+    pub fn prepare_shard(&self, shard: ShardId) {
+        // A dispatcher with a full queue is at work already.
+        let _ = self.inputs.try_send(Input::Expected(shard));
     }
 
     pub fn submit(&self, message: ClientMessage, subscriber: Subscriber) {
@@ -99,8 +111,7 @@ struct Dispatcher {
     polled_at: Option<Instant>,
     next_escalation_at: Instant,
     next_scan_at: Instant,
-    /// The moving average of the time from a submission to its assignment.
-    assignment_latency: std::time::Duration,
+    pacing: Pacing,
 }
 
 impl Dispatcher {
@@ -124,7 +135,7 @@ impl Dispatcher {
             is_polling: false,
             polled_at: None,
             next_escalation_at: Instant::now(),
-            assignment_latency: Default::default(),
+            pacing: Pacing::default(),
             next_scan_at: Instant::now(),
         }
     }
@@ -173,6 +184,7 @@ impl Dispatcher {
 
     fn handle_input(&mut self, input: Input, now: Instant) {
         match input {
+            Input::Expected(shard) => self.prepare_route(shard, now),
             Input::Connected(scheduler, sender) => self.handle_connected(scheduler, sender, now),
             Input::Disconnected(scheduler, error) => self.handle_disconnected(scheduler, &error),
             Input::Pushed(packet) => self.unverified.push(packet),

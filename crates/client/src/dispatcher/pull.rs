@@ -2,11 +2,15 @@
 //!
 //! Each destination has a bounded queue and a rate limit. Under overload every result is late, and
 //! the excess look-ups are dropped here instead of adding to the load; the next scan repeats them.
+//! An item is never asked for again while a request for it is queued or unanswered.
 
+use std::hash::Hash;
+use std::sync::Arc;
 use std::time::Duration;
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use futures::StreamExt;
+use parking_lot::Mutex;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use veract_protocol::limits::MAX_BATCH_ITEMS;
@@ -19,10 +23,9 @@ use crate::Requester;
 const MAX_ITEMS_PER_REQUEST: usize = 512;
 /// Limits each queue to 10,000 items per second.
 const DELAY_PER_ITEM: Duration = Duration::from_micros(100);
-/// A queue that was idle may run ahead of its rate by this much.
+/// A queue that was idle may run ahead of its rate by this much. It also waits this long for one
+/// request before it starts the next beside it.
 const BURST_ALLOWANCE: Duration = Duration::from_millis(100);
-/// Time that a queue waits for one request before it starts the next beside it.
-const REQUEST_OVERLAP_DELAY: Duration = Duration::from_millis(100);
 const MAX_REQUESTS_PER_QUEUE: usize = 8;
 
 type SlotQuery = (CascadeId, ProcessId, MessageId);
@@ -31,8 +34,8 @@ pub(super) struct Puller {
     requester: Requester,
     parameters: Parameters,
     inputs: mpsc::Sender<Input>,
-    slot_queues: HashMap<LaneId, mpsc::Sender<SlotQuery>>,
-    result_queues: HashMap<(NodeId, LaneId), mpsc::Sender<(ProcessId, Slot)>>,
+    slot_queues: HashMap<LaneId, PullQueue<SlotQuery>>,
+    result_queues: HashMap<(NodeId, LaneId), PullQueue<(ProcessId, Slot)>>,
 }
 
 impl Puller {
@@ -73,7 +76,7 @@ impl Puller {
                     locate_messages(requester.clone(), inputs.clone(), queries)
                 })
             });
-        let _ = queue.try_send((cascade, process, message_id));
+        queue.push_item((cascade, process, message_id));
     }
 
     /// Reports the result that `unit` signs for `slot` as [`Input::Pulled`].
@@ -84,17 +87,15 @@ impl Puller {
                 fetch_results(requester.clone(), inputs.clone(), unit, lane, slots)
             })
         });
-        let _ = queue.try_send((process, slot));
+        queue.push_item((process, slot));
     }
 }
 
 async fn locate_messages(
     requester: Requester,
     inputs: mpsc::Sender<Input>,
-    mut queries: Vec<SlotQuery>,
+    queries: Vec<SlotQuery>,
 ) {
-    queries.sort_unstable();
-    queries.dedup();
     let messages: Vec<_> =
         queries.iter().map(|(_, process, message_id)| (*process, *message_id)).collect();
     let Ok(slots) = requester.find_slots(&messages).await else { return };
@@ -118,11 +119,28 @@ async fn fetch_results(
     }
 }
 
+struct PullQueue<T> {
+    sender: mpsc::Sender<T>,
+    /// The items that are queued or in an unfinished request.
+    outstanding: Arc<Mutex<HashSet<T>>>,
+}
+
+impl<T: Copy + Eq + Hash> PullQueue<T> {
+    fn push_item(&self, item: T) {
+        let mut outstanding = self.outstanding.lock();
+        if !outstanding.contains(&item) && self.sender.try_send(item).is_ok() {
+            outstanding.insert(item);
+        }
+    }
+}
+
 /// Starts a task that passes queued items to `send_request` in batches, until the queue is dropped.
-fn start_queue<T: Send + 'static, F: Future<Output = ()> + Send + 'static>(
+fn start_queue<T: Copy + Eq + Hash + Send + 'static, F: Future<Output = ()> + Send + 'static>(
     send_request: impl Fn(Vec<T>) -> F + Send + 'static,
-) -> mpsc::Sender<T> {
+) -> PullQueue<T> {
     let (sender, mut receiver) = mpsc::channel(MAX_BATCH_ITEMS);
+    let outstanding = Arc::new(Mutex::new(HashSet::default()));
+    let queue = PullQueue { sender, outstanding: outstanding.clone() };
     tokio::spawn(async move {
         let (mut requests, mut items) = (JoinSet::new(), Vec::new());
         // When the items so far would have been sent at exactly the rate limit.
@@ -131,9 +149,15 @@ fn start_queue<T: Send + 'static, F: Future<Output = ()> + Send + 'static>(
             virtual_time =
                 virtual_time.max(tokio::time::Instant::now()) + DELAY_PER_ITEM * items.len() as u32;
             while requests.try_join_next().is_some() {}
-            requests.spawn(send_request(std::mem::take(&mut items)));
+            let (items, outstanding) = (std::mem::take(&mut items), outstanding.clone());
+            let request = send_request(items.clone());
+            requests.spawn(async move {
+                request.await;
+                let mut outstanding = outstanding.lock();
+                items.iter().for_each(|item| _ = outstanding.remove(item));
+            });
             let timeout = if requests.len() < MAX_REQUESTS_PER_QUEUE {
-                REQUEST_OVERLAP_DELAY
+                BURST_ALLOWANCE
             } else {
                 Duration::MAX
             };
@@ -145,5 +169,5 @@ fn start_queue<T: Send + 'static, F: Future<Output = ()> + Send + 'static>(
             }
         }
     });
-    sender
+    queue
 }

@@ -1,13 +1,8 @@
 //! Decides the fate of a message without its scheduler, whose refusals are only claims.
 
-use std::time::Duration;
-
 use veract_protocol::{ClientMessage, Error, Refusal, Registry, ReportQuery, Signature};
 
 use crate::{AssignedMessage, Requester, Result};
-
-/// A resolution that takes longer starts again, after the message was sent again.
-const RESOLUTION_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub(super) enum Resolution {
     Assigned(AssignedMessage),
@@ -26,7 +21,7 @@ pub(super) async fn resolve_message(
     message: &ClientMessage,
     claim: Option<Error>,
 ) -> Resolution {
-    let requester = requester.with_timeout(RESOLUTION_TIMEOUT);
+    let requester = requester.with_lookup_timeout(3);
     let is_denied =
         |claim: &Error| !claim.is_retryable() && !matches!(claim, Error::DuplicateMessage { .. });
     if let Some(claim) = claim.filter(is_denied)

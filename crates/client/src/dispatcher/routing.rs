@@ -12,18 +12,17 @@ use super::{Dispatcher, Input};
 use crate::Result;
 
 /// Time between status polls while messages are in flight and none is overdue.
-pub(super) const SLOW_POLL_INTERVAL: Duration = Duration::from_millis(500);
-/// Time without an assignment after which a message is overdue, and between status polls while one is.
-pub(super) const FAST_POLL_INTERVAL: Duration = Duration::from_millis(20);
-/// Lengthens `FAST_POLL_INTERVAL` on a wide lane, where a normal hop takes longer than that.
-const POLL_INTERVAL_PER_REPLICA: Duration = Duration::from_millis(1);
+const SLOW_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 impl Dispatcher {
-    pub(super) fn get_fast_poll_interval(&self) -> Duration {
-        let replica_count = self.registry.get_replicas(self.lane).len() as u32;
-        FAST_POLL_INTERVAL
-            .max(POLL_INTERVAL_PER_REPLICA * replica_count)
-            .max(self.assignment_latency)
+    /// Keeps the holders current. Until that of `shard` is known, it connects to the likely one.
+    pub(super) fn prepare_route(&mut self, shard: ShardId, now: Instant) {
+        if self.polled_at.is_none()
+            && let Some(home) = self.registry.get_home(shard)
+        {
+            self.connect_scheduler(home, Duration::ZERO);
+        }
+        self.poll_status(SLOW_POLL_INTERVAL, now);
     }
 
     /// Asks the lane leader for the holders, unless the last poll started within `interval`.
@@ -31,10 +30,15 @@ impl Dispatcher {
         if self.is_polling || self.polled_at.is_some_and(|polled_at| now - polled_at < interval) {
             return;
         }
-        (self.is_polling, self.polled_at) = (true, Some(now));
-        let (requester, lane) = (self.requester.clone(), self.lane);
-        self.requests
-            .spawn(async move { Some(Input::Status(requester.get_lane_status(lane).await)) });
+        let is_first = self.polled_at.replace(now).is_none();
+        self.is_polling = true;
+        let (requester, lane) = (self.requester.with_lookup_timeout(3), self.lane);
+        self.requests.spawn(async move {
+            Some(Input::Status(match is_first {
+                true => requester.get_first_status(lane).await,
+                false => requester.get_lane_status(lane).await,
+            }))
+        });
     }
 
     pub(super) fn handle_status(&mut self, status: Result<LaneStatus>, now: Instant) {
@@ -76,9 +80,9 @@ impl Dispatcher {
         tracing::debug!(%scheduler, %error, "scheduler connection ended");
         self.links.remove(&scheduler);
         let mut shards = self.submissions.keys().map(CascadeId::shard);
-        if let Some(shard) = shards.find(|shard| self.get_holder(*shard) == Some(scheduler)) {
+        if shards.any(|shard| self.get_holder(shard) == Some(scheduler)) {
             self.routing_error = Some(format!("scheduler {scheduler} is {error}"));
-            self.connect_holder(shard);
+            self.connect_scheduler(scheduler, self.pacing.step_time);
         }
     }
 
@@ -105,7 +109,9 @@ impl Dispatcher {
     }
 
     pub(super) fn flush_links(&mut self) {
-        self.links.values_mut().for_each(|link| link.flush(&mut self.submissions));
+        self.links
+            .values_mut()
+            .for_each(|link| link.flush(&mut self.submissions, self.pacing.step_time));
     }
 
     pub(super) fn find_link(&mut self, shard: ShardId) -> Option<&mut Link> {
@@ -119,15 +125,12 @@ impl Dispatcher {
 
     /// Returns the open link to the holder of `shard`, and starts connecting if there is none.
     fn connect_holder(&mut self, shard: ShardId) -> Option<&mut Link> {
-        let scheduler = self.get_holder(shard)?;
+        self.connect_scheduler(self.get_holder(shard)?, Duration::ZERO)
+    }
+
+    fn connect_scheduler(&mut self, scheduler: NodeId, delay: Duration) -> Option<&mut Link> {
         let link = self.links.entry(scheduler).or_insert_with(|| {
-            Link::open(
-                self.registry.clone(),
-                self.lane,
-                scheduler,
-                self.inputs.clone(),
-                self.requester.push_budget().clone(),
-            )
+            Link::open(self.requester.clone(), self.lane, scheduler, self.inputs.clone(), delay)
         });
         link.sender.is_some().then_some(link)
     }

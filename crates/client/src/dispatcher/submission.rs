@@ -3,24 +3,14 @@
 use std::time::{Duration, Instant};
 
 use smallvec::SmallVec;
-use veract_protocol::{ClientMessage, Error, MessageId, Refusal, RegistryVersion};
+use veract_protocol::{ClientMessage, Error, MessageId, Refusal, Registry};
 
+use super::pacing::Pacing;
 use crate::cascade::CascadeTracker;
+use crate::progress::SavedProgress;
 use crate::stream::Subscriber;
+use crate::timing::Backoff;
 use crate::{AssignedMessage, ClientError, Completion, EventKind};
-
-/// Time without an assignment after which a message is escalated, and the pause between escalations.
-pub(super) const ESCALATION_DELAY: Duration = Duration::from_secs(1);
-/// Time without progress after which the client asks storage and the committees.
-const PULL_DELAY: Duration = Duration::from_millis(150);
-/// Replaces `PULL_DELAY` once pushed packets are known to be missing.
-const LOSSY_PULL_DELAY: Duration = Duration::from_millis(20);
-/// The two delays above are at least these multiples of the recent assignment latency.
-const PULL_LATENCY_FACTOR: u32 = 16;
-const LOSSY_PULL_LATENCY_FACTOR: u32 = 2;
-const MIN_RETRY_DELAY: Duration = Duration::from_millis(10);
-/// Upper bound of the pauses between retries and pulls, which grow with the time without progress.
-const MAX_BACKOFF: Duration = Duration::from_secs(1);
 
 pub(super) struct Submission {
     pub message: ClientMessage,
@@ -40,7 +30,9 @@ pub(super) struct Submission {
     pub rejection_count: u32,
     pub resolution: ResolutionState,
     pub retry_at: Option<Instant>,
-    pub escalate_at: Instant,
+    /// The submission, or the last escalation.
+    pub escalated_at: Instant,
+    /// The earliest time of the next pull.
     pub pull_at: Instant,
     /// The last assignment, result or change of route.
     progressed_at: Instant,
@@ -71,17 +63,22 @@ impl Submission {
             rejection_count: 0,
             resolution: ResolutionState::Idle,
             retry_at: None,
-            escalate_at: now + ESCALATION_DELAY,
-            pull_at: now + PULL_DELAY,
+            escalated_at: now,
+            pull_at: now,
             progressed_at: now,
             has_lost_packets: false,
         }
     }
 
-    pub fn add_subscriber(&mut self, subscriber: Subscriber, registry_version: RegistryVersion) {
+    pub fn add_subscriber(
+        &mut self,
+        subscriber: Subscriber,
+        registry: &Registry,
+        progress: &SavedProgress,
+    ) {
         if subscriber.completion == Completion::Settled && self.tracker.is_none() {
             self.tracker =
-                Some(CascadeTracker::new(self.message.target, self.message_id, registry_version));
+                Some(progress.resume_cascade(registry, self.message.target, self.message_id));
         }
         self.notify_subscriber(subscriber);
     }
@@ -99,8 +96,7 @@ impl Submission {
     }
 
     pub fn record_progress(&mut self, now: Instant) {
-        self.progressed_at = now;
-        self.schedule_pull(now);
+        (self.progressed_at, self.pull_at) = (now, now);
     }
 
     /// Records that packets for this message went to another connection, or were never pushed.
@@ -110,33 +106,27 @@ impl Submission {
     }
 
     /// Whether an assignment is missing after `assignment_timeout`, or results have stopped arriving.
-    pub fn is_overdue(&self, now: Instant, assignment_timeout: Duration) -> bool {
+    pub fn is_overdue(&self, now: Instant, assignment_timeout: Duration, pacing: &Pacing) -> bool {
         match self.assigned {
             None => now - self.submitted_at >= assignment_timeout,
-            Some(_) => now - self.progressed_at >= PULL_DELAY,
+            Some(_) => now - self.progressed_at >= pacing.get_stall_time(),
         }
     }
 
-    /// Whether to ask for what is missing. A slow network has lost nothing and would only become
-    /// slower, so the delay grows with the lane's recent `assignment_latency`.
-    pub fn is_pull_due(&self, now: Instant, assignment_latency: Duration) -> bool {
-        let factor =
-            if self.has_lost_packets { LOSSY_PULL_LATENCY_FACTOR } else { PULL_LATENCY_FACTOR };
-        now >= self.pull_at.max(self.progressed_at + assignment_latency * factor)
+    /// Whether to ask for what is missing.
+    pub fn is_pull_due(&self, now: Instant, pacing: &Pacing) -> bool {
+        now >= self.pull_at.max(self.progressed_at + pacing.get_pull_delay(self.has_lost_packets))
     }
 
-    pub fn schedule_pull(&mut self, now: Instant) {
-        let minimum = if self.has_lost_packets { LOSSY_PULL_DELAY } else { PULL_DELAY };
-        self.pull_at = now + ((now - self.progressed_at) / 2).clamp(minimum, MAX_BACKOFF);
+    pub fn schedule_pull(&mut self, now: Instant, pacing: &Pacing) {
+        let backoff = Backoff::Overload.get_delay(now - self.progressed_at);
+        self.pull_at = now + backoff.max(pacing.step_time);
     }
 
-    /// Schedules a resend. The jitter keeps messages that were refused together from returning together.
     pub fn schedule_retry(&mut self, now: Instant) {
         let is_overloaded = matches!(self.rejection, Some(Error::Overloaded(_)));
-        let backoff = (now - self.progressed_at) / if is_overloaded { 1 } else { 8 };
-        let delay =
-            backoff.clamp(MIN_RETRY_DELAY, MAX_BACKOFF).mul_f32(rand::random_range(0.5..1.0));
-        self.retry_at.get_or_insert(now + delay);
+        let backoff = if is_overloaded { Backoff::Overload } else { Backoff::Recovery };
+        self.retry_at.get_or_insert(now + backoff.get_delay(now - self.progressed_at));
     }
 
     /// Removes the subscribers that were cancelled, and fails those whose timeout has passed.
@@ -161,7 +151,10 @@ impl Submission {
     }
 
     /// Sends the last event of a submission for which [`Self::is_complete`] holds.
-    pub fn complete(mut self) {
+    pub fn complete(mut self, progress: &SavedProgress) {
+        if !self.has_subscribers() {
+            return self.tracker.into_iter().for_each(|tracker| progress.save_cascade(tracker));
+        }
         let Some((assigned, tracker)) = self.assigned.as_ref().zip(self.tracker.as_ref()) else {
             return;
         };

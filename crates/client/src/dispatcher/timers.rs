@@ -7,32 +7,24 @@ use veract_protocol::limits::TARGET_BATCH_BYTES;
 
 use super::Dispatcher;
 use super::events::MAX_RESOLUTIONS;
-use super::submission::{ESCALATION_DELAY, ResolutionState};
+use super::submission::ResolutionState;
 
 const MIN_SCAN_INTERVAL: Duration = Duration::from_millis(5);
 /// Lengthens the interval with the backlog, so that scans take a constant share of the time.
 const SCAN_INTERVAL_PER_SUBMISSION: Duration = Duration::from_micros(4);
 /// One ignored message suffices to replace a scheduler, so a lane escalates few, and seldom.
 const MAX_ESCALATED_MESSAGES: usize = 16;
-const ESCALATION_INTERVAL: Duration = Duration::from_millis(100);
-/// If connected schedulers answer slowly, the interval is this multiple of the assignment latency.
-const ESCALATION_LATENCY_FACTOR: u32 = 5;
 /// The submission table keeps at least this capacity after a burst.
 const RETAINED_CAPACITY: usize = 1_024;
-
-/// Limits the effect of a failover on the average assignment latency.
-const MAX_LATENCY_SAMPLE: Duration = Duration::from_millis(200);
-
-/// Adds `latency` to an exponential moving `average`.
-pub(super) fn update_average(average: Duration, latency: Duration) -> Duration {
-    (average * 31 + latency.min(MAX_LATENCY_SAMPLE)) / 32
-}
 
 impl Dispatcher {
     pub(super) fn scan_submissions(&mut self, now: Instant) {
         let [mut completed, mut retried, mut unresolved, mut pulled] = [const { Vec::new() }; 4];
         let (mut ignored, mut has_overdue) = (Vec::new(), false);
-        let poll_interval = self.get_fast_poll_interval();
+        self.update_step_time();
+        let (pacing, replica_count) = (self.pacing, self.registry.get_replicas(self.lane).len());
+        let (poll_interval, escalation_delay) =
+            (pacing.get_poll_interval(replica_count), pacing.get_escalation_delay());
 
         for (cascade, submission) in &mut self.submissions {
             let item = (submission.submitted_at, *cascade);
@@ -41,12 +33,12 @@ impl Dispatcher {
                 completed.push(item);
                 continue;
             }
-            has_overdue |= submission.is_overdue(now, poll_interval);
+            has_overdue |= submission.is_overdue(now, poll_interval, &pacing);
             // A refused message is looked up only once its escalation may have stored it.
-            if submission.is_pull_due(now, self.assignment_latency)
+            if submission.is_pull_due(now, &pacing)
                 && submission.sent_count > 0
                 && (submission.retry_at.is_none()
-                    || now - submission.submitted_at >= ESCALATION_DELAY)
+                    || now - submission.submitted_at >= escalation_delay)
             {
                 pulled.push((submission.pull_at, *cascade));
             }
@@ -55,9 +47,10 @@ impl Dispatcher {
                     .extend(submission.retry_at.take_if(|retry_at| now >= *retry_at).map(|_| item));
                 unresolved.extend((submission.resolution == ResolutionState::Due).then_some(item));
 
-                let is_ignored = now >= submission.escalate_at.max(self.next_escalation_at)
+                let is_ignored = now
+                    >= (submission.escalated_at + escalation_delay).max(self.next_escalation_at)
                     && submission.resolution == ResolutionState::Idle;
-                ignored.extend(is_ignored.then_some((submission.escalate_at, *cascade)));
+                ignored.extend(is_ignored.then_some((submission.escalated_at, *cascade)));
             }
         }
         completed.into_iter().for_each(|(_, cascade)| self.complete_submission(cascade));
@@ -75,12 +68,20 @@ impl Dispatcher {
             + MIN_SCAN_INTERVAL.max(SCAN_INTERVAL_PER_SUBMISSION * self.submissions.len() as u32);
     }
 
+    /// Follows the most distant of the lane's leader and the connected schedulers.
+    fn update_step_time(&mut self) {
+        let leader = self.requester.get_cached_leader(self.lane);
+        let get_step_time = |node| self.requester.peers().get_estimator(node).get_step_time();
+        let step_times = self.links.keys().map(|scheduler| get_step_time(Some(*scheduler)));
+        self.pacing.step_time = step_times.fold(get_step_time(leader), Duration::max);
+    }
+
     /// Asks storage about as many of the `overdue` submissions as the budget allows.
     pub(super) fn pull_overdue(&mut self, overdue: Vec<(Instant, CascadeId)>, now: Instant) {
         let count = self.pull_budget.take_tokens(now, overdue.len());
         for cascade in select_earliest(overdue, count) {
             if let Some(submission) = self.submissions.get_mut(&cascade) {
-                submission.schedule_pull(now);
+                submission.schedule_pull(now, &self.pacing);
                 self.puller.locate_pending(cascade, submission);
             }
         }
@@ -95,7 +96,7 @@ impl Dispatcher {
             else {
                 break;
             };
-            submission.escalate_at = now + ESCALATION_DELAY;
+            submission.escalated_at = now;
             submission.sent_count += 1;
             byte_count += submission.message.body.payload.len();
             messages.push(submission.message.clone());
@@ -107,10 +108,8 @@ impl Dispatcher {
         }
         if !messages.is_empty() {
             let is_connected = self.links.values().all(|link| link.sender.is_some());
-            let factor = if is_connected { ESCALATION_LATENCY_FACTOR } else { 0 };
-            self.next_escalation_at =
-                now + ESCALATION_INTERVAL.max(self.assignment_latency * factor);
-            let (requester, lane) = (self.requester.clone(), self.lane);
+            self.next_escalation_at = now + self.pacing.get_escalation_interval(is_connected);
+            let (requester, lane) = (self.requester.with_lookup_timeout(3), self.lane);
             self.requests.spawn(async move {
                 requester.escalate_messages(lane, messages).await;
                 None

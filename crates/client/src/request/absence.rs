@@ -12,9 +12,6 @@ use super::failover::Failover;
 use super::{Requester, expect_response};
 use crate::{ClientError, Result};
 
-/// Time after which an absence that no majority confirms is reported as unproven.
-const CONFIRMATION_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(5);
-
 impl Requester {
     /// Returns the reports of a majority of the replicas of the lane that `query` selects.
     pub async fn read_reports(&self, query: ReportQuery) -> Result<ReportQuorum> {
@@ -32,7 +29,7 @@ impl Requester {
             let registry = self.registry();
             let report = response.and_then(|response| expect_response!(response, Report));
             match report.and_then(|report| collector.add_report(&registry, *report)) {
-                Ok(()) => _ = failover.exclude_node(node),
+                Ok(()) => failover.record_success(node),
                 Err(error) => {
                     if let Error::StaleRegistry(_) = error {
                         self.start_registry_refresh();
@@ -67,7 +64,7 @@ impl Requester {
             _ => Error::SlotBeyondHead { slot, last_slot },
         };
         let query = ReportQuery { nonce: rand::random(), process: Some(process), message_id: None };
-        let requester = self.with_timeout(CONFIRMATION_TIMEOUT.min(self.timeout));
+        let requester = self.with_lookup_timeout(3);
         match requester.read_reports(query).await.map(|quorum| quorum.get_last_slot()) {
             Ok(last_slot) if last_slot >= slot => Ok(last_slot),
             Ok(last_slot) => Err(ClientError::Rejected(build_error(last_slot))),

@@ -210,9 +210,7 @@ impl Requester {
         // A process's reads prefer the same members, so that only those replay it.
         let list_members = || {
             self.refresh_old_registry();
-            self.shared
-                .slow_nodes
-                .order_nodes(self.registry().get_committee(shard), process.0[2].into())
+            self.peers().order_nodes(self.registry().get_committee(shard), process.0[2].into())
         };
         let mut failover = Failover::new(
             self,
@@ -230,7 +228,7 @@ impl Requester {
                 verify_reply(&registry, member, (process, slot), response, &get_value)
             }) {
                 Ok(Ok(reply)) => {
-                    failover.exclude_node(member);
+                    failover.record_success(member);
                     let conflicting = replies.iter().find(|earlier| !is_match(earlier, &reply));
                     let has_conflict = conflicting.is_some();
                     if let Some(conflict) = conflicting

@@ -1,7 +1,6 @@
 //! The control lane: the registry, modules, fraud proofs and checkpoint objects.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -11,8 +10,8 @@ use veract_protocol::limits::{MAX_BATCH_ITEMS, MAX_BLOB_BYTES, MAX_MODULE_BYTES,
 use veract_protocol::policy::UploadSignature;
 use veract_protocol::wire::{Request, Response};
 use veract_protocol::{
-    AdministratorCommand, Error, Hash, LaneId, ProcessId, Registry, RegistryChange, RegistryRecord,
-    RegistryUpdate, RegistryVersion, SecretKey, ensure, hash_object,
+    AdministratorCommand, Error, Hash, LaneId, ProcessId, PublicKey, Registry, RegistryChange,
+    RegistryRecord, RegistryUpdate, RegistryVersion, SecretKey, ensure, hash_object,
 };
 
 use super::{Requester, expect_response};
@@ -22,14 +21,14 @@ use crate::{ClientError, Result};
 const BACKGROUND_REFRESH_AGE: Duration = Duration::from_secs(1);
 /// Such a call waits for the refresh of an older registry.
 const MAX_REGISTRY_AGE: Duration = Duration::from_secs(10);
-const REFRESH_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The latest verified registry.
 pub(super) struct RegistryCache {
     current: RwLock<Arc<Registry>>,
-    /// The end of the last attempt to refresh.
+    /// The end of the last attempt to synchronize.
     refreshed_at: Mutex<Option<Instant>>,
-    is_refreshing: AtomicBool,
+    /// Locked during a refresh, so that concurrent calls share one.
+    refresh: Arc<tokio::sync::Mutex<()>>,
 }
 
 impl RegistryCache {
@@ -37,7 +36,7 @@ impl RegistryCache {
         Self {
             current: RwLock::new(registry),
             refreshed_at: Mutex::new(None),
-            is_refreshing: AtomicBool::new(false),
+            refresh: Arc::default(),
         }
     }
 
@@ -63,14 +62,44 @@ impl Requester {
     /// Loads and verifies every later registry version.
     pub async fn refresh_registry(&self) -> Result<Arc<Registry>> {
         while self.get_registry_update(self.registry().version()).await?.is_some() {}
-        *self.shared.registry.refreshed_at.lock() = Some(Instant::now());
         Ok(self.registry())
+    }
+
+    /// Loads the registry and the network's time in one round trip, from a replica that may lag a
+    /// little. Calls that depend on either repeat this by themselves.
+    pub async fn synchronize(&self) -> Result<()> {
+        let (requester, lane) = (self.with_lookup_timeout(1), LaneId::CONTROL);
+        let (nodes, after_version) = (self.list_leader_first(lane), self.registry().version());
+        let verify = |registry: &Registry, response| {
+            self.apply_registry_response(registry, after_version, response)
+        };
+        let request = Request::GetRegistry { after_version };
+        let answers = tokio::try_join!(
+            requester.get_follower_status(lane, || nodes.clone()),
+            requester.request_storage(lane, request, || nodes.clone(), verify)
+        );
+        match answers {
+            Ok((status, _)) => {
+                self.wait_for_registry(status.registry_version).await?;
+                self.check_clock(status.time).await;
+            }
+            Err(_) => drop(self.refresh_registry().await?),
+        }
+        *self.shared.registry.refreshed_at.lock() = Some(Instant::now());
+        Ok(())
+    }
+
+    pub(crate) fn has_recent_registry(&self) -> bool {
+        self.shared.registry.get_age() <= MAX_REGISTRY_AGE
     }
 
     /// Returns a registry that is at most a few seconds old, unless storage is unreachable.
     pub async fn get_recent_registry(&self) -> Arc<Registry> {
-        if self.shared.registry.get_age() > MAX_REGISTRY_AGE {
-            self.try_refresh_registry().await;
+        if !self.has_recent_registry() {
+            let _guard = self.shared.registry.refresh.lock().await;
+            if !self.has_recent_registry() {
+                self.try_refresh_registry().await;
+            }
         }
         self.refresh_old_registry();
         self.registry()
@@ -137,9 +166,40 @@ impl Requester {
                 Some(signature) => Request::UploadSignedModule(module, signature),
                 None => Request::UploadModule(module),
             };
-            self.change_registry(request).await?;
+            if let Err(error) = self.change_registry(request.clone()).await {
+                let owner = signature.map(|signature| signature.owner);
+                self.repeat_upload(request, hash, owner, error).await?;
+            }
         }
         Ok(hash)
+    }
+
+    /// Repeats an upload whose `error` may come from the policy in a lagging replica's registry.
+    async fn repeat_upload(
+        &self,
+        request: Request,
+        hash: Hash,
+        owner: Option<PublicKey>,
+        error: ClientError,
+    ) -> Result<()> {
+        let ClientError::Rejected(Error::Unauthorized(_) | Error::LimitExceeded { .. }) = error
+        else {
+            return Err(error);
+        };
+        let registry = self.get_current_registry().await?;
+        if registry.has_module(hash) {
+            return Ok(());
+        }
+        registry.policy().check_upload(owner).map_err(ClientError::Rejected)?;
+        match self.change_registry(request).await {
+            Err(ClientError::Rejected(claim @ Error::Unauthorized(_))) => {
+                Err(ClientError::Timeout {
+                    timeout: self.timeout,
+                    cause: format!("a storage node refused a valid upload: {claim}"),
+                })
+            }
+            outcome => outcome.map(drop),
+        }
     }
 
     /// Publishes a fraud proof file, and returns the registry version that convicts its culprits.
@@ -185,8 +245,7 @@ impl Requester {
     /// Returns the checkpoint objects of `process` with `hashes`, in the same order.
     pub async fn get_objects(&self, process: ProcessId, hashes: &[Hash]) -> Result<Vec<Bytes>> {
         let holders = self.registry().get_object_holders(process);
-        let list_holders =
-            || self.shared.slow_nodes.order_nodes(&holders, rand::random::<u16>().into());
+        let list_holders = || self.peers().order_nodes(&holders, rand::random::<u16>().into());
         let mut objects = Vec::with_capacity(hashes.len());
         while let Some(missing) = hashes[objects.len()..].chunks(MAX_BATCH_ITEMS).next() {
             let verify = |_: &Registry, response| check_object_prefix(missing, response);
@@ -213,11 +272,11 @@ impl Requester {
 
     /// Refreshes the registry in the background, unless a refresh is running.
     pub(crate) fn start_registry_refresh(&self) {
-        if !self.shared.registry.is_refreshing.swap(true, Ordering::AcqRel) {
+        if let Ok(guard) = self.shared.registry.refresh.clone().try_lock_owned() {
             let requester = self.clone();
             tokio::spawn(async move {
                 requester.try_refresh_registry().await;
-                requester.shared.registry.is_refreshing.store(false, Ordering::Release);
+                drop(guard);
             });
         }
     }
@@ -225,10 +284,10 @@ impl Requester {
     /// The future is boxed because a refresh makes requests that can start a refresh.
     fn try_refresh_registry(&self) -> BoxFuture<'_, ()> {
         Box::pin(async {
-            if let Err(error) =
-                self.with_timeout(REFRESH_TIMEOUT.min(self.timeout)).refresh_registry().await
-            {
-                tracing::debug!(%error, "registry refresh failed");
+            let requester = self.with_lookup_timeout(1);
+            let refresh = tokio::time::timeout(requester.timeout, requester.synchronize()).await;
+            if !matches!(refresh, Ok(Ok(()))) {
+                tracing::debug!(?refresh, "registry refresh failed");
                 // Later calls continue with the old registry, and retry in the background.
                 *self.shared.registry.refreshed_at.lock() = Some(Instant::now());
             }

@@ -1,47 +1,48 @@
 //! Sends one request to a list of nodes in turn, without waiting long for a silent one.
 
 use std::collections::VecDeque;
-use std::time::Duration;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 
-use foldhash::HashMap;
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, FutureExt};
 use futures::stream::{FuturesUnordered, StreamExt};
-use parking_lot::Mutex;
-use tokio::time::Instant;
 use veract_protocol::wire::{Request, Response};
 use veract_protocol::{Error, LaneId, NodeId};
 
 use super::Requester;
-use super::connection::TrafficClass;
+use super::connection::{Connection, Reservation, TrafficClass};
+use crate::timing::Backoff;
 use crate::{ClientError, Result};
 
-/// Silence after which the request also goes to the next node.
-const INTERACTIVE_HEDGE_DELAY: Duration = Duration::from_millis(40);
-const BULK_HEDGE_DELAY: Duration = Duration::from_secs(1);
-/// Bounds of the pause before the nodes are asked again, which is a twentieth of the time spent.
-const MIN_ROUND_DELAY: Duration = Duration::from_millis(10);
-const MAX_ROUND_DELAY: Duration = Duration::from_millis(250);
-/// Time for which a node that another one overtook is asked last.
-const SLOW_NODE_PENALTY: Duration = Duration::from_secs(3);
-
-/// When each node was last overtaken by one that was asked later.
-#[derive(Default)]
-pub(super) struct SlowNodes(Mutex<HashMap<NodeId, Instant>>);
-
-impl SlowNodes {
-    /// Returns `nodes` rotated by `offset`, with the slow ones last.
-    pub fn order_nodes(&self, nodes: &[NodeId], offset: usize) -> Vec<NodeId> {
-        let mut ordered = nodes.to_vec();
-        ordered.rotate_left(offset % nodes.len().max(1));
-        let slow_nodes = self.0.lock();
-        ordered.sort_by_cached_key(|node| {
-            slow_nodes.get(node).is_some_and(|since| since.elapsed() < SLOW_NODE_PENALTY)
-        });
-        ordered
-    }
-}
+/// Time beyond the hedge delay for reading and transmitting a page or blob.
+const BULK_ALLOWANCE: Duration = Duration::from_secs(1);
 
 type NodeResponse = (NodeId, Result<Response, Error>);
+type NodeStep = (NodeId, Result<Step, Error>);
+
+/// The end of one stage of an attempt.
+enum Step {
+    Connected(Arc<Connection>),
+    Reserved(Reservation),
+    Answered(Response),
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Stage {
+    Connecting,
+    /// In this client's own queue. That time does not count towards a hedge: a busy node is no
+    /// reason to give the same work to another.
+    Queued,
+    Sent,
+}
+
+struct Attempt {
+    node: NodeId,
+    stage: Stage,
+    stage_started_at: Instant,
+    /// Whether another node is asked in its place. Its response still counts.
+    is_late: bool,
+}
 
 /// The attempts of one request. A node has at most one in flight.
 pub(super) struct Failover<'a, F> {
@@ -52,44 +53,42 @@ pub(super) struct Failover<'a, F> {
     list_candidates: F,
     candidates: VecDeque<NodeId>,
     excluded: Vec<NodeId>,
-    attempts: FuturesUnordered<BoxFuture<'a, NodeResponse>>,
-    /// The nodes of `attempts`, each with its start time.
-    in_flight: Vec<(NodeId, Instant)>,
-    hedge_delay: Duration,
+    steps: FuturesUnordered<BoxFuture<'static, NodeStep>>,
+    /// The attempts behind `steps`, oldest first.
+    in_flight: Vec<Attempt>,
+    /// The number of attempts that are kept in flight, not counting late ones.
+    needed_count: usize,
     started_at: Instant,
-    next_attempt_at: Instant,
+    /// Set while the candidates are used up.
+    next_round_at: Option<Instant>,
+    backoff: Backoff,
     last_error: Option<(NodeId, Error)>,
 }
 
 impl<'a, F: Fn() -> Vec<NodeId>> Failover<'a, F> {
-    /// Starts with `parallel_count` attempts.
+    /// Prepares to collect the responses of `needed_count` nodes.
     pub fn new(
         requester: &'a Requester,
         lane: LaneId,
         request: Request,
-        parallel_count: usize,
+        needed_count: usize,
         list_candidates: F,
     ) -> Self {
-        let now = Instant::now();
-        let mut failover = Self {
+        Self {
             requester,
             lane,
-            hedge_delay: match TrafficClass::from_request(&request) {
-                TrafficClass::Interactive => INTERACTIVE_HEDGE_DELAY,
-                TrafficClass::Bulk | TrafficClass::Waiting => BULK_HEDGE_DELAY,
-            },
             request,
             candidates: list_candidates().into(),
             list_candidates,
             excluded: Vec::new(),
-            attempts: FuturesUnordered::new(),
+            steps: FuturesUnordered::new(),
             in_flight: Vec::new(),
-            started_at: now,
-            next_attempt_at: now,
+            needed_count,
+            started_at: Instant::now(),
+            next_round_at: None,
+            backoff: Backoff::Recovery,
             last_error: None,
-        };
-        (0..parallel_count).for_each(|_| failover.start_attempt());
-        failover
+        }
     }
 
     /// Waits for the next response of any node, and fails after the requester's timeout.
@@ -100,34 +99,53 @@ impl<'a, F: Fn() -> Vec<NodeId>> Failover<'a, F> {
             if remaining.is_zero() {
                 return Err(self.build_timeout_error());
             }
-            if now >= self.next_attempt_at {
-                self.start_attempt();
-            }
-            let delay = remaining.min(self.next_attempt_at - now);
-            tokio::select! {
-                biased;
-                Some((node, response)) = self.attempts.next() => {
-                    self.finish_attempt(node);
-                    return Ok((node, response));
-                }
-                () = tokio::time::sleep(delay) => {}
+            // A response that is already here is not late, however long this task has waited to run.
+            let step = match self.steps.next().now_or_never().flatten() {
+                Some(step) => Some(step),
+                None => self.wait_for_step(now, remaining).await,
+            };
+            if let Some((node, step)) = step
+                && let Some(response) = self.advance_attempt(node, step).transpose()
+            {
+                self.finish_attempt(node);
+                return Ok((node, response));
             }
         }
     }
 
+    /// Starts the attempts that are due, and returns `None` once others may be.
+    async fn wait_for_step(&mut self, now: Instant, remaining: Duration) -> Option<NodeStep> {
+        self.mark_late_attempts(now);
+        self.start_attempts(now);
+        let check_times =
+            self.in_flight.iter().filter_map(|attempt| self.get_check_time(attempt, now));
+        let wake_at = check_times.chain(self.next_round_at).min();
+        let delay = wake_at.map_or(remaining, |wake_at| remaining.min(wake_at - now));
+        tokio::select! {
+            biased;
+            Some(step) = self.steps.next() => Some(step),
+            () = tokio::time::sleep(delay) => None,
+        }
+    }
+
+    /// Records that the response of `node` counts. Until the caller stops, one more node is asked.
+    pub fn record_success(&mut self, node: NodeId) {
+        self.needed_count = (self.needed_count - 1).max(1);
+        self.exclude_node(node);
+    }
+
     /// Records that the response of `node` was of no use, and moves on to the next node.
     pub fn record_failure(&mut self, node: NodeId, error: Error) {
-        if let Error::NotLeader { leader: Some(leader) } = error
-            && let Some(index) = self.candidates.iter().position(|candidate| *candidate == leader)
-        {
-            self.candidates.swap(0, index);
+        match error {
+            Error::NotLeader { leader: Some(leader) } => {
+                if let Some(index) = self.candidates.iter().position(|other| *other == leader) {
+                    self.candidates.swap(0, index);
+                }
+            }
+            Error::Overloaded(_) => self.backoff = Backoff::Overload,
+            _ => {}
         }
         self.last_error = Some((node, error));
-        self.next_attempt_at = Instant::now();
-        if self.candidates.is_empty() {
-            self.next_attempt_at +=
-                (self.started_at.elapsed() / 20).clamp(MIN_ROUND_DELAY, MAX_ROUND_DELAY);
-        }
     }
 
     /// Stops asking `node`, and returns how many nodes are excluded.
@@ -136,31 +154,94 @@ impl<'a, F: Fn() -> Vec<NodeId>> Failover<'a, F> {
         self.excluded.len()
     }
 
-    fn start_attempt(&mut self) {
-        if self.candidates.is_empty() {
+    /// Returns when `attempt` becomes late, if it can.
+    fn get_deadline(&self, attempt: &Attempt) -> Option<Instant> {
+        if attempt.is_late || attempt.stage == Stage::Queued {
+            return None;
+        }
+        let mut delay = self.requester.peers().get_estimator(Some(attempt.node)).get_hedge_delay();
+        if TrafficClass::from_request(&self.request) != TrafficClass::Interactive {
+            delay += BULK_ALLOWANCE;
+        }
+        // The delay grows, so that a slow replica set is not asked all at once.
+        let late_count = self.in_flight.iter().filter(|attempt| attempt.is_late).count();
+        Some(attempt.stage_started_at + delay * late_count.max(1) as u32)
+    }
+
+    /// Returns when to look at `attempt` again. A handshake replaces the estimate, so that is sooner.
+    fn get_check_time(&self, attempt: &Attempt, now: Instant) -> Option<Instant> {
+        let (deadline, since) = (self.get_deadline(attempt)?, attempt.stage_started_at);
+        Some(match attempt.stage {
+            Stage::Connecting => deadline.min(now + (now - since).max((deadline - since) / 8)),
+            _ => deadline,
+        })
+    }
+
+    fn mark_late_attempts(&mut self, now: Instant) {
+        for index in 0..self.in_flight.len() {
+            let deadline = self.get_deadline(&self.in_flight[index]);
+            self.in_flight[index].is_late |= deadline.is_some_and(|deadline| now >= deadline);
+        }
+    }
+
+    /// Starts the stage that follows `step`, or returns the response.
+    fn advance_attempt(
+        &mut self,
+        node: NodeId,
+        step: Result<Step, Error>,
+    ) -> Result<Option<Response>, Error> {
+        let (stage, next_step) = match step? {
+            Step::Connected(connection) => {
+                let reservation = connection.reserve_window();
+                (
+                    Stage::Queued,
+                    reservation.map(move |result| (node, result.map(Step::Reserved))).boxed(),
+                )
+            }
+            Step::Reserved(reservation) => {
+                let response = reservation.send_request(self.lane, self.request.clone());
+                (
+                    Stage::Sent,
+                    response.map(move |result| (node, result.map(Step::Answered))).boxed(),
+                )
+            }
+            Step::Answered(response) => return Ok(Some(response)),
+        };
+        for attempt in self.in_flight.iter_mut().filter(|attempt| attempt.node == node) {
+            (attempt.stage, attempt.stage_started_at) = (stage, Instant::now());
+        }
+        self.steps.push(next_step);
+        Ok(None)
+    }
+
+    fn start_attempts(&mut self, now: Instant) {
+        if self.next_round_at.take_if(|next_round_at| now >= *next_round_at).is_some() {
             let is_idle = |node: &NodeId| {
-                !self.excluded.contains(node) && self.in_flight.iter().all(|(busy, _)| busy != node)
+                !self.excluded.contains(node)
+                    && self.in_flight.iter().all(|busy| busy.node != *node)
             };
             self.candidates = (self.list_candidates)().into_iter().filter(is_idle).collect();
         }
-        let now = Instant::now();
-        // The delay grows, so that an overloaded replica set is not asked all at once.
-        self.next_attempt_at = now + self.hedge_delay * self.in_flight.len().max(1) as u32;
-        let Some(node) = self.candidates.pop_front() else { return };
-        let (requester, lane, request) = (self.requester, self.lane, self.request.clone());
-        self.in_flight.push((node, now));
-        self.attempts.push(Box::pin(async move {
-            (node, requester.request_node(node, lane, request).await)
-        }));
+        let timely_count = self.in_flight.iter().filter(|attempt| !attempt.is_late).count();
+        for _ in timely_count..self.needed_count {
+            let Some(node) = self.candidates.pop_front() else {
+                let delay = self.backoff.get_delay(now - self.started_at);
+                self.next_round_at.get_or_insert(now + delay);
+                return;
+            };
+            let stage = Stage::Connecting;
+            self.in_flight.push(Attempt { node, stage, stage_started_at: now, is_late: false });
+            let dial =
+                self.requester.get_connection(node, TrafficClass::from_request(&self.request));
+            self.steps.push(dial.map(move |result| (node, result.map(Step::Connected))).boxed());
+        }
     }
 
     fn finish_attempt(&mut self, node: NodeId) {
-        let Some(index) = self.in_flight.iter().position(|(busy, _)| *busy == node) else { return };
-        let (_, started_at) = self.in_flight.remove(index);
-        for (overtaken, _) in
-            self.in_flight.iter().filter(|(_, since)| *since + self.hedge_delay <= started_at)
-        {
-            self.requester.shared.slow_nodes.0.lock().insert(*overtaken, Instant::now());
+        let Some(index) = self.in_flight.iter().position(|busy| busy.node == node) else { return };
+        self.in_flight.remove(index);
+        for overtaken in self.in_flight[..index].iter().filter(|attempt| attempt.is_late) {
+            self.requester.peers().record_overtaken(overtaken.node);
         }
     }
 
@@ -170,7 +251,7 @@ impl<'a, F: Fn() -> Vec<NodeId>> Failover<'a, F> {
             registry.get_node(node).map_or_else(|_| node.to_string(), |node| node.name.clone())
         };
         let silent =
-            self.in_flight.iter().map(|(node, _)| format!("{} did not respond", get_name(*node)));
+            self.in_flight.iter().map(|busy| format!("{} did not respond", get_name(busy.node)));
         let failed =
             self.last_error.iter().map(|(node, error)| format!("{}: {error}", get_name(*node)));
         ClientError::Timeout {

@@ -2,12 +2,14 @@
 
 use std::collections::VecDeque;
 use std::ops::RangeInclusive;
+use std::time::{Duration, Instant};
 
 use tokio::task::JoinHandle;
 use veract_protocol::wire::Request;
 use veract_protocol::{Error, Hash, ProcessId, Slot};
 
-use super::{LogEntries, POLL_INTERVAL, Requester};
+use super::{LogEntries, Requester};
+use crate::timing::Backoff;
 use crate::{ClientError, Result};
 
 /// Pages that are fetched and verified while the caller works on an earlier one.
@@ -24,7 +26,8 @@ impl Requester {
 
     /// Returns once a storage node reports `slot` of `process`.
     async fn wait_for_slot(&self, process: ProcessId, slot: Slot) -> Result<()> {
-        let (lane, requester) = (self.get_process_lane(process)?, self.with_leader_timeout());
+        let (lane, requester) = (self.get_process_lane(process)?, self.with_lookup_timeout(1));
+        let started_at = Instant::now();
         loop {
             if let Some(leader) = self.discover_leader(lane).await {
                 match requester
@@ -33,7 +36,9 @@ impl Requester {
                 {
                     Ok(_) => return Ok(()),
                     Err(Error::NotFound(_)) => {}
-                    Err(_) => tokio::time::sleep(POLL_INTERVAL).await,
+                    Err(_) => {
+                        tokio::time::sleep(Backoff::Recovery.get_delay(started_at.elapsed())).await
+                    }
                 }
             }
             // This replaces a failed leader, and fails if no replica answers.
@@ -79,7 +84,8 @@ impl LogReader {
                 return Ok(Some(page));
             }
             is_at_head = true;
-            tokio::time::sleep(POLL_INTERVAL).await;
+            // The replica that answered is about to learn of the slot.
+            tokio::time::sleep(Backoff::Recovery.get_delay(Duration::ZERO)).await;
         }
         Ok(None)
     }

@@ -1,6 +1,7 @@
 //! Request and response calls: everything but the submission of messages.
 
 mod absence;
+mod clock;
 mod committee;
 mod conflict;
 mod connection;
@@ -9,17 +10,19 @@ mod failover;
 mod lane;
 mod log;
 mod log_reader;
+mod peer;
 mod policy;
 mod replicas;
 mod source;
 mod trace;
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicI64;
 use std::time::Duration;
 
 pub use committee::{Answer, DryRun};
 pub(crate) use conflict::Conflict;
-pub(crate) use connection::{dial_node, encode_frame};
+pub(crate) use connection::encode_frame;
 use foldhash::HashMap;
 pub use log::LogEntries;
 pub use log_reader::LogReader;
@@ -29,17 +32,15 @@ use veract_protocol::wire::{Request, Response};
 use veract_protocol::{Error, LaneId, NodeId, Registry};
 
 use self::conflict::ConflictReports;
-use self::connection::ConnectionPool;
+use self::connection::{ConnectionPool, Dial, TrafficClass};
 use self::control::RegistryCache;
-use self::failover::SlowNodes;
+use self::peer::Peers;
 use crate::attestation::ResultVerifier;
 use crate::budget::{ClientLimits, MemoryBudget};
+use crate::progress::SavedProgress;
 
 /// Time after which a call fails, unless [`crate::Client::with_timeout`] sets another.
 pub const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
-
-/// Pause before a call asks again for data that does not exist yet.
-const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// Evaluates to the content of a response of the given variant, or to a protocol error.
 macro_rules! expect_response {
@@ -64,9 +65,14 @@ pub struct Requester {
 struct Shared {
     registry: RegistryCache,
     connections: ConnectionPool,
-    /// The last replica of each lane that named itself as leader.
+    /// The last known leader of each lane.
     leaders: Mutex<HashMap<LaneId, NodeId>>,
-    slow_nodes: SlowNodes,
+    /// Locked during the search for a lane's leader, so that concurrent calls share one.
+    leader_searches: Mutex<HashMap<LaneId, Arc<tokio::sync::Mutex<()>>>>,
+    peers: Peers,
+    /// Microseconds from this machine's clock to the network's.
+    clock_offset: AtomicI64,
+    progress: SavedProgress,
     result_verifier: ResultVerifier,
     push_budget: MemoryBudget,
     pull_budget: MemoryBudget,
@@ -76,14 +82,20 @@ struct Shared {
 
 impl Requester {
     pub(crate) fn new(registry: Arc<Registry>, limits: ClientLimits) -> Self {
+        let [push_budget, pull_budget] =
+            [limits.max_pushed_bytes, limits.max_pulled_bytes].map(MemoryBudget::new);
+        let peers = Peers::default();
         let shared = Shared {
             registry: RegistryCache::new(registry),
-            connections: ConnectionPool::default(),
+            connections: ConnectionPool::new(peers.clone()),
             leaders: Mutex::default(),
-            slow_nodes: SlowNodes::default(),
+            leader_searches: Mutex::default(),
+            peers,
+            clock_offset: AtomicI64::new(0),
+            progress: SavedProgress::new([push_budget.clone(), pull_budget.clone()]),
             result_verifier: ResultVerifier::new(),
-            push_budget: MemoryBudget::new(limits.max_pushed_bytes),
-            pull_budget: MemoryBudget::new(limits.max_pulled_bytes),
+            push_budget,
+            pull_budget,
             limits,
             conflict_reports: ConflictReports::default(),
         };
@@ -92,6 +104,20 @@ impl Requester {
 
     pub(crate) fn with_timeout(&self, timeout: Duration) -> Self {
         Self { shared: self.shared.clone(), timeout }
+    }
+
+    /// Returns a clone whose calls fail after the time of `lookup_count` look-ups, or sooner.
+    pub(crate) fn with_lookup_timeout(&self, lookup_count: u32) -> Self {
+        let timeout = self.peers().get_estimator(None).get_lookup_timeout() * lookup_count;
+        self.with_timeout(timeout.min(self.timeout))
+    }
+
+    pub(crate) fn peers(&self) -> &Peers {
+        &self.shared.peers
+    }
+
+    pub(crate) fn progress(&self) -> &SavedProgress {
+        &self.shared.progress
     }
 
     pub fn timeout(&self) -> Duration {
@@ -113,11 +139,18 @@ impl Requester {
         lane: LaneId,
         request: Request,
     ) -> Result<Response, Error> {
-        let registry = self.registry();
-        let response = self.shared.connections.send_request(&registry, node, lane, request);
+        let response = async {
+            let connection =
+                self.get_connection(node, TrafficClass::from_request(&request)).await?;
+            connection.reserve_window().await?.send_request(lane, request).await
+        };
         let response = tokio::time::timeout(self.timeout, response).await;
         response.unwrap_or_else(|_| {
             Err(Error::Unavailable(format!("no response within {:?}", self.timeout)))
         })
+    }
+
+    fn get_connection(&self, node: NodeId, class: TrafficClass) -> Dial {
+        self.shared.connections.get_connection(&self.registry(), node, class)
     }
 }

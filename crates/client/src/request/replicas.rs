@@ -1,16 +1,13 @@
 //! Leader discovery, and requests to the storage nodes of a lane.
 
-use std::time::Duration;
-
 use veract_protocol::wire::{LaneStatus, Packet, Request, Response};
 use veract_protocol::{ClientMessage, Error, LaneId, NodeId, ProcessId, Registry};
 
+use super::connection::TrafficClass;
 use super::failover::Failover;
 use super::{Requester, expect_response};
 use crate::{ClientError, Result};
 
-/// Time that a read waits for a leader before it accepts a possibly stale replica.
-const LEADER_DISCOVERY_TIMEOUT: Duration = Duration::from_millis(1_500);
 /// Nodes that must lack an item, or send an invalid answer, before a request fails.
 const MAX_FAILED_NODES: usize = 3;
 
@@ -45,15 +42,36 @@ impl Requester {
         }
     }
 
+    /// Returns the status from the first of `list_nodes` that knows a leader. It may lag a little,
+    /// and saves a client that knows no leader the round trips to it.
+    pub(super) async fn get_follower_status(
+        &self,
+        lane: LaneId,
+        list_nodes: impl Fn() -> Vec<NodeId>,
+    ) -> Result<LaneStatus> {
+        let verify = |_: &Registry, response| {
+            let status = expect_response!(response, Status)?;
+            Ok((status.leader.ok_or(Error::NotLeader { leader: None })?, status))
+        };
+        let (_, (leader, status)) =
+            self.request_storage(lane, Request::GetStatus, list_nodes, verify).await?;
+        self.shared.leaders.lock().insert(lane, leader);
+        Ok(status)
+    }
+
+    /// Like [`Self::get_lane_status`], but any replica answers if this client knows no leader.
+    pub(crate) async fn get_first_status(&self, lane: LaneId) -> Result<LaneStatus> {
+        self.get_follower_status(lane, || self.list_leader_first(lane)).await
+    }
+
     /// Gives the leader of `lane` the `messages` that their scheduler has not assigned.
     pub(crate) async fn escalate_messages(&self, lane: LaneId, messages: Vec<ClientMessage>) {
         let Ok((leader, _)) = self.find_leader(lane).await else { return };
-        let (registry, packet) = (self.registry(), Packet::Submit { messages, watch: false });
-        let sent = tokio::time::timeout(
-            self.timeout,
-            self.shared.connections.send_packet(&registry, leader, lane, packet),
-        );
-        let outcome = sent.await;
+        let send_packet = async {
+            let connection = self.get_connection(leader, TrafficClass::Bulk);
+            connection.await?.send_packet(lane, Packet::Submit { messages, watch: false }).await
+        };
+        let outcome = tokio::time::timeout(self.timeout, send_packet).await;
         tracing::debug!(%lane, %leader, ?outcome, "escalated messages");
     }
 
@@ -88,7 +106,7 @@ impl Requester {
         }
         let ask_current_leader = async {
             let (request, leader) = (repetition?, self.discover_leader(lane).await?);
-            let response = self.with_leader_timeout().request_node(leader, lane, request).await;
+            let response = self.with_lookup_timeout(1).request_node(leader, lane, request).await;
             verify(&self.registry(), response.ok()?).ok()
         };
         Ok(ask_current_leader.await.unwrap_or(answer))
@@ -148,9 +166,7 @@ impl Requester {
     }
 
     pub(super) fn list_replicas(&self, lane: LaneId) -> Vec<NodeId> {
-        self.shared
-            .slow_nodes
-            .order_nodes(self.registry().get_replicas(lane), rand::random::<u16>().into())
+        self.peers().order_nodes(self.registry().get_replicas(lane), rand::random::<u16>().into())
     }
 
     pub(super) fn list_leader_first(&self, lane: LaneId) -> Vec<NodeId> {
@@ -161,17 +177,23 @@ impl Requester {
 
     /// Returns `None` if no leader answers soon. Any replica then still serves what it has.
     pub(super) async fn discover_leader(&self, lane: LaneId) -> Option<NodeId> {
-        match self.get_cached_leader(lane) {
-            None => Some(self.with_leader_timeout().find_leader(lane).await.ok()?.0),
-            cached => cached,
+        if let Some(leader) = self.get_cached_leader(lane) {
+            return Some(leader);
         }
+        let search = self.shared.leader_searches.lock().entry(lane).or_default().clone();
+        let find_leader = async {
+            let _guard = search.lock().await;
+            match self.get_cached_leader(lane) {
+                None => Some(self.find_leader(lane).await.ok()?.0),
+                cached => cached,
+            }
+        };
+        // Boxed, so that this rare path does not enlarge the future of every read.
+        let timeout = self.with_lookup_timeout(1).timeout;
+        tokio::time::timeout(timeout, Box::pin(find_leader)).await.ok()?
     }
 
-    pub(super) fn with_leader_timeout(&self) -> Self {
-        self.with_timeout(LEADER_DISCOVERY_TIMEOUT.min(self.timeout))
-    }
-
-    fn get_cached_leader(&self, lane: LaneId) -> Option<NodeId> {
+    pub(crate) fn get_cached_leader(&self, lane: LaneId) -> Option<NodeId> {
         self.shared.leaders.lock().get(&lane).copied()
     }
 

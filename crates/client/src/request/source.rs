@@ -10,8 +10,9 @@ use veract_protocol::{
 };
 use veract_verifier::{DataSource, LogDetail, Verifier, Vm};
 
-use super::{POLL_INTERVAL, Requester, expect_response};
+use super::{Requester, expect_response};
 use crate::ClientError;
+use crate::timing::Backoff;
 
 /// A verifier continues without a compute unit that takes longer than this.
 const UNIT_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(3);
@@ -69,10 +70,13 @@ impl NetworkSource {
 
     fn request_unit(&self, unit: NodeId, process: ProcessId, request: Request) -> Result<Response> {
         let lane = self.requester.registry().get_lane(process.shard());
+        let started_at = std::time::Instant::now();
         let retry_overload = async {
             loop {
                 match self.requester.request_node(unit, lane, request.clone()).await {
-                    Err(Error::Overloaded(_)) => tokio::time::sleep(POLL_INTERVAL).await,
+                    Err(Error::Overloaded(_)) => {
+                        tokio::time::sleep(Backoff::Overload.get_delay(started_at.elapsed())).await
+                    }
                     response => return response,
                 }
             }
@@ -163,6 +167,10 @@ impl DataSource for NetworkSource {
             Err(Error::NotFound(_)) => Ok(None),
             assigned => Ok(Some(assigned?.to_assignment())),
         }
+    }
+
+    fn find_slots(&self, messages: &[(ProcessId, MessageId)]) -> Result<Vec<Option<Slot>>> {
+        self.wait_for(self.requester.find_slots(messages))
     }
 
     fn get_grant(&self, lane: LaneId, hash: Hash) -> Result<CertifiedGrant> {

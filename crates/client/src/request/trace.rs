@@ -5,21 +5,36 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use foldhash::HashSet;
-use futures::stream::{self, Stream, StreamExt};
+use futures::stream::{self, BoxStream, SelectAll, Stream, StreamExt};
 use veract_protocol::limits::MAX_BATCH_ITEMS;
 use veract_protocol::wire::Request;
 use veract_protocol::{
     Error, LaneId, MessageId, NodeId, ProcessId, Slot, ensure, get_encoded_size,
 };
 
-use super::{Conflict, POLL_INTERVAL, Requester, expect_response};
+use super::{Conflict, Requester, expect_response};
 use crate::attestation::ResultBatch;
 use crate::cascade::CascadeTracker;
+use crate::timing::Backoff;
 use crate::{AssignedMessage, Cascade, ClientError, Result};
 
-/// Time without an answer after which all members are asked again, so that a silent member does
-/// not prevent the retry of one that failed. It exceeds a unit's replay time for one read.
-const RESULT_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(6);
+/// The slots that one unit is asked for.
+type ResultRequest = (NodeId, Vec<(ProcessId, Slot)>);
+
+enum Fetched {
+    Batch(Arc<ResultBatch>),
+    End(ResultRequest),
+}
+
+/// One call that follows a cascade. If it ends before the settlement, it saves its progress.
+struct Trace<'a> {
+    requester: &'a Requester,
+    /// `None` only after the settlement.
+    tracker: Option<CascadeTracker>,
+    fetches: SelectAll<BoxStream<'a, Fetched>>,
+    /// What `fetches` ask for. Asking again would make a unit replay again.
+    requested: HashSet<(NodeId, (ProcessId, Slot))>,
+}
 
 impl Requester {
     /// Returns the cascade of `root` as far as it is scheduled; see [`Cascade::is_settled`].
@@ -88,13 +103,21 @@ impl Requester {
         waits_for_slots: bool,
     ) -> Result<Cascade> {
         let (entry, started_at) = (root.entry(), Instant::now());
-        let mut tracker = CascadeTracker::new(
-            entry.process(),
-            entry.message_id(),
-            self.get_recent_registry().await.version(),
-        );
+        let registry = self.get_recent_registry().await;
+        let tracker =
+            self.progress().resume_cascade(&registry, entry.process(), entry.message_id());
+        let mut trace = Trace {
+            requester: self,
+            tracker: Some(tracker),
+            fetches: SelectAll::new(),
+            requested: HashSet::default(),
+        };
         let mut progressed_at = started_at;
-        while !tracker.cascade().is_settled() && tracker.cascade().check_size().is_ok() {
+        loop {
+            let tracker = trace.tracker();
+            if tracker.cascade().is_settled() || tracker.cascade().check_size().is_err() {
+                break;
+            }
             let Some(remaining) = self.timeout.checked_sub(started_at.elapsed()) else { break };
             let pending: Vec<_> = tracker
                 .list_pending()
@@ -112,49 +135,93 @@ impl Requester {
             if scheduled.is_empty() && !waits_for_slots {
                 break;
             }
-            if self.with_timeout(remaining).collect_results(&mut tracker, scheduled).await {
+            trace.request_results(&scheduled);
+            // A member that has failed is asked again without waiting for a silent one.
+            let timeout = remaining.min(self.with_lookup_timeout(1).timeout);
+            if tokio::time::timeout(timeout, trace.collect_results(scheduled)).await == Ok(true) {
                 progressed_at = Instant::now();
             } else {
-                // The next hop of a running cascade takes far less than the poll interval.
-                tokio::time::sleep(POLL_INTERVAL.min(progressed_at.elapsed() / 2)).await;
-                tracker.apply_registry(&*self.get_recent_registry().await);
+                // The next hop of a running cascade takes far less than the shortest backoff.
+                let stalled_time = progressed_at.elapsed();
+                tokio::time::sleep(Backoff::Recovery.get_delay(stalled_time).min(stalled_time / 2))
+                    .await;
+                trace.tracker().apply_registry(&*self.get_recent_registry().await);
             }
         }
-        tracker.cascade().check_root(entry).map_err(ClientError::InvalidAnswer)?;
-        Ok(tracker.into_cascade())
+        trace.tracker().cascade().check_root(entry).map_err(ClientError::InvalidAnswer)?;
+        Ok(match trace.tracker.take_if(|tracker| tracker.cascade().is_settled()) {
+            Some(tracker) => tracker.into_cascade(),
+            None => trace.tracker().cascade().clone(),
+        })
+    }
+}
+
+impl Trace<'_> {
+    fn tracker(&mut self) -> &mut CascadeTracker {
+        self.tracker.as_mut().expect("the cascade is not returned yet")
     }
 
-    /// Asks every committee member at once, and returns true as soon as all of `scheduled` are attested.
-    async fn collect_results(
-        &self,
-        tracker: &mut CascadeTracker,
-        mut scheduled: Vec<(MessageId, Slot)>,
-    ) -> bool {
-        let registry = self.registry();
+    /// Asks every committee member at once for those of `scheduled` that it was not asked for.
+    fn request_results(&mut self, scheduled: &[(MessageId, Slot)]) {
+        let (Some(tracker), registry) = (&self.tracker, self.requester.registry()) else { return };
         let mut requests = BTreeMap::<(NodeId, LaneId), Vec<_>>::new();
-        for (message_id, slot) in &scheduled {
+        for (message_id, slot) in scheduled {
             let Some(message) = tracker.find_pending(*message_id) else { continue };
-            for destination in message.list_missing_signers(&registry) {
-                requests.entry(destination).or_default().push((message.process, *slot));
-            }
-        }
-        let mut batches = stream::SelectAll::new();
-        for ((unit, lane), slots) in requests {
-            batches.push(self.fetch_results(unit, lane, slots));
-        }
-        while let Ok(Some(batch)) = tokio::time::timeout(RESULT_TIMEOUT, batches.next()).await {
-            for result in batch.results() {
-                if tracker.find_pending(result.message_id).is_some()
-                    && let Some(earlier) = tracker.add_result(&registry, &result)
-                {
-                    self.report_conflict(Conflict::Results([earlier, result]));
+            for (unit, lane) in message.list_missing_signers(&registry) {
+                if self.requested.insert((unit, (message.process, *slot))) {
+                    requests.entry((unit, lane)).or_default().push((message.process, *slot));
                 }
             }
-            scheduled.retain(|(message_id, _)| tracker.find_pending(*message_id).is_some());
-            if scheduled.is_empty() {
-                return true;
+        }
+        for ((unit, lane), slots) in requests {
+            let batches = self.requester.fetch_results(unit, lane, slots.clone());
+            let end = stream::iter([Fetched::End((unit, slots))]);
+            self.fetches.push(batches.map(Fetched::Batch).chain(end).boxed());
+        }
+    }
+
+    /// Returns true as soon as all of `scheduled` are attested, and false once no fetch is left.
+    async fn collect_results(&mut self, mut scheduled: Vec<(MessageId, Slot)>) -> bool {
+        while !scheduled.is_empty() {
+            match self.fetches.next().await {
+                None => break,
+                Some(Fetched::End((unit, slots))) => {
+                    slots.into_iter().for_each(|slot| _ = self.requested.remove(&(unit, slot)));
+                }
+                Some(Fetched::Batch(batch)) => {
+                    self.apply_batch(&batch);
+                    let tracker = self.tracker();
+                    scheduled.retain(|(message_id, _)| tracker.find_pending(*message_id).is_some());
+                    if scheduled.is_empty() {
+                        // The slowest members' results are no longer needed.
+                        self.fetches.clear();
+                        self.requested.clear();
+                        return true;
+                    }
+                }
             }
         }
         false
+    }
+
+    fn apply_batch(&mut self, batch: &Arc<ResultBatch>) {
+        let (requester, registry) = (self.requester, self.requester.registry());
+        let tracker = self.tracker();
+        for result in batch.results() {
+            if tracker.find_pending(result.message_id).is_some()
+                && let Some(earlier) = tracker.add_result(&registry, &result)
+            {
+                requester.report_conflict(Conflict::Results([earlier, result]));
+            }
+        }
+    }
+}
+
+impl Drop for Trace<'_> {
+    fn drop(&mut self) {
+        self.tracker
+            .take()
+            .into_iter()
+            .for_each(|tracker| self.requester.progress().save_cascade(tracker));
     }
 }

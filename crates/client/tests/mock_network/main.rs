@@ -1,11 +1,13 @@
 //! The client against mock nodes that fail, stall and lie.
 
 mod model;
+mod proxy;
 mod reads;
 mod refusals;
 mod server;
 mod settlement;
 mod submission;
+mod timing;
 
 use std::time::Duration;
 

@@ -37,10 +37,13 @@ pub struct Model {
     pub accepts_escalations: bool,
     /// Nodes that read packets and never answer.
     pub paused: HashSet<NodeId>,
+    pub ignored_packet_count: usize,
     /// Storage nodes that have no entries, and believe that they lead.
     pub stale_nodes: HashSet<NodeId>,
     /// Compute units that attest empty outboxes and a false state root.
     pub liars: HashSet<NodeId>,
+    /// Microseconds by which the clock of each listed node is fast.
+    pub clock_errors: HashMap<NodeId, i64>,
     /// The output of every message.
     pub output: Bytes,
     /// Whether a scheduler relays a result.
@@ -71,8 +74,10 @@ impl Model {
             behavior: SchedulerBehavior::Honest,
             accepts_escalations: false,
             paused: HashSet::new(),
+            ignored_packet_count: 0,
             stale_nodes: HashSet::new(),
             liars: HashSet::new(),
+            clock_errors: HashMap::new(),
             output: Bytes::new(),
             is_relayed: |_| true,
             is_served: |_| true,
@@ -87,7 +92,7 @@ impl Model {
 
     pub fn handle_packet(&mut self, route @ (node, _, lane): Route, packet: Packet) {
         match packet {
-            _ if self.paused.contains(&node) => {}
+            _ if self.paused.contains(&node) => self.ignored_packet_count += 1,
             Packet::Request { id, request } => {
                 self.requests.push(Request::clone(&request));
                 let mut response = match self.stale_nodes.contains(&node) {
@@ -230,13 +235,15 @@ impl Model {
     }
 
     fn answer_request(&self, node: NodeId, lane: LaneId, request: Request) -> Result<Response> {
+        let time =
+            get_wall_time().saturating_add_signed(*self.clock_errors.get(&node).unwrap_or(&0));
         let not_found = || Error::NotFound("requested item".to_owned());
         Ok(match request {
             Request::GetStatus => Response::Status(LaneStatus {
                 leader: Some(self.leader),
                 height: self.ledger.get_height(lane),
                 certified_time: 0,
-                time: get_wall_time(),
+                time,
                 registry_version: 0,
                 holders: self
                     .ledger
@@ -253,7 +260,7 @@ impl Model {
                     membership: 0,
                     term: if self.leader == INITIAL_LEADER { 1 } else { 2 },
                     block_time: 0,
-                    clock_time: get_wall_time(),
+                    clock_time: time,
                     leader: Some(self.leader),
                     registry_version: 0,
                     last_slot: head.map_or(0, |head| head.slot),

@@ -14,6 +14,7 @@ use veract_protocol::{Bytes, NodeId, Parameters, PublicKey, decode, encode};
 use veract_transport::{Contact, Endpoint, EndpointOptions, Handler, Limits, TransportError};
 
 use crate::model::Model;
+use crate::proxy::start_proxy;
 
 pub struct MockNetwork {
     model: Mutex<Model>,
@@ -23,11 +24,19 @@ pub struct MockNetwork {
 impl MockNetwork {
     /// Starts the nodes on the current runtime, and returns a client of them.
     pub fn start() -> (Arc<Self>, Client) {
+        Self::start_with_round_trip(Duration::ZERO)
+    }
+
+    /// Puts a [`start_proxy`] with `round_trip` before each node, unless that is zero.
+    pub fn start_with_round_trip(round_trip: Duration) -> (Arc<Self>, Client) {
         let mut genesis = build_genesis(Parameters::default(), 4, 5, 5);
         let mut listeners = Vec::new();
         for node in &mut genesis.nodes {
             let listener = listeners.push_mut(std::net::TcpListener::bind("127.0.0.1:0").unwrap());
-            node.address = listener.local_addr().unwrap().to_string();
+            let address = listener.local_addr().unwrap();
+            node.address =
+                if round_trip.is_zero() { address } else { start_proxy(address, round_trip) }
+                    .to_string();
         }
         let ledger = TestNetwork::from_genesis(genesis);
         let registry = ledger.registry.clone();
@@ -46,8 +55,9 @@ impl MockNetwork {
                 options,
                 Arc::new(MockNode { id: node.id, network: network.clone() }),
             );
+            let address = listener.local_addr().unwrap();
             drop(listener);
-            endpoint.listen(node.address.parse().unwrap()).unwrap();
+            endpoint.listen(address).unwrap();
             endpoint
         });
         network.endpoints.get_or_init(|| endpoints.collect());

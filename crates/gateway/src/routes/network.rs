@@ -52,6 +52,8 @@ pub(super) struct RegistryParameters {
 pub(super) struct RegistryResponse {
     /// The latest version that the gateway knows.
     version: u64,
+    /// The network's time in microseconds since the Unix epoch, without proof.
+    time: u64,
     /// `RegistryUpdate`, or null if there is no later version. Repeat the request until it is null.
     proof: Option<Base64>,
 }
@@ -63,7 +65,9 @@ pub(super) async fn get_registry(
     State(client): State<Client>,
     Query(parameters): Query<RegistryParameters>,
 ) -> ApiResult<Json<RegistryResponse>> {
-    let version = client.refresh_registry().await?.version();
+    // The first also checks the clock.
+    let version =
+        tokio::join!(client.get_recent_registry(), client.refresh_registry()).1?.version();
     let mut proof = None;
     if parameters.after_version < version {
         proof = client
@@ -72,7 +76,7 @@ pub(super) async fn get_registry(
             .as_ref()
             .map(Base64::encode);
     }
-    Ok(Json(RegistryResponse { version, proof }))
+    Ok(Json(RegistryResponse { version, time: client.get_network_time(), proof }))
 }
 
 #[derive(Serialize, ToSchema)]

@@ -82,6 +82,11 @@ export class Client {
     );
   }
 
+  /** Returns the network's time in milliseconds since the Unix epoch, even if this machine's is wrong. */
+  getNetworkTime(): Promise<number> {
+    return this.#connection.getNetworkTime();
+  }
+
   /** Uploads `module` unless the registry has it, and returns its hash. A closed network needs `key`. */
   async uploadModule(module: Uint8Array, key?: SecretKey): Promise<Hex> {
     const hash = hashObject(module);
@@ -119,7 +124,7 @@ export class Client {
   ): Promise<{ process: Hex; outcome: Outcome }> {
     const hash = typeof module === "string" ? module : await this.uploadModule(module, key);
     const { entry, outcome } = await this.settleSigned(
-      await signSpawn(this.registry, key, hash, options),
+      await signSpawn(this.registry, key, hash, await this.#addSigningTime(options)),
     );
     return { process: entry.process, outcome };
   }
@@ -133,7 +138,13 @@ export class Client {
   ): Promise<Cascade & { outcome: Outcome }> {
     const hash = typeof module === "string" ? module : await this.uploadModule(module, key);
     return this.settleSigned(
-      await signControl(this.registry, key, process, { kind: "upgrade", module: hash }, options),
+      await signControl(
+        this.registry,
+        key,
+        process,
+        { kind: "upgrade", module: hash },
+        await this.#addSigningTime(options),
+      ),
     );
   }
 
@@ -144,13 +155,27 @@ export class Client {
     controller: Hex | null,
   ): Promise<Cascade & { outcome: Outcome }> {
     return this.settleSigned(
-      await signControl(this.registry, key, process, { kind: "setController", controller }),
+      await signControl(
+        this.registry,
+        key,
+        process,
+        { kind: "setController", controller },
+        await this.#addSigningTime(),
+      ),
     );
   }
 
   /** Discards the memory and timers of `process`. Every later message fails. */
   async retireProcess(key: SecretKey, process: Hex): Promise<Cascade & { outcome: Outcome }> {
-    return this.settleSigned(await signControl(this.registry, key, process, { kind: "retire" }));
+    return this.settleSigned(
+      await signControl(
+        this.registry,
+        key,
+        process,
+        { kind: "retire" },
+        await this.#addSigningTime(),
+      ),
+    );
   }
 
   /** Sends `payload`, and returns its certified entry. */
@@ -160,7 +185,9 @@ export class Client {
     payload: Payload,
     options?: MessageOptions,
   ): Promise<HashedEntry> {
-    return this.submitSigned(await signMessage(this.registry, key, process, payload, options));
+    return this.submitSigned(
+      await signMessage(this.registry, key, process, payload, await this.#addSigningTime(options)),
+    );
   }
 
   /** Sends `payload`, and waits until it and all its descendants have attested results. */
@@ -170,7 +197,9 @@ export class Client {
     payload: Payload,
     options?: MessageOptions,
   ): Promise<Cascade & { outcome: Outcome }> {
-    return this.settleSigned(await signMessage(this.registry, key, process, payload, options));
+    return this.settleSigned(
+      await signMessage(this.registry, key, process, payload, await this.#addSigningTime(options)),
+    );
   }
 
   /** Submits `message`. Repeating the call, at any gateway, returns the original entry. */
@@ -314,6 +343,10 @@ export class Client {
       ensureEqual("hash of the download", hashObject(bytes), hash);
       return bytes;
     });
+  }
+
+  async #addSigningTime(options: SpawnOptions = {}): Promise<SpawnOptions> {
+    return { ...options, signedAtMs: options.signedAtMs ?? (await this.getNetworkTime()) };
   }
 
   #submitMessage(message: ClientMessage, unansweredCount: number): Promise<HashedEntry> {

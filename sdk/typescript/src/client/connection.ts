@@ -4,9 +4,11 @@ import { describeError, ensureEqual, InvalidInputError, VerificationError } from
 import type { Hex } from "../protocol/bytes.js";
 import { computeNetworkId, type Genesis, genesisCodec } from "../protocol/genesis.js";
 import { Registry, registryUpdateCodec } from "../protocol/registry.js";
+import { MAX_TIMESTAMP_SKEW, ReportQuorum, reportsCodec } from "../protocol/report.js";
 import { type CheckContext, runChecks } from "../protocol/signatures.js";
 import { GatewayPool, isGatewayFailure, UnprovenRefusalError } from "./gateway-pool.js";
 import { decodeField, type Gateway, type GatewayRequest, getField } from "./gateway.js";
+import { generateNonce } from "./signing.js";
 
 const DEFAULT_TIMEOUT_MS = 30_000;
 /** Bounds how long an honest gateway leaves the client unaware of a conviction. */
@@ -46,6 +48,10 @@ function listGenesisUrls({ nodes }: Genesis): string[] {
 
 export class Connection {
   #refreshTime = -Infinity;
+  /** From this machine's clock to the network's. */
+  #clockOffsetMs = 0;
+  /** Whether the time that a gateway last reported differs from the corrected clock. */
+  #isClockDoubtful = false;
 
   private constructor(
     readonly pool: GatewayPool,
@@ -74,6 +80,9 @@ export class Connection {
         path: "registry",
         query: { after_version: base.version },
       });
+      const differenceUs =
+        Number(getField(json, "time")) - (Date.now() + this.#clockOffsetMs) * 1000;
+      this.#isClockDoubtful = Math.abs(differenceUs) > MAX_TIMESTAMP_SKEW;
       if (getField(json, "proof") === null) break;
       const next = await base.applyUpdate(decodeField(registryUpdateCodec, json));
       if (next === base) break;
@@ -83,14 +92,49 @@ export class Connection {
     return this.registry;
   }
 
+  /** Returns fresh reports on the lane of `process`, or on the control lane. */
+  async fetchReports(gateway: Gateway, process?: Hex, messageId?: Hex): Promise<ReportQuorum> {
+    const query = {
+      nonce: generateNonce(),
+      process: process ?? null,
+      messageId: messageId ?? null,
+    };
+    const json = await gateway.fetchJson({
+      path: "reports",
+      query: { nonce: query.nonce, process, message_id: messageId },
+    });
+    return this.verifyResponse(
+      gateway,
+      (context) => new ReportQuorum(context, query, decodeField(reportsCodec, json)),
+    );
+  }
+
+  /** A gateway's time only prompts a check. The correction comes from a storage majority. */
+  async getNetworkTime(): Promise<number> {
+    if (!this.#hasRecentRegistry || this.#isClockDoubtful) {
+      await this.pool.runOperation(async (gateway) => {
+        if (!this.#hasRecentRegistry) await this.refreshRegistry(gateway);
+        if (!this.#isClockDoubtful) return;
+        const sentAtMs = Date.now();
+        const timeMs = Number((await this.fetchReports(gateway)).getTime() / 1000n);
+        this.#clockOffsetMs = timeMs - Math.min(Math.max(timeMs, sentAtMs), Date.now());
+        this.#isClockDoubtful = false;
+      });
+    }
+    return Date.now() + this.#clockOffsetMs;
+  }
+
+  get #hasRecentRegistry(): boolean {
+    return performance.now() - this.#refreshTime <= MAX_REGISTRY_AGE_MS;
+  }
+
   fetchVerified<T>(
     request: GatewayRequest,
     rule: RefusalRule,
     check: ResponseCheck<T>,
   ): Promise<T> {
     return this.runOperation(rule, async (gateway) => {
-      if (performance.now() - this.#refreshTime > MAX_REGISTRY_AGE_MS)
-        await this.refreshRegistry(gateway);
+      if (!this.#hasRecentRegistry) await this.refreshRegistry(gateway);
       const sinceVersion = this.registry.version;
       rule.recordAttempt?.();
       const json = await gateway.fetchJson(request);

@@ -11,35 +11,17 @@ import {
   MAX_PAYLOAD_BYTES,
 } from "../protocol/message.js";
 import type { Registry } from "../protocol/registry.js";
-import { type Refusal, ReportQuorum, reportsCodec } from "../protocol/report.js";
+import type { Refusal } from "../protocol/report.js";
 import type { Connection, RefusalRule } from "./connection.js";
-import { decodeField, type Gateway } from "./gateway.js";
-import { generateNonce, validateMessage } from "./signing.js";
-
-/** Returns the reports on the lane of `process`, or on the control lane. */
-export async function fetchReports(
-  connection: Connection,
-  gateway: Gateway,
-  process?: Hex,
-  messageId?: Hex,
-): Promise<ReportQuorum> {
-  const query = { nonce: generateNonce(), process: process ?? null, messageId: messageId ?? null };
-  const json = await gateway.fetchJson({
-    path: "reports",
-    query: { nonce: query.nonce, process, message_id: messageId },
-  });
-  return connection.verifyResponse(
-    gateway,
-    (context) => new ReportQuorum(context, query, decodeField(reportsCodec, json)),
-  );
-}
+import type { Gateway } from "./gateway.js";
+import { validateMessage } from "./signing.js";
 
 /** Returns a registry with every change that was certified before this call. */
 export async function fetchCurrentRegistry(
   connection: Connection,
   gateway: Gateway,
 ): Promise<Registry> {
-  const quorum = await fetchReports(connection, gateway);
+  const quorum = await connection.fetchReports(gateway);
   const version = quorum.getMaximum(({ registryVersion }) => registryVersion);
   if (connection.registry.version < version) await connection.refreshRegistry(gateway);
   if (connection.registry.version < version)
@@ -66,7 +48,7 @@ export function defineReadRule(
       return `payload size in bytes is ${payload.length}, above the limit of ${MAX_PAYLOAD_BYTES}`;
     if (slot === undefined) return undefined;
     if (slot < 1n) return "slots start at 1";
-    const quorum = await fetchReports(connection, gateway, process);
+    const quorum = await connection.fetchReports(gateway, process);
     const lastSlot = quorum.getMaximum(({ lastSlot }) => lastSlot);
     if (lastSlot === 0n) return unknownProcess;
     return slot > lastSlot ? `slot ${slot} is beyond the last slot, ${lastSlot}` : undefined;
@@ -110,7 +92,7 @@ async function findMessageRefusal(
   if (cause) return { cause, isPermanent: true };
   if (!(await isSignatureValid(registry.networkId, message.sender, messageId, message.signature)))
     return { cause: `invalid signature by ${message.sender}`, isPermanent: true };
-  const quorum = await fetchReports(connection, gateway, message.target, messageId);
+  const quorum = await connection.fetchReports(gateway, message.target, messageId);
   if (quorum.hasMessage) return undefined;
   return (
     quorum.findRefusal(message) ??

@@ -23,6 +23,11 @@ export interface MessageOptions {
   nonce?: bigint;
   /** The time during which the message can take a slot, at most 600,000. Default: 60,000. */
   ttlMs?: number;
+  /**
+   * The start of that time, in milliseconds since the Unix epoch. Default: `getNetworkTime()` in the
+   * client's methods, and otherwise this machine's clock.
+   */
+  signedAtMs?: number;
 }
 
 export interface SpawnOptions extends MessageOptions {
@@ -90,8 +95,8 @@ async function signContent(
   options: MessageOptions,
   buildContent: (nonce: bigint) => { target: Hex; body: Body },
 ): Promise<ClientMessage> {
-  const { nonce = generateNonce(), ttlMs = DEFAULT_TTL_MS } = options;
-  const expiresAt = BigInt(Math.round(Date.now() + ttlMs)) * 1000n;
+  const { nonce = generateNonce(), ttlMs = DEFAULT_TTL_MS, signedAtMs = Date.now() } = options;
+  const expiresAt = BigInt(Math.round(signedAtMs + ttlMs)) * 1000n;
   try {
     const unsigned = { sender: key.publicKey, nonce, expiresAt, ...buildContent(nonce) };
     const message = {

@@ -18,7 +18,7 @@ import { CONTROL_LANE } from "./placement.js";
 import { type CheckContext, listSigners } from "./signatures.js";
 import { defineSigned, type Signed } from "./statements.js";
 
-const MAX_TIMESTAMP_SKEW = 2_000_000n;
+export const MAX_TIMESTAMP_SKEW = 2_000_000n;
 const MAX_TTL = 600_000_000n;
 
 const queryCodec = defineStruct({
@@ -101,7 +101,7 @@ export class ReportQuorum {
     if (this.hasMessage) return undefined;
     const time = this.getTime();
     if (this.#hasExpired(expiresAt)) {
-      const cause = `message expired: expires_at is ${expiresAt} and must be at least ${time}`;
+      const cause = `message expired: expires_at is ${expiresAt} and must be at least ${time} by the network's clock`;
       return { cause, isPermanent: true };
     }
     const isSpawned = this.reports.some(({ statement }) => statement.isSpawned);
@@ -110,7 +110,7 @@ export class ReportQuorum {
     if (!body.spawn && !isSpawned)
       return { cause: `unknown process ${target}`, isPermanent: false };
     if (expiresAt - time <= MAX_TTL) return undefined;
-    const cause = `time to expiry in microseconds is ${expiresAt - time}, above the limit of ${MAX_TTL}`;
+    const cause = `time to expiry in microseconds by the network's clock is ${expiresAt - time}, above the limit of ${MAX_TTL}`;
     return { cause, isPermanent: false };
   }
 

@@ -123,3 +123,16 @@ test("an abort signal ends an idle subscription", async () => {
   });
   assert.equal((await subscription.next()).done, true);
 });
+
+test("a client whose clock is wrong takes the expiry from the network's time", async (context) => {
+  const [process, getTrueTime] = [await spawnStressProcess(), Date.now];
+  for (const errorMs of [-61_000, 600_000]) {
+    const clock = context.mock.method(Date, "now", () => getTrueTime() + errorMs);
+    const skewedClient = await cluster.connectClient();
+    const { message } = await skewedClient.sendMessage(key, process, "echo");
+    assert(message.kind === "client");
+    const lifetimeMs = Number(message.expiresAt / 1000n) - getTrueTime();
+    assert(lifetimeMs > 30_000 && lifetimeMs < 90_000, `lifetime is ${lifetimeMs} ms`);
+    clock.mock.restore();
+  }
+});

@@ -1,0 +1,49 @@
+//! A loopback proxy with the delays of a long path.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::mpsc;
+use tokio::time::{Instant, sleep, sleep_until};
+
+/// Returns an address that leads to `target`, with `round_trip` for the handshake and each exchange.
+pub fn start_proxy(target: SocketAddr, round_trip: Duration) -> SocketAddr {
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    listener.set_nonblocking(true).unwrap();
+    let listener = TcpListener::from_std(listener).unwrap();
+    let address = listener.local_addr().unwrap();
+    tokio::spawn(async move {
+        while let Ok((client, _)) = listener.accept().await {
+            tokio::spawn(async move {
+                sleep(round_trip).await;
+                let server = TcpStream::connect(target).await.unwrap();
+                let [client, server] = [client, server].map(|stream| {
+                    stream.set_nodelay(true).unwrap();
+                    stream.into_split()
+                });
+                tokio::join!(
+                    forward_bytes(client.0, server.1, round_trip / 2),
+                    forward_bytes(server.0, client.1, round_trip / 2)
+                );
+            });
+        }
+    });
+    address
+}
+
+async fn forward_bytes(mut source: OwnedReadHalf, mut target: OwnedWriteHalf, delay: Duration) {
+    let (sender, mut receiver) = mpsc::unbounded_channel::<(Instant, Vec<u8>)>();
+    tokio::spawn(async move {
+        while let Some((due_at, bytes)) = receiver.recv().await {
+            sleep_until(due_at).await;
+            let _ = target.write_all(&bytes).await;
+        }
+    });
+    let mut buffer = vec![0; 64 << 10];
+    while let Ok(length @ 1..) = source.read(&mut buffer).await {
+        let _ = sender.send((Instant::now() + delay, buffer[..length].to_vec()));
+    }
+}

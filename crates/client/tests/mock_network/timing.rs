@@ -1,0 +1,136 @@
+//! Long round trips, overload, repeated attempts and wrong clocks.
+
+use std::time::{Duration, Instant};
+
+use futures::future::try_join_all;
+use veract_client::{Client, get_wall_time};
+use veract_protocol::limits::DEFAULT_TTL;
+use veract_protocol::testing::derive_key;
+use veract_protocol::wire::{Holder, Request};
+use veract_protocol::{Message, NodeId, SECOND, ShardId};
+
+use crate::model::{INITIAL_LEADER, Model, build_process};
+use crate::server::MockNetwork;
+use crate::{SHORT_TIMEOUT, sign_tree};
+
+const ROUND_TRIP: Duration = Duration::from_millis(150);
+
+fn count_requests(model: &Model, is_counted: fn(&Request) -> bool) -> usize {
+    model.requests.iter().filter(|request| is_counted(request)).count()
+}
+
+/// TCP, TLS, the registry and the holder together, and the message.
+#[tokio::test]
+async fn first_message_of_a_new_client_settles_in_four_round_trips() {
+    let (network, client) = MockNetwork::start_with_round_trip(ROUND_TRIP);
+    let scheduler = client.registry().get_home(ShardId(0)).unwrap();
+    network.update(|model| model.holder = Holder { scheduler, epoch: 1 });
+    let mut times = Vec::new();
+    while times.len() < 5 && times.iter().all(|time| *time >= 5 * ROUND_TRIP) {
+        let (client, started_at) = (Client::new(client.registry()), Instant::now());
+        client.load_network_state(Some(build_process(0))).await.unwrap();
+        client.settle(sign_tree(&client, 1)).await.unwrap();
+        times.push(started_at.elapsed());
+    }
+    assert!(times.iter().any(|time| *time < 5 * ROUND_TRIP), "{times:?}");
+}
+
+#[tokio::test]
+async fn long_round_trips_cause_no_hedges_or_repetitions() {
+    const READ_COUNT: usize = 5;
+    let (network, client) = MockNetwork::start_with_round_trip(ROUND_TRIP);
+    client.settle(sign_tree(&client, 1)).await.unwrap();
+    for _ in 0..3 {
+        client.get_head(build_process(0)).await.unwrap();
+    }
+    network.update(|model| (model.requests, model.submitted) = Default::default());
+    for _ in 0..READ_COUNT {
+        client.settle(sign_tree(&client, 1)).await.unwrap();
+        client.get_head(build_process(0)).await.unwrap();
+    }
+    network.update(|model| {
+        let is_read = |request: &_| matches!(request, Request::GetHeads(_) | Request::FindSlots(_));
+        // A stall of this machine may cause one or two.
+        let read_count = count_requests(model, is_read);
+        assert!(read_count <= READ_COUNT + 2, "{read_count} reads");
+        assert_eq!(model.submitted.len(), READ_COUNT);
+    });
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn requests_that_wait_in_the_client_are_not_hedged() {
+    const READ_COUNT: usize = 100_000;
+    let (network, client) = MockNetwork::start();
+    client.submit(sign_tree(&client, 1)).await.unwrap();
+    let client = client.with_timeout(Duration::from_secs(120));
+    let start_read = |_| {
+        let client = client.clone();
+        tokio::spawn(async move { client.get_head(build_process(0)).await.unwrap() })
+    };
+    try_join_all((0..READ_COUNT).map(start_read)).await.unwrap();
+    let request_count = network
+        .update(|model| count_requests(model, |request| matches!(request, Request::GetHeads(_))));
+    assert!(request_count < READ_COUNT * 3 / 2, "{request_count} requests");
+}
+
+#[tokio::test]
+async fn retry_continues_a_cascade_where_the_last_attempt_ended() {
+    let (network, client) = MockNetwork::start();
+    let message = sign_tree(&client, 2);
+    network.update(|model| {
+        model.is_relayed = |_| false;
+        model.is_served = |result| result.process != build_process(2);
+    });
+    let limited_client = client.with_timeout(SHORT_TIMEOUT);
+    limited_client.settle(message.clone()).await.unwrap_err();
+    network.update(|model| model.requests.clear());
+    let root = client.find_message(message.compute_id(), None).await.unwrap();
+    limited_client.wait_for_settlement(&root).await.unwrap_err();
+    network.update(|model| model.is_served = |_| true);
+    assert_eq!(client.settle(message).await.unwrap().1.messages().len(), 3);
+    let asks_for_root = |request: &_| matches!(request, Request::GetResults(slots) if slots.contains(&(build_process(0), 1)));
+    assert_eq!(network.update(|model| count_requests(model, asks_for_root)), 0);
+}
+
+#[tokio::test]
+async fn result_is_not_requested_again_while_a_unit_works_on_it() {
+    let (network, client) = MockNetwork::start();
+    let committee = client.registry().get_committee(ShardId(0)).to_vec();
+    network.update(|model| {
+        model.is_relayed = |_| false;
+        model.paused = committee.iter().copied().collect();
+    });
+    client.with_timeout(SHORT_TIMEOUT).settle(sign_tree(&client, 1)).await.unwrap_err();
+    assert_eq!(network.update(|model| model.ignored_packet_count), committee.len());
+}
+
+#[tokio::test]
+async fn expiry_follows_the_majority_of_the_clocks() {
+    const MINUTE: i64 = 60 * SECOND as i64;
+    // The errors of this machine's clock are those of all nodes, with the opposite sign.
+    for (errors, expected_offset) in [
+        ([61 * SECOND as i64; 5], 61 * SECOND as i64),
+        ([-10 * MINUTE; 5], -10 * MINUTE),
+        ([60 * MINUTE, 0, 0, 0, 0], 0),
+    ] {
+        let (network, client) = MockNetwork::start();
+        network.update(|model| model.clock_errors = (9..).map(NodeId).zip(errors).collect());
+        let assigned = client.send(&derive_key("sender"), build_process(0), "").await.unwrap();
+        client.synchronize().await.unwrap();
+        let Message::Client(message) = &assigned.entry().message else { unreachable!() };
+        let expected = get_wall_time().saturating_add_signed(expected_offset);
+        for time in [message.expires_at - DEFAULT_TTL, client.get_network_time()] {
+            assert!(time.abs_diff(expected) < 20 * SECOND, "{time}, expected {expected}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn requests_that_wait_for_a_paused_node_move_to_another() {
+    let (network, client) = MockNetwork::start();
+    client.submit(sign_tree(&client, 1)).await.unwrap();
+    network.update(|model| (model.paused, model.leader) = ([INITIAL_LEADER].into(), NodeId(12)));
+    let heads = try_join_all((0..3_000).map(|_| client.get_head(build_process(0)))).await.unwrap();
+    assert!(heads.iter().all(|head| head.slot == 1));
+    assert!(network.update(|model| model.ignored_packet_count) <= 1_024);
+}

@@ -1,0 +1,83 @@
+# The client's timeouts, hedges and clock
+
+All figures are from a shared 32-core machine at a load average of 50 to 200, at the lowest priority. Counts and
+multiples of a round trip are reliable. Other times are not.
+
+## Problem
+
+- Of 100,000 concurrent queries of an idle counter, 94% failed. The 40 ms hedge timer ran while a request waited in the
+  client's own queue, so each went to every node. A cancelled request also gave its window slot back while the node still worked on it.
+- The client had 44 named timing constants, most of which assumed a round trip of a millisecond. At 150 ms every read was hedged.
+- A new client's first message took about 13 round trips.
+- A retry of an old cascade started at its first hop, and asked again for results that a unit was still replaying.
+- A client whose clock was 61 s slow could not send.
+
+## Hedges
+
+| Attempt | Result |
+| --- | --- |
+| Start the timer at the send, and look at queued requests at doubling intervals | No query failed, but 100,000 took 125 s of CPU, and the timer wheel topped the profile. Once all nodes had been asked, each request also polled for new candidates. |
+| Stages (connecting, queued, sent), where a queued request looks once a second whether its node still answers | 61 s. The cost per request still grew with the queue's length. |
+| Only the first queued request has that timer | Chosen. Its CPU time was not measured separately. |
+| A limit on concurrent calls per lane | Not built: one silent committee would block the lane's other reads. |
+
+A request that leaves a stalled queue moves to the next node, and is not copied. An abandoned request keeps its window slot
+until the node answers, or for 30 s. So a node never has more than one window of a client's work.
+
+`bench market --query-rate 100000` still reports 73% failed here (77% before). The benchmark counts a query as failed if 65,536 are
+outstanding when it is due, and this machine answered about 5,000 a second. That is throughput, which this change does not raise: each query
+is three requests and two signature checks.
+
+## Constants
+
+| | Before | After |
+| --- | --- | --- |
+| Named durations and factors in `crates/client/src` | 44 | 27 |
+| Retry schedules | 5 | One `Backoff` with two slopes |
+| Round-trip estimates | None | One per node |
+
+One more, for explaining a pause, was added separately. About a dozen small multipliers in `timing.rs` and `pacing.rs` derive the rest. They were
+chosen so that on one machine the dispatcher's delays stay those that [recovery](recovery.md) had tuned. The dispatcher uses
+the shortest round trip, not the smoothed one: the assignment latency already reflects load, and counting it twice would delay failovers.
+
+The first sample is the TCP handshake, which even a paused node's kernel completes, so a paused node is still passed after 40 ms.
+A proxy answers that handshake too soon, so the first response replaces it as the minimum.
+
+## The first message
+
+`veract send --wait` to a counter, through a TUN device that delays packets. Five runs each, not alternated, in milliseconds:
+
+| Round trip | Before | After |
+| --- | --- | --- |
+| 0 | 32 to 42 | 34 to 53 |
+| 50 | 750 to 790 | 228 to 284 |
+| 150 | 1,861 to 2,230 | 626 to 632 |
+
+| Change | Round trips saved, by count |
+| --- | --- |
+| Frames follow the hello without waiting for the reply | 1 per connection |
+| Any replica that knows a leader gives the first registry and holders | 3 or 4, up to twice |
+| The status and the registry are requested together, and the status's version replaces the last, empty registry request | 2 |
+| The lane's replica and the shard's home are dialed beside the control lane's replica | Up to 6 |
+
+Four remain: TCP, TLS, one request and the message. Sending the message blindly to the home would save one more. It was not built:
+the expiry needs the network's time first, and a copy at a wrong scheduler weakens a later [refusal](refusals.md).
+
+## Retries of a cascade
+
+An unsettled cascade's tracker is now kept for 30 s after its last caller has left, unless a conviction voids it or its results would fill half of a
+memory budget. Each queue of pulls remembers its outstanding items. A unit's own repeated replays are a separate matter.
+
+## The clock
+
+| Option | Verdict |
+| --- | --- |
+| Take the time from every leader status | A leader that has lost its quorum reports its last block's time, which in an idle lane may be hours old. |
+| Sign again after a proven "expired" | A clock that is 55 s slow would still give messages 5 s to live. |
+| Believe the local clock if one replica agrees within 2 s, and otherwise a majority's median | Chosen. A correct clock costs nothing. |
+
+## Verifying a cascade
+
+`verify --message` made two requests per message, one of them serial and a scan of a whole block. It now looks up the slots of one depth together,
+reads neighbouring slots as one range, and replays processes in parallel. For 8,191 messages, three runs each: 13.8 to 16.9 s before, and 0.70 to 0.76 s after.
+A chain still costs two round trips per hop.
