@@ -37,3 +37,9 @@ the backup could seal that segment with other blocks, and the copy would pair it
 on request. This is conservative: after a restart of a whole tier of five with one restored member, the others wait
 for it and it asks for consent, although nothing would be lost. The peers' readiness comes from `/status`, which is
 not authenticated.
+
+## Result
+
+One run on a shared 32-core machine with a load average near 100, development profile, while the node took 1 MB messages:
+a backup of 1.25 GB took 18 s, a second one with `--base` wrote 0.66 GB in 8 s, and restoring that took 11 s. `--base` shares
+only segments, so object packs, indexes and the log are copied each time.

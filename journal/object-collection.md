@@ -27,3 +27,10 @@ periods, and checks them again under the write lock before it removes a pack.
 
 Packs are rewritten by appending their live objects to the active pack, so the format and the index are unchanged, and
 a crash leaves at worst two copies.
+
+## Result
+
+One storage node and three compute units, development profile, on a shared 32-core machine with a load average near 100.
+`example:stress` got `grow 150000`, then 15 times `dirty 80000` and a message that uses all its fuel. The objects peaked at
+2,211 MiB when the uploads ended, and were at 305 MiB 75 s later. The peak is the protected minute of uploads. An earlier run
+peaked at 1,887 MiB and was stopped at 612 MiB, 75 s after that.
