@@ -46,7 +46,7 @@ pub fn find_segment(file: &mut ProofFile) -> Option<&mut Compressed> {
     match &mut file.proof {
         Proof::Bundle(bundle) => Some(&mut bundle.segment),
         Proof::Fraud(proof) => match &mut **proof {
-            FraudProof::FalseExecution { segment, .. } => Some(segment),
+            FraudProof::FalseExecution { segment, .. } | FraudProof::FalseOrigin { segment, .. } => Some(segment),
             _ => None,
         },
         Proof::Assignment(_) => None,

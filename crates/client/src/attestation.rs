@@ -77,8 +77,11 @@ impl AttestedResult {
         results: impl IntoIterator<Item = &'a Self>,
     ) -> Vec<Attested<ExecutionResult>> {
         let items = results.into_iter().map(|result| (&result.batch.attested, result.index.into()));
-        let pruned = prune_batches(items, |attested| &attested.batch, Attestable::compute_leaf);
-        pruned.into_iter().map(|(attested, batch)| Attested { batch, ..*attested }).collect()
+        prune_batches(
+            items,
+            |attested| &attested.batch,
+            |attested, keep| attested.filter_map(Attestable::compute_leaf, keep),
+        )
     }
 }
 
@@ -143,7 +146,7 @@ fn hash_batch(
     attested: &Attested<ExecutionResult>,
 ) -> Result<(Vec<Hash>, SignedDigest)> {
     let leaves = ExecutionResult::compute_leaves(attested.batch.values());
-    let digest = attested.compute_digest(attested.batch.compute_root(&leaves)?);
+    let digest = attested.compute_digest(&leaves)?;
     Ok((
         leaves,
         (registry.get_key(attested.signer, NodeRole::Compute)?, digest, attested.signature),

@@ -2,16 +2,15 @@
 
 use std::ptr;
 
-use veract_protocol::Hash;
 use veract_protocol::merkle::Pruned;
 
 /// Takes `items` as pairs of a batch's owner and an item index. Returns each distinct owner with
-/// its batch pruned to those items.
-pub(crate) fn prune_batches<'a, O, T: Clone>(
+/// its batch pruned to those items, by `filter_owner`.
+pub(crate) fn prune_batches<'a, O: 'a, T: Clone>(
     items: impl Iterator<Item = (&'a O, usize)>,
     get_batch: fn(&O) -> &Pruned<T>,
-    get_leaf: fn(&T) -> Hash,
-) -> Vec<(&'a O, Pruned<T>)> {
+    filter_owner: impl Fn(&O, &dyn Fn(&T) -> Option<T>) -> Option<O>,
+) -> Vec<O> {
     let mut items: Vec<_> = items.collect();
     items.sort_by_key(|(owner, index)| (ptr::from_ref(*owner), *index));
     let prune_batch = |kept: &[(&'a O, usize)]| {
@@ -19,7 +18,7 @@ pub(crate) fn prune_batches<'a, O, T: Clone>(
         let get_address = |(_, index): &(&O, usize)| ptr::from_ref(&batch.items[*index].1);
         let is_kept =
             |item: &T| kept.binary_search_by_key(&ptr::from_ref(item), get_address).is_ok();
-        Some((owner, batch.filter_map(get_leaf, |item| is_kept(item).then(|| item.clone()))?))
+        filter_owner(owner, &|item| is_kept(item).then(|| item.clone()))
     };
     items.chunk_by(|left, right| ptr::eq(left.0, right.0)).filter_map(prune_batch).collect()
 }

@@ -64,13 +64,17 @@ impl AssignedMessage {
     /// Returns the proofs for `messages`. Those of one proposal share one, with its signatures.
     pub fn build_proofs(messages: &[Self]) -> Vec<Assignment> {
         let items = messages.iter().map(|message| (&*message.assignment, message.index));
-        let pruned =
-            prune_batches(items, |assignment| &assignment.slice.entries, HashedEntry::log_hash);
-        let build_assignment = |(whole, entries): (&Assignment, _)| Assignment {
-            slice: ProposalSlice { entries, ..whole.slice },
-            proof: whole.proof.clone(),
-        };
-        pruned.into_iter().map(build_assignment).collect()
+        prune_batches(
+            items,
+            |assignment| &assignment.slice.entries,
+            |whole, keep| {
+                let entries = whole.slice.entries.filter_map(HashedEntry::log_hash, keep)?;
+                Some(Assignment {
+                    slice: ProposalSlice { entries, ..whole.slice },
+                    proof: whole.proof.clone(),
+                })
+            },
+        )
     }
 
     /// Returns the proof for this message alone.

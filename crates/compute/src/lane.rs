@@ -240,10 +240,10 @@ impl LaneUnit {
             context
                 .count("compute_speculated_slots", std::mem::take(&mut log.speculated_slot_count));
         }
-        for (entry, result) in log.slots.drain(..) {
-            self.reads.cache_slot(&entry, &result);
+        for (entry, result, origin) in log.slots.drain(..) {
+            self.reads.cache_slot(&entry, &result, origin);
             if !self.standby.has_shard(entry.process().shard()) {
-                self.results.push_result(result);
+                self.results.push_result(result, origin);
             }
         }
         log.forks.drain(..).for_each(|fork| self.reads.cache_fork(fork));

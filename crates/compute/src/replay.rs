@@ -63,7 +63,8 @@ impl Snapshot {
 #[derive(Default)]
 pub struct ResultCollector {
     pub slots: BTreeSet<Slot>,
-    pub results: Vec<ExecutionResult>,
+    /// Each with its origin.
+    pub results: Vec<(ExecutionResult, Option<Parent>)>,
     /// If set, the slots' messages in this range are collected in `deliveries` instead.
     pub channel: Option<ChannelRange>,
     pub deliveries: Vec<(MessageId, Delivery)>,
@@ -75,8 +76,8 @@ impl ResultCollector {
         self.byte_count >= TARGET_BATCH_BYTES
     }
 
-    fn add_slot(&mut self, applied: Applied) {
-        let Some(range) = self.channel else { return self.add_result(applied.result) };
+    fn add_slot(&mut self, applied: Applied, origin: Option<Parent>) {
+        let Some(range) = self.channel else { return self.add_result(applied.result, origin) };
         for (message_id, delivery) in applied.deliveries {
             if delivery.target.shard() == range.target_shard
                 && delivery.sequence >= range.first_sequence
@@ -88,10 +89,10 @@ impl ResultCollector {
         }
     }
 
-    pub fn add_result(&mut self, result: ExecutionResult) {
+    pub fn add_result(&mut self, result: ExecutionResult, origin: Option<Parent>) {
         if !self.is_full() {
             self.byte_count += estimate_result_size(&result);
-            self.results.push(result);
+            self.results.push((result, origin));
         }
     }
 }
@@ -187,6 +188,7 @@ impl Replay {
         let (mut entries, mut collector) =
             (mem::take(&mut self.entries), mem::take(&mut self.collector));
         let limits = if permit.is_acquired() { &REPLAY_SLICE } else { &SMALL_REPLAY_SLICE };
+        let origin = self.snapshot.parent;
         let work = move |io: &Io| {
             let slice = run_slice(
                 io.vm(),
@@ -196,7 +198,7 @@ impl Replay {
                 limits,
                 |entry, applied| {
                     if collector.slots.contains(&entry.slot) {
-                        collector.add_slot(applied);
+                        collector.add_slot(applied, origin);
                     }
                 },
             );

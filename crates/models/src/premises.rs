@@ -181,6 +181,7 @@ fn build_proposal(premises: &[Option<BlockName>]) -> Proposal {
     let build_attestation = |(signer, premise): (u16, &Option<BlockName>)| Attested {
         signer: NodeId(signer),
         signature,
+        origins: None,
         premise: premise.map(BlockName::to_premise),
         batch: Pruned::from_values(vec![0]),
     };

@@ -46,6 +46,8 @@ pub enum Domain {
     // Tag 19 was that of version 1 dry runs.
     ExecutionResult = 32,
     DryRun = 33,
+    Origin = 34,
+    OriginDenial = 35,
     LaneReport = 40,
     PolicyCommand = 80,
     ModuleUpload = 81,

@@ -160,6 +160,15 @@ impl<T> Pruned<T> {
     pub fn filter_map<U>(
         &self,
         get_leaf: impl Fn(&T) -> Hash,
+        convert: impl FnMut(&T) -> Option<U>,
+    ) -> Option<Pruned<U>> {
+        self.filter_map_indexed(|_, value| get_leaf(value), convert)
+    }
+
+    /// Like [`Pruned::filter_map`], but `get_leaf` also receives the leaf index.
+    pub(crate) fn filter_map_indexed<U>(
+        &self,
+        get_leaf: impl Fn(u16, &T) -> Hash,
         mut convert: impl FnMut(&T) -> Option<U>,
     ) -> Option<Pruned<U>> {
         let items: Vec<_> = self
@@ -172,7 +181,7 @@ impl<T> Pruned<T> {
         let leaves: Vec<_> = (self.items.iter())
             .map(|(index, value)| {
                 let is_dropped = kept.next_if(|item| item.0 == *index).is_none();
-                (u64::from(*index), is_dropped.then(|| get_leaf(value)))
+                (u64::from(*index), is_dropped.then(|| get_leaf(*index, value)))
             })
             .collect();
         let mut proof = Vec::new();

@@ -341,6 +341,8 @@ pub enum Request {
     /// `States`: the heads of the processes of `shards` in one page of the unit's resident states.
     /// Only from compute units.
     ListStates { shards: Vec<ShardId>, first_index: u32 },
+    /// To any replica of the process's lane. `Denial`, unless the lane has recorded that checkpoint.
+    DenyOrigin(crate::OriginClaim),
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -380,4 +382,5 @@ pub enum Response {
         heads: Vec<(ProcessId, Slot, Hash)>,
         next_index: Option<u32>,
     },
+    Denial(Box<Signed<crate::OriginDenial>>),
 }

@@ -6,6 +6,7 @@ mod clock;
 mod conviction_checker;
 mod cuts;
 mod deferred_steps;
+mod denial;
 mod input;
 mod jobs;
 mod lane;

@@ -16,7 +16,7 @@ use crate::registry_log::{RegistryLog, select_update_prefix};
 
 /// One request decodes about this many block bytes at most.
 const MAX_SCANNED_BYTES: usize = 16 << 20;
-const MAX_LISTED_CHECKPOINTS: usize = 256;
+pub const MAX_LISTED_CHECKPOINTS: usize = 256;
 
 /// Every store failure is retryable at another replica.
 pub fn convert_store_error(error: StoreError) -> Error {
@@ -175,21 +175,22 @@ impl Reader {
         Ok(checkpoints)
     }
 
-    /// Returns the last checkpoint at or before `slot` that is not revoked.
+    /// Returns the last checkpoint at or before `slot` that is not revoked. Units name it as an origin,
+    /// so it is certified unless `includes_uncertified`.
     pub fn find_checkpoint(
         &self,
         registry: &Registry,
         process: ProcessId,
         slot: Slot,
+        includes_uncertified: bool,
     ) -> Result<Option<CountedCheckpoint>> {
         let first_key = RecordKey::for_checkpoint(process, 0, 0);
         let mut last_key = RecordKey::for_checkpoint(process, slot, Height::MAX);
         while let Some((key, height)) =
             self.log.find_last_record(first_key..=last_key).map_err(convert_store_error)?
         {
-            // Its signatures make a checkpoint valid, so its block need not be certified yet.
             let Some(counted) = self.read_checkpoints(key, height)?.pop() else { break };
-            if !registry.is_revoked(&counted) {
+            if !registry.is_revoked(&counted) && (includes_uncertified || height <= self.height()) {
                 return Ok(Some(counted));
             }
             last_key = RecordKey::for_checkpoint(process, counted.checkpoint.slot, height - 1);

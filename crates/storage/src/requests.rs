@@ -84,7 +84,7 @@ pub fn plan_request(
         }
         Request::FindCheckpoint { process, slot } => read_response(move |reader| {
             Ok(Response::Checkpoints(Vec::from_iter(
-                reader.find_checkpoint(&registry, process, slot)?,
+                reader.find_checkpoint(&registry, process, slot, false)?,
             )))
         }),
         Request::GetCursors { unit, after_height } => read_response(move |reader| {
@@ -176,16 +176,18 @@ fn plan_checkpoint(
     signed: Signed<Checkpoint>,
 ) -> Result<Step> {
     let checkpoint = signed.statement;
-    let is_counted = |Parent { slot, state_root }| -> Result<bool> {
-        let counted = reader.find_checkpoint(registry, checkpoint.process, slot)?;
+    let is_counted = |Parent { slot, state_root }, includes_uncertified| -> Result<bool> {
+        let counted =
+            reader.find_checkpoint(registry, checkpoint.process, slot, includes_uncertified)?;
         Ok(counted.is_some_and(|counted| {
             (counted.checkpoint.slot, counted.checkpoint.state_root) == (slot, state_root)
         }))
     };
-    if is_counted(Parent { slot: checkpoint.slot, state_root: checkpoint.state_root })? {
-        return Ok(Response::IsCounted(true).into());
+    let state = Parent { slot: checkpoint.slot, state_root: checkpoint.state_root };
+    if is_counted(state, true)? {
+        return Ok(Response::IsCounted(is_counted(state, false)?).into());
     }
-    Ok(match checkpoint.parent.map_or(Ok(true), is_counted)? {
+    Ok(match checkpoint.parent.map_or(Ok(true), |parent| is_counted(parent, false))? {
         true => Append::Checkpoint(signed, registry.version()).into(),
         false => Response::IsCounted(false).into(),
     })

@@ -1,9 +1,12 @@
 //! Construction of fraud proofs.
 
+use std::collections::BTreeMap;
+
 use serde::Serialize;
 use veract_protocol::{
-    self as protocol, BlockId, BlockProof, CountedCheckpoint, ExecutionResult, Hash, MessageId,
-    NodeId, Parent, ProcessId, ProposalSlice, Signed, Slot, StateAnswer, StateValue,
+    self as protocol, BlockId, BlockProof, CountedCheckpoint, DenialQuorum, ExecutionResult, Hash,
+    MessageId, NodeId, NodeStatus, OriginClaim, Parent, ProcessId, ProposalSlice, Signed, Slot,
+    StateAnswer, StateValue,
 };
 use veract_vm::Process;
 
@@ -26,39 +29,81 @@ pub struct Refutation {
 impl Verifier<'_> {
     /// Builds the fraud proof against `statement`. It fails if the statement is true.
     ///
-    /// A result or message binds no parent, so after a false checkpoint even an honest one can be
-    /// refuted. The proof is then against that checkpoint instead.
+    /// After a false checkpoint even an honest result or message is false. The proof is then against
+    /// that checkpoint instead.
     pub fn refute_statement(&self, statement: ComputeStatement) -> Result<Refutation> {
-        let Subject { process, slot, log_hash, basis } = statement.get_subject()?;
+        let mut subject @ Subject { process, slot, log_hash, .. } = statement.get_subject()?;
         self.resolve_slot(process, Some(slot))?;
         let entry = self.read_entry(process, slot)?;
         if log_hash.is_some_and(|signed| signed != entry.log_hash()) {
             let assignment = self.require_message(entry.message_id(), Some(process))?;
             return self.finish_proof(FraudProof::FalseLogHash { statement, assignment });
         }
+        let mut refutation = self.refute_execution(statement.clone(), &subject, None);
+        if refutation.is_err()
+            && let Some(claim) = statement.get_origin_claim()?
+            && let Some(denial) = self.collect_denials(claim)
+        {
+            subject.basis = Basis::Unbound;
+            refutation = self.refute_execution(statement, &subject, Some(denial));
+        }
+        let last_trusted_slot = match subject.basis {
+            Basis::Unbound if refutation.is_ok() => Some(slot),
+            Basis::Origin(Some(origin)) if refutation.is_err() => Some(origin.slot),
+            _ => None,
+        };
+        if last_trusted_slot.is_some() {
+            let options = ReplayOptions { slot: last_trusted_slot, ..Default::default() };
+            if let Some(first) = self.verify_process(process, &options)?.false_checkpoints.first() {
+                return self.refute_statement(ComputeStatement::Checkpoint(first.counted.clone()));
+            }
+        }
+        refutation
+    }
+
+    /// Returns the denials of a majority, if the lane has not recorded the origin of `claim`.
+    fn collect_denials(&self, claim: OriginClaim) -> Option<DenialQuorum> {
+        let registry = self.get_registry();
+        let replicas = registry.get_replicas(registry.get_lane(claim.process.shard()));
+        let mut quorums = BTreeMap::new();
+        replicas.iter().find_map(|replica| {
+            let denial = self.source.read_denial(*replica, claim).ok()?;
+            let is_valid = (denial.signer, denial.statement.claim) == (*replica, claim)
+                && denial.verify(&registry).is_ok();
+            let membership = is_valid.then_some(denial.statement.membership)?;
+            let quorum = quorums
+                .entry(membership)
+                .or_insert(DenialQuorum { membership, signatures: Vec::new() });
+            quorum.signatures.push((denial.signer, denial.signature));
+            quorum.verify(&registry, claim).ok().map(|()| quorum.clone())
+        })
+    }
+
+    fn refute_execution(
+        &self,
+        statement: ComputeStatement,
+        subject: &Subject,
+        denial: Option<DenialQuorum>,
+    ) -> Result<Refutation> {
+        let Subject { process, slot, basis, .. } = *subject;
         let (start, checkpoint) = match basis {
-            Basis::Bound(parent) => (self.load_parent(process, parent)?, None),
+            Basis::Parent(parent) | Basis::Origin(parent) => {
+                (self.load_parent(process, parent)?, None)
+            }
             Basis::Unbound => self.choose_start(&statement, process, slot)?,
         };
-        let segment = self.build_segment(&start, slot, LogDetail::Entries)?;
+        let segment = self.build_segment(&start, subject.get_last_slot(), LogDetail::Entries)?;
         let premises = statement
             .list_premises()
             .into_iter()
             .map(|id| self.prove_block(id))
             .collect::<Result<_>>()?;
-        let refutation = self.finish_proof(FraudProof::FalseExecution {
-            statement,
-            premises,
-            checkpoint,
-            segment,
-        })?;
-        let options = ReplayOptions { slot: Some(slot), ..Default::default() };
-        if matches!(basis, Basis::Unbound)
-            && let Some(first) = self.verify_process(process, &options)?.false_checkpoints.first()
-        {
-            return self.refute_statement(ComputeStatement::Checkpoint(first.counted.clone()));
-        }
-        Ok(refutation)
+        self.finish_proof(match denial {
+            None => FraudProof::FalseExecution { statement, premises, checkpoint, segment },
+            Some(denial) => {
+                FraudProof::FalseOrigin { denial, statement, premises, checkpoint, segment }
+            }
+        })
     }
 
     /// Builds the fraud proof against the scheduler of `slice`, which contradicts the certified log.
@@ -107,6 +152,8 @@ impl Verifier<'_> {
 
     /// Builds the fraud proof against the units that attested the scheduled delivery or timer
     /// `message_id`. It fails if the source process did send that message.
+    ///
+    /// A proof covers the units that name one origin. Those that are not convicted yet come first.
     pub fn refute_message(&self, message_id: MessageId) -> Result<Refutation> {
         let assignment = self.require_message(message_id, None)?;
         let entry = &assignment.slice.entries.items[0].1;
@@ -123,10 +170,18 @@ impl Verifier<'_> {
             })
             .collect();
         attestations.sort_by_key(|attestation| attestation.signer);
-        self.refute_statement(ComputeStatement::Message(Cosigned {
-            value: entry.message.clone(),
-            attestations,
-        }))
+        let cosigned = Cosigned { value: entry.message.clone(), attestations };
+        let (mut statements, registry) =
+            (ComputeStatement::split_by_origin(cosigned), self.refresh_registry()?);
+        let is_convicted =
+            |unit| registry.get_node(unit).is_ok_and(|node| node.status == NodeStatus::Convicted);
+        statements.sort_by_key(|statement| statement.list_signers().into_iter().all(is_convicted));
+        let mut refutation =
+            Err(build_invalid_proof("a client message is not a compute statement"));
+        for statement in statements {
+            refutation = refutation.or_else(|_| self.refute_statement(statement));
+        }
+        refutation
     }
 
     /// Returns the signed answer of `unit` about the slot of `state`, if it differs from `state`.

@@ -2,8 +2,8 @@
 
 use veract_protocol::{
     Assignment, Attested, BlockRange, Bytes, CertifiedGrant, CountedCheckpoint, ExecutionResult,
-    Hash, Height, LaneId, LogPage, MessageId, NodeId, ProcessId, RegistryUpdate, RegistryVersion,
-    Result, Signed, Slot, StateAnswer,
+    Hash, Height, LaneId, LogPage, MessageId, NodeId, OriginClaim, OriginDenial, ProcessId,
+    RegistryUpdate, RegistryVersion, Result, Signed, Slot, StateAnswer,
 };
 
 /// What a log page proves.
@@ -85,6 +85,9 @@ pub trait DataSource: Sync {
         first_slot: Slot,
         last_slot: Slot,
     ) -> Result<Vec<CountedCheckpoint>>;
+
+    /// Asks the storage node `replica` to state that its lane has not recorded the origin of `claim`.
+    fn read_denial(&self, replica: NodeId, claim: OriginClaim) -> Result<Signed<OriginDenial>>;
 
     /// Asks the compute unit `unit` for the state root after `slot`.
     fn read_state_root(

@@ -34,6 +34,8 @@ pub struct MemorySource {
     process_blocks: BTreeMap<ProcessId, Vec<Arc<HashedBlock>>>,
     /// Heights to report instead of the true ones, as if those lanes grew after the question.
     pub reported_heights: BTreeMap<LaneId, Height>,
+    /// The storage nodes that sign denials.
+    pub replicas: Vec<Identity>,
     /// Checkpoint objects by hash.
     pub objects: BTreeMap<Hash, Bytes>,
     /// The signed answers of compute units, by unit, process and slot.
@@ -219,6 +221,18 @@ impl DataSource for MemorySource {
             .filter(|counted| (first_slot..=last_slot).contains(&counted.checkpoint.slot))
             .cloned()
             .collect())
+    }
+
+    fn read_denial(&self, replica: NodeId, claim: OriginClaim) -> Result<Signed<OriginDenial>> {
+        let OriginClaim { process, origin, .. } = claim;
+        let recorded = self.list_checkpoints(process, origin.slot, origin.slot)?;
+        let is_absent =
+            recorded.iter().all(|counted| counted.checkpoint.state_root != origin.state_root);
+        let identity =
+            self.replicas.iter().find(|identity| identity.node_id == replica && is_absent);
+        let identity =
+            identity.ok_or_else(|| Error::Unavailable(format!("denial of node {replica}")))?;
+        Ok(Signed::new(identity, OriginDenial { claim, membership: 0 }))
     }
 
     fn read_state_root(

@@ -58,7 +58,7 @@ impl Watcher {
         let mut statements: Vec<_> =
             false_checkpoints.iter().cloned().map(ComputeStatement::Checkpoint).collect();
         if self.sampled_slot < self.state.slot() {
-            // A result binds no parent, so an honest unit that restored a false checkpoint signs wrong ones.
+            // An honest unit that restored a false checkpoint signs wrong results.
             let checks_results = false_checkpoints.is_empty() && self.false_digests.is_empty();
             statements.extend(self.sample_committee(verifier, checks_results));
         }

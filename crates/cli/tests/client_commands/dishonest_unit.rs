@@ -20,13 +20,19 @@ struct DishonestUnit {
     identity: Identity,
     registry: Arc<Registry>,
     result: ExecutionResult,
+    origin: Option<Parent>,
     endpoint: OnceLock<Arc<Endpoint>>,
     answered: tokio::sync::Notify,
 }
 
 impl DishonestUnit {
     /// Kills the compute unit `node`, and takes over its key, address and heartbeats.
-    fn replace_node(fixture: &Fixture, node: &Node, result: ExecutionResult) -> Arc<Self> {
+    fn replace_node(
+        fixture: &Fixture,
+        node: &Node,
+        result: ExecutionResult,
+        origin: Option<Parent>,
+    ) -> Arc<Self> {
         let config =
             veract_config::NodeConfig::read(&fixture.cluster.find_node(&node.name).unwrap().config)
                 .unwrap();
@@ -37,6 +43,7 @@ impl DishonestUnit {
             identity,
             registry,
             result,
+            origin,
             endpoint: OnceLock::new(),
             answered: Default::default(),
         });
@@ -80,10 +87,9 @@ impl DishonestUnit {
     fn build_false_response(&self, request: &Request) -> Response {
         let ExecutionResult { process, slot, log_hash, .. } = self.result;
         if let Request::GetResults(_) = request {
-            return Response::Results(Attested::sign(
-                &self.identity,
-                vec![ExecutionResult { outbox: Default::default(), ..self.result.clone() }],
-            ));
+            let result = ExecutionResult { outbox: Default::default(), ..self.result.clone() };
+            let item = (result.compute_leaf(), result, self.origin);
+            return Response::Results(Attested::sign_with_origins(&self.identity, None, [item]));
         }
         Response::State(Signed::new(
             &self.identity,
@@ -137,7 +143,11 @@ impl Handler for DishonestUnit {
 }
 
 /// Runs `check_read` on a settled message so that the dishonest member's answer arrives first.
-async fn expect_conviction(check_read: impl AsyncFn(&Fixture, &veract_client::AssignedMessage)) {
+/// Its results name `origin`.
+async fn expect_conviction(
+    origin: Option<Parent>,
+    check_read: impl AsyncFn(&Fixture, &veract_client::AssignedMessage),
+) {
     let fixture = Fixture::start();
     let Fixture { client, cluster, key, .. } = &fixture;
     let process = fixture.spawn_example(&STRESS, 0).await;
@@ -146,8 +156,12 @@ async fn expect_conviction(check_read: impl AsyncFn(&Fixture, &veract_client::As
     let registry = client.registry();
     let [liar, delayed] = [0, 1]
         .map(|index| registry.get_node(registry.get_committee(process.shard())[index]).unwrap());
-    let unit =
-        DishonestUnit::replace_node(&fixture, liar, cascade.root().result().unwrap().clone());
+    let unit = DishonestUnit::replace_node(
+        &fixture,
+        liar,
+        cascade.root().result().unwrap().clone(),
+        origin,
+    );
     cluster.pause_node(&delayed.name).unwrap();
     let resume_member = async {
         unit.answered.notified().await;
@@ -175,7 +189,16 @@ async fn expect_conviction(check_read: impl AsyncFn(&Fixture, &veract_client::As
 
 #[tokio::test(flavor = "multi_thread")]
 async fn unit_that_omits_a_branch_is_outvoted_and_convicted() {
-    expect_conviction(async |fixture, root| {
+    expect_conviction(None, async |fixture, root| {
+        assert_eq!(fixture.client.trace(root).await.unwrap().results().count(), 3)
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn unit_that_invents_an_origin_is_outvoted_and_convicted() {
+    let origin = Parent { slot: 1, state_root: Hash::ZERO };
+    expect_conviction(Some(origin), async |fixture, root| {
         assert_eq!(fixture.client.trace(root).await.unwrap().results().count(), 3)
     })
     .await;
@@ -183,7 +206,7 @@ async fn unit_that_omits_a_branch_is_outvoted_and_convicted() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn unit_that_signs_a_false_state_is_outvoted_and_convicted() {
-    expect_conviction(async |fixture, root| {
+    expect_conviction(None, async |fixture, root| {
         assert_ne!(
             fixture
                 .client

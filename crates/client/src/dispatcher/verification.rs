@@ -19,6 +19,7 @@ const ASSIGNMENT_SIGNATURE_COST: usize = 40_000;
 /// About a millisecond of work.
 const TASK_COST: usize = 250_000;
 
+#[allow(clippy::large_enum_variant, reason = "a box would cost an allocation per packet")]
 pub(super) enum Content {
     Assignment(Box<Assignment>),
     Results(Attested<ExecutionResult>),

@@ -21,6 +21,7 @@ type NodeResponse = (NodeId, Result<Response, Error>);
 type NodeStep = (NodeId, Result<Step, Error>);
 
 /// The end of one stage of an attempt.
+#[allow(clippy::large_enum_variant, reason = "nearly every step is an answer")]
 enum Step {
     Connected(Arc<Connection>),
     Reserved(Reservation),

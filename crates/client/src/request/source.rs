@@ -5,8 +5,8 @@ use tokio::runtime::Handle;
 use veract_protocol::wire::{Request, Response};
 use veract_protocol::{
     Assignment, Attested, BlockRange, CertifiedGrant, CountedCheckpoint, Error, ExecutionResult,
-    Hash, Height, LaneId, LogPage, MessageId, NodeId, ProcessId, Registry, RegistryUpdate,
-    RegistryVersion, Result, Signed, Slot, StateAnswer, ensure,
+    Hash, Height, LaneId, LogPage, MessageId, NodeId, OriginClaim, OriginDenial, ProcessId,
+    Registry, RegistryUpdate, RegistryVersion, Result, Signed, Slot, StateAnswer, ensure,
 };
 use veract_verifier::{DataSource, LogDetail, Verifier, Vm};
 
@@ -187,6 +187,11 @@ impl DataSource for NetworkSource {
         let request = Request::ListCheckpoints { process, first_slot, last_slot };
         let extract = |_: &Registry, response| expect_response!(response, Checkpoints);
         self.wait_for(self.requester.request_leader_first(lane, request, extract))
+    }
+
+    fn read_denial(&self, replica: NodeId, claim: OriginClaim) -> Result<Signed<OriginDenial>> {
+        let response = self.request_unit(replica, claim.process, Request::DenyOrigin(claim))?;
+        expect_response!(response, Denial).map(|denial| *denial)
     }
 
     fn read_state_root(

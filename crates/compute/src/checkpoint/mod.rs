@@ -39,6 +39,13 @@ pub struct ChainLink {
     origin: Option<Arc<CountedCheckpoint>>,
 }
 
+impl ChainLink {
+    /// Returns the checkpoint at which this chain starts. Chains with equal starts have equal states.
+    pub fn get_restored(&self) -> Option<Parent> {
+        self.origin.as_ref().map(|counted| publish::to_parent(&counted.checkpoint))
+    }
+}
+
 /// Replays `process` from its last valid checkpoint to its head and publishes the checkpoints in
 /// between. It retries for as long as this unit is in the committee.
 pub async fn rebuild_checkpoints(io: Io, process: ProcessId) {

@@ -62,6 +62,7 @@ fn start_submission(io: &Io, checkpoint: Checkpoint, mut link: ChainLink) -> Cha
     let (sender, receiver) = oneshot::channel();
     let previous = link.submission.replace(receiver.shared());
     let (process, origin) = (checkpoint.process, link.origin.clone());
+    let restored = link.get_restored();
     let revocation_count = count_revocations(io, process);
     // A new committee, or the rebuild after a revocation, takes over.
     let is_current = move |io: &Io| {
@@ -77,7 +78,7 @@ fn start_submission(io: &Io, checkpoint: Checkpoint, mut link: ChainLink) -> Cha
         while io.standby_shards.lock().contains(&process.shard()) {
             io.sleep(SECOND).await;
         }
-        submit_checkpoint(&io, checkpoint, is_current).await;
+        submit_checkpoint(&io, checkpoint, restored, is_current).await;
         _ = sender.send(());
     });
     ChainLink { checkpoint: Some(to_parent(&checkpoint)), ..link }
@@ -90,7 +91,7 @@ fn count_revocations(io: &Io, process: ProcessId) -> usize {
     revoked.filter(|(other, _)| *other == process).count()
 }
 
-fn to_parent(checkpoint: &Checkpoint) -> Parent {
+pub(super) fn to_parent(checkpoint: &Checkpoint) -> Parent {
     Parent { slot: checkpoint.slot, state_root: checkpoint.state_root }
 }
 
@@ -168,8 +169,13 @@ async fn upload_objects(
     Ok(byte_count)
 }
 
-/// Submits `checkpoint` until it is counted, or `is_current` is false.
-async fn submit_checkpoint(io: &Io, checkpoint: Checkpoint, is_current: impl Fn(&Io) -> bool) {
+/// Submits `checkpoint`, whose chain starts at `restored`, until it is counted, or `is_current` is false.
+async fn submit_checkpoint(
+    io: &Io,
+    checkpoint: Checkpoint,
+    restored: Option<Parent>,
+    is_current: impl Fn(&Io) -> bool,
+) {
     let request = Request::SubmitCheckpoint(Signed::new(&io.identity, checkpoint));
     let mut delay = MIN_SUBMISSION_DELAY;
     while is_current(io) {
@@ -178,10 +184,11 @@ async fn submit_checkpoint(io: &Io, checkpoint: Checkpoint, is_current: impl Fn(
             && is_unrevoked(io, checkpoint).await
         {
             io.count("compute_checkpoints_counted", 1);
-            return io.emit_event(ExecutionEvent::CheckpointCounted(
-                checkpoint.process,
-                to_parent(&checkpoint),
-            ));
+            return io.emit_event(ExecutionEvent::CheckpointCounted {
+                process: checkpoint.process,
+                parent: to_parent(&checkpoint),
+                restored,
+            });
         }
         io.sleep(delay).await;
         delay = MAX_SUBMISSION_DELAY.min(2 * delay);

@@ -3,13 +3,13 @@
 use std::collections::BTreeMap;
 
 use veract_machine::Address;
-use veract_protocol::{Attested, Hash, Identity, Message, Premise, wire::Packet};
+use veract_protocol::{Attested, Hash, Identity, Message, Parent, Premise, wire::Packet};
 
 use super::{channel::Channel, is_attester, split_batches};
 use crate::Context;
 
-/// A message with its id.
-type Leaf = (Hash, Message);
+/// A message with its id and origin.
+pub type Leaf = (Hash, Message, Option<Parent>);
 
 /// The messages of the next packet for each premise and address.
 #[derive(Default)]
@@ -34,20 +34,15 @@ impl Batches {
     /// Signs and sends all messages.
     pub fn send_packets(&mut self, context: &mut Context, identity: &Identity) {
         while let Some(((premise, address), mut messages)) = self.0.pop_first() {
-            messages.retain(|(_, message)| is_attester(&context.registry, identity, message));
+            messages.retain(|(_, message, _)| is_attester(&context.registry, identity, message));
             // A scheduler uses or drops the messages of one committee together. If they are adjacent
             // leaves, the evidence in the log needs few proof hashes (journal/evidence-encoding.md).
-            messages.sort_by_cached_key(|(_, message)| {
+            messages.sort_by_cached_key(|(_, message, _)| {
                 Some(context.registry.get_committee(message.source()?.shard()))
             });
-            for batch in split_batches(messages, |(_, message)| message.estimate_size()) {
-                let (leaves, messages): (Vec<_>, _) = batch.into_iter().unzip();
-                context.send(
-                    address,
-                    Packet::Deliver(Attested::sign_with_premise(
-                        identity, premise, messages, &leaves,
-                    )),
-                );
+            for batch in split_batches(messages, |(_, message, _)| message.estimate_size()) {
+                let attested = Attested::sign_with_origins(identity, premise, batch);
+                context.send(address, Packet::Deliver(attested));
             }
         }
     }

@@ -4,10 +4,11 @@ use std::collections::VecDeque;
 
 use veract_machine::Instant;
 use veract_protocol::{
-    Delivery, Hash, Height, MILLISECOND, Message, MessageId, SECOND, wire::ChannelRange,
+    Delivery, Height, MILLISECOND, Message, MessageId, Parent, SECOND, wire::ChannelRange,
 };
 
 use super::{
+    batches::Leaf,
     estimate_delivery_size,
     window::{Backlog, Window},
 };
@@ -60,13 +61,14 @@ impl Backoff {
 pub struct PendingDelivery {
     pub message_id: MessageId,
     pub delivery: Delivery,
+    pub origin: Option<Parent>,
     /// A lower bound of the height of the source slot.
     pub height: Height,
 }
 
 impl PendingDelivery {
-    pub fn to_leaf(&self) -> (Hash, Message) {
-        (self.message_id.into(), Message::Delivery(self.delivery.clone()))
+    pub fn to_leaf(&self) -> Leaf {
+        (self.message_id.into(), Message::Delivery(self.delivery.clone()), self.origin)
     }
 }
 

@@ -1,9 +1,10 @@
 //! Asks the lane leader and the other committee members for help with messages that make no progress.
 
 use veract_machine::Address;
-use veract_protocol::{Attested, MILLISECOND, Message, wire::Packet};
+use veract_protocol::{Attested, MILLISECOND, wire::Packet};
 
 use super::{
+    batches::Leaf,
     channel::Channel,
     outbox::{Outbox, TargetLane},
     route::ChannelId,
@@ -42,9 +43,11 @@ impl TargetLane {
         }
         ignored.dedup_by_key(|((source, shard), _)| (*shard, source.shard()));
         let first_messages =
-            ignored.iter().filter_map(|(_, channel)| Some(channel.first()?.to_leaf().1));
+            ignored.iter().filter_map(|(_, channel)| Some(channel.first()?.to_leaf()));
         let timer = timers.ignored_timers().next().filter(|_| self.route.lane == io.lane);
-        for message in first_messages.take(MAX_ESCALATED_CHANNELS).chain(timer.map(Message::Timer))
+        for message in first_messages
+            .take(MAX_ESCALATED_CHANNELS)
+            .chain(timer.map(|timer| timers.build_leaf(timer)))
         {
             send_escalation(context, io, leader, message);
         }
@@ -61,17 +64,18 @@ impl Outbox {
         channel: ChannelId,
     ) {
         if let Some(first) = self.find_channel(channel).and_then(Channel::first) {
-            send_escalation(context, io, leader, first.to_leaf().1);
+            send_escalation(context, io, leader, first.to_leaf());
         }
     }
 }
 
-fn send_escalation(context: &mut Context, io: &Io, leader: Address, message: Message) {
-    if !super::is_attester(&context.registry, &io.identity, &message) {
+fn send_escalation(context: &mut Context, io: &Io, leader: Address, message: Leaf) {
+    if !super::is_attester(&context.registry, &io.identity, &message.1) {
         return;
     }
     context.count("compute_escalations", 1);
-    context.send(leader, Packet::Deliver(Attested::sign(&io.identity, vec![message])));
+    context
+        .send(leader, Packet::Deliver(Attested::sign_with_origins(&io.identity, None, [message])));
 }
 
 fn request_attestations<'a>(

@@ -6,13 +6,13 @@ use foldhash::{HashMap, fast::RandomState};
 use indexmap::IndexMap;
 use veract_machine::{Address, Instant};
 use veract_protocol::{
-    Delivery, Height, LaneId, MILLISECOND, Message, MessageId, NodeId, Parameters, Premise,
+    Delivery, Height, LaneId, MILLISECOND, Message, MessageId, NodeId, Parameters, Parent, Premise,
     ProcessId, Registry, ShardId, Slot, Timestamp, limits::MAX_BATCH_ITEMS, prefetch_value,
     wire::LaneStatus,
 };
 
 use super::{
-    batches::Batches,
+    batches::{Batches, Leaf},
     channel::{Backoff, Channel, PendingDelivery},
     estimate_delivery_size,
     route::{ChannelId, Poll, PollAnswer, Route, compute_poll_interval, compute_window_scale},
@@ -122,10 +122,10 @@ impl Outbox {
         size
     }
 
-    /// Sends `message` to its target's scheduler, if that is known, without tracking it.
-    pub fn send_once(&mut self, now: Instant, message_id: MessageId, message: Message) {
-        if let Some(holder) = self.find_holder(now, message.target().shard()) {
-            self.batches.add_message(None, holder, (message_id.into(), message));
+    /// Sends a message to its target's scheduler, if that is known, without tracking it.
+    pub fn send_once(&mut self, now: Instant, leaf: Leaf) {
+        if let Some(holder) = self.find_holder(now, leaf.1.target().shard()) {
+            self.batches.add_message(None, holder, leaf);
         }
     }
 
@@ -135,11 +135,12 @@ impl Outbox {
         &mut self,
         now: Instant,
         premise: Premise,
+        origin: Option<Parent>,
         deliveries: &[(MessageId, Delivery)],
     ) -> bool {
         deliveries.iter().all(|(message_id, delivery)| {
             let Some(holder) = self.find_holder(now, delivery.target.shard()) else { return false };
-            let leaf = ((*message_id).into(), Message::Delivery(delivery.clone()));
+            let leaf = ((*message_id).into(), Message::Delivery(delivery.clone()), origin);
             self.batches.add_message(Some(premise), holder, leaf);
             true
         })
@@ -247,9 +248,9 @@ impl Outbox {
     /// Queues the timers that are due at the wall clock `time`, and returns the processes whose hint is.
     pub fn send_due_timers(&mut self, context: &mut Context, time: Timestamp) -> Vec<ProcessId> {
         let due = self.timers.take_due(context.now, time);
-        for message in due.timers.into_iter().map(Message::Timer) {
+        for timer in due.timers {
             context.count("compute_timers_sent", 1);
-            self.send_once(context.now, message.compute_id(), message);
+            self.send_once(context.now, self.timers.build_leaf(timer));
         }
         due.hints
     }

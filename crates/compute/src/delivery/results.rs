@@ -2,7 +2,8 @@
 
 use veract_machine::{Address, Instant, Pacer};
 use veract_protocol::{
-    Attestable, Attested, ExecutionResult, Identity, MILLISECOND, compute_attestation_digest,
+    Attestable, Attested, ExecutionResult, Identity, MILLISECOND, Origins, Parent, bind_origin,
+    compute_attestation_digest,
     limits::{MAX_BATCH_ITEMS, TARGET_BATCH_BYTES},
     merkle::Tree,
     wire::Packet,
@@ -17,10 +18,13 @@ const MIN_BATCH_INTERVAL: u64 = 2 * MILLISECOND;
 const ROUTE_WAIT_INTERVAL: u64 = 5 * MILLISECOND;
 const MAX_ROUTE_WAIT: u64 = 1_000 * MILLISECOND;
 
+/// A result with its origin.
+type PendingResult = (ExecutionResult, Option<Parent>);
+
 /// Results are best effort: a client asks for those that it misses.
 #[derive(Default)]
 pub struct ResultSender {
-    pending: Vec<ExecutionResult>,
+    pending: Vec<PendingResult>,
     pacer: Pacer,
     next_batch: Instant,
     /// When results first waited for the holders of a lane.
@@ -28,8 +32,8 @@ pub struct ResultSender {
 }
 
 impl ResultSender {
-    pub fn push_result(&mut self, result: ExecutionResult) {
-        self.pending.push(result);
+    pub fn push_result(&mut self, result: ExecutionResult, origin: Option<Parent>) {
+        self.pending.push((result, origin));
     }
 
     pub fn get_deadline(&self) -> Option<Instant> {
@@ -44,16 +48,16 @@ impl ResultSender {
         let may_wait = self.unrouted_since.is_none_or(|since| now < since + MAX_ROUTE_WAIT);
         let (mut routed, mut unrouted_bytes) = (Vec::with_capacity(self.pending.len()), 0);
         let mut unrouted = Vec::new();
-        for result in &self.pending {
+        for pending @ (result, _) in &self.pending {
             let shard = result.cascade.shard();
             if let Some(holder) = outbox.find_holder(now, shard) {
-                routed.push((holder, result));
+                routed.push((holder, pending));
             } else if may_wait
                 && unrouted_bytes < TARGET_BATCH_BYTES
                 && !outbox.is_route_known(shard)
             {
                 unrouted_bytes += estimate_result_size(result);
-                unrouted.push(result.clone());
+                unrouted.push(pending.clone());
             }
         }
         self.unrouted_since = (!unrouted.is_empty()).then(|| self.unrouted_since.unwrap_or(now));
@@ -64,7 +68,7 @@ impl ResultSender {
             self.pacer.next_batch_at()
         };
         routed.sort_by_key(|(holder, _)| *holder);
-        for batch in split_batches(routed, |(_, result)| estimate_result_size(result)) {
+        for batch in split_batches(routed, |(_, (result, _))| estimate_result_size(result)) {
             send_batch(context, identity, &batch);
         }
         self.pending.clear();
@@ -74,18 +78,22 @@ impl ResultSender {
 }
 
 /// Signs `batch`, which is sorted by holder, once, and sends each holder its part.
-fn send_batch(context: &mut Context, identity: &Identity, batch: &[(Address, &ExecutionResult)]) {
-    let tree = Tree::new(ExecutionResult::compute_leaves(batch.iter().map(|(_, result)| *result)));
+fn send_batch(context: &mut Context, identity: &Identity, batch: &[(Address, &PendingResult)]) {
+    let mut leaves = ExecutionResult::compute_leaves(batch.iter().map(|(_, (result, _))| result));
+    let origins: Origins = (0..).zip(batch.iter().map(|(_, (_, origin))| *origin)).collect();
+    for (leaf, (_, (_, origin))) in leaves.iter_mut().zip(batch) {
+        *leaf = bind_origin(*leaf, *origin);
+    }
+    let (signer, tree) = (identity.node_id, Tree::new(leaves));
     let signature =
-        identity.sign(compute_attestation_digest(None, batch.len() as u16, tree.root()));
+        identity.sign(compute_attestation_digest(true, None, batch.len() as u16, tree.root()));
     let mut indexes = 0..;
     for part in batch.chunk_by(|left, right| left.0 == right.0) {
         let items =
-            part.iter().zip(&mut indexes).map(|(&(_, result), index)| (index, result.clone()));
+            part.iter().zip(&mut indexes).map(|((_, (result, _)), index)| (index, result.clone()));
         let (holder, batch) = (part[0].0, tree.prune(items.collect()));
-        context.send(
-            holder,
-            Packet::Results(Attested { signer: identity.node_id, signature, premise: None, batch }),
-        );
+        let origins = Some(origins.select(&batch));
+        let attested = Attested { signer, signature, origins, premise: None, batch };
+        context.send(holder, Packet::Results(attested));
     }
 }

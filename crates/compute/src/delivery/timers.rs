@@ -3,9 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use veract_machine::Instant;
-use veract_protocol::{ProcessId, Slot, Timer, Timestamp, limits::MAX_BATCH_ITEMS};
+use veract_protocol::{
+    Message, Parent, ProcessId, Slot, Timer, Timestamp, limits::MAX_BATCH_ITEMS,
+};
 
-use super::channel::Backoff;
+use super::{batches::Leaf, channel::Backoff};
+use crate::replay::Snapshot;
 
 /// Returns a wake time that only a cursor announced. It is never attested: no slot 0 sets a timer.
 pub fn build_timer_hint(process: ProcessId, wake_time: Timestamp) -> Timer {
@@ -26,6 +29,8 @@ pub struct DueTimers {
 pub struct Timers {
     waiting: BTreeSet<(Timestamp, ProcessId, Slot)>,
     sent: BTreeMap<ProcessId, (Timer, Backoff)>,
+    /// The origin of the state in which each timer was found, unless that is the empty state.
+    origins: BTreeMap<ProcessId, Parent>,
     /// A lower bound of the retry times in `sent`.
     next_retry: Option<Instant>,
     /// When the first waiting timer is due, as of the last [`Timers::take_due`].
@@ -37,6 +42,20 @@ impl Timers {
         self.waiting.len() + self.sent.len()
     }
 
+    /// Sets `current`, a process's registered timer, to the one that is pending in `snapshot`.
+    pub fn update_timer(&mut self, current: &mut Option<Timer>, snapshot: &Snapshot) {
+        let next = snapshot.state.timer();
+        if *current != next {
+            self.replace_timer(current, next);
+            self.origins.extend(next.map(|timer| timer.process).zip(snapshot.parent));
+        }
+    }
+
+    pub(super) fn build_leaf(&self, timer: Timer) -> Leaf {
+        let (origin, message) = (self.origins.get(&timer.process).copied(), Message::Timer(timer));
+        (message.compute_id().into(), message, origin)
+    }
+
     /// Sets `current`, a process's registered timer, to `next`.
     pub fn replace_timer(&mut self, current: &mut Option<Timer>, next: Option<Timer>) {
         if *current == next {
@@ -45,6 +64,7 @@ impl Timers {
         if let Some(timer) = std::mem::replace(current, next) {
             self.waiting.remove(&to_key(timer));
             self.sent.remove(&timer.process);
+            self.origins.remove(&timer.process);
         }
         if let Some(timer) = next {
             self.waiting.insert(to_key(timer));

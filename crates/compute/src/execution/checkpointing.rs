@@ -45,10 +45,17 @@ impl Executor {
         }
     }
 
-    /// Makes a counted checkpoint the parent of later answers about `process`.
-    pub(super) fn set_counted_parent(&mut self, process: ProcessId, parent: Parent) {
-        if let Some(snapshot) =
-            self.keys.get(&process).and_then(|key| self.records[*key].snapshot.as_mut())
+    /// Makes a counted checkpoint the parent of later statements about `process`. Its chain starts at
+    /// `restored`; the state follows from it only if the state's own chain does too.
+    pub(super) fn set_counted_parent(
+        &mut self,
+        process: ProcessId,
+        parent: Parent,
+        restored: Option<Parent>,
+    ) {
+        if let Some(record) = self.keys.get(&process).map(|key| &mut self.records[*key])
+            && record.checkpoints.as_ref().is_some_and(|queue| queue.restored == restored)
+            && let Some(snapshot) = &mut record.snapshot
             && parent.slot <= snapshot.slot()
             && snapshot.parent.is_none_or(|current| current.slot < parent.slot)
         {
@@ -64,7 +71,7 @@ impl Executor {
             return;
         }
         self.restart_processes(&[key]);
-        self.log.slots.retain(|(entry, _)| entry.process() != process);
+        self.log.slots.retain(|(entry, ..)| entry.process() != process);
         self.log.forks.retain(|fork| fork.state.id() != process);
         self.io.count("compute_revoked_states", 1);
     }

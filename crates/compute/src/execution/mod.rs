@@ -66,7 +66,11 @@ pub enum ExecutionEvent {
     /// The delay after a host failure has passed.
     RetryDue(ProcessKey),
     CheckpointPublished(ProcessKey, ChainLink),
-    CheckpointCounted(ProcessId, Parent),
+    CheckpointCounted {
+        process: ProcessId,
+        parent: Parent,
+        restored: Option<Parent>,
+    },
     Polled(Poll),
     UsageReported,
 }
@@ -83,7 +87,7 @@ pub enum BacklogStatus {
 /// What execution leaves for work that is off the path of deliveries.
 #[derive(Default)]
 pub struct ExecutionLog {
-    pub slots: Vec<(HashedEntry, ExecutionResult)>,
+    pub slots: Vec<(HashedEntry, ExecutionResult, Option<Parent>)>,
     /// Forks of busy processes, from which reads of recent slots start.
     pub forks: Vec<Snapshot>,
     /// How many of `slots` were executed before their certification.
@@ -253,8 +257,8 @@ impl Executor {
             ExecutionEvent::WorkerFinished(output) => self.finish_worker(context.now, *output),
             ExecutionEvent::RetryDue(key) => self.schedule_process(key),
             ExecutionEvent::CheckpointPublished(key, link) => self.continue_checkpoints(key, link),
-            ExecutionEvent::CheckpointCounted(process, parent) => {
-                self.set_counted_parent(process, parent)
+            ExecutionEvent::CheckpointCounted { process, parent, restored } => {
+                self.set_counted_parent(process, parent, restored)
             }
             ExecutionEvent::Polled(poll) => {
                 let is_throttled =
@@ -333,7 +337,7 @@ impl Executor {
         let record = &mut self.records[key];
         record.activity = if !record.has_backlog() {
             if let Some(snapshot) = &record.snapshot {
-                self.outbox.timers.replace_timer(&mut record.timer, snapshot.state.timer());
+                self.outbox.timers.update_timer(&mut record.timer, snapshot);
             }
             if is_paused {
                 // The record keeps its timer during a pause, for the cursor.

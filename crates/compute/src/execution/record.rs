@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use veract_machine::Instant;
-use veract_protocol::{Hash, HashedEntry, Height, ProcessId, PublicKey, Slot, Timer};
+use veract_protocol::{Hash, HashedEntry, Height, Parent, ProcessId, PublicKey, Slot, Timer};
 use veract_vm::Process;
 
 use super::{holding::Hold, owners::OwnerKey, speculation::SpeculativeFork};
@@ -38,11 +38,13 @@ pub struct CheckpointQueue {
     /// `None` while a task publishes a checkpoint.
     pub link: Option<ChainLink>,
     pub waiting: VecDeque<Process>,
+    /// The checkpoint from which the state was restored.
+    pub restored: Option<Parent>,
 }
 
 impl CheckpointQueue {
     pub fn new(link: ChainLink) -> Box<Self> {
-        Box::new(Self { link: Some(link), waiting: VecDeque::new() })
+        Box::new(Self { restored: link.get_restored(), link: Some(link), waiting: VecDeque::new() })
     }
 }
 
@@ -112,6 +114,11 @@ impl ProcessRecord {
             is_released: false,
             eviction_credit: 0,
         }
+    }
+
+    /// Returns the counted checkpoint from which the next slots follow.
+    pub fn get_origin(&self) -> Option<Parent> {
+        self.snapshot.as_ref()?.parent
     }
 
     pub fn has_backlog(&self) -> bool {

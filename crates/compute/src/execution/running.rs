@@ -3,14 +3,14 @@
 use std::collections::VecDeque;
 
 use veract_machine::{Instant, TaskKind};
-use veract_protocol::{HashedEntry, Height, SECOND, Slot};
+use veract_protocol::{HashedEntry, Height, Parent, SECOND, Slot};
 use veract_vm::{Applied, HostError, Process};
 
 use super::{
     ExecutionEvent, ExecutionLog, Executor, ProcessKey,
     metering::SliceUsage,
     owners::OwnerKey,
-    record::Activity,
+    record::{Activity, ProcessRecord},
     slice::{Slice, SliceEnd, SliceLimits, run_slice},
     speculation::SpeculativeFork,
 };
@@ -56,6 +56,7 @@ pub struct WorkerOutput {
 struct SliceEffects {
     key: ProcessKey,
     owner: OwnerKey,
+    origin: Option<Parent>,
     height: Height,
     now: Instant,
     entry_bytes: usize,
@@ -64,10 +65,12 @@ struct SliceEffects {
 }
 
 impl SliceEffects {
-    fn new(key: ProcessKey, owner: OwnerKey, height: Height, now: Instant) -> Self {
+    fn new(key: ProcessKey, record: &ProcessRecord, now: Instant) -> Self {
+        let (owner, origin, height) = (record.owner, record.get_origin(), record.backlog_height);
         Self {
             key,
             owner,
+            origin,
             height,
             now,
             entry_bytes: 0,
@@ -91,11 +94,11 @@ impl SliceEffects {
                 self.now,
                 self.key,
                 self.owner,
-                PendingDelivery { message_id, delivery, height: self.height },
+                PendingDelivery { message_id, delivery, origin: self.origin, height: self.height },
                 is_sent,
             );
         }
-        log.slots.push((entry, applied.result));
+        log.slots.push((entry, applied.result, self.origin));
     }
 }
 
@@ -143,7 +146,7 @@ impl Executor {
             }
             return 0;
         }
-        let mut effects = SliceEffects::new(key, record.owner, record.backlog_height, now);
+        let mut effects = SliceEffects::new(key, record, now);
         let sink = |entry, applied| {
             effects.add_slot(&mut self.outbox, &mut self.log, entry, applied, false)
         };
@@ -165,7 +168,7 @@ impl Executor {
         let record = &mut self.records[key];
         record.snapshot.as_mut().expect("the state needs no load").state = fork.state;
         self.log.speculated_slot_count += fork.slots.len() as u64;
-        let mut effects = SliceEffects::new(key, record.owner, record.backlog_height, now);
+        let mut effects = SliceEffects::new(key, record, now);
         for (entry, slot) in record.queue.drain(..fork.slots.len()).zip(fork.slots) {
             effects.add_slot(&mut self.outbox, &mut self.log, entry, slot.applied, slot.is_sent);
         }
@@ -207,7 +210,7 @@ impl Executor {
         let record = &mut self.records[key];
         record.snapshot.as_mut().expect("a waiting process is not evicted").state = state;
         unexecuted.into_iter().rev().for_each(|entry| record.queue.push_front(entry));
-        let mut effects = SliceEffects::new(key, record.owner, record.backlog_height, now);
+        let mut effects = SliceEffects::new(key, record, now);
         for (entry, applied) in executed {
             effects.add_slot(&mut self.outbox, &mut self.log, entry, applied, false);
         }

@@ -204,7 +204,7 @@ impl Executor {
             deliveries.iter().map(|(_, item)| estimate_delivery_size(item)).sum::<usize>();
         let delivery_bytes = fork.end.delivery_bytes - record.get_start_totals(fork).delivery_bytes;
         let is_sent = record.unconfirmed_bytes + delivery_bytes <= MAX_UNCONFIRMED_BYTES
-            && self.outbox.send_speculative(now, fork.premise, deliveries);
+            && self.outbox.send_speculative(now, fork.premise, record.get_origin(), deliveries);
         let overhead = MESSAGE_OVERHEAD_FUEL * (1 + deliveries.len() as u64);
         fork.slots.push(SpeculativeSlot { applied, is_sent });
         cost + overhead

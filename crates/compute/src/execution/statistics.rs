@@ -11,7 +11,7 @@ impl Executor {
         if self.log.slots.is_empty() {
             return;
         }
-        let results = || self.log.slots.iter().map(|(_, result)| result);
+        let results = || self.log.slots.iter().map(|(_, result, _)| result);
         let find_owner = |process| {
             self.owners.get_public_key(self.records.get(*self.keys.get(&process)?)?.owner)
         };

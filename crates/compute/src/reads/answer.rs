@@ -2,14 +2,13 @@
 
 use veract_machine::TaskKind;
 use veract_protocol::{
-    Attested, Delivery, DryRunAnswer, Error, MessageId, Result, SECOND, Signed, Slot, StateAnswer,
-    StateValue, hash_object, wire::Response,
+    Attestable, Attested, Delivery, DryRunAnswer, Error, MessageId, Parent, Result, SECOND, Signed,
+    Slot, StateAnswer, StateValue, hash_object, wire::Response,
 };
 use veract_vm::{DryRun, HostError};
 
 use super::plan::{Question, ReadPlan};
 use crate::{
-    checkpoint::is_committee_member,
     modules::load_module,
     replay::{Replay, ResultCollector, Snapshot},
     tasks::Io,
@@ -22,7 +21,8 @@ pub enum ReadOutcome {
     Answered(Box<Result<Response>>),
     /// A query needs more than its fuel budget.
     BudgetExceeded,
-    Deliveries(Vec<(MessageId, Delivery)>),
+    /// Messages and their origin.
+    Deliveries(Vec<(MessageId, Delivery)>, Option<Parent>),
 }
 
 pub struct ReadOutput {
@@ -45,7 +45,7 @@ pub async fn execute_plan(io: &Io, plan: ReadPlan, kind: TaskKind, query_fuel: u
             ReadOutput { outcome, snapshots: Vec::from_iter(snapshot) }
         }
         ReadPlan::Deliveries(None) => {
-            ReadOutput { outcome: ReadOutcome::Deliveries(Vec::new()), snapshots: Vec::new() }
+            ReadOutput { outcome: ReadOutcome::Deliveries(Vec::new(), None), snapshots: Vec::new() }
         }
         ReadPlan::Deliveries(Some(mut replay)) => {
             let last_slot = replay.collector.slots.last().copied().unwrap_or(0);
@@ -53,7 +53,10 @@ pub async fn execute_plan(io: &Io, plan: ReadPlan, kind: TaskKind, query_fuel: u
             // The requester repeats its request, so a failed replay only yields fewer messages.
             _ = replay.advance_to(io, last_slot, last_slot).await;
             ReadOutput {
-                outcome: ReadOutcome::Deliveries(replay.collector.deliveries),
+                outcome: ReadOutcome::Deliveries(
+                    replay.collector.deliveries,
+                    replay.snapshot.parent,
+                ),
                 snapshots: vec![replay.snapshot],
             }
         }
@@ -147,20 +150,22 @@ async fn answer_results(
         if let Err(error) = replay.advance_to(io, last_slot, last_slot).await {
             failure = error;
         }
-        // A result names no parent, so one that follows from a false checkpoint convicts its signer.
-        // No client counts the results of a unit outside the committee, which need not take that risk.
-        let process = replay.snapshot.state.id();
-        if replay.snapshot.parent.is_some() && !is_committee_member(io, process) {
-            failure = Error::Unavailable(format!(
-                "only the committee of process {process} signs results after a checkpoint"
-            ));
-            continue;
-        }
-        replay.collector.results.drain(..).for_each(|result| collector.add_result(result));
+        replay
+            .collector
+            .results
+            .drain(..)
+            .for_each(|(result, origin)| collector.add_result(result, origin));
     }
     if collector.results.is_empty() {
         return Err(failure);
     }
-    let sign_results = |io: &Io| Response::Results(Attested::sign(&io.identity, collector.results));
+    let sign_results = |io: &Io| {
+        let hashes = Attestable::compute_leaves(collector.results.iter().map(|(result, _)| result));
+        let items = hashes
+            .into_iter()
+            .zip(collector.results)
+            .map(|(hash, (result, origin))| (hash, result, origin));
+        Response::Results(Attested::sign_with_origins(&io.identity, None, items))
+    };
     Ok(io.run_on_worker(kind, sign_results).await)
 }

@@ -14,7 +14,7 @@ pub use snapshots::is_fork_due;
 use snapshots::{Origin, SnapshotCache};
 use veract_machine::{Address, FairQueue, Instant, Peer, TaskKind};
 use veract_protocol::{
-    Error, ExecutionResult, HashedEntry, MILLISECOND, Message, ProcessId,
+    Error, ExecutionResult, HashedEntry, MILLISECOND, Message, Parent, ProcessId,
     wire::{ChannelRange, Request},
 };
 
@@ -115,8 +115,13 @@ impl Reads {
         ]
     }
 
-    pub fn cache_slot(&mut self, entry: &HashedEntry, result: &ExecutionResult) {
-        self.recent.insert_slot(entry, result, || self.io.now());
+    pub fn cache_slot(
+        &mut self,
+        entry: &HashedEntry,
+        result: &ExecutionResult,
+        origin: Option<Parent>,
+    ) {
+        self.recent.insert_slot(entry, result, origin, || self.io.now());
     }
 
     pub fn cache_fork(&mut self, fork: Snapshot) {
@@ -217,10 +222,13 @@ impl Reads {
         match output.outcome {
             ReadOutcome::Answered(response) => context.send_response(read.from, read.id, *response),
             ReadOutcome::BudgetExceeded => self.enqueue_read(context, ReadClass::Expensive, read),
-            ReadOutcome::Deliveries(deliveries) => {
+            ReadOutcome::Deliveries(deliveries, origin) => {
                 context.count("compute_assisted_deliveries", deliveries.len() as u64);
                 for (message_id, delivery) in deliveries {
-                    outbox.send_once(context.now, message_id, Message::Delivery(delivery));
+                    outbox.send_once(
+                        context.now,
+                        (message_id.into(), Message::Delivery(delivery), origin),
+                    );
                 }
             }
         }

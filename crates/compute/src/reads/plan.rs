@@ -181,8 +181,8 @@ impl ReadSources<'_> {
         let mut cached = ResultCollector::default();
         let mut missing = BTreeMap::<ProcessId, BTreeSet<Slot>>::new();
         for &(process, slot) in slots {
-            if let Some(result) = self.recent.get_result(process, slot) {
-                cached.add_result(result);
+            if let Some((result, origin)) = self.recent.get_result(process, slot) {
+                cached.add_result(result, origin);
                 if cached.is_full() {
                     break;
                 }

@@ -8,7 +8,7 @@ use std::{collections::VecDeque, hash::BuildHasher};
 use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::{HashMap, quality::RandomState};
 use veract_machine::Instant;
-use veract_protocol::{Entry, ExecutionResult, HashedEntry, ProcessId, SECOND, Slot};
+use veract_protocol::{Entry, ExecutionResult, HashedEntry, Parent, ProcessId, SECOND, Slot};
 
 /// A generation takes at most this part of the budget.
 const MIN_GENERATION_COUNT: usize = 16;
@@ -22,7 +22,7 @@ const RETENTION_PERIOD: u64 = 5 * SECOND;
 
 #[derive(Default)]
 struct Generation {
-    /// The encoded result and entry of each slot.
+    /// The encoded result, origin and entry of each slot.
     bytes: Vec<u8>,
     /// By the hash of the process and slot.
     offsets: HashMap<u64, usize>,
@@ -46,19 +46,26 @@ pub struct RecentSlots {
 }
 
 impl RecentSlots {
-    pub fn get_result(&self, process: ProcessId, slot: Slot) -> Option<ExecutionResult> {
-        self.find_slot(process, slot).map(|(result, _)| result)
+    /// Returns the result of a slot and its origin.
+    pub fn get_result(
+        &self,
+        process: ProcessId,
+        slot: Slot,
+    ) -> Option<(ExecutionResult, Option<Parent>)> {
+        self.find_slot(process, slot).map(|(result, mut bytes)| (result, decode_prefix(&mut bytes)))
     }
 
     pub fn get_entry(&self, process: ProcessId, slot: Slot) -> Option<HashedEntry> {
         let (result, mut bytes) = self.find_slot(process, slot)?;
-        Some(HashedEntry::with_message_id(decode_prefix::<Entry>(&mut bytes), result.message_id))
+        let (_, entry): (Option<Parent>, Entry) = decode_prefix(&mut bytes);
+        Some(HashedEntry::with_message_id(entry, result.message_id))
     }
 
     pub fn insert_slot(
         &mut self,
         entry: &HashedEntry,
         result: &ExecutionResult,
+        origin: Option<Parent>,
         read_clock: impl FnOnce() -> Instant,
     ) {
         if self.current.get_size() >= self.get_generation_bytes()
@@ -68,7 +75,7 @@ impl RecentSlots {
         }
         let Generation { bytes, offsets, .. } = &mut self.current;
         offsets.insert(self.hasher.hash_one((result.process, result.slot)), bytes.len());
-        (result, entry).serialize(bytes).expect("writing to a vector cannot fail");
+        (result, origin, entry).serialize(bytes).expect("writing to a vector cannot fail");
     }
 
     pub fn remove_process(&mut self, process: ProcessId) {
@@ -104,7 +111,7 @@ impl RecentSlots {
         self.current.bytes.reserve_exact(capacity);
     }
 
-    /// Returns the result of a slot, and bytes that start with its entry.
+    /// Returns the result of a slot, and bytes that start with its origin and entry.
     fn find_slot(&self, process: ProcessId, slot: Slot) -> Option<(ExecutionResult, &[u8])> {
         let hash = self.hasher.hash_one((process, slot));
         [&self.current].into_iter().chain(&self.older).find_map(|generation| {

@@ -175,15 +175,18 @@ fn revocation_discards_derived_states_and_rebuilds_the_chain() {
     }
 }
 
-/// Otherwise two colluders could collect a false result from every unit of the network.
 #[test]
-fn only_members_sign_results_that_follow_from_a_checkpoint() {
+fn results_name_the_checkpoint_from_which_they_follow() {
     let (mut harness, process) = build_checkpointed_process();
     harness.restart_all_units();
     harness.run_for(SECOND);
     for unit in harness.list_units() {
         let request = wire::Request::GetResults(vec![(process, 900)]);
-        let is_member = harness.list_members(process).contains(&unit);
-        assert_eq!(harness.send_read(unit, process, request).is_ok(), is_member);
+        let Ok(wire::Response::Results(results)) = harness.send_read(unit, process, request) else {
+            panic!("unit {unit} returned no results")
+        };
+        results.verify(&harness.backend.network.registry).unwrap();
+        let state_root = harness.replay_log(process, 800).0.get_state_root();
+        assert_eq!(results.get_origin(0), Some(Parent { slot: 800, state_root }));
     }
 }

@@ -54,8 +54,7 @@ pub fn check_authorization(
     let mut member_masks = vec![0_u8; entries.len()];
     for attestation in evidence {
         let leaves = count_attestation(registry, version, entries, attestation, &mut member_masks)?;
-        let root = attestation.batch.compute_root(&leaves)?;
-        let digest = attestation.compute_digest(root);
+        let digest = attestation.compute_digest(&leaves)?;
         batch.push(
             registry.get_key(attestation.signer, NodeRole::Compute)?,
             digest,

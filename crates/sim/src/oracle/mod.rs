@@ -2,6 +2,7 @@
 
 mod commits;
 mod forgery;
+mod origins;
 mod packets;
 mod premises;
 mod process;

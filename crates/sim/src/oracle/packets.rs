@@ -45,7 +45,9 @@ impl Oracle {
             Packet::Assigned(assignment) => self.check_assignment(assignment),
             Packet::Feed(feed) => self.check_feed(lane, feed),
             Packet::Results(results) => self.check_results(results),
-            Packet::Deliver(messages) => self.check_deliveries(messages),
+            Packet::Deliver(messages) => {
+                self.check_message_origins(messages).and_then(|()| self.check_deliveries(messages))
+            }
             Packet::Request { request, .. } => match &**request {
                 Request::SubmitCheckpoint(signed) => {
                     self.check_checkpoint(&signed.statement, version)
@@ -66,6 +68,7 @@ impl Oracle {
     }
 
     fn check_results(&self, results: &Attested<ExecutionResult>) -> Verdict {
+        self.check_result_origins(results)?;
         results.batch.values().try_for_each(|result| self.check_result(result))
     }
 
@@ -141,11 +144,14 @@ impl Oracle {
 
     /// Whether `relayed` is a part of an injected batch.
     fn is_injected(&self, relayed: &Attested<ExecutionResult>) -> bool {
-        self.injected_results.iter().any(|Attested { signer, signature, premise, batch }| {
-            (*signer, *signature, *premise) == (relayed.signer, relayed.signature, relayed.premise)
-                && batch.leaf_count == relayed.batch.leaf_count
-                && relayed.batch.items.iter().all(|item| batch.items.contains(item))
-        })
+        self.injected_results.iter().any(
+            |Attested { signer, signature, premise, batch, .. }| {
+                (*signer, *signature, *premise)
+                    == (relayed.signer, relayed.signature, relayed.premise)
+                    && batch.leaf_count == relayed.batch.leaf_count
+                    && relayed.batch.items.iter().all(|item| batch.items.contains(item))
+            },
+        )
     }
 
     fn check_response(

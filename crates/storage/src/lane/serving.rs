@@ -47,6 +47,12 @@ impl Lane {
                 }
                 defer_step(Response::Done)
             }
+            Request::DenyOrigin(claim) => crate::denial::plan_denial(
+                claim,
+                self.identity.clone(),
+                &self.ledger,
+                self.replica.membership,
+            )?,
             Request::GetReport(query) => {
                 let (identity, status) = (self.identity.clone(), self.build_lane_status(context));
                 plan_report(

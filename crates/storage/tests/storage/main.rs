@@ -1,6 +1,7 @@
 //! One storage node, driven packet by packet. The simulator tests storage in a whole network.
 
 mod admission;
+mod denial;
 mod harness;
 mod limits;
 mod lying_replica;

@@ -113,7 +113,13 @@ fn build_evidence(random: &mut StdRng, entry_count: usize) -> Vec<Evidence> {
         let batch = Pruned { leaf_count: 100, items, proof };
         for signer in [NodeId(4), NodeId(5)] {
             let signature = Signature(random.random());
-            evidence.push(Evidence { signer, signature, premise: None, batch: batch.clone() });
+            evidence.push(Evidence {
+                signer,
+                signature,
+                origins: None,
+                premise: None,
+                batch: batch.clone(),
+            });
         }
     }
     evidence

@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
 use veract_protocol::{
-    Assignment, BlockProof, CertifiedGrant, CountedCheckpoint, HashedEntry, NodeId, NodeStatus,
-    ProcessId, ProposalSlice, Registry, Slot, ensure,
+    Assignment, BlockProof, CertifiedGrant, CountedCheckpoint, DenialQuorum, HashedEntry, NodeId,
+    NodeStatus, ProcessId, ProposalSlice, Registry, Slot, ensure,
 };
 
 use super::{
@@ -26,11 +26,20 @@ pub enum FraudProof {
     ConflictingAssignments { first: Assignment, second: Assignment },
     /// A statement whose log hash differs from that of the certified entry at its slot.
     FalseLogHash { statement: ComputeStatement, assignment: Assignment },
-    /// A statement that the replay of `segment` contradicts. A statement that binds a parent is
-    /// replayed from it. Any other is replayed from `checkpoint`, or else from the empty state.
+    /// A statement that the replay of `segment` contradicts. A statement that names a parent or
+    /// an origin is replayed from it. Any other is replayed from `checkpoint`, or else from the empty state.
     FalseExecution {
         statement: ComputeStatement,
         /// The premises of a message's attestations. An honest unit attests what a lost block sends.
+        premises: Vec<BlockProof>,
+        checkpoint: Option<CountedCheckpoint>,
+        segment: Compressed,
+    },
+    /// A false statement whose origin its lane has not recorded. It is replayed like one that names
+    /// no origin.
+    FalseOrigin {
+        denial: DenialQuorum,
+        statement: ComputeStatement,
         premises: Vec<BlockProof>,
         checkpoint: Option<CountedCheckpoint>,
         segment: Compressed,
@@ -99,7 +108,30 @@ impl FraudProof {
             }
             Self::FalseExecution { statement, premises, checkpoint, segment } => {
                 statement.verify_premises(registry, premises)?;
-                verify_false_execution(context, statement, checkpoint.as_ref(), segment)
+                verify_false_execution(
+                    context,
+                    statement,
+                    statement.get_subject()?,
+                    checkpoint.as_ref(),
+                    segment,
+                )
+            }
+            Self::FalseOrigin { denial, statement, premises, checkpoint, segment } => {
+                let claim = statement.get_origin_claim()?;
+                denial.verify(
+                    registry,
+                    claim.ok_or_else(|| build_invalid_proof("the statement names no origin"))?,
+                )?;
+                statement.verify_premises(registry, premises)?;
+                let subject = Subject { basis: Basis::Unbound, ..statement.get_subject()? };
+                let verdict = verify_false_execution(
+                    context,
+                    statement,
+                    subject,
+                    checkpoint.as_ref(),
+                    segment,
+                )?;
+                Ok(FraudVerdict { fraud: "false_origin", ..verdict })
             }
         }
     }
@@ -245,14 +277,15 @@ fn verify_false_log_hash(
 fn verify_false_execution(
     context: Context,
     statement: &ComputeStatement,
+    subject: Subject,
     checkpoint: Option<&CountedCheckpoint>,
     segment: &Compressed,
 ) -> Result<FraudVerdict> {
     statement.verify_signatures(context.registry)?;
-    let Subject { process, slot, basis, .. } = statement.get_subject()?;
+    let Subject { process, basis, .. } = subject;
     let (start, trusted_checkpoint) = match (basis, checkpoint) {
-        (Basis::Bound(parent), None) => (parent, None),
-        (Basis::Bound(_), Some(_)) => {
+        (Basis::Parent(parent) | Basis::Origin(parent), None) => (parent, None),
+        (Basis::Parent(_) | Basis::Origin(_), Some(_)) => {
             return Err(build_invalid_proof("the statement is replayed only from its own parent"));
         }
         (Basis::Unbound, None) => (None, None),
@@ -264,7 +297,7 @@ fn verify_false_execution(
     let segment = segment.expand(context.max_expanded_bytes)?;
     let end = segment.replay(
         context,
-        SegmentBounds { process, start, last_slot: slot },
+        SegmentBounds { process, start, last_slot: subject.get_last_slot() },
         LogDetail::Entries,
     )?;
     let cause = statement.find_contradiction(context.vm, &end)?;

@@ -5,9 +5,9 @@ use std::collections::BTreeSet;
 use borsh::{BorshDeserialize, BorshSerialize};
 use veract_protocol::{
     Attestable, Attested, BlockId, BlockProof, Bytes, CountedCheckpoint, ExecutionResult,
-    ExecutionResultV1, FiredTimer, Hash, Message, NodeId, NodeRole, Outcome, Parent, ProcessId,
-    Registry, Signed, Slot, StateAnswer, StateValue, Statement, ensure, hash_object,
-    limits::check_limit,
+    ExecutionResultV1, FiredTimer, Hash, Message, NodeId, NodeRole, OriginClaim, Outcome, Parent,
+    ProcessId, Registry, Signed, Slot, StateAnswer, StateValue, Statement, encode, ensure,
+    hash_object, limits::check_limit,
 };
 use veract_vm::Vm;
 
@@ -46,7 +46,7 @@ impl<T: Attestable + Clone> Cosigned<T> {
                 InvalidProof,
                 "an attestation must prove exactly one item"
             );
-            attestation.verify_root(registry, attestation.batch.compute_root(&[leaf])?)?;
+            attestation.verify_hashes(registry, &[leaf])?;
         }
         Ok(())
     }
@@ -75,11 +75,23 @@ pub(crate) struct Subject {
     pub basis: Basis,
 }
 
+impl Subject {
+    /// Returns the slot at which a replay ends. A timer can be older than its origin.
+    pub fn get_last_slot(&self) -> Slot {
+        match self.basis {
+            Basis::Origin(Some(origin)) => origin.slot.max(self.slot),
+            _ => self.slot,
+        }
+    }
+}
+
 /// The state on which a statement says that it builds.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Basis {
     /// `None` is the empty state.
-    Bound(Option<Parent>),
+    Parent(Option<Parent>),
+    /// The same, in the attestations of a result or message.
+    Origin(Option<Parent>),
     Unbound,
 }
 
@@ -129,6 +141,63 @@ impl ComputeStatement {
         }
     }
 
+    fn get_attestations(&self) -> &[Attested<()>] {
+        match self {
+            Self::ResultV1(cosigned) => &cosigned.attestations,
+            Self::Result(cosigned) => &cosigned.attestations,
+            Self::Message(cosigned) => &cosigned.attestations,
+            Self::State { .. } | Self::Checkpoint(_) => &[],
+        }
+    }
+
+    /// Returns the origin that the attestations name, unless that is the empty state.
+    pub(crate) fn get_origin_claim(&self) -> Result<Option<OriginClaim>> {
+        let Subject { process, basis: Basis::Origin(Some(origin)), .. } = self.get_subject()?
+        else {
+            return Ok(None);
+        };
+        let signatures: Vec<_> =
+            self.get_attestations().iter().map(|attested| attested.signature).collect();
+        Ok(Some(OriginClaim {
+            process,
+            origin,
+            signatures_hash: hash_object(&encode(&signatures)),
+        }))
+    }
+
+    /// Returns one statement for each origin among the attestations of a message.
+    pub(crate) fn split_by_origin(cosigned: Cosigned<Message>) -> Vec<Self> {
+        let mut groups: Vec<Cosigned<Message>> = Vec::new();
+        for attestation in cosigned.attestations {
+            let basis = get_basis(&attestation);
+            match groups.iter_mut().find(|group| get_basis(&group.attestations[0]) == basis) {
+                Some(group) => group.attestations.push(attestation),
+                None => groups.push(Cosigned {
+                    value: cosigned.value.clone(),
+                    attestations: vec![attestation],
+                }),
+            }
+        }
+        groups.into_iter().map(Self::Message).collect()
+    }
+
+    /// Returns the basis that all attestations share, for a value that was produced in `slot`.
+    fn get_common_basis(&self, slot: Slot) -> Result<Basis> {
+        let mut bases = self.get_attestations().iter().map(get_basis);
+        let basis = bases.next().unwrap_or(Basis::Unbound);
+        ensure!(
+            bases.all(|other| other == basis),
+            InvalidProof,
+            "the attestations have different origins"
+        );
+        let is_timer = matches!(self, Self::Message(Cosigned { value: Message::Timer(_), .. }));
+        Ok(match basis {
+            // No honest unit names such an origin, so it must not protect its signer.
+            Basis::Origin(Some(origin)) if origin.slot >= slot && !is_timer => Basis::Unbound,
+            basis => basis,
+        })
+    }
+
     pub(crate) fn get_subject(&self) -> Result<Subject> {
         let (process, slot, log_hash, basis) = match self {
             Self::ResultV1(Cosigned { value, .. }) => {
@@ -150,15 +219,16 @@ impl ComputeStatement {
                 statement.process,
                 statement.slot,
                 Some(statement.log_hash),
-                Basis::Bound(statement.parent),
+                Basis::Parent(statement.parent),
             ),
             Self::Checkpoint(CountedCheckpoint { checkpoint, .. }) => (
                 checkpoint.process,
                 checkpoint.slot,
                 Some(checkpoint.log_hash),
-                Basis::Bound(checkpoint.parent),
+                Basis::Parent(checkpoint.parent),
             ),
         };
+        let basis = if basis == Basis::Unbound { self.get_common_basis(slot)? } else { basis };
         Ok(Subject { process, slot, log_hash, basis })
     }
 
@@ -206,6 +276,13 @@ impl ComputeStatement {
             },
             Self::Checkpoint(counted) => compare_root(counted.checkpoint.state_root),
         })
+    }
+}
+
+fn get_basis(attestation: &Attested<()>) -> Basis {
+    match &attestation.origins {
+        Some(origins) => Basis::Origin(origins.0.first().map(|(_, origin)| *origin)),
+        None => Basis::Unbound,
     }
 }
 

@@ -218,7 +218,8 @@ fn committed_proof_files_keep_their_verdicts() {
 #[test]
 fn committed_version_2_proof_files_keep_their_verdicts() {
     assert_same_verdicts(&load_vectors("proof-files-2.json", || {
-        let mut vectors = build_vectors(&cuts::build_files());
+        let mut vectors =
+            build_vectors(&[cuts::build_files(), crate::origins::build_files()].concat());
         let (genesis, file) = cuts::build_partially_replicated_file();
         let mut vector = build_vector(&genesis, "refused: cut with a replication factor", &file);
         vector["genesis"] = json!(genesis);

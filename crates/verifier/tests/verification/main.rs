@@ -9,6 +9,7 @@ mod dispute;
 mod file_vectors;
 mod modules;
 mod network;
+mod origins;
 mod premises;
 mod protocol_vectors;
 mod replay;

@@ -239,6 +239,8 @@ impl Network {
         for (lane, blocks) in self.chain.lanes.iter().filter(|(lane, _)| **lane != LaneId::CUTS) {
             source.add_lane(blocks.clone(), self.chain.prove_blocks(*lane, 1..=1).certificate);
         }
+        let replicas = self.registry().get_replicas(LaneId(0)).iter();
+        source.replicas = replicas.map(|id| self.chain.get_identity(*id)).collect();
         source.objects = self.objects.clone();
         source
     }

@@ -76,12 +76,27 @@ fn build_attestation_vectors(network: &Network, message: &Message) -> Vec<Value>
     let block = BlockId::new(network.chain.lanes[&LaneId(0)][1].header());
     let premises = [0, Generation::MIN_NUMBER].map(|generation| Premise { block, generation });
     let leaves = [message.compute_leaf()];
-    let build_vector = |premise| {
-        let attested =
-            Attested::sign_with_premise(&identity, premise, vec![message.clone()], &leaves);
-        build_value_vector("Attested<Message>", &attested, attested.compute_digest(leaves[0]))
+    let sign_version_1 =
+        |premise| Attested::sign_with_premise(&identity, premise, vec![message.clone()], &leaves);
+    let origin = Parent { slot: 20, state_root: hash_object(b"state") };
+    let with_origins =
+        [(None, None), (Some(premises[1]), Some(origin))].map(|(premise, origin)| {
+            Attested::sign_with_origins(&identity, premise, [(leaves[0], message.clone(), origin)])
+        });
+    let build_vector = |attested: Attested<Message>| {
+        build_value_vector(
+            "Attested<Message>",
+            &attested,
+            attested.compute_digest(&leaves).unwrap(),
+        )
     };
-    [None].into_iter().chain(premises.map(Some)).map(build_vector).collect()
+    [None]
+        .into_iter()
+        .chain(premises.map(Some))
+        .map(sign_version_1)
+        .chain(with_origins)
+        .map(build_vector)
+        .collect()
 }
 
 fn build_cut_vectors(network: &mut Network) -> Vec<Value> {

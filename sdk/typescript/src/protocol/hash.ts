@@ -29,6 +29,8 @@ export const HashTag = {
   administratorCommand: 22,
   executionResult: 32,
   dryRun: 33,
+  origin: 34,
+  originDenial: 35,
   laneReport: 40,
   policyCommand: 80,
   moduleUpload: 81,

@@ -25,6 +25,7 @@ import {
 } from "./hash.js";
 import { computeProvenRoot, definePruned, type Pruned } from "./merkle.js";
 import { bodyCodec, getShard } from "./message.js";
+import { bindOrigin, hasOriginsCodec, type Origins, originsCodec, parentCodec } from "./origin.js";
 import { type Premise, premiseCodec } from "./premise.js";
 import type { Registry } from "./registry.js";
 import {
@@ -40,6 +41,8 @@ export interface Signed<T> extends NodeSignature {
 
 /** Some of the values in a batch that one compute unit signed. */
 export interface Attested<T> extends NodeSignature {
+  /** Null in an attestation of format version 1, which holds whatever its signer restored. */
+  origins: Origins | null;
   /** If set, the messages are attested only on condition that this block is certified. */
   premise: Premise | null;
   batch: Pruned<T>;
@@ -52,6 +55,7 @@ export function defineSigned<T>(statement: Codec<T>): Codec<Signed<T>> {
 export function defineAttested<T>(value: Codec<T>): Codec<Attested<T>> {
   return defineStruct({
     ...signerFields,
+    origins: originsCodec,
     premise: premiseCodec,
     batch: definePruned(value),
   });
@@ -84,7 +88,6 @@ const resultV1Fields = {
 /** A result that states nothing about timers and events. Only fraud proofs accept it. */
 export const executionResultV1Codec = defineStruct(resultV1Fields);
 export const executionResultCodec = defineStruct({ ...resultV1Fields, ...effectFields });
-const parentCodec = defineStruct({ slot: u64, stateRoot: hashCodec });
 export const stateAnswerCodec = defineStruct({
   ...positionFields,
   parent: defineOption(parentCodec),
@@ -140,7 +143,12 @@ export const hashDryRunAnswer = defineHash(HashTag.dryRun, dryRunAnswerCodec);
 export const hashCheckpoint = defineHash(HashTag.checkpoint, checkpointCodec);
 const hashAttestation = defineHash(
   HashTag.attestation,
-  defineStruct({ premise: premiseCodec, leafCount: u16, root: hashCodec }),
+  defineStruct({
+    hasOrigins: hasOriginsCodec,
+    premise: premiseCodec,
+    leafCount: u16,
+    root: hashCodec,
+  }),
 );
 
 /** Checks the signature, and returns the signed digest. */
@@ -149,8 +157,24 @@ export function checkAttestation<T>(
   attested: Attested<T>,
   getLeaf: (value: T) => Hex,
 ): Hex {
-  const root = computeProvenRoot(attested.batch, getLeaf);
-  const digest = hashAttestation({ ...attested, leafCount: attested.batch.leafCount, root });
+  const { origins, premise, batch } = attested;
+  let originCount = 0;
+  const root = computeProvenRoot(batch, (value, position) => {
+    const [hash, next] = [getLeaf(value), origins?.[originCount]];
+    if (!next || next.index !== batch.items[position]?.index) return hash;
+    originCount++;
+    return bindOrigin({ hash, origin: next.origin });
+  });
+  ensure(
+    originCount === (origins?.length ?? 0),
+    `an origin of node ${attested.signer} is out of order or belongs to no item`,
+  );
+  const digest = hashAttestation({
+    hasOrigins: origins !== null,
+    premise,
+    leafCount: batch.leafCount,
+    root,
+  });
   context.requireNodeSignature("compute", attested, digest);
   return digest;
 }

@@ -22,6 +22,7 @@ import {
 import { hashObject } from "../protocol/hash.js";
 import { isStrictlyAscending } from "../protocol/merkle.js";
 import { hashMessage, hashTimer, messageCodec } from "../protocol/message.js";
+import { checkDenial, denialCodec } from "../protocol/origin.js";
 import type { Registry } from "../protocol/registry.js";
 import {
   type CheckContext,
@@ -73,6 +74,11 @@ export const falseExecutionCodec = defineStruct({
   segment: compressedCodec,
 });
 
+export const falseOriginCodec = defineStruct({
+  denial: denialCodec,
+  execution: falseExecutionCodec,
+});
+
 type Statement = Decoded<typeof statementCodec>;
 
 /** What a statement is about, and who signed it. */
@@ -115,7 +121,7 @@ function checkCheckpointSigners(
   return checkSignerList(signatures);
 }
 
-function checkStatement(context: CheckContext, statement: Statement): Claim {
+function checkSignatures(context: CheckContext, statement: Statement): Claim {
   switch (statement.kind) {
     case "resultV1": {
       const { result, attestations } = statement;
@@ -149,6 +155,28 @@ function checkStatement(context: CheckContext, statement: Statement): Claim {
     case "checkpoint":
       return { ...statement.checkpoint, culprits: checkCheckpointSigners(context, statement) };
   }
+}
+
+/** Returns the origin that the attestations of a result or message share, as a claim's `parent`. */
+function getCommonOrigin(statement: Statement, slot: bigint): Claim["parent"] {
+  if (!("attestations" in statement)) return undefined;
+  const [origin, ...others] = statement.attestations.map(({ origins }) =>
+    origins ? (origins[0]?.origin ?? null) : undefined,
+  );
+  const isEqual = (other: Claim["parent"]) =>
+    other && origin
+      ? other.slot === origin.slot && other.stateRoot === origin.stateRoot
+      : other === origin;
+  ensure(others.every(isEqual), "the attestations have different origins");
+  const isTimer = statement.kind === "message" && statement.message.kind === "timer";
+  // No honest unit names such an origin, so it must not protect its signer.
+  return origin && origin.slot >= slot && !isTimer ? undefined : origin;
+}
+
+function checkStatement(context: CheckContext, statement: Statement): Claim {
+  const claim = checkSignatures(context, statement);
+  const origin = getCommonOrigin(statement, claim.slot);
+  return origin === undefined ? claim : { ...claim, parent: origin };
 }
 
 /** Returns a text that sorts like the id. */
@@ -269,21 +297,33 @@ export async function verifyFalseLogHash(
   };
 }
 
+/** With a `denial` of its origin, the statement is replayed like one that names none. */
 export async function verifyFalseExecution(
   registry: Registry,
   { statement, premises, checkpoint, segment }: Decoded<typeof falseExecutionCodec>,
   options: ReplayOptions,
+  denial?: Decoded<typeof denialCodec>,
 ): Promise<Finding> {
-  const claim = await runChecks(registry, (context) => checkStatement(context, statement));
+  const claim = await runChecks(registry, (context): Claim => {
+    const signed = checkStatement(context, statement);
+    if (!denial) return signed;
+    const { parent: origin, ...unbound } = signed;
+    ensure(origin && "attestations" in statement, "the statement names no origin");
+    const signatures = statement.attestations.map(({ signature }) => signature);
+    checkDenial(context, denial, signed.process, origin, signatures);
+    return unbound;
+  });
   await runChecks(registry, (context) => checkPremises(context, statement, premises));
   const { process, slot, culprits } = claim;
   const trustedCheckpoint =
     checkpoint && (await runChecks(registry, (context) => checkStart(context, claim, checkpoint)));
   const start = checkpoint?.checkpoint ?? claim.parent ?? null;
+  // A timer can be older than its origin.
+  const lastSlot = statement.kind === "message" && start && start.slot > slot ? start.slot : slot;
   const replayed = await replaySegment(
     registry,
     segment,
-    { process, start, lastSlot: slot, requiresProvenance: false },
+    { process, start, lastSlot, requiresProvenance: false },
     options,
   );
   const contradiction = await findContradiction(statement, claim, replayed);

@@ -7,6 +7,7 @@ import { runChecks } from "../protocol/signatures.js";
 import {
   falseExecutionCodec,
   falseLogHashCodec,
+  falseOriginCodec,
   verifyFalseExecution,
   verifyFalseLogHash,
 } from "./compute-fraud.js";
@@ -26,6 +27,7 @@ export const fraudProofCodec = defineUnion({
   conflicting_assignments: conflictingAssignmentsCodec,
   false_log_hash: falseLogHashCodec,
   false_execution: falseExecutionCodec,
+  false_origin: falseOriginCodec,
 });
 type FraudProof = Decoded<typeof fraudProofCodec>;
 
@@ -61,6 +63,8 @@ function findFraud(
       return verifyFalseLogHash(registry, proof);
     case "false_execution":
       return verifyFalseExecution(registry, proof, options);
+    case "false_origin":
+      return verifyFalseExecution(registry, proof.execution, options, proof.denial);
   }
 }
 

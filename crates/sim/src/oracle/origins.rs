@@ -1,0 +1,47 @@
+//! Checks the origins that honest units name in their attestations.
+
+use veract_protocol::{Attested, ExecutionResult, Message, Parent, ProcessId, Slot};
+
+use super::{
+    Oracle,
+    packets::{Verdict, require},
+};
+
+impl Oracle {
+    pub(super) fn check_result_origins(&self, results: &Attested<ExecutionResult>) -> Verdict {
+        self.check_origins(results, |result| Some((result.process, result.slot)))
+    }
+
+    pub(super) fn check_message_origins(&self, messages: &Attested<Message>) -> Verdict {
+        self.check_origins(messages, |message| match message {
+            Message::Delivery(delivery) => Some((delivery.source, delivery.source_slot)),
+            Message::Timer(timer) => Some((timer.process, Slot::MAX)),
+            Message::Client(_) => None,
+        })
+    }
+
+    /// `get_position` returns the process of a value, and a slot that its origin must precede.
+    fn check_origins<T>(
+        &self,
+        attested: &Attested<T>,
+        get_position: impl Fn(&T) -> Option<(ProcessId, Slot)>,
+    ) -> Verdict {
+        require!(attested.origins.is_some(), "P3: node {} names no origins", attested.signer)?;
+        attested.batch.items.iter().try_for_each(|(index, value)| {
+            let Some((origin, (process, slot))) =
+                attested.get_origin(*index).zip(get_position(value))
+            else {
+                return Ok(());
+            };
+            let mut checkpoints =
+                self.processes[&process].checkpoints.iter().map(|counted| counted.checkpoint);
+            let is_counted = checkpoints.any(|checkpoint| {
+                Parent { slot: checkpoint.slot, state_root: checkpoint.state_root } == origin
+            });
+            require!(
+                is_counted && origin.slot < slot,
+                "P3: {origin:?} is no counted checkpoint before slot {slot} of {process}"
+            )
+        })
+    }
+}
