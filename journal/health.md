@@ -46,3 +46,22 @@ with an `error` event. Behind nginx, events waited in its buffer: every stream n
 - `cluster status` and `network restart` read `/status`, which also said ready with a full disk.
 - `network status` fell back to the local registry with a warning that its JSON lacked.
 - A subscription also ended silently when storage was unreachable.
+
+## Measured
+
+One run of each fault on a local cluster of 2 schedulers, 4 compute units and 5 storage nodes, with the
+shipped Prometheus files. The machine had a load average of 75 to 110 on 32 cores. A script held each fault until
+`network status` named its nodes and an alert fired, and then healed it. The faults are those of the
+black-box test, applied by signal and without its load. Times are in seconds.
+
+| Fault | Named | Alert | Status clear | Alerts clear |
+| --- | --- | --- | --- | --- |
+| Kill a scheduler, a unit, two storage nodes or a lane leader | 0.1 to 0.3 | 12.1 to 15.0 | 0.5 to 3.2 | 4.8 to 9.9 |
+| Pause the same | 2.0 to 2.1 | 14.7 to 14.8 | 0.1 to 3.0 | 7.7 to 8.1 |
+| Return on an empty or old disk | 0.1 | 14.7 to 14.9 | 0.4 | 9.9 to 10.0 |
+| Kill every node | 2.1 | 14.9 | 0.8 | 3.1 |
+| Three of five storage nodes down | 5.1 | 15.0 | 0.6 | 9.8 |
+| The tier restarts without one member | 5.7 | 14.9 | 0.6 | 9.4 |
+| A real full disk, on tmpfs | 1.2 | not run | 1.3 | not run |
+
+The cost of surveys at 1,000 nodes was not measured.

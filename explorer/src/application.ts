@@ -1,36 +1,86 @@
 /** The header, and routing by URL fragment. */
 
-import { isHex } from "@veract/sdk";
-import { type Content, createElement, loadContent, renderForm, renderHeading } from "./dom.js";
+import { type Client, isHex } from "@veract/sdk";
+import { type Content, createElement, renderForm, renderHeading, renderNotice } from "./dom.js";
 import { getProcessUrl } from "./format.js";
+import { renderOutage } from "./health.js";
+import { LiveContent } from "./live.js";
 import { getClient, isSavedCopy } from "./network.js";
 import { renderFilePage } from "./pages/file.js";
 import { renderFraudPage } from "./pages/fraud.js";
 import { renderMessagePage } from "./pages/message.js";
 import { renderNetworkPage } from "./pages/network.js";
-import { renderProcessPage } from "./pages/process.js";
+import { ProcessPage } from "./pages/process.js";
 
 const NAVIGATION = { "#/": "Network", "#/fraud-proofs": "Fraud proofs", "#/file": "Verify a file" };
+const MAX_SLOT = 2n ** 64n - 1n;
 
-async function renderPage(fragment: string): Promise<Content[]> {
-  const [, page = "", id = "", detail] = fragment.split("/");
-  if (page === "file" || isSavedCopy()) return renderFilePage();
-  const client = await getClient();
-  switch (page) {
-    case "":
-      return renderNetworkPage(client);
-    case "process":
-      return renderProcessPage(client, id, detail ? BigInt(detail) : undefined);
-    case "message":
-      return renderMessagePage(client, id, detail);
-    case "fraud-proofs":
-      return renderFraudPage(client);
-    default:
-      return [renderHeading("Page not found")];
+type Route =
+  | { page: "network" | "fraud-proofs" | "file" }
+  | { page: "process"; process: string; slot: bigint | undefined }
+  | { page: "message"; messageId: string; process: string | undefined }
+  | { page: "invalid"; cause: string };
+
+function parseRoute(fragment: string): Route {
+  const [, page = "", id = "", detail = ""] = fragment.toLowerCase().split("/");
+  const refuse = (cause: string): Route => ({ page: "invalid", cause });
+  if (page === "file" || isSavedCopy()) return { page: "file" };
+  if (page === "") return { page: "network" };
+  if (page === "fraud-proofs") return { page };
+  if (page === "process") {
+    if (!isHex(id, 24)) return refuse("A process id has 48 hexadecimal digits.");
+    if (!detail) return { page, process: id, slot: undefined };
+    const slot = /^\d{1,20}$/.test(detail) ? BigInt(detail) : 0n;
+    return slot >= 1n && slot <= MAX_SLOT
+      ? { page, process: id, slot }
+      : refuse("A slot is a whole number from 1.");
+  }
+  if (page !== "message") return refuse("The explorer has no page at this address.");
+  if (!isHex(id, 32)) return refuse("A message id has 64 hexadecimal digits.");
+  return { page, messageId: id, process: isHex(detail, 24) ? detail : undefined };
+}
+
+class Router {
+  readonly main = createElement("main", { tabindex: "-1" });
+  #processPage: ProcessPage | undefined;
+
+  /** Returns whether the page was replaced. Another slot of the same process only updates it. */
+  showRoute(route: Route): boolean {
+    if (route.page === "process" && route.process === this.#processPage?.process) {
+      this.#processPage.showSlot(route.slot);
+      return false;
+    }
+    this.#processPage =
+      route.page === "process" ? new ProcessPage(route.process, route.slot) : undefined;
+    this.main.replaceChildren(...this.#renderPage(route));
+    return true;
+  }
+
+  #renderPage(route: Route): Content[] {
+    if (route.page === "file") return renderFilePage();
+    if (route.page === "invalid")
+      return [renderHeading("Page not found"), renderNotice("warning", route.cause)];
+    const processPage = this.#processPage;
+    const renderContent = (client: Client) => {
+      if (processPage) return processPage.render(client);
+      if (route.page === "message")
+        return renderMessagePage(client, route.messageId, route.process);
+      return route.page === "network" ? renderNetworkPage(client) : renderFraudPage(client);
+    };
+    // The page is retried until it loads, and its parts then reload themselves.
+    const page = new LiveContent(async () => renderContent(await getClient()), {
+      getKey: () => "",
+    });
+    if (route.page === "network") return [page.element];
+    const outage = new LiveContent(async () => renderOutage(await getClient()), {
+      placeholder: [],
+      isVolatile: true,
+    });
+    return [outage.element, page.element];
   }
 }
 
-function renderSearch(): HTMLElement {
+function renderSearch(reloadPage: () => void): HTMLElement {
   const label = "Process id or message id";
   const input = createElement("input", {
     type: "search",
@@ -42,7 +92,9 @@ function renderSearch(): HTMLElement {
   });
   const openId = () => {
     const id = input.value.trim().toLowerCase();
-    location.hash = isHex(id, 24) ? getProcessUrl(id) : `#/message/${id}`;
+    const fragment = isHex(id, 24) ? getProcessUrl(id) : `#/message/${id}`;
+    if (location.hash === fragment) reloadPage();
+    else location.hash = fragment;
     input.value = "";
   };
   return renderForm(openId, input, createElement("button", {}, "Open"));
@@ -51,22 +103,23 @@ function renderSearch(): HTMLElement {
 export function startApplication(): void {
   // A copy that the browser saved holds the elements of the moment at which it was saved.
   for (const element of document.querySelectorAll("header, main")) element.remove();
+  const router = new Router();
   const links = Object.entries(NAVIGATION).map(([href, text]) =>
     createElement("a", { href }, text),
   );
-  const header = createElement("header", {}, createElement("strong", {}, "Veract"));
-  if (!isSavedCopy()) header.append(createElement("nav", {}, ...links), renderSearch());
-  const main = createElement("main", { tabindex: "-1" });
-  document.body.append(header, main);
-
   const showPage = () => {
     const fragment = location.hash || "#/";
     for (const link of links) link.ariaCurrent = link.hash === fragment ? "page" : null;
-    loadContent(main, () => renderPage(fragment));
+    return router.showRoute(parseRoute(fragment));
   };
-  addEventListener("hashchange", () => {
-    showPage();
-    main.focus({ preventScroll: true });
-  });
+  const openPage = () => {
+    if (!showPage()) return;
+    router.main.focus({ preventScroll: true });
+    scrollTo(0, 0);
+  };
+  const header = createElement("header", {}, createElement("strong", {}, "Veract"));
+  if (!isSavedCopy()) header.append(createElement("nav", {}, ...links), renderSearch(openPage));
+  document.body.append(header, router.main);
+  addEventListener("hashchange", openPage);
   showPage();
 }

@@ -1,9 +1,7 @@
 /** Builds elements. Strings always become text nodes, so no data is ever parsed as markup. */
 
-import { describeError } from "@veract/sdk";
-
 export type Content = Node | string;
-export type Tone = "success" | "warning" | "failure";
+export type Tone = "success" | "warning" | "failure" | "neutral";
 export type Fields = Record<string, Content>;
 
 /** Lets a download start before its object URL is revoked. */
@@ -74,21 +72,24 @@ export function renderFields(fields: Fields): HTMLElement {
  */
 export function renderTable(rows: Fields[], emptyText = "", keys: string[] = []): HTMLElement {
   if (!rows[0]) return renderNote(emptyText);
-  const headers = Object.keys(rows[0]).map((name) => createElement("th", { scope: "col" }, name));
+  // A narrow screen shows each row as a card. Its display types remove the implicit roles.
+  const headers = Object.keys(rows[0]).map((name) =>
+    createElement("th", { scope: "col", role: "columnheader" }, name),
+  );
+  const renderCell = ([name, cell]: [string, Content]) =>
+    createElement("td", { role: "cell", "data-label": name }, cell);
   const renderRow = (row: Fields, index: number) =>
     createElement(
       "tr",
-      { "data-key": keys[index] ?? String(index) },
-      ...Object.values(row).map((cell) => createElement("td", {}, cell)),
+      { role: "row", "data-key": keys[index] ?? String(index) },
+      ...Object.entries(row).map(renderCell),
     );
-  const table = createElement(
+  return createElement(
     "table",
-    {},
-    createElement("thead", {}, createElement("tr", {}, ...headers)),
+    { role: "table" },
+    createElement("thead", {}, createElement("tr", { role: "row" }, ...headers)),
     createElement("tbody", {}, ...rows.map(renderRow)),
   );
-  // The container takes focus, so that the arrow keys scroll it on a narrow screen.
-  return createElement("div", { class: "table", tabindex: "0" }, table);
 }
 
 export function renderLabel(text: string, control: HTMLElement): HTMLElement {
@@ -110,34 +111,10 @@ export function renderForm(onSubmit: () => void, ...children: Content[]): HTMLEl
   return form;
 }
 
-/** Fills `container` with the result or error of `load`, unless a later call has replaced it. */
-export function loadContent(container: HTMLElement, load: () => Promise<Content[]>): HTMLElement {
-  const placeholder = renderNote("Loading…");
-  container.replaceChildren(placeholder);
-  load().then(
-    (content) => placeholder.replaceWith(...content),
-    (error: unknown) =>
-      placeholder.replaceWith(renderNotice("failure", "Request failed", describeError(error))),
+export function saveFile(name: string, content: Uint8Array | string): void {
+  const url = URL.createObjectURL(
+    new Blob([typeof content === "string" ? content : new Uint8Array(content)]),
   );
-  return container;
-}
-
-export function renderDownloadButton(
-  text: string,
-  fileName: string,
-  download: () => Promise<Uint8Array>,
-): HTMLElement {
-  const status = createElement("div", { "aria-live": "polite", "data-is-static": "" });
-  const saveFile = async () => {
-    const url = URL.createObjectURL(new Blob([new Uint8Array(await download())]));
-    createElement("a", { href: url, download: fileName }).click();
-    setTimeout(() => URL.revokeObjectURL(url), DOWNLOAD_URL_LIFETIME_MS);
-    return [];
-  };
-  return createElement(
-    "div",
-    {},
-    renderButton(text, () => loadContent(status, saveFile)),
-    status,
-  );
+  createElement("a", { href: url, download: name }).click();
+  setTimeout(() => URL.revokeObjectURL(url), DOWNLOAD_URL_LIFETIME_MS);
 }

@@ -2,14 +2,26 @@
 
 import { type ExecutionResult, findPrincipalTimer } from "@veract/sdk";
 import { type Content, createElement, type Fields, renderCode } from "./dom.js";
-import { formatCount, renderBytes, renderStatus } from "./format.js";
+import { escapeText, formatCount, renderBytes, renderStatus } from "./format.js";
 
 /** Renders the status of a slot's message, and that of its timers if any fired. */
-export function renderSlotStatus({ outcome, timers }: ExecutionResult): HTMLElement {
+function renderSlotStatus({ outcome, timers }: ExecutionResult): HTMLElement {
   const timer = findPrincipalTimer(timers);
   const label = timers.length > 1 ? ` ${formatCount(timers.length)} timers: ` : " timer: ";
   const timerStatus = timer ? [label, renderStatus(timer.outcome)] : [];
   return createElement("span", {}, renderStatus(outcome), ...timerStatus);
+}
+
+/** Renders the statuses of a slot, and the start of its output. */
+export function renderSlotResult(result: ExecutionResult): HTMLElement {
+  const { output } = result.outcome;
+  return createElement(
+    "div",
+    {},
+    renderSlotStatus(result),
+    " ",
+    output.length > 0 ? renderBytes(output) : "",
+  );
 }
 
 function renderLines(lines: Content[][]): HTMLElement {
@@ -25,7 +37,9 @@ export function describeEffects({ timers, events }: ExecutionResult): Fields {
       ),
     }),
     ...(events.length > 0 && {
-      Events: renderLines(events.map(({ tag, data }) => [renderCode(tag), " ", renderBytes(data)])),
+      Events: renderLines(
+        events.map(({ tag, data }) => [renderCode(escapeText(tag)), " ", renderBytes(data)]),
+      ),
     }),
   };
 }

@@ -1,7 +1,6 @@
 /** Renders protocol values. */
 
-import { decodeText, encodeHex, type Hex, type Message, type Outcome } from "@veract/sdk";
-import { getMessageName } from "@veract/sdk/market";
+import { decodeText, encodeHex, type Hex, type Outcome } from "@veract/sdk";
 import { type Content, createElement, type Fields, renderBadge, renderCode } from "./dom.js";
 
 const PREVIEW_CHARACTERS = 40;
@@ -12,11 +11,20 @@ export function formatCount(count: number | bigint): string {
 }
 
 export function formatTime(microseconds: number | bigint): string {
-  return new Date(Number(microseconds) / 1000).toISOString().replace("T", " ").replace("Z", " UTC");
+  const date = new Date(Number(microseconds) / 1000);
+  if (Number.isNaN(date.getTime())) return `${formatCount(microseconds)} µs after 1970`;
+  return date.toISOString().replace("T", " ").replace("Z", " UTC");
 }
 
-export function formatNodes(nodes: readonly { name: string }[], ids: readonly number[]): string {
-  return ids.map((id) => nodes[id]?.name ?? `node ${id}`).join(", ") || "none";
+export function formatDuration(microseconds: number | bigint): string {
+  const seconds = Number(microseconds) / 1e6;
+  if (seconds < 10) return `${(seconds * 1000).toFixed(1)} ms`;
+  return seconds < 3600 ? `${seconds.toFixed(0)} s` : `${(seconds / 3600).toFixed(1)} h`;
+}
+
+/** `nodeNames` is indexed by node id. */
+export function formatNodes(nodeNames: readonly string[], ids: readonly number[]): string {
+  return ids.map((id) => nodeNames[id] ?? `node ${id}`).join(", ") || "none";
 }
 
 export function renderShortId(id: Hex): HTMLElement {
@@ -52,18 +60,6 @@ export function renderMessageLink(
   );
 }
 
-/** Returns a readable name for a spawn, a timer or a message of the example market. */
-export function describeMessage(message: Message, moduleName: string): string | undefined {
-  if (message.kind === "timer") return "Timer";
-  return message.body.spawn ? "Spawn" : getMessageName(moduleName, message.body.payload);
-}
-
-export function renderSender(message: Message): Content {
-  if (message.kind === "timer") return `timer set at slot ${formatCount(message.sourceSlot)}`;
-  if (message.kind === "delivery") return renderProcessLink(message.source);
-  return createElement("span", {}, "key ", renderShortId(message.sender));
-}
-
 /** Makes the characters visible that hide or reorder text. */
 export function escapeText(text: string): string {
   return text.replace(
@@ -72,21 +68,25 @@ export function escapeText(text: string): string {
   );
 }
 
-/** Renders text with its invisible characters escaped, and binary data in hexadecimal. */
+/** Renders text in quotes, with its invisible characters escaped, and other data as labelled bytes. */
 export function renderBytes(bytes: Uint8Array, previewLength = PREVIEW_CHARACTERS): Content {
   if (bytes.length === 0) return createElement("span", { class: "note" }, "empty");
   const decoded = decodeText(bytes);
-  const text =
-    decoded === undefined || /[^\P{Cc}\t\n\r]/u.test(decoded)
-      ? `0x${encodeHex(bytes)}`
-      : escapeText(decoded);
-  if (text.length <= previewLength) return renderCode(text);
-  const summary = createElement("summary", {}, renderCode(`${text.slice(0, previewLength)}…`));
+  const isText = decoded !== undefined && !/[^\P{Cc}\t\n\r]/u.test(decoded);
+  const text = isText ? escapeText(decoded) : encodeHex(bytes).replace(/..(?!$)/g, "$& ");
+  const renderValue = (text: string) =>
+    isText
+      ? createElement("span", {}, "“", renderCode(text), "”")
+      : createElement(
+          "span",
+          {},
+          createElement("span", { class: "tag" }, "hex"),
+          " ",
+          renderCode(text),
+        );
+  if (text.length <= previewLength) return renderValue(text);
+  const summary = createElement("summary", {}, renderValue(`${text.slice(0, previewLength)}…`));
   return createElement("details", {}, summary, createElement("pre", {}, text));
-}
-
-export function renderPayload(message: Message): Content {
-  return message.kind === "timer" ? "" : renderBytes(message.body.payload);
 }
 
 export function renderStatus({ status }: Outcome): HTMLElement {

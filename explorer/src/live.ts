@@ -1,7 +1,7 @@
 /** Content that reloads by itself, without disturbing the reader. */
 
-import { describeError } from "@veract/sdk";
 import { type Content, createElement, renderNote, renderNotice } from "./dom.js";
+import { renderError } from "./errors.js";
 import { formatTime } from "./format.js";
 
 const RELOAD_INTERVAL_MS = 1000;
@@ -9,53 +9,83 @@ const RELOAD_INTERVAL_MS = 1000;
 export interface LiveOptions {
   /** Shown until the first load ends. */
   placeholder?: Content[];
-  /** The content describes the present, so a failed reload removes it. */
+  /** Whether the placeholder also stays if that load fails. */
+  keepsPlaceholder?: boolean;
+  /** The content is true only for the present or the current input, so a failed load removes it. */
   isVolatile?: boolean;
+  /** Content that was loaded under the current key is not loaded again. Undefined matches nothing. */
+  getKey?: () => string | undefined;
 }
 
 /**
- * Returns a container that shows the result of `load` for as long as it is in the document, or
- * until `load` calls `stopReloading`.
+ * Shows the result of `load`, and reloads it for as long as `element` is in the document.
  *
- * A node survives a reload if its tag and attributes are equal, and keeps its old listeners. So
- * an element's attributes must identify what its listeners do. Reloads leave the children of an
- * element with the attribute `data-is-static` alone.
+ * A node survives a reload if its tag and attributes are equal, and keeps its old listeners. So an
+ * element's attributes and position must identify what its listeners do. Reloads leave the children
+ * of an element with the attribute `data-is-static` alone.
  */
-export function renderLive(
-  load: (stopReloading: () => void) => Promise<Content[]>,
-  { placeholder = [renderNote("Loading…")], isVolatile = false }: LiveOptions = {},
-): HTMLElement {
-  const content = createElement("div", {}, ...placeholder);
-  const failure = createElement("div", {});
-  const container = createElement("div", {}, failure, content);
-  let isStopped = false;
-  let loadTime: number | undefined;
-  const reloadContent = async () => {
+export class LiveContent {
+  readonly element: HTMLElement;
+  readonly #content: HTMLElement;
+  readonly #failure = createElement("div", {});
+  #loadedKey: string | undefined;
+  #loadTime: number | undefined;
+  /** Identifies the latest load. An earlier one that ends later is discarded. */
+  #generation = 0;
+  #timer: ReturnType<typeof setTimeout> | undefined;
+
+  constructor(
+    private readonly load: () => Promise<Content[]>,
+    private readonly options: LiveOptions = {},
+  ) {
+    this.#content = createElement("div", {}, ...(options.placeholder ?? [renderNote("Loading…")]));
+    this.element = createElement("div", {}, this.#failure, this.#content);
+    // The caller finishes its construction first, so that `load` can refer to this object.
+    queueMicrotask(() => this.reload());
+  }
+
+  /** Loads at once, unless the content is current, and discards any load that is running. */
+  reload(): void {
+    clearTimeout(this.#timer);
+    const generation = ++this.#generation;
+    void this.#updateContent(generation).finally(() => {
+      if (generation === this.#generation) this.#scheduleReload();
+    });
+  }
+
+  #scheduleReload(): void {
+    this.#timer = setTimeout(() => {
+      if (!this.element.isConnected) return;
+      if (document.hidden) this.#scheduleReload();
+      else this.reload();
+    }, RELOAD_INTERVAL_MS);
+  }
+
+  async #updateContent(generation: number): Promise<void> {
+    const { getKey, isVolatile, keepsPlaceholder } = this.options;
+    const key = getKey?.();
+    if (key !== undefined && key === this.#loadedKey) return;
     try {
-      updateChildren(content, await load(() => (isStopped = true)));
-      loadTime = Date.now();
-      failure.replaceChildren();
+      const children = await this.load();
+      if (generation !== this.#generation) return;
+      updateChildren(this.#content, children);
+      this.#failure.replaceChildren();
+      [this.#loadedKey, this.#loadTime] = [key, Date.now()];
     } catch (error) {
-      const hasContent = loadTime !== undefined && !isVolatile;
-      const title = hasContent
-        ? `Not updated since ${formatTime((loadTime ?? 0) * 1000)}`
-        : "Request failed";
-      const tone = hasContent ? "warning" : "failure";
-      updateChildren(failure, [renderNotice(tone, title, describeError(error))]);
-      if (!hasContent) content.replaceChildren();
-      isStopped = false;
+      if (generation !== this.#generation) return;
+      this.#loadedKey = undefined;
+      const loadTime = isVolatile ? undefined : this.#loadTime;
+      const notice = loadTime
+        ? renderNotice(
+            "warning",
+            `Not updated since ${formatTime(loadTime * 1000)}`,
+            ...renderError(error),
+          )
+        : renderNotice("failure", "Request failed", ...renderError(error));
+      updateChildren(this.#failure, [notice]);
+      if (!loadTime && !keepsPlaceholder) this.#content.replaceChildren();
     }
-  };
-  const runReloads = async () => {
-    await reloadContent();
-    while (!isStopped) {
-      await new Promise((resolve) => setTimeout(resolve, RELOAD_INTERVAL_MS));
-      if (!container.isConnected) return;
-      if (!document.hidden) await reloadContent();
-    }
-  };
-  void runReloads();
-  return container;
+  }
 }
 
 /** Replaces the children of `parent`, and keeps focus, selections and open details where it can. */
@@ -70,7 +100,7 @@ export function updateChildren(parent: HTMLElement, children: Content[]): void {
 }
 
 function getFocusKey(element: Element): string | null {
-  return element.getAttribute("href") ?? element.getAttribute("aria-label");
+  return element.getAttribute("aria-label") ?? element.getAttribute("href");
 }
 
 function patchChildren(parent: Node, source: Node): void {

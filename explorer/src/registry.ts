@@ -24,7 +24,6 @@ export type ReportedNode = Pick<RegisteredNode, "id" | "name" | "role" | "status
 
 /** The answer of `/v1/network`, which has no proof. */
 export interface NetworkReport {
-  healthy: boolean;
   registry_version: number;
   nodes: ReportedNode[];
   lanes: Lane[];
@@ -37,6 +36,10 @@ export interface RegistryView {
   nodes: ReportedNode[];
   /** Present unless `registry` is verified and current. A page that shows either must show it. */
   notice: HTMLElement | undefined;
+}
+
+export function listNodeNames({ nodes }: { nodes: readonly { name: string }[] }): string[] {
+  return nodes.map(({ name }) => name);
 }
 
 export async function fetchNetworkReport(): Promise<NetworkReport> {

@@ -1,40 +1,36 @@
-/** Renders the result of a verification, with what it trusts. */
+/** Renders the result of a verification as a report, with its input and what it trusts. */
 
-import { computeNetworkId, type Genesis, type Level, type VerifiedFraud } from "@veract/sdk";
-import { type Fields, renderCode, renderFields, renderNotice, renderTable } from "./dom.js";
+import { computeNetworkId, type Level, type VerifiedFraud } from "@veract/sdk";
+import { describeEntry, describeEvidence, renderRivals, renderTrusts } from "./account.js";
+import { renderOutcome, renderTimeline } from "./cascade.js";
+import {
+  type Content,
+  createElement,
+  type Fields,
+  renderCode,
+  renderFields,
+  renderNote,
+  renderNotice,
+} from "./dom.js";
 import { describeEffects } from "./effects.js";
+import { explainInvalidFile, renderDetails } from "./errors.js";
 import { describeOutcome, escapeText, formatCount, formatNodes, formatTime } from "./format.js";
+import { getModuleName } from "./network.js";
+import { renderReportControls } from "./report.js";
 import type { Task, TaskResult } from "./worker.js";
 
+/** A report lists no more messages, though its verdict and its outcome cover all. */
+const MAX_REPORTED_MESSAGES = 2000;
 const LEVEL_DESCRIPTIONS: Record<Level, string> = {
-  full: "This browser checked every signature and replayed from slot 1. It trusts no checkpoint. Messages from processes that it did not replay rest on their committees' signatures.",
+  full: "This browser checked every signature and replayed from slot 1.",
   segment:
-    "This browser checked every signature and replayed from the previous checkpoint. It trusts the committee that signed that checkpoint.",
+    "This browser checked every signature and replayed from a state that a committee signed.",
 };
 
-function renderReplay(level: Level, fields: Fields): HTMLElement {
-  return renderNotice(
-    "success",
-    `Verified at trust level: ${level}`,
-    LEVEL_DESCRIPTIONS[level],
-    renderFields(fields),
-  );
-}
+type ResultOf<Kind> = TaskResult & { kind: Kind };
 
-function describeFraud(fraud: VerifiedFraud, genesis: Genesis): Fields {
-  return {
-    Culprits: formatNodes(genesis.nodes, fraud.culprits),
-    ...(fraud.storageSigners.length > 0 && {
-      "Storage signers": formatNodes(genesis.nodes, fraud.storageSigners),
-    }),
-    Cause: fraud.cause,
-    Process: renderCode(fraud.process),
-    Slot: formatCount(fraud.slot),
-    Trusts:
-      fraud.trustedCheckpoint === null
-        ? "no checkpoint"
-        : `the checkpoint at slot ${formatCount(fraud.trustedCheckpoint)}`,
-  };
+function renderPart(title: string, ...children: Content[]): HTMLElement {
+  return createElement("div", {}, createElement("h3", {}, title), ...children);
 }
 
 /** Names what was checked, under which genesis and when. */
@@ -46,7 +42,7 @@ function describeInput(task: Task, { fileHash }: TaskResult): Fields {
           ...(fileHash && { "SHA-256": renderCode(fileHash) }),
         }
       : task.kind === "cascade"
-        ? { "Message id": renderCode(task.messageId) }
+        ? { Message: renderCode(task.messageId) }
         : { Process: renderCode(task.process), Slot: formatCount(task.slot) };
   return {
     ...subject,
@@ -55,50 +51,163 @@ function describeInput(task: Task, { fileHash }: TaskResult): Fields {
   };
 }
 
-export function renderNoVerdict(reason: string, input: Fields = {}): HTMLElement {
-  return renderNotice("warning", "No verdict", reason, renderFields(input));
+function renderBundle(result: ResultOf<"bundle">): Content[] {
+  const { evidence, nodeNames, trustedState, controller, upgrades } = result;
+  const moduleName = getModuleName(result.module);
+  const sentCount = result.result.outbox.length;
+  return [
+    renderPart(
+      `The message in slot ${formatCount(result.slot)}`,
+      renderFields({
+        ...describeEvidence(evidence, moduleName, nodeNames),
+        ...describeOutcome(result.result.outcome),
+        ...describeEffects(result.result),
+      }),
+      sentCount > 0
+        ? renderNote(
+            `This slot sent ${formatCount(sentCount)} more. The bundle of the message's cascade proves what became of them.`,
+          )
+        : "",
+    ),
+    // The messages before an upgrade were for another module.
+    renderPart("Its position", ...renderRivals(evidence, upgrades.length > 0 ? "" : moduleName)),
+    renderPart(
+      "The replay",
+      renderFields({
+        Replayed: `slots ${formatCount(result.startSlot + 1n)} to ${formatCount(result.slot)}`,
+        "State root": renderCode(result.stateRoot),
+        ...(controller && { "Code controlled by": renderCode(controller) }),
+        ...(upgrades.length > 0 && { Upgrades: formatCount(upgrades.length) }),
+      }),
+    ),
+    renderPart("This verdict trusts", renderTrusts(trustedState ? [trustedState] : [], nodeNames)),
+  ];
+}
+
+function renderCascade({
+  messages,
+  evidence,
+  nodeNames,
+  trustedStates,
+}: ResultOf<"cascade">): Content[] {
+  const moduleNames = new Map(
+    [...new Set(messages.map(({ module }) => module))].map((module) => [
+      module,
+      getModuleName(module),
+    ]),
+  );
+  const steps = messages.map((message) => ({
+    ...message,
+    ...message.entry,
+    moduleName: moduleNames.get(message.module) ?? "",
+  }));
+  const moduleName = steps[0]?.moduleName ?? "";
+  const omittedCount = steps.length - MAX_REPORTED_MESSAGES;
+  return [
+    renderPart("The outcome", renderOutcome(steps)),
+    renderPart(
+      "The first message",
+      renderFields(describeEvidence(evidence, moduleName, nodeNames)),
+    ),
+    renderPart("Its position", ...renderRivals(evidence, moduleName)),
+    renderPart(
+      "All that it caused",
+      renderTimeline(steps, steps.slice(0, MAX_REPORTED_MESSAGES)),
+      omittedCount > 0
+        ? renderNote(`${formatCount(omittedCount)} more messages were verified.`)
+        : "",
+    ),
+    renderPart("This verdict trusts", renderTrusts(trustedStates, nodeNames)),
+  ];
+}
+
+function describeFraud(fraud: VerifiedFraud, nodeNames: string[]): Fields {
+  return {
+    Culprits: formatNodes(nodeNames, fraud.culprits),
+    ...(fraud.storageSigners.length > 0 && {
+      "Storage signers": formatNodes(nodeNames, fraud.storageSigners),
+    }),
+    Cause: fraud.cause,
+    Process: renderCode(fraud.process),
+    Slot: formatCount(fraud.slot),
+    Trusts:
+      fraud.trustedCheckpoint === null
+        ? "no checkpoint"
+        : `the checkpoint at slot ${formatCount(fraud.trustedCheckpoint)}`,
+  };
+}
+
+function renderReport(
+  title: string,
+  summary: string,
+  input: Fields,
+  parts: Content[],
+): HTMLElement {
+  const report = createElement("div", { class: "report" });
+  const verdict = renderNotice(
+    "success",
+    title,
+    summary,
+    renderFields(input),
+    renderReportControls(report),
+  );
+  report.append(verdict, ...parts);
+  return report;
+}
+
+export function renderNoVerdict(explanation: Content[], input: Fields = {}): HTMLElement {
+  return renderNotice("warning", "No verdict", ...explanation, renderFields(input));
 }
 
 export function renderResult(result: TaskResult, task: Task): HTMLElement {
   const input = describeInput(task, result);
   switch (result.kind) {
-    case "invalid":
-      return renderNotice("failure", "Verification failed", result.reason, renderFields(input));
-    case "inconclusive":
-      return renderNoVerdict(result.reason, input);
-    case "cascade":
-      return renderReplay(result.level, {
-        ...input,
-        Replayed: `messages: ${formatCount(result.messageCount)}, processes: ${formatCount(result.processCount)}, slots: ${formatCount(result.replayedSlotCount)}`,
-      });
-    case "bundle":
-      return renderReplay(result.level, {
-        ...input,
-        Process: renderCode(result.process),
-        Replayed: `slots ${formatCount(result.startSlot + 1n)} to ${formatCount(result.slot)}`,
-        "State root": renderCode(result.stateRoot),
-        ...describeOutcome(result.result.outcome),
-        ...describeEffects(result.result),
-      });
-    case "assignment": {
-      const rows = result.entries.map(({ process, slot, messageId }) => ({
-        Process: renderCode(process),
-        Slot: formatCount(slot),
-        Message: renderCode(messageId),
-      }));
+    case "invalid": {
+      const explanation =
+        task.kind === "file"
+          ? explainInvalidFile(result.reason)
+          : "The network's data fails a check, or contradicts the replay.";
       return renderNotice(
-        "success",
-        "Valid assignment",
-        "A storage quorum certified these slots. Nothing was replayed.",
-        renderTable(rows),
+        "failure",
+        "Verification failed",
+        ...renderDetails(explanation, result.reason),
         renderFields(input),
       );
     }
+    case "unreadable":
+      return renderNoVerdict(["The file cannot be read, or has changed. Choose it again."], input);
+    case "inconclusive":
+      return renderNoVerdict(
+        renderDetails("Data or this browser's resources were unavailable.", result.reason),
+        input,
+      );
+    case "cascade":
+    case "bundle": {
+      const parts = result.kind === "bundle" ? renderBundle(result) : renderCascade(result);
+      return renderReport(
+        `Verified at trust level: ${result.level}`,
+        LEVEL_DESCRIPTIONS[result.level],
+        input,
+        parts,
+      );
+    }
+    case "assignment": {
+      const parts = result.entries.map((entry) =>
+        renderPart(`Slot ${formatCount(entry.slot)}`, renderFields(describeEntry(entry, ""))),
+      );
+      return renderReport(
+        "Valid assignment",
+        "A majority of storage nodes certified these slots. Nothing was replayed, so the outcome is not proved.",
+        input,
+        parts,
+      );
+    }
     case "fraud_proof":
-      return renderNotice(
-        "success",
+      return renderReport(
         `Valid fraud proof: ${result.fraud.replaceAll("_", " ")}`,
-        renderFields({ ...input, ...describeFraud(result, task.genesis) }),
+        "The signatures in this file contradict each other or a replay.",
+        input,
+        [renderFields(describeFraud(result, result.nodeNames))],
       );
   }
 }

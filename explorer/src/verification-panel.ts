@@ -1,6 +1,6 @@
 /** Starts verifications in a worker, and shows their progress and result. */
 
-import { describeError } from "@veract/sdk";
+import type { Client, Level } from "@veract/sdk";
 import {
   createElement,
   renderButton,
@@ -9,8 +9,10 @@ import {
   renderNote,
   renderSection,
 } from "./dom.js";
+import { type Download, renderDownload } from "./download.js";
+import { renderError } from "./errors.js";
 import { formatCount } from "./format.js";
-import { getEmbeddedGenesis, getGatewayUrl } from "./network.js";
+import { connectExportClient, getEmbeddedGenesis, getGatewayUrl } from "./network.js";
 import { renderNoVerdict, renderResult } from "./verdict.js";
 import type { OnlineTarget, Task, TaskResult, WorkerMessage } from "./worker.js";
 
@@ -57,9 +59,10 @@ export class VerificationPanel {
       });
       signal.throwIfAborted();
       this.showContent(renderResult(result, task));
+      this.element.querySelector("strong")?.scrollIntoView({ block: "nearest" });
       return result;
     } catch (error) {
-      if (!signal.aborted) this.showContent(renderNoVerdict(describeError(error)));
+      if (!signal.aborted) this.showContent(renderNoVerdict(renderError(error)));
       return undefined;
     }
   }
@@ -84,27 +87,43 @@ function runWorker(
   }).finally(() => worker.terminate());
 }
 
-/** Renders the Verify button for `target`, with a choice of level. */
-export function renderVerifySection(target: OnlineTarget, ...controls: Node[]): HTMLElement {
-  const panel = new VerificationPanel();
-  const select = createElement(
-    "select",
-    {},
-    createElement("option", { value: "segment" }, "segment: from the last checkpoint"),
-    createElement("option", { value: "full" }, "full: from slot 1"),
-  );
-  select.addEventListener("change", () => panel.showContent());
-  const startTask = () =>
-    void panel.runTask(() => ({
-      ...target,
-      level: select.value === "full" ? "full" : "segment",
-      genesis: getEmbeddedGenesis(),
-      gatewayUrl: getGatewayUrl(),
-    }));
-  const button = createElement("button", { class: "primary" }, "Verify");
-  return renderSection(
-    "Replay in this browser",
-    renderForm(startTask, renderLabel("Level", select), button, ...controls),
-    panel.element,
-  );
+/** The Verify button and the download of a bundle, which share one choice of level. */
+export class VerifySection {
+  readonly element: HTMLElement;
+  readonly #panel = new VerificationPanel();
+
+  constructor(
+    getTarget: () => OnlineTarget,
+    fetchBundle: (client: Client, level: Level) => Promise<Download>,
+  ) {
+    const select = createElement(
+      "select",
+      { autocomplete: "off" },
+      createElement("option", { value: "segment" }, "segment: from the last checkpoint"),
+      createElement("option", { value: "full" }, "full: from slot 1"),
+    );
+    select.addEventListener("change", () => this.clearVerdict());
+    const getLevel = (): Level => (select.value === "full" ? "full" : "segment");
+    const startTask = () =>
+      void this.#panel.runTask(() => ({
+        ...getTarget(),
+        level: getLevel(),
+        genesis: getEmbeddedGenesis(),
+        gatewayUrl: getGatewayUrl(),
+      }));
+    const [downloadButton, downloadStatus] = renderDownload("Download bundle", async () =>
+      fetchBundle(await connectExportClient(), getLevel()),
+    );
+    const button = createElement("button", { class: "primary" }, "Verify");
+    this.element = renderSection(
+      "Replay in this browser",
+      renderForm(startTask, button, renderLabel("Level", select), downloadButton),
+      downloadStatus,
+      this.#panel.element,
+    );
+  }
+
+  clearVerdict(): void {
+    this.#panel.showContent();
+  }
 }

@@ -9,10 +9,10 @@ import {
   type Hex,
   type Level,
   type Progress,
+  readEvidence,
   type ReplayOptions,
   type Verdict,
   VerificationError,
-  type VerifiedCascade,
   verifyCascade,
   verifyProcess,
   verifyProofFile,
@@ -26,10 +26,7 @@ export type OnlineTarget =
 export type Task = { genesis: Genesis } & (
   { kind: "file"; file: File } | (OnlineTarget & { gatewayUrl: string; level: Level })
 );
-type Conclusion =
-  | Verdict
-  | ({ kind: "cascade" } & VerifiedCascade)
-  | { kind: "invalid" | "inconclusive"; reason: string };
+type Conclusion = Verdict | { kind: "invalid" | "inconclusive" | "unreadable"; reason: string };
 /** `fileHash` is the SHA-256 of the bytes that were checked. */
 export type TaskResult = Conclusion & { fileHash?: Hex };
 export type WorkerMessage = TaskResult | ({ kind: "progress" } & Progress);
@@ -44,9 +41,8 @@ async function verifyFile(
   file: File,
   options: ReplayOptions,
 ): Promise<TaskResult> {
-  const content = await file.arrayBuffer().catch((cause: unknown) => {
-    throw new Error("The file cannot be read, or has changed. Choose it again.", { cause });
-  });
+  const content = await file.arrayBuffer().catch(describeError);
+  if (typeof content === "string") return { kind: "unreadable", reason: content };
   const bytes = new Uint8Array(content);
   const conclusion = await verifyProofFile(genesis, bytes, options).catch(convertError);
   return { ...conclusion, fileHash: encodeHex(sha256(bytes)) };
@@ -56,12 +52,20 @@ async function runTask(task: Task, options: ReplayOptions): Promise<TaskResult> 
   const { genesis } = task;
   if (task.kind === "file") return verifyFile(genesis, task.file, options);
   const client = await Client.connect({ genesis, gatewayUrls: [task.gatewayUrl] });
-  return task.kind === "process"
-    ? { kind: "bundle", ...(await verifyProcess(client, task.process, { ...task, ...options })) }
-    : {
-        kind: "cascade",
-        ...(await verifyCascade(client, task.messageId, { ...task, ...options })),
-      };
+  const describeSlot = async (slot: bigint) => ({
+    evidence: await readEvidence(client, task.process, slot),
+    nodeNames: client.registry.nodes.map(({ name }) => name),
+  });
+  if (task.kind === "process") {
+    const state = await verifyProcess(client, task.process, { ...task, ...options });
+    return { kind: "bundle", ...state, ...(await describeSlot(state.slot)) };
+  }
+  const cascade = await verifyCascade(client, task.messageId, { ...task, ...options });
+  return {
+    kind: "cascade",
+    ...cascade,
+    ...(await describeSlot(cascade.messages[0]?.entry.slot ?? 0n)),
+  };
 }
 
 function sendToPage(message: WorkerMessage): void {

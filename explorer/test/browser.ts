@@ -6,13 +6,24 @@ import { delimiter, join } from "node:path";
 import type { TestContext } from "node:test";
 import { type Browser, type BrowserContextOptions, chromium, type Page } from "playwright-core";
 
+/** The browser maps it to 127.0.0.1. Unlike that address, it is no secure context. */
+export const INSECURE_HOST = "explorer.test";
+
 export function launchBrowser(): Promise<Browser> {
   const candidates = (process.env.PATH ?? "")
     .split(delimiter)
     .map((directory) => join(directory, "chromium"));
   const executablePath = process.env.CHROMIUM ?? candidates.find((path) => existsSync(path));
   assert(executablePath, "chromium is not on PATH; install it or set CHROMIUM");
-  return chromium.launch({ executablePath, args: ["--disable-gpu", "--disable-quic"] });
+  return chromium.launch({
+    executablePath,
+    args: [
+      "--disable-gpu",
+      "--disable-quic",
+      "--no-proxy-server",
+      `--host-resolver-rules=MAP ${INSECURE_HOST} 127.0.0.1`,
+    ],
+  });
 }
 
 /** Opens `url`. The test fails on a script error, a policy violation or a request to another origin. */

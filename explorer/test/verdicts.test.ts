@@ -86,5 +86,5 @@ test("a change of the level or the query ends its answer", async (context) => {
   const output = page.getByRole("term").filter({ hasText: "Output" });
   await output.waitFor();
   await page.getByRole("textbox", { name: "Query" }).fill("another query");
-  assert.equal(await output.count(), 0);
+  await output.waitFor({ state: "detached" });
 });

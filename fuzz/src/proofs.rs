@@ -49,6 +49,7 @@ pub fn find_segment(file: &mut ProofFile) -> Option<&mut Compressed> {
             FraudProof::FalseExecution { segment, .. } | FraudProof::FalseOrigin { segment, .. } => Some(segment),
             _ => None,
         },
+        Proof::Cascade(cascade) => cascade.bundles.first_mut().map(|bundle| &mut bundle.segment),
         Proof::Assignment(_) => None,
     }
 }

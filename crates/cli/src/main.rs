@@ -6,6 +6,7 @@ mod connection;
 mod control;
 mod diagnosis;
 mod display;
+mod evidence;
 mod failure;
 mod input;
 mod options;

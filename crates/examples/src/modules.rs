@@ -49,3 +49,8 @@ embed_modules! {
 pub fn find_module(name: &str) -> Option<&'static ExampleModule> {
     EXAMPLE_MODULES.iter().copied().find(|module| module.name == name)
 }
+
+/// Returns the example whose content hash is `hash`.
+pub fn find_module_by_hash(hash: Hash) -> Option<&'static ExampleModule> {
+    EXAMPLE_MODULES.iter().copied().find(|module| module.hash() == hash)
+}

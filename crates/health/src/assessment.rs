@@ -41,6 +41,8 @@ pub enum ProblemKind {
     Suspended,
     NodeUnready,
     DiskLow,
+    Throttled,
+    Paused,
 }
 
 macro_rules! display_as_serialized {

@@ -8,6 +8,7 @@ mod assessment;
 mod assessor;
 mod node_rules;
 mod observation;
+mod policy_rules;
 mod settlement_rules;
 mod survey;
 

@@ -12,7 +12,7 @@ use veract_protocol::wire::{LaneStatus, Request, Response};
 use veract_protocol::{Error, LaneId, Node, NodeId, Registry};
 
 use crate::assessment::sanitize_text;
-use crate::{Assessment, Observation, node_rules, settlement_rules};
+use crate::{Assessment, Observation, node_rules, policy_rules, settlement_rules};
 
 /// It covers a handshake and a request across continents. Killed nodes fail at once.
 pub(crate) const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
@@ -78,6 +78,7 @@ impl Survey {
     pub fn assess(&self) -> Assessment {
         let (mut problems, blocked_shard_count) = settlement_rules::list_problems(self);
         problems.extend(node_rules::list_problems(self));
+        problems.extend(policy_rules::list_problems(&self.registry));
         let shard_count = self.registry.parameters().shard_count.into();
         Assessment::new(problems, shard_count, blocked_shard_count, self.list_answers().count())
     }

@@ -21,7 +21,7 @@ pub const MAX_CASCADE_MESSAGES: usize = 100_000;
 const MAX_SLOT_GAP: Slot = 16;
 
 /// One certified message of a cascade, with the result of its replay.
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct VerifiedMessage {
     pub message_id: MessageId,
     /// The message whose execution sent this one.
@@ -43,7 +43,7 @@ impl VerifiedMessage {
     pub const MAX_OUTPUT_BYTES: usize = 1_024;
 }
 
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct CascadeReport {
     /// `Segment` if the replay of any process started from a checkpoint.
     pub level: Level,

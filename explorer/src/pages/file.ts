@@ -90,7 +90,7 @@ class VerdictList {
     const genesis = await loadGenesis().catch(describeError);
     if (this.#panels !== panels) return;
     if (typeof genesis === "string") {
-      this.element.append(createElement("div", { role: "status" }, renderNoVerdict(genesis)));
+      this.element.append(createElement("div", { role: "status" }, renderNoVerdict([genesis])));
       return;
     }
     const unverifiedNames = [];
@@ -101,7 +101,7 @@ class VerdictList {
       if (!result || "reason" in result) unverifiedNames.push(escapeText(file.name));
     }
     if (files.length > 1) this.element.prepend(renderSummary(files.length, unverifiedNames));
-    this.element.scrollIntoView({ block: "nearest" });
+    this.element.querySelector("strong")?.scrollIntoView({ block: "nearest" });
   }
 }
 

@@ -5,20 +5,20 @@ import {
   type Content,
   createElement,
   renderButton,
-  renderDownloadButton,
   renderHeading,
   renderNote,
   renderSection,
   renderTable,
 } from "../dom.js";
+import { renderDownload } from "../download.js";
 import { formatCount, formatNodes, renderShortId, renderSlotLink } from "../format.js";
-import { renderLive } from "../live.js";
-import { fetchNetworkReport, loadRegistry } from "../registry.js";
+import { LiveContent } from "../live.js";
+import { fetchNetworkReport, listNodeNames, loadRegistry } from "../registry.js";
 import { VerificationPanel } from "../verification-panel.js";
 
 async function renderProofs(client: Client, panel: VerificationPanel): Promise<Content[]> {
   const { registry, notice } = await loadRegistry(await fetchNetworkReport());
-  const { convictions, nodes, genesis } = registry;
+  const { convictions, genesis } = registry;
   const verifyProof = (hash: string) =>
     void panel.runTask(async () => {
       const bytes = new Uint8Array(await client.downloadFraudProof(hash));
@@ -27,12 +27,17 @@ async function renderProofs(client: Client, panel: VerificationPanel): Promise<C
   const latestFirst = convictions.toReversed();
   const rows = latestFirst.map(({ proof, version, culprits, revokedCheckpoint: revoked }) => ({
     Proof: renderShortId(proof),
-    Culprits: formatNodes(nodes, culprits),
+    Culprits: formatNodes(listNodeNames(registry), culprits),
     "Registry version": formatCount(version),
     "Revoked checkpoint": revoked ? renderSlotLink(revoked.process, revoked.slot) : "none",
     Check: renderButton("Verify", () => verifyProof(proof)),
-    File: renderDownloadButton("Download", `${proof}.proof`, () =>
-      client.downloadFraudProof(proof),
+    File: createElement(
+      "div",
+      {},
+      ...renderDownload("Download", async () => ({
+        name: `${proof}.proof`,
+        content: await client.downloadFraudProof(proof),
+      })),
     ),
   }));
   const emptyText = notice ? "Unknown." : "No fraud proof has been published.";
@@ -49,7 +54,7 @@ export function renderFraudPage(client: Client): Content[] {
     ),
     renderSection(
       "Published proofs",
-      renderLive(() => renderProofs(client, panel)),
+      new LiveContent(() => renderProofs(client, panel)).element,
       panel.element,
     ),
   ];

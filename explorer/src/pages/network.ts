@@ -1,8 +1,9 @@
 /** The network's health, nodes and most recently active processes. */
 
-import { type Client, CONTROL_LANE, type Hex } from "@veract/sdk";
+import { type Client, CONTROL_LANE, type Health, type Hex } from "@veract/sdk";
 import {
   type Content,
+  createElement,
   renderBadge,
   renderCode,
   renderFields,
@@ -12,9 +13,16 @@ import {
   renderTable,
 } from "../dom.js";
 import { formatCount, formatNodes, formatTime, renderProcessLink } from "../format.js";
-import { renderLive } from "../live.js";
-import { getModuleName } from "../network.js";
-import { fetchNetworkReport, type Lane, loadRegistry, type ReportedNode } from "../registry.js";
+import { renderHealthBadge, renderNodeCondition, renderProblem } from "../health.js";
+import { LiveContent, updateChildren } from "../live.js";
+import { getProcessInfo } from "../network.js";
+import {
+  fetchNetworkReport,
+  type Lane,
+  listNodeNames,
+  loadRegistry,
+  type ReportedNode,
+} from "../registry.js";
 
 const RECENT_PROCESS_COUNT = 15;
 
@@ -34,15 +42,16 @@ function describeWork({ id, role }: ReportedNode, lanes: Lane[]): string {
   return `lanes led: ${lanes.filter(({ leader }) => leader === id).length}`;
 }
 
-function renderNodes(nodes: readonly ReportedNode[], lanes: Lane[]): HTMLElement {
+function renderNodes(nodes: readonly ReportedNode[], lanes: Lane[], health: Health): HTMLElement {
   return renderTable(
     nodes.map((node) => ({
       Name: node.name,
       Role: node.role,
-      "Registry status": renderBadge(
-        node.status === "active" ? "success" : node.status === "convicted" ? "failure" : "warning",
-        node.status,
-      ),
+      Condition: node.status === "removed" ? "" : renderNodeCondition(health, node.name),
+      "Registry status":
+        node.status === "active"
+          ? "member"
+          : renderBadge(node.status === "convicted" ? "failure" : "warning", node.status),
       Work: describeWork(node, lanes),
       Gateway: renderCode(node.http_url),
     })),
@@ -53,7 +62,10 @@ function renderLanes(nodes: readonly ReportedNode[], lanes: Lane[]): HTMLElement
   return renderTable(
     lanes.map(({ lane, leader, height, certified_time, replicas, shards }) => ({
       Lane: lane === CONTROL_LANE ? "control" : String(lane),
-      Leader: leader === null ? renderBadge("failure", "none") : formatNodes(nodes, [leader]),
+      Leader:
+        leader === null
+          ? renderBadge("failure", "none")
+          : formatNodes(listNodeNames({ nodes }), [leader]),
       Replicas: String(replicas.length),
       "Shards held":
         shards.length > 0
@@ -71,7 +83,7 @@ async function renderRecentProcesses(client: Client): Promise<Content[]> {
     query: { count: RECENT_PROCESS_COUNT },
   })) as ProcessHead[];
   const rows = heads.map(async ({ process, shard, last_slot, timestamp }) => ({
-    Process: renderProcessLink(process, await getModuleName(client, process)),
+    Process: renderProcessLink(process, (await getProcessInfo(client, process))?.label),
     Shard: String(shard),
     "Last slot": formatCount(last_slot),
     "Last entry": formatTime(timestamp),
@@ -80,21 +92,18 @@ async function renderRecentProcesses(client: Client): Promise<Content[]> {
     renderTable(
       await Promise.all(rows),
       "No process has been spawned. Try: veract spawn example:counter",
+      heads.map(({ process }) => process),
     ),
   ];
 }
 
-async function renderOverview(): Promise<Content[]> {
-  const report = await fetchNetworkReport();
-  const { healthy, lanes } = report;
+async function loadOverview(client: Client): Promise<Record<"summary" | "topology", Content[]>> {
+  const [report, health] = await Promise.all([fetchNetworkReport(), client.readHealth()]);
   const { registry, nodes, notice } = await loadRegistry(report);
   const { networkId, version, parameters } = registry;
-  return [
-    renderHeading(
-      "Network",
-      healthy ? renderBadge("success", "healthy") : renderBadge("failure", "degraded"),
-    ),
-    notice ?? "",
+  const summary = [
+    renderHeading("Network", renderHealthBadge(health)),
+    createElement("div", {}, ...health.problems.map(renderProblem), notice ?? ""),
     renderFields({
       "Network id": renderCode(networkId),
       "Registry version":
@@ -106,17 +115,26 @@ async function renderOverview(): Promise<Content[]> {
     renderNote(
       "Compare the network id with one that you trust. Health, lanes and recent processes are this node's report, and have no proof.",
     ),
-    renderSection("Lanes", renderLanes(nodes, lanes)),
-    renderSection("Nodes", renderNodes(nodes, lanes)),
   ];
+  const topology = [
+    renderSection("Lanes", renderLanes(nodes, report.lanes)),
+    renderSection("Nodes", renderNodes(nodes, report.lanes, health)),
+  ];
+  return { summary, topology };
 }
 
 export function renderNetworkPage(client: Client): Content[] {
-  return [
-    renderLive(renderOverview, { isVolatile: true }),
-    renderSection(
-      "Recent processes",
-      renderLive(() => renderRecentProcesses(client)),
-    ),
-  ];
+  // The processes need every lane, so they load apart from the health that explains their failure.
+  const processes = new LiveContent(() => renderRecentProcesses(client));
+  const topology = createElement("div", {});
+  const reloadOverview = async () => {
+    const overview = await loadOverview(client).catch((error: unknown) => {
+      topology.replaceChildren();
+      throw error;
+    });
+    updateChildren(topology, overview.topology);
+    return overview.summary;
+  };
+  const summary = new LiveContent(reloadOverview, { isVolatile: true });
+  return [summary.element, renderSection("Recent processes", processes.element), topology];
 }

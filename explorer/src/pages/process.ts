@@ -1,158 +1,152 @@
-/** A process's state at a slot, and its log up to that slot. */
+/** A process's state at a slot, and its log up to that slot. Without a slot, it follows the log. */
 
-import { type Client, getShard, type Hex } from "@veract/sdk";
+import { type Client, getShard, type Hex, isPaused } from "@veract/sdk";
 import {
   type Content,
   createElement,
-  loadContent,
+  renderBadge,
   renderCode,
-  renderDownloadButton,
   renderFields,
   renderForm,
   renderHeading,
   renderLabel,
+  renderNotice,
   renderSection,
-  renderTable,
 } from "../dom.js";
-import {
-  describeMessage,
-  describeOutcome,
-  formatCount,
-  formatNodes,
-  formatTime,
-  getProcessUrl,
-  renderMessageLink,
-  renderPayload,
-  renderSender,
-  renderSlotLink,
-} from "../format.js";
-import { getModuleName } from "../network.js";
-import { renderVerifySection } from "../verification-panel.js";
+import { formatCount, formatNodes, getProcessUrl } from "../format.js";
+import { LiveContent } from "../live.js";
+import { getProcessInfo, type ProcessInfo } from "../network.js";
+import { listNodeNames } from "../registry.js";
+import { VerifySection } from "../verification-panel.js";
+import { ProcessLog } from "./process-log.js";
+import { ProcessQuery } from "./process-query.js";
 
-const LOG_PAGE_SLOTS = 20n;
-
-interface ProcessView {
-  client: Client;
-  process: Hex;
-  slot: bigint;
-  lastSlot: bigint;
-  moduleName: string;
-}
-
-function renderSlotForm({ process, slot, lastSlot }: ProcessView): HTMLElement {
-  const input = createElement("input", {
-    type: "number",
-    min: "1",
-    max: String(lastSlot),
-    value: String(slot),
-    required: "",
+export class ProcessPage {
+  #requestedSlot: bigint | undefined;
+  #lastSlot = 0n;
+  readonly #slotInput = createElement("input", {
+    type: "text",
+    inputmode: "numeric",
+    pattern: "[0-9]*",
+    size: "10",
+    placeholder: "latest",
   });
-  const openSlot = () => (location.hash = getProcessUrl(process, BigInt(input.valueAsNumber)));
-  return renderForm(openSlot, renderLabel("Slot", input), createElement("button", {}, "Show"));
-}
+  /** What depends on the slot. */
+  #parts: LiveContent[] = [];
+  #verification: VerifySection | undefined;
 
-function renderState(view: ProcessView): HTMLElement {
-  const { client, process, slot } = view;
-  const root = loadContent(createElement("div", {}), async () => {
-    const { stateRoot, logHash, signers } = await client.readState(process, { slot });
+  constructor(
+    readonly process: Hex,
+    slot: bigint | undefined,
+  ) {
+    this.showSlot(slot);
+  }
+
+  /** Keeps the scroll position, the focus and the query. */
+  showSlot(slot: bigint | undefined): void {
+    if (slot !== this.#requestedSlot) this.#verification?.clearVerdict();
+    this.#requestedSlot = slot;
+    this.#slotInput.value = String(slot ?? "");
+    for (const part of this.#parts) part.reload();
+  }
+
+  #getSlot = (): bigint => {
+    const slot = this.#requestedSlot ?? this.#lastSlot;
+    return slot < this.#lastSlot ? slot : this.#lastSlot;
+  };
+
+  async #refreshLastSlot(client: Client): Promise<void> {
+    // The range beyond the known end costs at most one entry.
+    const from = this.#lastSlot + 1n;
+    const { lastSlot } = await client.readLog(this.process, { from, to: from });
+    if (lastSlot > this.#lastSlot) this.#lastSlot = lastSlot;
+  }
+
+  #renderSummary({ registry }: Client, info: ProcessInfo | undefined): Content[] {
+    const { process } = this;
+    const isHeld = info && isPaused(registry.policy, process, info.owner);
+    const isBeyondLog = (this.#requestedSlot ?? 0n) > this.#lastSlot;
     return [
+      renderHeading(
+        info?.label ? `Process: ${info.label}` : "Process",
+        isHeld ? renderBadge("warning", "paused") : "",
+      ),
+      renderFields({
+        "Process id": renderCode(process),
+        ...(info && { Owner: renderCode(info.owner) }),
+        "Last slot": formatCount(this.#lastSlot),
+        Committee: formatNodes(listNodeNames(registry), registry.getCommittee(getShard(process))),
+      }),
+      isBeyondLog
+        ? renderNotice(
+            "warning",
+            `The log has no slot ${formatCount(this.#requestedSlot ?? 0n)} yet, so this page shows its last.`,
+          )
+        : "",
+    ];
+  }
+
+  async #renderState(client: Client): Promise<Content[]> {
+    const { slot, stateRoot, logHash, signers } = await client.readState(this.process, {
+      slot: this.#getSlot(),
+    });
+    return [
+      createElement("h3", {}, `State at slot ${formatCount(slot)}`),
       renderFields({
         "State root": renderCode(stateRoot),
         "Log hash": renderCode(logHash),
-        "Attested by": formatNodes(client.registry.nodes, signers),
+        "Attested by": formatNodes(listNodeNames(client.registry), signers),
       }),
     ];
-  });
-  const input = createElement("input", { type: "text", value: "status" });
-  const answer = createElement("div", { "aria-live": "polite" });
-  const runQuery = () =>
-    loadContent(answer, async () => {
-      const { outcome } = await client.runQuery(process, input.value, { slot });
-      return [renderFields(describeOutcome(outcome))];
-    });
-  input.addEventListener("input", () => answer.replaceChildren());
-  // Every example module answers a text query with JSON.
-  if (view.moduleName) runQuery();
-  const queryForm = renderForm(
-    runQuery,
-    renderLabel("Query", input),
-    createElement("button", {}, "Run"),
-  );
-  return renderSection(
-    `State at slot ${formatCount(slot)}`,
-    renderSlotForm(view),
-    root,
-    queryForm,
-    answer,
-  );
-}
-
-async function renderLog({
-  client,
-  process,
-  slot,
-  lastSlot,
-  moduleName,
-}: ProcessView): Promise<Content[]> {
-  const firstSlot = slot > LOG_PAGE_SLOTS ? slot - LOG_PAGE_SLOTS + 1n : 1n;
-  const entries = [];
-  // Large payloads make the gateway return a range in several pages.
-  while (firstSlot + BigInt(entries.length) <= slot) {
-    const page = await client.readLog(process, {
-      from: firstSlot + BigInt(entries.length),
-      to: slot,
-    });
-    if (page.entries.length === 0) break;
-    entries.push(...page.entries);
   }
-  const rows = entries.reverse().map((entry) => ({
-    Slot: renderSlotLink(process, entry.slot),
-    Message: renderMessageLink(entry, describeMessage(entry.message, moduleName)),
-    From: renderSender(entry.message),
-    Time: formatTime(entry.timestamp),
-    Payload: renderPayload(entry.message),
-  }));
-  const links = createElement("div", { class: "controls" });
-  const newerSlot = slot + LOG_PAGE_SLOTS < lastSlot ? slot + LOG_PAGE_SLOTS : lastSlot;
-  if (slot < lastSlot) links.append(renderSlotLink(process, newerSlot, "Newer"));
-  if (firstSlot > 1n) links.append(renderSlotLink(process, firstSlot - 1n, "Older"));
-  return [renderTable(rows, "The log has no entries in this range."), links];
-}
 
-export async function renderProcessPage(
-  client: Client,
-  process: Hex,
-  requestedSlot?: bigint,
-): Promise<Content[]> {
-  const { lastSlot } = await client.readLog(process, { to: 1n });
-  const slot = requestedSlot ?? lastSlot;
-  if (slot < 1n || slot > lastSlot)
-    throw new RangeError(`slot ${slot} is outside the log, which has slots 1 to ${lastSlot}`);
-  const view = {
-    client,
-    process,
-    slot,
-    lastSlot,
-    moduleName: await getModuleName(client, process),
-  };
-  const { registry } = client;
-  return [
-    renderHeading(view.moduleName ? `Process: ${view.moduleName}` : "Process"),
-    renderFields({
-      "Process id": renderCode(process),
-      "Last slot": formatCount(lastSlot),
-      Committee: formatNodes(registry.nodes, registry.getCommittee(getShard(process))),
-    }),
-    renderState(view),
-    renderVerifySection(
-      { kind: "process", process, slot },
-      renderDownloadButton("Download bundle", `${process}-${slot}.bundle`, () =>
-        client.downloadBundle(process, slot),
-      ),
-    ),
-    renderSection(
-      "Log",
-      loadContent(createElement("div", {}), () => renderLog(view)),
-    ),
-  ];
+  async render(client: Client): Promise<Content[]> {
+    const { process } = this;
+    await this.#refreshLastSlot(client);
+    const info = await getProcessInfo(client, process);
+    const moduleName = info?.moduleName ?? "";
+    const state = new LiveContent(() => this.#renderState(client), {
+      getKey: () => String(this.#getSlot()),
+    });
+    // Every example module answers a text query with JSON.
+    const query = new ProcessQuery(client, process, this.#getSlot, moduleName !== "");
+    const log = new ProcessLog(client, process, moduleName, () => ({
+      slot: this.#getSlot(),
+      lastSlot: this.#lastSlot,
+    }));
+    const reloadSummary = async () => {
+      await this.#refreshLastSlot(client);
+      return this.#renderSummary(client, info);
+    };
+    const summary = new LiveContent(reloadSummary, {
+      placeholder: this.#renderSummary(client, info),
+      keepsPlaceholder: true,
+    });
+    this.#parts = [summary, state, query.answer, log.content];
+    this.#verification = new VerifySection(
+      () => ({ kind: "process", process, slot: this.#getSlot() }),
+      async (client, level) => {
+        const slot = this.#getSlot();
+        return {
+          name: `${process}-${slot}-${level}.bundle`,
+          content: await client.downloadBundle(process, slot, level),
+        };
+      },
+    );
+    const openSlot = () => {
+      const { value } = this.#slotInput;
+      location.hash = getProcessUrl(process, value ? BigInt(value) : undefined);
+    };
+    const slotForm = renderForm(
+      openSlot,
+      renderLabel("Slot", this.#slotInput),
+      createElement("button", {}, "Show"),
+    );
+    return [
+      summary.element,
+      this.#verification.element,
+      renderSection("State", slotForm, state.element, query.element),
+      renderSection("Log", log.content.element),
+    ];
+  }
 }

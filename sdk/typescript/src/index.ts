@@ -4,6 +4,7 @@ export type { Answer } from "./client/answers.js";
 export type { AttestedResult, Cascade, CascadeMessage } from "./client/cascade.js";
 export { Client, type ReadOptions } from "./client/client.js";
 export type { ConnectOptions } from "./client/connection.js";
+export { readEntries, readEvidence } from "./client/evidence.js";
 export type { Health, Problem } from "./client/health.js";
 export type { LogEntries, LogRange, SubscribeOptions } from "./client/log.js";
 export {
@@ -70,8 +71,11 @@ export {
   type ProcessEvent,
 } from "./protocol/statements.js";
 export type { Level, VerifiedState } from "./verifier/bundle.js";
+export type { ReplayedCascade, ReplayedMessage } from "./verifier/cascade-bundle.js";
+export type { Evidence } from "./verifier/evidence.js";
 export type { VerifiedFraud } from "./verifier/fraud.js";
 export { type Verdict, verifyProofFile } from "./verifier/proof-file.js";
-export type { Progress, ReplayOptions } from "./verifier/replay.js";
+export type { Progress, ReplayedSlot, ReplayOptions } from "./verifier/replay.js";
+export type { TrustedState } from "./verifier/start.js";
 export type { CodeHistory } from "./vm/process.js";
 export type { Upgrade } from "./vm/state.js";

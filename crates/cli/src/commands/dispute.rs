@@ -6,10 +6,11 @@ use anyhow::anyhow;
 use serde_json::json;
 use veract_client::Client;
 use veract_protocol::{Hash, MessageId, NodeId, NodeRole, ProcessId, Registry, Slot, hash_object};
-use veract_verifier::{Divergence, Investigation, Proof, ReplayOptions};
+use veract_verifier::{Divergence, Investigation, Level, Proof, ReplayOptions, Verdict, Verifier};
 
 use super::block_on;
 use crate::connection::connect_client;
+use crate::evidence::{Account, WithEvidence};
 use crate::failure::{CommandResult, Failure};
 use crate::options::GlobalOptions;
 use crate::output::{Output, format_table};
@@ -20,6 +21,7 @@ use crate::verification::{
 
 const EXAMPLES: &str = "Examples:
   veract dispute export PROCESS --slot 1200 --out bid.bundle
+  veract dispute export --message MESSAGE --out bid.bundle
   veract dispute check PROCESS --slot 1200 --out fraud.proof
   veract dispute submit fraud.proof";
 
@@ -33,8 +35,8 @@ pub struct Arguments {
 
 #[derive(clap::Subcommand)]
 enum Command {
-    /// Write a bundle from which `veract verify --file` reproduces a state offline
-    Export(ExportArguments),
+    /// Write a bundle from which `veract verify --file` reproduces a state or a cascade offline
+    Export(BundleArguments),
     /// Write the raw bytes of a process's linear memory, obtained by replay
     ExportState(ExportArguments),
     /// Compare replay with the checkpoints and the committee's answers, and find the first wrong slot
@@ -55,6 +57,25 @@ enum Command {
         #[arg(long, value_name = "FILE")]
         out: PathBuf,
     },
+}
+
+#[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("subject").required(true))]
+struct BundleArguments {
+    /// The process whose state is disputed
+    #[arg(group = "subject")]
+    process: Option<ProcessId>,
+    /// Export the whole cascade to which this message belongs
+    #[arg(long, group = "subject")]
+    message: Option<MessageId>,
+    /// The disputed slot [default: the last of the log]
+    #[arg(long, conflicts_with = "message", value_name = "N")]
+    slot: Option<Slot>,
+    /// Where the replay starts
+    #[arg(long, default_value = "segment")]
+    level: ReplayLevel,
+    #[arg(long, value_name = "FILE")]
+    out: PathBuf,
 }
 
 #[derive(clap::Args)]
@@ -102,19 +123,51 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> CommandResult {
 
 async fn export_bundle(
     client: &Client,
-    ExportArguments { process, slot, level, out }: ExportArguments,
+    BundleArguments { process, message, slot, level, out }: BundleArguments,
     output: Output,
 ) -> CommandResult {
     let export = client.run_verifier(move |verifier| {
-        let (bundle, verdict) = verifier.export_bundle(process, slot, level.into())?;
-        Ok((verifier.encode_proof(Proof::Bundle(Box::new(bundle)))?, verdict))
+        let (proof, verdict) = match (message, process) {
+            (Some(message_id), _) => export_cascade(verifier, message_id, level.into())?,
+            (_, process) => {
+                let process = process.expect("clap requires a process or a message");
+                let (bundle, verdict) = verifier.export_bundle(process, slot, level.into())?;
+                (Proof::Bundle(bundle.into()), Verdict::Bundle(verdict))
+            }
+        };
+        let account = Account::from_verdict(&verifier.get_registry(), &verdict);
+        Ok((verifier.encode_proof(proof)?, verdict, account))
     });
-    let (file, verdict) = export.await?;
+    let (file, verdict, account) = export.await?;
     write_file(&out, &file)?;
-    output.print_result(&verdict, || {
-        format_export(&out, &file, verdict.slot, verdict.state_root, verdict.start_slot)
+    output.print_result(&WithEvidence { details: &verdict, evidence: account.as_ref() }, || {
+        let summary = match &verdict {
+            Verdict::Bundle(bundle) => {
+                format_export(&out, &file, bundle.slot, bundle.state_root, bundle.start_slot)
+            }
+            _ => format!("wrote       {}, {} bytes", out.display(), file.len()),
+        };
+        account.iter().fold(summary, |text, account| format!("{text}\n\n{account}"))
     });
     Ok(())
+}
+
+/// Finds the cascade by replay, so that the export needs no compute unit.
+fn export_cascade(
+    verifier: &Verifier,
+    message_id: MessageId,
+    level: Level,
+) -> veract_verifier::Result<(Proof, Verdict)> {
+    let report = verifier.verify_cascade(message_id, Level::Segment)?;
+    if let Some(pending) = report.pending.first() {
+        let cause =
+            format!("the cascade is not settled: storage knows no slot for message {pending}");
+        return Err(veract_verifier::Error::Source(veract_protocol::Error::Unavailable(cause)));
+    }
+    let messages =
+        report.messages.iter().map(|message| (message.message_id, message.process, message.slot));
+    let (cascade, verdict) = verifier.export_cascade(&Vec::from_iter(messages), level)?;
+    Ok((Proof::Cascade(cascade.into()), Verdict::Cascade(verdict)))
 }
 
 async fn export_state(

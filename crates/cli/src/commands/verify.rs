@@ -12,6 +12,7 @@ use veract_verifier::{
 use super::block_on;
 use crate::connection::connect_client;
 use crate::display::{format_code_history, format_replayed_effects, format_status};
+use crate::evidence::{Account, WithEvidence};
 use crate::failure::{Classify, CommandResult, Failure, FailureKind};
 use crate::options::GlobalOptions;
 use crate::output::{escape_text, format_table};
@@ -35,7 +36,7 @@ pub struct Arguments {
     /// Replay every sender and receiver in the cascade of this message
     #[arg(long, group = "subject")]
     message: Option<MessageId>,
-    /// Verify an assignment, dispute bundle or fraud proof offline
+    /// Verify an assignment, a bundle of a state or a cascade, or a fraud proof offline
     #[arg(long, group = "subject")]
     file: Option<PathBuf>,
     /// What to trust [default: full for a process, segment for --message]
@@ -195,13 +196,18 @@ async fn verify_cascade(
     options: &GlobalOptions,
 ) -> CommandResult<Printed> {
     let client = connect_client(options).await?;
-    let report =
-        client.run_verifier(move |verifier| verifier.verify_cascade(message_id, level)).await?;
-    options
-        .output
-        .print_result(&WithValidity { valid: report.is_settled(), details: &report }, || {
-            format_cascade(&report)
-        });
+    let verification = client.run_verifier(move |verifier| {
+        let report = verifier.verify_cascade(message_id, level)?;
+        let first = &report.messages[0];
+        let evidence = verifier.collect_evidence(first.process, first.slot)?;
+        let account = Account::from_cascade(&verifier.get_registry(), &report, &evidence, &[]);
+        Ok((report, account))
+    });
+    let (report, account) = verification.await?;
+    let details = WithEvidence { details: &report, evidence: Some(&account) };
+    options.output.print_result(&WithValidity { valid: report.is_settled(), details }, || {
+        format!("{account}\n\n{}", format_cascade(&report))
+    });
     Ok(report.pending.first().map(|pending| {
         Failure::unavailable(anyhow!(
             "the cascade is not settled: storage knows no slot for message {pending}"
@@ -243,10 +249,23 @@ fn verify_file(path: &Path, max_fuel: u64, options: &GlobalOptions) -> CommandRe
     let registry =
         veract_config::read_genesis_registry(&options.find_network_file()?).or_invalid_input()?;
     let vm = Vm::new(registry.parameters()).map_err(Error::from)?;
-    let verdict =
-        veract_verifier::verify_file(registry.genesis(), &vm, &read_proof_file(path)?, max_fuel)?;
-    options.output.print_result(&WithValidity { valid: true, details: &verdict }, || {
-        format_verdict(&registry, &verdict)
+    let file = read_proof_file(path)?;
+    let verification =
+        veract_verifier::verify_file_with_registry(registry.genesis(), &vm, &file, max_fuel);
+    let (verdict, registry) = verification.map_err(|error| {
+        let Failure { kind, error } = error.into();
+        Failure { kind, error: error.context(path.display().to_string()) }
+    })?;
+    let account = Account::from_verdict(&registry, &verdict);
+    let details = WithEvidence { details: &verdict, evidence: account.as_ref() };
+    options.output.print_result(&WithValidity { valid: true, details }, || {
+        let account = account.iter().map(|account| format!("\n\n{account}")).collect::<String>();
+        let (path, network_id) = (escape_text(&path.display().to_string()), registry.network_id());
+        let verdict = format_verdict(&registry, &verdict);
+        format!(
+            "{verdict}\nfile        {path}, {} bytes\nnetwork     {network_id}{account}",
+            file.len()
+        )
     });
     Ok(None)
 }
@@ -275,6 +294,7 @@ fn format_verdict(registry: &Registry, verdict: &Verdict) -> String {
             escape_text(&bundle.output),
             format_replayed_effects(&bundle.effects) + &format_code_history(&bundle.code)
         ),
+        Verdict::Cascade(cascade) => format_cascade(&cascade.report),
         Verdict::FraudProof(fraud) => {
             format!("valid fraud proof\n{}", format_fraud(registry, fraud))
         }

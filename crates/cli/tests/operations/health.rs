@@ -153,6 +153,19 @@ fn removed_node_that_still_runs_names_its_key() {
     wait_until_healthy(&cluster, "scheduler-0");
 }
 
+#[test]
+fn paused_owner_is_a_notice() {
+    let cluster = start_cluster(SMALL_LAYOUT);
+    let directory = &cluster.directory().0;
+    let key = run_json(directory, "key generate --out owner.key")["public_key"].clone();
+    let key = key.as_str().unwrap();
+    run_json(directory, &format!("pause --owner {key} --key administrator.key"));
+    let status = wait_for_healthy_status(directory);
+    let problem = status["problems"].as_array().unwrap().last().unwrap();
+    assert_eq!(problem["kind"], "paused");
+    assert!(problem["cause"].as_str().unwrap().contains(key), "{problem}");
+}
+
 struct ChildGuard(Child);
 
 impl Drop for ChildGuard {

@@ -3,38 +3,115 @@
 use std::time::Duration;
 
 use axum::extract::{Path, Query, State};
+use serde::Deserialize;
 use tokio::sync::Semaphore;
+use utoipa::{IntoParams, ToSchema};
 use veract_client::Client;
-use veract_verifier::{Level, Proof};
+use veract_protocol::ProcessId;
+use veract_protocol::limits::check_limit;
+use veract_verifier::{Level, Proof, Verifier};
 
-use super::processes::{ProcessPath, SlotParameters};
+use super::messages::MessagePath;
+use super::processes::ProcessPath;
 use crate::encoding::Binary;
 use crate::error::{ApiError, ApiResult};
 
 /// An export restores and replays a process, so a node runs one at a time.
 static EXPORT_PERMITS: Semaphore = Semaphore::const_new(1);
 const QUEUE_TIMEOUT: Duration = Duration::from_secs(10);
+const MAX_CASCADE_MESSAGES: usize = 1_000;
 
-/// Download the file that verifies a slot offline, by replay from the previous checkpoint
-#[utoipa::path(get, path = "/v1/processes/{process}/bundle", tag = "processes", params(ProcessPath, SlotParameters),
+#[derive(Clone, Copy, Default, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub(super) enum LevelParameter {
+    #[default]
+    Segment,
+    Full,
+}
+
+impl From<LevelParameter> for Level {
+    fn from(level: LevelParameter) -> Self {
+        match level {
+            LevelParameter::Segment => Self::Segment,
+            LevelParameter::Full => Self::Full,
+        }
+    }
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+pub(super) struct BundleParameters {
+    /// By default, the last certified slot.
+    slot: Option<u64>,
+    /// Whether the replay starts at the previous checkpoint, which is the default, or at slot 1.
+    #[serde(default)]
+    #[param(inline)]
+    level: LevelParameter,
+}
+
+/// Download the file that verifies a slot offline
+#[utoipa::path(get, path = "/v1/processes/{process}/bundle", tag = "processes", params(ProcessPath, BundleParameters),
     responses((status = OK, body = Binary, content_type = "application/octet-stream"), ApiError))]
 pub(super) async fn get_bundle(
     State(client): State<Client>,
     Path(path): Path<ProcessPath>,
-    Query(parameters): Query<SlotParameters>,
+    Query(BundleParameters { slot, level }): Query<BundleParameters>,
 ) -> ApiResult<Binary> {
-    let slot = client.pin_slot(path.process, parameters.slot).await?;
+    let slot = client.pin_slot(path.process, slot).await?;
+    export_proof(&client, move |verifier| {
+        Ok(Proof::Bundle(verifier.export_bundle(path.process, Some(slot), level.into())?.0.into()))
+    })
+    .await
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+pub(super) struct CascadeBundleParameters {
+    /// The message's target. It speeds up the search.
+    #[param(value_type = Option<String>)]
+    process: Option<ProcessId>,
+    /// Whether each replay starts at the previous checkpoint, which is the default, or at slot 1.
+    #[serde(default)]
+    #[param(inline)]
+    level: LevelParameter,
+}
+
+/// Download the file that verifies a message and all its descendants offline, once they are settled
+#[utoipa::path(get, path = "/v1/messages/{message_id}/bundle", tag = "messages", params(MessagePath, CascadeBundleParameters),
+    responses((status = OK, body = Binary, content_type = "application/octet-stream"), ApiError))]
+pub(super) async fn get_cascade_bundle(
+    State(client): State<Client>,
+    Path(path): Path<MessagePath>,
+    Query(CascadeBundleParameters { process, level }): Query<CascadeBundleParameters>,
+) -> ApiResult<Binary> {
+    let assigned = client.find_message(path.message_id, process).await?;
+    let cascade = client.wait_for_settlement(&assigned).await?;
+    let results = cascade.messages().iter().filter_map(|message| message.result());
+    let messages =
+        Vec::from_iter(results.map(|result| (result.message_id, result.process, result.slot)));
+    check_limit("cascade message count", messages.len(), MAX_CASCADE_MESSAGES)
+        .map_err(convert_export_error)?;
+    export_proof(&client, move |verifier| {
+        Ok(Proof::Cascade(verifier.export_cascade(&messages, level.into())?.0.into()))
+    })
+    .await
+}
+
+async fn export_proof(
+    client: &Client,
+    build_proof: impl FnOnce(&Verifier) -> veract_verifier::Result<Proof> + Send + 'static,
+) -> ApiResult<Binary> {
     let Ok(Ok(permit)) = tokio::time::timeout(QUEUE_TIMEOUT, EXPORT_PERMITS.acquire()).await else {
         return Err(ApiError::from_unavailable("overloaded: other bundles are being exported"));
     };
     // The closure owns the permit, because it keeps running if the caller disconnects.
     let export = client.run_verifier(move |verifier| {
         let _permit = permit;
-        let (bundle, _) = verifier.export_bundle(path.process, Some(slot), Level::Segment)?;
-        verifier.encode_proof(Proof::Bundle(Box::new(bundle)))
+        verifier.encode_proof(build_proof(verifier)?)
     });
-    let file = export.await.map_err(|error| {
-        ApiError::from_unavailable(format!("{error}; `veract dispute export` has higher limits"))
-    })?;
-    Ok(Binary(file.into()))
+    Ok(Binary(export.await.map_err(convert_export_error)?.into()))
+}
+
+fn convert_export_error(error: impl std::fmt::Display) -> ApiError {
+    ApiError::from_unavailable(format!("{error}; `veract dispute export` has higher limits"))
 }

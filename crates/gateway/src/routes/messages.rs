@@ -161,7 +161,7 @@ pub(super) async fn submit_batch(
 #[derive(Deserialize, IntoParams)]
 pub(super) struct MessagePath {
     #[param(value_type = String)]
-    message_id: MessageId,
+    pub message_id: MessageId,
 }
 
 #[derive(Deserialize, IntoParams)]

@@ -56,7 +56,7 @@ pub(crate) fn create_routes() -> OpenApiRouter<Client> {
             blobs::list_fraud_proofs
         ),
         define_class!(LARGE_READS, log::get_log, blobs::get_module, blobs::get_fraud_proof),
-        define_class!(LARGE_READS, bundle::get_bundle),
+        define_class!(LARGE_READS, bundle::get_bundle, bundle::get_cascade_bundle),
         define_class!(SUBSCRIPTIONS, log::subscribe_log),
         define_class!(SUBSCRIPTIONS, messages::get_cascade),
         define_class!(MESSAGES, messages::submit_message, messages::submit_batch),

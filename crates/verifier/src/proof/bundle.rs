@@ -1,16 +1,24 @@
 //! Dispute bundles: all that an offline verifier needs to reproduce one state.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use foldhash::HashSet;
 use serde::Serialize;
 use veract_protocol::{
-    CountedCheckpoint, ExecutionResult, Hash, MessageId, ProcessId, Slot, Status, ensure,
+    self as protocol, ExecutionResult, Hash, HashedEntry, MessageId, Parent, ProcessId, Slot,
+    Status, ensure,
+};
+use veract_vm::Process;
+
+use super::{
+    BundleStart, Compressed, Context, MAX_EXPANDED_BYTES, TrustedState, segment::SegmentBounds,
+};
+use crate::{
+    CodeHistory, Error, Evidence, Level, LogDetail, Result, SlotEffects, VerifiedMessage, Verifier,
+    error::build_invalid_proof, evidence::list_schedulers,
 };
 
-use super::{Compressed, Context, MAX_EXPANDED_BYTES, segment::SegmentBounds};
-use crate::{
-    CodeHistory, Level, LogDetail, Result, SlotEffects, Verifier, error::build_invalid_proof,
-    execution::get_checkpoint_state,
-};
+/// At the level `segment`, a larger log is left out in favour of a start that the committee attests.
+const MAX_PREFERRED_LOG_BYTES: u64 = 48 << 20;
 
 /// Claims that `process` has `state_root` after `slot`.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -18,8 +26,8 @@ pub struct Bundle {
     pub process: ProcessId,
     pub slot: Slot,
     pub state_root: Hash,
-    /// The state from which `segment` starts. `None` is the empty state.
-    pub checkpoint: Option<CountedCheckpoint>,
+    /// The state from which `segment` starts.
+    pub start: BundleStart,
     pub segment: Compressed,
 }
 
@@ -41,6 +49,27 @@ pub struct BundleVerdict {
     pub effects: SlotEffects,
     #[serde(flatten)]
     pub code: CodeHistory,
+    /// `None` at the level `full`.
+    #[serde(skip)]
+    pub trusted_state: Option<TrustedState>,
+    /// About the message in `slot`.
+    #[serde(skip)]
+    pub evidence: Box<Evidence>,
+}
+
+pub(super) struct ReplayedMessage {
+    /// Its parent and depth are not set.
+    pub summary: VerifiedMessage,
+    pub children: Vec<MessageId>,
+}
+
+pub(super) struct BundleReplay {
+    pub verdict: BundleVerdict,
+    pub fuel_used: u64,
+    /// The requested messages that the segment holds.
+    pub messages: Vec<ReplayedMessage>,
+    /// About the requested first message, if the segment holds it.
+    pub evidence: Option<Evidence>,
 }
 
 /// Bounds of one export, besides the memory limit of the verifier's VM.
@@ -56,49 +85,80 @@ impl Default for ExportLimits {
     }
 }
 
+impl ReplayedMessage {
+    fn new(entry: &HashedEntry, result: &ExecutionResult, state: &Process) -> Self {
+        let output = &result.outcome.output;
+        let output = &output[..output.len().min(VerifiedMessage::MAX_OUTPUT_BYTES)];
+        let summary = VerifiedMessage {
+            message_id: result.message_id,
+            parent: None,
+            depth: 0,
+            process: result.process,
+            slot: result.slot,
+            timestamp: entry.timestamp,
+            status: result.outcome.status,
+            output: String::from_utf8_lossy(output).into_owned(),
+            effects: SlotEffects::new(result, VerifiedMessage::MAX_OUTPUT_BYTES),
+            state_root: state.get_state_root(),
+        };
+        Self { summary, children: result.outbox.iter().map(|(_, child)| *child).collect() }
+    }
+}
+
 impl Bundle {
     pub(super) fn verify(&self, context: Context) -> Result<BundleVerdict> {
-        let verdict = self.replay(context)?;
-        let (claimed, replayed) = (self.state_root, verdict.state_root);
+        Ok(self.verify_messages(context, &HashSet::default(), None)?.verdict)
+    }
+
+    /// Verifies the bundle, and also reports on those of `message_ids` and `first_id` that it holds.
+    pub(super) fn verify_messages(
+        &self,
+        context: Context,
+        message_ids: &HashSet<MessageId>,
+        first_id: Option<MessageId>,
+    ) -> Result<BundleReplay> {
+        let replay = self.replay(context, message_ids, first_id)?;
+        let (claimed, replayed) = (self.state_root, replay.verdict.state_root);
         ensure!(
             claimed == replayed,
             InvalidProof,
             "the bundle claims state root {claimed}, and replay gives {replayed}"
         );
-        Ok(verdict)
+        Ok(replay)
     }
 
-    fn replay(&self, context: Context) -> Result<BundleVerdict> {
+    fn replay(
+        &self,
+        context: Context,
+        message_ids: &HashSet<MessageId>,
+        first_id: Option<MessageId>,
+    ) -> Result<BundleReplay> {
         let Self { process, slot, .. } = *self;
-        let mut start = None;
-        if let Some(counted @ CountedCheckpoint { checkpoint, .. }) = &self.checkpoint {
-            ensure!(
-                checkpoint.process == process,
-                InvalidProof,
-                "the checkpoint is for process {}",
-                checkpoint.process
-            );
-            counted.verify(context.registry)?;
-            ensure!(
-                !context.registry.is_revoked(counted),
-                InvalidProof,
-                "the checkpoint at slot {} is revoked",
-                checkpoint.slot
-            );
-            start = Some(get_checkpoint_state(counted));
-        }
+        let trusted_state = self.start.verify(context.registry, process)?;
+        let start = (trusted_state.as_ref())
+            .map(|state| Parent { slot: state.slot, state_root: state.state_root });
         let segment = self.segment.expand(context.max_expanded_bytes)?;
-        let end = segment.replay(
-            context,
-            SegmentBounds { process, start, last_slot: slot },
-            LogDetail::Provenance,
-        )?;
+        let schedulers = list_schedulers(&segment.log);
+        let (mut messages, mut first_module) = (Vec::new(), None);
+        let observe = |entry: &HashedEntry, result: &ExecutionResult, state: &Process| {
+            if Some(result.message_id) == first_id {
+                first_module = state.module();
+            }
+            if message_ids.contains(&result.message_id) {
+                messages.push(ReplayedMessage::new(entry, result, state));
+            }
+        };
+        let bounds = SegmentBounds { process, start, last_slot: slot };
+        let end = segment.replay_with_observer(context, bounds, LogDetail::Provenance, observe)?;
         let result =
             end.last_result.ok_or_else(|| build_invalid_proof("the bundle has no entries"))?;
+        let build_evidence =
+            |index, module| Evidence::new(&end.entries, index, schedulers[index], module);
+        let first_index = end.entries.iter().position(|entry| Some(entry.message_id()) == first_id);
         let effects = SlotEffects::new(&result, usize::MAX);
         let ExecutionResult { log_hash, message_id, outcome, .. } = result;
         let start_slot = start.map_or(0, |start| start.slot);
-        Ok(BundleVerdict {
+        let verdict = BundleVerdict {
             level: Level::from_start_slot(start_slot),
             process,
             slot,
@@ -110,8 +170,16 @@ impl Bundle {
             output: String::from_utf8_lossy(&outcome.output).into_owned(),
             effects,
             code: (&end.state).into(),
-        })
+            trusted_state,
+            evidence: build_evidence(end.entries.len() - 1, end.state.module()).into(),
+        };
+        let evidence = first_index.map(|index| build_evidence(index, first_module));
+        Ok(BundleReplay { verdict, fuel_used: end.fuel_used, messages, evidence })
     }
+}
+
+fn is_too_large<T>(result: &Result<T>) -> bool {
+    matches!(result, Err(Error::Source(protocol::Error::LimitExceeded { .. })))
 }
 
 impl Verifier<'_> {
@@ -123,20 +191,72 @@ impl Verifier<'_> {
         level: Level,
     ) -> Result<(Bundle, BundleVerdict)> {
         let slot = self.resolve_slot(process, slot)?;
+        let (bundle, replay) = self.export_slots(process, &[slot], level)?.remove(0);
+        Ok((bundle, replay.verdict))
+    }
+
+    /// Builds and verifies bundles that replay the ascending `slots`. There is one, unless other
+    /// senders' messages make it too large. Each slot then gets its own, without those messages.
+    pub(super) fn export_slots(
+        &self,
+        process: ProcessId,
+        slots: &[Slot],
+        level: Level,
+    ) -> Result<Vec<(Bundle, BundleReplay)>> {
+        let (first_slot, last_slot) = (slots[0], slots[slots.len() - 1]);
         let checkpoints = match level {
-            Level::Segment => self.list_checkpoints(process, 1..slot)?,
+            Level::Segment => self.list_checkpoints(process, 1..first_slot)?,
             Level::Full => Vec::new(),
         };
-        let (start, checkpoint) = self.restore_latest(process, &checkpoints)?;
-        let segment = self.build_segment(&start, slot, LogDetail::Provenance)?;
-        let bundle = Bundle {
-            process,
-            slot,
-            state_root: Hash::ZERO,
-            checkpoint: checkpoint.cloned(),
-            segment,
+        let (state, checkpoint) = self.restore_latest(process, &checkpoints)?;
+        let start = checkpoint.cloned().map_or(BundleStart::Empty, BundleStart::Checkpoint);
+        let max_log_bytes = self.export_limits.max_log_bytes;
+        let export_whole = |max_log_bytes| {
+            Ok(vec![self.build_bundle(&state, start.clone(), last_slot, max_log_bytes)?])
         };
-        let verdict = self.with_proof_context(|context| bundle.replay(context))?;
-        Ok((Bundle { state_root: verdict.state_root, ..bundle }, verdict))
+        if level == Level::Full {
+            return export_whole(max_log_bytes);
+        }
+        let whole = export_whole(max_log_bytes.min(MAX_PREFERRED_LOG_BYTES));
+        if !is_too_large(&whole) {
+            return whole;
+        }
+        let (mut later_state, mut file_bytes) = (state.fork(), 0);
+        let export_slot = |&slot: &Slot| {
+            let start = match slot - 1 == state.slot() {
+                true => start.clone(),
+                false => self.attest_start(&mut later_state, slot - 1)?,
+            };
+            let (bundle, replay) = self.build_bundle(&later_state, start, slot, max_log_bytes)?;
+            file_bytes += bundle.segment.data.len() as u64;
+            protocol::limits::check_limit(
+                "size of all segments in bytes",
+                file_bytes,
+                2 * max_log_bytes,
+            )
+            .map_err(Error::Source)?;
+            Ok((bundle, replay))
+        };
+        // Without the committee, a large file is better than none.
+        slots
+            .iter()
+            .map(export_slot)
+            .collect::<Result<_>>()
+            .or_else(|_| export_whole(max_log_bytes))
+    }
+
+    fn build_bundle(
+        &self,
+        state: &Process,
+        start: BundleStart,
+        slot: Slot,
+        max_log_bytes: u64,
+    ) -> Result<(Bundle, BundleReplay)> {
+        let segment =
+            self.build_bounded_segment(state, slot, LogDetail::Provenance, max_log_bytes)?;
+        let bundle = Bundle { process: state.id(), slot, state_root: Hash::ZERO, start, segment };
+        let replay =
+            self.with_proof_context(|context| bundle.replay(context, &HashSet::default(), None))?;
+        Ok((Bundle { state_root: replay.verdict.state_root, ..bundle }, replay))
     }
 }

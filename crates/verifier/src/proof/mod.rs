@@ -1,9 +1,11 @@
 //! Proof files: assignments, dispute bundles and fraud proofs that verify from genesis alone.
 
 mod bundle;
+mod cascade;
 mod compressed;
 mod fraud;
 mod segment;
+mod start;
 mod statement;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -17,9 +19,11 @@ use veract_vm::Vm;
 
 pub use self::{
     bundle::{Bundle, BundleVerdict, ExportLimits},
+    cascade::{CascadeBundle, CascadeVerdict, MAX_CASCADE_BUNDLES},
     compressed::{Compressed, MAX_EXPANDED_BYTES},
     fraud::{FraudProof, FraudVerdict},
     segment::Segment,
+    start::{BundleStart, TrustedState},
     statement::{ComputeStatement, Cosigned},
 };
 pub(crate) use self::{
@@ -41,6 +45,7 @@ pub enum Proof {
     Assignment(Box<Assignment>),
     Bundle(Box<Bundle>),
     Fraud(Box<FraudProof>),
+    Cascade(Box<CascadeBundle>),
 }
 
 /// What follows [`FILE_MAGIC`] and [`FILE_VERSION`].
@@ -59,6 +64,7 @@ pub enum Verdict {
     Assignment { entries: Vec<AssignedEntry> },
     Bundle(BundleVerdict),
     FraudProof(FraudVerdict),
+    Cascade(CascadeVerdict),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -144,14 +150,26 @@ impl ProofFile {
 
 /// Verifies a proof file offline. A replay that needs more than `max_fuel` is refused.
 pub fn verify_file(genesis: &Genesis, vm: &Vm, bytes: &[u8], max_fuel: u64) -> Result<Verdict> {
+    Ok(verify_file_with_registry(genesis, vm, bytes, max_fuel)?.0)
+}
+
+/// Like [`verify_file`], and also returns the file's registry, which names the nodes of the verdict.
+pub fn verify_file_with_registry(
+    genesis: &Genesis,
+    vm: &Vm,
+    bytes: &[u8],
+    max_fuel: u64,
+) -> Result<(Verdict, Registry)> {
     let file = ProofFile::decode(bytes, genesis.compute_network_id())?;
     let registry = &file.build_registry(genesis)?;
     let context = Context { registry, vm, max_fuel, max_expanded_bytes: MAX_EXPANDED_BYTES };
-    match &file.proof {
+    let verdict = match &file.proof {
         Proof::Assignment(assignment) => verify_assignment(registry, assignment),
         Proof::Bundle(bundle) => bundle.verify(context).map(Verdict::Bundle),
         Proof::Fraud(proof) => proof.verify(context).map(Verdict::FraudProof),
-    }
+        Proof::Cascade(cascade) => cascade.verify(context).map(Verdict::Cascade),
+    };
+    Ok((verdict?, registry.clone()))
 }
 
 fn verify_assignment(registry: &Registry, assignment: &Assignment) -> Result<Verdict> {

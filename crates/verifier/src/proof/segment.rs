@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashMap;
 use veract_protocol::{
-    Action, Bytes, Controller, Entry, ExecutionResult, Hash, LogPage, Message, Parent, ProcessId,
-    Slot, ensure, get_encoded_size, hash_object,
+    Action, Bytes, Controller, Entry, ExecutionResult, Hash, HashedEntry, LogPage, Message, Parent,
+    ProcessId, Slot, ensure, get_encoded_size, hash_object,
     limits::{check_limit, deserialize_list},
 };
 use veract_vm::{HostError, Process, restore_process};
@@ -35,6 +35,8 @@ pub(crate) struct SegmentEnd {
     pub state: Process,
     /// The result of the last slot, unless the segment is empty.
     pub last_result: Option<ExecutionResult>,
+    pub entries: Vec<HashedEntry>,
+    pub fuel_used: u64,
 }
 
 /// The slots that a proof needs from its segment.
@@ -49,8 +51,19 @@ impl Segment {
     pub(super) fn replay(
         self,
         context: Context,
+        bounds: SegmentBounds,
+        detail: LogDetail,
+    ) -> Result<SegmentEnd> {
+        self.replay_with_observer(context, bounds, detail, |_, _, _| {})
+    }
+
+    /// Like [`Self::replay`], and passes each entry to `observe`, with its result and the state after it.
+    pub(super) fn replay_with_observer(
+        self,
+        context: Context,
         SegmentBounds { process, start, last_slot }: SegmentBounds,
         detail: LogDetail,
+        mut observe: impl FnMut(&HashedEntry, &ExecutionResult, &Process),
     ) -> Result<SegmentEnd> {
         let (registry, start_slot) = (context.registry, start.map_or(0, |start| start.slot));
         let entry_count = self.log.entries.len() as u64;
@@ -99,9 +112,10 @@ impl Segment {
                 };
             };
             fuel_used = fuel_used.saturating_add(applied.total_fuel);
+            observe(entry, &applied.result, &state);
             last_result = Some(applied.result);
         }
-        Ok(SegmentEnd { state, last_result })
+        Ok(SegmentEnd { state, last_result, entries, fuel_used })
     }
 }
 
@@ -139,6 +153,16 @@ impl Verifier<'_> {
         last_slot: Slot,
         detail: LogDetail,
     ) -> Result<Compressed> {
+        self.build_bounded_segment(start, last_slot, detail, self.export_limits.max_log_bytes)
+    }
+
+    pub(super) fn build_bounded_segment(
+        &self,
+        start: &Process,
+        last_slot: Slot,
+        detail: LogDetail,
+        max_log_bytes: u64,
+    ) -> Result<Compressed> {
         let (mut log, mut size) = (LogPage::new(last_slot), 0);
         let mut slots = start.slot() + 1..last_slot + 1;
         while !slots.is_empty() {
@@ -151,8 +175,7 @@ impl Verifier<'_> {
             );
             slots.start += page.entries.len() as u64;
             size += get_encoded_size(&page) as u64;
-            check_limit("log segment size in bytes", size, self.export_limits.max_log_bytes)
-                .map_err(Error::Source)?;
+            check_limit("log segment size in bytes", size, max_log_bytes).map_err(Error::Source)?;
             log.entries.extend(page.entries);
             log.provenance.extend(page.provenance);
             log.anchor = page.anchor;

@@ -178,7 +178,7 @@ fn one_signer_cannot_pass_off_a_false_checkpoint() {
     for (checkpoint, cause) in
         [(alone, "below the quorum"), (altered, "did not sign"), (repeated, "repeated")]
     {
-        bundle.checkpoint = Some(checkpoint);
+        bundle.start = veract_verifier::BundleStart::Checkpoint(checkpoint);
         assert_error(
             network.verify_file(&network.encode_proof(Proof::Bundle(Box::new(bundle.clone())))),
             cause,
@@ -186,7 +186,8 @@ fn one_signer_cannot_pass_off_a_false_checkpoint() {
         for ((_, statement), cause) in
             [(statements[0].clone(), cause), (statements[4].clone(), "only from its own parent")]
         {
-            let (checkpoint, segment) = (bundle.checkpoint.clone(), bundle.segment.clone());
+            let (checkpoint, segment) =
+                (bundle.start.clone().into_checkpoint(), bundle.segment.clone());
             assert_error(
                 network.verify_fraud(FraudProof::FalseExecution {
                     statement,
@@ -242,7 +243,7 @@ fn revoked_checkpoint_starts_no_proof() {
     let proof = FraudProof::FalseExecution {
         premises: Vec::new(),
         statement,
-        checkpoint: bundle.checkpoint,
+        checkpoint: bundle.start.into_checkpoint(),
         segment: bundle.segment,
     };
     assert_error(network.verify_fraud(proof), "is revoked");

@@ -84,10 +84,14 @@ fn build_compute_files() -> Files {
         })
         .collect();
     let [(_, statement), ..] = build_statements(&network, process, signer, 0);
-    let Bundle { checkpoint, segment, .. } =
+    let Bundle { start, segment, .. } =
         export_bundle(&network, process, compute_fraud::SLOT, Level::Segment);
-    let accusation =
-        FraudProof::FalseExecution { statement, premises: Vec::new(), checkpoint, segment };
+    let accusation = FraudProof::FalseExecution {
+        statement,
+        premises: Vec::new(),
+        checkpoint: start.into_checkpoint(),
+        segment,
+    };
     files.push((
         "refused: true result".to_owned(),
         network.encode_proof(Proof::Fraud(Box::new(accusation))),

@@ -3,6 +3,7 @@
 mod audit;
 mod bundle;
 mod cascade;
+mod cascade_bundle;
 mod compute_fraud;
 mod cuts;
 mod dispute;

@@ -52,8 +52,9 @@ impl LostBlock {
 
     /// Accuses the members that attested the message with `premises`, and presents `proofs` of those.
     pub fn build_accusation(&self, premises: &[&BlockHeader], proofs: &[BlockProof]) -> FraudProof {
-        let Bundle { checkpoint, segment, .. } =
+        let Bundle { start, segment, .. } =
             export_bundle(&self.network, self.process, SLOT, Level::Segment);
+        let checkpoint = start.into_checkpoint();
         let statement = ComputeStatement::Message(self.attest_message(premises));
         FraudProof::FalseExecution { statement, premises: proofs.to_vec(), checkpoint, segment }
     }

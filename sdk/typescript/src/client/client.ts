@@ -10,6 +10,7 @@ import { hashModuleUpload, type PolicyAction, type PolicyScope } from "../protoc
 import type { Registry } from "../protocol/registry.js";
 import type { CheckContext } from "../protocol/signatures.js";
 import type { DryRunAnswer, Outcome } from "../protocol/statements.js";
+import type { Level } from "../verifier/bundle.js";
 import { MAX_FILE_BYTES } from "../verifier/proof-file.js";
 import {
   type Answer,
@@ -318,9 +319,21 @@ export class Client {
   }
 
   /** Downloads a dispute bundle without verifying it. `verifyProofFile` does that. */
-  async downloadBundle(process: Hex, slot?: bigint): Promise<Uint8Array> {
-    const request = { path: `${getProcessPath(process)}/bundle`, query: { slot } };
+  async downloadBundle(process: Hex, slot?: bigint, level?: Level): Promise<Uint8Array> {
+    const request = { path: `${getProcessPath(process)}/bundle`, query: { slot, level } };
     const rule = defineReadRule(this.#connection, { process, slot: slot ?? 1n });
+    return this.#connection.runOperation(rule, (gateway) =>
+      gateway.fetchBytes(request, MAX_FILE_BYTES),
+    );
+  }
+
+  /** Like {@link downloadBundle}, for a message and all its descendants. It waits until they settle. */
+  async downloadCascadeBundle(
+    messageId: Hex,
+    { process, level }: { process?: Hex; level?: Level } = {},
+  ): Promise<Uint8Array> {
+    const request = { path: `${getMessagePath(messageId)}/bundle`, query: { process, level } };
+    const rule = defineReadRule(this.#connection, { process });
     return this.#connection.runOperation(rule, (gateway) =>
       gateway.fetchBytes(request, MAX_FILE_BYTES),
     );

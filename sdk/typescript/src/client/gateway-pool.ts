@@ -10,6 +10,8 @@ import { Gateway } from "./gateway.js";
 import { OutageDiagnosis } from "./health.js";
 
 const INITIAL_HEDGE_DELAY_MS = 2000;
+/** Without a bound, four paused gateways in a row would use up the default timeout. */
+const MAX_HEDGE_DELAY_MS = 4000;
 const INITIAL_BACKOFF_MS = 50;
 const MAX_BACKOFF_MS = 1000;
 /** A refusal without proof ends a request only if a second gateway agrees. */
@@ -66,7 +68,7 @@ export class GatewayPool {
    * Runs the idempotent `operation` until it succeeds at some gateway.
    *
    * A slow attempt is not cancelled: the next gateway is tried beside it, after a delay that
-   * doubles. A paused gateway therefore costs one delay, and a slow operation still completes.
+   * doubles once. A paused gateway therefore costs one delay, and a slow operation still completes.
    */
   async runOperation<T>(operation: (gateway: Gateway) => Promise<T>): Promise<T> {
     const controller = new AbortController();
@@ -92,7 +94,10 @@ export class GatewayPool {
     while (performance.now() < deadline) {
       const url = idleUrls.shift();
       if (url) attempts.set(url, startAttempt(url));
-      const hedgeDelayMs = INITIAL_HEDGE_DELAY_MS * 2 ** (attempts.size - 1);
+      const hedgeDelayMs = Math.min(
+        INITIAL_HEDGE_DELAY_MS * 2 ** (attempts.size - 1),
+        MAX_HEDGE_DELAY_MS,
+      );
       const attempt = await raceWithTimeout(
         attempts.values(),
         Math.min(hedgeDelayMs, deadline - performance.now()),

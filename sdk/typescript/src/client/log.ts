@@ -2,7 +2,12 @@
 
 import { ensureEqual, InvalidInputError, UnavailableError } from "../errors.js";
 import type { Hex } from "../protocol/bytes.js";
-import { checkLogPage, checkProvenance, logPageCodec } from "../protocol/log-page.js";
+import {
+  checkLogPage,
+  checkProvenance,
+  listSchedulers,
+  logPageCodec,
+} from "../protocol/log-page.js";
 import type { HashedEntry } from "../protocol/message.js";
 import type { Connection } from "./connection.js";
 import { isGatewayFailure, raceWithTimeout } from "./gateway-pool.js";
@@ -28,6 +33,8 @@ export interface LogEntries {
   entries: HashedEntry[];
   /** The end of the log according to the gateway. It has no proof. */
   lastSlot: bigint;
+  /** With `provenance`, the node that signed each entry's slot. Otherwise it is empty. */
+  schedulers: number[];
 }
 
 export interface SubscribeOptions {
@@ -61,7 +68,9 @@ export async function readLog(
       throw new UnavailableError(`the gateway has no entry for the known slot ${from}`);
     }
     if (provenance) checkProvenance(context, page, entries);
-    return { entries: entries.filter(({ slot }) => slot <= (to ?? slot)), lastSlot: page.lastSlot };
+    const requested = entries.filter(({ slot }) => slot <= (to ?? slot));
+    const schedulers = provenance ? listSchedulers(page).slice(0, requested.length) : [];
+    return { entries: requested, lastSlot: page.lastSlot, schedulers };
   });
 }
 

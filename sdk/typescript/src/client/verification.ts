@@ -3,10 +3,16 @@
 import { ensure, ensureEqual, UnavailableError } from "../errors.js";
 import type { Hex } from "../protocol/bytes.js";
 import type { HashedEntry } from "../protocol/message.js";
-import { type ExecutionResult, hashExecutionResult } from "../protocol/statements.js";
+import { hashExecutionResult } from "../protocol/statements.js";
 import { type Level, type VerifiedState, verifyBundle } from "../verifier/bundle.js";
+import { linkMessages, type ReplayedCascade } from "../verifier/cascade-bundle.js";
 import { openProofFile } from "../verifier/proof-file.js";
-import { createEnvironment, replayEntries, type ReplayOptions } from "../verifier/replay.js";
+import {
+  createEnvironment,
+  type ReplayedSlot,
+  replayEntries,
+  type ReplayOptions,
+} from "../verifier/replay.js";
 import { Process } from "../vm/process.js";
 import type { Client } from "./client.js";
 
@@ -15,9 +21,7 @@ export interface VerifyOptions extends ReplayOptions {
   level?: Level;
 }
 
-export interface VerifiedCascade {
-  /** `full` only if every process was replayed from slot 1. */
-  level: Level;
+export interface VerifiedCascade extends ReplayedCascade {
   messageCount: number;
   processCount: number;
   replayedSlotCount: bigint;
@@ -66,6 +70,8 @@ async function replayFromStart(
         slot,
         stateRoot: await process.computeStateRoot(),
         result,
+        module: process.module,
+        trustedState: null,
         ...process.getCodeHistory(),
       };
   }
@@ -124,11 +130,15 @@ export async function verifyCascade(
   const unverified = new Map(
     results.map((result) => [result.messageId, hashExecutionResult(result)]),
   );
-  const onResult = (result: ExecutionResult) => {
-    options.onResult?.(result);
-    const attestedHash = unverified.get(result.messageId);
-    if (attestedHash && attestedHash === hashExecutionResult(result))
-      unverified.delete(result.messageId);
+  const slots = new Map<Hex, ReplayedSlot>();
+  const onSlot = (slot: ReplayedSlot) => {
+    options.onSlot?.(slot);
+    const { messageId } = slot.result;
+    const attestedHash = unverified.get(messageId);
+    if (attestedHash && attestedHash === hashExecutionResult(slot.result)) {
+      unverified.delete(messageId);
+      slots.set(messageId, slot);
+    }
   };
   const states: VerifiedState[] = [];
   // From the highest slot down, so that one replay covers the earlier results in its range.
@@ -137,7 +147,7 @@ export async function verifyCascade(
     states.push(
       await REPLAY_FUNCTIONS[options.level ?? "segment"](client, result.process, result.slot, {
         ...options,
-        onResult,
+        onSlot,
       }),
     );
     ensure(
@@ -147,6 +157,8 @@ export async function verifyCascade(
   }
   return {
     level: states.every(({ level }) => level === "full") ? "full" : "segment",
+    messages: linkMessages(messageId, slots),
+    trustedStates: states.flatMap(({ trustedState }) => trustedState ?? []),
     messageCount: messages.length,
     processCount: new Set(states.map(({ process }) => process)).size,
     replayedSlotCount: states.reduce((sum, { slot, startSlot }) => sum + slot - startSlot, 0n),

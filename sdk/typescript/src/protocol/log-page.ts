@@ -98,6 +98,11 @@ export function checkProvenance(
   ensureEqual("count of entries with provenance", coveredCount, entries.length);
 }
 
+/** Returns the scheduler of each entry. It is proved once {@link checkProvenance} has passed. */
+export function listSchedulers({ provenance }: LogPage): number[] {
+  return provenance.flatMap(({ header, positions }) => positions.items.map(() => header.scheduler));
+}
+
 /** Returns the attesting committee members for each entry of `run`. */
 function checkEvidence(
   context: CheckContext,

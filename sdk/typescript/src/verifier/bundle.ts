@@ -2,25 +2,22 @@
 
 import { ensure, ensureEqual } from "../errors.js";
 import type { Hex } from "../protocol/bytes.js";
-import { type Decoded, defineOption, defineStruct, u64 } from "../protocol/codec.js";
+import { type Decoded, defineStruct, u64 } from "../protocol/codec.js";
 import { hashCodec, processIdCodec } from "../protocol/hash.js";
 import type { Registry } from "../protocol/registry.js";
 import { runChecks } from "../protocol/signatures.js";
-import {
-  checkCounted,
-  checkNotRevoked,
-  countedCheckpointCodec,
-  type ExecutionResult,
-} from "../protocol/statements.js";
+import type { ExecutionResult } from "../protocol/statements.js";
 import type { CodeHistory } from "../vm/process.js";
+import { buildEvidence, type Evidence } from "./evidence.js";
 import type { ReplayOptions } from "./replay.js";
-import { compressedCodec, replaySegment } from "./segment.js";
+import { compressedCodec, type ReplayedSegment, replaySegment } from "./segment.js";
+import { bundleStartCodec, checkStart, type TrustedState } from "./start.js";
 
 export const bundleCodec = defineStruct({
   process: processIdCodec,
   slot: u64,
   stateRoot: hashCodec,
-  checkpoint: defineOption(countedCheckpointCodec),
+  start: bundleStartCodec,
   segment: compressedCodec,
 });
 
@@ -37,36 +34,49 @@ export interface VerifiedState extends CodeHistory {
   stateRoot: Hex;
   /** The result of `slot`. */
   result: ExecutionResult;
+  /** The module after `slot`; null if the process is not spawned. */
+  module: Hex | null;
+  /** Null at the level `full`. */
+  trustedState: TrustedState | null;
 }
 
-export async function verifyBundle(
+export async function replayBundle(
   registry: Registry,
   bundle: Decoded<typeof bundleCodec>,
   options: ReplayOptions,
-): Promise<VerifiedState> {
-  const { process, slot, stateRoot, checkpoint: counted } = bundle;
-  if (counted) {
-    ensureEqual("process of the checkpoint", counted.checkpoint.process, process);
-    checkNotRevoked(registry, counted.checkpoint, counted.registryVersion);
-    await runChecks(registry, (context) => checkCounted(context, counted));
-  }
-  const start = counted?.checkpoint ?? null;
-  const replayed = await replaySegment(
+): Promise<{ state: VerifiedState; segment: ReplayedSegment }> {
+  const { process, slot, stateRoot } = bundle;
+  const start = await runChecks(registry, (context) => checkStart(context, bundle.start, process));
+  const segment = await replaySegment(
     registry,
     bundle.segment,
     { process, start, lastSlot: slot, requiresProvenance: true },
     options,
   );
-  ensure(replayed.lastResult, "the bundle has no entries");
-  ensureEqual("replayed state root", await replayed.process.computeStateRoot(), stateRoot);
+  ensure(segment.lastResult, "the bundle has no entries");
+  ensureEqual("replayed state root", await segment.process.computeStateRoot(), stateRoot);
   const startSlot = start?.slot ?? 0n;
-  return {
+  const state: VerifiedState = {
     level: start ? "segment" : "full",
     process,
     startSlot,
     slot,
     stateRoot,
-    result: replayed.lastResult,
-    ...replayed.process.getCodeHistory(),
+    result: segment.lastResult,
+    module: segment.process.module,
+    trustedState: start,
+    ...segment.process.getCodeHistory(),
   };
+  return { state, segment };
+}
+
+/** The evidence is about the message in the bundle's last slot. */
+export async function verifyBundle(
+  registry: Registry,
+  bundle: Decoded<typeof bundleCodec>,
+  options: ReplayOptions,
+): Promise<VerifiedState & { evidence: Evidence }> {
+  const { state, segment } = await replayBundle(registry, bundle, options);
+  const { entries, schedulers } = segment;
+  return { ...state, evidence: buildEvidence(entries, entries.length - 1, schedulers.at(-1)) };
 }

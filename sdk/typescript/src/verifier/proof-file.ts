@@ -5,6 +5,7 @@ import { assignmentCodec, checkAssignment } from "../protocol/assignment.js";
 import { decodeText } from "../protocol/bytes.js";
 import {
   decode,
+  type Decoded,
   defineHex,
   defineOption,
   defineStruct,
@@ -17,6 +18,8 @@ import type { HashedEntry } from "../protocol/message.js";
 import { Registry, registryUpdateCodec } from "../protocol/registry.js";
 import { runChecks } from "../protocol/signatures.js";
 import { bundleCodec, type VerifiedState, verifyBundle } from "./bundle.js";
+import { cascadeBundleCodec, type ReplayedCascade, verifyCascadeBundle } from "./cascade-bundle.js";
+import type { Evidence } from "./evidence.js";
 import { fraudProofCodec, type VerifiedFraud, verifyFraudProof } from "./fraud.js";
 import type { ReplayOptions } from "./replay.js";
 
@@ -33,13 +36,18 @@ export const proofFileCodec = defineStruct({
     assignment: assignmentCodec,
     bundle: bundleCodec,
     fraud_proof: defineStruct({ fraud: fraudProofCodec }),
+    cascade: cascadeBundleCodec,
   }),
 });
 
-export type Verdict =
+type Finding =
   | { kind: "assignment"; entries: HashedEntry[] }
-  | ({ kind: "bundle" } & VerifiedState)
+  | ({ kind: "bundle"; evidence: Evidence } & VerifiedState)
+  | ({ kind: "cascade"; evidence: Evidence } & ReplayedCascade)
   | ({ kind: "fraud_proof" } & VerifiedFraud);
+
+/** `nodeNames` is indexed by node id, and includes the nodes that were added after genesis. */
+export type Verdict = Finding & { nodeNames: string[] };
 
 /** Returns the unverified proof in `file`, and `registry` with the file's update applied. */
 export async function openProofFile(registry: Registry, file: Uint8Array) {
@@ -58,7 +66,7 @@ export async function openProofFile(registry: Registry, file: Uint8Array) {
 }
 
 /**
- * Verifies an assignment, dispute bundle or fraud proof, with no network access.
+ * Verifies an assignment, a bundle of a state or a cascade, or a fraud proof, with no network access.
  *
  * @throws VerificationError if the file is invalid. Any other error is not a verdict.
  */
@@ -68,6 +76,15 @@ export async function verifyProofFile(
   options: ReplayOptions = {},
 ): Promise<Verdict> {
   const { proof, registry } = await openProofFile(new Registry(genesis), file);
+  const nodeNames = registry.nodes.map(({ name }) => name);
+  return { ...(await verifyProof(registry, proof, options)), nodeNames };
+}
+
+async function verifyProof(
+  registry: Registry,
+  proof: Decoded<typeof proofFileCodec>["proof"],
+  options: ReplayOptions,
+): Promise<Finding> {
   switch (proof.kind) {
     case "assignment":
       return {
@@ -76,6 +93,8 @@ export async function verifyProofFile(
       };
     case "bundle":
       return { kind: proof.kind, ...(await verifyBundle(registry, proof, options)) };
+    case "cascade":
+      return { kind: proof.kind, ...(await verifyCascadeBundle(registry, proof, options)) };
     case "fraud_proof":
       return { kind: proof.kind, ...(await verifyFraudProof(registry, proof.fraud, options)) };
   }

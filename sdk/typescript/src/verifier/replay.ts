@@ -9,12 +9,19 @@ import type { ExecutionResult } from "../protocol/statements.js";
 import { type CompiledModule, compileModule } from "../vm/instance.js";
 import type { Environment, Process } from "../vm/process.js";
 
-const DEFAULT_MAX_FUEL = 100_000_000_000n;
+export const DEFAULT_MAX_FUEL = 100_000_000_000n;
 
 export interface Progress {
   phase: "signatures" | "replay";
   completed: number;
   total: number;
+}
+
+export interface ReplayedSlot {
+  entry: HashedEntry;
+  result: ExecutionResult;
+  /** The process's module after the slot; null if it is not spawned. */
+  module: Hex | null;
 }
 
 export interface ReplayOptions {
@@ -23,6 +30,8 @@ export interface ReplayOptions {
   onProgress?: (progress: Progress) => void;
   /** Receives each slot's result. It is verified only once the whole verification succeeds. */
   onResult?: (result: ExecutionResult) => void;
+  /** Like `onResult`, with the slot's entry and module. */
+  onSlot?: (slot: ReplayedSlot) => void;
 }
 
 /** Returns an environment that checks, rewrites and compiles the modules from `getModule`. */
@@ -51,7 +60,7 @@ export async function replayEntries(
   entries: HashedEntry[],
   options: ReplayOptions,
 ): Promise<ExecutionResult | undefined> {
-  const { maxFuel = DEFAULT_MAX_FUEL, onProgress, onResult } = options;
+  const { maxFuel = DEFAULT_MAX_FUEL, onProgress, onResult, onSlot } = options;
   let result: ExecutionResult | undefined;
   for (const [index, entry] of entries.entries()) {
     if (process.spentFuel > maxFuel) {
@@ -61,6 +70,7 @@ export async function replayEntries(
     }
     result = await process.applyEntry(entry);
     onResult?.(result);
+    onSlot?.({ entry, result, module: process.module });
     onProgress?.({ phase: "replay", completed: index + 1, total: entries.length });
   }
   return result;

@@ -5,14 +5,20 @@ import { ensure, ensureAtMost, ensureEqual } from "../errors.js";
 import { concatenateBytes, type Hex } from "../protocol/bytes.js";
 import { bytes, decode, type Decoded, defineList, defineStruct, u64 } from "../protocol/codec.js";
 import { hashObject } from "../protocol/hash.js";
-import { checkLogPage, checkProvenance, logPageCodec } from "../protocol/log-page.js";
+import {
+  checkLogPage,
+  checkProvenance,
+  listSchedulers,
+  logPageCodec,
+} from "../protocol/log-page.js";
+import type { HashedEntry } from "../protocol/message.js";
 import type { Registry } from "../protocol/registry.js";
 import { type CheckContext, runChecks } from "../protocol/signatures.js";
 import type { ExecutionResult, Parent } from "../protocol/statements.js";
 import { Process } from "../vm/process.js";
 import { createEnvironment, replayEntries, type ReplayOptions } from "./replay.js";
 
-const MAX_EXPANDED_BYTES = 1_900_000_000;
+export const MAX_EXPANDED_BYTES = 1_900_000_000;
 const EXPANSION_ALLOWANCE_BYTES = 1 << 26;
 const MAX_EXPANSION_RATIO = 64;
 const MAX_OBJECT_COUNT = 1 << 17;
@@ -36,6 +42,9 @@ export interface ReplayedSegment {
   process: Process;
   /** Undefined if the segment has no entries. */
   lastResult: ExecutionResult | undefined;
+  entries: HashedEntry[];
+  /** With provenance, the node that signed each entry's slot. Otherwise it is empty. */
+  schedulers: number[];
 }
 
 function decompressSegment({ expandedSize, data }: Compressed): Uint8Array {
@@ -104,5 +113,11 @@ export async function replaySegment(
     options.onProgress?.({ phase: "signatures", completed, total }),
   );
   const process = await restoreStart(registry, objects, range);
-  return { process, lastResult: await replayEntries(process, entries, options) };
+  const lastResult = await replayEntries(process, entries, options);
+  return {
+    process,
+    lastResult,
+    entries,
+    schedulers: range.requiresProvenance ? listSchedulers(log) : [],
+  };
 }

@@ -118,6 +118,11 @@ export class Process {
     return process;
   }
 
+  /** The hash of the current module; null before the spawn. */
+  get module(): Hex | null {
+    return this.#spawned?.spawn.module ?? null;
+  }
+
   getCodeHistory(): CodeHistory {
     const { spawn, guest, upgrades = [] } = this.#spawned ?? {};
     return { controller: spawn?.controller ?? null, upgrades, isRetired: guest === null };

@@ -59,8 +59,16 @@ test("a bid settles in 12 messages, which replay confirms", async () => {
   );
   assert.equal(Math.max(...messages.map(({ depth }) => depth)), 10);
   for (const level of ["segment", "full"] as const) {
-    assert.deepEqual(await verifyCascade(client, entry.messageId, { level }), {
+    const { messages: replayed, ...summary } = await verifyCascade(client, entry.messageId, {
+      level,
+    });
+    assert.deepEqual(
+      new Set(replayed.map(({ entry }) => entry.messageId)),
+      new Set(messages.map(({ messageId }) => messageId)),
+    );
+    assert.deepEqual(summary, {
       level: "full",
+      trustedStates: [],
       messageCount: 12,
       processCount: 5,
       replayedSlotCount: 17n,

@@ -42,6 +42,7 @@ function convertVerdict(verdict: Verdict): object {
     }));
     return { kind: verdict.kind, entries };
   }
+  assert(verdict.kind !== "cascade");
   const common = { kind: verdict.kind, process: verdict.process, slot: Number(verdict.slot) };
   if (verdict.kind === "bundle") {
     const { logHash, messageId, outcome } = verdict.result;
@@ -69,6 +70,6 @@ function convertVerdict(verdict: Verdict): object {
 
 /** Compares `actual` with the Rust verifier's JSON, in every field that the specification defines. */
 export function assertSameVerdict(actual: Verdict, expected: object): void {
-  const unspecified = { cause: undefined, valid: undefined };
+  const unspecified = { cause: undefined, valid: undefined, evidence: undefined };
   assert.deepEqual({ ...convertVerdict(actual), ...unspecified }, { ...expected, ...unspecified });
 }

@@ -1,0 +1,116 @@
+/** A page of a process's log, with the attested result of each slot. */
+
+import {
+  type Client,
+  type ExecutionResult,
+  type HashedEntry,
+  type Hex,
+  readEntries,
+} from "@veract/sdk";
+import { describeMessage, renderPayload, renderSender } from "../content.js";
+import { type Content, createElement, renderBadge, renderTable } from "../dom.js";
+import { renderSlotResult } from "../effects.js";
+import {
+  formatCount,
+  formatTime,
+  getProcessUrl,
+  renderMessageLink,
+  renderSlotLink,
+} from "../format.js";
+import { LiveContent } from "../live.js";
+
+const PAGE_SLOTS = 20n;
+/** Results that take longer follow their entries. */
+const RESULT_WAIT_MS = 300;
+
+export interface LogPosition {
+  /** The last slot of the page. */
+  slot: bigint;
+  lastSlot: bigint;
+}
+
+/** Entries are shown at once, because their results need the compute units. */
+export class ProcessLog {
+  readonly content: LiveContent;
+  #entries: HashedEntry[] = [];
+  #results = new Map<bigint, ExecutionResult>();
+  #isFetchingResults = false;
+
+  constructor(
+    private readonly client: Client,
+    private readonly process: Hex,
+    private readonly moduleName: string,
+    private readonly getPosition: () => LogPosition,
+  ) {
+    const getKey = () => {
+      const { slot, lastSlot } = getPosition();
+      return this.#entries.every(({ slot }) => this.#results.has(slot))
+        ? `${slot}/${lastSlot}/${this.#results.size}`
+        : undefined;
+    };
+    this.content = new LiveContent(() => this.#renderPage(), { getKey });
+  }
+
+  async #fetchResults(entries: HashedEntry[]): Promise<void> {
+    const missing = entries.filter(({ slot }) => !this.#results.has(slot));
+    if (this.#isFetchingResults || missing.length === 0) return;
+    this.#isFetchingResults = true;
+    const results = await readSlotResults(this.client, missing).catch(() => []);
+    this.#isFetchingResults = false;
+    const shownSlots = new Set(this.#entries.map(({ slot }) => slot));
+    const kept = [...this.#results.values()].filter(({ slot }) => shownSlots.has(slot));
+    this.#results = new Map([...kept, ...results].map((result) => [result.slot, result]));
+    if (results.length > 0) this.content.reload();
+  }
+
+  async #renderPage(): Promise<Content[]> {
+    const { process } = this;
+    const { slot, lastSlot } = this.getPosition();
+    const firstSlot = slot > PAGE_SLOTS ? slot - PAGE_SLOTS + 1n : 1n;
+    const entries =
+      this.#entries[0]?.slot === slot
+        ? this.#entries
+        : (await readEntries(this.client, process, firstSlot, slot)).reverse();
+    this.#entries = entries;
+    await Promise.race([
+      this.#fetchResults(entries),
+      new Promise((resolve) => setTimeout(resolve, RESULT_WAIT_MS)),
+    ]);
+    const rows = entries.map((entry) => {
+      const result = this.#results.get(entry.slot);
+      return {
+        Slot: renderSlotLink(process, entry.slot),
+        Message: renderMessageLink(entry, describeMessage(entry.message, this.moduleName)),
+        Result: result ? renderSlotResult(result) : renderBadge("warning", "pending"),
+        From: renderSender(entry.message),
+        Time: formatTime(entry.timestamp),
+        Payload: renderPayload(entry.message),
+      };
+    });
+    // Both links always exist, so that the keyboard's focus stays on them.
+    const renderLink = (text: string, target: bigint | undefined) =>
+      createElement("a", { href: getProcessUrl(process, target), "aria-label": text }, text);
+    const controls = createElement(
+      "div",
+      { class: "controls" },
+      renderLink("Newer", slot + PAGE_SLOTS < lastSlot ? slot + PAGE_SLOTS : undefined),
+      renderLink("Older", firstSlot > 1n ? firstSlot - 1n : slot),
+      `Slots ${formatCount(firstSlot)} to ${formatCount(slot)} of ${formatCount(lastSlot)}`,
+    );
+    return [
+      controls,
+      renderTable(
+        rows,
+        "The log has no entries in this range.",
+        entries.map(({ messageId }) => messageId),
+      ),
+    ];
+  }
+}
+
+async function readSlotResults(client: Client, entries: HashedEntry[]): Promise<ExecutionResult[]> {
+  const cascades = await Promise.all(
+    entries.map(({ messageId, process }) => client.readCascade(messageId, { process })),
+  );
+  return cascades.flatMap(({ messages }) => messages[0]?.result ?? []);
+}
