@@ -35,4 +35,12 @@ expect_output() {
 commands=$(sed -n '/^```sh$/,/^```$/{/^```/!p;}' docs/tutorial.md | sed "s/ *# prints: \(.*\)/ | expect_output '\1'/")
 cd "$work_directory"
 eval "$commands"
+
+# The TypeScript verifier must reproduce the tutorial's bundles too. It needs `npm ci`.
+tutorial_directory=$PWD
+cd "$repository"
+for level in full segment; do
+  npx --no tsx sdk/typescript/test/support/verify-bundle.ts "$tutorial_directory/.veract/cluster/network.toml" \
+    "$tutorial_directory/$level.bundle" | expect_output "$level 1"
+done
 echo "The tutorial's commands succeeded."

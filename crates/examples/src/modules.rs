@@ -41,6 +41,7 @@ embed_modules! {
     COUNTER = "counter",
     ESCROW = "escrow",
     KEY_VALUE = "key-value",
+    LEDGER = "ledger",
     PRICE_BOT = "price-bot",
     STRESS = "stress",
 }

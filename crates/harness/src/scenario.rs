@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use veract_protocol::{Bytes, FiredTimer, MILLISECOND, Outcome, ProcessId, Status};
+use veract_protocol::{
+    Action, Bytes, Controller, FiredTimer, Hash, MILLISECOND, Outcome, ProcessId, Spawn, Status,
+};
 
 use crate::{Harness, HarnessError, Race, Trace, derive_public_key};
 
@@ -18,15 +20,19 @@ pub struct Scenario {
     steps: Vec<Step>,
 }
 
-/// Exactly one of `spawn`, `send`, `query` and `advance_ms` is set.
+/// Exactly one of `spawn`, `send`, `upgrade`, `retire`, `query` and `advance_ms` is set.
 #[derive(Debug, Default, Deserialize)]
 #[serde(deny_unknown_fields, default)]
 struct Step {
     spawn: Option<String>,
     send: Option<String>,
+    upgrade: Option<String>,
+    retire: Option<String>,
     query: Option<String>,
     advance_ms: Option<u64>,
     module: Option<String>,
+    /// With `spawn`: the name of a process, or else of a key.
+    controller: Option<String>,
     sender: Option<String>,
     data: String,
     expect_output: Option<String>,
@@ -209,36 +215,69 @@ impl Runner {
     ) -> Result<(String, Option<Outcome>, Vec<FiredTimer>), StepError> {
         let sender = derive_public_key(step.sender.as_deref().unwrap_or(DEFAULT_SENDER));
         let data = self.expand_variables(&step.data)?;
-        let (action, name, outcome, timers) =
-            match (&step.spawn, &step.module, &step.send, &step.query, step.advance_ms) {
-                (Some(name), Some(module), None, None, None) => {
-                    let module = self.get_variable(&format!("module:{module}"))?.parse()?;
-                    let result = self.harness.spawn_process(sender, module, data)?;
-                    self.variables.insert(name.clone(), result.process.to_string());
-                    ("spawn", name, result.outcome, result.timers)
-                }
-                (None, None, Some(name), None, None) => {
-                    let result =
-                        self.harness.send_message(sender, self.get_process(name)?, data)?;
-                    ("send", name, result.outcome, result.timers)
-                }
-                (None, None, None, Some(name), None) => (
-                    "query",
-                    name,
-                    self.harness.query_process(self.get_process(name)?, data)?,
-                    Vec::new(),
-                ),
-                (None, None, None, None, Some(duration_ms)) => {
+        let names = [
+            ("spawn", &step.spawn),
+            ("send", &step.send),
+            ("upgrade", &step.upgrade),
+            ("retire", &step.retire),
+            ("query", &step.query),
+        ];
+        let mut calls = names.into_iter().filter_map(|(verb, name)| Some((verb, name.as_ref()?)));
+        let (verb, name) =
+            match (calls.next(), calls.next(), step.advance_ms) {
+                (Some(call), None, None) => call,
+                (None, _, Some(duration_ms)) => {
                     return Ok((format!("advance {duration_ms} ms"), None, Vec::new()));
                 }
-                _ => {
-                    return Err(
-                        "expected exactly one of spawn (with module), send, query and advance_ms"
-                            .into(),
-                    );
-                }
+                _ => return Err(
+                    "expected exactly one of spawn, send, upgrade, retire, query and advance_ms"
+                        .into(),
+                ),
             };
-        Ok((format!("{action} {name} {:?}", step.data), Some(outcome), timers))
+        let description = format!("{verb} {name} {:?}", step.data);
+        let module = step.module.as_ref().map(|module| self.get_module(module)).transpose()?;
+        let result = match (verb, module, &step.controller) {
+            ("spawn", Some(module), controller) => {
+                let controller = controller.as_ref().map(|name| {
+                    self.get_process(name).map_or_else(
+                        |_| Controller::Key(derive_public_key(name)),
+                        Controller::Process,
+                    )
+                });
+                let result = self.harness.spawn_with_parameters(
+                    Spawn { controller, ..Spawn::new(module, sender) },
+                    data,
+                )?;
+                self.variables.insert(name.clone(), result.process.to_string());
+                result
+            }
+            ("send", None, None) => {
+                self.harness.send_message(sender, self.get_process(name)?, data)?
+            }
+            ("upgrade", Some(module), None) => self.harness.send_action(
+                sender,
+                self.get_process(name)?,
+                Action::Upgrade(module),
+                data,
+            )?,
+            ("retire", None, None) => {
+                self.harness.send_action(sender, self.get_process(name)?, Action::Retire, data)?
+            }
+            ("query", None, None) => {
+                let outcome = self.harness.query_process(self.get_process(name)?, data)?;
+                return Ok((description, Some(outcome), Vec::new()));
+            }
+            _ => {
+                return Err(
+                    "exactly spawn and upgrade take a module, and only spawn a controller".into()
+                );
+            }
+        };
+        Ok((description, Some(result.outcome), result.timers))
+    }
+
+    fn get_module(&self, name: &str) -> Result<Hash, StepError> {
+        Ok(self.get_variable(&format!("module:{name}"))?.parse()?)
     }
 
     fn get_process(&self, name: &str) -> Result<ProcessId, StepError> {
@@ -293,6 +332,19 @@ mod tests {
             {send='a', data='timer 5000 echo fired'},
             {advance_ms=4, expect_output=''},
             {advance_ms=1, expect_output='fired'}";
+        assert_eq!(find_problem(steps), None);
+    }
+
+    #[test]
+    fn controller_upgrades_and_retires_a_process() {
+        let steps = "{spawn='c', module='m', controller='alice'},
+            {upgrade='c', module='m', expect_trap='not the controller'},
+            {upgrade='c', module='m', sender='alice', data='echo migrated', expect_output='migrated'},
+            {retire='c', sender='alice'},
+            {send='c', expect_trap='Retired'},
+            {spawn='d', module='m', controller='a'},
+            {send='a', data='retire ${d}'},
+            {query='d', expect_trap='Retired'}";
         assert_eq!(find_problem(steps), None);
     }
 

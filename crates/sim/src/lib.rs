@@ -8,6 +8,7 @@ mod dishonest;
 mod fault;
 mod host;
 mod layout;
+mod ledgers;
 mod network;
 mod oracle;
 mod scenario;

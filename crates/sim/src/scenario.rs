@@ -3,7 +3,10 @@
 use rand::RngExt;
 use veract_protocol::MILLISECOND;
 
-use crate::{Counters, Layout, Workload, World, fault::FaultGenerator, layout::choose_value};
+use crate::{
+    Counters, Layout, Workload, World, fault::FaultGenerator, layout::choose_value,
+    ledgers::Ledgers,
+};
 
 const MIN_CLIENT_MESSAGE_COUNT: usize = 1_000;
 const MIN_FAULT_COUNT: usize = 12;
@@ -33,6 +36,7 @@ pub fn run_scenario(seed: u64, layout: Layout) -> Report {
     let world = &mut World::new(seed, layout);
     world.client.submits_fraud_proofs = world.random.random();
     let mut workload = Workload::spawn_processes(world);
+    let mut ledgers = Ledgers::spawn_processes(world);
     let mut generator = FaultGenerator::new(world);
     let fault_count = world.random.random_range(MIN_FAULT_COUNT..=2 * MIN_FAULT_COUNT);
     let burst_size = MIN_CLIENT_MESSAGE_COUNT.div_ceil(fault_count * BURSTS_PER_FAULT);
@@ -42,6 +46,7 @@ pub fn run_scenario(seed: u64, layout: Layout) -> Report {
         world.probe_message(&messages[0]);
         world.submit_messages(messages);
         world.send_expiring_message(workload.stress[burst_index % workload.stress.len()]);
+        ledgers.submit_commands(world);
         if burst_index == LARGE_BURST_INDEX && seed % LARGE_BURST_PERIOD == LARGE_BURST_PERIOD / 2 {
             let target = workload.stress[0];
             let messages: Vec<_> =
@@ -69,6 +74,7 @@ pub fn run_scenario(seed: u64, layout: Layout) -> Report {
     world.submit_messages(probes.into_iter().chain([bid]));
     world.heal_and_verify();
     workload.check_market(world);
+    ledgers.check_funds(world);
     world.add_count("sim_virtual_milliseconds", world.now() / MILLISECOND);
     Report {
         fingerprint: world.compute_fingerprint(),

@@ -2,11 +2,11 @@
 
 use std::{cell::RefCell, collections::BTreeMap, sync::Arc};
 
-use veract_examples::{AUCTION, CHAIN, ESCROW, ExampleModule, PRICE_BOT, STRESS};
+use veract_examples::{AUCTION, CHAIN, ESCROW, ExampleModule, LEDGER, PRICE_BOT, STRESS};
 use veract_protocol::Parameters;
 use veract_vm::Vm;
 
-pub static MODULES: [&ExampleModule; 5] = [&AUCTION, &CHAIN, &ESCROW, &PRICE_BOT, &STRESS];
+pub static MODULES: [&ExampleModule; 6] = [&AUCTION, &CHAIN, &ESCROW, &LEDGER, &PRICE_BOT, &STRESS];
 
 #[derive(Clone)]
 pub struct VirtualMachines {

@@ -12,7 +12,7 @@ use veract_protocol::{
 use crate::{World, layout::choose_value};
 
 /// Longer than any run, so that every message must get a slot.
-const MESSAGE_TTL: u64 = 500 * SECOND;
+pub(crate) const MESSAGE_TTL: u64 = 500 * SECOND;
 const PROCESSES_PER_KIND: u64 = 4;
 
 pub struct Workload {

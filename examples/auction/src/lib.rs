@@ -16,7 +16,7 @@ use veract_example_messages::escrow::{Account, EscrowMessage};
 use veract_example_messages::guest::{Market, send_encoded};
 use veract_example_messages::price_bot::BotMessage;
 use veract_example_messages::{ProcessBytes, STATUS_QUERY, decode_payload, encode_payload};
-use veract_guest::{Context, Process, Result, bail, ensure, export_process};
+use veract_guest::{Context, Process, Reply, Result, bail, ensure, export_process};
 
 use crate::history::History;
 
@@ -76,6 +76,15 @@ impl Process for Auction {
             context.set_timer(context.timestamp_us + CLOSE_TIMEOUT_US);
         } else {
             self.pay_seller(context);
+        }
+        Ok(())
+    }
+
+    /// Only the seller's `Credit` requests a reply, and only if it fails.
+    fn handle_reply(&mut self, context: &Context, _reply: Reply) -> Result {
+        if let Some(PlacedBid { escrow, amount, .. }) = self.status.leader.take() {
+            send_encoded(context, escrow, EscrowMessage::Refund { amount, listing: self.listing });
+            context.write_output("refunded");
         }
         Ok(())
     }
@@ -202,6 +211,7 @@ impl Auction {
     }
 
     /// Runs once. The debit and the credit share an outbox, so both are delivered exactly once.
+    /// If the seller's agent is missing or refuses the credit, the lot stays unsold and the winner is refunded.
     fn pay_seller(&mut self, context: &Context) {
         self.status.phase = Phase::Closed;
         if let Some(PlacedBid { escrow, amount, .. }) = self.status.leader {
@@ -211,6 +221,7 @@ impl Auction {
                 self.listing.seller,
                 EscrowMessage::Credit { amount, listing: self.listing },
             );
+            context.request_failure_reply([]);
         }
     }
 

@@ -59,6 +59,11 @@ impl Process for Escrow {
                 self.status.available += u128::from(amount);
                 self.status.earned += u128::from(amount);
             }
+            EscrowMessage::Refund { amount, listing } => {
+                self.market.authenticate_auction(sender, listing)?;
+                self.status.available += u128::from(amount);
+                self.status.spent -= u128::from(amount);
+            }
             EscrowMessage::Valuation { index } => {
                 self.status.last_valuation = index;
                 self.status.valuation_count += 1;

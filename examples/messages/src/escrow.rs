@@ -38,6 +38,8 @@ pub enum EscrowMessage {
     BidderNotice { leading: bool },
     /// The price of the participant's lot after a bid. Advisory.
     SellerNotice { price: u64 },
+    /// Undoes a `Capture` whose `Credit` failed. The sender must be the auction of `listing`.
+    Refund { amount: u64, listing: Listing },
 }
 
 /// The answer to [`crate::STATUS_QUERY`]. Totals are `u128`, so sums of amounts cannot overflow.
@@ -46,7 +48,7 @@ pub struct EscrowStatus {
     pub available: u128,
     /// The sum of all holds.
     pub held: u128,
-    /// The sum of all captures.
+    /// The sum of all captures that were not refunded.
     pub spent: u128,
     /// The sum of all credits.
     pub earned: u128,

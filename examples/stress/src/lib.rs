@@ -16,6 +16,12 @@
 //! | `dirty COUNT` | Changes `COUNT` pseudorandom 1 KiB blocks of that state. |
 //! | `timer DELAY_US TEXT` | Runs the command `TEXT` after the delay. |
 //! | `clear-timer` | Cancels the timer. |
+//! | `start-timers COUNT DELAY_US TEXT` | Starts `COUNT` further timers, 1 µs apart. Each outputs its index and runs `TEXT`. |
+//! | `event TAG TEXT` | Emits an event. |
+//! | `spawn-controlled MODULE TEXT` | Spawns a child that this process controls, and outputs its id. |
+//! | `upgrade PROCESS MODULE TEXT` | Upgrades it. A migration runs the commands `TEXT`. |
+//! | `set-controller PROCESS CONTROLLER`, `retire PROCESS` | `CONTROLLER` is a key, a process or `none`. |
+//! | `request-reply` | Makes this process output the outcome of its preceding message. |
 //! | `spawn MODULE SHARD TEXT` | Spawns a child and outputs its id. `SHARD` is a number or `inherit`. |
 //! | `trap TEXT` | Panics with `TEXT`, which rolls back the preceding commands. |
 //!
@@ -25,7 +31,10 @@
 use std::hint::black_box;
 use std::str::FromStr;
 
-use veract_guest::{Context, Process, ProcessId, Result, bail, ensure, export_process};
+use veract_guest::{
+    Context, Process, ProcessId, Reply, Result, Sender, StateReader, StateWriter, bail, ensure,
+    export_process,
+};
 
 /// 1 KiB of state.
 type Block = [u64; 128];
@@ -60,6 +69,49 @@ impl Process for Stress {
         self.timer_count += 1;
         let command = std::mem::take(&mut self.timer_command);
         self.run_commands(context, &command)
+    }
+
+    fn handle_timer_message(&mut self, context: &Context, payload: &[u8]) -> Result {
+        self.timer_count += 1;
+        let mut arguments = Arguments(str::from_utf8(payload)?);
+        context.write_output(arguments.take_word());
+        self.run_command(context, arguments)
+    }
+
+    fn handle_reply(&mut self, context: &Context, reply: Reply) -> Result {
+        context.write_output(format!("{:?} ", reply.failure));
+        context.write_output(reply.output);
+        Ok(())
+    }
+
+    fn export_state(&self, writer: &mut StateWriter) -> Result {
+        let header =
+            [self.message_count, self.timer_count, self.checksum, self.blocks.len() as u64];
+        writer.write_bytes(header.map(u64::to_le_bytes).as_flattened())?;
+        for block in &self.blocks {
+            writer.write_bytes(block.map(u64::to_le_bytes).as_flattened())?;
+        }
+        writer.write_bytes(self.timer_command.as_bytes())
+    }
+
+    fn migrate(context: &Context, reader: &mut StateReader, payload: &[u8]) -> Result<Self> {
+        let [message_count, timer_count, checksum, block_count] = read_words(reader)?;
+        let mut blocks = Vec::new();
+        blocks.try_reserve_exact(block_count.try_into()?)?;
+        for _ in 0..block_count {
+            blocks.push(read_words(reader)?);
+        }
+        let mut command = vec![0; reader.remaining_bytes()];
+        reader.read_bytes(&mut command)?;
+        let mut process = Self {
+            message_count,
+            timer_count,
+            checksum,
+            timer_command: command.try_into()?,
+            blocks,
+        };
+        process.run_commands(context, str::from_utf8(payload)?)?;
+        Ok(process)
     }
 
     fn handle_query(&self, context: &Context, _payload: &[u8]) -> Result {
@@ -112,6 +164,21 @@ impl Stress {
                 self.timer_command = arguments.0.to_owned();
             }
             "clear-timer" => context.clear_timer(),
+            "start-timers" => start_timers(context, arguments)?,
+            "event" => context.emit_event(arguments.take_word(), arguments.0),
+            "spawn-controlled" => {
+                let (module, shard) = (arguments.take_value("MODULE")?, context.process.shard());
+                context.write_output(
+                    context.spawn_controlled_process(module, shard, arguments.0).to_string(),
+                );
+            }
+            "upgrade" => {
+                let target = arguments.take_process(context)?;
+                context.upgrade_process(target, arguments.take_value("MODULE")?, arguments.0);
+            }
+            "set-controller" => set_controller(context, arguments)?,
+            "retire" => context.retire_process(arguments.take_process(context)?),
+            "request-reply" => context.request_reply("", u64::MAX),
             "spawn" => spawn_child(context, arguments)?,
             "trap" => panic!("{}", arguments.0),
             name => bail!("unknown command {name:.40}"),
@@ -154,6 +221,32 @@ fn relay_message(context: &Context, mut arguments: Arguments) -> Result {
         context.send_message(target, format!("relay {hop_count} {} {target}", arguments.0));
     }
     Ok(())
+}
+
+fn start_timers(context: &Context, mut arguments: Arguments) -> Result {
+    let count: u64 = arguments.take_value("COUNT")?;
+    let first_wake_time = context.timestamp_us.saturating_add(arguments.take_value("DELAY_US")?);
+    for index in 0..count {
+        context
+            .start_timer(first_wake_time.saturating_add(index), format!("{index} {}", arguments.0));
+    }
+    Ok(())
+}
+
+fn set_controller(context: &Context, mut arguments: Arguments) -> Result {
+    let target = arguments.take_process(context)?;
+    let controller = match arguments.take_word() {
+        "none" => Sender::None,
+        id => id.parse().map(Sender::Key).or_else(|_| id.parse().map(Sender::Process))?,
+    };
+    context.set_controller(target, controller);
+    Ok(())
+}
+
+fn read_words<const COUNT: usize>(reader: &mut StateReader) -> Result<[u64; COUNT]> {
+    let mut words = [[0; 8]; COUNT];
+    reader.read_bytes(words.as_flattened_mut())?;
+    Ok(words.map(u64::from_le_bytes))
 }
 
 fn spawn_child(context: &Context, mut arguments: Arguments) -> Result {

@@ -1,9 +1,12 @@
-//! The raw guest ABI, version 1.
+//! The raw guest ABI, version 2.
 
 pub const KIND_INIT: u32 = 0;
 pub const KIND_MESSAGE: u32 = 1;
 pub const KIND_TIMER: u32 = 2;
 pub const KIND_QUERY: u32 = 3;
+pub const KIND_EXPORT: u32 = 4;
+pub const KIND_MIGRATE: u32 = 5;
+pub const KIND_REPLY: u32 = 6;
 
 pub const SENDER_KEY: u8 = 1;
 pub const SENDER_PROCESS: u8 = 2;
@@ -41,6 +44,21 @@ unsafe extern "C" {
         length: usize,
         child: *mut [u8; 24],
     );
+    pub fn spawn_controlled(
+        module: *const [u8; 32],
+        shard: i32,
+        pointer: *const u8,
+        length: usize,
+        child: *mut [u8; 24],
+    );
+    pub fn control(target: *const [u8; 24], pointer: *const u8, length: usize);
+    pub fn request_reply(is_failure_only: u32, pointer: *const u8, length: usize);
+    pub fn emit_event(tag: *const u8, tag_length: usize, pointer: *const u8, length: usize);
+    pub fn start_timer(wake_time_us: u64, pointer: *const u8, length: usize, id: *mut [u8; 16]);
+    pub fn cancel_timer(id: *const [u8; 16], was_pending: *mut u8);
+    pub fn write_state(pointer: *const u8, length: usize);
+    pub fn read_state_size(size: *mut u32);
+    pub fn read_state(offset: usize, pointer: *mut u8, length: usize);
     pub safe fn set_timer(wake_time_us: u64);
     pub fn write_output(pointer: *const u8, length: usize);
 }

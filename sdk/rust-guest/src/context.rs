@@ -62,15 +62,22 @@ impl Context {
         call_spawn(module, shard.into(), payload.as_ref())
     }
 
-    /// Sets the process's only timer to `wake_time_us`, in microseconds since the Unix epoch.
+    /// Sets the process's default timer to `wake_time_us`, in microseconds since the Unix epoch.
     pub fn set_timer(&self, wake_time_us: u64) {
         // The ABI reserves 0 for clearing the timer.
         abi::set_timer(wake_time_us.max(1));
     }
 
-    /// Cancels the timer, if one is set.
+    /// Cancels the default timer, if it is set.
     pub fn clear_timer(&self) {
         abi::set_timer(0);
+    }
+
+    /// Adds an event to the result. `tag` has 1 to 64 visible ASCII characters.
+    pub fn emit_event(&self, tag: &str, data: impl AsRef<[u8]>) {
+        let data = data.as_ref();
+        // SAFETY: the host only reads the two ranges, which are live for the call.
+        unsafe { abi::emit_event(tag.as_ptr(), tag.len(), data.as_ptr(), data.len()) }
     }
 
     /// Appends `bytes` to the output of the result or query answer.

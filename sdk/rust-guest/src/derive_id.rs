@@ -8,7 +8,7 @@ const PROCESS_ID_DOMAIN: u8 = 3;
 const CREATOR_KEY_TAG: u8 = 0;
 const VM_VERSION: u8 = 1;
 
-/// Everything that the id of a client-spawned process commits to.
+/// Everything that the id of a client-spawned, immutable process commits to.
 #[derive(Debug, Clone, Copy)]
 pub struct SpawnParameters<'a> {
     pub shard: u16,

@@ -9,6 +9,7 @@ macro_rules! define_id {
     ($(#[$attribute:meta])* $name:ident, $length:literal) => {
         $(#[$attribute])*
         #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        #[cfg_attr(feature = "serde", derive(serde::Serialize, serde::Deserialize))]
         pub struct $name(pub [u8; $length]);
 
         impl From<[u8; $length]> for $name {
@@ -57,15 +58,28 @@ define_id!(
     32
 );
 
+define_id!(
+    /// A timer of [`crate::Context::start_timer`].
+    TimerId,
+    16
+);
+
 impl ProcessId {
     /// The shard that the process belongs to.
     pub fn shard(&self) -> u16 {
         u16::from_be_bytes([self.0[0], self.0[1]])
     }
+
+    /// Whether the id proves that the process's code never changes. The id of a process that was
+    /// spawned with a controller never does, and neither does one immutable id in 65,536.
+    pub fn is_immutable(&self) -> bool {
+        self.0[2..4] != [0xc0, 0xde]
+    }
 }
 
 /// The origin of an entry. The network authenticates it before the entry gets a slot.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[cfg_attr(feature = "serde", derive(serde::Serialize, serde::Deserialize))]
 pub enum Sender {
     /// A timer or a query.
     None,

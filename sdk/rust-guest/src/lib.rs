@@ -2,7 +2,7 @@
 //!
 //! Implement [`Process`] for the type that holds the state, pass it to [`export_process!`], and
 //! build the crate as a `cdylib` for `wasm32-unknown-unknown`. The state is the module's linear
-//! memory, so it needs no serialization.
+//! memory, so only an upgrade serializes it.
 //!
 //! ```no_run
 //! use veract_guest::{Context, Process, Result, export_process};
@@ -31,18 +31,24 @@ mod abi;
 #[cfg(all(feature = "allocator", target_arch = "wasm32"))]
 mod allocator;
 mod context;
+mod control;
 #[cfg(feature = "derive-id")]
 mod derive_id;
 mod error;
 mod ids;
+mod replies;
 #[doc(hidden)]
 pub mod runtime;
+mod timers;
+mod upgrade;
 
 pub use context::Context;
 #[cfg(feature = "derive-id")]
 pub use derive_id::SpawnParameters;
 pub use error::{Error, Result};
-pub use ids::{ModuleHash, ProcessId, PublicKey, Sender};
+pub use ids::{ModuleHash, ProcessId, PublicKey, Sender, TimerId};
+pub use replies::{Failure, Reply};
+pub use upgrade::{StateReader, StateWriter};
 
 /// The state and handlers of a process. Each call is one atomic transaction.
 pub trait Process: Sized {
@@ -62,6 +68,33 @@ pub trait Process: Sized {
     /// Answers a query through [`Context::write_output`]. A query takes no slot.
     fn handle_query(&self, _context: &Context, _payload: &[u8]) -> Result {
         bail!("this process does not handle queries")
+    }
+
+    /// Handles a timer of [`Context::start_timer`]. If it fails, that timer alone is lost.
+    fn handle_timer_message(&mut self, _context: &Context, _payload: &[u8]) -> Result {
+        bail!("this process does not implement handle_timer_message")
+    }
+
+    /// Handles the reply to [`Context::send_with_failure_reply`] or [`Context::send_request`].
+    fn handle_reply(&mut self, _context: &Context, _reply: Reply) -> Result {
+        bail!("this process does not implement handle_reply")
+    }
+
+    /// Handles the timeout of [`Context::send_request`]. The request may still succeed, and its
+    /// reply still arrives, so undo nothing here that the target may yet do.
+    fn handle_timeout(&mut self, _context: &Context, _attachment: &[u8]) -> Result {
+        Ok(())
+    }
+
+    /// Writes the state for the next module's [`Self::migrate`]. Without it, no upgrade succeeds.
+    fn export_state(&self, _writer: &mut StateWriter) -> Result {
+        bail!("this process does not implement export_state")
+    }
+
+    /// Creates the state in an upgrade, instead of [`Self::init`]. `payload` is the upgrade's. If
+    /// this fails, the old module and state stay.
+    fn migrate(_context: &Context, _reader: &mut StateReader, _payload: &[u8]) -> Result<Self> {
+        bail!("this process does not implement migrate")
     }
 }
 

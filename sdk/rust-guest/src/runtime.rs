@@ -2,7 +2,7 @@
 
 use std::mem::MaybeUninit;
 
-use crate::{Context, Process, Result, abi, bail};
+use crate::{Context, Process, Result, abi, bail, replies, timers, upgrade};
 
 /// Payloads up to this size are read onto the stack. The top of the stack is written by every
 /// call anyway, whereas an allocation would dirty two more memory chunks.
@@ -35,11 +35,15 @@ fn run_handler<P: Process>(
     payload: &[u8],
 ) -> Result {
     match (kind, state) {
-        (abi::KIND_INIT, state) => initialize_state(state, context, payload),
+        (abi::KIND_INIT | abi::KIND_MIGRATE, state) => {
+            initialize_state(state, kind, context, payload)
+        }
         (_, None) => bail!("the process has no state because its init handler failed"),
         (abi::KIND_MESSAGE, Some(process)) => process.handle_message(context, payload),
-        (abi::KIND_TIMER, Some(process)) => process.handle_timer(context),
+        (abi::KIND_TIMER, Some(process)) => timers::dispatch_timer(process, context, payload),
         (abi::KIND_QUERY, Some(process)) => process.handle_query(context, payload),
+        (abi::KIND_EXPORT, Some(process)) => upgrade::export_state(process),
+        (abi::KIND_REPLY, Some(process)) => replies::dispatch_reply(process, context, payload),
         _ => bail!("unknown call kind {kind}"),
     }
 }
@@ -48,12 +52,16 @@ fn run_handler<P: Process>(
 #[inline(never)]
 fn initialize_state<P: Process>(
     state: &mut Option<P>,
+    kind: u32,
     context: &Context,
     payload: &[u8],
 ) -> Result {
     // The hook is part of the linear memory, so it persists for all later calls.
     std::panic::set_hook(Box::new(|panic| abort_with_text(&panic.to_string())));
-    *state = Some(P::init(context, payload)?);
+    *state = Some(match kind {
+        abi::KIND_INIT => P::init(context, payload)?,
+        _ => upgrade::migrate_state(context, payload)?,
+    });
     Ok(())
 }
 

@@ -13,7 +13,16 @@ const BID_TAG = 0;
 /** The message variants of each module, in tag order. */
 const MESSAGE_NAMES: Partial<Record<string, string[]>> = {
   auction: ["Bid", "Quote", "Reserved", "Declined", "Released"],
-  escrow: ["Reserve", "Release", "Capture", "Credit", "Valuation", "BidderNotice", "SellerNotice"],
+  escrow: [
+    "Reserve",
+    "Release",
+    "Capture",
+    "Credit",
+    "Valuation",
+    "BidderNotice",
+    "SellerNotice",
+    "Refund",
+  ],
   "price-bot": ["QuoteRequest", "PriceUpdate", "IndexUpdate"],
 };
 

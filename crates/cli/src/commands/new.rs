@@ -24,8 +24,9 @@ const TEMPLATE_FILES: &[(&str, &str)] = embed_files!(
 /// A project gets a copy of the SDK, so that it needs no checkout and matches this binary's ABI.
 const SDK_FILES: &[(&str, &str)] = embed_files!(
     "../../../../sdk/rust-guest/", "", "vendor/veract-guest/":
-    "Cargo.toml", "src/abi.rs", "src/allocator.rs", "src/context.rs", "src/derive_id.rs",
-    "src/error.rs", "src/ids.rs", "src/lib.rs", "src/runtime.rs"
+    "Cargo.toml", "src/abi.rs", "src/allocator.rs", "src/context.rs", "src/control.rs",
+    "src/derive_id.rs", "src/error.rs", "src/ids.rs", "src/lib.rs", "src/replies.rs",
+    "src/runtime.rs", "src/timers.rs", "src/upgrade.rs"
 );
 
 /// Create a Rust project for a new process

@@ -9,6 +9,7 @@ mod invalid_input;
 mod refusals;
 mod scale;
 mod timer_outcomes;
+mod upgrades;
 mod verification;
 
 use std::path::Path;

@@ -2,6 +2,7 @@
 
 mod authorization;
 mod chain;
+mod ledger;
 mod market;
 mod stress;
 mod support;

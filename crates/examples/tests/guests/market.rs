@@ -183,3 +183,22 @@ fn checker_reports_each_kind_of_violation() {
     };
     assert_eq!([(1, 100), (2, 100), (1, 101)].map(is_valid), [true, false, false]);
 }
+
+#[test]
+fn winner_is_refunded_if_the_seller_is_missing_or_refuses_the_credit() {
+    let mut test = TestMarket::new();
+    let (bot, deadline) =
+        (test.market.bots[1].process, Some(test.harness.time() + AUCTION_DURATION_US));
+    for seller in [veract_protocol::ProcessId([0; 24]), bot] {
+        test.market.add_auction(veract_protocol::ShardId(0), seller, bot, deadline);
+        execute_spawn(&mut test.harness, &test.market.auctions.last().unwrap().spawn);
+        test.submit_bid(ALICE, test.market.auctions.len() - 1, 300);
+    }
+    test.harness.deliver_all().unwrap();
+    assert_eq!(test.take_snapshot().escrows[ALICE].held, 600);
+    test.harness.advance_time(AUCTION_DURATION_US).unwrap();
+    let snapshot = test.take_snapshot();
+    let escrow = &snapshot.escrows[ALICE];
+    assert_eq!((escrow.available, escrow.held, escrow.spent), (BALANCE.into(), 0, 0));
+    assert!(snapshot.auctions.iter().all(|auction| auction.leader.is_none()));
+}

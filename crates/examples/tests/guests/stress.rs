@@ -93,3 +93,51 @@ fn spawn_returns_the_id_of_a_child_in_the_chosen_shard() {
         assert_eq!(child.outcome.output, "started");
     }
 }
+
+#[test]
+fn process_upgrades_hands_on_and_retires_the_children_that_it_controls() {
+    let (mut harness, key) = (create_harness(&[&STRESS]), derive_public_key("owner"));
+    let (module, parent) =
+        (STRESS.hash(), harness.spawn_process(key, STRESS.hash(), "").unwrap().process);
+    // Returns the output of the last message of the cascade.
+    let mut run_commands = |commands: String| {
+        let result = harness.send_message(key, parent, commands).unwrap();
+        let reply =
+            harness.deliver_all().unwrap().pop().filter(|last| last.result.process == parent);
+        String::from_utf8(reply.map_or(result, |reply| reply.result).outcome.output.to_vec())
+            .unwrap()
+    };
+    let [first, second, third] =
+        [(); 3].map(|()| run_commands(format!("spawn-controlled {module} grow 3")));
+    for (command, expected) in [
+        (format!("upgrade {first} {module} echo migrated"), "None migrated"),
+        (
+            format!("upgrade {first} {module} unknown"),
+            "Some(Aborted) migration: unknown command unknown",
+        ),
+        (format!("set-controller {first} {key}"), "None "),
+        (format!("retire {first}"), "Some(Unauthorized) the sender is not the controller"),
+        (format!("set-controller {second} none"), "None "),
+        (format!("retire {second}"), "Some(Unauthorized) the process is immutable"),
+        (format!("set-controller {third} {parent}"), "None "),
+        (format!("retire {third}"), "None "),
+        (format!("send {third} echo"), "Some(Retired) "),
+    ] {
+        assert_eq!(run_commands(format!("{command}; request-reply")), expected, "{command}");
+    }
+}
+
+#[test]
+fn hundred_thousand_timers_fire_once_each_and_in_order() {
+    let (mut harness, key) = (create_harness(&[&STRESS]), derive_public_key("owner"));
+    harness.spawn_process(key, STRESS.hash(), "start-timers 100000 1000").unwrap();
+    // The first half is overdue and fires in batches, and the second half fires one by one.
+    harness.skip_time(51_000);
+    let executions = harness.advance_time(1_000_000).unwrap();
+    let timers = executions.iter().flat_map(|execution| &execution.result.timers);
+    assert!(
+        timers
+            .map(|timer| timer.outcome.output.clone())
+            .eq((0..100_000).map(|index| index.to_string()))
+    );
+}

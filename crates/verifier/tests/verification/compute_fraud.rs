@@ -22,7 +22,11 @@ pub fn build_network() -> (Network, ProcessId) {
     (network, process)
 }
 
-fn attest_value<T: Attestable + Clone>(network: &Network, unit: NodeId, value: T) -> Cosigned<T> {
+pub fn attest_value<T: Attestable + Clone>(
+    network: &Network,
+    unit: NodeId,
+    value: T,
+) -> Cosigned<T> {
     Cosigned::from_batch(&Attested::sign(&network.chain.get_identity(unit), vec![value; 3]), |_| {
         true
     })

@@ -15,6 +15,7 @@ mod premises;
 mod protocol_vectors;
 mod replay;
 mod scheduler_fraud;
+mod upgrades;
 
 /// Asserts that `result` is an error whose text contains `expected`.
 #[track_caller]

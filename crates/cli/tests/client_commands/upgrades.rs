@@ -1,0 +1,62 @@
+//! `upgrade`, `set-controller` and `retire`, and the same calls of the Rust client.
+
+use serde_json::json;
+use veract_examples::COUNTER;
+use veract_protocol::{Controller, Status};
+
+use crate::Fixture;
+
+#[tokio::test]
+async fn only_the_controller_changes_a_process_and_failures_change_nothing() {
+    let fixture = Fixture::start();
+    let immutable = fixture.run_text(&["spawn", "example:counter"]);
+    fixture.assert_failure(
+        &["upgrade", immutable.trim(), "example:counter"],
+        1,
+        "the process is immutable",
+    );
+    fixture.assert_failure(
+        &["spawn", "example:counter", "--controller", "me"],
+        2,
+        "expected self, none",
+    );
+
+    let process = fixture.run_text(&["spawn", "example:counter", "--controller", "self"]);
+    let process = process.trim();
+    fixture.run_text(&["send", process, "--data", "one"]);
+    fixture.assert_failure(
+        &["upgrade", process, "example:chain"],
+        1,
+        "migration: this process does not implement migrate",
+    );
+    assert_eq!(fixture.run_json(&["upgrade", process, "example:counter"])["slot"], 4);
+    assert_eq!(fixture.run_text(&["query", process]), "1\n");
+
+    let (client, key, id) = (&fixture.client, &fixture.key, process.parse().unwrap());
+    assert_eq!(client.retire_process(key, id).await.unwrap().outcome.status, Status::Unauthorized);
+    fixture.run_text(&["set-controller", process, &key.public_key().to_string()]);
+    fixture.assert_failure(&["retire", process], 1, "the sender is not the controller");
+    let unknown =
+        client.upgrade_process(key, id, veract_protocol::Hash::ZERO, "").await.unwrap_err();
+    assert!(unknown.to_string().contains("module"), "{unknown}");
+    assert_eq!(client.upgrade_process(key, id, COUNTER.hash(), "").await.unwrap().slot, 8);
+    let report = fixture.run_json(&["verify", process]);
+    assert_eq!(
+        json!([report["upgrades"][0]["slot"], report["upgrades"][1]["slot"], report["controller"]]),
+        json!([4, 8, key.public_key()])
+    );
+    assert!(fixture.run_text(&["log", process]).contains("upgrade to module"));
+
+    let owner = fixture.run_json(&["log", process, "--to", "1"])["controller"]
+        .as_str()
+        .unwrap()
+        .parse::<Controller>();
+    assert!(!client.set_controller(key, id, owner.ok()).await.unwrap().has_failure());
+    fixture.run_text(&["retire", process]);
+    assert_eq!(
+        fixture.run_json(&["send", process, "--data", "two", "--wait"])["status"],
+        "retired"
+    );
+    assert_eq!(fixture.run_text(&["query", process, "--slot", "4"]), "1\n");
+    assert_eq!(fixture.run_json(&["verify", process])["retired"], true);
+}

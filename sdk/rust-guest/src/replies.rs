@@ -1,0 +1,145 @@
+//! Failure replies, and requests with a timeout.
+//!
+//! The host repeats an attachment in its reply, so a sender keeps no table of open requests. The
+//! SDK's first byte of an attachment says whether the id of a timeout timer follows.
+
+use std::fmt;
+
+use crate::timers::{TIMEOUT_TAG, start_tagged_timer};
+use crate::{Context, Process, ProcessId, Result, TimerId, abi};
+
+const WITHOUT_TIMER: u8 = 0;
+const WITH_TIMER: u8 = 1;
+
+/// Why a message had no effect.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[non_exhaustive]
+pub enum Failure {
+    /// The handler returned an error or panicked. The output holds its text.
+    Aborted,
+    Trapped,
+    OutOfFuel,
+    StackOverflow,
+    LimitExceeded,
+    /// No process has the target's id.
+    NotSpawned,
+    AlreadySpawned,
+    ModuleMissing,
+    /// This process is not the target's controller.
+    Unauthorized,
+    NotUpgradable,
+    Retired,
+}
+
+impl Failure {
+    /// Returns `None` for a success.
+    fn from_status(status: u8) -> Option<Self> {
+        use Failure::*;
+        const FAILURES: [Failure; 11] = [
+            Aborted,
+            Trapped,
+            OutOfFuel,
+            StackOverflow,
+            LimitExceeded,
+            NotSpawned,
+            AlreadySpawned,
+            ModuleMissing,
+            Unauthorized,
+            NotUpgradable,
+            Retired,
+        ];
+        Some(*FAILURES.get(usize::from(status.checked_sub(1)?)).unwrap_or(&Trapped))
+    }
+}
+
+impl fmt::Display for Failure {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Debug::fmt(self, formatter)
+    }
+}
+
+/// The outcome of a message that this process sent. The network produces it, exactly once, so no
+/// process can forge one. [`Context::sender`] is the message's target.
+#[derive(Debug, Clone, Copy)]
+#[non_exhaustive]
+pub struct Reply<'a> {
+    /// The attachment of the request.
+    pub attachment: &'a [u8],
+    /// `None` if the message succeeded.
+    pub failure: Option<Failure>,
+    /// What the target's handler output, or the text of its failure.
+    pub output: &'a [u8],
+    /// Whether the timeout has fired.
+    pub is_late: bool,
+}
+
+impl Context {
+    /// Like [`Self::send_message`], and calls [`Process::handle_reply`] with `attachment`, of up to
+    /// 1,000 bytes, if the message fails or finds no process.
+    pub fn send_with_failure_reply(
+        &self,
+        target: impl Into<ProcessId>,
+        payload: impl AsRef<[u8]>,
+        attachment: impl AsRef<[u8]>,
+    ) {
+        self.send_message(target, payload);
+        self.request_failure_reply(attachment);
+    }
+
+    /// Like [`Self::send_message`], and calls [`Process::handle_reply`] with the outcome, whatever it
+    /// is. If that takes `timeout_us` or longer, [`Process::handle_timeout`] is called first.
+    pub fn send_request(
+        &self,
+        target: impl Into<ProcessId>,
+        payload: impl AsRef<[u8]>,
+        attachment: impl AsRef<[u8]>,
+        timeout_us: u64,
+    ) {
+        self.send_message(target, payload);
+        self.request_reply(attachment, timeout_us);
+    }
+
+    /// Gives the last message, spawn or upgrade of this handler the reply of [`Self::send_with_failure_reply`].
+    pub fn request_failure_reply(&self, attachment: impl AsRef<[u8]>) {
+        call_request_reply(true, &[&[WITHOUT_TIMER], attachment.as_ref()].concat());
+    }
+
+    /// Gives the last message, spawn or upgrade of this handler the reply of [`Self::send_request`].
+    pub fn request_reply(&self, attachment: impl AsRef<[u8]>, timeout_us: u64) {
+        let (attachment, deadline_us) =
+            (attachment.as_ref(), self.timestamp_us.saturating_add(timeout_us));
+        let timer = start_tagged_timer(deadline_us, TIMEOUT_TAG, attachment);
+        call_request_reply(false, &[&[WITH_TIMER], &timer.0[..], attachment].concat());
+    }
+}
+
+fn call_request_reply(is_failure_only: bool, bytes: &[u8]) {
+    // SAFETY: the host only reads the range, which is live for the call.
+    unsafe { abi::request_reply(is_failure_only.into(), bytes.as_ptr(), bytes.len()) }
+}
+
+fn decode_reply<'a>(context: &Context, payload: &'a [u8]) -> Option<Reply<'a>> {
+    let (status, rest) = payload.split_first()?;
+    let (length, rest) = rest.split_first_chunk()?;
+    let (attachment, output) = rest.split_at_checked(u32::from_le_bytes(*length) as usize)?;
+    let (attachment, is_late) = match attachment.split_first()? {
+        (&WITH_TIMER, rest) => {
+            let (timer, attachment) = rest.split_first_chunk()?;
+            (attachment, !context.cancel_timer(TimerId(*timer)))
+        }
+        (_, attachment) => (attachment, false),
+    };
+    Some(Reply { attachment, failure: Failure::from_status(*status), output, is_late })
+}
+
+// Not inlined, so that it adds nothing to the stack frame of an ordinary message.
+#[inline(never)]
+pub(crate) fn dispatch_reply(
+    process: &mut impl Process,
+    context: &Context,
+    payload: &[u8],
+) -> Result {
+    let reply =
+        decode_reply(context, payload).ok_or("the reply's attachment is not from this SDK")?;
+    process.handle_reply(context, reply)
+}

@@ -1,0 +1,60 @@
+import assert from "node:assert/strict";
+import { after, test } from "node:test";
+import {
+  decodeText,
+  hashObject,
+  isImmutable,
+  SecretKey,
+  verifyCascade,
+  verifyProcess,
+} from "@veract/sdk";
+import { TestCluster } from "../support/cluster.js";
+import { readModule } from "../support/fixtures.js";
+
+const cluster = await TestCluster.start();
+after(() => cluster.stop());
+const client = await cluster.connectClient();
+const [key, successor] = [SecretKey.generate(), SecretKey.generate()];
+
+test("a ledger refunds a failed transfer, is upgraded and retired, and replay agrees", async () => {
+  const module = await readModule("ledger");
+  const { process } = await client.spawnProcess(key, module, { controller: key.publicKey });
+  assert.equal(isImmutable(process), false);
+  await client.settleMessage(key, process, "mint alice 100");
+  await client.settleMessage(key, process, "lock alice 5 600000000");
+  const transfer = await client.settleMessage(
+    key,
+    process,
+    `transfer alice 30 ${"00".repeat(24)} bob 600000000`,
+  );
+  assert.deepEqual(
+    transfer.messages.map(({ result }) => [result?.outcome.status, result?.events[0]?.tag]),
+    [
+      ["success", "debit"],
+      ["not_spawned", undefined],
+      ["success", "credit"],
+    ],
+  );
+  assert.equal((await verifyCascade(client, transfer.entry.messageId)).messageCount, 3);
+
+  assert.equal(
+    (await client.upgradeProcess(successor, process, module)).outcome.status,
+    "unauthorized",
+  );
+  await client.setController(key, process, successor.publicKey);
+  // An empty custom section gives the same code another hash.
+  const next = Uint8Array.from([...module, 0, 1, 0]);
+  const { entry } = await client.upgradeProcess(successor, process, next);
+  assert.equal(decodeText((await client.runQuery(process, "alice")).outcome.output), "95");
+  const upgrade = {
+    slot: entry.slot,
+    previousModule: hashObject(module),
+    module: hashObject(next),
+  };
+  for (const level of ["full", "segment"] as const) {
+    const { upgrades, controller } = await verifyProcess(client, process, { level });
+    assert.deepEqual([upgrades, controller], [[upgrade], successor.publicKey]);
+  }
+  await client.retireProcess(successor, process);
+  assert.equal((await verifyProcess(client, process)).isRetired, true);
+});
