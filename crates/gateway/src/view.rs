@@ -206,6 +206,33 @@ impl From<&ExecutionResult> for EffectsView {
     }
 }
 
+/// One line of a results feed.
+#[derive(Serialize, ToSchema)]
+pub struct SlotResultView {
+    slot: u64,
+    #[schema(value_type = String)]
+    message_id: MessageId,
+    #[schema(value_type = String)]
+    log_hash: Hash,
+    #[serde(flatten)]
+    effects: EffectsView,
+    /// The number of messages that the slot sent.
+    outbox_count: usize,
+}
+
+impl From<&ExecutionResult> for SlotResultView {
+    fn from(result: &ExecutionResult) -> Self {
+        let ExecutionResult { slot, message_id, log_hash, .. } = *result;
+        Self {
+            slot,
+            message_id,
+            log_hash,
+            effects: result.into(),
+            outbox_count: result.outbox.len(),
+        }
+    }
+}
+
 #[derive(Serialize, ToSchema)]
 struct ResultView {
     slot: u64,

@@ -7,6 +7,7 @@ export type { ConnectOptions } from "./client/connection.js";
 export { readEntries, readEvidence } from "./client/evidence.js";
 export type { Health, Problem } from "./client/health.js";
 export type { LogEntries, LogRange, SubscribeOptions } from "./client/log.js";
+export type { ResultRange, ResultSubscription } from "./client/results.js";
 export {
   type ControlOptions,
   type MessageOptions,

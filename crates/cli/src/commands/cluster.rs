@@ -55,6 +55,9 @@ struct LayoutArguments {
     /// replicas only [default: every storage node]
     #[arg(long, value_name = "N")]
     replication_factor: Option<u16>,
+    /// Most slots between a process's checkpoints in a new cluster [default: 20000]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..))]
+    checkpoint_slots: Option<u64>,
 }
 
 impl LayoutArguments {
@@ -64,7 +67,7 @@ impl LayoutArguments {
             compute_count: self.compute.map_or(base.compute_count, usize::from),
             storage_count: self.storage.map_or(base.storage_count, usize::from),
             replication_factor: self.replication_factor.or(base.replication_factor),
-            ..base
+            checkpoint_slots: self.checkpoint_slots.or(base.checkpoint_slots),
         }
     }
 }

@@ -19,6 +19,7 @@ mod pause;
 mod policy;
 mod query;
 mod restore;
+mod results;
 mod resume;
 mod retire;
 mod send;
@@ -56,6 +57,7 @@ define_commands! {
     Spawn => spawn,
     Send => send,
     Log => log,
+    Results => results,
     State => state,
     Query => query,
     DryRun => dry_run,

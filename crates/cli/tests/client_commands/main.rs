@@ -7,6 +7,7 @@ mod failover;
 mod gateway;
 mod invalid_input;
 mod refusals;
+mod results;
 mod scale;
 mod timer_outcomes;
 mod upgrades;

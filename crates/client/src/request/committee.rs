@@ -210,7 +210,7 @@ impl Requester {
         // A process's reads prefer the same members, so that only those replay it.
         let list_members = || {
             self.refresh_old_registry();
-            self.peers().order_nodes(self.registry().get_committee(shard), process.0[2].into())
+            self.peers().order_nodes(self.registry().get_committee(shard), process.0[23].into())
         };
         let mut failover = Failover::new(
             self,

@@ -25,7 +25,7 @@ impl Requester {
     }
 
     /// Returns once a storage node reports `slot` of `process`.
-    async fn wait_for_slot(&self, process: ProcessId, slot: Slot) -> Result<()> {
+    pub(super) async fn wait_for_slot(&self, process: ProcessId, slot: Slot) -> Result<()> {
         let (lane, requester) = (self.get_process_lane(process)?, self.with_lookup_timeout(1));
         let started_at = Instant::now();
         loop {

@@ -13,6 +13,7 @@ mod log_reader;
 mod peer;
 mod policy;
 mod replicas;
+mod results;
 mod source;
 mod trace;
 
@@ -27,6 +28,7 @@ use foldhash::HashMap;
 pub use log::LogEntries;
 pub use log_reader::LogReader;
 use parking_lot::Mutex;
+pub use results::{ResultFilter, ResultPage, ResultReader};
 pub use source::NetworkSource;
 use veract_protocol::wire::{Request, Response};
 use veract_protocol::{Error, LaneId, NodeId, Registry};

@@ -7,7 +7,7 @@ use std::time::Instant;
 use foldhash::HashSet;
 use futures::stream::{self, BoxStream, SelectAll, Stream, StreamExt};
 use veract_protocol::limits::MAX_BATCH_ITEMS;
-use veract_protocol::wire::Request;
+use veract_protocol::wire::{Request, Response};
 use veract_protocol::{
     Error, LaneId, MessageId, NodeId, ProcessId, Slot, ensure, get_encoded_size,
 };
@@ -86,6 +86,15 @@ impl Requester {
         slots: &[(ProcessId, Slot)],
     ) -> Result<Arc<ResultBatch>, Error> {
         let response = self.request_node(unit, lane, Request::GetResults(slots.to_vec())).await?;
+        self.verify_results(response, slots)
+    }
+
+    /// Returns the batch in `response`, if it is signed and has one of the ascending `slots`.
+    pub(super) fn verify_results(
+        &self,
+        response: Response,
+        slots: &[(ProcessId, Slot)],
+    ) -> Result<Arc<ResultBatch>, Error> {
         let attested = expect_response!(response, Results)?;
         let is_useful = attested
             .batch

@@ -90,10 +90,7 @@ pub(super) async fn subscribe_log(
     headers: HeaderMap,
 ) -> ApiResult<impl IntoResponse> {
     client.get_head(path.process).await?;
-    let resumed_slot = headers
-        .get("last-event-id")
-        .and_then(|id| id.to_str().ok()?.parse::<Slot>().ok()?.checked_add(1));
-    let first_slot = resumed_slot.or(parameters.from).unwrap_or(1).max(1);
+    let first_slot = get_resumed_slot(&headers).or(parameters.from).unwrap_or(1).max(1);
     let read_event = move |mut reader: LogReader| async move {
         let page = match reader.wait_for_page().await {
             Ok(page) => page?,
@@ -108,6 +105,11 @@ pub(super) async fn subscribe_log(
     let events =
         futures::stream::unfold(client.open_log(path.process, first_slot..=Slot::MAX), read_event);
     Ok(Sse::new(events).keep_alive(KeepAlive::default()))
+}
+
+/// Returns the slot after the last event that a reconnecting subscriber has received.
+pub(super) fn get_resumed_slot(headers: &HeaderMap) -> Option<Slot> {
+    headers.get("last-event-id")?.to_str().ok()?.parse::<Slot>().ok()?.checked_add(1)
 }
 
 fn estimate_page_size(page: &LogEntries) -> usize {

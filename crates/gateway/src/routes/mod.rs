@@ -8,6 +8,7 @@ mod network;
 mod policy;
 mod processes;
 mod reports;
+mod results;
 
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
@@ -55,9 +56,15 @@ pub(crate) fn create_routes() -> OpenApiRouter<Client> {
             reports::get_reports,
             blobs::list_fraud_proofs
         ),
-        define_class!(LARGE_READS, log::get_log, blobs::get_module, blobs::get_fraud_proof),
+        define_class!(
+            LARGE_READS,
+            log::get_log,
+            results::get_results,
+            blobs::get_module,
+            blobs::get_fraud_proof
+        ),
         define_class!(LARGE_READS, bundle::get_bundle, bundle::get_cascade_bundle),
-        define_class!(SUBSCRIPTIONS, log::subscribe_log),
+        define_class!(SUBSCRIPTIONS, log::subscribe_log, results::subscribe_results),
         define_class!(SUBSCRIPTIONS, messages::get_cascade),
         define_class!(MESSAGES, messages::submit_message, messages::submit_batch),
         define_class!(DRY_RUNS, processes::run_dry_run),

@@ -43,7 +43,20 @@ fn injected_invalid_results_are_relayed_and_the_cascade_settles() {
     let invalid_packets = world.recorded_packets.iter().flatten().filter(|(.., packet)| {
         matches!(packet, Packet::Results(results) if results.verify(world.oracle.registry()).is_err())
     });
-    assert_eq!(invalid_packets.count(), 2, "expected the injected packet and its relayed copy");
+    // The simulated client may also watch the cascade on another of its connections.
+    let receivers: Vec<_> = invalid_packets.map(|(_, to, _)| to.peer).collect();
+    let [Peer::Node(_), watchers @ ..] = &receivers[..] else {
+        panic!("no injected packet: {receivers:?}")
+    };
+    assert!(
+        matches!(
+            watchers,
+            [Peer::Client(0)]
+                | [Peer::Client(0), Peer::Client(1..)]
+                | [Peer::Client(1..), Peer::Client(0)]
+        ),
+        "expected one relayed copy for each watcher: {watchers:?}"
+    );
 }
 
 #[test]

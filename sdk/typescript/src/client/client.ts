@@ -20,7 +20,7 @@ import {
   STATE_FORMAT,
 } from "./answers.js";
 import { encodeMessage, fetchBatchAnswer } from "./batch.js";
-import { buildCascade, type Cascade, checkResults } from "./cascade.js";
+import { type AttestedResult, buildCascade, type Cascade, checkResults } from "./cascade.js";
 import { Connection, type ConnectOptions, type RefusalRule } from "./connection.js";
 import { decodeField, type GatewayRequest } from "./gateway.js";
 import { fetchHealth, type Health } from "./health.js";
@@ -34,6 +34,12 @@ import {
 import { getMessagePath, getProcessPath, validateId } from "./paths.js";
 import { defineMessageRule, defineReadRule } from "./refusals.js";
 import { changePolicy } from "./policy.js";
+import {
+  readResults,
+  type ResultRange,
+  type ResultSubscription,
+  subscribeResults,
+} from "./results.js";
 import {
   awaitSubmission,
   type ControlOptions,
@@ -263,6 +269,19 @@ export class Client {
   /** Yields each entry once, in order, as the log grows. It resumes at another gateway on failure. */
   subscribeLog(process: Hex, options: SubscribeOptions = {}): AsyncGenerator<HashedEntry, void> {
     return subscribeLog(this.#connection, process, options);
+  }
+
+  /** Returns the attested results of a prefix of `range`, which is empty beyond the end of the log. */
+  readResults(process: Hex, range: ResultRange = {}): Promise<AttestedResult[]> {
+    return readResults(this.#connection, process, range, this.#highestSlots.get(process) ?? 0n);
+  }
+
+  /** Yields each slot's attested result once, in order, as the log grows. It survives failures like `subscribeLog`. */
+  subscribeResults(
+    process: Hex,
+    options: ResultSubscription = {},
+  ): AsyncGenerator<AttestedResult, void> {
+    return subscribeResults(this.#connection, process, options);
   }
 
   async readState(process: Hex, { slot }: ReadOptions = {}): Promise<Answer & { stateRoot: Hex }> {

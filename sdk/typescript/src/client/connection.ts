@@ -128,14 +128,19 @@ export class Connection {
     return performance.now() - this.#refreshTime <= MAX_REGISTRY_AGE_MS;
   }
 
+  /** Refreshes the registry unless it is recent, and returns its version. */
+  async refreshOldRegistry(gateway: Gateway): Promise<bigint> {
+    if (!this.#hasRecentRegistry) await this.refreshRegistry(gateway);
+    return this.registry.version;
+  }
+
   fetchVerified<T>(
     request: GatewayRequest,
     rule: RefusalRule,
     check: ResponseCheck<T>,
   ): Promise<T> {
     return this.runOperation(rule, async (gateway) => {
-      if (!this.#hasRecentRegistry) await this.refreshRegistry(gateway);
-      const sinceVersion = this.registry.version;
+      const sinceVersion = await this.refreshOldRegistry(gateway);
       rule.recordAttempt?.();
       const json = await gateway.fetchJson(request);
       return this.verifyResponse(gateway, (context) => check(context, json, sinceVersion));

@@ -9,6 +9,7 @@ import {
   logPageCodec,
 } from "../protocol/log-page.js";
 import type { HashedEntry } from "../protocol/message.js";
+import type { CheckContext } from "../protocol/signatures.js";
 import type { Connection } from "./connection.js";
 import { isGatewayFailure, raceWithTimeout } from "./gateway-pool.js";
 import { decodeField, Gateway } from "./gateway.js";
@@ -44,6 +45,14 @@ export interface SubscribeOptions {
   signal?: AbortSignal;
 }
 
+export function checkRange(from: bigint, to: bigint | undefined): void {
+  if (from < 1n || from > (to ?? from)) {
+    throw new InvalidInputError(
+      `slot range ${from} to ${to ?? "the end"} must be ascending and start at 1 or later`,
+    );
+  }
+}
+
 /** Reads one page. The log is known to reach `knownSlot`, so a gateway cannot claim an earlier end. */
 export async function readLog(
   connection: Connection,
@@ -51,11 +60,7 @@ export async function readLog(
   { from = 1n, to, provenance }: LogRange,
   knownSlot: bigint,
 ): Promise<LogEntries> {
-  if (from < 1n || from > (to ?? from)) {
-    throw new InvalidInputError(
-      `slot range ${from} to ${to ?? "the end"} must be ascending and start at 1 or later`,
-    );
-  }
+  checkRange(from, to);
   const request = {
     path: `${getProcessPath(process)}/log`,
     query: { from, to, provenance, proof_only: true },
@@ -74,37 +79,43 @@ export async function readLog(
   });
 }
 
-/** Yields the entries that one gateway streams, until it fails or is idle for too long. */
-async function* streamEntries(
+/** Checks a page of a stream, and returns one item for each slot from `nextSlot` on. */
+type PageCheck<T> = (
+  context: CheckContext,
+  json: unknown,
+  sinceVersion: bigint,
+  nextSlot: bigint,
+) => T[];
+
+/** Yields the pages that one gateway streams, until it fails or is idle for too long. */
+async function* streamPages<T>(
   connection: Connection,
   url: string,
-  process: Hex,
-  from: bigint,
-  signal?: AbortSignal,
-): AsyncGenerator<HashedEntry> {
+  path: string,
+  { from = 1n, signal }: SubscribeOptions,
+  check: PageCheck<T>,
+): AsyncGenerator<T[]> {
   const controller = new AbortController();
   const closeStream = () => controller.abort();
   signal?.addEventListener("abort", closeStream);
   const gateway = new Gateway(url, controller.signal);
-  const events = gateway.streamEvents({
-    path: `${getProcessPath(process)}/log/events`,
-    query: { from, proof_only: true },
-  });
+  const events = gateway.streamEvents({ path, query: { from, proof_only: true } });
   let nextSlot = from;
-  const readEntries = async () => {
+  const readPage = async () => {
+    const sinceVersion = await connection.refreshOldRegistry(gateway);
     const { done, value } = await events.next();
     if (done) return undefined;
     if (value === undefined) return [];
     return connection.verifyResponse(gateway, (context) =>
-      checkLogPage(context, decodeField(logPageCodec, value), process, nextSlot),
+      check(context, value, sinceVersion, nextSlot),
     );
   };
   try {
     while (!signal?.aborted) {
-      const entries = await raceWithTimeout([readEntries()], STREAM_IDLE_TIMEOUT_MS);
-      if (!entries) return;
-      nextSlot += BigInt(entries.length);
-      yield* entries;
+      const page = await raceWithTimeout([readPage()], STREAM_IDLE_TIMEOUT_MS);
+      if (!page) return;
+      nextSlot += BigInt(page.length);
+      yield page;
     }
   } catch (error) {
     if (!isGatewayFailure(error)) throw error;
@@ -114,31 +125,50 @@ async function* streamEntries(
   }
 }
 
-export async function* subscribeLog(
+/** Yields the pages of a process's `resource` in order. It resumes at another gateway on failure. */
+export async function* subscribePages<T>(
   connection: Connection,
   process: Hex,
   { from = 1n, signal }: SubscribeOptions,
-): AsyncGenerator<HashedEntry, void> {
+  resource: "log" | "results",
+  check: PageCheck<T>,
+): AsyncGenerator<T[], void> {
   const path = getProcessPath(process);
   const rule = defineReadRule(connection, { process, slot: 1n });
-  let previous: HashedEntry | undefined;
   while (!signal?.aborted) {
     const url = await connection.runOperation(rule, async (gateway) => {
       await gateway.fetchJson({ path });
       return gateway.url;
     });
-    for await (const entry of streamEntries(
+    for await (const page of streamPages(
       connection,
       url,
-      process,
-      previous ? previous.slot + 1n : from,
-      signal,
+      `${path}/${resource}/events`,
+      { from, signal },
+      check,
     )) {
+      from += BigInt(page.length);
+      yield page;
+    }
+    connection.pool.demoteGateway(url);
+    await raceWithTimeout([], RECONNECT_DELAY_MS);
+  }
+}
+
+export async function* subscribeLog(
+  connection: Connection,
+  process: Hex,
+  options: SubscribeOptions,
+): AsyncGenerator<HashedEntry, void> {
+  const pages = subscribePages(connection, process, options, "log", (context, json, _, nextSlot) =>
+    checkLogPage(context, decodeField(logPageCodec, json), process, nextSlot),
+  );
+  let previous: HashedEntry | undefined;
+  for await (const page of pages) {
+    for (const entry of page) {
       if (previous) ensureEqual("previous log hash", entry.previous, previous.logHash);
       previous = entry;
       yield entry;
     }
-    connection.pool.demoteGateway(url);
-    await raceWithTimeout([], RECONNECT_DELAY_MS);
   }
 }

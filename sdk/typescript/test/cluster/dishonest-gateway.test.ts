@@ -81,6 +81,14 @@ const LIES: Record<string, Lie> = {
     readValue: async (client) => (await client.readLog(process, { to: 3n })).entries.length,
     alterJson: defineAlteration(logPageCodec, ({ entries }) => entries.shift()),
   },
+  "results that skip a slot": {
+    readValue: async (client) => (await client.readResults(process, { from: 1n, to: 3n })).length,
+    alterPath: (path) => path.replace("from=1", "from=2"),
+  },
+  "results of one signer": {
+    readValue: async (client) => (await client.readResults(process, { to: 3n })).length,
+    alterJson: defineAlteration(resultsCodec, (results) => results.splice(1), "results_proof"),
+  },
   "a false state root": {
     readValue: readRoot,
     alterJson: defineAlteration(STATE_FORMAT.codec, (answers) => {

@@ -43,7 +43,14 @@ impl PortableModule {
             Config::default().set_max_recursion_depth(1 << 14).set_max_stack_height(1 << 24),
         );
         let module = Module::new(&engine, veract_vm::rewrite_module(bytes).unwrap()).unwrap();
-        let linker = build_linker(&engine).unwrap();
+        let mut linker = build_linker(&engine).unwrap();
+        // This host implements version 1. It refuses to redefine those imports, and stubs the others.
+        for import in module.imports() {
+            let (name, signature) = (import.name().to_owned(), import.ty().func().unwrap().clone());
+            _ = linker.func_new("veract", import.name(), signature, move |_, _, _| {
+                panic!("the reference host does not implement {name}")
+            });
+        }
         let mut store = Store::new(&engine, CallData::default());
         let instance = linker.instantiate_and_start(&mut store, &module).unwrap();
         Self { module, linker, initial_state: read_state(&mut store, instance) }

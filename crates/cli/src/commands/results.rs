@@ -1,0 +1,80 @@
+//! `veract results`.
+
+use veract_client::{ErrorKind, ResultFilter, ResultPage};
+use veract_gateway::view::SlotResultView;
+use veract_protocol::{ExecutionResult, ProcessId, Slot};
+
+use crate::connection::TimeoutArguments;
+use crate::display::format_effects;
+use crate::failure::CommandResult;
+use crate::options::GlobalOptions;
+use crate::output::Output;
+
+const EXAMPLES: &str = "Examples:
+  veract results $PROCESS --failed
+  veract results $PROCESS --from 1001 --follow --tag credit --json
+
+To resume, pass the last printed slot plus one to --from.";
+
+/// Print a process's attested results and events, one line per slot
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
+pub struct Arguments {
+    /// Id of the process
+    process: ProcessId,
+    /// First slot
+    #[arg(long, value_name = "SLOT", default_value_t = 1, value_parser = clap::value_parser!(u64).range(1..))]
+    from: Slot,
+    /// Last slot [default: the end of the log]
+    #[arg(long, value_name = "SLOT")]
+    to: Option<Slot>,
+    /// Wait for new results at the end of the log
+    #[arg(long)]
+    follow: bool,
+    /// Print only the slots with an event that has this tag; repeat it for several
+    #[arg(long = "tag", value_name = "TAG")]
+    tags: Vec<String>,
+    /// Print only the slots in which the message or a timer failed
+    #[arg(long)]
+    failed: bool,
+    #[command(flatten)]
+    timeout: TimeoutArguments,
+}
+
+pub fn run(
+    Arguments { process, from, to, follow, tags, failed, timeout }: Arguments,
+    options: &GlobalOptions,
+) -> CommandResult {
+    let filter = ResultFilter { tags, is_failure_only: failed };
+    timeout.run_client(options, async |client| {
+        let default_end =
+            if follow { Slot::MAX } else { client.get_head(process).await?.slot.max(from) };
+        let mut reader = client.open_results(process, from..=to.unwrap_or(default_end))?;
+        loop {
+            match if follow { reader.wait_for_page().await } else { reader.read_page().await } {
+                Ok(Some(page)) => print_page(options.output, &page, &filter),
+                Ok(None) => return Ok(()),
+                Err(error) if follow && error.kind() == ErrorKind::Unavailable => {
+                    options.output.print_progress(format_args!("retrying: {error}"));
+                }
+                Err(error) => return Err(error.into()),
+            }
+        }
+    })
+}
+
+fn print_page(output: Output, page: &ResultPage, filter: &ResultFilter) {
+    let results: Vec<&ExecutionResult> = page
+        .results
+        .iter()
+        .map(|result| &**result)
+        .filter(|result| filter.is_match(result))
+        .collect();
+    let format_line = |result: &&ExecutionResult| {
+        let effects = format_effects(&result.outcome, &result.timers, &result.events);
+        format!("{}  {}  {effects}", result.slot, result.message_id)
+    };
+    if !results.is_empty() {
+        output.print_lines(&results, |result| SlotResultView::from(*result), format_line);
+    }
+}

@@ -1,0 +1,214 @@
+//! The attested results of one process, in slot order.
+
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use veract_protocol::limits::MAX_BATCH_ITEMS;
+use veract_protocol::wire::Request;
+use veract_protocol::{
+    Attested, Error, ExecutionResult, ProcessId, Registry, RegistryVersion, Slot,
+};
+
+use super::failover::Failover;
+use super::{Conflict, Requester};
+use crate::attestation::find_quorum;
+use crate::timing::Backoff;
+use crate::{AttestedResult, ClientError, Result};
+
+/// The results of consecutive slots, each signed by the threshold of one committee.
+#[derive(Clone, Debug, Default)]
+pub struct ResultPage {
+    pub results: Vec<AttestedResult>,
+    /// The last certified slot, as far as storage has reported it.
+    pub last_slot: Slot,
+    /// The matching statements of every counted signer.
+    attestations: Vec<AttestedResult>,
+}
+
+impl ResultPage {
+    /// Returns the signed batches from which another client can verify the page.
+    pub fn build_proofs(&self) -> Vec<Attested<ExecutionResult>> {
+        AttestedResult::build_proofs(&self.attestations)
+    }
+}
+
+/// Selects results after they are verified, so that no node can omit a match. The default selects all.
+#[derive(Clone, Debug, Default)]
+pub struct ResultFilter {
+    /// If there are any, a result needs an event with one of them.
+    pub tags: Vec<String>,
+    /// Whether a result needs a failed message or timer.
+    pub is_failure_only: bool,
+}
+
+impl ResultFilter {
+    pub fn is_match(&self, result: &ExecutionResult) -> bool {
+        (self.tags.is_empty() || result.events.iter().any(|event| self.tags.contains(&event.tag)))
+            && (!self.is_failure_only || result.has_failure())
+    }
+}
+
+/// Reads consecutive pages of results. A failed or cancelled call leaves the position unchanged.
+pub struct ResultReader {
+    requester: Requester,
+    process: ProcessId,
+    next_slot: Slot,
+    end_slot: Slot,
+    /// The highest certified slot that is known.
+    head_slot: Slot,
+}
+
+impl ResultReader {
+    /// Returns the next page, or `None` at the end of the range or of the log.
+    pub async fn read_page(&mut self) -> Result<Option<ResultPage>> {
+        if self.next_slot > self.end_slot {
+            return Ok(None);
+        }
+        if self.next_slot > self.head_slot {
+            self.head_slot = self.head_slot.max(self.requester.get_head(self.process).await?.slot);
+        }
+        if self.next_slot > self.head_slot {
+            return Ok(None);
+        }
+        let last_slot =
+            (self.next_slot + MAX_BATCH_ITEMS as u64 - 1).min(self.end_slot).min(self.head_slot);
+        let page =
+            self.requester.request_result_page(self.process, self.next_slot, last_slot).await?;
+        self.next_slot += page.results.len() as u64;
+        Ok(Some(ResultPage { last_slot: self.head_slot, ..page }))
+    }
+
+    /// Like [`Self::read_page`], but waits at the end of the log for further slots.
+    pub async fn wait_for_page(&mut self) -> Result<Option<ResultPage>> {
+        while self.next_slot <= self.end_slot {
+            if self.head_slot > 0 && self.next_slot > self.head_slot {
+                self.requester.wait_for_slot(self.process, self.next_slot).await?;
+            }
+            if let Some(page) = self.read_page().await? {
+                return Ok(Some(page));
+            }
+            tokio::time::sleep(Backoff::Recovery.get_delay(Duration::ZERO)).await;
+        }
+        Ok(None)
+    }
+
+    /// The highest certified slot that a call has seen.
+    pub fn head_slot(&self) -> Slot {
+        self.head_slot
+    }
+}
+
+impl Requester {
+    /// Returns a reader that pages through the results of `slots` of `process`.
+    pub fn open_results(
+        &self,
+        process: ProcessId,
+        slots: RangeInclusive<Slot>,
+    ) -> Result<ResultReader> {
+        let (next_slot, end_slot) = slots.into_inner();
+        if next_slot == 0 || next_slot > end_slot {
+            let reason = format!(
+                "slot range {next_slot} to {end_slot} must be ascending and start at 1 or later"
+            );
+            return Err(ClientError::Rejected(Error::Malformed(reason)));
+        }
+        Ok(ResultReader { requester: self.clone(), process, next_slot, end_slot, head_slot: 0 })
+    }
+
+    /// Returns the results of a non-empty prefix of the certified slots `first_slot..=last_slot`.
+    async fn request_result_page(
+        &self,
+        process: ProcessId,
+        first_slot: Slot,
+        mut last_slot: Slot,
+    ) -> Result<ResultPage> {
+        let (initial, shard) = (self.get_recent_registry().await, process.shard());
+        // The same members answer each page, and so continue their replay of the previous one.
+        let list_members = || {
+            self.refresh_old_registry();
+            self.peers().order_nodes(self.registry().get_committee(shard), process.0[23].into())
+        };
+        'range: loop {
+            let slots: Vec<_> = (first_slot..=last_slot).map(|slot| (process, slot)).collect();
+            let request = Request::GetResults(slots.clone());
+            let mut failover = Failover::new(
+                self,
+                initial.get_lane(shard),
+                request,
+                initial.threshold(),
+                list_members,
+            );
+            let mut replies: Vec<Vec<AttestedResult>> = Vec::new();
+            loop {
+                let (member, response) = failover.receive_response().await?;
+                let mut results: Vec<_> =
+                    match response.and_then(|response| self.verify_results(response, &slots)) {
+                        Ok(batch) => batch.results().collect(),
+                        Err(error) => {
+                            failover.record_failure(member, error);
+                            continue;
+                        }
+                    };
+                results.retain(|result| {
+                    result.process == process && (first_slot..=last_slot).contains(&result.slot)
+                });
+                results.sort_by_key(|result| result.slot);
+                if results[0].slot > first_slot {
+                    // A unit answers with the results that it has cached, if there are any.
+                    last_slot = results[0].slot - 1;
+                    continue 'range;
+                }
+                failover.record_success(member);
+                let find_conflict = |earlier: &Vec<AttestedResult>| {
+                    let mut pairs = earlier.iter().zip(&results);
+                    let (left, right) = pairs.find(|(left, right)| {
+                        left.slot == right.slot && !left.agrees_with(right)
+                    })?;
+                    Some(Conflict::Results([left.clone(), right.clone()]))
+                };
+                let conflict = replies.iter().find_map(find_conflict);
+                let has_conflict =
+                    conflict.map(|conflict| self.report_conflict(conflict)).is_some();
+                replies.push(results);
+                let page = count_replies(&self.registry(), initial.version(), &replies, first_slot);
+                if !page.results.is_empty() {
+                    return Ok(page);
+                }
+                if has_conflict {
+                    let error = Error::InvalidProof(
+                        "committee members signed different results".to_owned(),
+                    );
+                    failover.record_failure(member, error);
+                }
+            }
+        }
+    }
+}
+
+/// Returns the longest run from `first_slot` on in which each slot has a quorum among `replies`.
+fn count_replies(
+    registry: &Registry,
+    since_version: RegistryVersion,
+    replies: &[Vec<AttestedResult>],
+    first_slot: Slot,
+) -> ResultPage {
+    let mut page = ResultPage::default();
+    for (index, slot) in (first_slot..).enumerate() {
+        let statements = replies
+            .iter()
+            .filter_map(|reply| reply.get(index))
+            .filter(|result| result.slot == slot);
+        let accepted = statements.clone().find_map(|candidate| {
+            let matching = statements.clone().filter(|other| other.agrees_with(candidate));
+            let has_signed = |unit| matching.clone().any(|other| other.signer() == unit);
+            let signers =
+                find_quorum(registry, candidate.process.shard(), since_version, has_signed)?;
+            page.attestations
+                .extend(matching.filter(|other| signers.contains(&other.signer())).cloned());
+            Some(candidate.clone())
+        });
+        let Some(result) = accepted else { break };
+        page.results.push(result);
+    }
+    page
+}

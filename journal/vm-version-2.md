@@ -1,0 +1,58 @@
+# VM version 2
+
+**Problem.** A ledger built on version 1 could not be trusted with balances: its code could not be fixed, a transfer to a
+mistyped id destroyed tokens, and one failed timer stopped every later expiry.
+
+**Constraint.** The message path was being rewritten at the same time, so every feature had to fit inside the slot
+transition. Admission changed in one line: an upgrade names a module, as a spawn does.
+
+## One rule set, not two
+
+The first plan selected the rules by the spawn's `vm_version` and made 2 the default. Two things spoke against it. Guests built with the
+old SDK derive their peers' ids with version 1 in the hash, so a new default would have broken them. And a version 1 process must
+send failure replies too, or a transfer to it could still be lost. No stored module imports a new function and no stored log has a new
+action, so the additions are safe for every process. A spawn or root says 2 only if it needs the new fields.
+
+## Replies
+
+| Option | Verdict |
+| --- | --- |
+| The scheduler bounces a message to a missing process | Needs new admission rules, and does not cover traps. |
+| The receiver's SDK catches errors and replies | Misses traps, missing processes, and receivers without the SDK. |
+| The VM appends a reply to the slot's outbox | Chosen. Exactly-once delivery, attestation and fraud proofs apply unchanged. A process that is not spawned needed channels. |
+
+A request carries an attachment that its reply repeats, instead of an id. With an id, a sender of failure-only requests could never
+delete its table rows, and the table would have to survive upgrades. The SDK puts the timeout's timer id into the attachment, so a
+reply is late exactly if that timer cannot be cancelled.
+
+## Timers
+
+| Option | Verdict |
+| --- | --- |
+| A heap in the guest's memory, popped in a separate transaction | No new state object, but each language reimplements it, and a faulty migration loses it. |
+| One timer per slot | 100,000 due timers would need 100,000 commits in a row. |
+| Fixed buckets, or page boundaries by sequence number | Cancellations let a guest make objects above 1 MiB, or one page per timer. |
+| Ordered pages that split at 129 and merge at 64, fired in batches | Chosen. A fork is one reference count, and the root has at most 8,100 page hashes. |
+
+The network still sees one timer per process: the earliest. A first draft ended a slot's batch at a timer that the slot itself had set. A guest that
+re-arms its default timer in the past would then have starved all others, so the batch is listed before it runs.
+
+## Upgrades
+
+Keeping the linear memory, as some systems do, only works if the compiler keeps its layout. So the old module exports bytes
+and the new one imports them. Both calls get the maximum fuel, because limits are fixed at spawn and a state that had outgrown
+them could never be upgraded. A call that ignores the transfer fails: a module that treats every kind of call as a
+message would otherwise "succeed" with an empty state. The SDK also fails a migration that leaves bytes unread.
+
+Existing ids are 22 random bytes, so no bit pattern can mean "immutable". The marker therefore goes the other way: controlled ids
+have `c0de`, and every id without it is immutable. The list of upgrades is in the state, so every kind of verifier shows it with no change to replay.
+
+## Measurements
+
+One 14-node cluster of the `dev` profile, at `nice 15` on 32 shared cores with a load average of 90 to 200. Treat them as upper bounds.
+
+| What | Result |
+| --- | --- |
+| Upgrade of a 256 MiB `example:stress`, command start to verified result | 5.2, 2.0 and 3.3 s; 831 million fuel |
+| A neighbour in the same shard meanwhile, `send --wait` p50 and maximum | 48 to 58 and 98 to 161 ms, against 51 and 72 ms before |
+| 100,000 timers that are due 2 s after their start | All fired once and in order after 3.8 s, in 99 slots |

@@ -1,0 +1,38 @@
+import assert from "node:assert/strict";
+import { after, test } from "node:test";
+import { decodeText, InvalidInputError, type ResultSubscription, SecretKey } from "@veract/sdk";
+import { TestCluster } from "../support/cluster.js";
+import { readModule } from "../support/fixtures.js";
+
+const cluster = await TestCluster.start();
+after(() => cluster.stop());
+const client = await cluster.connectClient();
+const key = SecretKey.generate();
+
+test("a subscription yields stored and new results once, in order and filtered", async () => {
+  const { process } = await client.spawnProcess(key, await readModule("stress"));
+  const collectSlots = async (options: ResultSubscription) => {
+    const slots = [];
+    for await (const { slot } of client.subscribeResults(process, { to: 5n, ...options }))
+      slots.push(slot);
+    return slots;
+  };
+  await client.settleMessage(key, process, "event fill first");
+  const subscriptions = [{}, { from: 4n }, { tags: ["fill"] }, { failed: true }].map(collectSlots);
+  for (const command of ["event fill lost; trap", "event cancel second", "event fill third"])
+    await client.sendMessage(key, process, command);
+  assert.deepEqual(await Promise.all(subscriptions), [
+    [1n, 2n, 3n, 4n, 5n],
+    [4n, 5n],
+    [2n, 5n],
+    [3n],
+  ]);
+
+  const results = await client.readResults(process, { from: 5n });
+  assert.deepEqual(
+    results.map(({ events }) => events.map(({ data }) => decodeText(data))),
+    [["third"]],
+  );
+  assert.deepEqual(await client.readResults(process, { from: 6n }), []);
+  await assert.rejects(client.readResults(process, { from: 0n }), InvalidInputError);
+});
