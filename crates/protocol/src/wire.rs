@@ -212,6 +212,10 @@ pub struct EntryRange {
     pub log_hash: Hash,
 }
 
+/// A node sends or loads `Snapshot` parts in one round only until they hold this many items. A shard
+/// with millions of processes would otherwise silence it, and so lose the grant again.
+pub const SNAPSHOT_ITEMS_PER_ROUND: usize = 5_000;
+
 /// Time between the heartbeats of a scheduler to a lane leader.
 pub const SCHEDULER_HEARTBEAT_INTERVAL: u64 = 50 * crate::MILLISECOND;
 

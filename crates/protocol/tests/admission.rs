@@ -140,3 +140,28 @@ fn entries_without_a_proof_must_lead_to_the_known_log_hash() {
         assert!(!is_valid(&altered));
     }
 }
+
+#[test]
+fn log_parts_are_small_and_rebuild_the_heads_and_process_counts() {
+    let network = TestNetwork::new(Parameters::default());
+    let create_state = || admission::ShardState::new(network.registry.network_id());
+    let (mut state, mut copy, owner) = (create_state(), create_state(), PublicKey([1; 32]));
+    let head =
+        admission::Head { slot: 1, owner: Some(owner), ..state.get_head(ProcessId([0; 24])) };
+    let processes =
+        (0..50_000_u32).map(|index| ProcessId::new(ShardId(0), hash_object(&encode(&index))));
+    state.import_snapshot(admission::ShardSnapshot::Heads(
+        processes.clone().map(|id| (id, head)).collect(),
+    ));
+    state.import_snapshot(admission::ShardSnapshot::Channels(
+        processes.clone().map(|id| (id, 7)).collect(),
+    ));
+    for part in (0..state.count_log_parts()).map(|index| state.export_log_part(index)) {
+        assert!(part.item_count() < 20_000);
+        copy.import_snapshot(part);
+    }
+    assert_eq!((copy.item_count(), copy.get_process_count(&owner)), (100_000, 50_000));
+    assert!(
+        processes.into_iter().all(|id| (copy.get_head(id), copy.get_sequence(id)) == (head, 7))
+    );
+}

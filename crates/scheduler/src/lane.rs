@@ -18,7 +18,7 @@ use crate::{
     window::{CascadeWindow, Report, Urgency},
 };
 
-/// A sequencer that is not active this long after its request is abandoned.
+/// A sequencer that is not active this long after its request or its last part is abandoned.
 const ACTIVATION_TIMEOUT: u64 = 4 * SECOND;
 /// A scheduler that hears nothing for this long stops confirming its grants, so that a one-way
 /// partition also causes a failover.
@@ -96,6 +96,7 @@ impl LaneScheduler {
     }
 
     pub fn flush(&mut self, context: &mut Context) {
+        self.sequencers.iter_mut().for_each(|sequencer| sequencer.load_snapshots(context.now));
         if let Some(view) = self.get_lane_view(context) {
             for sequencer in &mut self.sequencers {
                 sequencer.request_pages(context, view.leader);
@@ -129,6 +130,7 @@ impl LaneScheduler {
         proposals
             .filter(|_| self.tracker.get_leader().is_some())
             .chain([self.next_heartbeat])
+            .chain(self.sequencers.iter().any(Sequencer::has_queued_snapshots).then_some(0))
             .chain(self.result_buffer.get_deadline())
             .min()
     }
@@ -254,15 +256,8 @@ impl LaneScheduler {
                 self.handle_successor(context, replica, *grant, bases)
             }
             Packet::Snapshot { grant, term, part_index, shard, part } => {
-                let lane = self.lane;
-                if let Some(sequencer) =
-                    self.find_sequencer(grant).filter(|sequencer| !sequencer.is_active())
-                {
-                    sequencer.load_snapshot(term, part_index, shard, part);
-                    if sequencer.is_active() {
-                        let elapsed_us = context.now - sequencer.requested_at;
-                        tracing::info!(%lane, elapsed_us, "grant is active");
-                    }
+                if let Some(sequencer) = self.find_sequencer(grant) {
+                    sequencer.queue_snapshot(term, part_index, shard, part);
                 }
             }
             Packet::Page { grant, shard, page } => {
@@ -385,7 +380,7 @@ impl LaneScheduler {
             .filter(|shard| context.registry.get_home(*shard) == Some(self.identity.node_id))
             .collect();
         self.abandon_sequencers(|sequencer| {
-            !sequencer.is_active() && now >= sequencer.requested_at + ACTIVATION_TIMEOUT
+            !sequencer.is_active() && now >= sequencer.progressed_at + ACTIVATION_TIMEOUT
         });
         self.sequencers.iter_mut().for_each(Sequencer::retry_early_timers);
         let oldest =

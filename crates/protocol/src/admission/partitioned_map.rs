@@ -62,6 +62,17 @@ impl<K: Copy + Eq + Hash, V: Copy> PartitionedMap<K, V> {
         self.partitions.iter().flat_map(ProbingTable::iter).map(|(key, value)| (key, value))
     }
 
+    /// Returns the number of chunks of `partition_count` partitions; none if the map is empty.
+    pub fn count_chunks(&self, partition_count: usize) -> usize {
+        if self.is_empty() { 0 } else { self.partitions.len().div_ceil(partition_count) }
+    }
+
+    /// Returns the items of one of those chunks. Together they hold each item once, if no write intervenes.
+    pub fn copy_chunk(&self, partition_count: usize, index: usize) -> Vec<(K, V)> {
+        let partitions = self.partitions.iter().skip(index * partition_count).take(partition_count);
+        partitions.flat_map(ProbingTable::iter).copied().collect()
+    }
+
     pub fn insert(&mut self, key: K, value: V) -> Option<V> {
         if self.item_count > self.partitions.len() * PARTITION_ITEM_COUNT && self.copy.is_none() {
             self.split_partition();

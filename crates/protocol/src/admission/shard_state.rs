@@ -1,6 +1,6 @@
 //! The admission rules that depend on a shard's log: continuity, time and deduplication.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, iter::empty};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -13,6 +13,8 @@ use crate::{
 
 /// Items in one [`ShardSnapshot`], which keeps its encoding near 2 MiB.
 const SNAPSHOT_PART_ITEMS: usize = 25_000;
+/// Partitions in one part of [`ShardState::export_log_part`]: about 6,400 items, or a few milliseconds.
+const LOG_PART_PARTITIONS: usize = 16;
 /// A [`MessagePage`] ends with the expiry second in which it reaches this many messages.
 const MIN_PAGE_ITEMS: usize = 4_096;
 /// More messages than this in one expiry second would make a page too large for a frame.
@@ -40,6 +42,16 @@ pub enum ShardSnapshot {
     Channels(Vec<(ProcessId, u64)>),
     /// Each client message's slot and expiry time.
     ClientMessages(Vec<(MessageId, (Slot, Timestamp))>),
+}
+
+impl ShardSnapshot {
+    pub fn item_count(&self) -> usize {
+        match self {
+            Self::Heads(items) => items.len(),
+            Self::Channels(items) => items.len(),
+            Self::ClientMessages(items) => items.len(),
+        }
+    }
 }
 
 /// The unexpired client messages of one shard that expire from `start` to just before `end`.
@@ -318,16 +330,32 @@ impl ShardState {
         )
     }
 
-    /// Like [`ShardState::export_snapshot`], but omits the client messages that expire before the
+    /// Returns the number of parts that hold the heads and channels.
+    pub fn count_log_parts(&self) -> usize {
+        self.heads.count_chunks(LOG_PART_PARTITIONS)
+            + self.channels.count_chunks(LOG_PART_PARTITIONS)
+    }
+
+    /// Returns one of those parts. They fit together only if no entry is appended or reverted meanwhile.
+    pub fn export_log_part(&self, index: usize) -> ShardSnapshot {
+        match index.checked_sub(self.heads.count_chunks(LOG_PART_PARTITIONS)) {
+            None => ShardSnapshot::Heads(self.heads.copy_chunk(LOG_PART_PARTITIONS, index)),
+            Some(index) => {
+                ShardSnapshot::Channels(self.channels.copy_chunk(LOG_PART_PARTITIONS, index))
+            }
+        }
+    }
+
+    /// Returns the parts that hold the client messages, except for those that expire before the
     /// returned time. [`ShardState::export_page`] supplies those.
-    pub fn export_partial_snapshot(&self) -> (Vec<ShardSnapshot>, Timestamp) {
+    pub fn export_recent_messages(&self) -> (Vec<ShardSnapshot>, Timestamp) {
+        let build_parts =
+            |messages: &mut dyn Iterator<Item = _>| build_snapshot(empty(), empty(), messages);
         if self.expiry_queue.values().any(|ids| ids.len() > MAX_PAGED_SECOND_ITEMS) {
-            return (self.export_snapshot(), 0);
+            return (build_parts(&mut self.client_messages.iter().map(copy_item)), 0);
         }
         let page = self.export_page(Timestamp::MAX);
-        let (heads, channels) =
-            (self.heads.iter().map(copy_item), self.channels.iter().map(copy_item));
-        (build_snapshot(heads, channels, page.messages.into_iter()), page.start)
+        (build_parts(&mut page.messages.into_iter()), page.start)
     }
 
     /// Returns the page that precedes the one which starts at `end`.

@@ -5,7 +5,7 @@ mod paging;
 mod policy;
 mod renewal;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use paging::MissingPages;
 use veract_machine::{Address, FairQueue, Instant};
@@ -14,6 +14,7 @@ use veract_protocol::{
     Result, ShardId, Timestamp,
     admission::{ShardSnapshot, ShardState},
     policy::ClientLimiter,
+    wire::SNAPSHOT_ITEMS_PER_ROUND,
 };
 
 use crate::{
@@ -54,7 +55,9 @@ pub struct AdoptedGrant {
     /// lack heads, and to sign such a head's next slot would be fraud.
     term: u64,
     part_count: usize,
-    loaded_parts: BTreeSet<u32>,
+    received_parts: BTreeSet<u32>,
+    /// Those of `received_parts` that are not loaded yet.
+    queued_parts: VecDeque<(ShardId, ShardSnapshot)>,
     missing_pages: BTreeMap<ShardId, MissingPages>,
 }
 
@@ -64,7 +67,9 @@ pub struct AdoptedGrant {
 /// It is never recreated. So all signatures under a grant extend one state, and an honest scheduler cannot bind a slot twice.
 pub struct Sequencer {
     pub nonce: u128,
-    pub requested_at: Instant,
+    requested_at: Instant,
+    /// When the grant was requested, or a part of its state was last loaded.
+    pub progressed_at: Instant,
     pub client_queue: FairQueue<Submission>,
     pub pool: DeliveryPool,
     pub pipeline: Pipeline,
@@ -80,6 +85,7 @@ impl Sequencer {
         Self {
             nonce,
             requested_at: now,
+            progressed_at: now,
             client_queue: FairQueue::new(MAX_QUEUED_BYTES_PER_CLIENT),
             pool: DeliveryPool::default(),
             pipeline: Pipeline::default(),
@@ -108,7 +114,9 @@ impl Sequencer {
 
     /// Whether the grant is certified and the state as of that grant is loaded.
     pub fn is_active(&self) -> bool {
-        self.grant().is_some_and(|grant| grant.loaded_parts.len() == grant.part_count)
+        self.grant().is_some_and(|grant| {
+            grant.received_parts.len() == grant.part_count && grant.queued_parts.is_empty()
+        })
     }
 
     pub fn adopt_grant(
@@ -128,7 +136,8 @@ impl Sequencer {
             record,
             term,
             part_count,
-            loaded_parts: BTreeSet::new(),
+            received_parts: BTreeSet::new(),
+            queued_parts: VecDeque::new(),
             missing_pages: paged_shards
                 .into_iter()
                 .map(|(shard, end)| (shard, MissingPages::new(end)))
@@ -136,19 +145,39 @@ impl Sequencer {
         });
     }
 
-    pub fn load_snapshot(
+    pub fn queue_snapshot(
         &mut self,
         term: u64,
         part_index: u32,
         shard: ShardId,
         part: ShardSnapshot,
     ) {
-        if let (Some(grant), Some(state)) = (&mut self.grant, self.shards.get_mut(&shard))
+        if let Some(grant) = &mut self.grant
+            && self.shards.contains_key(&shard)
             && term == grant.term
             && (part_index as usize) < grant.part_count
-            && grant.loaded_parts.insert(part_index)
+            && grant.received_parts.insert(part_index)
         {
-            state.import_snapshot(part);
+            grant.queued_parts.push_back((shard, part));
+        }
+    }
+
+    pub fn has_queued_snapshots(&self) -> bool {
+        self.grant().is_some_and(|grant| !grant.queued_parts.is_empty())
+    }
+
+    /// Loads the queued parts of one round.
+    pub fn load_snapshots(&mut self, now: Instant) {
+        let mut item_count = 0;
+        while item_count < SNAPSHOT_ITEMS_PER_ROUND
+            && let Some((shard, part)) =
+                self.grant.as_mut().and_then(|grant| grant.queued_parts.pop_front())
+        {
+            (item_count, self.progressed_at) = (item_count + part.item_count(), now);
+            self.shards.entry(shard).and_modify(|state| state.import_snapshot(part));
+            if self.is_active() {
+                tracing::info!(%shard, elapsed_us = now - self.requested_at, "grant is active");
+            }
         }
     }
 

@@ -20,7 +20,7 @@ use control::ControlLeader;
 use escalations::Escalations;
 pub use escalations::MAX_ESCALATIONS_PER_PEER;
 use grants::GrantManager;
-use handover::{send_grant, send_page};
+use handover::{Handovers, send_page};
 use receipts::{repeat_receipt, send_receipts};
 use renewals::Renewals;
 use subscriptions::Subscriptions;
@@ -64,6 +64,7 @@ pub struct Leader {
     checkpoints: CheckpointCollector,
     control: ControlLeader,
     usage: UsageCollector,
+    handovers: Handovers,
     clock: Clock,
     /// Whether the holders or the registry version changed since the last pushed status.
     has_new_status: bool,
@@ -87,6 +88,7 @@ impl Leader {
             checkpoints: CheckpointCollector::default(),
             control: ControlLeader::default(),
             usage: UsageCollector::default(),
+            handovers: Handovers::default(),
             clock: Clock::new(now),
             has_new_status: false,
             is_announced: false,
@@ -100,11 +102,13 @@ impl Leader {
 
     pub fn get_deadline(&self) -> Option<Instant> {
         let tick = (!self.is_suspended).then_some(self.clock.get_next_tick());
-        self.subscriptions.get_deadline().into_iter().chain(tick).min()
+        let handover = (!self.handovers.is_empty()).then_some(0);
+        self.subscriptions.get_deadline().into_iter().chain(tick).chain(handover).min()
     }
 
     pub fn suspend(&mut self) {
         self.is_suspended = true;
+        self.handovers = Handovers::default();
     }
 
     /// Drops what was queued for the generation before `generation`, whose first block has `start_height`.
@@ -116,6 +120,7 @@ impl Leader {
     ) {
         (self.term, self.start_height) = (generation, start_height);
         (self.is_suspended, self.has_new_status) = (false, true);
+        self.handovers = Handovers::default();
         self.builder.refuse_queued(context);
         self.subscriptions.interrupt_tentative_blocks();
         self.clock.clear_blocks();
@@ -319,13 +324,12 @@ impl Leader {
         {
             for (record_index, record) in (0..=u16::MAX).zip(&block.records) {
                 if let Record::Grant(grant) = record {
-                    results.push(send_grant(
+                    results.push(self.handovers.send_grant(
                         context,
                         ledger,
                         reader,
                         self.term,
-                        block,
-                        record_index,
+                        (block, record_index),
                         grant,
                     ));
                 }
@@ -344,6 +348,7 @@ impl Leader {
         penalties: &mut Penalties,
         block_time: Timestamp,
     ) {
+        self.handovers.send_parts(context, ledger);
         if context.registry.version() > self.announced_version {
             (self.announced_version, self.has_new_status) = (context.registry.version(), true);
             self.builder.announce_registry_version(context.now, self.announced_version);
