@@ -135,7 +135,7 @@ impl LaneUnit {
             (Packet::RequestAttestations(range), Peer::Node(member))
                 if context.registry.get_committee(range.source.shard()).contains(&member) =>
             {
-                self.reads.handle_attestation_request(from, range)
+                self.reads.handle_attestation_request(context.now, from, range)
             }
             (Packet::RequestEscalation { source, target_shard }, _) => self
                 .executor

@@ -33,16 +33,18 @@ pub(crate) struct LaneBudget {
     pub queued_entries: usize,
     pub unconfirmed_deliveries: usize,
     pub recent_slots: usize,
+    pub replayed_results: usize,
     pub snapshots: usize,
 }
 
 impl LaneBudget {
     pub fn new(total_bytes: usize) -> Self {
         Self {
-            states: total_bytes / 4 * 3,
+            states: total_bytes / 64 * 47,
             queued_entries: total_bytes / 16,
             unconfirmed_deliveries: total_bytes / 8,
             recent_slots: total_bytes / 32,
+            replayed_results: total_bytes / 64,
             snapshots: total_bytes / 32,
         }
     }

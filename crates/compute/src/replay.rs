@@ -3,6 +3,10 @@
 use std::{
     collections::{BTreeSet, VecDeque},
     mem,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
 };
 
 use veract_machine::{Instant, TaskKind};
@@ -17,6 +21,7 @@ use crate::{
     delivery::{estimate_delivery_size, estimate_result_size},
     execution::{SliceEnd, SliceLimits, run_slice},
     modules::load_module,
+    reads::ResultRun,
     replay_gate::{MAX_SMALL_ENTRY_FUEL, MAX_SMALL_REPLAY_BYTES, OwnerGate, ReplayPermit},
     storage,
     tasks::Io,
@@ -68,6 +73,8 @@ pub struct ResultCollector {
     /// If set, the slots' messages in this range are collected in `deliveries` instead.
     pub channel: Option<ChannelRange>,
     pub deliveries: Vec<(MessageId, Delivery)>,
+    /// The results of all slots, chosen or not.
+    pub passed: ResultRun,
     byte_count: usize,
 }
 
@@ -108,6 +115,8 @@ pub struct Replay {
     pub rebuilds_checkpoints: bool,
     pub collector: ResultCollector,
     pub deadline: Instant,
+    /// Set once nobody waits for this replay.
+    pub is_cancelled: Option<Arc<AtomicBool>>,
     /// The certified log hash at the `prefetch_slot` of [`Self::advance_to`], if it is known.
     pub prefetch_hash: Option<Hash>,
     pub kind: TaskKind,
@@ -125,6 +134,7 @@ impl Replay {
             rebuilds_checkpoints: false,
             collector: ResultCollector::default(),
             deadline: Instant::MAX,
+            is_cancelled: None,
             prefetch_hash: None,
             kind,
             owner_gate: None,
@@ -154,6 +164,8 @@ impl Replay {
                 Overloaded,
                 "replay of process {process} is at slot {next_slot} of {slot}; a retry continues it"
             );
+            let is_cancelled = self.is_cancelled.as_ref().is_some_and(|flag| flag.load(Relaxed));
+            ensure!(!is_cancelled, Unavailable, "the reader of process {process} has disconnected");
             if mem::take(&mut should_search)
                 && next_slot <= restore_limit
                 && self.next_search <= io.now()
@@ -197,6 +209,7 @@ impl Replay {
                 last_slot,
                 limits,
                 |entry, applied| {
+                    collector.passed.add_result(&applied.result, origin);
                     if collector.slots.contains(&entry.slot) {
                         collector.add_slot(applied, origin);
                     }

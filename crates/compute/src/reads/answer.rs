@@ -7,7 +7,10 @@ use veract_protocol::{
 };
 use veract_vm::{DryRun, HostError};
 
-use super::plan::{Question, ReadPlan};
+use super::{
+    ResultRun,
+    plan::{Question, ReadPlan},
+};
 use crate::{
     modules::load_module,
     replay::{Replay, ResultCollector, Snapshot},
@@ -29,48 +32,48 @@ pub struct ReadOutput {
     pub outcome: ReadOutcome,
     /// The states that the replays reached.
     pub snapshots: Vec<Snapshot>,
+    /// The results that they passed.
+    pub runs: Vec<ResultRun>,
 }
 
-pub async fn execute_plan(io: &Io, plan: ReadPlan, kind: TaskKind, query_fuel: u64) -> ReadOutput {
+pub async fn execute_plan(
+    io: &Io,
+    mut plan: ReadPlan,
+    kind: TaskKind,
+    query_fuel: u64,
+) -> ReadOutput {
     let deadline = io.now() + MAX_REPLAY_TIME;
-    match plan {
+    plan.replays_mut()
+        .iter_mut()
+        .for_each(|replay| (replay.deadline, replay.kind) = (deadline, kind));
+    let (mut snapshots, mut runs) = (Vec::new(), Vec::new());
+    let outcome = match plan {
         ReadPlan::State { mut replay, slot, question } => {
             let base_slot = replay.snapshot.slot();
-            (replay.deadline, replay.kind) = (deadline, kind);
             let response =
                 answer_question(io, &mut replay, slot, question, query_fuel).await.transpose();
-            let snapshot = Some(replay.snapshot).filter(|snapshot| snapshot.slot() > base_slot);
-            let outcome =
-                response.map(Box::new).map_or(ReadOutcome::BudgetExceeded, ReadOutcome::Answered);
-            ReadOutput { outcome, snapshots: Vec::from_iter(snapshot) }
+            snapshots.extend(Some(replay.snapshot).filter(|snapshot| snapshot.slot() > base_slot));
+            response.map(Box::new).map_or(ReadOutcome::BudgetExceeded, ReadOutcome::Answered)
         }
-        ReadPlan::Deliveries(None) => {
-            ReadOutput { outcome: ReadOutcome::Deliveries(Vec::new(), None), snapshots: Vec::new() }
-        }
+        ReadPlan::Deliveries(None) => ReadOutcome::Deliveries(Vec::new(), None),
         ReadPlan::Deliveries(Some(mut replay)) => {
             let last_slot = replay.collector.slots.last().copied().unwrap_or(0);
-            (replay.deadline, replay.kind) = (deadline, kind);
             // The requester repeats its request, so a failed replay only yields fewer messages.
             _ = replay.advance_to(io, last_slot, last_slot).await;
-            ReadOutput {
-                outcome: ReadOutcome::Deliveries(
-                    replay.collector.deliveries,
-                    replay.snapshot.parent,
-                ),
-                snapshots: vec![replay.snapshot],
-            }
+            let origin = replay.snapshot.parent;
+            snapshots.push(replay.snapshot);
+            ReadOutcome::Deliveries(replay.collector.deliveries, origin)
         }
         ReadPlan::Results { cached, mut replays } => {
-            replays.iter_mut().for_each(|replay| (replay.deadline, replay.kind) = (deadline, kind));
-            let outcome =
-                ReadOutcome::Answered(answer_results(io, kind, cached, &mut replays).await.into());
-            let snapshots = replays.into_iter().map(|replay| replay.snapshot);
-            ReadOutput {
-                outcome,
-                snapshots: snapshots.filter(|snapshot| snapshot.slot() > 0).collect(),
+            let response = answer_results(io, kind, cached, &mut replays).await;
+            for replay in replays.into_iter().filter(|replay| replay.snapshot.slot() > 0) {
+                runs.push(replay.collector.passed);
+                snapshots.push(replay.snapshot);
             }
+            ReadOutcome::Answered(response.into())
         }
-    }
+    };
+    ReadOutput { outcome, snapshots, runs }
 }
 
 async fn answer_question(

@@ -1,20 +1,25 @@
 //! Answers reads of any process of the lane at any slot.
 
+mod active;
 mod answer;
 mod plan;
 mod recent;
+mod replayed;
 mod snapshots;
 
 use std::collections::VecDeque;
 
+use active::{ActiveReads, ReplaySpan};
 use answer::{ReadOutcome, ReadOutput, execute_plan};
 use plan::{Question, ReadPlan, ReadRequest, ReadSources};
 use recent::RecentSlots;
+use replayed::ReplayedResults;
+pub use replayed::ResultRun;
 pub use snapshots::is_fork_due;
 use snapshots::{Origin, SnapshotCache};
 use veract_machine::{Address, FairQueue, Instant, Peer, TaskKind};
 use veract_protocol::{
-    Error, ExecutionResult, HashedEntry, MILLISECOND, Message, Parent, ProcessId,
+    Error, ExecutionResult, HashedEntry, MILLISECOND, Message, Parent, ProcessId, SECOND,
     wire::{ChannelRange, Request},
 };
 
@@ -33,6 +38,9 @@ const MAX_INLINE_DROP_BYTES: usize = 4 << 20;
 /// A read of a slot that this unit has not executed yet waits this long for it. Reading such slots
 /// from storage would add load whenever the unit is behind.
 const MAX_EXECUTION_WAIT: u64 = 50 * MILLISECOND;
+/// An expensive read that has not started after this is refused. Its caller has asked another unit or
+/// has gone, which a gateway's connection does not show.
+const MAX_QUEUE_DELAY: u64 = 2 * SECOND;
 const MAX_POSTPONED_READS: usize = 256;
 const MAX_POSTPONED_READ_BYTES: usize = 16 << 10;
 
@@ -48,9 +56,18 @@ struct Read {
     from: Address,
     id: u64,
     request: ReadRequest,
+    received_at: Instant,
 }
 
 impl Read {
+    fn get_initial_class(&self) -> ReadClass {
+        match self.request {
+            // The VM has no fuel budget for dry runs.
+            ReadRequest::State { question: Question::DryRun { .. }, .. } => ReadClass::Expensive,
+            _ => ReadClass::Cheap,
+        }
+    }
+
     fn is_ahead_of_execution(&self, executor: &Executor) -> bool {
         let ReadRequest::State { process, slot, .. } = self.request else { return false };
         executor.get_snapshot(process).is_some_and(|snapshot| snapshot.slot() < slot)
@@ -69,6 +86,8 @@ impl ReadQueue {
 }
 
 pub struct FinishedRead {
+    /// Its number in [`ActiveReads`].
+    number: u64,
     read: Read,
     class: ReadClass,
     output: ReadOutput,
@@ -82,7 +101,9 @@ pub struct Reads {
     queues: [ReadQueue; 2],
     /// Reads that wait for the execution of their slot, with their deadlines in ascending order.
     postponed: VecDeque<(Instant, Read)>,
+    active: ActiveReads,
     recent: RecentSlots,
+    replayed: ReplayedResults,
     snapshots: SnapshotCache,
     /// A read that overlaps a revocation may have used the revoked checkpoint, and runs again.
     revocation_count: usize,
@@ -92,12 +113,14 @@ impl Reads {
     pub fn new(io: Io) -> Self {
         let create_queue =
             |_| ReadQueue { waiting: FairQueue::new(MAX_WAITING_BYTES_PER_PEER), active_count: 0 };
-        let (recent, snapshots) = Default::default();
+        let (active, recent, replayed, snapshots) = Default::default();
         Self {
             io,
             queues: std::array::from_fn(create_queue),
             postponed: VecDeque::new(),
+            active,
             recent,
+            replayed,
             snapshots,
             revocation_count: 0,
         }
@@ -105,6 +128,7 @@ impl Reads {
 
     pub fn set_budget(&mut self, budget: LaneBudget) {
         (self.recent.budget, self.snapshots.budget) = (budget.recent_slots, budget.snapshots);
+        self.replayed.budget = budget.replayed_results;
     }
 
     pub fn list_gauges(&self) -> [(&'static str, u64); 2] {
@@ -131,6 +155,7 @@ impl Reads {
     /// Forgets everything about `process`, of which a checkpoint was revoked.
     pub fn discard_process(&mut self, process: ProcessId) {
         self.recent.remove_process(process);
+        self.replayed.remove_process(process);
         self.snapshots.remove_process(process);
         self.revocation_count += 1;
     }
@@ -143,25 +168,30 @@ impl Reads {
         request: Request,
     ) {
         match ReadRequest::from_request(&context.registry, self.io.lane, request) {
-            // The VM has no fuel budget for dry runs.
-            Ok(request @ ReadRequest::State { question: Question::DryRun { .. }, .. }) => {
-                self.enqueue_read(context, ReadClass::Expensive, Read { from, id, request });
+            Ok(request) => {
+                let read = Read { from, id, request, received_at: context.now };
+                self.enqueue_read(context, read.get_initial_class(), read)
             }
-            Ok(request) => self.enqueue_read(context, ReadClass::Cheap, Read { from, id, request }),
             Err(error) => refuse_read(context, from, id, error),
         }
     }
 
     /// Attests the messages in `range` from a replay, which needs no delivery buffer. Without this,
     /// members whose buffers are full of different messages would wait for each other forever.
-    pub fn handle_attestation_request(&mut self, from: Address, range: ChannelRange) {
+    pub fn handle_attestation_request(&mut self, now: Instant, from: Address, range: ChannelRange) {
         let request = ReadRequest::Deliveries(range);
         let queue = &mut self.queues[ReadClass::Expensive as usize].waiting;
-        _ = queue.push(from.peer, request.estimate_size(), Read { from, id: 0, request });
+        _ = queue.push(
+            from.peer,
+            request.estimate_size(),
+            Read { from, id: 0, request, received_at: now },
+        );
     }
 
     pub fn handle_disconnect(&mut self, peer: Peer) {
         self.queues.iter_mut().for_each(|queue| queue.waiting.remove_peer(peer));
+        self.postponed.retain(|(_, read)| read.from.peer != peer);
+        self.active.cancel_reads(peer);
     }
 
     pub fn can_start_read(&self) -> bool {
@@ -174,6 +204,7 @@ impl Reads {
 
     pub fn start_reads(&mut self, context: &mut Context, executor: &Executor) {
         self.resume_postponed_reads(context, executor);
+        self.replayed.remove_old_runs(context.now);
         let removed = self
             .snapshots
             .update_fork_weights(context.now, |process| executor.get_snapshot(process));
@@ -193,13 +224,16 @@ impl Reads {
                     registry: &context.registry,
                     executor,
                     recent: &self.recent,
+                    replayed: &self.replayed,
                     snapshots: &self.snapshots,
                 };
                 let plan = sources.plan_read(&read.request);
-                if class == ReadClass::Cheap && plan.needs_storage() {
-                    self.enqueue_read(context, ReadClass::Expensive, read);
-                } else {
-                    self.start_read(class, read, plan);
+                match class {
+                    ReadClass::Cheap if plan.needs_storage() => {
+                        self.enqueue_read(context, ReadClass::Expensive, read)
+                    }
+                    ReadClass::Cheap => self.start_read(class, read, plan, Vec::new()),
+                    ReadClass::Expensive => self.start_expensive_read(context, read, plan),
                 }
             }
         }
@@ -211,13 +245,24 @@ impl Reads {
         outbox: &mut Outbox,
         finished: FinishedRead,
     ) {
-        let FinishedRead { read, class, output, revocation_count } = finished;
+        let FinishedRead { number, read, class, output, revocation_count } = finished;
         self.queues[class as usize].active_count -= 1;
-        if revocation_count != self.revocation_count {
-            return self.enqueue_read(context, ReadClass::Expensive, read);
+        let (is_cancelled, followers) = self.active.finish_read(number);
+        for follower in followers {
+            self.enqueue_read(context, follower.get_initial_class(), follower);
         }
-        for snapshot in output.snapshots {
-            self.cache_snapshot(Origin::Read, snapshot);
+        let is_valid = revocation_count == self.revocation_count;
+        if is_valid {
+            output.runs.into_iter().for_each(|run| self.replayed.insert_run(context.now, run));
+            for snapshot in output.snapshots {
+                self.cache_snapshot(Origin::Read, snapshot);
+            }
+        }
+        if is_cancelled {
+            return context.count("compute_cancelled_reads", 1);
+        }
+        if !is_valid {
+            return self.enqueue_read(context, ReadClass::Expensive, read);
         }
         match output.outcome {
             ReadOutcome::Answered(response) => context.send_response(read.from, read.id, *response),
@@ -272,7 +317,35 @@ impl Reads {
         }
     }
 
-    fn start_read(&mut self, class: ReadClass, read: Read, plan: ReadPlan) {
+    /// Starts `read`, unless it has waited too long or can use the replay of another.
+    fn start_expensive_read(&mut self, context: &mut Context, read: Read, plan: ReadPlan) {
+        if context.now > read.received_at + MAX_QUEUE_DELAY {
+            // A member that requests attestations expects no response, and asks again.
+            if !matches!(read.request, ReadRequest::Deliveries(_)) {
+                let reason =
+                    format!("the read did not start within {MAX_QUEUE_DELAY} microseconds");
+                refuse_read(context, read.from, read.id, Error::Overloaded(reason));
+            }
+            return;
+        }
+        let (spans, parameters) = (plan.list_spans(), context.registry.parameters());
+        match self.active.follow_replay(read, &spans, parameters.checkpoint_slots) {
+            Some(read) => self.start_read(ReadClass::Expensive, read, plan, spans),
+            None => context.count("compute_shared_replays", 1),
+        }
+    }
+
+    fn start_read(
+        &mut self,
+        class: ReadClass,
+        read: Read,
+        mut plan: ReadPlan,
+        spans: Vec<ReplaySpan>,
+    ) {
+        let (number, is_cancelled) = self.active.start_read(read.from.peer, spans);
+        for replay in plan.replays_mut() {
+            replay.is_cancelled = Some(is_cancelled.clone());
+        }
         let (counter, kind, query_fuel) = match class {
             ReadClass::Cheap => ("compute_cheap_reads", TaskKind::Read, CHEAP_QUERY_FUEL),
             ReadClass::Expensive => ("compute_expensive_reads", TaskKind::ExpensiveRead, u64::MAX),
@@ -283,6 +356,7 @@ impl Reads {
         self.io.start_task(async move |io| {
             let output = execute_plan(&io, plan, kind, query_fuel).await;
             io.emit_event(Event::ReadFinished(Box::new(FinishedRead {
+                number,
                 read,
                 class,
                 output,

@@ -9,7 +9,9 @@ use veract_protocol::{
     wire::{ChannelRange, Request},
 };
 
-use super::{recent::RecentSlots, snapshots::SnapshotCache};
+use super::{
+    active::ReplaySpan, recent::RecentSlots, replayed::ReplayedResults, snapshots::SnapshotCache,
+};
 use crate::{
     execution::{BacklogStatus, Executor},
     replay::{Replay, ResultCollector, Snapshot},
@@ -17,6 +19,8 @@ use crate::{
 
 /// The processes that one `GetResults` request replays.
 const MAX_REPLAYS_PER_REQUEST: usize = 16;
+/// The results that those replays together keep for later requests.
+const MAX_RUN_BYTES: usize = 16 << 20;
 /// The cached entries that the lane's thread copies for one replay.
 const MAX_COPIED_ENTRIES: usize = 2_048;
 const MAX_COPIED_PAYLOAD_BYTES: usize = 4 << 20;
@@ -113,6 +117,37 @@ pub enum ReadPlan {
 }
 
 impl ReadPlan {
+    /// Describes the replays that need storage, and whose outcome other reads can use.
+    pub fn list_spans(&self) -> Vec<ReplaySpan> {
+        let describe_replay = |replay: &Replay, last_slot, has_results| ReplaySpan {
+            process: replay.snapshot.state.id(),
+            base_slot: replay.snapshot.slot(),
+            last_slot,
+            has_results,
+        };
+        match self {
+            Self::State { replay, slot, .. } if self.needs_storage() => {
+                vec![describe_replay(replay, *slot, false)]
+            }
+            Self::Results { replays, .. } => (replays.iter())
+                .filter_map(|replay| {
+                    Some(describe_replay(replay, *replay.collector.slots.last()?, true))
+                })
+                .collect(),
+            _ => Vec::new(),
+        }
+    }
+
+    pub fn replays_mut(&mut self) -> &mut [Replay] {
+        match self {
+            Self::State { replay, .. } | Self::Deliveries(Some(replay)) => {
+                std::slice::from_mut(replay)
+            }
+            Self::Results { replays, .. } => replays,
+            Self::Deliveries(None) => &mut [],
+        }
+    }
+
     pub fn needs_storage(&self) -> bool {
         match self {
             Self::State { replay, slot, .. } => replay.get_buffered_slot() < *slot,
@@ -127,6 +162,7 @@ pub struct ReadSources<'a> {
     pub registry: &'a Registry,
     pub executor: &'a Executor,
     pub recent: &'a RecentSlots,
+    pub replayed: &'a ReplayedResults,
     pub snapshots: &'a SnapshotCache,
 }
 
@@ -181,7 +217,9 @@ impl ReadSources<'_> {
         let mut cached = ResultCollector::default();
         let mut missing = BTreeMap::<ProcessId, BTreeSet<Slot>>::new();
         for &(process, slot) in slots {
-            if let Some((result, origin)) = self.recent.get_result(process, slot) {
+            let replayed = || self.replayed.get_result(process, slot).cloned();
+            if let Some((result, origin)) = self.recent.get_result(process, slot).or_else(replayed)
+            {
                 cached.add_result(result, origin);
                 if cached.is_full() {
                     break;
@@ -193,9 +231,11 @@ impl ReadSources<'_> {
                 missing.entry(process).or_default().insert(slot);
             }
         }
+        let run_bytes = MAX_RUN_BYTES.min(self.replayed.budget / 2)
+            / missing.len().clamp(1, MAX_REPLAYS_PER_REQUEST);
         let plan_replay = |(process, slots): (ProcessId, BTreeSet<Slot>)| {
             let mut replay = self.plan_replay(process, slots.first()? - 1, *slots.last()?);
-            replay.collector.slots = slots;
+            (replay.collector.slots, replay.collector.passed.max_bytes) = (slots, run_bytes);
             Some(replay)
         };
         let replay_count = if cached.results.is_empty() { MAX_REPLAYS_PER_REQUEST } else { 0 };

@@ -137,3 +137,56 @@ fn read_ahead_of_execution_waits_and_then_uses_storage() {
     assert_eq!(harness.get_counter("compute_postponed_reads"), 1);
     assert_eq!(harness.get_counter("compute_expensive_reads"), 1);
 }
+
+/// Returns a unit that has nothing in memory, and a process whose `command` has run `count` times.
+fn create_cold_log(harness: &mut Harness, command: &str, count: usize) -> (NodeId, ProcessId) {
+    let process = harness.spawn_process("owner", 0);
+    harness.send_commands(process, command, count);
+    harness.run_for(3 * SECOND);
+    (harness.list_non_members(process)[0], process)
+}
+
+#[test]
+fn requests_for_old_results_and_states_share_one_replay() {
+    let mut harness = Harness::new();
+    let (unit, process) = create_cold_log(&mut harness, "echo", 400);
+    let (lane, (_, applied)) = (LaneId(0), harness.replay_log(process, 401));
+    let slots = || (1..=400).rev().step_by(3);
+    let requests = slots().map(|slot| Request::GetResults(vec![(process, slot)])).collect();
+    for (slot, response) in slots().zip(harness.send_requests(unit, lane, requests)) {
+        let Ok(Response::Results(results)) = response else { panic!("got {response:?}") };
+        assert!(results.batch.values().eq([&applied[slot as usize - 1].result]));
+    }
+    assert_eq!(harness.get_counter("compute_replayed_slots"), 400);
+
+    harness.restart_unit(unit);
+    let requests = vec![Request::ReadState { process, slot: 300, query: None }; 50];
+    assert!(harness.send_requests(unit, lane, requests).iter().all(Result::is_ok));
+    assert_eq!(harness.get_counter("compute_replayed_slots"), 700);
+}
+
+#[test]
+fn replay_stops_when_its_reader_disconnects() {
+    let mut harness = Harness::new();
+    let (unit, process) = create_cold_log(&mut harness, "spin 100000", 100);
+    let requests = (91..=100).map(|slot| Request::ReadState { process, slot, query: None });
+    harness.start_requests(unit, LaneId(0), requests.collect());
+    harness.run_until(SECOND, |harness| harness.get_counter("compute_replayed_slots") > 0);
+    harness.disconnect_peer(veract_machine::Peer::Client(0));
+    harness.run_for(SECOND);
+    assert!(harness.get_counter("compute_replayed_slots") < 20);
+    assert_eq!(harness.get_peak_gauge("compute_active_reads"), 0);
+}
+
+#[test]
+fn queued_read_is_refused_after_its_deadline() {
+    let mut harness = Harness::new();
+    let processes: Vec<_> = (0..24).map(|_| harness.spawn_process("owner", 0)).collect();
+    harness.is_lost = Box::new(|_, _, packet| matches!(packet, Packet::Request { .. }));
+    let unit = harness.list_non_members(processes[0])[0];
+    let requests =
+        processes.iter().map(|&process| Request::ReadState { process, slot: 1, query: None });
+    harness.start_requests(unit, LaneId(0), requests.collect());
+    harness.run_until(20 * SECOND, |harness| harness.get_counter("compute_refused_reads") == 16);
+    assert_eq!(harness.get_counter("compute_expensive_reads"), 8);
+}

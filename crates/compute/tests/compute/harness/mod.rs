@@ -166,15 +166,21 @@ impl Harness {
         lane: LaneId,
         requests: Vec<Request>,
     ) -> Vec<Result<Response>> {
-        let (from, count) = (Address { peer: Peer::Client(0), lane }, requests.len());
+        let count = requests.len();
+        self.start_requests(unit, lane, requests);
+        self.run_until(10 * SECOND, |harness| harness.client_responses.len() == count);
+        std::mem::take(&mut self.client_responses).into_values().collect()
+    }
+
+    /// Sends `requests` from client 0, without waiting.
+    pub fn start_requests(&mut self, unit: NodeId, lane: LaneId, requests: Vec<Request>) {
+        let from = Address { peer: Peer::Client(0), lane };
         for (id, request) in (0..).zip(requests) {
             self.push_input(
                 (unit, lane),
                 Input::Packet(from, Packet::Request { id, request: request.into() }),
             );
         }
-        self.run_until(10 * SECOND, |harness| harness.client_responses.len() == count);
-        std::mem::take(&mut self.client_responses).into_values().collect()
     }
 
     pub fn run_for(&mut self, duration: u64) {

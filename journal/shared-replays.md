@@ -1,0 +1,23 @@
+# Sharing the replays of reads
+
+## Problem
+
+After a restart, clients resubmitted 1,000 settled messages and asked for their results. Units replayed 21 million
+slots of a log of 30,000, and went on after the clients had left. Each request replayed from the last checkpoint, and
+kept only its final state, which is of no use to a request for an earlier slot.
+
+## Options
+
+| Option | Why not, or why |
+| --- | --- |
+| Merge equal requests | The requests differ in their slots. |
+| Keep more states | Each costs a process's memory, and a request still replays from the nearest. |
+| Put passed results into the cache of recent slots | Encoding 30,000 on the lane's thread stalls it, and evicts the live results. |
+| **Keep the passed results as one run, and let a read wait for a replay that shortens its own** | The worker builds the run, and the lane's thread inserts a pointer. |
+| One replay per process at a time | Anyone could block all reads of a process with slow ones of old slots. So a read waits only for a replay that ends within one checkpoint interval of its own slot. |
+
+In the test, 134 concurrent requests for results in descending order replay 400 slots of a log of 400, and 50 equal
+state reads replay 300. Replaying each by itself would take 26,867 and up to 15,000.
+
+A disconnect stops a replay at its next slice. A gateway's connection outlives its callers, so an expensive read that
+has not started after 2 s is refused.
