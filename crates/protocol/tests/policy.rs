@@ -183,3 +183,23 @@ fn closed_genesis_appends_its_keys_to_the_open_encoding() {
     let is_admitted = |name| registry.policy().is_admitted(&get_key(name));
     assert_eq!(["owner", ADMINISTRATOR, "stranger"].map(is_admitted), [true, true, false]);
 }
+
+#[test]
+fn large_messages_yield_only_while_other_owners_are_busy() {
+    let mut fixture = Fixture::new();
+    let other = fixture.spawn_process("other").unwrap();
+    let small = fixture.network.sign_message(&derive_key("other"), other, b"").into();
+    let large = fixture.network.sign_message(&derive_key("owner"), fixture.process, &[0; 1 << 20]);
+    let large = large.into();
+    let mut count_large_messages = |small_count| {
+        let is_admitted = |_: &u32| {
+            fixture.now += 10 * MILLISECOND;
+            (0..small_count).for_each(|_| fixture.charge_message(&small).unwrap());
+            fixture.charge_message(&large).is_ok()
+        };
+        (0..1_000).filter(is_admitted).count()
+    };
+    assert_eq!(count_large_messages(4), 1_000);
+    assert!((40..=46).contains(&count_large_messages(500)));
+    assert!(count_large_messages(0) >= 800);
+}

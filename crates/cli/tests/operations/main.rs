@@ -16,5 +16,6 @@ mod mistakes;
 mod monitoring;
 mod policy;
 mod recovery;
+mod runaways;
 mod sites;
 mod support;

@@ -124,7 +124,8 @@ impl Submission {
     }
 
     pub fn schedule_retry(&mut self, now: Instant) {
-        let is_overloaded = matches!(self.rejection, Some(Error::Overloaded(_)));
+        let is_overloaded =
+            matches!(self.rejection, Some(Error::Overloaded(_) | Error::RateLimited(_)));
         let backoff = if is_overloaded { Backoff::Overload } else { Backoff::Recovery };
         self.retry_at.get_or_insert(now + backoff.get_delay(now - self.progressed_at));
     }

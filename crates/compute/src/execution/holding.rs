@@ -1,4 +1,4 @@
-//! Holds the processes that the policy pauses, throttles or limits.
+//! Holds the processes that the policy pauses, throttles or limits, and paces bulk traffic.
 //!
 //! A held process is not executed, so its outbox and its timer stay in its log, and its cursor
 //! obligation keeps them there across restarts.
@@ -15,6 +15,7 @@ use veract_vm::Applied;
 
 use super::{
     Executor, ProcessKey,
+    metering::Charges,
     record::{Activity, ProcessRecord},
 };
 
@@ -23,6 +24,11 @@ use super::{
 const RELEASE_BYTES: u64 = 256;
 /// The queued entries that a process keeps while it waits for a quota.
 const MAX_HELD_ENTRIES: usize = 64;
+/// The rate of one owner's bulk traffic in a lane while other owners contend: 4,096 small messages.
+const BULK_BYTES_PER_SECOND: u64 = 1 << 20;
+/// Bulk traffic also waits while its owner has this much unconfirmed. At equal rates, a member that is
+/// ahead of the others would otherwise stay ahead, and retry everything that it sends.
+const MAX_BULK_UNCONFIRMED_BYTES: usize = 512 << 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Quota {
@@ -30,6 +36,8 @@ pub enum Quota {
     Runaways,
     /// The administrator's limit, for all slots.
     Bytes,
+    /// For the slots of large cascades, while other owners contend.
+    Bulk,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -47,38 +55,54 @@ struct QuotaQueue {
     /// By the timestamp of the next entry, so that the members release the same processes and
     /// their attestations meet.
     waiting: BTreeSet<(Timestamp, ProcessId, ProcessKey)>,
+    /// Whether it waits for confirmations, and not for tokens.
+    is_blocked: bool,
 }
 
 #[derive(Default)]
 pub struct QuotaQueues(BTreeMap<(PublicKey, ShardId, Quota), QuotaQueue>);
 
 impl QuotaQueues {
+    pub fn has_waiting(&self) -> bool {
+        self.0.values().any(|queue| !queue.waiting.is_empty())
+    }
+
     /// Returns when the next process is released.
     pub fn get_deadline(&self) -> Option<Instant> {
-        let queues = self.0.values().filter(|queue| !queue.waiting.is_empty());
+        let queues = self.0.values().filter(|queue| !queue.waiting.is_empty() && !queue.is_blocked);
         queues.map(|queue| queue.bucket.get_ready_time()).min()
     }
 }
 
 /// Returns the bytes per second of `quota` in one of `shard_count` shards; `None` if it does not apply.
-fn get_rate(policy: &OwnerPolicy, quota: Quota, shard_count: u16) -> Option<u64> {
+fn get_rate(policy: &Policy, owner: PublicKey, quota: Quota, shard_count: u16) -> Option<u64> {
     match quota {
-        Quota::Runaways => (!policy.runaways.is_empty())
+        Quota::Runaways => (!policy.find_owner(&owner)?.runaways.is_empty())
             .then(|| THROTTLED_BYTES_PER_SECOND / u64::from(shard_count)),
-        Quota::Bytes => policy.get_shard_rate(),
+        Quota::Bytes => policy.find_owner(&owner)?.get_shard_rate(),
+        Quota::Bulk => Some(BULK_BYTES_PER_SECOND),
     }
 }
 
-/// Returns everything in the policy of `owner` on which a hold depends.
-fn summarize_rules(policy: &Policy, owner: PublicKey) -> [bool; 4] {
-    policy.find_owner(&owner).map_or([false; 4], |rules| {
-        [
-            policy.find_owner_pause(owner).is_some(),
-            rules.is_at_process_limit(),
-            !rules.runaways.is_empty(),
-            rules.limits.bytes_per_second.is_some(),
-        ]
-    })
+/// Everything in the policy of one owner on which a hold depends.
+#[derive(Default, PartialEq, Eq)]
+struct HoldRules {
+    is_paused: bool,
+    is_at_process_limit: bool,
+    has_byte_limit: bool,
+    runaway_count: usize,
+}
+
+impl HoldRules {
+    fn new(policy: &Policy, owner: Option<PublicKey>) -> Self {
+        let rules = owner.and_then(|owner| policy.find_owner(&owner));
+        rules.map_or_else(Self::default, |rules| Self {
+            is_paused: rules.is_paused_by_owner || rules.is_paused_by_administrator,
+            is_at_process_limit: rules.is_at_process_limit(),
+            has_byte_limit: rules.limits.bytes_per_second.is_some(),
+            runaway_count: rules.runaways.len(),
+        })
+    }
 }
 
 impl Executor {
@@ -91,23 +115,30 @@ impl Executor {
         self.meters.apply_policy(policy);
         let shard_count = self.shard_count;
         self.quotas.0.retain(|(owner, _, quota), queue| {
-            let rate =
-                policy.find_owner(owner).and_then(|rules| get_rate(rules, *quota, shard_count));
+            let rate = get_rate(policy, *owner, *quota, shard_count);
             rate.map(|rate| queue.bucket.set_rate(rate)).is_some()
         });
-        let mut paused = Vec::new();
+        let mut restarted = Vec::new();
         for key in self.list_affected_records(&previous) {
             let record = &self.records[key];
-            let was_paused =
-                previous.find_pause(record.id, self.owners.get_public_key(record.owner)).is_some();
+            let owner = self.owners.get_public_key(record.owner);
+            let pauses =
+                [&previous, policy].map(|policy| policy.find_pause(record.id, owner).is_some());
+            let has_new_runaway = || {
+                HoldRules::new(&previous, owner).runaway_count
+                    < HoldRules::new(policy, owner).runaway_count
+            };
+            // A paused process's deliveries could take seconds to drain. Those of a runaway may never
+            // get a second attestation, now that the other members have stopped too.
+            if record.unconfirmed_bytes > 0 && (pauses == [false, true] || has_new_runaway()) {
+                restarted.push(key);
+                continue;
+            }
             // The record keeps its timer during a pause, for the cursor.
             let mut timer = record.timer;
-            match (was_paused, self.is_paused(record)) {
-                (false, true) => {
-                    self.outbox.timers.replace_timer(&mut timer, None);
-                    paused.push(key);
-                }
-                (true, false) => self.outbox.timers.replace_timer(&mut None, timer),
+            match pauses {
+                [false, true] => self.outbox.timers.replace_timer(&mut timer, None),
+                [true, false] => self.outbox.timers.replace_timer(&mut None, timer),
                 _ => {}
             }
             let record = &self.records[key];
@@ -115,17 +146,20 @@ impl Executor {
                 self.release_process(key);
             }
         }
-        // Their unconfirmed deliveries could take seconds to drain.
-        paused.retain(|key| self.records[*key].unconfirmed_bytes > 0);
-        self.restart_processes(&paused);
+        self.restart_processes(&restarted);
     }
 
     /// Whether `entry` may be executed before it is the process's turn, as speculation does.
-    pub(super) fn is_unrestricted(&self, record: &ProcessRecord, entry: &HashedEntry) -> bool {
-        !self.policy.has_restrictions()
+    pub(super) fn is_unrestricted(
+        &self,
+        now: Instant,
+        record: &ProcessRecord,
+        entry: &HashedEntry,
+    ) -> bool {
+        !self.may_hold()
             || !(self.is_paused(record)
                 || self.is_at_process_limit(record)
-                || self.list_quotas(record, entry).next().is_some())
+                || self.list_quotas(now, record, entry).next().is_some())
     }
 
     pub(super) fn is_paused(&self, record: &ProcessRecord) -> bool {
@@ -134,12 +168,15 @@ impl Executor {
     }
 
     pub(super) fn is_at_process_limit(&self, record: &ProcessRecord) -> bool {
-        self.find_rules(record).is_some_and(|(_, rules)| rules.is_at_process_limit())
+        let owner =
+            self.policy.has_restrictions().then(|| self.owners.get_public_key(record.owner));
+        let rules = owner.flatten().and_then(|owner| self.policy.find_owner(&owner));
+        rules.is_some_and(OwnerPolicy::is_at_process_limit)
     }
 
     /// Holds the process if it may not execute its next entry now, and returns whether it did.
     pub(super) fn hold_if_restricted(&mut self, now: Instant, key: ProcessKey) -> bool {
-        let Some(record) = self.records.get(key).filter(|_| self.policy.has_restrictions()) else {
+        let Some(record) = self.records.get(key).filter(|_| self.may_hold()) else {
             return false;
         };
         if self.is_paused(record) {
@@ -150,7 +187,7 @@ impl Executor {
         let entry = record.queue.front().filter(|entry| entry.slot == record.next_slot);
         let Some(entry) = entry.filter(|_| !record.is_released) else { return false };
         let (item, shard) = ((entry.timestamp, record.id, key), record.id.shard());
-        for (owner, quota) in Vec::from_iter(self.list_quotas(record, entry)) {
+        for (owner, quota) in self.list_quotas(now, record, entry) {
             if let Some(queue) = self.quotas.0.get_mut(&(owner, shard, quota))
                 && !(queue.waiting.is_empty() && queue.bucket.has_tokens(now))
             {
@@ -199,8 +236,11 @@ impl Executor {
     /// Releases the processes whose quota has tokens again.
     pub fn release_due_processes(&mut self, now: Instant) {
         let mut released = Vec::new();
-        self.quotas.0.retain(|_, QuotaQueue { bucket, waiting }| {
-            while bucket.has_tokens(now)
+        self.quotas.0.retain(|(owner, _, quota), QuotaQueue { bucket, waiting, is_blocked }| {
+            *is_blocked = *quota == Quota::Bulk
+                && self.owners.get_unconfirmed_bytes(owner) > MAX_BULK_UNCONFIRMED_BYTES;
+            while !*is_blocked
+                && bucket.has_tokens(now)
                 && let Some((_, _, key)) = waiting.pop_first()
             {
                 if self.records.contains_key(key) {
@@ -208,7 +248,7 @@ impl Executor {
                     released.push(key);
                 }
             }
-            !bucket.is_full(now)
+            !(waiting.is_empty() && bucket.is_full(now))
         });
         for key in released {
             self.records[key].is_released = true;
@@ -216,26 +256,32 @@ impl Executor {
         }
     }
 
-    /// Charges a slice of the process `key` that sent `total_bytes`, and `runaway_bytes` in runaways.
+    /// Charges a slice of the process `key` to the quotas of its `owner`.
     pub(super) fn charge_quotas(
         &mut self,
         now: Instant,
         key: ProcessKey,
-        total_bytes: u64,
-        runaway_bytes: u64,
+        owner: PublicKey,
+        charges: Charges,
     ) {
-        let prepaid_bytes = RELEASE_BYTES * u64::from(self.records[key].is_released);
-        self.records[key].is_released = false;
-        let record = &self.records[key];
-        for (quota, byte_count) in [(Quota::Runaways, runaway_bytes), (Quota::Bytes, total_bytes)] {
+        let record = &mut self.records[key];
+        let prepaid_bytes = RELEASE_BYTES * u64::from(std::mem::take(&mut record.is_released));
+        for (quota, byte_count) in [
+            (Quota::Runaways, charges.runaway_bytes),
+            (Quota::Bytes, charges.total_bytes),
+            (Quota::Bulk, charges.bulk_bytes),
+        ] {
             if byte_count > prepaid_bytes
-                && let Some((owner, rules)) = self.find_rules(record)
-                && let Some(rate) = get_rate(rules, quota, self.shard_count)
+                && let Some(rate) = get_rate(&self.policy, owner, quota, self.shard_count)
             {
                 let queue = self.quotas.0.entry((owner, record.id.shard(), quota)).or_default();
                 queue.bucket.set_rate(rate).take_tokens(now, byte_count - prepaid_bytes);
             }
         }
+    }
+
+    fn may_hold(&self) -> bool {
+        self.policy.has_restrictions() || self.meters.has_bulk_traffic()
     }
 
     fn release_process(&mut self, key: ProcessKey) {
@@ -244,22 +290,21 @@ impl Executor {
         self.schedule_process(key);
     }
 
-    fn find_rules(&self, record: &ProcessRecord) -> Option<(PublicKey, &OwnerPolicy)> {
-        let owner =
-            self.policy.has_restrictions().then(|| self.owners.get_public_key(record.owner))??;
-        Some((owner, self.policy.find_owner(&owner)?))
-    }
-
     /// Iterates over the quotas that apply to `entry`, each with its owner.
     fn list_quotas(
         &self,
+        now: Instant,
         record: &ProcessRecord,
         entry: &HashedEntry,
     ) -> impl Iterator<Item = (PublicKey, Quota)> + use<> {
-        let quotas = self.find_rules(record).map(|(owner, rules)| {
-            let is_runaway = self.meters.is_runaway(rules, entry);
-            let runaways = is_runaway.then_some((owner, Quota::Runaways));
-            [runaways, rules.get_shard_rate().map(|_| (owner, Quota::Bytes))]
+        let quotas = self.owners.get_public_key(record.owner).map(|owner| {
+            let rules = self.policy.find_owner(&owner);
+            [
+                (Quota::Runaways, rules.is_some_and(|rules| self.meters.is_runaway(rules, entry))),
+                (Quota::Bytes, rules.is_some_and(|rules| rules.limits.bytes_per_second.is_some())),
+                (Quota::Bulk, self.meters.should_yield(now, owner, entry)),
+            ]
+            .map(|(quota, applies)| applies.then_some((owner, quota)))
         });
         quotas.into_iter().flatten().flatten()
     }
@@ -268,9 +313,9 @@ impl Executor {
         match hold {
             Hold::Pause => self.is_paused(record),
             Hold::ProcessLimit => self.is_at_process_limit(record),
-            Hold::Quota(quota) => self
-                .find_rules(record)
-                .is_some_and(|(_, rules)| get_rate(rules, quota, self.shard_count).is_some()),
+            Hold::Quota(quota) => (self.owners.get_public_key(record.owner)).is_some_and(|owner| {
+                get_rate(&self.policy, owner, quota, self.shard_count).is_some()
+            }),
         }
     }
 
@@ -280,7 +325,7 @@ impl Executor {
         let mut keys: BTreeSet<_> =
             processes.filter_map(|(process, ..)| self.keys.get(&process).copied()).collect();
         let has_changed = |owner: PublicKey| {
-            summarize_rules(previous, owner) != summarize_rules(&self.policy, owner)
+            HoldRules::new(previous, Some(owner)) != HoldRules::new(&self.policy, Some(owner))
         };
         let owners = self.owners.list_owners().filter(|(owner, _)| has_changed(*owner));
         let owners: HashSet<_> = owners.map(|(_, key)| key).collect();

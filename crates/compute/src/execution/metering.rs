@@ -10,7 +10,7 @@ use veract_machine::{Address, Instant};
 use veract_protocol::{
     CascadeId, HashedEntry, LaneId, Message, PublicKey, Result, SECOND, ShardId,
     limits::MAX_BATCH_ITEMS,
-    policy::{Meter, MeterReading, OwnerPolicy, Policy, Runaway, TokenBucket},
+    policy::{ContentionMeter, Meter, MeterReading, OwnerPolicy, Policy, Runaway, TokenBucket},
     wire::{Packet, Request, Response},
 };
 use veract_vm::Applied;
@@ -35,6 +35,8 @@ const TIMER_DECAY_DIVISOR: u64 = 32;
 const MAX_IDLE_SWEEPS: u8 = 60;
 /// The meters that are too small to be reported hold at most one in this many bytes of the limit.
 const UNREPORTED_SHARE_DIVISOR: u64 = 8;
+/// A cascade, or an owner's timers, that have sent this much in one shard are bulk traffic there.
+const MIN_BULK_BYTES: u64 = 2 << 20;
 const MAX_REPORTS_PER_SECOND: u64 = 8;
 /// Unchanged readings are repeated, for a lost packet or a new leader.
 const REPEAT_INTERVAL: u64 = 3 * SECOND;
@@ -51,7 +53,19 @@ pub struct SlotUsage {
 }
 
 #[derive(Default)]
-pub struct SliceUsage(SmallVec<[SlotUsage; 2]>);
+pub struct SliceUsage {
+    slot_count: u64,
+    /// The slots that send, spawn or are timers.
+    slots: SmallVec<[SlotUsage; 2]>,
+}
+
+/// The bytes that one slice adds to each of its owner's quotas.
+#[derive(Default)]
+pub struct Charges {
+    pub total_bytes: u64,
+    pub runaway_bytes: u64,
+    pub bulk_bytes: u64,
+}
 
 impl SliceUsage {
     pub fn add_slot(&mut self, entry: &HashedEntry, applied: &Applied) {
@@ -71,8 +85,9 @@ impl SliceUsage {
             usage.sampled_bytes += size.max(SAMPLE_BYTES) * u64::from(sample % SAMPLE_BYTES < size);
             usage.spawn_count += u64::from(delivery.body.spawn().is_some());
         }
+        self.slot_count += 1;
         if usage.byte_count > 0 || usage.is_spawn {
-            self.0.push(usage);
+            self.slots.push(usage);
         }
     }
 }
@@ -90,6 +105,10 @@ pub struct Meters {
     sent: HashMap<MeterKey, SentBytes>,
     /// The keys of `sent` that are large enough to be reported.
     reported: BTreeSet<MeterKey>,
+    /// The keys of `sent` that are bulk traffic and active.
+    bulk: BTreeSet<MeterKey>,
+    /// Counts the slots that are not bulk traffic.
+    contention: ContentionMeter,
     /// The cascades that a timer of this lane started, and that were active in this sweep interval
     /// and in the one before.
     timer_cascades: [HashSet<CascadeId>; 2],
@@ -112,13 +131,27 @@ impl Meters {
             policy.find_owner(owner).is_none_or(|rules| !rules.runaways.contains(runaway))
         });
         self.reported.retain(|key| self.sent.contains_key(key));
+        self.bulk.retain(|key| self.sent.contains_key(key));
+    }
+
+    pub fn has_bulk_traffic(&self) -> bool {
+        !self.bulk.is_empty()
+    }
+
+    /// Whether `entry` of a process of `owner` is bulk traffic for which other owners contend.
+    pub fn should_yield(&self, now: Instant, owner: PublicKey, entry: &HashedEntry) -> bool {
+        let runaway = match self.classify_entry(entry) {
+            (_, true) => Runaway::Timers,
+            (cascade, false) => Runaway::Cascade(cascade),
+        };
+        self.bulk.contains(&(owner, runaway, entry.process().shard()))
+            && self.contention.is_contended(now, &owner)
     }
 
     /// Whether `entry` belongs to a runaway that `rules` throttle.
     pub fn is_runaway(&self, rules: &OwnerPolicy, entry: &HashedEntry) -> bool {
-        let cascade = entry.message.get_cascade(entry.message_id());
-        let is_timer = matches!(entry.message, Message::Timer(_));
-        is_throttled(rules, cascade, is_timer || self.is_timer_cascade(&cascade))
+        let (cascade, is_from_timer) = self.classify_entry(entry);
+        is_throttled(rules, cascade, is_from_timer)
     }
 
     pub fn finish_report(&mut self) {
@@ -132,6 +165,18 @@ impl Meters {
         (!self.is_reporting).then(|| due_time.max(self.report_budget.get_ready_time()))
     }
 
+    /// Returns the cascade of `entry`, and whether a timer of this lane started it.
+    fn classify_entry(&self, entry: &HashedEntry) -> (CascadeId, bool) {
+        let cascade = entry.message.get_cascade(entry.message_id());
+        (cascade, matches!(entry.message, Message::Timer(_)) || self.is_timer_cascade(&cascade))
+    }
+
+    /// Returns the number of shards in which `runaway` of `owner` is bulk traffic.
+    fn count_bulk_shards(&self, owner: PublicKey, runaway: Runaway) -> u64 {
+        let keys = (owner, runaway, ShardId(0))..=(owner, runaway, ShardId(u16::MAX));
+        self.bulk.range(keys).count() as u64
+    }
+
     fn is_timer_cascade(&self, cascade: &CascadeId) -> bool {
         self.timer_cascades.iter().any(|cascades| cascades.contains(cascade))
     }
@@ -139,6 +184,9 @@ impl Meters {
     fn add_bytes(&mut self, key: MeterKey, byte_count: u64, min_reported_bytes: u64) {
         let meter = self.sent.entry(key).or_default();
         *meter = SentBytes { byte_count: meter.byte_count + byte_count, idle_sweep_count: 0 };
+        if meter.byte_count >= MIN_BULK_BYTES {
+            self.bulk.insert(key);
+        }
         if meter.byte_count >= min_reported_bytes {
             self.reported.insert(key);
             self.has_news = true;
@@ -147,6 +195,7 @@ impl Meters {
 
     fn remove_idle_meters(&mut self, now: Instant) {
         self.next_sweep = now + SWEEP_INTERVAL;
+        self.bulk.retain(|key| self.sent[key].idle_sweep_count == 0);
         self.timer_cascades.swap(0, 1);
         self.timer_cascades[0] = HashSet::default();
         self.sent.retain(|key @ (_, runaway, _), meter| {
@@ -172,29 +221,43 @@ impl Executor {
         let Some(owner) = self.owners.get_public_key(record.owner) else { return };
         let rules =
             self.policy.has_restrictions().then(|| self.policy.find_owner(&owner)).flatten();
-        let (mut total_bytes, mut runaway_bytes) = (0, 0);
-        for slot in usage.0 {
+        let (mut charges, mut is_bulk_slice) = (Charges::default(), false);
+        for slot in usage.slots {
             let is_from_timer = slot.is_timer || meters.is_timer_cascade(&slot.cascade);
             if is_from_timer {
                 meters.timer_cascades[0].insert(slot.cascade);
             }
             meters.has_news |= slot.is_spawn && meters.counted_owners.contains(&owner);
-            total_bytes += slot.byte_count;
+            charges.total_bytes += slot.byte_count;
             if rules.is_some_and(|rules| is_throttled(rules, slot.cascade, is_from_timer)) {
-                runaway_bytes += slot.byte_count + slot.spawn_count * THROTTLED_SPAWN_BYTES;
+                charges.runaway_bytes += slot.byte_count + slot.spawn_count * THROTTLED_SPAWN_BYTES;
                 continue;
             }
             let (runaway, byte_count) = match is_from_timer {
                 true => (Runaway::Timers, slot.byte_count),
                 false => (Runaway::Cascade(slot.cascade), slot.sampled_bytes),
             };
+            let meter_key = (owner, runaway, record.id.shard());
             if byte_count > 0 {
                 let divisor = UNREPORTED_SHARE_DIVISOR * u64::from(self.shard_count);
-                let minimum = self.policy.get_max_cascade_bytes(&owner) / divisor;
-                meters.add_bytes((owner, runaway, record.id.shard()), byte_count, minimum);
+                meters.add_bytes(
+                    meter_key,
+                    byte_count,
+                    self.policy.get_max_cascade_bytes(&owner) / divisor,
+                );
+            }
+            if meters.bulk.contains(&meter_key) {
+                is_bulk_slice = true;
+                // Its shards share one rate.
+                let weight = u64::from(meters.contention.is_contended(now, &owner))
+                    * meters.count_bulk_shards(owner, runaway);
+                charges.bulk_bytes += weight * slot.byte_count;
             }
         }
-        self.charge_quotas(now, key, total_bytes, runaway_bytes);
+        if !is_bulk_slice && charges.runaway_bytes == 0 {
+            meters.contention.add_messages(now, owner, usage.slot_count);
+        }
+        self.charge_quotas(now, key, owner, charges);
     }
 
     /// Ages the meters, and starts a report if one is due.

@@ -261,8 +261,7 @@ impl Executor {
                 self.set_counted_parent(process, parent, restored)
             }
             ExecutionEvent::Polled(poll) => {
-                let is_throttled =
-                    self.owners.has_throttled() || self.quotas.get_deadline().is_some();
+                let is_throttled = self.owners.has_throttled() || self.quotas.has_waiting();
                 let confirmed = self.outbox.handle_poll(context, poll, is_throttled);
                 confirmed.iter().for_each(|(key, _)| self.prefetch_record(Some(*key)));
                 for (key, byte_count) in confirmed {

@@ -10,6 +10,9 @@ use super::{
 };
 use crate::{cursor::Obligation, delivery::build_timer_hint};
 
+/// Debug builds check an invariant of all records up to this many.
+const MAX_CHECKED_RECORDS: usize = 10_000;
+
 impl ProcessRecord {
     /// Whether a cursor needs no change for this record, unless a delivery of it stays unconfirmed.
     /// A record without a state or a timer is never quiescent, because it awaits removal.
@@ -119,7 +122,13 @@ impl Executor {
         let first_unconfirmed = self.outbox.find_first_unconfirmed();
         let mut changes = Vec::new();
         debug_assert!(
-self.records.iter().all(|(key, record)| record.is_quiescent() || self.cursor_candidates.contains(&key)), "cursor_candidates lacks a record that is not quiescent");
+            // The check would stall the lane beside a fork bomb.
+            self.records.len() > MAX_CHECKED_RECORDS
+                || self.records.iter().all(|(key, record)| {
+                    record.is_quiescent() || self.cursor_candidates.contains(&key)
+                }),
+            "cursor_candidates lacks a record that is not quiescent"
+        );
         let mut keys =
             Vec::from_iter(self.cursor_candidates.iter().chain(first_unconfirmed.keys()).copied());
         keys.sort_unstable();

@@ -122,6 +122,10 @@ impl Owners {
         }
     }
 
+    pub fn get_unconfirmed_bytes(&self, public_key: &PublicKey) -> usize {
+        self.keys.get(public_key).map_or(0, |key| self.owners[*key].unconfirmed_bytes)
+    }
+
     pub fn get_queued_bytes(&self, key: OwnerKey) -> usize {
         self.owners[key].queued_bytes
     }

@@ -160,7 +160,8 @@ impl Executor {
         }
         let Some(&key) = self.keys.get(&entry.process()) else { return };
         let record = &self.records[key];
-        if record.is_slow || self.is_throttled(record) || !self.is_unrestricted(record, entry) {
+        if record.is_slow || self.is_throttled(record) || !self.is_unrestricted(now, record, entry)
+        {
             return;
         }
         if self.records[key].drop_void_forks(premise.generation, entry) {

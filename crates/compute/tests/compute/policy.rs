@@ -115,18 +115,18 @@ fn runaway_is_reported_and_throttled_without_loss_or_harm_to_other_cascades() {
     let mut harness = Harness::new();
     let [runaway, sibling] = [0, 0].map(|shard| harness.spawn_process("owner", shard));
     harness.set_limits(OwnerLimits { max_cascade_bytes: Some(256 << 10), ..Default::default() });
-    harness.send_command(runaway, "relay 6000");
+    harness.send_command(runaway, &format!("relay 1200{}", format!(" {runaway}").repeat(20)));
     assert!(matches!(harness.record_usage(256 << 10), Usage::Runaway(Runaway::Cascade(_))));
     harness.run_for(2 * SECOND);
-    // One of four shards gets 64 KiB/s, and a message counts 316 bytes.
-    assert!((400..=430).contains(&harness.count_new_slots(2 * SECOND)));
+    // One of four shards gets 64 KiB/s, and a message counts 1,245 bytes.
+    assert!((100..=110).contains(&harness.count_new_slots(2 * SECOND)));
     harness.send_command(sibling, "relay 10");
     harness.run_until(11 * MILLISECOND, |harness| harness.get_head_slot(sibling) == 12);
     harness.restart_all_units();
     harness.run_for(2 * SECOND);
-    assert!((400..=430).contains(&harness.count_new_slots(2 * SECOND)));
+    assert!((100..=110).contains(&harness.count_new_slots(2 * SECOND)));
     harness.change_policy("owner", PolicyAction::Unthrottle(get_owner()));
-    harness.run_until(5 * SECOND, |harness| harness.get_head_slot(runaway) == 6_002);
+    harness.run_until(5 * SECOND, |harness| harness.get_head_slot(runaway) == 1_202);
     harness.check_exactly_once();
 }
 
@@ -206,4 +206,21 @@ fn growth_of_one_owner_does_not_evict_the_states_of_another() {
     harness.send_command(victim, "relay 1");
     harness.run_until(SECOND, |harness| harness.get_head_slot(victim) == 3);
     assert_eq!(harness.get_counter("compute_process_loads"), load_count);
+}
+
+#[test]
+fn large_cascade_yields_only_while_other_owners_are_busy() {
+    let mut harness = Harness::new();
+    let [bulk, neighbour] = ["owner", "neighbour"].map(|owner| harness.spawn_process(owner, 0));
+    harness.send_command(neighbour, "relay 4000");
+    harness.run_for(SECOND);
+    let route = format!(" {bulk}").repeat(1_300);
+    harness.send_command(bulk, &format!("relay 300{route}"));
+    harness.run_for(SECOND);
+    // A message counts 64 kB.
+    let first_slot = harness.get_head_slot(bulk);
+    harness.run_for(SECOND);
+    assert!((14..=19).contains(&(harness.get_head_slot(bulk) - first_slot)));
+    harness.run_until(5 * SECOND, |harness| harness.get_head_slot(bulk) == 302);
+    harness.check_exactly_once();
 }

@@ -2,7 +2,7 @@
 
 use foldhash::{HashMap, HashSet};
 
-use super::{DEFAULT_STRANGER_BYTES_PER_SECOND, OwnerPolicy, Policy, TokenBucket};
+use super::{ContentionMeter, DEFAULT_STRANGER_BYTES_PER_SECOND, OwnerPolicy, Policy, TokenBucket};
 use crate::{
     Message, ProcessId, PublicKey, Result, SECOND, ShardId,
     admission::{Head, ShardState},
@@ -11,6 +11,10 @@ use crate::{
 
 /// Time for which a sender counts as recent, and between removals of full buckets.
 const SWEEP_INTERVAL: u64 = SECOND;
+/// A larger message delays everything that shares its block. While other owners contend, such messages
+/// to one owner get [`LARGE_BYTES_PER_SECOND`] from each scheduler.
+const MAX_SMALL_MESSAGE_BYTES: usize = 32 << 10;
+const LARGE_BYTES_PER_SECOND: u64 = 4 << 20;
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 enum Quota {
@@ -20,6 +24,8 @@ enum Quota {
     StrangerMessages(ProcessId),
     /// The default for the bytes of unadmitted keys to one owner's processes in one shard.
     UnadmittedBytes(PublicKey, ShardId),
+    /// The large client messages to one owner, while others contend.
+    LargeBytes(PublicKey),
 }
 
 /// What a message takes from one quota.
@@ -36,6 +42,10 @@ impl Charge {
         match self.quota {
             Quota::OwnerBytes(owner, shard) => format!(
                 "the administrator limits owner {owner} to {rate} bytes per second in shard {shard}"
+            ),
+            Quota::LargeBytes(owner) => format!(
+                "while other owners are busy, messages above {MAX_SMALL_MESSAGE_BYTES} bytes to owner \
+                 {owner} get {rate} bytes per second"
             ),
             Quota::StrangerMessages(process) => format!(
                 "process {process} accepts {rate} messages per second from senders other than its owner"
@@ -56,9 +66,16 @@ pub struct ClientLimiter {
     /// reserved for the others, so one sender cannot keep them out.
     recent_senders: HashSet<(Quota, PublicKey)>,
     next_sweep: u64,
+    contention: ContentionMeter,
+    /// Whether it sees only escalations, and so must assume contention.
+    is_for_escalations: bool,
 }
 
 impl ClientLimiter {
+    pub fn for_escalations() -> Self {
+        Self { is_for_escalations: true, ..Self::default() }
+    }
+
     /// Checks the rules for `message` that do not depend on time. `state` is that of its shard.
     pub fn check_rules(policy: &Policy, state: &ShardState, message: &Message) -> Result<()> {
         if (policy.is_closed() || policy.has_restrictions())
@@ -84,7 +101,7 @@ impl ClientLimiter {
             return Ok(());
         }
         self.remove_full_buckets(now);
-        for charge in list_charges(policy, &state.get_head(message.target()), message) {
+        for charge in self.list_charges(policy, now, &state.get_head(message.target()), message) {
             let Some(bucket) = self.buckets.get_mut(&charge.quota) else { continue };
             let is_recent = self.recent_senders.contains(&(charge.quota, client_message.sender));
             let bucket = bucket.set_rate(charge.rate);
@@ -97,14 +114,19 @@ impl ClientLimiter {
 
     /// Charges `message`, which takes the slot after `head`, to its quotas.
     pub fn record_message(&mut self, policy: &Policy, now: u64, head: &Head, message: &Message) {
-        if !policy.is_closed() && !policy.has_restrictions() {
-            return;
+        if message.estimate_size() <= MAX_SMALL_MESSAGE_BYTES {
+            if let Some(owner) = &head.owner {
+                self.contention.add_messages(now, *owner, 1);
+            }
+            if !policy.is_closed() && !policy.has_restrictions() {
+                return;
+            }
         }
         self.remove_full_buckets(now);
-        for Charge { quota, rate, token_count } in list_charges(policy, head, message) {
+        for Charge { quota, rate, token_count } in self.list_charges(policy, now, head, message) {
             let bucket = self.buckets.entry(quota).or_default().set_rate(rate);
             match (message, quota) {
-                (Message::Client(_), Quota::OwnerBytes(..)) => {}
+                (Message::Client(_), Quota::OwnerBytes(..) | Quota::LargeBytes(_)) => {}
                 (Message::Client(message), _) => {
                     self.recent_senders.insert((quota, message.sender));
                 }
@@ -114,6 +136,25 @@ impl ClientLimiter {
             }
             bucket.take_tokens(now, token_count);
         }
+    }
+
+    fn list_charges(
+        &self,
+        policy: &Policy,
+        now: u64,
+        head: &Head,
+        message: &Message,
+    ) -> impl Iterator<Item = Charge> + use<> {
+        let is_large =
+            message.source().is_none() && message.estimate_size() > MAX_SMALL_MESSAGE_BYTES;
+        let owner = find_owner(head, message).filter(|owner| {
+            is_large && (self.is_for_escalations || self.contention.is_contended(now, owner))
+        });
+        list_policy_charges(policy, head, message).chain(owner.map(|owner| Charge {
+            quota: Quota::LargeBytes(owner),
+            rate: LARGE_BYTES_PER_SECOND,
+            token_count: message.estimate_size() as u64,
+        }))
     }
 
     fn remove_full_buckets(&mut self, now: u64) {
@@ -129,7 +170,11 @@ fn find_owner(head: &Head, message: &Message) -> Option<PublicKey> {
     head.owner.or_else(|| Some(message.spawn()?.owner))
 }
 
-fn list_charges(policy: &Policy, head: &Head, message: &Message) -> impl Iterator<Item = Charge> {
+fn list_policy_charges(
+    policy: &Policy,
+    head: &Head,
+    message: &Message,
+) -> impl Iterator<Item = Charge> + use<> {
     let (target, size) = (message.target(), message.estimate_size() as u64);
     let owner = find_owner(head, message);
     let owner_charge = owner.and_then(|owner| {

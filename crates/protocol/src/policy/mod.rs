@@ -6,6 +6,7 @@
 mod bucket;
 mod client_limiter;
 mod command;
+mod contention;
 mod rotation;
 mod update;
 mod usage;
@@ -14,6 +15,7 @@ mod view;
 pub use bucket::TokenBucket;
 pub use client_limiter::ClientLimiter;
 pub use command::*;
+pub use contention::ContentionMeter;
 use imbl::{OrdMap, OrdSet};
 pub use usage::*;
 pub use view::{OwnerView, PolicyView};

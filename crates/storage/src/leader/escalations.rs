@@ -45,12 +45,17 @@ struct Escalation {
     is_holder_connected: bool,
 }
 
-#[derive(Default)]
 pub struct Escalations {
     escalations: BTreeMap<MessageId, Escalation>,
     /// A scheduler exempts forwarded messages from the policy, so that a refusal under it never costs a
     /// grant. The leader applies it instead.
     limiter: ClientLimiter,
+}
+
+impl Default for Escalations {
+    fn default() -> Self {
+        Self { escalations: BTreeMap::new(), limiter: ClientLimiter::for_escalations() }
+    }
 }
 
 impl Escalations {
