@@ -55,3 +55,10 @@ code that the client runs. Every random run sends messages that expire within 4 
 oracle requires that a quorum misses nothing certified before its query, and that nothing refused for good is ever stored.
 The dispatcher around those rules runs against mock nodes, in a cluster test and in the black-box test, whose checker
 compares every answer of "invalid input" with the assignments and the final logs.
+
+| Check | Result |
+| --- | --- |
+| The cluster test against the first release's binary | "Unknown process" for a stored message in 3 of 3 runs |
+| 100 simulator seeds | All pass, with 1,059 proven refusals and 6,013 proven slots |
+| The same rules with a quorum of one report | 9 of 20 seeds fail. The first directed test passed even so, because the resumed leader caught up too soon. It now stays cut off from the other nodes. |
+| `veract send` to a mistyped id, on a busy machine | 28 to 38 ms before, 30 to 36 ms after |

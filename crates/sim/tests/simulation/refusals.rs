@@ -1,21 +1,27 @@
 //! Refusals that rest on the reports of a majority.
 
+use veract_machine::Peer;
 use veract_protocol::{Error, MILLISECOND, Refusal, SECOND};
-use veract_sim::Fault;
+use veract_sim::{CutKind, Fault};
 
 use crate::support::Simulation;
 
 #[test]
 fn deposed_leader_cannot_deny_a_stored_message() {
     let mut simulation = Simulation::new(1);
-    let pause = simulation.world.start_fault(Fault::Pause(simulation.get_leader()));
+    let leader = Peer::Node(simulation.get_leader());
+    let mut targets = simulation.world.list_peers();
+    targets.retain(|peer| matches!(peer, Peer::Node(_)) && *peer != leader);
+    let (sources, kind) = ([leader].into(), CutKind::Drop);
+    simulation.world.start_fault(Fault::Partition { sources, targets, is_symmetric: true, kind });
     let message = simulation.workload.sign_message(&simulation.world, simulation.process, "");
     let world = &mut simulation.world;
     world.submit_messages([message.clone()]);
     world.wait_until("assignment", 10 * SECOND, |world| world.client.is_idle());
-    world.end_fault(pause);
-    world.probe_message(&message);
-    world.wait_until("a quorum", SECOND, |world| world.get_count("sim_proven_slots") == 1);
+    // Clients still reach the old leader, whose report is the first of some of these probes.
+    (0..40).for_each(|_| world.probe_message(&message));
+    world.run_for(SECOND);
+    assert_eq!(world.get_count("sim_proven_slots"), 1);
     simulation.heal_and_verify();
 }
 
