@@ -13,6 +13,7 @@ const FIELD_NAMES: Partial<Record<string, string[]>> = {
   Release: ["", "amount"],
   Capture: ["amount"],
   Credit: ["amount"],
+  Refund: ["amount"],
   Valuation: ["index"],
   SellerNotice: ["price"],
   PriceUpdate: ["price"],

@@ -131,7 +131,7 @@ test("the network page follows the failure of nodes, of a role and of its own no
   await nodes.getByRole("row", { name: /storage-2.*down/ }).waitFor();
   signalRole("scheduler", "SIGKILL");
   await page.getByText(/Messages cannot settle: no running scheduler/).waitFor();
-  await nodes.getByRole("row", { name: /scheduler-1.*down/ }).waitFor();
+  await nodes.getByRole("row", { name: /scheduler-1.*down.*shards held: 0/ }).waitFor();
   await saveScreenshot(page, "outage");
   process.kill(cluster.getNode("storage-0").pid, "SIGKILL");
   await page.getByRole("heading", { name: "Network" }).waitFor({ state: "detached" });

@@ -75,7 +75,9 @@ fn describe_content(message: &Message, module: Option<Hash>) -> String {
     if let Some(spawn) = message.spawn() {
         return format!("a spawn of module {}", spawn.module);
     }
-    match decode_payload(payload).ok().filter(|_| module == Some(AUCTION.hash())) {
+    let is_auction =
+        module.and_then(find_module_by_hash).is_some_and(|module| module.name == AUCTION.name);
+    match decode_payload(payload).ok().filter(|_| is_auction) {
         Some(AuctionMessage::Bid { amount, .. }) => format!("a bid of {amount}"),
         Some(reply) => format!("{reply:?}"),
         None if payload.is_empty() => "no payload".to_owned(),

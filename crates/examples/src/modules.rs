@@ -51,7 +51,26 @@ pub fn find_module(name: &str) -> Option<&'static ExampleModule> {
     EXAMPLE_MODULES.iter().copied().find(|module| module.name == name)
 }
 
-/// Returns the example whose content hash is `hash`.
+/// The builds of release 0.1.0 that have changed since. Their processes run for ever, and the current
+/// builds still decode their messages.
+const RELEASED_HASHES: [(&str, &str); 6] = [
+    ("auction", "81d18da302e35aaf1033bb75a16dde6083d547a858898aedf3f80f050601f620"),
+    ("chain", "b7842dac5b844229a4c8e5d589efe4537b43df97e958ceb7814a318bfcf6088e"),
+    ("counter", "50fe2d3d862d8ce81217fab8104902bb8f4977410fa3bbc6109712f63dedb005"),
+    ("escrow", "dc8e4f4ffde62fa2980268fe9f90582276f88d399dacb11ac71eb6c20a05d54e"),
+    ("price-bot", "d409d0518819a8c5e2dbab175ab6042a297539ede1bd17de1834e42eb4e9ade6"),
+    ("stress", "8b65673593e67ff89ef62fbb8c0f88efb6a88948d02446c5a2a07c9a9767ff0e"),
+];
+
+/// Iterates over the content hash of every current and released build, with its example.
+pub fn list_known_builds() -> impl Iterator<Item = (Hash, &'static ExampleModule)> {
+    let released = RELEASED_HASHES
+        .iter()
+        .filter_map(|(name, hash)| Some((hash.parse().ok()?, find_module(name)?)));
+    EXAMPLE_MODULES.iter().map(|module| (module.hash(), *module)).chain(released)
+}
+
+/// Returns the example of which `hash` is a current or released build.
 pub fn find_module_by_hash(hash: Hash) -> Option<&'static ExampleModule> {
-    EXAMPLE_MODULES.iter().copied().find(|module| module.hash() == hash)
+    list_known_builds().find_map(|(known, module)| (known == hash).then_some(module))
 }

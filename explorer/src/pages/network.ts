@@ -21,6 +21,7 @@ import {
   type Lane,
   listNodeNames,
   loadRegistry,
+  type NetworkReport,
   type ReportedNode,
 } from "../registry.js";
 
@@ -97,6 +98,18 @@ async function renderRecentProcesses(client: Client): Promise<Content[]> {
   ];
 }
 
+/** A grant outlives its scheduler until another one takes over. */
+function dropDeadHolders({ lanes, nodes }: NetworkReport, { problems }: Health): Lane[] {
+  const downNames = new Set(
+    problems.flatMap(({ kind, nodes }) => (kind === "node_down" ? nodes : [])),
+  );
+  const isDown = (id: number | null) => downNames.has(nodes[id ?? -1]?.name ?? "");
+  return lanes.map((lane) => ({
+    ...lane,
+    shards: lane.shards.map((shard) => (isDown(shard.holder) ? { ...shard, holder: null } : shard)),
+  }));
+}
+
 async function loadOverview(client: Client): Promise<Record<"summary" | "topology", Content[]>> {
   const [report, health] = await Promise.all([fetchNetworkReport(), client.readHealth()]);
   const { registry, nodes, notice } = await loadRegistry(report);
@@ -116,9 +129,10 @@ async function loadOverview(client: Client): Promise<Record<"summary" | "topolog
       "Compare the network id with one that you trust. Health, lanes and recent processes are this node's report, and have no proof.",
     ),
   ];
+  const lanes = dropDeadHolders(report, health);
   const topology = [
-    renderSection("Lanes", renderLanes(nodes, report.lanes)),
-    renderSection("Nodes", renderNodes(nodes, report.lanes, health)),
+    renderSection("Lanes", renderLanes(nodes, lanes)),
+    renderSection("Nodes", renderNodes(nodes, lanes, health)),
   ];
   return { summary, topology };
 }

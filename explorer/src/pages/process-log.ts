@@ -32,6 +32,7 @@ export interface LogPosition {
 /** Entries are shown at once, because their results need the compute units. */
 export class ProcessLog {
   readonly content: LiveContent;
+  /** Latest first. */
   #entries: HashedEntry[] = [];
   #results = new Map<bigint, ExecutionResult>();
   #isFetchingResults = false;
@@ -53,9 +54,10 @@ export class ProcessLog {
 
   async #fetchResults(entries: HashedEntry[]): Promise<void> {
     const missing = entries.filter(({ slot }) => !this.#results.has(slot));
+    const [from, to] = [missing.at(-1)?.slot, missing[0]?.slot];
     if (this.#isFetchingResults || missing.length === 0) return;
     this.#isFetchingResults = true;
-    const results = await readSlotResults(this.client, missing).catch(() => []);
+    const results = await this.client.readResults(this.process, { from, to }).catch(() => []);
     this.#isFetchingResults = false;
     const shownSlots = new Set(this.#entries.map(({ slot }) => slot));
     const kept = [...this.#results.values()].filter(({ slot }) => shownSlots.has(slot));
@@ -106,11 +108,4 @@ export class ProcessLog {
       ),
     ];
   }
-}
-
-async function readSlotResults(client: Client, entries: HashedEntry[]): Promise<ExecutionResult[]> {
-  const cascades = await Promise.all(
-    entries.map(({ messageId, process }) => client.readCascade(messageId, { process })),
-  );
-  return cascades.flatMap(({ messages }) => messages[0]?.result ?? []);
 }

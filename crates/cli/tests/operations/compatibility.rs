@@ -61,6 +61,8 @@ fn assert_state(directory: &Path, arguments: &str, expected: &State) -> Value {
 fn stored_proof_files_verify_offline() {
     for (fixture, expected) in list_fixtures() {
         assert_state(&fixture, "verify --file process.bundle", &expected.states[0]);
+        let evidence = &run_json(&fixture, "verify --file process.bundle")["evidence"];
+        assert_eq!(evidence["module_name"], "stress");
         assert_eq!(run_json(&fixture, "verify --file message.assignment")["valid"], true);
     }
 }
