@@ -67,6 +67,23 @@ cascades without a meter.
   Handing over the bomb's shard took 1.3 to 4.2 s in single rounds of the leader and the scheduler, so each grant
   timed out and was offered again. Both now handle 5,000 items per round, between their heartbeats.
 
+## Figures
+
+The market's latency beside the three offenders, in two runs. The machine was overloaded threefold or more, and the
+p99 alone is tens of milliseconds on a quiet one, so these neither meet nor refute the target of twice the normal p99.
+
+| Run | p99 alone | From the start of the runaways | Once they are throttled | Ready after the pause and a restart |
+| --- | --- | --- | --- | --- |
+| Before the two fixes above | 1.6 s | 11.2 s | 25.5 s | 15.5 s; 91 s with another bomb |
+| After them | 3.2 s | 6.7 s | 1.5 s | 16.2 s; 15.2 and 19.5 s with that other bomb |
+
+Of those 19.5 s, storage took 7 s to open, and a unit 9 s to recover 310,000 obligations. The one grant took 3.6 s.
+
+| Work | Result |
+| --- | --- |
+| `pause --owner` of an unthrottled fork bomb and doubling loop, three times | No entry later than 0.2 s after the command started |
+| Both throttled, for 30 s | A storage node received 12.5 kB/s, no node used more than 7% of a core, and no delivery was assisted |
+
 ## Left open
 
 - A unit that restarts at an owner's process limit may hold a slot whose spawns were already delivered, until the
