@@ -13,8 +13,12 @@ const LEASE: u64 = 5 * SECOND;
 const LEAVE_INTERVAL: u64 = 100 * MILLISECOND;
 /// Units leave their shards in this many groups, so that a committee's members do not pause together.
 const LEAVE_GROUP_COUNT: u64 = 7;
+/// Beyond this many missed blocks, recovering a shard again is faster than executing them.
+const MAX_CATCH_UP_BLOCKS: Height = 32_768;
 
 struct Lease {
+    /// Whether the unit had the seat before, and may thus have been away for any time.
+    is_former_seat: bool,
     expires_at: Instant,
     /// The lane's certified height at the last request to prepare.
     requested_height: Option<Height>,
@@ -41,8 +45,10 @@ impl Standby {
         self.leases.contains_key(&shard)
     }
 
-    pub fn renew_lease(&mut self, now: Instant, shard: ShardId) {
-        let lease = Lease { expires_at: 0, requested_height: None, is_prepared: false };
+    /// `is_former_seat` matters only if `shard` has no lease yet.
+    pub fn renew_lease(&mut self, now: Instant, shard: ShardId, is_former_seat: bool) {
+        let lease =
+            Lease { is_former_seat, expires_at: 0, requested_height: None, is_prepared: false };
         self.leases.entry(shard).or_insert(lease).expires_at = now + self.duration;
     }
 
@@ -68,10 +74,34 @@ impl Standby {
         self.leases.values().map(|lease| lease.expires_at.max(self.next_leave)).min()
     }
 
-    pub fn pop_expired_shard(&mut self, now: Instant) -> Option<ShardId> {
-        let is_due = |_: &ShardId, lease: &mut Lease| lease.expires_at.max(self.next_leave) <= now;
+    /// Returns a shard to leave. `get_lag` returns the number of blocks by which its feed is behind.
+    pub fn pop_expired_shard(
+        &mut self,
+        now: Instant,
+        get_lag: impl Fn(ShardId) -> Height,
+    ) -> Option<ShardId> {
+        let is_due = |shard: &ShardId, lease: &mut Lease| {
+            lease.expires_at.max(self.next_leave) <= now
+                || (lease.is_former_seat && get_lag(*shard) > MAX_CATCH_UP_BLOCKS)
+        };
         let (shard, _) = self.leases.extract_if(.., is_due).next()?;
         self.next_leave = now + LEAVE_INTERVAL;
         Some(shard)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn shards_are_left_one_at_a_time_and_a_former_seat_far_behind_at_once() {
+        let mut standby = Standby::new(NodeId(0));
+        (0..3).for_each(|shard| standby.renew_lease(0, ShardId(shard), shard == 1));
+        let mut pop_shard = |now, lag| standby.pop_expired_shard(now, |_| lag).map(|shard| shard.0);
+        assert_eq!(pop_shard(1, MAX_CATCH_UP_BLOCKS), None);
+        assert_eq!([1, 1].map(|now| pop_shard(now, MAX_CATCH_UP_BLOCKS + 1)), [Some(1), None]);
+        let times = [LEASE, LEASE, LEASE + LEAVE_INTERVAL];
+        assert_eq!(times.map(|now| pop_shard(now, 0)), [Some(0), None, Some(2)]);
     }
 }

@@ -8,7 +8,11 @@ use veract_protocol::{
 };
 
 const FORMAT_VERSION: u8 = 1;
+/// Messages wait for the block of a record, so fragments are small. Each takes a commit, so they
+/// grow once an update has [`TARGET_FRAGMENT_COUNT`] of them.
+const MIN_FRAGMENT_BYTES: usize = 48 << 10;
 const MAX_FRAGMENT_BYTES: usize = 512 << 10;
+const TARGET_FRAGMENT_COUNT: usize = 24;
 /// The records of one unit beyond this size are not read.
 pub const MAX_CURSOR_BYTES: usize = 256 << 20;
 
@@ -57,8 +61,10 @@ impl CursorUpdate {
     /// Returns the records of this update from `position` on, and advances `position` past them.
     pub fn to_records(&self, lane: LaneId, position: &mut SeriesPosition) -> Vec<Cursor> {
         let (mut remaining, mut records) = (Bytes::from(encode(self)), Vec::new());
+        let fragment_bytes = (remaining.len().div_ceil(TARGET_FRAGMENT_COUNT))
+            .clamp(MIN_FRAGMENT_BYTES, MAX_FRAGMENT_BYTES);
         while !remaining.is_empty() {
-            let bytes = remaining.split_to(remaining.len().min(MAX_FRAGMENT_BYTES));
+            let bytes = remaining.split_to(remaining.len().min(fragment_bytes));
             let fragment = Fragment {
                 version: FORMAT_VERSION,
                 position: *position,

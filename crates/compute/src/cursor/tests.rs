@@ -107,8 +107,9 @@ fn one_arbitrary_cursor_never_hides_an_outbox_or_timer() {
 fn large_update_applies_only_with_its_last_fragment() {
     let changes = (0..40_000).map(|index| (derive_process(index), Some(Wake(7)))).collect();
     let records = build_records(&mut SeriesPosition { series: 1, index: 0 }, 9, changes);
-    assert_eq!(Vec::from_iter(records.iter().map(|record| record.is_full)), [true, false, false]);
-    assert!(read_records(&records[..2]).is_empty());
+    let are_full = Vec::from_iter(records.iter().map(|record| record.is_full));
+    assert_eq!(are_full, [[true].as_slice(), &[false; 23]].concat());
+    assert!(read_records(&records[..23]).is_empty());
     assert_eq!(read_records(&records)[&SHARD].obligations.len(), 40_000);
 }
 

@@ -47,7 +47,7 @@ impl LaneUnit {
             } else if !can_return {
                 self.leave_shard(now, shard);
             } else if !self.standby.has_shard(shard) {
-                self.standby.renew_lease(now, shard);
+                self.standby.renew_lease(now, shard, true);
             }
         }
         for (conviction_version, conviction) in registry.convictions() {
@@ -83,7 +83,7 @@ impl LaneUnit {
             lane_shards.filter(|shard| shards.binary_search(shard).is_ok()).collect();
         // If it still has the seat, its registry is behind the leader's, which asks again.
         shards.retain(|shard| !registry.get_committee(*shard).contains(&self.io.identity.node_id));
-        shards.iter().for_each(|shard| self.standby.renew_lease(context.now, *shard));
+        shards.iter().for_each(|shard| self.standby.renew_lease(context.now, *shard, false));
         self.join_shards(shards.clone());
         self.update_budget(&registry);
         let is_subscribed = self.subscription.get_unready_reason().is_none();
@@ -113,7 +113,11 @@ impl LaneUnit {
     }
 
     pub(super) fn leave_expired_shard(&mut self, context: &Context) {
-        if let Some(shard) = self.standby.pop_expired_shard(context.now) {
+        let get_lag = |shard| {
+            let height = self.subscription.heights().find(|item| item.0 == shard);
+            height.map_or(0, |item| self.subscription.certified_height().saturating_sub(item.1))
+        };
+        if let Some(shard) = self.standby.pop_expired_shard(context.now, get_lag) {
             self.leave_shard(context.now, shard);
             self.update_budget(&context.registry);
         }

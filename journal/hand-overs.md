@@ -1,0 +1,77 @@
+# Hand-overs of committee seats
+
+## Problem
+
+A committee that lost two members stalled until their suspension, 5 s later. Their return stalled it again, for 6 s on
+14 nodes and 30 s on 1,000: the registry gave the seats back after 2 s of heartbeats, and a unit only then began to
+load. [Substitutes](substitutes.md) had the same pause, smaller. Two units that reached storage but no scheduler kept their seats for ever.
+
+## Preparing a seat
+
+| Option | Result |
+| --- | --- |
+| A suspended unit warms its own base shards, and says so in its heartbeat | The first unit to return also becomes the substitute for its absent neighbours, and would take those seats cold. It does nothing for substitutes. |
+| Copy states from a member | One member could hand over a false state, and hashing every state to compare costs more than a short replay. |
+| Follow the feed for a while | It warms only the busy processes. With Zipf traffic many bids touch one that has been idle for seconds. |
+| Scan old blocks for active processes | Thousands of small blocks per unit, read from disk by storage. |
+| **The control lane's leader previews the change, and names each unit's new seats** | Chosen, with lists of resident states from the members. |
+
+On standby a unit runs the whole pipeline and only withholds its attestations, so getting the seat is a resend of its open
+channels. Three cases needed care:
+
+- A checkpoint that the standby passes may not have counted when the members fail, and none of its descendants could. Its submission waits for the seat.
+- A member's list can be ahead of the standby's feed. The preloaded state is then dropped when its slot arrives.
+- A unit that was away for an hour would execute the whole hour. Beyond 32,768 blocks it recovers from cursors again.
+
+Preloading 119,000 states on the standard cluster took about 10 s, and about 75 µs of the units' CPU time each. After the
+seats moved, the units loaded no further state. That machine had a load average near 90 on 32 cores, so its latencies say little.
+At 12,000 messages/s it was saturated: p99 rose from 0.7 s to 4 s while the substitutes prepared, and the 30 s timeout ended the wait.
+
+The substitutes also log 11 MB of cursors, for their timers, in records that were large enough to hold up their lane.
+At 600 messages/s the worst second was 954 ms with records of 512 KiB and 646 ms with 48 KiB, against 210 and 270 ms
+before the fault. That is one noisy run each. A fixed 48 KiB would take a million timers 700 commits, longer than peers
+wait for a cursor, so an update is cut into about 24 records.
+
+## Replacing a committee
+
+Waiting for preparation is pointless once the threshold is gone, and 5 s of silence is too long. The timeout is 750 ms: one
+heartbeat interval, and a retransmission or a new connection at a round trip of 150 ms. A new leader pings every node,
+because a unit needs several probes to find it. Starting the preparation at 500 ms would overlap it with the timeout,
+but a standby would have to hold its results, and a false suspicion would start loads. It was not built.
+
+**Wrong guess: a leader that is cut off cannot do harm, since it cannot commit.** The simulator's log showed it append the
+suspension of the three healthy units 19 ms before it stepped down. Had the partition ended then, that block would have
+committed. An urgent change now needs heartbeats from most schedulers and units.
+
+## Units that reach no scheduler
+
+Schedulers confirm nothing, so such a unit saw only stalled channels, and escalated them. The lane leader then found that
+the scheduler used none of those attestations, which is its rule for replacing the scheduler, and the next one does no
+better. This comes from reading the code. A unit now pings one scheduler per heartbeat, and reports when none has
+answered for three. The leader believes it only if it hears one of those schedulers itself. A unit that is cut off from
+only some schedulers is still handled by moving their shards.
+
+## Results
+
+In the simulator, with 14 nodes; the longest five-hop cascade of each period, in ms.
+
+| Case | Before | During | After the return |
+| --- | --- | --- | --- |
+| Two members lose power | 20 | 690, and 20 from the next second on | 20 |
+| Two members are cut off from the schedulers | 20 | 1,040, and 20 from the next second on | 20 |
+| Both units of a region lose power | 420 | 1,315, then 780 with the scheduler in the other region | 420 |
+
+The simulator has no model of CPU time, so it shows round trips and not contention.
+
+## Channel windows
+
+A channel with a backlog got a window of 192 while another owner used its lane. That is a rate limit, and a steady load
+above it never drained a burst: in the simulator, the backlog of 6,000 messages/s grew from 10,300 to 20,200 in 2.5 s
+after one burst. A larger constant only moves that rate. The window now doubles while its round trip stays within 1.5
+times that of the smallest window, and the backlog returns to its earlier size. What a true flood now costs its
+neighbours was not measured.
+
+## Timing constants
+
+This added eleven timeouts and intervals: four for failure detection, three for planning, three for standby and one for
+preloading. None is derived from a measured round trip; they are sized for 150 ms.
