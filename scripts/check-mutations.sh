@@ -20,13 +20,16 @@ run_tests() {
   cargo test --quiet --locked --config profile.dev.opt-level=0 --workspace --test simulation -- "$@" 2>&1
 }
 
-# Patch name, test name, and the pattern of the expected violation.
+# Patch name, test name, and the pattern of the expected violation. Crates come before their
+# dependencies, so that the reversal of a patch rebuilds nothing that the next patch does not.
 mutations=(
-  "fencing proposal_that_arrives_after_a_failover_is_refused P1: certified under a replaced grant"
-  "channel-deduplication storage_refuses_repeated P4: scheduled twice"
+  "fork-confirmation message_from_a_lost_block P3: (result is|replay)"
+  "blocks-before-vote cut_gets_no_vote_from_a_replica_that_lacks P1: node .* voted without block"
   "fsync-before-vote assignment_survives_immediate_power_loss P1: node .* lost it in a restart"
   "restart-gate empty_disk_and_lagging_replica P1: node .* committed a fork"
-  "premise-gate message_from_a_lost_block P4: certified before its premise"
+  "cut-closure message_from_a_lost_block P4: certified before its premise"
+  "fencing proposal_that_arrives_after_a_failover_is_refused P1: certified under a replaced grant"
+  "channel-deduplication storage_refuses_repeated P4: scheduled twice"
 )
 
 mapfile -t test_names < <(printf '%s\n' "${mutations[@]}" | cut -d' ' -f2)

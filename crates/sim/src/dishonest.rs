@@ -36,6 +36,11 @@ pub enum Lie {
     FalseLogHash,
     /// A unit attests true messages on condition of a block that does not exist.
     FalsePremise,
+    /// The same, with a block of the previous generation or of the next one.
+    VoidPremise,
+    FuturePremise,
+    /// A unit attests the messages of uncertified blocks unconditionally.
+    OmitPremise,
     /// A unit attests empty outboxes and cursors without exceptions, and delivers nothing.
     HideOutbox,
     /// A unit sends heartbeats, but executes nothing.
@@ -78,7 +83,9 @@ impl Lie {
             Self::HideLeaf => "lie_hide_leaf",
             Self::FalseExecution => "lie_false_execution",
             Self::FalseLogHash => "lie_false_log_hash",
-            Self::FalsePremise => "lie_false_premise",
+            Self::FalsePremise | Self::VoidPremise | Self::FuturePremise | Self::OmitPremise => {
+                "lie_false_premise"
+            }
             Self::HideOutbox => "lie_hide_outbox",
             Self::IgnoreStorage => "lie_ignore_storage",
             Self::FloodAttestations => "lie_flood_attestations",
@@ -125,8 +132,14 @@ impl<'a> Liar<'a> {
     /// Returns `None` if it leaves the outgoing `packet` unchanged.
     pub fn falsify_packet(&mut self, packet: &mut Packet) -> Option<()> {
         match (self.lie, &mut *packet) {
-            (Lie::FalsePremise, Packet::Deliver(attested)) => self.falsify_premise(attested),
-            (Lie::FalsePremise | Lie::FloodAttestations | Lie::ForgeCheckpoint, _) => return None,
+            (
+                Lie::FalsePremise | Lie::VoidPremise | Lie::FuturePremise | Lie::OmitPremise,
+                packet,
+            ) => {
+                let Packet::Deliver(attested) = packet else { return None };
+                self.falsify_premise(attested)
+            }
+            (Lie::FloodAttestations | Lie::ForgeCheckpoint, _) => return None,
             (Lie::Equivocate, Packet::Assigned(assignment)) => self.falsify_assignment(assignment),
             (_, Packet::Propose(proposal)) if self.random.random_bool(PROPOSAL_LIE_PROBABILITY) => {
                 *proposal = self.falsify_proposal(Proposal::clone(proposal))?.into();
@@ -191,11 +204,15 @@ impl<'a> Liar<'a> {
     fn falsify_premise(&self, attested: &mut Attested<Message>) {
         let block = BlockId { lane: LaneId(0), height: Height::MAX, hash: Hash::ZERO };
         let generation = attested.premise.map_or(0, |premise| premise.generation);
-        let premise = Premise { block, generation };
+        let premise = match self.lie {
+            Lie::VoidPremise => Some(Premise { block, generation: generation.saturating_sub(1) }),
+            Lie::FuturePremise => Some(Premise { block, generation: generation + 1 }),
+            Lie::OmitPremise => None,
+            _ => Some(Premise { block, generation }),
+        };
         let messages: Vec<_> = attested.batch.values().cloned().collect();
         let leaves: Vec<_> = messages.iter().map(|message| message.compute_id().into()).collect();
-        *attested =
-            Attested::sign_with_premise(&self.build_identity(), Some(premise), messages, &leaves);
+        *attested = Attested::sign_with_premise(&self.build_identity(), premise, messages, &leaves);
     }
 
     fn falsify_results(&self, attested: &mut Attested<ExecutionResult>) {

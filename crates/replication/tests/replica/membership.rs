@@ -123,3 +123,21 @@ fn removal_waits_until_the_remaining_nodes_have_a_quorum() {
     cluster.start_node(1);
     wait_for_latest_set(&mut cluster, SECOND);
 }
+
+/// Nodes 1 to 3 are a majority of the next set, and need the ballot of node 4 for the previous one.
+#[test]
+fn candidate_asks_a_leaving_node_that_missed_the_change() {
+    let mut cluster = Cluster::start(6);
+    cluster.kill_node(5);
+    cluster.run_for(SECOND);
+    cluster.blocked_links.extend([(0, 4), (1, 0), (2, 0), (3, 0)]);
+    drain_node(&mut cluster, 4);
+    cluster.wait_until(SECOND, |cluster| {
+        (1..4).all(|index| cluster.get_replica(index).get_status().membership == 1)
+    });
+    assert_eq!(cluster.get_replica(4).get_status().membership, 0);
+    assert_eq!(cluster.get_certified_height(), 1);
+    cluster.kill_node(0);
+    wait_for_latest_set(&mut cluster, 2 * SECOND);
+    cluster.commit_blocks(1);
+}

@@ -162,6 +162,25 @@ fn five_members_wait_for_the_holder_of_the_longest_log_or_the_operator() {
 }
 
 #[test]
+fn override_on_a_majority_also_releases_the_holder_of_the_longest_log() {
+    let mut cluster = Cluster::start(5);
+    cluster.connect_only(&[&[A, E]]);
+    cluster.submit_blocks(1);
+    cluster.run_for(20 * MILLISECOND);
+    restart_after_power_loss(&mut cluster);
+    cluster.kill_node(A);
+    cluster.run_for(10 * SECOND);
+    let heights = [B, C, D, E].map(|index| cluster.get_process(index).log.get_last_height());
+    assert_eq!((heights, cluster.find_leader()), ([1, 1, 1, 2], None));
+    for node in &mut cluster.nodes[B..E] {
+        node.process.as_mut().unwrap().replica.accept_data_loss();
+    }
+    // E learns of the override in its next round, within 5 s, and then waits for 1 s like the others.
+    cluster.wait_until_converged(8 * SECOND);
+    cluster.commit_blocks(1);
+}
+
+#[test]
 fn member_with_an_empty_disk_refills_an_idle_lane() {
     let mut cluster = Cluster::start(5);
     cluster.commit_blocks(1_500);

@@ -113,12 +113,12 @@ impl Oracle {
         Some(&self.processes.get(&process)?.get_slot(slot)?.entry)
     }
 
-    /// Returns the last certified grant of `shard`.
     /// Counts the certified grants that are not successors.
     pub fn count_requested_grants(&self) -> usize {
         self.grants.values().filter(|grant| grant.nonce & Grant::DERIVED_NONCE_BIT == 0).count()
     }
 
+    /// Returns the last certified grant of `shard`.
     pub fn get_grant(&self, shard: ShardId) -> Option<&Grant> {
         self.grants.get(self.shard_grants.get(&shard)?)
     }

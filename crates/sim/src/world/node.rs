@@ -300,8 +300,19 @@ impl World {
         let heights = self.oracle.list_committed_heights(lane);
         for (signer, _) in &certificate.signatures {
             let node = self.get_node_mut(*signer);
-            if !node.is_rolled_back {
-                node.voted_heights.extend(heights.iter().copied());
+            if node.is_rolled_back {
+                continue;
+            }
+            node.voted_heights.extend(heights.iter().copied());
+            let Some(store) = node.process.as_ref().and_then(|process| process.store.as_ref())
+            else {
+                continue;
+            };
+            for (lane, height) in &heights {
+                assert!(
+                    store.open_lane(*lane).get_last_height() >= *height,
+                    "P1: node {signer} voted without block {height} of lane {lane}"
+                );
             }
         }
         self.start_registered_nodes();

@@ -193,6 +193,7 @@ fn escalation_of_messages_that_are_about_to_expire_causes_no_failover() {
 fn scheduler_signs_nothing_under_a_grant_that_never_commits() {
     let mut simulation = Simulation::new(8);
     let (leader, lane) = (simulation.get_leader(), simulation.lane);
+    let voided_count = simulation.world.get_count("storage_voided_blocks");
     let targets = simulation.list_followers().into_iter().map(Peer::Node).collect();
     let sources = [Peer::Node(leader)].into();
     simulation.world.start_fault(Fault::Partition {
@@ -220,7 +221,7 @@ fn scheduler_signs_nothing_under_a_grant_that_never_commits() {
     assert_eq!(simulation.get_holder(), simulation.home);
     simulation.world.wait_until("assignment", 5 * SECOND, |world| world.client.is_idle());
     simulation.heal_and_verify();
-    assert!(simulation.world.get_count("storage_voided_blocks") > 0);
+    assert!(simulation.world.get_count("storage_voided_blocks") > voided_count);
 }
 
 #[test]

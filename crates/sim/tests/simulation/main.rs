@@ -1,5 +1,7 @@
 //! Simulations. The oracle checks P1 to P5 throughout each, besides what the test itself asserts.
 
+mod cascades;
+mod clocks;
 mod collusion;
 mod delivery;
 mod dishonest;

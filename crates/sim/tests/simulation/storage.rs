@@ -110,8 +110,18 @@ fn restarted_nodes_find_a_control_leader_that_genesis_does_not_list() {
 /// The two lanes have few replicas in common. Only lanes with Raft logs of their own move separately.
 #[test]
 fn lanes_that_move_to_new_replicas_at_different_times_exchange_messages() {
+    exchange_messages_after_a_move(Some(3));
+}
+
+#[test]
+fn lanes_that_move_with_their_cuts_exchange_messages() {
+    exchange_messages_after_a_move(None);
+}
+
+/// What the new replicas send about the target's lane is lost.
+fn exchange_messages_after_a_move(replication_factor: Option<u16>) {
     let mut layout = Layout { storage_count: 3, ..Layout::default() };
-    layout.parameters.replication_factor = Some(3);
+    layout.parameters.replication_factor = replication_factor;
     let mut simulation = Simulation::with_layout(6, layout);
     let (source, target) = (simulation.process, simulation.find_remote_process());
     let world = &mut simulation.world;

@@ -16,8 +16,9 @@ use crate::{
 };
 
 /// Returns a network of three storage nodes, and a valid proposal that is in none of its blocks.
-fn build_network() -> (TestNetwork, Proposal) {
-    let parameters = Parameters { lane_count: 1, shard_count: 1, ..Parameters::default() };
+fn build_network(replication_factor: Option<u16>) -> (TestNetwork, Proposal) {
+    let parameters =
+        Parameters { lane_count: 1, shard_count: 1, replication_factor, ..Parameters::default() };
     let mut network = TestNetwork::from_genesis(build_genesis(parameters, 2, 3, 3));
     let module = network.upload_module(b"module");
     let spawn = network.sign_spawn(&derive_key("client"), ShardId(0), module, b"");
@@ -76,14 +77,29 @@ fn is_last_block_certified(honest: &TestNetwork, network: &TestNetwork, lane: La
 
 #[test]
 fn entry_that_no_scheduler_signed_is_never_certified() {
-    for is_altered in [false, true] {
-        let (mut network, mut proposal) = build_network();
+    for (replication_factor, is_altered) in
+        [(None, false), (None, true), (Some(3), false), (Some(3), true)]
+    {
+        let (mut network, mut proposal) = build_network(replication_factor);
         let mut entry = proposal.entries.remove(0).into_entry();
         entry.timestamp += u64::from(is_altered);
         proposal.entries.push(HashedEntry::new(entry));
         let honest = network.clone();
         network.append_proposal(proposal);
         assert_eq!(is_last_block_certified(&honest, &network, LANE), !is_altered);
+        if replication_factor.is_none() {
+            // The replicas above fetch the block. A lane leader would push it.
+            let blocks = vec![network.lanes[&LANE].last().unwrap().bytes().clone()];
+            let push = wire::CutPacket::Push { lane: LANE, blocks, forward_to: Vec::new() };
+            let from = Address::for_node(network.registry.get_replicas(LANE)[0], LaneId::CUTS);
+            let input = StorageMachine::prepare(
+                &network.registry,
+                LaneId::CUTS,
+                from,
+                wire::Packet::Cuts(push),
+            );
+            assert_eq!(input.is_ok(), !is_altered);
+        }
     }
 }
 
@@ -125,7 +141,7 @@ fn cut_is_certified_only_if_it_covers_the_premises_of_its_blocks() {
 
 #[test]
 fn conviction_is_certified_only_with_a_proof_against_its_culprit() {
-    let (network, proposal) = build_network();
+    let (network, proposal) = build_network(None);
     let [first, second] = [0, 1].map(|shift| {
         let mut entry = proposal.entries[0].clone().into_entry();
         entry.timestamp += shift;

@@ -105,7 +105,11 @@ impl Fixture {
         let Ok(Response::Heads(heads)) = self.harness.fetch_response(CLIENT, request) else {
             panic!("the process has no head")
         };
-        (heads[0].slot - 1, has_refusal)
+        // A receipt also confirms the earlier proposals of its grant.
+        let is_receipt = |packet: &Packet| matches!(packet, Packet::Receipt { .. });
+        let entry_count = heads[0].slot - 1;
+        assert_eq!(self.harness.sent_packets.iter().any(is_receipt), entry_count > 0);
+        (entry_count, has_refusal)
     }
 }
 
