@@ -1,18 +1,17 @@
 //! One of three replicas starts with a block that no honest leader admitted.
 
-use std::{mem, sync::Arc};
-
-use veract_machine::{Address, Context, Effect, Machine, Peer, Role};
+use veract_machine::{Address, Machine};
 use veract_protocol::{
     testing::{TestNetwork, build_genesis, derive_key},
     *,
 };
-use veract_storage::{StorageMachine, StorageRole};
+use veract_storage::StorageMachine;
 use veract_verifier::{FraudProof, Proof, ProofFile};
 
 use crate::{
     harness::{LANE, build_store},
     premises::TwoLanes,
+    replicas::run_replicas,
 };
 
 /// Returns a network of three storage nodes, and a valid proposal that is in none of its blocks.
@@ -30,44 +29,9 @@ fn build_network(replication_factor: Option<u16>) -> (TestNetwork, Proposal) {
 /// Gives `network` to one replica and `honest` to the others, and returns whether the last block of
 /// `lane` in `network` becomes certified.
 fn is_last_block_certified(honest: &TestNetwork, network: &TestNetwork, lane: LaneId) -> bool {
-    let (registry, blocks) = (Arc::new(honest.registry.clone()), &network.lanes[&lane]);
-    let (node_ids, machine_lane) =
-        (registry.get_replicas(lane), registry.parameters().get_committing_lane(lane));
-    let (mut replicas, mut logs) = (Vec::new(), Vec::new());
-    for (index, node_id) in node_ids.iter().enumerate() {
-        let store = build_store(if index == 0 { network } else { honest });
-        logs.push(store.open_lane(lane));
-        let role = StorageRole::new(network.get_identity(*node_id), store);
-        let machine = role.create_machine(machine_lane, &registry, index as u64).unwrap();
-        replicas.push((machine, Context::new(0, testing::START_TIME, registry.clone())));
-    }
-    for index in (0..3).cycle().take(6_000) {
-        let (machine, context) = &mut replicas[index];
-        context.now += MILLISECOND;
-        machine.flush(context);
-        let mut packets = Vec::new();
-        for effect in mem::take(&mut context.effects) {
-            match effect {
-                Effect::Spawn(_, task) => machine.handle_completion(context, task()),
-                Effect::Broadcast(recipients, packet) => packets.push((recipients, packet)),
-                Effect::Send(Address { peer: Peer::Node(node), .. }, packet) => {
-                    packets.push((vec![node], packet))
-                }
-                _ => {}
-            }
-        }
-        let from = Address::for_node(node_ids[index], machine_lane);
-        for ((machine, context), node_id) in replicas.iter_mut().zip(node_ids) {
-            for (_, packet) in packets.iter().filter(|(recipients, _)| recipients.contains(node_id))
-            {
-                if let Ok(input) =
-                    StorageMachine::prepare(&registry, machine_lane, from, packet.clone())
-                {
-                    machine.handle_input(context, from, input);
-                }
-            }
-        }
-    }
+    let stores = [network, honest, honest].map(build_store);
+    run_replicas(&honest.registry, lane, &stores);
+    let (blocks, logs) = (&network.lanes[&lane], stores.map(|store| store.open_lane(lane)));
     let last_block = blocks.last().unwrap();
     logs.iter().any(|log| {
         log.get_committed_height() >= last_block.height()

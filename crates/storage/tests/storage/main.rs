@@ -1,8 +1,10 @@
 //! One storage node, driven packet by packet. The simulator tests storage in a whole network.
 
 mod admission;
+mod adoption;
 mod denial;
 mod harness;
 mod limits;
 mod lying_replica;
 mod premises;
+mod replicas;

@@ -100,15 +100,16 @@ impl Fixture {
         self.harness.run_for(duration);
         let is_refusal = |packet: &Packet| matches!(packet, Packet::Refused { .. });
         let has_refusal = self.harness.sent_packets.iter().any(is_refusal);
+        // A receipt also confirms the earlier proposals of its grant.
+        let is_receipt = |packet: &Packet| matches!(packet, Packet::Receipt { .. });
+        let has_receipt = self.harness.sent_packets.iter().any(is_receipt);
         let request = Request::GetHeads(vec![self.lanes.processes[0]]);
         self.harness.lane = LANE;
         let Ok(Response::Heads(heads)) = self.harness.fetch_response(CLIENT, request) else {
             panic!("the process has no head")
         };
-        // A receipt also confirms the earlier proposals of its grant.
-        let is_receipt = |packet: &Packet| matches!(packet, Packet::Receipt { .. });
         let entry_count = heads[0].slot - 1;
-        assert_eq!(self.harness.sent_packets.iter().any(is_receipt), entry_count > 0);
+        assert_eq!(has_receipt, entry_count > 0);
         (entry_count, has_refusal)
     }
 }
