@@ -38,8 +38,8 @@ pub use cascade::{Cascade, CascadeMessage, MAX_CASCADE_MESSAGES, MAX_CASCADE_OUT
 pub use client::{Client, get_wall_time};
 pub use error::{ClientError, ErrorKind, Result};
 pub use request::{
-    Answer, DEFAULT_TIMEOUT, DryRun, LogEntries, LogReader, NetworkSource, Requester, ResultFilter,
-    ResultPage, ResultReader,
+    Answer, DEFAULT_TIMEOUT, DryRun, LogEntries, LogReader, NetworkSource, ProcessFilter,
+    ProcessPage, Requester, ResultFilter, ResultPage, ResultReader,
 };
 pub use stream::{
     AssignedMessage, Completion, Event, EventKind, EventReceiver, StreamOptions, Submitter,

@@ -221,6 +221,8 @@ pub const SCHEDULER_HEARTBEAT_INTERVAL: u64 = 50 * crate::MILLISECOND;
 
 /// Time after which a subscription that is not renewed ends.
 pub const SUBSCRIPTION_LEASE: u64 = 2 * crate::SECOND;
+/// See [`Request::FindProcesses`].
+pub const PROCESS_PAGE_SIZE: usize = 1_024;
 /// Time for which a replica holds a [`Request::WaitForSlot`].
 pub const MAX_SLOT_WAIT: u64 = crate::SECOND / 2;
 
@@ -347,6 +349,9 @@ pub enum Request {
     ListStates { shards: Vec<ShardId>, first_index: u32 },
     /// To any replica of the process's lane. `Denial`, unless the lane has recorded that checkpoint.
     DenyOrigin(crate::OriginClaim),
+    /// To any replica of the lane of `first`. `Processes`: the [`PROCESS_PAGE_SIZE`] lowest spawned
+    /// processes of its shard from `first` on, or of those with `owner`, in ascending order.
+    FindProcesses { first: ProcessId, owner: Option<PublicKey> },
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

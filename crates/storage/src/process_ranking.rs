@@ -1,22 +1,27 @@
-//! Selects the processes with the latest entries, in a bounded share of the lane's thread.
+//! Selects the processes with the latest entries or of one owner, in a bounded share of the lane's thread.
 
 use std::cmp::Reverse;
 
 use veract_machine::Instant;
 use veract_protocol::{
-    ProcessId,
+    ProcessId, PublicKey, Result,
     admission::{Head, ShardState},
+    ensure,
     limits::MAX_BATCH_ITEMS,
+    wire::PROCESS_PAGE_SIZE,
 };
 
 /// Microseconds for which a ranking is reused, for each head that its scan visited.
 const REUSE_TIME_PER_HEAD: u64 = 5;
+/// Heads that a search may visit for each microsecond until the next search.
+const SEARCHED_HEADS_PER_MICROSECOND: u64 = 4;
 
 #[derive(Default)]
 pub struct ProcessRanking {
     /// Each process with the index of its shard, latest first.
     processes: Vec<(ProcessId, usize)>,
     expires_at: Instant,
+    next_search_at: Instant,
 }
 
 impl ProcessRanking {
@@ -28,7 +33,7 @@ impl ProcessRanking {
         count: usize,
     ) -> Vec<(ProcessId, Head)> {
         if now >= self.expires_at {
-            *self = Self::from_shards(shards, now);
+            *self = Self { next_search_at: self.next_search_at, ..Self::from_shards(shards, now) };
         }
         let mut heads: Vec<_> = (self.processes.iter().take(count))
             .map(|&(process, shard_index)| (process, shards[shard_index].get_head(process)))
@@ -36,6 +41,36 @@ impl ProcessRanking {
             .collect();
         heads.sort_unstable_by_key(|(process, head)| (Reverse(head.timestamp), *process));
         heads
+    }
+
+    /// Returns the lowest page of the spawned processes of `shard` from `first` on, with `owner` if given.
+    pub fn find_processes(
+        &mut self,
+        shard: &ShardState,
+        now: Instant,
+        first: ProcessId,
+        owner: Option<PublicKey>,
+    ) -> Result<Vec<(ProcessId, Head)>> {
+        if owner.is_some_and(|owner| shard.get_process_count(&owner) == 0) {
+            return Ok(Vec::new());
+        }
+        ensure!(
+            now >= self.next_search_at,
+            Overloaded,
+            "the last search of processes was too recent"
+        );
+        self.next_search_at = now + shard.process_count() as u64 / SEARCHED_HEADS_PER_MICROSECOND;
+        let mut matches: Vec<_> = (shard.heads())
+            .filter(|(id, head)| {
+                **id >= first && head.is_spawned && (owner.is_none() || head.owner == owner)
+            })
+            .collect();
+        if matches.len() > PROCESS_PAGE_SIZE {
+            matches.select_nth_unstable_by_key(PROCESS_PAGE_SIZE, |(id, _)| *id);
+            matches.truncate(PROCESS_PAGE_SIZE);
+        }
+        matches.sort_unstable_by_key(|(id, _)| *id);
+        Ok(matches.into_iter().map(|(id, head)| (*id, *head)).collect())
     }
 
     fn from_shards(shards: &[ShardState], now: Instant) -> Self {
@@ -51,7 +86,11 @@ impl ProcessRanking {
             ranks.truncate(MAX_BATCH_ITEMS);
         }
         ranks.sort_unstable();
-        Self { processes: ranks.iter().map(|(_, process)| *process).collect(), expires_at }
+        Self {
+            processes: ranks.iter().map(|(_, process)| *process).collect(),
+            expires_at,
+            next_search_at: 0,
+        }
     }
 }
 

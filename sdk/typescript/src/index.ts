@@ -8,6 +8,7 @@ export { readEntries, readEvidence } from "./client/evidence.js";
 export type { Health, Problem } from "./client/health.js";
 export type { LogEntries, LogRange, SubscribeOptions } from "./client/log.js";
 export type { ResultRange, ResultSubscription } from "./client/results.js";
+export type { ProcessFilter } from "./client/search.js";
 export {
   type ControlOptions,
   type MessageOptions,

@@ -17,6 +17,7 @@ mod new;
 mod node;
 mod pause;
 mod policy;
+mod processes;
 mod query;
 mod restore;
 mod results;
@@ -58,6 +59,7 @@ define_commands! {
     Send => send,
     Log => log,
     Results => results,
+    Processes => processes,
     State => state,
     Query => query,
     DryRun => dry_run,

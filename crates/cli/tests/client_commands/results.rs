@@ -1,10 +1,11 @@
-//! The results feed in the command line, the HTTP API and the example indexer.
+//! The results feed in the command line, the HTTP API and the example indexer, and process lists.
 
 use std::io::{BufRead, BufReader};
 use std::path::Path;
 use std::process::{Command, Stdio};
 
 use serde_json::{Value, json};
+use veract_examples::{COUNTER, STRESS};
 
 use crate::{EXECUTABLE, Fixture, get_stdout};
 
@@ -100,4 +101,27 @@ fn example_indexer_resumes_and_agrees_with_the_ledger() {
         assert_eq!(get_stdout(indexer.output().unwrap()), expected);
     }
     assert_eq!(fixture.run_text(&["query", ledger, "--data", "alice"]), "95\n");
+}
+
+#[tokio::test]
+async fn processes_are_listed_once_across_pages_by_owner_and_module() {
+    let fixture = Fixture::start();
+    let counter = fixture.spawn_example(&COUNTER, 1).await;
+    let parent = fixture.spawn_example(&STRESS, 0).await;
+    let commands = format!("spawn {} 1;", COUNTER.hash()).repeat(1_100);
+    fixture.run_text(&["send", &parent.to_string(), "--data", &commands, "--wait"]);
+    let foreign = fixture.run_text(&["spawn", "example:counter"]);
+    let list_processes = |options: &[&str]| {
+        let lines = parse_lines(&fixture.run_text(&[&["processes", "--json"], options].concat()));
+        let ids: Vec<_> =
+            lines.iter().map(|line| line["process"].as_str().unwrap().to_owned()).collect();
+        assert!(ids.is_sorted_by(|left, right| left < right));
+        ids
+    };
+    let owner = fixture.key.public_key().to_string();
+    assert_eq!(list_processes(&[]).len(), 1_103);
+    let counters = list_processes(&["--owner", &owner, "--module", "example:counter"]);
+    assert!(counters.len() == 1_101 && counters.contains(&counter.to_string()));
+    assert!(!counters.contains(&foreign.trim().to_owned()));
+    assert_eq!(list_processes(&["--module", &STRESS.hash().to_string()]), [parent.to_string()]);
 }

@@ -14,6 +14,7 @@ mod peer;
 mod policy;
 mod replicas;
 mod results;
+mod search;
 mod source;
 mod trace;
 
@@ -29,6 +30,7 @@ pub use log::LogEntries;
 pub use log_reader::LogReader;
 use parking_lot::Mutex;
 pub use results::{ResultFilter, ResultPage, ResultReader};
+pub use search::{ProcessFilter, ProcessPage};
 pub use source::NetworkSource;
 use veract_protocol::wire::{Request, Response};
 use veract_protocol::{Error, LaneId, NodeId, Registry};

@@ -60,6 +60,7 @@ pub(crate) fn create_routes() -> OpenApiRouter<Client> {
             LARGE_READS,
             log::get_log,
             results::get_results,
+            processes::search_processes,
             blobs::get_module,
             blobs::get_fraud_proof
         ),

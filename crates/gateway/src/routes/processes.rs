@@ -6,7 +6,7 @@ use axum::response::Response;
 use borsh::BorshSerialize;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
-use veract_client::{Answer, Client};
+use veract_client::{Answer, Client, ProcessFilter};
 use veract_protocol::admission::Head;
 use veract_protocol::limits::check_limit;
 use veract_protocol::{
@@ -74,6 +74,41 @@ pub(super) async fn list_processes(
     let count = parameters.count.unwrap_or(DEFAULT_PROCESS_COUNT);
     check_limit("count", count, MAX_PROCESS_COUNT).map_err(ApiError::from_invalid_input)?;
     Ok(Json(client.list_processes(count).await?.into_iter().map(Into::into).collect()))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+pub(super) struct SearchParameters {
+    /// The public key that spawned a process or its first ancestor.
+    #[param(value_type = Option<String>)]
+    owner: Option<PublicKey>,
+    /// The hash of the module with which a process was spawned.
+    #[param(value_type = Option<String>)]
+    module: Option<Hash>,
+    /// The `next` of the previous page.
+    #[param(value_type = Option<String>)]
+    from: Option<ProcessId>,
+}
+
+#[derive(Serialize, ToSchema)]
+pub(super) struct SearchResponse {
+    /// In ascending order. It may be empty although `next` is not null.
+    processes: Vec<ProcessView>,
+    /// Null after the last page.
+    #[schema(value_type = Option<String>)]
+    next: Option<ProcessId>,
+}
+
+/// List a page of the processes of an owner or module, without proof
+#[utoipa::path(get, path = "/v1/processes/search", tag = "processes", params(SearchParameters),
+    responses((status = OK, body = SearchResponse), ApiError))]
+pub(super) async fn search_processes(
+    State(client): State<Client>,
+    Query(SearchParameters { owner, module, from }): Query<SearchParameters>,
+) -> ApiResult<Json<SearchResponse>> {
+    let page = client.find_processes(ProcessFilter { owner, module }, from).await?;
+    let processes = page.processes.into_iter().map(Into::into).collect();
+    Ok(Json(SearchResponse { processes, next: page.next }))
 }
 
 /// Get the head of a process's log, without proof

@@ -41,6 +41,12 @@ impl Lane {
                     self.process_ranking.list_processes(state.shards(), context.now, count.into());
                 defer_step(Response::Processes(processes))
             }
+            Request::FindProcesses { first, owner } => {
+                let shard = self.ledger.state.get_shard(first.shard())?;
+                let processes =
+                    self.process_ranking.find_processes(shard, context.now, first, owner)?;
+                defer_step(Response::Processes(processes))
+            }
             Request::WaitForSlot { process, slot } => {
                 if slot > self.ledger.state.get_shard(process.shard())?.get_head(process).slot {
                     return self.slot_waiters.add_waiter(context.now, caller, process, slot);

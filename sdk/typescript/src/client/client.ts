@@ -40,6 +40,7 @@ import {
   type ResultSubscription,
   subscribeResults,
 } from "./results.js";
+import { findProcesses, type ProcessFilter } from "./search.js";
 import {
   awaitSubmission,
   type ControlOptions,
@@ -282,6 +283,11 @@ export class Client {
     options: ResultSubscription = {},
   ): AsyncGenerator<AttestedResult, void> {
     return subscribeResults(this.#connection, process, options);
+  }
+
+  /** Yields the ids of the spawned processes that match `filter`, ascending. They are not verified. */
+  findProcesses(filter: ProcessFilter = {}): AsyncGenerator<Hex, void> {
+    return findProcesses(this.#connection, filter);
   }
 
   async readState(process: Hex, { slot }: ReadOptions = {}): Promise<Answer & { stateRoot: Hex }> {

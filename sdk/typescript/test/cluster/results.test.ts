@@ -1,6 +1,12 @@
 import assert from "node:assert/strict";
 import { after, test } from "node:test";
-import { decodeText, InvalidInputError, type ResultSubscription, SecretKey } from "@veract/sdk";
+import {
+  decodeText,
+  hashObject,
+  InvalidInputError,
+  type ResultSubscription,
+  SecretKey,
+} from "@veract/sdk";
 import { TestCluster } from "../support/cluster.js";
 import { readModule } from "../support/fixtures.js";
 
@@ -35,4 +41,20 @@ test("a subscription yields stored and new results once, in order and filtered",
   );
   assert.deepEqual(await client.readResults(process, { from: 6n }), []);
   await assert.rejects(client.readResults(process, { from: 0n }), InvalidInputError);
+});
+
+test("processes are listed by owner and module", async () => {
+  const [owner, counter] = [SecretKey.generate(), await readModule("counter")];
+  const spawned = [];
+  for (const module of [counter, await readModule("stress")])
+    spawned.push((await client.spawnProcess(owner, module)).process);
+  await client.spawnProcess(key, counter);
+  for (const [module, expected] of [
+    [undefined, spawned.toSorted()],
+    [hashObject(counter), spawned.slice(0, 1)],
+  ] as const) {
+    const ids = [];
+    for await (const id of client.findProcesses({ owner: owner.publicKey, module })) ids.push(id);
+    assert.deepEqual(ids, expected);
+  }
 });

@@ -1,0 +1,59 @@
+//! `veract processes`.
+
+use std::path::Path;
+
+use serde_json::json;
+use veract_client::ProcessFilter;
+use veract_protocol::{PublicKey, hash_object};
+
+use super::spawn::read_module;
+use crate::connection::TimeoutArguments;
+use crate::failure::CommandResult;
+use crate::options::GlobalOptions;
+
+const EXAMPLES: &str = "Examples:
+  veract processes --owner $PUBLIC_KEY
+  veract processes --module example:ledger --json
+
+Storage gives no proof that the list is complete.";
+
+/// List spawned processes, one per line
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
+pub struct Arguments {
+    /// Only those that this public key spawned, and their descendants
+    #[arg(long, value_name = "KEY")]
+    owner: Option<PublicKey>,
+    /// Only those that were spawned with this module: a hash, a .wasm file, or example:NAME
+    #[arg(long)]
+    module: Option<String>,
+    #[command(flatten)]
+    timeout: TimeoutArguments,
+}
+
+pub fn run(
+    Arguments { owner, module, timeout }: Arguments,
+    options: &GlobalOptions,
+) -> CommandResult {
+    let resolve_module = |text: String| {
+        text.parse().or_else(|_| read_module(Path::new(""), &text).map(|bytes| hash_object(&bytes)))
+    };
+    let filter = ProcessFilter { owner, module: module.map(resolve_module).transpose()? };
+    timeout.run_client(options, async |client| {
+        let mut first = None;
+        loop {
+            let page = client.find_processes(filter, first).await?;
+            if !page.processes.is_empty() {
+                options.output.print_lines(
+                    &page.processes,
+                    |(process, head)| json!({ "process": process, "owner": head.owner, "last_slot": head.slot }),
+                    |(process, head)| format!("{process}  last slot {}", head.slot),
+                );
+            }
+            first = page.next;
+            if first.is_none() {
+                return Ok(());
+            }
+        }
+    })
+}

@@ -1,0 +1,96 @@
+//! Lists processes by owner and module. Storage gives no proof that a list is complete.
+
+use futures::stream::{self, StreamExt, TryStreamExt};
+use veract_protocol::admission::Head;
+use veract_protocol::wire::{PROCESS_PAGE_SIZE, Request};
+use veract_protocol::{Hash, ProcessId, PublicKey, Registry, ShardId, ensure};
+
+use super::{Requester, expect_response};
+use crate::Result;
+
+/// Logs that are read concurrently to learn their modules.
+const MAX_CONCURRENT_READS: usize = 32;
+
+/// The default selects every spawned process.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ProcessFilter {
+    pub owner: Option<PublicKey>,
+    /// The module of the spawn, whatever upgrades followed. It costs one read per process of `owner`.
+    pub module: Option<Hash>,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct ProcessPage {
+    /// In ascending order. It may be empty although `next` is not.
+    pub processes: Vec<(ProcessId, Head)>,
+    /// The `first` of the next page; `None` after the last.
+    pub next: Option<ProcessId>,
+}
+
+impl Requester {
+    /// Returns a page of the processes that match `filter`, from the id `first` or else the lowest on.
+    pub async fn find_processes(
+        &self,
+        filter: ProcessFilter,
+        first: Option<ProcessId>,
+    ) -> Result<ProcessPage> {
+        let mut page =
+            ProcessPage { processes: Vec::new(), next: first.or(Some(ProcessId([0; 24]))) };
+        while let Some(first) = page.next.filter(|_| page.processes.is_empty()) {
+            page = self.request_process_page(first, filter.owner).await?;
+        }
+        if let Some(module) = filter.module {
+            let check_module = |item: (ProcessId, Head)| async move {
+                Ok((self.find_spawn_module(item.0).await? == Some(module)).then_some(item))
+                    as Result<_>
+            };
+            let matches =
+                stream::iter(page.processes).map(check_module).buffered(MAX_CONCURRENT_READS);
+            page.processes = matches.try_collect::<Vec<_>>().await?.into_iter().flatten().collect();
+        }
+        Ok(page)
+    }
+
+    async fn request_process_page(
+        &self,
+        first: ProcessId,
+        owner: Option<PublicKey>,
+    ) -> Result<ProcessPage> {
+        let (lane, shard) = (self.get_process_lane(first)?, first.shard());
+        let verify = |_: &Registry, response| {
+            let processes = expect_response!(response, Processes)?;
+            let is_in_range = |(id, _): &(ProcessId, Head)| *id >= first && id.shard() == shard;
+            ensure!(
+                processes.len() <= PROCESS_PAGE_SIZE
+                    && processes.iter().all(is_in_range)
+                    && processes.is_sorted_by(|left, right| left.0 < right.0),
+                Malformed,
+                "processes are not an ascending page from {first} on"
+            );
+            Ok(processes)
+        };
+        let mut processes = self
+            .request_leader_first(lane, Request::FindProcesses { first, owner }, verify)
+            .await?;
+        let next = match processes.len() {
+            PROCESS_PAGE_SIZE => processes.pop().map(|(id, _)| id),
+            _ => Some(ShardId(shard.0 + 1))
+                .filter(|next| next.0 < self.registry().parameters().shard_count)
+                .map(|next| ProcessId::new(next, Hash::ZERO)),
+        };
+        Ok(ProcessPage { processes, next })
+    }
+
+    /// Slot 1 is the spawn, unless messages of other processes came before it.
+    async fn find_spawn_module(&self, process: ProcessId) -> Result<Option<Hash>> {
+        let mut slots = 1..=1;
+        loop {
+            let entries = self.read_log(process, slots, false).await?.entries;
+            let module = entries.iter().find_map(|entry| Some(entry.message.spawn()?.module));
+            match entries.last().filter(|_| module.is_none()) {
+                Some(last) => slots = last.slot + 1..=2 * last.slot + 1,
+                None => return Ok(module),
+            }
+        }
+    }
+}
