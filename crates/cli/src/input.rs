@@ -9,6 +9,7 @@ use veract_protocol::limits::MAX_PAYLOAD_BYTES;
 use veract_protocol::{Bytes, ProcessId, SecretKey, Slot};
 
 use crate::failure::{Classify, CommandResult, Failure};
+use crate::json_payload::PayloadInput;
 use crate::output_file::protect_input;
 
 #[derive(clap::Args)]
@@ -29,13 +30,30 @@ pub struct PayloadArguments {
     /// Payload in hexadecimal
     #[arg(long, value_name = "HEX")]
     data_hex: Option<String>,
+    /// Payload as JSON, for a module with an interface description
+    #[arg(long, value_name = "JSON", allow_negative_numbers = true)]
+    data_json: Option<String>,
     /// Payload from a file; `-` is standard input
     #[arg(long, value_name = "FILE")]
     data_file: Option<PathBuf>,
 }
 
 impl PayloadArguments {
+    pub fn read_input(&self) -> CommandResult<PayloadInput> {
+        let Some(text) = &self.data_json else {
+            return self.read_payload().map(PayloadInput::Bytes);
+        };
+        let value = serde_json::from_str(text)
+            .context("--data-json is not JSON; a string needs double quotes");
+        value.map(PayloadInput::Json).or_invalid_input()
+    }
+
+    /// Reads a payload that no interface describes.
     pub fn read_payload(&self) -> CommandResult<Bytes> {
+        if self.data_json.is_some() {
+            return Err(anyhow::anyhow!("this payload has no type, so --data-json does not apply"))
+                .or_invalid_input();
+        }
         if let Some(path) = &self.data_file {
             return read_limited_file(path, "payload", MAX_PAYLOAD_BYTES);
         }

@@ -9,6 +9,7 @@ mod display;
 mod evidence;
 mod failure;
 mod input;
+mod json_payload;
 mod options;
 mod output;
 mod output_file;

@@ -6,12 +6,14 @@ use anyhow::anyhow;
 use serde::Serialize;
 use veract_client::{AssignedMessage, Cascade, Client, ClientError};
 use veract_gateway::view::{AssignmentView, CascadeView, EffectsView};
+use veract_interface::{Interface, Role};
 use veract_protocol::limits::DEFAULT_TTL;
 use veract_protocol::{Body, ClientMessage, ProcessId, SecretKey, Timestamp};
 use veract_verifier::Proof;
 
 use crate::display::format_cascade;
 use crate::failure::{Classify, CommandResult, Failure};
+use crate::json_payload::DecodedEffects;
 use crate::output::Output;
 use crate::output_file::{check_output, write_file};
 
@@ -50,14 +52,25 @@ struct ReceiptView {
 impl Receipt {
     /// Prints the receipt. Its text form is `heading` and the cascade.
     pub fn print(&self, output: Output, heading: String) {
+        self.print_decoded(output, None, heading);
+    }
+
+    /// Like [`Self::print`], with the message's output and events as `interface` describes them.
+    pub fn print_decoded(&self, output: Output, interface: Option<&Interface>, heading: String) {
         let cascade = self.cascade.as_ref();
         let view = ReceiptView {
             assignment: self.assigned.entry().into(),
             effects: cascade.and_then(|cascade| cascade.root().result()).map(Into::into),
             cascade: cascade.map(Into::into),
         };
-        output.print_result(&view, || {
-            [heading].into_iter().chain(cascade.map(format_cascade)).collect::<Vec<_>>().join("\n")
+        let decoded = cascade
+            .and_then(|cascade| cascade.root().result())
+            .map_or_else(DecodedEffects::default, |result| {
+                DecodedEffects::new(interface, Role::Output, &result.outcome, &result.events)
+            });
+        output.print_result(&decoded.annotate(&view), || {
+            let lines = [heading].into_iter().chain(cascade.map(format_cascade));
+            lines.chain(decoded.format_lines()).collect::<Vec<_>>().join("\n")
         });
     }
 }

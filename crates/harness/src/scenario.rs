@@ -1,8 +1,12 @@
 //! Scenario files: spawns, messages, queries and delays, with their expected results.
 
+mod json;
+
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
+use serde_json::Value;
+use veract_interface::Interface;
 use veract_protocol::{
     Action, Bytes, Controller, FiredTimer, Hash, MILLISECOND, Outcome, ProcessId, Spawn, Status,
 };
@@ -35,6 +39,8 @@ struct Step {
     controller: Option<String>,
     sender: Option<String>,
     data: String,
+    /// Replaces `data`, for a module with an interface description.
+    data_json: Option<String>,
     expect_output: Option<String>,
     expect_trap: Option<String>,
     /// Leaves the messages between processes in flight.
@@ -110,21 +116,25 @@ impl Scenario {
     ) -> Result<ScenarioReport, ScenarioError> {
         let harness = Harness::with_tracing()
             .map_err(|cause| ScenarioError::Step { number: 1, cause: cause.into() })?;
-        let mut variables = BTreeMap::new();
+        let (mut variables, mut interfaces) = (BTreeMap::new(), BTreeMap::new());
         for (name, bytes) in modules {
             let hash = harness
                 .load_module(bytes)
                 .map_err(|cause| ScenarioError::Module { name: name.clone(), cause })?;
             variables.insert(format!("module:{name}"), hash.to_string());
+            // Loading has refused an invalid one.
+            interfaces
+                .extend(Interface::from_module(bytes).ok().flatten().map(|found| (hash, found)));
         }
-        let mut runner = Runner { harness, variables: variables.clone() };
+        let mut runner = Runner { harness, variables: variables.clone(), interfaces };
         let mut report = self.run_once(&mut runner, None, options)?;
         for offset in 0..options.race_count {
             if report.get_failure().is_some() {
                 break;
             }
             let seed = options.first_race.seed.wrapping_add(offset);
-            runner = Runner { harness: runner.harness.reset(), variables: variables.clone() };
+            runner =
+                Runner { harness: runner.harness.reset(), variables: variables.clone(), ..runner };
             let raced =
                 self.run_once(&mut runner, Some(Race { seed, ..options.first_race }), options)?;
             if raced.get_failure().is_some() {
@@ -161,6 +171,7 @@ struct Runner {
     harness: Harness,
     /// Process ids and module hashes, in hexadecimal.
     variables: BTreeMap<String, String>,
+    interfaces: BTreeMap<Hash, Interface>,
 }
 
 impl Runner {
@@ -180,7 +191,17 @@ impl Runner {
             .collect();
         let format_output =
             |outcome: &Outcome| String::from_utf8_lossy(&outcome.output).into_owned();
-        let output = outcomes.first().map(|outcome| format_output(outcome)).unwrap_or_default();
+        let decoded = outcome.as_ref().and_then(|outcome| self.decode_output(step, outcome));
+        let output = match &decoded {
+            Some(value) => value.to_string(),
+            None => outcomes.first().map(|outcome| format_output(outcome)).unwrap_or_default(),
+        };
+        let is_output = |expected: &str| match &decoded {
+            Some(value) => {
+                serde_json::from_str::<Value>(expected).is_ok_and(|expected| expected == *value)
+            }
+            None => output == expected,
+        };
         let trap = outcomes.iter().find(|outcome| outcome.status != Status::Success);
         let trap = trap.map(|outcome| {
             // A trap and an exhausted limit have no output, but the trace knows their cause.
@@ -199,7 +220,7 @@ impl Runner {
             (Some(trap), Some(expected), _) if !trap.contains(&expected) => {
                 Some(format!("trap {trap:?} lacks {expected:?}"))
             }
-            (_, _, Some(expected)) if output != expected => {
+            (_, _, Some(expected)) if !is_output(&expected) => {
                 Some(format!("output is {output:?}, expected {expected:?}"))
             }
             _ => None,
@@ -214,7 +235,7 @@ impl Runner {
         step: &Step,
     ) -> Result<(String, Option<Outcome>, Vec<FiredTimer>), StepError> {
         let sender = derive_public_key(step.sender.as_deref().unwrap_or(DEFAULT_SENDER));
-        let data = self.expand_variables(&step.data)?;
+        let data = self.encode_data(step)?;
         let names = [
             ("spawn", &step.spawn),
             ("send", &step.send),
@@ -234,7 +255,10 @@ impl Runner {
                         .into(),
                 ),
             };
-        let description = format!("{verb} {name} {:?}", step.data);
+        let description = match &step.data_json {
+            Some(json) => format!("{verb} {name} {json}"),
+            None => format!("{verb} {name} {:?}", step.data),
+        };
         let module = step.module.as_ref().map(|module| self.get_module(module)).transpose()?;
         let result = match (verb, module, &step.controller) {
             ("spawn", Some(module), controller) => {

@@ -243,3 +243,10 @@ impl Auction {
 }
 
 export_process!(Auction);
+
+veract_guest::export_interface! {
+    init: AuctionInit,
+    message: AuctionMessage,
+    query: veract_example_messages::auction::AuctionQuery,
+    answers: { "Status": AuctionStatus },
+}

@@ -127,3 +127,10 @@ impl Escrow {
 }
 
 export_process!(Escrow);
+
+veract_guest::export_interface! {
+    init: EscrowInit,
+    message: EscrowMessage,
+    query: veract_example_messages::StatusQuery,
+    answers: { "Status": EscrowStatus },
+}

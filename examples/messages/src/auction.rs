@@ -1,5 +1,6 @@
 //! Payloads that an auction accepts and returns.
 
+use postcard_schema::Schema;
 use serde::{Deserialize, Serialize};
 
 use crate::escrow::Account;
@@ -13,11 +14,18 @@ pub const CLOSE_TIMEOUT_US: u64 = 600_000_000;
 /// The answer is the encoded `u64` amounts of that page in slot order, or empty past the last page.
 pub const HISTORY_QUERY_TAG: u8 = 1;
 
+/// The binary queries of an auction, which encode as [`crate::STATUS_QUERY`] and [`HISTORY_QUERY_TAG`].
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, Schema)]
+pub enum AuctionQuery {
+    Status,
+    History { page_index: u32 },
+}
+
 /// Identifies a bid in flight within its auction. It is reused once the bid completes.
 pub type RequestId = u32;
 
 /// The init payload.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, Schema)]
 pub struct AuctionInit {
     pub modules: MarketModules,
     pub listing: Listing,
@@ -25,7 +33,7 @@ pub struct AuctionInit {
 
 /// What distinguishes the auctions of one market. It is also the auction's credential: with it, an
 /// escrow agent can derive the auction's id and compare that with the sender.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, Schema)]
 pub struct Listing {
     pub lot_number: u32,
     /// The escrow agent that is paid at the close.
@@ -36,7 +44,7 @@ pub struct Listing {
 }
 
 /// A message to an auction. Numbers are positions on a bid's longest causal chain.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, Schema)]
 pub enum AuctionMessage {
     /// (1) A bid, signed by the owner of `account`.
     Bid { amount: u64, account: Account },
@@ -51,7 +59,7 @@ pub enum AuctionMessage {
 }
 
 /// The life cycle of an auction. It only moves forward.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize, Schema)]
 pub enum Phase {
     #[default]
     Open,
@@ -62,7 +70,7 @@ pub enum Phase {
 }
 
 /// A bid that an open auction received.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, Schema)]
 pub struct PlacedBid {
     pub escrow: ProcessBytes,
     pub amount: u64,
@@ -70,7 +78,7 @@ pub struct PlacedBid {
 }
 
 /// The answer to [`crate::STATUS_QUERY`].
-#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize, Schema)]
 pub struct AuctionStatus {
     pub phase: Phase,
     /// The highest funded bid; of equal ones, that with the lowest slot.

@@ -1,12 +1,13 @@
 //! Payloads that an escrow agent accepts and returns.
 
+use postcard_schema::Schema;
 use serde::{Deserialize, Serialize};
 
 use crate::MarketModules;
 use crate::auction::{Listing, RequestId};
 
 /// The init payload. The key that spawns the agent is the market's operator, and issues the balance.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, Schema)]
 pub struct EscrowInit {
     pub modules: MarketModules,
     /// The public key of the participant.
@@ -15,14 +16,14 @@ pub struct EscrowInit {
 }
 
 /// What an auction needs, besides the bidder's key, to derive the id of the bidder's escrow agent.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, Schema)]
 pub struct Account {
     pub shard: u16,
     pub opening_balance: u64,
 }
 
 /// A message to an escrow agent. Numbers are positions on a bid's longest causal chain.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, Schema)]
 pub enum EscrowMessage {
     /// (4) Holds `amount` for the sender, which must be the auction of `listing`.
     Reserve { request_id: RequestId, amount: u64, listing: Listing },
@@ -43,7 +44,7 @@ pub enum EscrowMessage {
 }
 
 /// The answer to [`crate::STATUS_QUERY`]. Totals are `u128`, so sums of amounts cannot overflow.
-#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize, Schema)]
 pub struct EscrowStatus {
     pub available: u128,
     /// The sum of all holds.

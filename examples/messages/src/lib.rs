@@ -17,6 +17,7 @@ pub mod price_bot;
 use alloc::vec::Vec;
 use core::fmt;
 
+use postcard_schema::Schema;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -34,8 +35,14 @@ pub const MARKET_SPAWN_NONCE: u64 = 0;
 /// The query that returns a market process's encoded status. Text queries return JSON.
 pub const STATUS_QUERY: &[u8] = &[0];
 
+/// The binary queries of an escrow agent or price bot. `Status` encodes as [`STATUS_QUERY`].
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, Schema)]
+pub enum StatusQuery {
+    Status,
+}
+
 /// The code that auctions and escrow agents require of each other.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, Schema)]
 pub struct MarketModules {
     /// The hash of the auction module.
     pub auction: [u8; 32],

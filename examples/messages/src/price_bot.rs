@@ -1,19 +1,20 @@
 //! Payloads that a price bot accepts and returns.
 
+use postcard_schema::Schema;
 use serde::{Deserialize, Serialize};
 
 use crate::ProcessBytes;
 use crate::auction::RequestId;
 
 /// The init payload.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, Schema)]
 pub struct BotInit {
     /// The bot that receives this bot's moving price. Without one, the bot sends it to itself.
     pub subscriber: Option<ProcessBytes>,
 }
 
 /// A message to a price bot. Numbers are positions on a bid's longest causal chain.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, Schema)]
 pub enum BotMessage {
     /// (2) Asks for the moving price.
     QuoteRequest { request_id: RequestId },
@@ -24,7 +25,7 @@ pub enum BotMessage {
 }
 
 /// The answer to [`crate::STATUS_QUERY`].
-#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize, Schema)]
 pub struct BotStatus {
     /// The exponential moving average of the prices of this bot's auctions.
     pub moving_price: u64,

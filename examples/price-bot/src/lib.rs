@@ -72,3 +72,10 @@ fn add_sample(average: &mut u64, sample_count: &mut u64, sample: u64) {
 }
 
 export_process!(PriceBot);
+
+veract_guest::export_interface! {
+    init: BotInit,
+    message: BotMessage,
+    query: veract_example_messages::StatusQuery,
+    answers: { "Status": BotStatus },
+}

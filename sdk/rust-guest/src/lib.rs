@@ -36,6 +36,9 @@ mod control;
 mod derive_id;
 mod error;
 mod ids;
+#[cfg(any(feature = "interface", test))]
+#[doc(hidden)]
+pub mod interface;
 mod replies;
 #[doc(hidden)]
 pub mod runtime;

@@ -6,6 +6,7 @@ export { Client, type ReadOptions } from "./client/client.js";
 export type { ConnectOptions } from "./client/connection.js";
 export { readEntries, readEvidence } from "./client/evidence.js";
 export type { Health, Problem } from "./client/health.js";
+export { readInterface } from "./client/interface.js";
 export type { LogEntries, LogRange, SubscribeOptions } from "./client/log.js";
 export type { ResultRange, ResultSubscription } from "./client/results.js";
 export type { ProcessFilter } from "./client/search.js";
@@ -33,6 +34,9 @@ export {
   UnavailableError,
   VerificationError,
 } from "./errors.js";
+export { ModuleInterface, type PayloadRole } from "./interface/interface.js";
+export type { JsonValue } from "./interface/scalars.js";
+export { InterfaceError } from "./interface/types.js";
 export { type Action, type ControlAction, getModule } from "./protocol/body.js";
 export {
   decodeBase64,

@@ -1,6 +1,7 @@
 //! `veract debug`.
 
 use anyhow::anyhow;
+use veract_interface::Role;
 use veract_protocol::{self as protocol, MessageId, ProcessId, Slot};
 use veract_verifier::{DebugReport, Error, Verifier};
 
@@ -9,6 +10,7 @@ use crate::connection::connect_client;
 use crate::display::{format_replayed_effects, format_status};
 use crate::failure::{CommandResult, Failure};
 use crate::input::PayloadArguments;
+use crate::json_payload::PayloadInput;
 use crate::options::GlobalOptions;
 use crate::output::escape_text;
 use crate::trace_display::{format_calls, format_functions};
@@ -39,15 +41,18 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments, options: &GlobalOptions) -> CommandResult {
-    let payload = arguments.payload.read_payload()?;
-    if !arguments.query && !payload.is_empty() {
+    let input = arguments.payload.read_input()?;
+    if !arguments.query && !matches!(&input, PayloadInput::Bytes(bytes) if bytes.is_empty()) {
         return Err(Failure::invalid_input(anyhow!("a payload needs --query")));
     }
     block_on(async {
         let client = connect_client(options).await?;
+        let is_query = arguments.query;
+        let (process, slot) =
+            client.run_verifier(move |verifier| locate_slot(verifier, &arguments)).await?;
+        let (payload, _) = input.encode_for_process(&client, process, slot, Role::Query).await?;
         let replay = client.run_verifier(move |verifier| {
-            let (process, slot) = locate_slot(verifier, &arguments)?;
-            if arguments.query {
+            if is_query {
                 verifier.debug_query(process, slot, &payload)
             } else {
                 verifier.debug_slot(process, slot)

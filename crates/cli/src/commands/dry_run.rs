@@ -1,12 +1,14 @@
 //! `veract dry-run`.
 
 use veract_gateway::view::DryRunView;
+use veract_interface::Role;
 use veract_protocol::PublicKey;
 
 use crate::connection::TimeoutArguments;
 use crate::display::{format_effects, format_excerpt};
 use crate::failure::CommandResult;
 use crate::input::{KeyArguments, PayloadArguments, StateArguments};
+use crate::json_payload::DecodedEffects;
 use crate::options::GlobalOptions;
 
 const EXAMPLES: &str = "Examples:
@@ -34,16 +36,25 @@ pub fn run(
     Arguments { state, payload, sender, key, timeout }: Arguments,
     options: &GlobalOptions,
 ) -> CommandResult {
-    let payload = payload.read_payload()?;
+    let input = payload.read_input()?;
     let sender = sender.map_or_else(|| key.read_key().map(|key| key.public_key()), Ok)?;
     timeout.run_client(options, async |client| {
+        let (payload, interface) =
+            input.encode_for_process(client, state.process, state.slot, Role::Message).await?;
         let answer = client.dry_run(state.process, state.slot, sender, payload).await?;
-        options.output.print_result(&DryRunView::from(&answer), || {
+        let decoded = DecodedEffects::new(
+            interface.as_ref(),
+            Role::Output,
+            &answer.value.outcome,
+            &answer.value.events,
+        );
+        options.output.print_result(&decoded.annotate(&DryRunView::from(&answer)), || {
             let mut lines = vec![format!(
                 "after slot {}: {}",
                 answer.slot,
                 format_effects(&answer.value.outcome, &answer.value.timers, &answer.value.events)
             )];
+            lines.extend(decoded.format_lines());
             lines.extend(answer.value.outbox.iter().map(|(target, body)| {
                 let action = if body.spawn().is_some() { "spawns" } else { "sends to" };
                 format!("{action} {target}: {}", format_excerpt(&body.payload))

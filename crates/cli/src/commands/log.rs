@@ -1,6 +1,7 @@
 //! `veract log`.
 
 use serde::Serialize;
+use serde_json::Value;
 use veract_client::{ErrorKind, LogEntries};
 use veract_gateway::view::EntryView;
 use veract_protocol::{Action, Body, HashedEntry, Message, ProcessId, Slot};
@@ -8,6 +9,7 @@ use veract_protocol::{Action, Body, HashedEntry, Message, ProcessId, Slot};
 use crate::connection::TimeoutArguments;
 use crate::display::{format_excerpt, format_status};
 use crate::failure::CommandResult;
+use crate::json_payload::LogDecoder;
 use crate::options::GlobalOptions;
 use crate::output::Output;
 
@@ -39,6 +41,8 @@ struct Line {
     #[serde(flatten)]
     entry: EntryView,
     last_slot: Slot,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    payload_json: Option<Value>,
 }
 
 pub fn run(
@@ -54,9 +58,12 @@ pub fn run(
             process,
             from..=to.unwrap_or(if follow { Slot::MAX } else { head_slot.max(from) }),
         );
+        let mut decoder = LogDecoder::new(client, options.output);
         loop {
             match if follow { reader.wait_for_page().await } else { reader.read_page().await } {
-                Ok(Some(page)) => print_page(options.output, &page),
+                Ok(Some(page)) => {
+                    print_page(options.output, &page, decoder.decode_payloads(&page.entries).await)
+                }
                 Ok(None) => return Ok(()),
                 Err(error) if follow && error.kind() == ErrorKind::Unavailable => {
                     options.output.print_progress(format_args!("retrying: {error}"));
@@ -67,12 +74,16 @@ pub fn run(
     })
 }
 
-fn print_page(output: Output, page: &LogEntries) {
-    let build_line = |entry: &HashedEntry| Line { entry: entry.into(), last_slot: page.last_slot };
-    output.print_lines(&page.entries, build_line, |entry| format_entry(entry, page.last_slot));
+fn print_page(output: Output, page: &LogEntries, values: Vec<Option<Value>>) {
+    let last_slot = page.last_slot;
+    output.print_lines(
+        &Vec::from_iter(page.entries.iter().zip(values)),
+        |(entry, value)| Line { entry: (*entry).into(), last_slot, payload_json: value.clone() },
+        |(entry, value)| format_entry(entry, last_slot, value.as_ref()),
+    );
 }
 
-fn format_entry(entry: &HashedEntry, last_slot: Slot) -> String {
+fn format_entry(entry: &HashedEntry, last_slot: Slot, value: Option<&Value>) -> String {
     let sender = match &entry.message {
         Message::Client(message) => format!("key {:.8}", message.sender),
         Message::Delivery(delivery) => format!("process {:.12}", delivery.source),
@@ -87,7 +98,10 @@ fn format_entry(entry: &HashedEntry, last_slot: Slot) -> String {
         Action::Retire => "retire by".to_owned(),
         Action::Reply { status, .. } => format!("reply {} from", format_status(*status)),
     };
-    let payload = format_excerpt(entry.message.payload());
+    let payload = value.map_or_else(
+        || format_excerpt(entry.message.payload()),
+        |value| format_excerpt(value.to_string().as_bytes()),
+    );
     format!("{}/{last_slot}  {}  {action} {sender}  {payload}", entry.slot, entry.message_id())
         .trim_end()
         .to_owned()

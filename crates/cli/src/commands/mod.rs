@@ -10,6 +10,7 @@ mod debug;
 mod demo;
 mod dispute;
 mod dry_run;
+mod interface;
 mod key;
 mod log;
 mod network;
@@ -63,6 +64,7 @@ define_commands! {
     State => state,
     Query => query,
     DryRun => dry_run,
+    Interface => interface,
     Trace => trace,
     Upgrade => upgrade,
     SetController => set_controller,

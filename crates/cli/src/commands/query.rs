@@ -2,12 +2,14 @@
 
 use anyhow::anyhow;
 use veract_gateway::view::QueryView;
+use veract_interface::Role;
 use veract_protocol::Status;
 
 use crate::connection::TimeoutArguments;
 use crate::display::{format_bytes, format_status};
 use crate::failure::{CommandResult, Failure};
 use crate::input::{PayloadArguments, StateArguments};
+use crate::json_payload::DecodedEffects;
 use crate::options::GlobalOptions;
 
 const EXAMPLES: &str = "Examples:
@@ -30,12 +32,19 @@ pub fn run(
     Arguments { state, payload, timeout }: Arguments,
     options: &GlobalOptions,
 ) -> CommandResult {
-    let payload = payload.read_payload()?;
+    let input = payload.read_input()?;
     timeout.run_client(options, async |client| {
-        let answer = client.query(state.process, state.slot, payload).await?;
-        options
-            .output
-            .print_result(&QueryView::from(&answer), || format_bytes(&answer.value.output));
+        let (payload, interface) =
+            input.encode_for_process(client, state.process, state.slot, Role::Query).await?;
+        let answer = client.query(state.process, state.slot, payload.clone()).await?;
+        let decoded =
+            DecodedEffects::new(interface.as_ref(), Role::Answer(&payload), &answer.value, &[]);
+        options.output.print_result(&decoded.annotate(&QueryView::from(&answer)), || {
+            decoded
+                .output
+                .as_ref()
+                .map_or_else(|| format_bytes(&answer.value.output), ToString::to_string)
+        });
         match answer.value.status {
             Status::Success => Ok(()),
             status => Err(Failure::check_failed(anyhow!(

@@ -7,6 +7,7 @@ use veract_protocol::{ExecutionResult, ProcessId, Slot};
 use crate::connection::TimeoutArguments;
 use crate::display::format_effects;
 use crate::failure::CommandResult;
+use crate::json_payload::{DecodedEffects, LogDecoder};
 use crate::options::GlobalOptions;
 use crate::output::Output;
 
@@ -37,12 +38,15 @@ pub struct Arguments {
     /// Print only the slots in which the message or a timer failed
     #[arg(long)]
     failed: bool,
+    /// Add the JSON of outputs and events that the module's interface describes
+    #[arg(long)]
+    decode: bool,
     #[command(flatten)]
     timeout: TimeoutArguments,
 }
 
 pub fn run(
-    Arguments { process, from, to, follow, tags, failed, timeout }: Arguments,
+    Arguments { process, from, to, follow, tags, failed, decode, timeout }: Arguments,
     options: &GlobalOptions,
 ) -> CommandResult {
     let filter = ResultFilter { tags, is_failure_only: failed };
@@ -50,9 +54,15 @@ pub fn run(
         let default_end =
             if follow { Slot::MAX } else { client.get_head(process).await?.slot.max(from) };
         let mut reader = client.open_results(process, from..=to.unwrap_or(default_end))?;
+        let mut decoder = decode.then(|| LogDecoder::new(client, options.output));
         loop {
             match if follow { reader.wait_for_page().await } else { reader.read_page().await } {
-                Ok(Some(page)) => print_page(options.output, &page, &filter),
+                Ok(Some(page)) => match &mut decoder {
+                    Some(decoder) => {
+                        print_decoded_page(options.output, &page, &filter, decoder).await?
+                    }
+                    None => print_page(options.output, &page, &filter),
+                },
                 Ok(None) => return Ok(()),
                 Err(error) if follow && error.kind() == ErrorKind::Unavailable => {
                     options.output.print_progress(format_args!("retrying: {error}"));
@@ -70,11 +80,43 @@ fn print_page(output: Output, page: &ResultPage, filter: &ResultFilter) {
         .map(|result| &**result)
         .filter(|result| filter.is_match(result))
         .collect();
-    let format_line = |result: &&ExecutionResult| {
-        let effects = format_effects(&result.outcome, &result.timers, &result.events);
-        format!("{}  {}  {effects}", result.slot, result.message_id)
-    };
     if !results.is_empty() {
-        output.print_lines(&results, |result| SlotResultView::from(*result), format_line);
+        output.print_lines(
+            &results,
+            |result| SlotResultView::from(*result),
+            |result| format_result(result),
+        );
     }
+}
+
+async fn print_decoded_page(
+    output: Output,
+    page: &ResultPage,
+    filter: &ResultFilter,
+    decoder: &mut LogDecoder<'_>,
+) -> CommandResult {
+    let results: Vec<&ExecutionResult> = page.results.iter().map(|result| &**result).collect();
+    let decoded = decoder.decode_results(&results).await?;
+    let rows: Vec<_> =
+        results.into_iter().zip(decoded).filter(|(result, _)| filter.is_match(result)).collect();
+    let format_line = |(result, decoded): &(&ExecutionResult, DecodedEffects)| {
+        [format_result(result)]
+            .into_iter()
+            .chain(decoded.format_lines())
+            .collect::<Vec<_>>()
+            .join("  ")
+    };
+    if !rows.is_empty() {
+        output.print_lines(
+            &rows,
+            |(result, decoded)| decoded.annotate(&SlotResultView::from(*result)),
+            format_line,
+        );
+    }
+    Ok(())
+}
+
+fn format_result(result: &ExecutionResult) -> String {
+    let effects = format_effects(&result.outcome, &result.timers, &result.events);
+    format!("{}  {}  {effects}", result.slot, result.message_id)
 }

@@ -1,5 +1,6 @@
 //! `veract send`.
 
+use veract_interface::Role;
 use veract_protocol::{Body, ProcessId};
 
 use crate::connection::TimeoutArguments;
@@ -32,15 +33,19 @@ pub fn run(
     Arguments { process, payload, submission, key, timeout }: Arguments,
     options: &GlobalOptions,
 ) -> CommandResult {
-    let (body, key) = (Body::from_payload(payload.read_payload()?), key.read_key()?);
+    let (input, key) = (payload.read_input()?, key.read_key()?);
     timeout.run_client_for(options, Some(process), async |client| {
+        let (payload, interface) =
+            input.encode_for_process(client, process, None, Role::Message).await?;
+        let body = Body::from_payload(payload);
         let receipt = submission
             .submit_message(client, &key, process, submission.choose_nonce(), body)
             .await?;
         super::policy::warn_of_hold(client, process, options).await;
         let entry = receipt.assigned.entry();
-        receipt.print(
+        receipt.print_decoded(
             options.output,
+            interface.as_ref(),
             format!("message {} has slot {}", entry.message_id(), entry.slot),
         );
         Ok(())

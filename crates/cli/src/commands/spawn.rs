@@ -56,8 +56,8 @@ pub struct Arguments {
 
 pub fn run(arguments: Arguments, options: &GlobalOptions) -> CommandResult {
     let Arguments { memory_pages, fuel_per_message, submission, .. } = arguments;
-    let (module, payload) =
-        (read_module(Path::new(""), &arguments.module)?, arguments.payload.read_payload()?);
+    let module = read_module(Path::new(""), &arguments.module)?;
+    let payload = arguments.payload.read_input()?.encode_for_module(&module)?;
     let (key, nonce) = (arguments.key.read_key()?, submission.choose_nonce());
     arguments.timeout.run_client(options, async |client| {
         let shard = client.resolve_shard(arguments.scheduler.as_deref(), nonce).await?;

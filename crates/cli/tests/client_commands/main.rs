@@ -5,6 +5,7 @@ mod debugging;
 mod dishonest_unit;
 mod failover;
 mod gateway;
+mod interfaces;
 mod invalid_input;
 mod refusals;
 mod results;

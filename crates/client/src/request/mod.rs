@@ -7,6 +7,7 @@ mod conflict;
 mod connection;
 mod control;
 mod failover;
+mod interface;
 mod lane;
 mod log;
 mod log_reader;

@@ -29,6 +29,9 @@ pub enum ModuleError {
     /// A required export is absent or of another kind.
     #[error("the module does not export a {kind} named {name:?}")]
     MissingExport { kind: &'static str, name: &'static str },
+    /// The interface description is invalid. It has no effect on execution.
+    #[error("invalid interface description: {0}")]
+    InvalidInterface(#[from] veract_interface::InterfaceError),
     /// A segment is not active with a constant offset, so it would be state outside the memory.
     #[error("{kind} segment {index} must be active and have an i32.const offset")]
     UnsupportedSegment { kind: &'static str, index: usize },

@@ -52,10 +52,12 @@ pub(crate) enum Target {
     NodeLocal,
 }
 
-/// Checks an upload against the feature allow-list, the guest ABI and the static limits, in time
-/// linear in its length and without compiling it.
+/// Checks an upload against the feature allow-list, the guest ABI and the static limits, and its
+/// interface description, in time linear in its length and without compiling it.
 pub fn validate_module(bytes: &[u8]) -> Result<(), ModuleError> {
-    analysis::analyze_with_limit(bytes, limits::MAX_UPLOADED_FUNCTION_COMPILE_COST).map(drop)
+    analysis::analyze_with_limit(bytes, limits::MAX_UPLOADED_FUNCTION_COMPILE_COST)?;
+    veract_interface::Interface::from_module(bytes)?;
+    Ok(())
 }
 
 /// Validates `bytes` and returns the portable rewritten module, which gives the same memory,

@@ -6,6 +6,8 @@ import { join } from "node:path";
 import { after, test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import {
+  getShard,
+  readInterface,
   signMessage,
   VerificationError,
   verifyCascade,
@@ -74,6 +76,21 @@ test("a bid settles in 12 messages, which replay confirms", async () => {
       replayedSlotCount: 17n,
     });
   }
+});
+
+test("a bid and its auction's status convert through the interface description", async () => {
+  const types = await readInterface(client, auction);
+  assert(types);
+  const account = { shard: getShard(escrow.process), opening_balance: escrow.openingBalance };
+  await client.settleMessage(
+    bidder,
+    auction,
+    types.encode("message", { Bid: { amount: ++amount, account } }),
+  );
+  const query = types.encode("query", "Status");
+  const { output } = (await client.runQuery(auction, query)).outcome;
+  const { leader } = types.decode({ answer: query }, output) as { leader: Record<string, string> };
+  assert.deepEqual([leader.escrow, leader.amount], [escrow.process, String(amount)]);
 });
 
 test("the verifiers agree on each module's bundle and its alterations", async () => {

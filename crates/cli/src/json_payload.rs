@@ -1,0 +1,191 @@
+//! Payloads that are given and shown as JSON, through the interface description of their module.
+
+use anyhow::{Context, anyhow};
+use serde::Serialize;
+use serde_json::Value;
+use veract_client::Client;
+use veract_interface::{Interface, Role};
+use veract_protocol::{
+    Action, Bytes, ExecutionResult, HashedEntry, Outcome, ProcessEvent, ProcessId, Slot, Status,
+};
+
+use crate::failure::{Classify, CommandResult, Failure};
+use crate::output::Output;
+
+pub enum PayloadInput {
+    Bytes(Bytes),
+    Json(Value),
+}
+
+impl PayloadInput {
+    /// Returns the init payload for `module`.
+    pub fn encode_for_module(self, module: &[u8]) -> CommandResult<Bytes> {
+        match self {
+            Self::Bytes(bytes) => Ok(bytes),
+            Self::Json(value) => {
+                let interface =
+                    require_interface(Interface::from_module(module).or_invalid_input()?)?;
+                encode_value(&interface, Role::Init, &value)
+            }
+        }
+    }
+
+    /// Returns the payload for `process` after `slot`, and the interface if the input was JSON.
+    pub async fn encode_for_process(
+        self,
+        client: &Client,
+        process: ProcessId,
+        slot: Option<Slot>,
+        role: Role<'_>,
+    ) -> CommandResult<(Bytes, Option<Interface>)> {
+        match self {
+            Self::Bytes(bytes) => Ok((bytes, None)),
+            Self::Json(value) => {
+                let interface = require_interface(client.read_interface(process, slot).await?)?;
+                Ok((encode_value(&interface, role, &value)?, Some(interface)))
+            }
+        }
+    }
+}
+
+pub fn require_interface(interface: Option<Interface>) -> CommandResult<Interface> {
+    interface.ok_or_else(|| {
+        Failure::invalid_input(anyhow!(
+            "the module has no interface description; it takes --data, --data-hex or --data-file"
+        ))
+    })
+}
+
+fn encode_value(interface: &Interface, role: Role, value: &Value) -> CommandResult<Bytes> {
+    let payload = interface.encode(role, value).context("--data-json does not match the interface");
+    payload.map(Bytes::from).or_invalid_input()
+}
+
+/// The parts of a result that an interface describes.
+#[derive(Default)]
+pub struct DecodedEffects {
+    pub output: Option<Value>,
+    /// The tag and data of each event.
+    events: Vec<(String, Option<Value>)>,
+}
+
+impl DecodedEffects {
+    /// `role` is that of the output. The output of a failure is its text, and is never decoded.
+    pub fn new(
+        interface: Option<&Interface>,
+        role: Role,
+        outcome: &Outcome,
+        events: &[ProcessEvent],
+    ) -> Self {
+        let Some(interface) = interface else { return Self::default() };
+        let decode_event = |ProcessEvent { tag, data }: &ProcessEvent| {
+            (tag.clone(), interface.decode(Role::Event(tag), data).ok())
+        };
+        Self {
+            output: interface
+                .decode(role, &outcome.output)
+                .ok()
+                .filter(|_| outcome.status == Status::Success),
+            events: events.iter().map(decode_event).collect(),
+        }
+    }
+
+    /// Returns `view` with `output_json`, and with `data_json` in each of its `events`.
+    pub fn annotate(&self, view: &impl Serialize) -> Value {
+        let mut value = serde_json::json!(view);
+        if let Some(output) = &self.output {
+            value["output_json"] = output.clone();
+        }
+        let views = value.get_mut("events").and_then(Value::as_array_mut).into_iter().flatten();
+        for (view, (_, data)) in views.zip(&self.events) {
+            data.iter().for_each(|data| view["data_json"] = data.clone());
+        }
+        value
+    }
+
+    /// Returns one line for each decoded part.
+    pub fn format_lines(&self) -> impl Iterator<Item = String> {
+        let events = self
+            .events
+            .iter()
+            .filter_map(|(tag, data)| Some(format!("event {tag:?}: {}", data.as_ref()?)));
+        self.output.iter().map(|output| format!("output: {output}")).chain(events)
+    }
+}
+
+/// Decodes the payloads of one process's entries, which it gets in slot order.
+pub struct LogDecoder<'a> {
+    client: &'a Client,
+    output: Output,
+    interface: Option<Interface>,
+    /// Whether the module may have changed since `interface` was read.
+    is_stale: bool,
+}
+
+impl<'a> LogDecoder<'a> {
+    pub fn new(client: &'a Client, output: Output) -> Self {
+        Self { client, output, interface: None, is_stale: true }
+    }
+
+    /// Returns the value of each payload that its module's interface describes.
+    pub async fn decode_payloads(&mut self, entries: &[HashedEntry]) -> Vec<Option<Value>> {
+        let mut values = Vec::with_capacity(entries.len());
+        for entry in entries {
+            let payload = entry.message.payload();
+            let interface = self.prepare_entry(entry, !payload.is_empty()).await;
+            let role = match entry.message.body().map(|body| body.action()) {
+                Some(Action::Spawn(_)) => Some(Role::Init),
+                Some(Action::Message) => Some(Role::Message),
+                _ => None,
+            };
+            values.push(
+                interface
+                    .zip(role)
+                    .and_then(|(interface, role)| interface.decode(role, payload).ok()),
+            );
+        }
+        values
+    }
+
+    /// Decodes consecutive `results`. It reads their entries, because those show the upgrades.
+    pub async fn decode_results(
+        &mut self,
+        results: &[&ExecutionResult],
+    ) -> CommandResult<Vec<DecodedEffects>> {
+        let (Some(first), Some(last)) = (results.first(), results.last()) else {
+            return Ok(Vec::new());
+        };
+        let mut reader = self.client.open_log(first.process, first.slot..=last.slot);
+        let mut decoded = Vec::with_capacity(results.len());
+        while let Some(page) = reader.wait_for_page().await? {
+            for (entry, result) in page.entries.iter().zip(&results[decoded.len()..]) {
+                let interface = self.prepare_entry(entry, true).await;
+                let mut effects =
+                    DecodedEffects::new(interface, Role::Output, &result.outcome, &result.events);
+                let is_message =
+                    entry.message.body().is_some_and(|body| *body.action() == Action::Message);
+                effects.output.take_if(|_| !is_message);
+                decoded.push(effects);
+            }
+        }
+        Ok(decoded)
+    }
+
+    /// Returns the interface of `entry` if it `is_needed`. An upgrade has none, since two modules run in it.
+    async fn prepare_entry(&mut self, entry: &HashedEntry, is_needed: bool) -> Option<&Interface> {
+        let names_module = entry.message.module().is_some();
+        self.is_stale |= names_module;
+        if !is_needed || (names_module && entry.message.spawn().is_none()) {
+            return None;
+        }
+        if std::mem::take(&mut self.is_stale) {
+            let result = self.client.read_interface(entry.process(), Some(entry.slot)).await;
+            self.interface = result.unwrap_or_else(|error| {
+                self.output
+                    .print_progress(format_args!("warning: payloads are not decoded: {error}"));
+                None
+            });
+        }
+        self.interface.as_ref()
+    }
+}

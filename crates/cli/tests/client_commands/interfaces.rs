@@ -1,0 +1,95 @@
+//! JSON for the binary payloads of a module with an interface description.
+
+use serde_json::{Value, json};
+
+use crate::Fixture;
+
+/// Returns a module that writes its payload as its output and as the event `seen`, and that can be upgraded.
+fn build_echo_module(description: &Value) -> Vec<u8> {
+    let section = description.to_string().replace('"', "\\\"");
+    wat::parse_str(format!(
+        r#"(module
+          (import "veract" "read_payload" (func $read (param i32)))
+          (import "veract" "write_output" (func $output (param i32 i32)))
+          (import "veract" "emit_event" (func $emit (param i32 i32 i32 i32)))
+          (import "veract" "write_state" (func $write_state (param i32 i32)))
+          (import "veract" "read_state_size" (func $read_state_size (param i32)))
+          (memory (export "memory") 1)
+          (data (i32.const 0) "seen")
+          (@custom "veract:interface" "{section}")
+          (func (export "veract_handle") (param i32 i32)
+            (if (i32.eq (local.get 0) (i32.const 4))
+              (then (call $write_state (i32.const 0) (i32.const 0)) return))
+            (if (i32.eq (local.get 0) (i32.const 5))
+              (then (call $read_state_size (i32.const 4)) return))
+            (call $read (i32.const 4))
+            (call $output (i32.const 4) (local.get 1))
+            (call $emit (i32.const 0) (i32.const 4) (i32.const 4) (local.get 1))))"#
+    ))
+    .unwrap()
+}
+
+#[test]
+fn market_processes_take_and_show_json() {
+    let fixture = Fixture::start();
+    let init = r#"{"subscriber": null}"#;
+    let spawned = fixture.run_json(&["spawn", "example:price-bot", "--data-json", init, "--wait"]);
+    let bot = spawned["process"].as_str().unwrap();
+    let answer = fixture.run_json(&["query", bot, "--data-json", r#""Status""#]);
+    assert_eq!(answer["output_json"]["quote_count"], "0");
+    assert!(
+        fixture.run_text(&["query", bot, "--data-json", r#""Status""#]).contains(r#""index":"0""#)
+    );
+    assert_eq!(fixture.run_json(&["log", bot])["payload_json"], json!({ "subscriber": null }));
+    assert!(
+        fixture
+            .run_text(&["interface", bot])
+            .contains(r#"message  {"QuoteRequest": {"request_id": u32}}"#)
+    );
+
+    let negative = r#"{"QuoteRequest": {"request_id": -1}}"#;
+    fixture.assert_failure(
+        &["send", bot, "--data-json", negative],
+        2,
+        "message.QuoteRequest.request_id",
+    );
+    fixture.assert_failure(&["send", bot, "--data-json", "{"], 2, "--data-json is not JSON");
+    fixture.assert_failure(
+        &["spawn", "example:counter", "--data-json", "1"],
+        2,
+        "no interface description",
+    );
+    assert_eq!(fixture.run_json(&["state", bot])["slot"], 1);
+}
+
+#[test]
+fn each_slot_uses_the_interface_of_its_module_and_a_bad_one_is_refused() {
+    let fixture = Fixture::start();
+    for (name, value_type) in [("old", "u16"), ("new", "i16"), ("bad", "u17")] {
+        let description = json!({ "version": 1, "message": value_type, "output": value_type, "events": { "seen": value_type } });
+        fixture.write_file(name, &build_echo_module(&description));
+    }
+    fixture.assert_failure(&["spawn", "bad"], 2, "veract:interface: unknown variant `u17`");
+    let spawned = fixture.run_json(&["spawn", "old", "--controller", "self", "--wait"]);
+    let process = spawned["process"].as_str().unwrap();
+    let sent = fixture.run_json(&["send", process, "--data-json", "301", "--wait"]);
+    assert_eq!(json!([sent["output_json"], sent["events"][0]["data_json"]]), json!([301, 301]));
+    fixture.assert_failure(&["upgrade", process, "bad"], 2, "u17");
+    fixture.run_json(&["upgrade", process, "new"]);
+    assert!(
+        fixture.run_text(&["dry-run", process, "--data-json", "-151"]).contains("output: -151")
+    );
+    fixture.run_json(&["send", process, "--data-json", "-151", "--wait"]);
+
+    // Both messages have the same bytes.
+    for (command, pointer) in [
+        (&["log"][..], "/payload_json"),
+        (&["results", "--decode"], "/output_json"),
+        (&["results", "--decode"], "/events/0/data_json"),
+    ] {
+        let text = fixture.run_text(&[command, &[process, "--json"]].concat());
+        let lines = text.lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
+        let values: Value = lines.map(|line| json!(line.pointer(pointer))).collect();
+        assert_eq!(values, json!([null, 301, null, -151]), "{pointer}");
+    }
+}

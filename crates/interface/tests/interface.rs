@@ -1,0 +1,100 @@
+//! The shared vectors, and the descriptions that the guest SDK derived for the market.
+
+use rand::prelude::*;
+use serde_json::{Value, json};
+use veract_example_messages::auction::{AuctionMessage, AuctionStatus};
+use veract_example_messages::escrow::{Account, EscrowMessage};
+use veract_example_messages::{STATUS_QUERY, decode_payload, encode_payload};
+use veract_examples::{AUCTION, COUNTER, ESCROW};
+use veract_interface::{Interface, InterfaceError, Role};
+
+fn list_vectors(name: &str) -> Vec<Value> {
+    let vectors: Value =
+        serde_json::from_str(include_str!("../../../docs/spec/vectors/interface.json")).unwrap();
+    vectors[name].as_array().unwrap().clone()
+}
+
+fn describe_message(vector: &Value) -> Interface {
+    Interface::parse(json!({ "version": 1, "message": vector["type"] }).to_string().as_bytes())
+        .unwrap()
+}
+
+fn get_payload(vector: &Value) -> Vec<u8> {
+    hex::decode(vector["payload"].as_str().unwrap()).unwrap()
+}
+
+#[track_caller]
+fn assert_error<T: std::fmt::Debug>(result: Result<T, InterfaceError>, vector: &Value) {
+    let error = result.expect_err(&vector.to_string()).to_string();
+    assert!(error.contains(vector["error"].as_str().unwrap()), "{vector}: {error}");
+}
+
+#[test]
+fn vectors_convert_in_both_directions() {
+    for vector in [list_vectors("values"), list_vectors("alternative_inputs")].concat() {
+        let payload = describe_message(&vector).encode(Role::Message, &vector["value"]);
+        assert_eq!(payload, Ok(get_payload(&vector)), "{vector}");
+    }
+    for vector in list_vectors("values") {
+        let value = describe_message(&vector).decode(Role::Message, &get_payload(&vector));
+        assert_eq!(value.as_ref(), Ok(&vector["value"]));
+    }
+}
+
+#[test]
+fn invalid_input_is_refused_with_its_place_and_cause() {
+    for vector in list_vectors("invalid_values") {
+        assert_error(describe_message(&vector).encode(Role::Message, &vector["value"]), &vector);
+    }
+    for vector in list_vectors("invalid_payloads") {
+        assert_error(
+            describe_message(&vector).decode(Role::Message, &get_payload(&vector)),
+            &vector,
+        );
+    }
+    for vector in list_vectors("invalid_descriptions") {
+        assert_error(Interface::parse(vector["description"].to_string().as_bytes()), &vector);
+    }
+    assert_error(Interface::parse(&vec![b' '; 300_000]), &json!({ "error": "above the limit" }));
+}
+
+#[test]
+fn market_descriptions_match_its_own_encoding() {
+    assert_eq!(Interface::from_module(COUNTER.bytes), Ok(None));
+    let auction = Interface::from_module(AUCTION.bytes).unwrap().unwrap();
+    let bid =
+        json!({ "Bid": { "amount": 300, "account": { "shard": 2, "opening_balance": "1000" } } });
+    let expected =
+        AuctionMessage::Bid { amount: 300, account: Account { shard: 2, opening_balance: 1_000 } };
+    assert_eq!(auction.encode(Role::Message, &bid), Ok(encode_payload(&expected)));
+    assert_eq!(auction.encode(Role::Query, &json!("Status")).unwrap(), STATUS_QUERY);
+    let status = encode_payload(&AuctionStatus { bid_count: 7, ..AuctionStatus::default() });
+    let answer = auction.decode(Role::Answer(STATUS_QUERY), &status).unwrap();
+    assert_eq!(
+        json!([answer["phase"], answer["leader"], answer["bid_count"]]),
+        json!(["Open", null, "7"])
+    );
+}
+
+#[test]
+fn random_payloads_decode_exactly_when_the_guest_decodes_them() {
+    let escrow = Interface::from_module(ESCROW.bytes).unwrap().unwrap();
+    let mut random = StdRng::seed_from_u64(1);
+    let mut valid_count = 0;
+    for _ in 0..200_000 {
+        let length = random.random_range(1..14);
+        let payload: Vec<u8> = (0..length)
+            .map(|_| *[0, 1, 2, 4, 5, 0x7f, 0x80, 0xff, 0xff].choose(&mut random).unwrap())
+            .collect();
+        let expected =
+            decode_payload::<EscrowMessage>(&payload).ok().map(|message| encode_payload(&message));
+        let value = escrow.decode(Role::Message, &payload).ok();
+        assert_eq!(
+            value.map(|value| escrow.encode(Role::Message, &value).unwrap()),
+            expected,
+            "{payload:?}"
+        );
+        valid_count += usize::from(expected.is_some());
+    }
+    assert!(valid_count > 1_000, "{valid_count}");
+}

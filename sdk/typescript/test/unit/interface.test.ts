@@ -1,0 +1,55 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import {
+  decodeHex,
+  encodeHex,
+  type Hex,
+  InterfaceError,
+  type JsonValue,
+  ModuleInterface,
+} from "@veract/sdk";
+import { encodeBid } from "../../src/market.js";
+import { readJson, readModule } from "../support/fixtures.js";
+
+type Vector = Record<"type" | "value" | "description", JsonValue> & { payload: Hex; error: string };
+const vectors = readJson("docs/spec/vectors/interface.json") as Record<
+  "values" | "alternative_inputs" | "invalid_values" | "invalid_payloads" | "invalid_descriptions",
+  Vector[]
+>;
+
+function describeMessage(type: JsonValue): ModuleInterface {
+  return ModuleInterface.fromDescription({ version: 1, message: type });
+}
+
+function assertRefused(operation: () => unknown, expected: string): void {
+  assert.throws(
+    operation,
+    (error) => error instanceof InterfaceError && error.message.includes(expected),
+    expected,
+  );
+}
+
+test("vectors convert in both directions", () => {
+  for (const { type, value, payload } of [...vectors.values, ...vectors.alternative_inputs])
+    assert.equal(encodeHex(describeMessage(type).encode("message", value)), payload);
+  for (const { type, value, payload } of vectors.values)
+    assert.deepEqual(describeMessage(type).decode("message", decodeHex(payload)), value);
+});
+
+test("invalid input is refused with its place and cause", () => {
+  for (const { type, value, error } of vectors.invalid_values)
+    assertRefused(() => describeMessage(type).encode("message", value), error);
+  for (const { type, payload, error } of vectors.invalid_payloads)
+    assertRefused(() => describeMessage(type).decode("message", decodeHex(payload)), error);
+  for (const { description, error } of vectors.invalid_descriptions)
+    assertRefused(() => ModuleInterface.fromDescription(description), error);
+  assertRefused(() => describeMessage("u64").encode("message", 2 ** 53), "type u64");
+});
+
+test("the auction's description encodes a bid", async () => {
+  assert.equal(ModuleInterface.fromModule(await readModule("counter")), undefined);
+  const auction = ModuleInterface.fromModule(await readModule("auction"));
+  const bid = { Bid: { amount: 300n, account: { shard: 2, opening_balance: 1000 } } };
+  const expected = encodeBid({ process: "0002".padEnd(48, "0"), openingBalance: 1000n }, 300n);
+  assert.deepEqual(auction?.encode("message", bid), expected);
+});
