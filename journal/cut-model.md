@@ -12,7 +12,7 @@ One model of everything was the plan. Storage alone, with one lane, one block, o
 
 | Model | Has | Assumes | Calls in the product |
 | --- | --- | --- | --- |
-| `cuts` | Elections, the restart gate, cut logs, lane logs, deferred appends, stale pushes | One lane, one replica set | `Generation::compute_next_number` |
+| `cuts` | Elections, the restart gate, cut logs, lane logs, deferred appends, stale pushes | One lane, one replica set | `Generation::compute_next_number`, `is_restart_quorum` |
 | `premises` | Two lanes, a dishonest scheduler and unit | A cut is final; a generation and height name one block | `check_premises`, `extend_closed_heights` |
 | `grants` | Two schedulers, duplicated requests, rollbacks | The same | `Grant::derive_successor` |
 

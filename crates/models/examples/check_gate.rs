@@ -24,11 +24,9 @@ fn main() -> ExitCode {
         );
         return ExitCode::from(2);
     };
-    let rollback_tolerance = if member_count == 5 { 2 } else { 1 };
     let model = GateModel {
         member_count: member_count.into(),
-        rollback_tolerance,
-        max_rolled_back_count: rollback_tolerance,
+        max_rolled_back_count: usize::from(member_count - 1) / 2,
         max_restart_count,
         max_campaign_count,
         disks: &DISKS[..disk_count.into()],

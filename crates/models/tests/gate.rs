@@ -11,7 +11,6 @@ use veract_models::gate::{
 const THREAD_COUNT: usize = 2;
 const THREE_MEMBERS: GateModel = GateModel {
     member_count: 3,
-    rollback_tolerance: 1,
     max_rolled_back_count: 1,
     max_restart_count: 1,
     max_campaign_count: 2,
@@ -21,7 +20,6 @@ const THREE_MEMBERS: GateModel = GateModel {
 };
 const FIVE_MEMBERS: GateModel = GateModel {
     member_count: 5,
-    rollback_tolerance: 2,
     max_rolled_back_count: 2,
     max_restart_count: 1,
     max_campaign_count: 1,

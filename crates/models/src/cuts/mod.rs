@@ -120,11 +120,7 @@ impl CutModel {
             Some(Mutation::Gate(mutation)) => Some(mutation),
             _ => None,
         };
-        GateRules {
-            member_count: self.member_count,
-            rollback_tolerance: self.member_count / 2,
-            mutation,
-        }
+        GateRules { member_count: self.member_count, mutation }
     }
 
     fn restart_member(&self, state: &mut State, index: usize, disk: Disk) -> Option<()> {
@@ -148,7 +144,7 @@ impl CutModel {
         }
         state.restart_count += 1;
         let rolled_back_count = state.members.iter().filter(|member| member.is_rolled_back).count();
-        (rolled_back_count <= self.get_rules().rollback_tolerance).then_some(())
+        (rolled_back_count <= self.member_count / 2).then_some(())
     }
 
     fn append_own_cut(state: &mut State, leader: usize, cut: Cut) {

@@ -1,5 +1,8 @@
 //! A member's restart gate and elections, over any kind of log.
 
+use veract_protocol::NodeId;
+use veract_replication::is_restart_quorum;
+
 use super::Mutation;
 
 /// The largest replica set that the models support.
@@ -146,7 +149,6 @@ fn get_next_incarnation(known: u8, nonce: u8) -> u8 {
 /// The steps that involve two members.
 pub(crate) struct GateRules {
     pub member_count: usize,
-    pub rollback_tolerance: usize,
     pub mutation: Option<Mutation>,
 }
 
@@ -188,7 +190,7 @@ impl GateRules {
         if is_response_lost {
             return;
         }
-        let answer_count = self.count_response(members, from, to).saturating_sub(1);
+        self.count_response(members, from, to);
         let responder = members[to];
         let member = &mut members[from];
         if recorded > proposed {
@@ -205,11 +207,17 @@ impl GateRules {
 
         let minority = self.member_count - self.get_quorum();
         if ready_responders.count_ones() as usize > minority
-            || answer_count >= minority + self.rollback_tolerance
+            || self.is_restart_quorum(from, member.tally)
         {
             let (term, floor) = (*term, *floor);
             self.complete_poll(member, term, floor);
         }
+    }
+
+    fn is_restart_quorum(&self, poller: usize, tally: Tally) -> bool {
+        let replica_sets = [(0..self.member_count as u16).map(NodeId).collect()];
+        let has_answered = |member: NodeId| tally.contains(member.0.into());
+        is_restart_quorum(NodeId(poller as u16), &replica_sets, (0, 0), has_answered)
     }
 
     fn complete_poll<L: Positioned>(&self, member: &mut Member<L>, term: u8, floor: (u8, u8)) {

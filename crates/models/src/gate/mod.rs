@@ -39,9 +39,7 @@ pub enum Mutation {
 pub struct GateModel {
     /// At most [`MAX_MEMBER_COUNT`].
     pub member_count: usize,
-    /// The `s` of the gate's thresholds.
-    pub rollback_tolerance: usize,
-    /// How many disks are rolled back and not caught up at once. Safe up to `rollback_tolerance`.
+    /// How many disks are rolled back and not caught up at once. Safe up to 1 of 3, or 2 of 5.
     pub max_rolled_back_count: usize,
     /// At most 3.
     pub max_restart_count: u8,
@@ -82,8 +80,8 @@ pub enum Action {
 
 impl GateModel {
     fn get_rules(&self) -> GateRules {
-        let Self { member_count, rollback_tolerance, mutation, .. } = *self;
-        GateRules { member_count, rollback_tolerance, mutation }
+        let Self { member_count, mutation, .. } = *self;
+        GateRules { member_count, mutation }
     }
 
     fn has_mutation(&self, mutation: Mutation) -> bool {
