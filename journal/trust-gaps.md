@@ -70,7 +70,7 @@ Colluders can still frame the third member and then each substitute in turn, unt
 | Start a proof only at the preceding checkpoint | Colluders sign a true one for the proof and a false one for the lane. |
 | Start only at a checkpoint that the accused signed | A liar signs none. |
 | Convict only a threshold of signers | Two honest substitutes restore the same false checkpoint. |
-| Attestations name the checkpoint of each restored process | Sound, but the log must store 64 more bytes per such process and batch, and the signed format changes. This is the fix if the model must cover it. |
+| Attestations name the checkpoint of each restored process | Sound, but the log must store 64 more bytes per such process and batch, and the signed format changes. This is the fix if the model must cover it. It was [built later](origins.md). |
 
 ## Anonymous clients fill disks
 
