@@ -206,17 +206,26 @@ fn assert_same_verdicts(vectors: &Value) {
     }
 }
 
+/// `UPDATE_VECTORS` leaves these files alone, because no later code can write them again.
 #[test]
-fn committed_proof_files_keep_their_verdicts() {
-    assert_same_verdicts(&load_vectors("proof-files.json", || {
-        let files = [
-            build_scheduler_files(),
-            build_bundle_files(),
-            build_compute_files(),
-            build_premise_files(),
-        ];
-        build_vectors(&files.concat())
-    }));
+fn proof_files_of_the_first_release_keep_their_verdicts() {
+    let text = include_str!("../../../../docs/spec/vectors/proof-files.json");
+    assert_same_verdicts(&serde_json::from_str(text).unwrap());
+}
+
+#[test]
+fn new_files_of_each_version_1_kind_are_accepted_or_refused_as_named() {
+    let genesis = Network::new().registry().genesis().clone();
+    let files = [
+        build_scheduler_files(),
+        build_bundle_files(),
+        build_compute_files(),
+        build_premise_files(),
+    ];
+    for (name, file) in files.concat() {
+        let vector = build_vector(&genesis, &name, &file);
+        assert_eq!(vector["verdict"].is_null(), name.starts_with("refused"), "{name}");
+    }
 }
 
 #[test]
