@@ -47,7 +47,8 @@ impl FaultReport {
         let (start_s, end_s) = (convert(start_us), end_us.map(convert));
         let mut earlier: Vec<_> = latencies.iter().copied().take(start_s as usize).collect();
         earlier.sort_by(f64::total_cmp);
-        let normal_p99_ms = earlier.get(earlier.len() / 2).copied();
+        // The lower median, because the fault also delays the last bids before it.
+        let normal_p99_ms = earlier.get(earlier.len().saturating_sub(1) / 2).copied();
         let summarize = |phase| summarize_phase(latencies, phase, normal_p99_ms);
         let during = summarize(start_s..end_s.unwrap_or(f64::INFINITY));
         let after = end_s.map(|end_s| summarize(end_s..f64::INFINITY));
