@@ -28,18 +28,24 @@ pub fn read_registry(network_file: &Path) -> Result<Registry> {
 
 /// Verifies and applies the registry file at `path`, if it exists. It may overlap `registry`.
 pub fn apply_registry_file(registry: Registry, path: &Path) -> Result<Registry> {
+    let apply_update = |registry: Registry, update| registry.apply_update(update);
+    let updates = read_registry_updates(path)?;
+    updates.iter().try_fold(registry, apply_update).map_err(|error| describe_damage(path, error))
+}
+
+/// Returns the unverified updates in the registry file at `path`; none if it does not exist.
+pub fn read_registry_updates(path: &Path) -> Result<Vec<RegistryUpdate>> {
     let bytes = match std::fs::read(path) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(registry),
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
         result => result.map_err(ConfigError::from_io("read", path))?,
     };
     let (&version, body) = bytes.split_first().unwrap_or((&0, &[]));
     check_version(path, version.into(), REGISTRY_FILE_VERSION.into())?;
-    let apply_updates = |updates: Vec<RegistryUpdate>| {
-        updates.iter().try_fold(registry, |registry, update| registry.apply_update(update))
-    };
-    decode(body).and_then(apply_updates).map_err(|error| {
-        ConfigError::invalid_file(path, format_args!("{error}; the file can be deleted"))
-    })
+    decode(body).map_err(|error| describe_damage(path, error))
+}
+
+fn describe_damage(path: &Path, error: veract_protocol::Error) -> ConfigError {
+    ConfigError::invalid_file(path, format_args!("{error}; the file can be deleted"))
 }
 
 /// Replaces the registry file beside `network_file` with `updates`, which start at version 0.

@@ -10,6 +10,7 @@ mod object_collector;
 mod operator;
 mod pid_file;
 mod registry_cache;
+mod registry_offers;
 mod resources;
 mod roles;
 mod sites;

@@ -111,6 +111,10 @@ impl Node {
             host.subscribe_registry(),
             self.config.data_directory.clone(),
         ));
+        if self.descriptor.role == veract_protocol::NodeRole::Storage {
+            let data_directory = self.config.data_directory.clone();
+            tokio::spawn(crate::registry_offers::offer_registry(host.clone(), data_directory));
+        }
         if let Some(command) = self.site_command.clone() {
             tokio::spawn(crate::sites::submit_site_command(command, host.subscribe_registry()));
         }

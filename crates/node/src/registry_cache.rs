@@ -12,7 +12,7 @@ use veract_client::Client;
 use veract_config::{apply_registry_file, write_registry_file};
 use veract_protocol::{PublicKey, Registry, RegistryVersion};
 
-const FILE_NAME: &str = "network.registry";
+pub(crate) const FILE_NAME: &str = "network.registry";
 const RETRY_DELAY: Duration = Duration::from_secs(5);
 
 /// Returns `registry` with the cached records applied. They are verified, and damage is ignored.

@@ -82,6 +82,30 @@ fn genesis_alone_verifies_an_update_under_a_new_replica_set() {
 }
 
 #[test]
+fn offered_update_needs_the_next_command_of_the_administrator() {
+    let mut network = TestNetwork::new(Parameters::default());
+    let is_refused = |registry: &Registry, update: &RegistryUpdate| {
+        matches!(registry.apply_offered_update(update), Err(Error::Unauthorized(_)))
+    };
+    let genesis = network.registry.clone();
+    let liveness = RegistryChange::Liveness {
+        suspended: vec![genesis.get_committee(ShardId(0))[0]],
+        resumed: vec![],
+    };
+    let update = network.clone().change_registry(liveness, None);
+    assert!(genesis.apply_update(&update).is_ok() && is_refused(&genesis, &update));
+
+    let add_node = |key| {
+        sign_change(&genesis, key, MembershipChange::Add(build_descriptor(NodeRole::Storage, 5)))
+    };
+    let mut update = network.change_registry(add_node("administrator"), None);
+    assert_eq!(genesis.apply_offered_update(&update).unwrap().version(), 1);
+    assert!(is_refused(&network.registry, &update));
+    update.records[0].change = add_node("stranger");
+    assert!(is_refused(&genesis, &update));
+}
+
+#[test]
 fn membership_needs_a_fresh_administrator_signature() {
     let registry = TestNetwork::new(Parameters::default()).registry;
     let forged = sign_change(&registry, "storage-0", MembershipChange::Drain(NodeId(0)));

@@ -68,6 +68,38 @@ fn node_with_an_operators_key_starts_from_the_genesis_file_alone() {
     assert_eq!(wait_for_healthy_status(path)["lanes"][0]["ready_replica_count"], 4);
 }
 
+/// Every other storage node that the old disk names has been removed.
+#[test]
+fn survivor_with_an_old_disk_adopts_the_registry_of_the_nodes_that_replaced_its_peers() {
+    let directory = ClusterDirectory::new();
+    let path = directory.path();
+    run_json(path, "cluster up --dir . --schedulers 1 --compute 3 --storage 3");
+    let cluster = directory.open_cluster().unwrap();
+    let data_directory = cluster.find_node("storage-2").unwrap().data_directory;
+    cluster.kill_node("storage-2").unwrap();
+    std::fs::rename(&data_directory, path.join("old-disk")).unwrap();
+    for index in 0..2 {
+        run_json(
+            path,
+            &format!("network add-node --role storage --host 127.0.0.1 --name new-{index}"),
+        );
+        run_json(path, "cluster up --dir .");
+        run_json(path, &format!("network remove-node storage-{index} --timeout 90"));
+        cluster.kill_node(&format!("storage-{index}")).unwrap();
+    }
+    cluster.kill_node("storage-2").unwrap();
+    std::fs::remove_dir_all(&data_directory).unwrap();
+    std::fs::rename(path.join("old-disk"), &data_directory).unwrap();
+    // Its copy of the genesis file has no registry file beside it.
+    std::fs::copy(path.join("network.toml"), path.join("nodes/storage-2/network.toml")).unwrap();
+    let config_file = path.join("nodes/storage-2/node.toml");
+    let config = std::fs::read_to_string(&config_file).unwrap();
+    assert!(config.contains("../../network.toml"));
+    std::fs::write(config_file, config.replace("../../network.toml", "network.toml")).unwrap();
+    run_json(path, "cluster up --dir . --timeout 60");
+    assert_eq!(wait_for_healthy_status(path)["lanes"][0]["ready_replica_count"], 3);
+}
+
 #[test]
 fn invalid_changes_name_their_cause_and_change_nothing() {
     let cluster = start_cluster(Layout { scheduler_count: 1, ..SMALL_LAYOUT });

@@ -26,6 +26,13 @@ static CLIENT_TAGS: LazyLock<[u8; 4]> = LazyLock::new(|| {
     packets.map(|packet| encode(&packet)[0])
 });
 
+/// That of `Packet::Registry`. The test of an old disk after a replacement depends on it.
+const REGISTRY_TAG: u8 = 11;
+
+pub(super) fn is_registry_offer(frame: &[u8]) -> bool {
+    frame.get(TAG_OFFSET) == Some(&REGISTRY_TAG)
+}
+
 pub(super) fn is_client_frame(frame: &[u8]) -> bool {
     let [request_tag, other_tags @ ..] = &*CLIENT_TAGS;
     match frame.get(TAG_OFFSET) {

@@ -12,7 +12,7 @@ use veract_protocol::{NodeId, PublicKey, decode, encode};
 use veract_transport::{Contact, Handler, TransportError};
 
 use super::Host;
-use super::client_filter::is_client_frame;
+use super::client_filter::{is_client_frame, is_registry_offer};
 use super::inbox::Event;
 use super::lane::Lane;
 
@@ -58,17 +58,37 @@ impl<R: Role> Handler for Dispatcher<R> {
         pending.run_or_wake();
     }
 
+    fn handle_key_refusal(&self, node: NodeId) {
+        self.0.refusing_nodes.lock().insert(node);
+    }
+
     fn handle_disconnect(&self, peer: Peer) {
         self.0.notify_lanes(|| Event::Disconnect(peer));
     }
 }
 
 impl<R: Role> Dispatcher<R> {
+    fn apply_registry_offer(&self, frame: &[u8]) -> Result<(), TransportError> {
+        let describe =
+            |error: veract_protocol::Error| TransportError::MalformedFrame(error.to_string());
+        if let Envelope { packet: Packet::Registry(update), .. } =
+            decode(frame).map_err(describe)?
+        {
+            let registry = self.0.get_registry().apply_offered_update(&update).map_err(describe)?;
+            self.0.publish_registry(Arc::new(registry));
+        }
+        Ok(())
+    }
+
     async fn dispatch_frames(&self, peer: Peer, frames: Vec<Bytes>) -> Result<(), TransportError> {
         let mut pending = PendingLanes(Vec::new());
         let mut dispatch_time = self.0.read_clock() + MAX_DISPATCH_DELAY;
         for frame in frames {
             if self.0.accept_monitoring_frame(peer, &frame) {
+                continue;
+            }
+            if matches!(peer, Peer::Client(_)) && is_registry_offer(&frame) {
+                self.apply_registry_offer(&frame)?;
                 continue;
             }
             if !pending.0.is_empty() && self.0.read_clock() >= dispatch_time {

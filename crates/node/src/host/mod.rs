@@ -9,12 +9,12 @@ mod monitoring_requests;
 mod pool;
 mod round_statistics;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::{SystemTime, UNIX_EPOCH};
 
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use tokio::runtime::Handle;
 use tokio::sync::{SetOnce, watch};
 use veract_config::NodeReport;
@@ -54,6 +54,7 @@ pub struct Host<R: Role> {
     start_time: std::time::Instant,
     halt_reason: SetOnce<String>,
     rejected_packet_count: AtomicU64,
+    refusing_nodes: Mutex<BTreeSet<NodeId>>,
     monitoring: OnceLock<monitoring_requests::MonitoringServer>,
 }
 
@@ -80,6 +81,7 @@ impl<R: Role> Host<R> {
             start_time: std::time::Instant::now(),
             halt_reason: SetOnce::new(),
             rejected_packet_count: AtomicU64::new(0),
+            refusing_nodes: Mutex::default(),
             monitoring: OnceLock::new(),
         });
         let Identity { network_id, node_id: node, secret_key: ref key } = identity;
@@ -106,6 +108,11 @@ impl<R: Role> Host<R> {
 
     pub fn subscribe_registry(&self) -> watch::Receiver<Arc<Registry>> {
         self.registry.subscribe()
+    }
+
+    /// Returns the nodes that have refused this node's key since the last call.
+    pub(crate) fn take_refusing_nodes(&self) -> BTreeSet<NodeId> {
+        std::mem::take(&mut self.refusing_nodes.lock())
     }
 
     /// Stops all machines after their current round. The first `reason` is kept.

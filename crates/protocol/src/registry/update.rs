@@ -104,6 +104,28 @@ impl Registry {
         Ok(next)
     }
 
+    /// Like [`Self::apply_update`], for an `update` that an anonymous peer sent unasked. It must
+    /// hold the administrator's next command, so a current registry costs its holder one signature check.
+    pub fn apply_offered_update(&self, update: &RegistryUpdate) -> Result<Self> {
+        let command = update.records.iter().find_map(|record| match &record.change {
+            RegistryChange::Membership(command) if command.sequence == self.command_count => {
+                Some(command)
+            }
+            _ => None,
+        });
+        let is_signed = |command: &AdministratorCommand| {
+            let digest = AdministratorCommand::compute_digest(command.sequence, &command.change);
+            self.administrator().verify(self.network_id, digest, &command.signature).is_ok()
+        };
+        ensure!(
+            command.is_some_and(is_signed),
+            Unauthorized,
+            "the offered registry lacks the administrator's command {}",
+            self.command_count
+        );
+        self.apply_update(update)
+    }
+
     fn add_module(mut self, hash: Hash, owner: Option<PublicKey>) -> Result<Self> {
         self.policy.add_module(owner)?;
         self.modules.entry(hash).or_insert(self.version);

@@ -174,6 +174,9 @@ impl LinkTask {
         let contact = self.endpoint.handler.find_contact(self.peer);
         let contact = contact.ok_or(TransportError::UnregisteredNode(self.peer))?;
         let result = self.endpoint.connector.dial(&contact.address, contact.key, self.nonce).await;
+        if let Err(TransportError::Refused(Refusal::UnregisteredKey)) = result {
+            self.endpoint.handler.handle_key_refusal(self.peer);
+        }
         if let Err(TransportError::Refused(Refusal::DuplicateConnection)) = result {
             sleep(DUPLICATE_TIMEOUT).await;
         }

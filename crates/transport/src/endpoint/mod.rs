@@ -56,6 +56,8 @@ pub trait Handler: Send + Sync + 'static {
     /// Takes the frames of datagrams, with their senders. They have no order relative to any other
     /// frame, and no backpressure: the handler drops what it has no room for.
     fn handle_datagrams(&self, _frames: Vec<(NodeId, Bytes)>) {}
+    /// Reports that `node` refused a dial because its registry does not admit this node's key.
+    fn handle_key_refusal(&self, _node: NodeId) {}
     /// Reports that a connection ended or a dial failed.
     fn handle_disconnect(&self, peer: Peer);
 }
