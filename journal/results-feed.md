@@ -23,8 +23,13 @@ Filters run in the client. A unit could sign "no match in this range", but no fr
 | --- | --- | --- | --- |
 | `veract results --json` | 200 | 43,000; 44,000; 54,000 | 5 to 6 µs |
 | The same | 70 | 97,000; 96,000; 99,000 | 6 µs |
-| TypeScript, hashing each member's batch | 200 | 8,900; 10,800; 10,100 | 64 to 74 µs |
-| TypeScript, decoding and hashing equal batches once | 70 | 23,000; 21,600; 24,400 | 52 to 64 µs |
+| TypeScript, hashing each member's batch | 55 | 11,000; 12,400; 12,600 | 102 to 105 µs |
+| TypeScript, decoding and hashing equal batches once | 55 | 18,700; 18,600; 20,400 | 68 to 74 µs |
 
-The load explains most of the difference in TypeScript. Sharing equal batches was expected to halve its CPU time, and saved about 15%,
-so it was dropped.
+The last two rows alternated on one cluster. A first comparison across two runs showed only 15% less CPU time, and the change was
+dropped; the load had differed threefold between them, so that comparison meant nothing.
+
+## Listing processes
+
+A head already holds its owner, so storage scans one shard for each page of 1,024 ids and refuses the next scan for a time in proportion to
+the shard. An index by module would have added 32 bytes to every head on every node, so the client reads the spawns instead.

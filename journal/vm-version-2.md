@@ -56,3 +56,8 @@ One 14-node cluster of the `dev` profile, at `nice 15` on 32 shared cores with a
 | Upgrade of a 256 MiB `example:stress`, command start to verified result | 5.2, 2.0 and 3.3 s; 831 million fuel |
 | A neighbour in the same shard meanwhile, `send --wait` p50 and maximum | 48 to 58 and 98 to 161 ms, against 51 and 72 ms before |
 | 100,000 timers that are due 2 s after their start | All fired once and in order after 3.8 s, in 99 slots |
+| Fuel of the demo's bid, 12 messages | 63,146, against 63,050 before |
+| `measure market`, 200,000 processes, per message, alternating | 5.3, 6.1 and 5.2 µs, against 4.7, 5.5 and 5.3 µs before: within this machine's noise |
+
+The market requests a failure reply only for the seller's credit, which is the one message whose loss destroyed funds. A request on the hops of a bid
+would cost an allocation on every node that decodes it.

@@ -1,11 +1,12 @@
 /** Builds the tree of a message's descendants from attested results. */
 
 import { ensure, ensureEqual } from "../errors.js";
-import type { Hex } from "../protocol/bytes.js";
-import { defineList } from "../protocol/codec.js";
+import { areBytesEqual, type Hex } from "../protocol/bytes.js";
+import { type Codec, defineList, defineStruct } from "../protocol/codec.js";
 import type { HashedEntry } from "../protocol/message.js";
-import type { CheckContext } from "../protocol/signatures.js";
+import { type CheckContext, signerFields } from "../protocol/signatures.js";
 import {
+  type Attested,
   checkAttestation,
   defineAttested,
   type ExecutionResult,
@@ -15,7 +16,39 @@ import {
 import { findQuorum } from "./answers.js";
 import { decodeField } from "./gateway.js";
 
-export const resultsCodec = defineList(defineAttested(executionResultCodec));
+const signerCodec = defineStruct(signerFields);
+const attestedCodec = defineAttested(executionResultCodec);
+
+/**
+ * The members of a committee often sign equal content. An item that differs from its predecessor
+ * only in the signer shares its `batch` object, so that it is decoded and hashed once.
+ */
+export const resultsCodec: Codec<Attested<ExecutionResult>[]> = {
+  ...defineList(attestedCodec),
+  read(reader) {
+    let previous: { attested: Attested<ExecutionResult>; content: Uint8Array } | undefined;
+    const read = () => {
+      const start = reader.offset;
+      const signer = signerCodec.read(reader);
+      const remainder = reader.bytes.subarray(reader.offset);
+      if (
+        previous &&
+        areBytesEqual(remainder.subarray(0, previous.content.length), previous.content)
+      ) {
+        reader.skipBytes(previous.content.length);
+        return { ...previous.attested, ...signer };
+      }
+      reader.offset = start;
+      const attested = attestedCodec.read(reader);
+      previous = {
+        attested,
+        content: remainder.subarray(0, remainder.length - reader.remainingLength),
+      };
+      return attested;
+    };
+    return defineList({ ...attestedCodec, read }).read(reader);
+  },
+};
 
 export type AttestedResult = ExecutionResult & { signers: number[] };
 
@@ -46,14 +79,22 @@ export function checkResults(
   sinceVersion: bigint,
 ): Map<Hex, AttestedResult> {
   const candidates = new Map<Hex, { result: ExecutionResult; signers: Set<number> }>();
+  let previous: { batch: object; digest: Hex; signerSets: Set<number>[] } | undefined;
   for (const attested of decodeField(resultsCodec, json, "results_proof")) {
-    checkAttestation(context, attested, (result) => {
-      const leaf = hashExecutionResult(result);
-      const candidate = candidates.get(leaf) ?? { result, signers: new Set() };
-      candidate.signers.add(attested.signer);
-      candidates.set(leaf, candidate);
-      return leaf;
-    });
+    if (previous?.batch === attested.batch) {
+      context.requireNodeSignature("compute", attested, previous.digest);
+    } else {
+      const signerSets: Set<number>[] = [];
+      const digest = checkAttestation(context, attested, (result) => {
+        const leaf = hashExecutionResult(result);
+        const candidate = candidates.get(leaf) ?? { result, signers: new Set() };
+        candidates.set(leaf, candidate);
+        signerSets.push(candidate.signers);
+        return leaf;
+      });
+      previous = { batch: attested.batch, digest, signerSets };
+    }
+    for (const signers of previous.signerSets) signers.add(attested.signer);
   }
   const results = new Map<Hex, AttestedResult>();
   for (const { result, signers } of candidates.values()) {

@@ -89,6 +89,14 @@ const LIES: Record<string, Lie> = {
     readValue: async (client) => (await client.readResults(process, { to: 3n })).length,
     alterJson: defineAlteration(resultsCodec, (results) => results.splice(1), "results_proof"),
   },
+  "a copied signature on equal results": {
+    readValue: async (client) => (await client.readResults(process, { to: 3n })).length,
+    alterJson: defineAlteration(
+      resultsCodec,
+      (results) => (getLast(results).signature = results[0]?.signature ?? ""),
+      "results_proof",
+    ),
+  },
   "a false state root": {
     readValue: readRoot,
     alterJson: defineAlteration(STATE_FORMAT.codec, (answers) => {
