@@ -57,6 +57,8 @@ pub enum TaskKind {
     ExpensiveRead,
     /// The compilation of a module for which that takes seconds.
     SlowCompilation,
+    /// CPU work for which a cascade waits once, and which yields to the work of each hop.
+    Bulk,
 }
 
 pub enum Effect<C> {

@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
-use crate::{Hash, Height, LaneHead, LaneId, NodeId};
+use crate::{Hash, Height, LaneCertificate, LaneHead, LaneId, NodeId};
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum CutPacket {
@@ -23,6 +23,8 @@ pub enum CutPacket {
     RequestTails,
     /// Indexed by lane.
     Tails(Vec<LaneTail>),
+    /// Cut leader to a lane's leader, which thus need not wait for the blocks of other lanes.
+    Certified(LaneCertificate),
 }
 
 /// The progress of a lane's leader.

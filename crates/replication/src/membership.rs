@@ -57,6 +57,8 @@ pub(crate) struct Membership {
     /// The nodes of the latest set that are no log's preferred leader, in ascending order.
     pub relay_candidates: Vec<NodeId>,
     pub relay_groups: BTreeMap<NodeId, RelayGroup>,
+    /// The preferred leader of the control lane, which gets every node's heartbeats.
+    pub control_leader: Option<NodeId>,
 }
 
 impl Membership {
@@ -89,6 +91,7 @@ impl Membership {
         Self {
             source: Some((active, announced, registry.version())),
             relay_groups: assign_relay_groups(registry, &replicas),
+            control_leader: leaders.get(&LaneId::CONTROL).copied(),
             replicas,
             members: sets[first_known..].iter().flatten().copied().collect(),
             ranking,

@@ -13,7 +13,9 @@ const MIN_FOREGROUND_THREADS: usize = 4;
 const MIN_BACKGROUND_THREADS: usize = 2;
 /// One slow compilation already uses several threads of the VM.
 const SLOW_COMPILATION_THREADS: usize = 1;
-pub(super) const POOL_COUNT: usize = 6;
+pub(super) const POOL_COUNT: usize = 7;
+/// The nice value that the threads of bulk and background work add to the node's.
+const LOW_PRIORITY_INCREMENT: i32 = 5;
 
 type Task = Box<dyn FnOnce() + Send>;
 
@@ -29,11 +31,12 @@ impl Pools {
             Pool::new("background", (thread_count / 2).max(MIN_BACKGROUND_THREADS)),
             Pool::new("expensive-read", thread_count.max(MIN_FOREGROUND_THREADS)),
             Pool::new("slow-compilation", SLOW_COMPILATION_THREADS),
+            Pool::new("bulk", thread_count.max(MIN_BACKGROUND_THREADS)),
         ])
     }
 
     pub fn spawn_task(&self, kind: TaskKind, task: Task) {
-        let [sync, read, compute, background, expensive_read, slow_compilation] = &self.0;
+        let [sync, read, compute, background, expensive_read, slow_compilation, bulk] = &self.0;
         let pool = match kind {
             TaskKind::Sync => sync,
             TaskKind::Read => read,
@@ -41,6 +44,7 @@ impl Pools {
             TaskKind::Background => background,
             TaskKind::ExpensiveRead => expensive_read,
             TaskKind::SlowCompilation => slow_compilation,
+            TaskKind::Bulk => bulk,
         };
         pool.spawn_task(task);
     }
@@ -83,6 +87,10 @@ impl Pool {
     }
 
     fn run_tasks(&self) {
+        // Only Linux has a nice value per thread.
+        if cfg!(target_os = "linux") && matches!(self.name, "bulk" | "background") {
+            _ = rustix::process::nice(LOW_PRIORITY_INCREMENT);
+        }
         let mut state = self.state.lock();
         loop {
             match state.tasks.pop_front() {

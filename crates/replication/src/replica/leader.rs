@@ -26,6 +26,8 @@ const MAX_UNCERTIFIED_BLOCKS: u64 = 4;
 pub(super) const MAX_UNCERTIFIED_CUTS: u64 = 16;
 /// Microseconds between blocks, for each block that is still uncertified.
 const INTERVAL_PER_UNCERTIFIED_BLOCK: u64 = 250;
+/// A cascade waits for one cut, but each cut takes CPU time from all of its hops.
+const INTERVAL_PER_UNCERTIFIED_CUT: u64 = 1_500;
 /// While a block is uncertified, the next waits this percentage of the average commit latency.
 /// Otherwise a long round trip fills the pipeline in a burst, and then stalls it.
 const INTERVAL_LATENCY_PERCENT: u64 = 30;
@@ -101,15 +103,16 @@ impl Replica {
     pub fn begin_block<C>(&mut self, context: &Context<C>) -> Option<Block> {
         self.observe_context(context);
         let uncertified_count = self.get_uncertified_count();
-        let mut interval =
-            self.get_block_interval().max(uncertified_count * INTERVAL_PER_UNCERTIFIED_BLOCK);
+        let (max_count, interval_per_block) = match self.lane {
+            LaneId::CUTS => (MAX_UNCERTIFIED_CUTS, INTERVAL_PER_UNCERTIFIED_CUT),
+            _ => (MAX_UNCERTIFIED_BLOCKS, INTERVAL_PER_UNCERTIFIED_BLOCK),
+        };
+        let mut interval = self.get_block_interval().max(uncertified_count * interval_per_block);
         let can_write = self.can_write_blocks(true);
         let leadership = self.leadership.as_mut()?;
         if uncertified_count > 0 {
             interval = interval.max(leadership.commit_latency * INTERVAL_LATENCY_PERCENT / 100);
         }
-        let max_count =
-            if self.lane == LaneId::CUTS { MAX_UNCERTIFIED_CUTS } else { MAX_UNCERTIFIED_BLOCKS };
         if uncertified_count >= max_count || leadership.transfer.is_some() || !can_write {
             return None;
         }

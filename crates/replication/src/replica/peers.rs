@@ -10,14 +10,19 @@ impl Replica {
         self.build_appointment(self.identity.node_id)
     }
 
-    /// On the leader, returns the processes of the latest replica set that could lead, in node order.
+    /// On the leader, returns the processes of the latest replica set that could lead. On a wide
+    /// lane the fastest come first, and the control lane's preferred leader last.
     pub fn list_candidates(&self) -> Vec<Appointment> {
         let can_lead = |node: &NodeId| match *node == self.identity.node_id {
             true => self.can_lead(),
             false => self.is_caught_up(*node) && self.peers[node].header.can_lead,
         };
         let mut nodes = Vec::from_iter(self.membership.ranking.iter().copied().filter(can_lead));
-        nodes.sort_unstable();
+        let plan = self.leadership.as_ref().map(|leadership| &leadership.relay_plan);
+        nodes.sort_by_cached_key(|node| {
+            let latency = plan.filter(|_| self.is_wide()).map(|plan| plan.get_latency(*node));
+            (latency.is_some() && Some(*node) == self.membership.control_leader, latency, *node)
+        });
         nodes.into_iter().map(|node| self.build_appointment(node)).collect()
     }
 

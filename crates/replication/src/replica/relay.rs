@@ -43,6 +43,13 @@ pub(super) struct RelayPlan {
     deferred: BTreeSet<NodeId>,
 }
 
+impl RelayPlan {
+    /// Returns the average sync latency of `node`; the maximum unless it keeps up.
+    pub fn get_latency(&self, node: NodeId) -> u64 {
+        self.average_latencies.get(&node).copied().unwrap_or(u64::MAX)
+    }
+}
+
 /// The appends of `leader` that a relay has not yet sent to `recipients`.
 pub(super) struct DeferredAppends {
     leader: NodeId,

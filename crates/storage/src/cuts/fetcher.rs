@@ -7,7 +7,7 @@ use veract_protocol::{
 use veract_replication::{Replica, read_batch};
 use veract_store::LaneLog;
 
-use super::{CutLog, input::FetchedBlocks, log::has_head, send_packet};
+use super::{CutLog, PushChecker, input::FetchedBlocks, log::has_head, send_packet};
 use crate::{Completion, Context, lane::Lane, ledger::Ledger};
 
 /// A replica with fewer deferred cuts asks a leader. One that is further behind spares the leaders.
@@ -102,6 +102,7 @@ impl Fetcher {
         context: &mut Context,
         replica: &Replica,
         log: &CutLog,
+        push_checker: &PushChecker,
         lanes: &[Lane],
         targets: Vec<Target>,
     ) {
@@ -144,6 +145,7 @@ impl Fetcher {
                 && ledger.last_height() < fetch.target.head.height;
             if std::mem::replace(&mut fetch.pushed_count, pushed_count) != pushed_count
                 || has_enough
+                || push_checker.has_backlog()
                 || !ledger.is_current()
                 || !replica.can_write_blocks(true)
             {

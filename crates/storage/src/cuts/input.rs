@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use veract_protocol::{
-    Bytes, Hash, HashedBlock, Height, LaneHead, LaneId, NodeId, Registry, Result, ensure,
+    Bytes, Hash, HashedBlock, Height, LaneHead, LaneId, Registry, Result, ensure,
     limits::{MAX_BATCH_ITEMS, check_limit},
     merkle::compute_prefix_root,
     wire::CutPacket,
@@ -11,19 +11,14 @@ use veract_protocol::{
 
 use crate::input::verify_scheduler_signatures;
 
-/// A packet whose lanes exist, and whose blocks are decoded and signed by their schedulers.
+/// A packet whose lanes exist.
 pub enum CutInput {
-    Push {
-        lane: LaneId,
-        blocks: Vec<Arc<HashedBlock>>,
-        forward_to: Vec<NodeId>,
-    },
     Fetched(FetchedBlocks),
-    /// Any packet without blocks.
+    /// Any other packet.
     Packet(CutPacket),
 }
 
-/// Consecutive blocks that are proven to be under `head`.
+/// Consecutive blocks that are signed by their schedulers, and proven to be under `head`.
 pub struct FetchedBlocks {
     pub head: LaneHead,
     pub first_height: Height,
@@ -42,6 +37,7 @@ impl CutInput {
             CutPacket::Fetch { head, .. } | CutPacket::Fetched { head, .. } => {
                 check_lane(head.lane)?
             }
+            CutPacket::Certified(certificate) => check_lane(certificate.head().lane)?,
             CutPacket::Report(report) => check_lane(report.head.lane)?,
             CutPacket::Tails(tails) => ensure!(
                 tails.iter().map(|tail| tail.head.lane).eq(registry.parameters().lanes()),
@@ -53,7 +49,8 @@ impl CutInput {
         Ok(match packet {
             CutPacket::Push { lane, blocks, mut forward_to } => {
                 forward_to.retain(|node| registry.get_node(*node).is_ok());
-                Self::Push { lane, blocks: decode_blocks(registry, lane, blocks)?, forward_to }
+                check_limit("block count", blocks.len(), MAX_BATCH_ITEMS)?;
+                Self::Packet(CutPacket::Push { lane, blocks, forward_to })
             }
             CutPacket::Fetched { head, first_height, blocks, path } => {
                 let blocks = decode_blocks(registry, head.lane, blocks)?;
@@ -69,7 +66,7 @@ impl CutInput {
     }
 }
 
-fn decode_blocks(
+pub fn decode_blocks(
     registry: &Registry,
     lane: LaneId,
     encodings: Vec<Bytes>,

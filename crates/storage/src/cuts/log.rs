@@ -12,7 +12,10 @@ use veract_protocol::{
 use veract_replication::{Admission, Replica};
 use veract_store::{LaneLog, Store};
 
-use super::pusher::{HEAVY_BLOCK_BYTES, MAX_UNCERTIFIED_BYTES};
+use super::{
+    pusher::{HEAVY_BLOCK_BYTES, MAX_UNCERTIFIED_BYTES},
+    send_packet,
+};
 use crate::{Context, lane::Lane, ledger::Ledger, reader::convert_store_error};
 
 /// The pushed blocks of all lanes that may wait for a predecessor.
@@ -304,7 +307,7 @@ impl CutLog {
         }
         if let Some(certificate) = replica.get_certificate()
             && self.certified_height < certificate.vote.height
-            && let Err(error) = self.distribute_certificate(certificate, lanes)
+            && let Err(error) = self.distribute_certificate(context, replica, certificate, lanes)
         {
             context.count("storage_unreadable_cuts", 1);
             tracing::debug!(%error, "the certified cut cannot be read until it is repaired");
@@ -313,6 +316,8 @@ impl CutLog {
 
     fn distribute_certificate(
         &mut self,
+        context: &mut Context,
+        replica: &Replica,
         certificate: &Arc<Certificate>,
         lanes: &mut [Lane],
     ) -> Result<()> {
@@ -320,10 +325,20 @@ impl CutLog {
         if let Some((block, cut)) = read_last_cut(&self.log, height, lanes.len())? {
             let path = self.log.prove_blocks(block.height()..=block.height(), height);
             let path = path.map_err(convert_store_error)?;
-            for (lane, head) in lanes.iter_mut().zip(cut.heads) {
+            let is_announcing = replica.is_wide() && replica.get_leading_term().is_some();
+            for ((lane, head), leader) in
+                lanes.iter_mut().zip(cut.heads).zip(cut.generation.leaders)
+            {
                 let location = block.locate_record(head.lane.0);
                 let cut = Some(CutPath { head, location, path: path.clone() });
-                lane.set_certificate(LaneCertificate { certificate: certificate.clone(), cut });
+                let certificate = LaneCertificate { certificate: certificate.clone(), cut };
+                if is_announcing
+                    && head.height > lane.certified_height()
+                    && leader != replica.get_appointment()
+                {
+                    send_packet(context, leader.node, CutPacket::Certified(certificate.clone()));
+                }
+                lane.set_certificate(certificate);
             }
             self.certified_generation = cut.generation.number;
         }

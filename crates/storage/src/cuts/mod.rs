@@ -9,6 +9,7 @@ mod fetcher;
 mod input;
 mod log;
 mod proposer;
+mod push_checker;
 mod pusher;
 
 use std::{collections::BTreeSet, sync::Arc};
@@ -18,11 +19,13 @@ use fetcher::{Fetcher, Target};
 pub use input::CutInput;
 pub use log::CutLog;
 use proposer::Proposer;
+pub use push_checker::CheckedPushes;
+use push_checker::PushChecker;
 pub use pusher::HEAVY_BLOCK_BYTES;
 use pusher::Pusher;
 use veract_machine::{Address, Instant};
 use veract_protocol::{
-    Cut, HashedBlock, Height, LaneId, MILLISECOND, NodeId,
+    Bytes, Cut, HashedBlock, Height, LaneId, MILLISECOND, NodeId,
     wire::{CutPacket, LaneBase, Packet},
 };
 use veract_replication::Replica;
@@ -36,6 +39,7 @@ const LEADERLESS_TIMEOUT: u64 = 600 * MILLISECOND;
 pub struct Cuts {
     pub log: CutLog,
     pub fetcher: Fetcher,
+    push_checker: PushChecker,
     /// Present while this node leads the lane of cuts.
     proposer: Option<Proposer>,
     /// Indexed by lane; present while this node leads that lane in a certified generation.
@@ -56,6 +60,7 @@ impl Cuts {
         Self {
             log,
             fetcher: Fetcher::new(lane_count),
+            push_checker: PushChecker::default(),
             proposer: None,
             pushers: (0..lane_count).map(|_| None).collect(),
             started_generation: 0,
@@ -74,9 +79,22 @@ impl Cuts {
     ) {
         self.disconnected.remove(&from);
         match input {
-            CutInput::Push { lane, blocks, forward_to } => {
+            CutInput::Packet(CutPacket::Push { lane, blocks, forward_to }) => {
                 forward_blocks(context, lane, &blocks, forward_to);
-                self.log.add_blocks(&mut lanes[usize::from(lane.0)].ledger, blocks);
+                self.push_checker.add_push(lane, blocks);
+            }
+            // A follower trusts its leader's certificates too. Every reader verifies them.
+            CutInput::Packet(CutPacket::Certified(certificate)) => {
+                let head = certificate.head();
+                let (lane, pusher) =
+                    (&mut lanes[usize::from(head.lane.0)], &self.pushers[usize::from(head.lane.0)]);
+                if pusher.is_some()
+                    && replica.get_leader() == Some(from)
+                    && log::has_head(&lane.ledger.log, &head)
+                {
+                    lane.commit_blocks(head.height);
+                    lane.set_certificate(certificate);
+                }
             }
             CutInput::Fetched(fetched) => {
                 self.fetcher.add_blocks(context, &self.log, lanes, fetched)
@@ -100,6 +118,13 @@ impl Cuts {
                     proposer.handle_packet(context, replica, from, packet);
                 }
             }
+        }
+    }
+
+    pub fn add_pushed_blocks(&mut self, lanes: &mut [Lane], pushes: CheckedPushes) {
+        self.push_checker.finish_task();
+        for (lane, blocks) in pushes {
+            self.log.add_blocks(&mut lanes[usize::from(lane.0)].ledger, blocks);
         }
     }
 
@@ -203,6 +228,7 @@ impl Cuts {
 
     /// Requests the blocks that pushes have not supplied, and reports the large ones that they have.
     pub fn exchange_blocks(&mut self, context: &mut Context, replica: &Replica, lanes: &[Lane]) {
+        self.push_checker.start_tasks(context);
         for packet in self.log.take_holdings() {
             if let Some(leader) = replica.get_leader().filter(|_| self.proposer.is_none()) {
                 send_packet(context, leader, packet);
@@ -214,7 +240,14 @@ impl Cuts {
             Some(proposer) => proposer.list_targets(),
             None => self.list_follower_targets(replica, lanes),
         };
-        self.fetcher.request_blocks(context, replica, &self.log, lanes, targets);
+        self.fetcher.request_blocks(
+            context,
+            replica,
+            &self.log,
+            &self.push_checker,
+            lanes,
+            targets,
+        );
     }
 
     pub fn get_deadline(&self) -> Option<Instant> {
@@ -259,15 +292,10 @@ impl Cuts {
     }
 }
 
-fn forward_blocks(
-    context: &mut Context,
-    lane: LaneId,
-    blocks: &[Arc<HashedBlock>],
-    nodes: Vec<NodeId>,
-) {
+fn forward_blocks(context: &mut Context, lane: LaneId, blocks: &[Bytes], nodes: Vec<NodeId>) {
     if !nodes.is_empty() {
         context.count("storage_relayed_pushes", 1);
-        let blocks = blocks.iter().map(|block| block.bytes().clone()).collect();
+        let blocks = blocks.to_vec();
         context.broadcast(
             nodes,
             Packet::Cuts(CutPacket::Push { lane, blocks, forward_to: Vec::new() }),

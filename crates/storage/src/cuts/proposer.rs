@@ -345,9 +345,11 @@ impl Proposer {
         if candidates.is_empty() && is_due {
             candidates = all_candidates;
         }
-        if candidates != self.candidates {
-            (self.candidates, self.candidates_changed_at) = (candidates, now);
+        let is_known = |candidate| self.candidates.contains(candidate);
+        if candidates.len() != self.candidates.len() || !candidates.iter().all(is_known) {
+            self.candidates_changed_at = now;
         }
+        self.candidates = candidates;
         let latest = context.registry.get_replicas(LaneId::CUTS);
         let is_stable = now >= self.candidates_changed_at.max(self.started_at) + STABILITY_PERIOD;
         let is_draining = self.lanes.iter().any(|lane| !latest.contains(&lane.leader));

@@ -21,9 +21,10 @@ pub const MAX_UNCERTIFIED_BYTES: usize = 32 << 20;
 const MAX_UNCERTIFIED_TIME: u64 = 2 * SECOND;
 /// The least average time between blocks. Each costs a packet to every unit with an entry in it.
 const BLOCK_INTERVAL: u64 = MILLISECOND / 2;
-const WIDE_BLOCK_INTERVAL: u64 = 2 * MILLISECOND;
+const WIDE_BLOCK_INTERVAL: u64 = 5 * MILLISECOND / 2;
 /// The least average time between pushes, for each replica. Packets, not bytes, limit a wide tier.
 const PUSH_INTERVAL_PER_REPLICA: u64 = 150;
+const MIN_PUSH_INTERVAL: u64 = 3 * MILLISECOND;
 pub const REPORT_INTERVAL: u64 = 50 * MILLISECOND;
 
 pub struct Pusher {
@@ -147,8 +148,8 @@ impl Pusher {
         let mut batches = Vec::new();
         if self.has_unpushed_blocks && now >= self.push_pacer.next_batch_at() {
             self.has_unpushed_blocks = false;
-            self.push_pacer
-                .record_batch(now, replica.replicas().len() as u64 * PUSH_INTERVAL_PER_REPLICA);
+            let interval = replica.replicas().len() as u64 * PUSH_INTERVAL_PER_REPLICA;
+            self.push_pacer.record_batch(now, interval.max(MIN_PUSH_INTERVAL));
             let mut height = self.pushed_height;
             while let batch = read_batch(&ledger.log, height + 1..=ledger.last_height())
                 && !batch.is_empty()

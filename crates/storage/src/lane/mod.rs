@@ -96,9 +96,13 @@ impl Lane {
         self.certificate.as_ref().map_or(0, |certificate| certificate.head().height)
     }
 
+    /// Ignores a `certificate` below the last one.
     pub fn set_certificate(&mut self, certificate: LaneCertificate) {
-        self.needs_flush |= certificate.head().height != self.certified_height();
-        self.certificate = Some(Arc::new(certificate));
+        let height = certificate.head().height;
+        self.needs_flush |= height > self.certified_height();
+        if height >= self.certified_height() {
+            self.certificate = Some(Arc::new(certificate));
+        }
     }
 
     /// Marks the blocks up to `height` as irreversible.

@@ -17,7 +17,7 @@ use self::maintenance::report_background_error;
 use crate::{
     Context, Input,
     conviction_checker::ConvictionChecker,
-    cuts::{CutLog, Cuts, seed_cut_log},
+    cuts::{CheckedPushes, CutLog, Cuts, seed_cut_log},
     input::LaneInput,
     jobs::{Caller, Step},
     lane::{Lane, ReplicaState},
@@ -28,6 +28,7 @@ pub enum Completion {
     Replication(veract_replication::Completion),
     Job { lane: LaneId, kind: TaskKind, caller: Caller, step: Result<Step> },
     BlocksRead(NodeId, CutPacket),
+    PushesChecked(CheckedPushes),
     ConvictionChecked(Conviction, Result<()>),
     Maintenance(veract_store::Result<()>),
     Snapshot(veract_store::Result<()>),
@@ -245,6 +246,11 @@ impl Machine for StorageMachine {
             Completion::BlocksRead(requester, answer) => {
                 if let Some(cuts) = &mut self.committed.cuts {
                     cuts.fetcher.finish_read(context, requester, answer);
+                }
+            }
+            Completion::PushesChecked(pushes) => {
+                if let Lanes { lanes, cuts: Some(cuts) } = &mut self.committed {
+                    cuts.add_pushed_blocks(lanes, pushes);
                 }
             }
             Completion::ConvictionChecked(conviction, result) => {
