@@ -51,8 +51,8 @@ pub struct Settings {
     pub max_client_connections: Option<NonZeroU32>,
     pub max_http_connections: Option<NonZeroU32>,
     /// Sends deliveries, results and confirmation polls over UDP, which saves packets and
-    /// connections (journal/datagrams.md). It is off by default because a small network gains
-    /// nothing, and notices a dead scheduler later. Turn it on from about 100 nodes.
+    /// connections (journal/datagrams.md). By default it is on if the registry has 100 nodes when the
+    /// node starts.
     pub send_datagrams: Option<bool>,
     /// A level such as `info`, optionally followed by `,target=level` pairs.
     pub log_filter: Option<String>,

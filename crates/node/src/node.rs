@@ -26,6 +26,9 @@ use crate::registry_cache::{apply_cached_registry, maintain_registry_cache};
 use crate::resources::Resources;
 use crate::{Host, HostOptions, NodeError};
 
+/// A smaller network gains nothing from datagrams, and would notice a dead scheduler later.
+const MIN_DATAGRAM_NODE_COUNT: usize = 100;
+
 const REGISTRY_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 /// A configured node that knows its identity and does not serve yet. A process has at most one.
@@ -101,7 +104,11 @@ impl Node {
         let NodeConfig { listen_address, http_listen_address, .. } = self.config;
         let http_listener = bind_with_retry(http_listen_address, bind_listener)?;
         bind_with_retry(listen_address, |address| host.endpoint().listen(address))?;
-        let send_datagrams = self.config.settings.send_datagrams.unwrap_or(false);
+        let send_datagrams = self
+            .config
+            .settings
+            .send_datagrams
+            .unwrap_or(self.registry.nodes().len() >= MIN_DATAGRAM_NODE_COUNT);
         bind_with_retry(listen_address, |address| {
             host.endpoint().listen_udp(address, send_datagrams)
         })?;

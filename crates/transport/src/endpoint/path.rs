@@ -5,6 +5,8 @@ use std::time::{Duration, Instant};
 
 /// Time after an acknowledgement for which none is requested.
 const CONFIRMATION_LIFETIME: Duration = Duration::from_secs(2);
+/// It is longer on a node with many peers. Most of its datagrams would otherwise be acknowledged.
+const LIFETIME_PER_PEER: Duration = Duration::from_millis(80);
 /// Time without the requested acknowledgement after which the path has failed, and between probes.
 const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_millis(500);
 
@@ -51,11 +53,18 @@ impl Path {
     }
 
     /// The token keeps a replayed acknowledgement from counting.
-    pub fn handle_acknowledgement(&mut self, now: Instant, acknowledged_token: u64) {
+    pub fn handle_acknowledgement(
+        &mut self,
+        now: Instant,
+        acknowledged_token: u64,
+        peer_count: u32,
+    ) {
         if let Self::Unconfirmed { token, .. } | Self::Failed { token, .. } = *self
             && token == acknowledged_token
         {
-            *self = Self::Confirmed { until: now + CONFIRMATION_LIFETIME };
+            *self = Self::Confirmed {
+                until: now + CONFIRMATION_LIFETIME.max(LIFETIME_PER_PEER * peer_count),
+            };
         }
     }
 }
@@ -69,18 +78,18 @@ mod tests {
         let mut now = Instant::now();
         let mut path = Path::new(now);
         let Action::Send(Some(old_token)) = path.choose_action(now) else { panic!("no request") };
-        path.handle_acknowledgement(now, old_token);
+        path.handle_acknowledgement(now, old_token, 1);
         assert_eq!(path.choose_action(now), Action::Send(None));
 
         now += CONFIRMATION_LIFETIME;
         let Action::Send(Some(token)) = path.choose_action(now) else { panic!("no request") };
-        path.handle_acknowledgement(now, old_token);
+        path.handle_acknowledgement(now, old_token, 1);
         for _ in 0..2 {
             now += ACKNOWLEDGEMENT_TIMEOUT;
             assert_eq!(path.choose_action(now), Action::Probe(token));
             assert_eq!(path.choose_action(now), Action::UseConnection);
         }
-        path.handle_acknowledgement(now, token);
+        path.handle_acknowledgement(now, token, 1);
         assert_eq!(path.choose_action(now), Action::Send(None));
     }
 }

@@ -171,7 +171,8 @@ impl Endpoint {
                 udp.send_to(&peer.keys.seal_frame(Header::Acknowledgement(token), &[]), source?);
             }
             Header::Acknowledgement(token) => {
-                peer.route.lock().path.handle_acknowledgement(Instant::now(), token)
+                let peer_count = udp.peers.read().len() as u32;
+                peer.route.lock().path.handle_acknowledgement(Instant::now(), token, peer_count)
             }
         }
         Some((sender, frame))
