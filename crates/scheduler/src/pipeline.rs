@@ -17,12 +17,13 @@ use crate::{Context, delivery_pool::Attestation};
 /// The least average time between proposals while one is in flight. Each costs the network dozens of
 /// packets and signatures (journal/batch-overhead.md).
 const PROPOSAL_INTERVAL: u64 = 6 * MILLISECOND / 5;
+/// That interval is at least this many microseconds for each replica, all of which verify each proposal.
+const CUT_INTERVAL_PER_REPLICA: u64 = 25;
 /// Proposals are also spaced by this fraction of the time for which the oldest has waited beyond two
 /// unhindered commits. A slow leader then gets fewer, larger proposals instead of a queue whose
 /// timestamps go out of date.
 const WAIT_DIVISOR: u64 = 4;
-/// Without cuts a hop waits for a commit anyway. So proposals are spaced by this many microseconds for
-/// each replica of the lane, all of which verify each proposal.
+/// Without cuts a hop waits for a commit anyway. So proposals are spaced ten times as far.
 const INTERVAL_PER_REPLICA: u64 = 250;
 const MAX_PROPOSAL_INTERVAL: u64 = 100 * MILLISECOND;
 /// No proposal is signed while those without a receipt have this size, or the first is this old.
@@ -127,12 +128,13 @@ impl Pipeline {
         context.send(leader, Packet::Propose(pending.proposal.clone()));
         let oldest_wait = context.now - self.pending.front().unwrap_or(&pending).signed_at;
         let queueing_delay = oldest_wait.saturating_sub(2 * self.base_latency.get().unwrap_or(0));
-        let replica_count = match context.registry.parameters().has_cuts() {
-            true => 0,
-            false => context.registry.get_replicas(leader.lane).len() as u64,
-        };
+        let replica_count = context.registry.get_replicas(leader.lane).len() as u64;
+        let has_cuts = context.registry.parameters().has_cuts();
         let interval = (queueing_delay / WAIT_DIVISOR)
-            .max(replica_count * INTERVAL_PER_REPLICA)
+            .max(
+                replica_count
+                    * if has_cuts { CUT_INTERVAL_PER_REPLICA } else { INTERVAL_PER_REPLICA },
+            )
             .clamp(PROPOSAL_INTERVAL, MAX_PROPOSAL_INTERVAL);
         self.pacer.record_batch(context.now, interval);
         context.count("scheduler_proposals", 1);

@@ -17,7 +17,7 @@ const MIN_POLL_INTERVAL: u64 = 40 * MILLISECOND;
 const MAX_POLL_INTERVAL: u64 = 2 * SECOND;
 const MAX_FAILURE_BACKOFF: u64 = 500 * MILLISECOND;
 /// The polls per second that one storage node receives when every unit sends to every lane.
-const POLL_RATE_PER_STORAGE_NODE: u64 = 400;
+const POLL_RATE_PER_STORAGE_NODE: u64 = 200;
 /// Polls are this many times more frequent while a message waits for a window or a route.
 const URGENT_POLL_FACTOR: u64 = 4;
 const POLL_TIMEOUT: u64 = 250 * MILLISECOND;

@@ -22,9 +22,9 @@ use crate::delivery::estimate_delivery_size;
 
 /// Speculative sends bypass the channel windows. A process with this many bytes of unconfirmed
 /// deliveries therefore waits for certificates.
-const MAX_UNCONFIRMED_BYTES: usize = 2 << 20;
+const MAX_UNCONFIRMED_BYTES: usize = 4 << 20;
 /// A process whose forks may hold this much memory waits for certificates.
-const MAX_FORK_BYTES: usize = 64 << 20;
+const MAX_FORK_BYTES: usize = 128 << 20;
 /// A slot's cost beyond its fuel is 1,000 for each written chunk, which may copy 16 KiB.
 const COPIED_BYTES_PER_WRITE_COST: usize = 16;
 
@@ -199,8 +199,9 @@ impl Executor {
         }
         let (record, deliveries) = (&self.records[key], &applied.deliveries);
         let write_cost = cost.saturating_sub(applied.result.outcome.fuel_used) as usize;
-        fork.end.state_bytes +=
-            fork.state.resident_bytes().min(write_cost * COPIED_BYTES_PER_WRITE_COST);
+        // A fork copies each chunk once.
+        fork.end.state_bytes = (fork.end.state_bytes + write_cost * COPIED_BYTES_PER_WRITE_COST)
+            .min(fork.start.state_bytes + fork.state.resident_bytes());
         fork.end.delivery_bytes +=
             deliveries.iter().map(|(_, item)| estimate_delivery_size(item)).sum::<usize>();
         let delivery_bytes = fork.end.delivery_bytes - record.get_start_totals(fork).delivery_bytes;

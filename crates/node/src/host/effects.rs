@@ -17,7 +17,10 @@ type Completion<R> = <<R as Role>::Machine as Machine>::Completion;
 /// packets are public, harmless if repeated or reordered, and retried or fetched if lost.
 fn is_datagram_packet(packet: &Packet) -> bool {
     match packet {
-        Packet::Deliver(_) | Packet::Results(_) | Packet::UnorderedReplication(_) => true,
+        Packet::Deliver(_)
+        | Packet::TentativeBlock { .. }
+        | Packet::Results(_)
+        | Packet::UnorderedReplication(_) => true,
         Packet::Request { request, .. } => matches!(**request, Request::GetChannels(_)),
         Packet::Response { response, .. } => matches!(**response, Ok(Response::Channels { .. })),
         _ => false,
@@ -87,7 +90,8 @@ impl<R: Role> Lane<R> {
         let lane = self.clone();
         let run_task = move || {
             lane.push_event(Event::Completion(task()));
-            lane.run_or_wake();
+            // A round must not run at the priority of bulk work.
+            if matches!(kind, TaskKind::Bulk) { lane.wake_thread() } else { lane.run_or_wake() }
         };
         self.host.pools.spawn_task(kind, Box::new(run_task));
     }

@@ -14,8 +14,8 @@ const MIN_BACKGROUND_THREADS: usize = 2;
 /// One slow compilation already uses several threads of the VM.
 const SLOW_COMPILATION_THREADS: usize = 1;
 pub(super) const POOL_COUNT: usize = 7;
-/// The nice value that the threads of bulk and background work add to the node's.
-const LOW_PRIORITY_INCREMENT: i32 = 5;
+/// The nice value that the threads of bulk work add to the node's.
+const LOW_PRIORITY_INCREMENT: i32 = 10;
 
 type Task = Box<dyn FnOnce() + Send>;
 
@@ -88,7 +88,7 @@ impl Pool {
 
     fn run_tasks(&self) {
         // Only Linux has a nice value per thread.
-        if cfg!(target_os = "linux") && matches!(self.name, "bulk" | "background") {
+        if cfg!(target_os = "linux") && self.name == "bulk" {
             _ = rustix::process::nice(LOW_PRIORITY_INCREMENT);
         }
         let mut state = self.state.lock();

@@ -40,6 +40,8 @@ const INTERVAL_PER_VOTER: u64 = 100;
 /// so that an overloaded tier gets fewer blocks.
 const WIDE_LATENCY_PERCENT: u64 = 95;
 const MAX_INTERVAL_FACTOR: u64 = 3;
+/// The same for cuts, each of which also costs every compute unit a certificate to verify.
+const CUT_INTERVAL_PER_VOTER: u64 = 200;
 const UNPACED_VOTER_COUNT: usize = 9;
 /// How long a new certificate waits for an append that can carry it: this, or two commits.
 const MIN_ANNOUNCEMENT_DELAY: u64 = MILLISECOND;
@@ -175,6 +177,9 @@ impl Replica {
 
     fn get_block_interval(&self) -> u64 {
         let paced_count = self.membership.get_voters().len().saturating_sub(UNPACED_VOTER_COUNT);
+        if self.lane == LaneId::CUTS {
+            return paced_count as u64 * CUT_INTERVAL_PER_VOTER;
+        }
         let minimum = paced_count as u64 * INTERVAL_PER_VOTER;
         let latency = self.leadership.as_ref().map_or(0, |leadership| leadership.commit_latency);
         (latency * WIDE_LATENCY_PERCENT / 100).clamp(minimum, minimum * MAX_INTERVAL_FACTOR)

@@ -194,7 +194,7 @@ impl Cuts {
             }
             lane.announce_status(context);
             context.select_lane(LaneId::CUTS);
-            if let Some(report) = pusher.push_blocks(context, replica, &lane.ledger)
+            if let Some(report) = pusher.push_blocks(context, replica, lane)
                 && let Some(proposer) = &mut self.proposer
             {
                 proposer.handle_packet(context, replica, replica.get_appointment().node, report);
@@ -228,7 +228,7 @@ impl Cuts {
 
     /// Requests the blocks that pushes have not supplied, and reports the large ones that they have.
     pub fn exchange_blocks(&mut self, context: &mut Context, replica: &Replica, lanes: &[Lane]) {
-        self.push_checker.start_tasks(context);
+        self.push_checker.start_tasks(context, replica.is_wide());
         for packet in self.log.take_holdings() {
             if let Some(leader) = replica.get_leader().filter(|_| self.proposer.is_none()) {
                 send_packet(context, leader, packet);

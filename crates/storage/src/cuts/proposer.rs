@@ -41,7 +41,7 @@ const HOLDING_TIMEOUT: u64 = SECOND;
 const CANDIDATE_DELAY: u64 = 200 * MILLISECOND;
 /// A node that has failed as a leader gets no lane for this long, unless no other can.
 const EXCLUSION_PERIOD: u64 = 5 * SECOND;
-/// Leaders move for balance only after the candidates and the generation have lasted this long.
+/// Leaders that still report move only after a better choice has existed for this long.
 const STABILITY_PERIOD: u64 = 3 * SECOND;
 
 /// What the cut leader knows about one lane in the current generation.
@@ -71,8 +71,8 @@ pub struct Proposer {
     started_at: Uptime,
     short_generation_count: u32,
     adoption: Adoption,
-    candidates: Vec<Appointment>,
-    candidates_changed_at: Uptime,
+    /// Since when each lane has had a better leader than its own.
+    outranked_since: BTreeMap<usize, Uptime>,
     excluded_until: BTreeMap<NodeId, Uptime>,
     /// The leaders of a generation that is due.
     next_leaders: Option<Vec<Appointment>>,
@@ -89,8 +89,7 @@ impl Proposer {
             started_at: 0,
             short_generation_count: 0,
             adoption: Adoption::default(),
-            candidates: Vec::new(),
-            candidates_changed_at: 0,
+            outranked_since: BTreeMap::new(),
             excluded_until: BTreeMap::new(),
             next_leaders: None,
         };
@@ -247,6 +246,7 @@ impl Proposer {
             holdings: BTreeMap::new(),
         };
         self.lanes = cut.generation.leaders.iter().map(track_lane).collect();
+        self.outranked_since.clear();
         (self.generation, self.started_at) = (cut.generation.number, now);
         (self.closed_heights, self.adoption) = (cut.list_heights(), Adoption::default());
     }
@@ -345,20 +345,12 @@ impl Proposer {
         if candidates.is_empty() && is_due {
             candidates = all_candidates;
         }
-        let is_known = |candidate| self.candidates.contains(candidate);
-        if candidates.len() != self.candidates.len() || !candidates.iter().all(is_known) {
-            self.candidates_changed_at = now;
-        }
-        self.candidates = candidates;
         let latest = context.registry.get_replicas(LaneId::CUTS);
-        let is_stable = now >= self.candidates_changed_at.max(self.started_at) + STABILITY_PERIOD;
         let is_draining = self.lanes.iter().any(|lane| !latest.contains(&lane.leader));
         // After a restart of the whole tier, the first replica past its gate would get every lane.
-        let is_gate_opening = now < CANDIDATE_DELAY && 2 * self.candidates.len() <= latest.len()
-            || log.last().is_none()
-                && now < CANDIDATE_DELAY
-                && self.candidates.len() < latest.len();
-        if self.candidates.is_empty() || is_gate_opening || !(is_due || is_stable || is_draining) {
+        let is_gate_opening = now < CANDIDATE_DELAY && 2 * candidates.len() <= latest.len()
+            || log.last().is_none() && now < CANDIDATE_DELAY && candidates.len() < latest.len();
+        if candidates.is_empty() || is_gate_opening {
             self.next_leaders = None;
             return;
         }
@@ -370,8 +362,12 @@ impl Proposer {
             registry.get_lane_site(lane).is_none_or(|site| registry.get_site(node) == Some(site))
         };
         let cut_leader = replica.get_appointment().node;
-        let leaders = appoint_leaders(&current, &self.candidates, cut_leader, is_in_site);
-        let has_moved = !leaders.iter().map(|leader| Some(leader.node)).eq(current);
-        self.next_leaders = (is_due || has_moved).then_some(leaders);
+        let leaders = appoint_leaders(&current, &candidates, cut_leader, is_in_site);
+        let moved = (0..lane_count).filter(|index| current[*index] != Some(leaders[*index].node));
+        let get_since = |index| (index, self.outranked_since.get(&index).copied().unwrap_or(now));
+        self.outranked_since = moved.map(get_since).collect();
+        let is_move_due = |since: &Uptime| is_draining || now >= since + STABILITY_PERIOD;
+        self.next_leaders =
+            (is_due || self.outranked_since.values().any(is_move_due)).then_some(leaders);
     }
 }

@@ -1,4 +1,4 @@
-//! Decodes pushed blocks and verifies their signatures on workers of low priority.
+//! Decodes pushed blocks and verifies their signatures on workers.
 //!
 //! That is most of a replica's CPU time. A cascade waits for it once, but at each hop for the threads
 //! that it would otherwise occupy on a lane leader.
@@ -44,7 +44,9 @@ impl PushChecker {
         !self.queue.is_empty()
     }
 
-    pub fn start_tasks(&mut self, context: &mut Context) {
+    /// The tasks have low priority on a wide tier, whose quorum does not need the lane leaders.
+    pub fn start_tasks(&mut self, context: &mut Context, is_wide: bool) {
+        let kind = if is_wide { TaskKind::Bulk } else { TaskKind::Compute };
         while self.task_count < MAX_CONCURRENT_TASKS && !self.queue.is_empty() {
             let (mut pushes, initial_bytes) = (Vec::new(), self.queued_bytes);
             while initial_bytes - self.queued_bytes < TASK_BYTES
@@ -62,7 +64,7 @@ impl PushChecker {
                     .ok()
                     .map(|blocks| (lane, blocks))
             };
-            context.spawn(TaskKind::Bulk, || {
+            context.spawn(kind, || {
                 Completion::PushesChecked(pushes.into_iter().filter_map(check_push).collect())
             });
         }

@@ -11,7 +11,7 @@ use veract_protocol::{
 use veract_replication::{Replica, compute_transmission_time, read_batch};
 
 use super::send_packet;
-use crate::{Context, ledger::Ledger};
+use crate::{Context, lane::Lane, ledger::Ledger};
 
 /// A block of this size takes long to reach the replicas. No other block may depend on it, and no cut
 /// covers it before a majority holds it, so it delays only its own lane.
@@ -21,9 +21,9 @@ pub const MAX_UNCERTIFIED_BYTES: usize = 32 << 20;
 const MAX_UNCERTIFIED_TIME: u64 = 2 * SECOND;
 /// The least average time between blocks. Each costs a packet to every unit with an entry in it.
 const BLOCK_INTERVAL: u64 = MILLISECOND / 2;
-const WIDE_BLOCK_INTERVAL: u64 = 5 * MILLISECOND / 2;
+const WIDE_BLOCK_INTERVAL: u64 = 7 * MILLISECOND / 2;
 /// The least average time between pushes, for each replica. Packets, not bytes, limit a wide tier.
-const PUSH_INTERVAL_PER_REPLICA: u64 = 150;
+const PUSH_INTERVAL_PER_REPLICA: u64 = 200;
 const MIN_PUSH_INTERVAL: u64 = 3 * MILLISECOND;
 pub const REPORT_INTERVAL: u64 = 50 * MILLISECOND;
 
@@ -141,8 +141,9 @@ impl Pusher {
         &mut self,
         context: &mut Context,
         replica: &Replica,
-        ledger: &Ledger,
+        lane: &Lane,
     ) -> Option<CutPacket> {
+        let ledger = &lane.ledger;
         let now = context.now;
         self.next_block_at.take_if(|deadline| now >= *deadline);
         let mut batches = Vec::new();
@@ -162,7 +163,7 @@ impl Pusher {
         let copy_count =
             if self.groups.is_empty() { replica.replicas().len() } else { self.groups.len() };
         let delay = compute_transmission_time(byte_count * copy_count);
-        let report = self.send_report(context, replica, ledger, delay);
+        let report = self.send_report(context, replica, lane, delay);
         batches.into_iter().for_each(|batch| self.send_batch(context, replica, batch));
         if byte_count > 0 {
             self.pushed_height = ledger.last_height();
@@ -175,7 +176,7 @@ impl Pusher {
         &mut self,
         context: &mut Context,
         replica: &Replica,
-        ledger: &Ledger,
+        lane: &Lane,
         delay: u32,
     ) -> Option<CutPacket> {
         let is_leader_new =
@@ -186,11 +187,11 @@ impl Pusher {
         self.next_report = context.now + REPORT_INTERVAL;
         // A leader that cannot build blocks falls silent, and is replaced.
         let cut_leader = self.cut_leader.filter(|_| replica.can_write_blocks(true))?;
-        let root = ledger.log.get_root(self.pushed_height).ok()?;
+        let root = lane.ledger.log.get_root(self.pushed_height).ok()?;
         let report = CutPacket::Report(LeaderReport {
             generation: self.generation,
             head: LaneHead { lane: self.lane, height: self.pushed_height, root },
-            certified_cut: replica.get_certificate()?.vote.height,
+            certified_cut: lane.get_certificate()?.certificate.vote.height,
             delay,
         });
         if cut_leader == replica.get_appointment().node {

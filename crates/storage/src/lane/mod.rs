@@ -96,11 +96,15 @@ impl Lane {
         self.certificate.as_ref().map_or(0, |certificate| certificate.head().height)
     }
 
+    pub fn get_certificate(&self) -> Option<&LaneCertificate> {
+        self.certificate.as_deref()
+    }
+
     /// Ignores a `certificate` below the last one.
     pub fn set_certificate(&mut self, certificate: LaneCertificate) {
-        let height = certificate.head().height;
-        self.needs_flush |= height > self.certified_height();
-        if height >= self.certified_height() {
+        let last_height = self.certificate.as_ref().map(|last| last.certificate.vote.height);
+        self.needs_flush |= certificate.head().height > self.certified_height();
+        if last_height <= Some(certificate.certificate.vote.height) {
             self.certificate = Some(Arc::new(certificate));
         }
     }
