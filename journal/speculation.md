@@ -1,5 +1,7 @@
 # Speculative cascades
 
+Since [cuts](cuts.md) replaced the premise gate, this describes release 0.1.0.
+
 ## Problem
 
 At 60,000 messages/s a bid settled in 52 ms at p50 and 84 ms at p99, and [tuning](batch-overhead.md) had
@@ -16,7 +18,7 @@ the cascades. The commit was half of a hop and most of its variance: 2.4 of 5.1 
 | Commit only dependency-closed sets of blocks | Three trips | A block on a majority could still be void. Either a certificate stops being final, or a new leader must cut its log. Both put P1 at risk. On paper only. |
 | **Attest on a premise; the target's leader waits for it** | The longer of three trips and a commit | Built. Logs, certificates and Raft are unchanged. |
 
-[Architecture](../docs/architecture.md#speculation) describes it. Four choices kept it small:
+[Architecture](../docs/architecture.md#one-commit-per-cascade) describes it. Four choices kept it small:
 
 - **The premise is one block's hash.** An entry commits to its process's whole log, so no chain of blocks is
   needed. A term and height would let a lying leader get honest units convicted.

@@ -1,0 +1,104 @@
+# One commit per cascade
+
+## Problem
+
+Release 0.1.0 (`c9b2b94`) had a Raft log per lane. [Speculation](speculation.md) overlapped a hop with one commit, but a
+proposal waited at its lane leader until its premise was certified, so ten hops still took ten commits in a row. At 1,000 nodes
+speculation was slower than none and was off. `ad77d0f` is the last commit with that premise gate and with per-lane elections
+under full replication.
+
+## Options
+
+| Question | Option | Verdict |
+| --- | --- | --- |
+| What commits dependent blocks together? | One Raft log that carries all blocks | Its leader would send 35 MB/s to each of ten relays and admit every proposal. On paper only. |
+| | A Raft log per lane, and a second log that finalizes closed prefixes | Two commits in a row, and two kinds of election. On paper only. |
+| | **Appointed lane leaders, and one Raft log of cuts** | Built. The restart gate, membership changes and repair of the existing replica serve it unchanged. |
+| What does a cut sign? | A new kind of vote | Needs new rules in both verifiers. |
+| | **An ordinary block with one record per lane** | A lane's certificate is the old one plus a Merkle path. |
+| Where do uncut blocks wait? | In memory | A second copy of the log's append and undo code, and a write after the cut arrives. |
+| | **In the lanes' logs** | One fsync covers blocks and cut. A generation truncates them. |
+| How many state machines? | One per lane, with shared state | A vote depends on all lanes' tails, which other threads would change. |
+| | **One for all lanes** | No races, and the simulator runs it as it is. Its thread is a lane leader's bottleneck: see below. |
+| How does a scheduler continue after a rollback? | A new grant with a state snapshot | Every scheduler would reload every shard at each failure of any lane leader. |
+| | The same grant | It would sign a void slot again, which is a proof of equivocation. |
+| | **A successor grant that each replica derives** | An ordinary grant record, so fraud rules are unchanged. The scheduler undoes its own proposals. |
+| Does a new cut leader start a generation? | Always | Simpler, but a rollback for a failure that lost nothing. |
+| | **Only if a lane leader has failed** | Built. |
+| Who receives a proposal first? | The committee, from the scheduler (two trips) | A premise would name a proposal that no leader has admitted, so any scheduler could force rollbacks. Not built or measured here. A prototype without admission gained 22%. |
+| | **The lane leader (three trips)** | Built. |
+| When are results sent? | Early, on a premise | Clients would need a proof for each premise, and a new rule in both verifiers. Not built or measured here. The same prototype gained 13%. |
+| | **After the certificate** | Results and their verification are unchanged. |
+| Fewer signature checks on replicas | Each checks half | Weakens the guarantee that one honest voter stops an invented entry. Rejected. |
+| | Each proposal signs its predecessor | At 1,000 nodes a push holds about one proposal per grant, so it saves nothing. |
+
+## Faults that were found before they ran
+
+The [models](../crates/models) found three, and a later merge one:
+
+1. A successor kept the nonce of a grant without proposals. A duplicated request can be granted twice, so that nonce did not
+   identify a state, and an honest scheduler could sign a certified slot again. Only a derived nonce is kept now.
+2. A deferred first cut of a generation has already changed the lanes. A cut therefore covers only blocks of its own generation.
+3. A lane leader must stop when such a cut truncates its lane, and not only when it enters the log.
+4. A replica's report, and the check that a drained node has left, read the replica set from a lane's last block. Under cuts
+   only the log of cuts has one.
+
+## Pacing on 14 machines
+
+Each node had a 4-core virtual machine, with a round trip of 2 ms. The load was 60,000 messages/s, and each row is one run of 8 s
+unless it says otherwise.
+
+| Change | Settlement p50 / p99, ms |
+| --- | --- |
+| Release, 20 s | 89 / 126 |
+| First version, 20 s; again; and for 32 s with faults | 86 / 123; 90 / 134; p50 112 |
+| First version at 1,200 messages/s | 42 / 54 |
+| Cuts 1.5 ms apart per uncertified cut instead of 0.25, pushes 3 ms instead of 0.75, results and feeds 4 ms | 81 / 110 |
+| The same with proposals 2.2 ms apart; 0.7 ms instead of 1.2 | 90 / 120; 101 / 139 |
+| The same with datagrams | 89 / 147 |
+| Cuts 3 ms, pushes 4 ms, polls 100 ms | 82 / 110 |
+
+The guess that removing nine commits would halve the time was wrong here. A commit took 3.8 ms on these disks and had
+already overlapped most of a hop. A hop is three trips, and takes 3.7 ms idle and 7 ms under load, because every packet
+passes a user-space tunnel on a busy machine. What helped was to spend less on the commit, for which a cascade now waits once.
+The intervals of cuts and pushes were kept.
+
+In three regions, the first run took 25 s to spawn 200,000 processes, and had a p99 of 3.8 s. The scheduler's window assumed
+that a result takes under 200 ms, and fell to its minimum. It now scales with the commit latency.
+
+## 1,000 nodes
+
+[Scale](../docs/scale.md) has the set-up. Each row is one run, of 10 to 54 s and without an audit.
+
+| Version | Messages/s | Assignment p50, ms | Settlement p50 / p99, ms | Observation |
+| --- | --- | --- | --- | --- |
+| Release | 60,000 | 50 | 490 / 740 | |
+| First version | 60,000 | 132 | 651 / 9,022 | Settled 40,000/s. Six generations in 7 s, and 63 units suspended. |
+| Cuts 9 ms apart | 20,000 | 42 | 182 / 694 | Each unit spent a tenth of a core, which is what 100 certificates of 51 signatures cost. |
+| The same, and a quarter of the polls | 36,000 | 59 | 179 / 431 | A lane leader's machine was in a round 66% of the time. |
+| Changes 1 to 5 below; cuts and pushes 18 ms apart | 60,000 | 92 | 233 / 542 | Stable |
+| Nice 15 instead of 5, and no rounds on workers | 60,000 | 84 | 212 / 509 | |
+| Instead: cuts 23 ms, pushes 25 ms, blocks 4 ms, proposals 3 ms | 60,000 | 86 | 209 / 1,879 | One stall of 2 s at a generation; its cause was not traced. |
+| Both, with pushes 20 ms, blocks 3.5 ms, proposals 2.5 ms; the 12 s before a fault | 60,000 | | 148 to 183 / 227 to 449 by second | Kept |
+
+The first version collapsed because lane leaders ran out of CPU time. Each is also a replica of 19 other lanes, and at this size
+nearly every message has a proposal of its own, with a signature that all 100 replicas check. A leader that lagged was replaced,
+by the lowest node id and so often by a slow machine or the control lane's leader, and each rollback added load. The changes were
+measured together, so their separate gains are not known:
+
+1. Pushes are checked on workers of low priority, and relays forward them first.
+2. The cut leader sends certificates straight to the lane leaders.
+3. Appointments prefer fast nodes and avoid the control lane's leader.
+4. Uncertified blocks travel as datagrams.
+5. A node with many peers requests fewer acknowledgements of datagrams.
+
+Leaders were still replaced every 3 to 10 s, because they lagged as replicas. That now takes 3 s instead of 350 ms.
+
+In three regions the p50 / p99 was then 1,038 / 4,098 ms, and the busiest unit executed only 55% of its slots early. The limit on forks
+counted a copied chunk once per slot instead of once per fork. That is fixed, and both limits of speculation were doubled.
+
+## Not tried
+
+- A thread of its own for each led lane, or leaders that store only their own lane promptly.
+- Pushes of all lanes at the same instants, which should shorten the wait for a closed cut by about half an interval.
+- A cut leader in the region that is nearest to a quorum.
