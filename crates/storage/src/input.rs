@@ -14,12 +14,12 @@ use veract_protocol::{
 };
 use veract_replication::{Prepared, Replica};
 
-use crate::{cuts::CutInput, leader::MAX_ESCALATIONS_PER_PEER};
+use crate::{cuts::check_packet, leader::MAX_ESCALATIONS_PER_PEER};
 
 /// A packet whose sender's role and signatures are verified.
 pub enum Input {
     Replication(NodeId, Prepared),
-    Cuts(NodeId, CutInput),
+    Cuts(NodeId, veract_protocol::wire::CutPacket),
     Lane(LaneId, LaneInput),
     /// The registry that results from a verified update, if the peer had one.
     Registry(Option<Arc<Registry>>),
@@ -69,7 +69,7 @@ impl Input {
             }
             Packet::Cuts(packet) => {
                 let replica = from.peer.require_role(registry, NodeRole::Storage)?;
-                Self::Cuts(replica, CutInput::from_packet(registry, packet)?)
+                Self::Cuts(replica, check_packet(registry, packet)?)
             }
             Packet::Request { id, request } => {
                 ensure!(lane != LaneId::CUTS, Malformed, "the lane of cuts serves no requests");

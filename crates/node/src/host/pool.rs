@@ -87,10 +87,7 @@ impl Pool {
     }
 
     fn run_tasks(&self) {
-        // Only Linux has a nice value per thread.
-        if cfg!(target_os = "linux") && self.name == "bulk" {
-            _ = rustix::process::nice(LOW_PRIORITY_INCREMENT);
-        }
+        let _own_pool = (self.name == "bulk").then(lower_thread_priority);
         let mut state = self.state.lock();
         loop {
             match state.tasks.pop_front() {
@@ -99,4 +96,13 @@ impl Pool {
             }
         }
     }
+}
+
+/// Returns a pool of only this thread, which keeps its parallel iterators from using others.
+fn lower_thread_priority() -> Option<rayon::ThreadPool> {
+    // Only Linux has a nice value per thread.
+    if cfg!(target_os = "linux") {
+        _ = rustix::process::nice(LOW_PRIORITY_INCREMENT);
+    }
+    rayon::ThreadPoolBuilder::new().num_threads(1).use_current_thread().build().ok()
 }

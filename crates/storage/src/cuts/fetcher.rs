@@ -7,7 +7,7 @@ use veract_protocol::{
 use veract_replication::{Replica, read_batch};
 use veract_store::LaneLog;
 
-use super::{CutLog, PushChecker, input::FetchedBlocks, log::has_head, send_packet};
+use super::{BlockChecker, CutLog, input::FetchedBlocks, log::has_head, send_packet};
 use crate::{Completion, Context, lane::Lane, ledger::Ledger};
 
 /// A replica with fewer deferred cuts asks a leader. One that is further behind spares the leaders.
@@ -102,7 +102,7 @@ impl Fetcher {
         context: &mut Context,
         replica: &Replica,
         log: &CutLog,
-        push_checker: &PushChecker,
+        block_checker: &BlockChecker,
         lanes: &[Lane],
         targets: Vec<Target>,
     ) {
@@ -145,7 +145,7 @@ impl Fetcher {
                 && ledger.last_height() < fetch.target.head.height;
             if std::mem::replace(&mut fetch.pushed_count, pushed_count) != pushed_count
                 || has_enough
-                || push_checker.has_backlog()
+                || block_checker.has_backlog()
                 || !ledger.is_current()
                 || !replica.can_write_blocks(true)
             {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use veract_protocol::{
-    Bytes, Hash, HashedBlock, Height, LaneHead, LaneId, Registry, Result, ensure,
+    Bytes, Error, Hash, HashedBlock, Height, LaneHead, LaneId, Registry, Result, ensure,
     limits::{MAX_BATCH_ITEMS, check_limit},
     merkle::compute_prefix_root,
     wire::CutPacket,
@@ -11,14 +11,13 @@ use veract_protocol::{
 
 use crate::input::verify_scheduler_signatures;
 
-/// A packet whose lanes exist.
-pub enum CutInput {
+/// Blocks that are decoded, and signed by their schedulers.
+pub enum CheckedBlocks {
+    Pushed(LaneId, Vec<Arc<HashedBlock>>),
     Fetched(FetchedBlocks),
-    /// Any other packet.
-    Packet(CutPacket),
 }
 
-/// Consecutive blocks that are signed by their schedulers, and proven to be under `head`.
+/// Consecutive blocks that are proven to be under `head`.
 pub struct FetchedBlocks {
     pub head: LaneHead,
     pub first_height: Height,
@@ -28,29 +27,33 @@ pub struct FetchedBlocks {
     pub prefix_root: Hash,
 }
 
-impl CutInput {
+/// Checks that the lanes of `packet` exist, and that it lists no unknown node.
+pub fn check_packet(registry: &Registry, mut packet: CutPacket) -> Result<CutPacket> {
+    let lane_count = registry.parameters().lane_count;
+    let check_lane = |lane: LaneId| check_limit("lane", lane.0, lane_count - 1);
+    match &packet {
+        CutPacket::Push { lane, .. } | CutPacket::Holding { lane, .. } => check_lane(*lane)?,
+        CutPacket::Fetch { head, .. } | CutPacket::Fetched { head, .. } => check_lane(head.lane)?,
+        CutPacket::Certified(certificate) => check_lane(certificate.head().lane)?,
+        CutPacket::Report(report) => check_lane(report.head.lane)?,
+        CutPacket::Tails(tails) => ensure!(
+            tails.iter().map(|tail| tail.head.lane).eq(registry.parameters().lanes()),
+            Malformed,
+            "expected one tail for each of {lane_count} lanes"
+        ),
+        CutPacket::Followers { .. } | CutPacket::RequestTails => {}
+    }
+    if let CutPacket::Push { forward_to, .. } = &mut packet {
+        forward_to.retain(|node| registry.get_node(*node).is_ok());
+    }
+    Ok(packet)
+}
+
+impl CheckedBlocks {
     pub fn from_packet(registry: &Registry, packet: CutPacket) -> Result<Self> {
-        let lane_count = registry.parameters().lane_count;
-        let check_lane = |lane: LaneId| check_limit("lane", lane.0, lane_count - 1);
-        match &packet {
-            CutPacket::Push { lane, .. } | CutPacket::Holding { lane, .. } => check_lane(*lane)?,
-            CutPacket::Fetch { head, .. } | CutPacket::Fetched { head, .. } => {
-                check_lane(head.lane)?
-            }
-            CutPacket::Certified(certificate) => check_lane(certificate.head().lane)?,
-            CutPacket::Report(report) => check_lane(report.head.lane)?,
-            CutPacket::Tails(tails) => ensure!(
-                tails.iter().map(|tail| tail.head.lane).eq(registry.parameters().lanes()),
-                Malformed,
-                "expected one tail for each of {lane_count} lanes"
-            ),
-            CutPacket::Followers { .. } | CutPacket::RequestTails => {}
-        }
         Ok(match packet {
-            CutPacket::Push { lane, blocks, mut forward_to } => {
-                forward_to.retain(|node| registry.get_node(*node).is_ok());
-                check_limit("block count", blocks.len(), MAX_BATCH_ITEMS)?;
-                Self::Packet(CutPacket::Push { lane, blocks, forward_to })
+            CutPacket::Push { lane, blocks, .. } => {
+                Self::Pushed(lane, decode_blocks(registry, lane, blocks)?)
             }
             CutPacket::Fetched { head, first_height, blocks, path } => {
                 let blocks = decode_blocks(registry, head.lane, blocks)?;
@@ -61,12 +64,12 @@ impl CutInput {
                 let prefix_root = compute_prefix_root(first_height.saturating_sub(1), &path);
                 Self::Fetched(FetchedBlocks { head, first_height, blocks, prefix_root })
             }
-            packet => Self::Packet(packet),
+            _ => return Err(Error::Malformed("the packet has no blocks".to_owned())),
         })
     }
 }
 
-pub fn decode_blocks(
+fn decode_blocks(
     registry: &Registry,
     lane: LaneId,
     encodings: Vec<Bytes>,

@@ -5,22 +5,21 @@
 
 mod adoption;
 mod appointments;
+mod block_checker;
 mod fetcher;
 mod input;
 mod log;
 mod proposer;
-mod push_checker;
 mod pusher;
 
 use std::{collections::BTreeSet, sync::Arc};
 
 pub use adoption::seed_cut_log;
+use block_checker::BlockChecker;
 use fetcher::{Fetcher, Target};
-pub use input::CutInput;
+pub use input::{CheckedBlocks, check_packet};
 pub use log::CutLog;
 use proposer::Proposer;
-pub use push_checker::CheckedPushes;
-use push_checker::PushChecker;
 pub use pusher::HEAVY_BLOCK_BYTES;
 use pusher::Pusher;
 use veract_machine::{Address, Instant};
@@ -39,7 +38,7 @@ const LEADERLESS_TIMEOUT: u64 = 600 * MILLISECOND;
 pub struct Cuts {
     pub log: CutLog,
     pub fetcher: Fetcher,
-    push_checker: PushChecker,
+    block_checker: BlockChecker,
     /// Present while this node leads the lane of cuts.
     proposer: Option<Proposer>,
     /// Indexed by lane; present while this node leads that lane in a certified generation.
@@ -60,7 +59,7 @@ impl Cuts {
         Self {
             log,
             fetcher: Fetcher::new(lane_count),
-            push_checker: PushChecker::default(),
+            block_checker: BlockChecker::default(),
             proposer: None,
             pushers: (0..lane_count).map(|_| None).collect(),
             started_generation: 0,
@@ -69,22 +68,26 @@ impl Cuts {
         }
     }
 
-    pub fn handle_input(
+    pub fn handle_packet(
         &mut self,
         context: &mut Context,
         replica: &Replica,
         lanes: &mut [Lane],
         from: NodeId,
-        input: CutInput,
+        packet: CutPacket,
     ) {
         self.disconnected.remove(&from);
-        match input {
-            CutInput::Packet(CutPacket::Push { lane, blocks, forward_to }) => {
+        match packet {
+            CutPacket::Push { lane, blocks, forward_to } => {
                 forward_blocks(context, lane, &blocks, forward_to);
-                self.push_checker.add_push(lane, blocks);
+                self.block_checker.add_packet(CutPacket::Push {
+                    lane,
+                    blocks,
+                    forward_to: Vec::new(),
+                });
             }
             // A follower trusts its leader's certificates too. Every reader verifies them.
-            CutInput::Packet(CutPacket::Certified(certificate)) => {
+            CutPacket::Certified(certificate) => {
                 let head = certificate.head();
                 let (lane, pusher) =
                     (&mut lanes[usize::from(head.lane.0)], &self.pushers[usize::from(head.lane.0)]);
@@ -96,24 +99,22 @@ impl Cuts {
                     lane.set_certificate(certificate);
                 }
             }
-            CutInput::Fetched(fetched) => {
-                self.fetcher.add_blocks(context, &self.log, lanes, fetched)
-            }
-            CutInput::Packet(CutPacket::Fetch { head, first_height }) => {
+            CutPacket::Fetched { .. } => self.block_checker.add_packet(packet),
+            CutPacket::Fetch { head, first_height } => {
                 let log = lanes[usize::from(head.lane.0)].ledger.log.clone();
                 self.fetcher.serve_request(context, from, log, head, first_height);
             }
-            CutInput::Packet(CutPacket::RequestTails) => {
+            CutPacket::RequestTails => {
                 if let Some(tails) = adoption::read_tails(lanes) {
                     send_packet(context, from, CutPacket::Tails(tails));
                 }
             }
-            CutInput::Packet(CutPacket::Followers { nodes, relay_count }) => {
+            CutPacket::Followers { nodes, relay_count } => {
                 for pusher in self.pushers.iter_mut().flatten() {
                     pusher.set_followers(replica, &nodes, relay_count.into());
                 }
             }
-            CutInput::Packet(packet) => {
+            packet => {
                 if let Some(proposer) = &mut self.proposer {
                     proposer.handle_packet(context, replica, from, packet);
                 }
@@ -121,10 +122,22 @@ impl Cuts {
         }
     }
 
-    pub fn add_pushed_blocks(&mut self, lanes: &mut [Lane], pushes: CheckedPushes) {
-        self.push_checker.finish_task();
-        for (lane, blocks) in pushes {
-            self.log.add_blocks(&mut lanes[usize::from(lane.0)].ledger, blocks);
+    pub fn add_checked_blocks(
+        &mut self,
+        context: &mut Context,
+        lanes: &mut [Lane],
+        batches: Vec<CheckedBlocks>,
+    ) {
+        self.block_checker.finish_task();
+        for batch in batches {
+            match batch {
+                CheckedBlocks::Pushed(lane, blocks) => {
+                    self.log.add_blocks(&mut lanes[usize::from(lane.0)].ledger, blocks)
+                }
+                CheckedBlocks::Fetched(fetched) => {
+                    self.fetcher.add_blocks(context, &self.log, lanes, fetched)
+                }
+            }
         }
     }
 
@@ -228,7 +241,7 @@ impl Cuts {
 
     /// Requests the blocks that pushes have not supplied, and reports the large ones that they have.
     pub fn exchange_blocks(&mut self, context: &mut Context, replica: &Replica, lanes: &[Lane]) {
-        self.push_checker.start_tasks(context, replica.is_wide());
+        self.block_checker.start_tasks(context, replica.is_wide());
         for packet in self.log.take_holdings() {
             if let Some(leader) = replica.get_leader().filter(|_| self.proposer.is_none()) {
                 send_packet(context, leader, packet);
@@ -244,7 +257,7 @@ impl Cuts {
             context,
             replica,
             &self.log,
-            &self.push_checker,
+            &self.block_checker,
             lanes,
             targets,
         );

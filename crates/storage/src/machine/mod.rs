@@ -17,7 +17,7 @@ use self::maintenance::report_background_error;
 use crate::{
     Context, Input,
     conviction_checker::ConvictionChecker,
-    cuts::{CheckedPushes, CutLog, Cuts, seed_cut_log},
+    cuts::{CheckedBlocks, CutLog, Cuts, seed_cut_log},
     input::LaneInput,
     jobs::{Caller, Step},
     lane::{Lane, ReplicaState},
@@ -28,7 +28,7 @@ pub enum Completion {
     Replication(veract_replication::Completion),
     Job { lane: LaneId, kind: TaskKind, caller: Caller, step: Result<Step> },
     BlocksRead(NodeId, CutPacket),
-    PushesChecked(CheckedPushes),
+    BlocksChecked(Vec<CheckedBlocks>),
     ConvictionChecked(Conviction, Result<()>),
     Maintenance(veract_store::Result<()>),
     Snapshot(veract_store::Result<()>),
@@ -220,7 +220,7 @@ impl Machine for StorageMachine {
             }
             Input::Cuts(node, input) => {
                 if let Lanes { lanes, cuts: Some(cuts) } = &mut self.committed {
-                    cuts.handle_input(context, &self.replica, lanes, node, input);
+                    cuts.handle_packet(context, &self.replica, lanes, node, input);
                 }
             }
             Input::Lane(lane, input) => self.handle_lane_input(context, from, lane, input),
@@ -248,9 +248,9 @@ impl Machine for StorageMachine {
                     cuts.fetcher.finish_read(context, requester, answer);
                 }
             }
-            Completion::PushesChecked(pushes) => {
+            Completion::BlocksChecked(batches) => {
                 if let Lanes { lanes, cuts: Some(cuts) } = &mut self.committed {
-                    cuts.add_pushed_blocks(lanes, pushes);
+                    cuts.add_checked_blocks(context, lanes, batches);
                 }
             }
             Completion::ConvictionChecked(conviction, result) => {
