@@ -155,8 +155,10 @@ impl Subscription {
         let previous_leader = self.tracker.get_leader();
         let hinted_leader = self.tracker.handle_hint(replica, status.leader);
         // A new leader announces itself before it has any subscription.
-        let new_leader =
-            self.tracker.get_leader().filter(|leader| Some(*leader) != previous_leader);
+        let new_leader = self
+            .tracker
+            .get_leader()
+            .filter(|leader| Some(*leader) != previous_leader && self.tracker.admit_redirect());
         if let Some(leader) = hinted_leader.or(new_leader) {
             self.send_renewal(context, leader);
         }

@@ -147,7 +147,7 @@ impl Executor {
         }
     }
 
-    /// Adds the fuel that it uses to `cost`, and does nothing once that has reached the budget.
+    /// Adds the fuel that it uses to `cost`, and leaves `entry` waiting once that has reached the budget.
     fn speculate_on_entry(
         &mut self,
         now: Instant,
@@ -155,14 +155,14 @@ impl Executor {
         entry: &HashedEntry,
         cost: &mut u64,
     ) {
-        if *cost >= FLUSH_FUEL {
-            return;
-        }
         let Some(&key) = self.keys.get(&entry.process()) else { return };
         let record = &self.records[key];
         if record.is_slow || self.is_throttled(record) || !self.is_unrestricted(now, record, entry)
         {
             return;
+        }
+        if *cost >= FLUSH_FUEL {
+            return self.waiting_entries.push_back((premise, entry.clone()));
         }
         if self.records[key].drop_void_forks(premise.generation, entry) {
             self.io.count("compute_discarded_speculations", 1);

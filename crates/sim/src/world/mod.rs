@@ -57,6 +57,8 @@ pub struct World {
     pub counters: Counters,
     /// If present, collects the sender, receiver and packet of every send.
     pub recorded_packets: Option<Vec<(Address, Address, Packet)>>,
+    /// Adds to the delay of every fsync.
+    pub extra_sync_delay: u64,
     pub(crate) now: Instant,
     pub(crate) layout: Layout,
     pub(crate) nodes: BTreeMap<NodeId, Node>,
@@ -82,6 +84,7 @@ impl World {
             client: Client::default(),
             counters: Counters::new(),
             recorded_packets: None,
+            extra_sync_delay: 0,
             now: 0,
             layout,
             nodes: BTreeMap::new(),

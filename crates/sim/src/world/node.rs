@@ -334,9 +334,15 @@ impl World {
                         );
                     }
                 }
-                Effect::Spawn(_, task) => {
-                    let time =
-                        self.draw_time(self.layout.task_delay + self.nodes[&id].extra_task_delay);
+                Effect::Spawn(kind, task) => {
+                    let sync_delay = if matches!(kind, veract_machine::TaskKind::Sync) {
+                        self.extra_sync_delay
+                    } else {
+                        0
+                    };
+                    let time = self.draw_time(
+                        self.layout.task_delay + self.nodes[&id].extra_task_delay + sync_delay,
+                    );
                     self.schedule_lane_event(time, id, lane, LaneEvent::Task(task));
                 }
                 Effect::PublishRegistry(registry) => {

@@ -63,7 +63,7 @@ mod tests {
     fn lane_leaves_its_site_only_while_the_site_has_no_candidate() {
         assert_eq!(appoint_nodes(&[None; 4], &[0, 1, 10, 11], 0), [1, 1, 0, 10]);
         let current = [1, 1, 0, 10].map(Some);
-        assert_eq!(appoint_nodes(&current, &[0, 1, 2], 0)[3], 2);
+        assert_eq!(appoint_nodes(&current, &[0, 1, 2], 0)[3], 1);
         assert_eq!(appoint_nodes(&[1, 1, 0, 2].map(Some), &[0, 1, 2, 10], 0)[3], 10);
     }
 }

@@ -2,7 +2,7 @@
 
 use veract_machine::{Instant, TaskKind};
 use veract_protocol::{
-    Height, LaneHead, MILLISECOND, NodeId, Result, SECOND, ensure, wire::CutPacket,
+    Appointment, Height, LaneHead, MILLISECOND, NodeId, Result, SECOND, ensure, wire::CutPacket,
 };
 use veract_replication::{Replica, read_batch};
 use veract_store::LaneLog;
@@ -64,6 +64,8 @@ pub struct Fetcher {
     fetches: Vec<Option<Fetch>>,
     /// The Raft term and the generation, within which a target stays valid.
     epoch: (u64, u64),
+    /// Those of the latest cut that this node has seen.
+    pub lane_leaders: Vec<Appointment>,
     read_count: usize,
     fetched_bytes: usize,
 }
@@ -71,7 +73,7 @@ pub struct Fetcher {
 impl Fetcher {
     pub fn new(lane_count: usize) -> Self {
         let fetches = (0..lane_count).map(|_| None).collect();
-        Self { fetches, epoch: (0, 0), read_count: 0, fetched_bytes: 0 }
+        Self { fetches, epoch: (0, 0), lane_leaders: Vec::new(), read_count: 0, fetched_bytes: 0 }
     }
 
     pub fn set_epoch(&mut self, epoch: (u64, u64)) {
@@ -151,7 +153,7 @@ impl Fetcher {
             {
                 fetch.request_at = now + PUSH_TIMEOUT;
             } else {
-                fetch.send_request(context, replica, ledger);
+                fetch.send_request(context, replica, ledger, &self.lane_leaders);
             }
         }
     }
@@ -239,9 +241,15 @@ impl Fetch {
         self.failure_count += 1;
     }
 
-    fn send_request(&mut self, context: &mut Context, replica: &Replica, ledger: &Ledger) {
+    fn send_request(
+        &mut self,
+        context: &mut Context,
+        replica: &Replica,
+        ledger: &Ledger,
+        lane_leaders: &[Appointment],
+    ) {
         self.failure_count += u32::from(self.source.is_some());
-        self.source = self.select_source(replica);
+        self.source = self.select_source(replica, lane_leaders);
         let timeout = MIN_REQUEST_TIMEOUT << (self.failure_count / 2).min(8);
         self.request_at = context.now + timeout.min(MAX_REQUEST_TIMEOUT);
         let head = self.target.head;
@@ -253,20 +261,34 @@ impl Fetch {
         }
     }
 
-    /// Alternates between the cut leader and the others, which differ by node and by lane.
-    fn select_source(&self, replica: &Replica) -> Option<NodeId> {
+    /// Alternates between the cut leader and the others, which differ by node and by lane. A replica
+    /// that is far behind on a wide tier asks no leader, because each hop waits for their links.
+    fn select_source(&self, replica: &Replica, lane_leaders: &[Appointment]) -> Option<NodeId> {
         let node = replica.get_appointment().node;
+        let spares_leaders = replica.is_wide() && self.target.source.is_none();
         let preferred = match self.failure_count {
+            _ if spares_leaders => None,
             0 => self.target.source,
             count if count % 2 == 1 => replica.get_leader(),
             _ => None,
         };
         preferred.filter(|source| *source != node).or_else(|| {
-            let others = Vec::from_iter(replica.members().filter(|other| *other != node));
+            let is_leader = |other: NodeId| {
+                replica.get_leader() == Some(other)
+                    || lane_leaders.iter().any(|leader| leader.node == other)
+            };
+            let mut others = Vec::from_iter(replica.members().filter(|other| *other != node));
+            if spares_leaders && 2 * lane_leaders.len() + 2 < others.len() {
+                others.retain(|other| !is_leader(*other));
+            }
             let offset = usize::from(node.0) + usize::from(self.target.head.lane.0);
             // A cut leader has no leader to alternate with, so it counts every failure.
             let divisor =
-                if replica.get_leader().is_some_and(|leader| leader != node) { 2 } else { 1 };
+                if !spares_leaders && replica.get_leader().is_some_and(|leader| leader != node) {
+                    2
+                } else {
+                    1
+                };
             let index =
                 (offset + self.failure_count as usize / divisor).checked_rem(others.len())?;
             Some(others[index])

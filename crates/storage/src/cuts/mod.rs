@@ -271,7 +271,7 @@ impl Cuts {
 
     /// Returns the heads that the log already has, if a damaged disk lacks their blocks, and
     /// otherwise those of the deferred cuts.
-    fn list_follower_targets(&self, replica: &Replica, lanes: &[Lane]) -> Vec<Target> {
+    fn list_follower_targets(&mut self, replica: &Replica, lanes: &[Lane]) -> Vec<Target> {
         let parse_cut = |block: &Arc<HashedBlock>| {
             Some((block.height(), Cut::from_block(block, lanes.len()).ok()??))
         };
@@ -288,7 +288,9 @@ impl Cuts {
         }
         let (last_height, last) =
             replica.deferred_blocks().rev().find_map(parse_cut).expect("the first is a cut");
-        let is_recent = last_height - first_height < fetcher::MAX_RECENT_CUTS;
+        self.fetcher.lane_leaders.clone_from(&last.generation.leaders);
+        let latest_height = last_height.max(replica.get_announced_height());
+        let is_recent = latest_height - first_height < fetcher::MAX_RECENT_CUTS;
         let is_same_generation =
             self.log.last().is_some_and(|cut| cut.generation == last.generation);
         let build_target = |(index, head): (usize, &_)| Target {

@@ -1,15 +1,14 @@
 //! One of three replicas starts with a block that no honest leader admitted.
 
-use veract_machine::{Address, Machine};
+use veract_machine::Peer;
 use veract_protocol::{
     testing::{TestNetwork, build_genesis, derive_key},
     *,
 };
-use veract_storage::StorageMachine;
 use veract_verifier::{FraudProof, Proof, ProofFile};
 
 use crate::{
-    harness::{LANE, build_store},
+    harness::{Harness, LANE, build_store},
     premises::TwoLanes,
     replicas::run_replicas,
 };
@@ -39,6 +38,29 @@ fn is_last_block_certified(honest: &TestNetwork, network: &TestNetwork, lane: La
     })
 }
 
+/// Pushes the next block of the running generation to a replica.
+fn is_pushed_block_stored(is_altered: bool) -> bool {
+    let (mut network, process) = crate::harness::build_network();
+    let mut harness = Harness::new(&mut network, LANE);
+    network.generation = network.lanes[&LANE].last().unwrap().metadata.term;
+    network.time = network.lanes[&LANE].last().unwrap().metadata.time;
+    let message = network.sign_message(&derive_key("client"), process, b"");
+    let entry = network.build_entry(message.into());
+    let mut proposal = network.build_proposal(vec![entry]);
+    let mut entry = proposal.entries.remove(0).into_entry();
+    entry.timestamp += u64::from(is_altered);
+    proposal.entries.push(HashedEntry::new(entry));
+    network.append_proposal(proposal);
+    let block = network.lanes[&LANE].last().unwrap();
+    let blocks = vec![block.bytes().clone()];
+    let push = wire::CutPacket::Push { lane: LANE, blocks, forward_to: Vec::new() };
+    harness.lane = LaneId::CUTS;
+    let sender = Peer::Node(network.registry.get_replicas(LANE)[0]);
+    harness.send_packet(sender, wire::Packet::Cuts(push)).unwrap();
+    harness.run_for(5 * MILLISECOND);
+    harness.store.open_lane(LANE).read_block_hash(block.height()) == Ok(block.hash())
+}
+
 #[test]
 fn entry_that_no_scheduler_signed_is_never_certified() {
     for (replication_factor, is_altered) in
@@ -53,16 +75,7 @@ fn entry_that_no_scheduler_signed_is_never_certified() {
         assert_eq!(is_last_block_certified(&honest, &network, LANE), !is_altered);
         if replication_factor.is_none() {
             // The replicas above fetch the block. A lane leader would push it.
-            let blocks = vec![network.lanes[&LANE].last().unwrap().bytes().clone()];
-            let push = wire::CutPacket::Push { lane: LANE, blocks, forward_to: Vec::new() };
-            let from = Address::for_node(network.registry.get_replicas(LANE)[0], LaneId::CUTS);
-            let input = StorageMachine::prepare(
-                &network.registry,
-                LaneId::CUTS,
-                from,
-                wire::Packet::Cuts(push),
-            );
-            assert_eq!(input.is_ok(), !is_altered);
+            assert_eq!(is_pushed_block_stored(is_altered), !is_altered);
         }
     }
 }
