@@ -361,7 +361,8 @@ impl Proposer {
         let is_in_site = |lane, node| {
             registry.get_lane_site(lane).is_none_or(|site| registry.get_site(node) == Some(site))
         };
-        let cut_leader = replica.get_appointment().node;
+        // Only on a wide tier is the cut leader's work worth a rollback.
+        let cut_leader = (replica.get_appointment().node, replica.is_wide().into());
         let leaders = appoint_leaders(&current, &candidates, cut_leader, is_in_site);
         let moved = (0..lane_count).filter(|index| current[*index] != Some(leaders[*index].node));
         let get_since = |index| (index, self.outranked_since.get(&index).copied().unwrap_or(now));
