@@ -20,7 +20,7 @@ use std::sync::Arc;
 use borsh::BorshSerialize;
 pub use gate::is_restart_quorum;
 pub use log::read_batch;
-pub use replica::{Completion, Replica, compute_transmission_time};
+pub use replica::{Completion, MAX_NARROW_REPLICAS, Replica, compute_transmission_time};
 pub use status::{GateStatus, Status};
 use veract_protocol::{HashedBlock, Height, Result, encode, hash_object};
 pub use wire::Prepared;

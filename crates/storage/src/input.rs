@@ -10,16 +10,20 @@ use veract_protocol::{
     ensure,
     limits::{MAX_BATCH_ITEMS, MAX_BLOB_BYTES, MAX_MODULE_BYTES, MAX_PROPOSAL_BYTES, check_limit},
     policy::MeterReading,
-    wire::{Packet, Penalty, Request, Response},
+    wire::{CutPacket, Packet, Penalty, Request, Response},
 };
-use veract_replication::{Prepared, Replica};
+use veract_replication::{MAX_NARROW_REPLICAS, Prepared, Replica};
 
-use crate::{cuts::check_packet, leader::MAX_ESCALATIONS_PER_PEER};
+use crate::{
+    cuts::{CheckedBlocks, check_packet, has_only_blocks},
+    leader::MAX_ESCALATIONS_PER_PEER,
+};
 
 /// A packet whose sender's role and signatures are verified.
 pub enum Input {
     Replication(NodeId, Prepared),
-    Cuts(NodeId, veract_protocol::wire::CutPacket),
+    Cuts(NodeId, CutPacket),
+    Blocks(CheckedBlocks),
     Lane(LaneId, LaneInput),
     /// The registry that results from a verified update, if the peer had one.
     Registry(Option<Arc<Registry>>),
@@ -69,7 +73,14 @@ impl Input {
             }
             Packet::Cuts(packet) => {
                 let replica = from.peer.require_role(registry, NodeRole::Storage)?;
-                Self::Cuts(replica, check_packet(registry, packet)?)
+                let is_wide = registry.get_replicas(LaneId::CUTS).len() > MAX_NARROW_REPLICAS;
+                match check_packet(registry, packet)? {
+                    // Every cut would otherwise wait for a worker of the cut leader.
+                    packet if !is_wide && has_only_blocks(&packet) => {
+                        Self::Blocks(CheckedBlocks::from_packet(registry, packet)?)
+                    }
+                    packet => Self::Cuts(replica, packet),
+                }
             }
             Packet::Request { id, request } => {
                 ensure!(lane != LaneId::CUTS, Malformed, "the lane of cuts serves no requests");

@@ -27,6 +27,7 @@ use veract_protocol::{Certificate, Height, Identity, LaneId, NodeId, NodeRole, R
 use veract_store::{Store, StoreError};
 
 pub use self::progress::compute_transmission_time;
+pub use self::relay::MAX_NARROW_REPLICAS;
 use self::{
     balancing::Balancer,
     durability::{Metadata, Output},

@@ -22,6 +22,8 @@ use crate::{
 
 /// An append to fewer followers is sent directly.
 const MIN_RELAYED_RECIPIENTS: usize = 32;
+/// A lane with more replicas is wide.
+pub const MAX_NARROW_REPLICAS: usize = MIN_RELAYED_RECIPIENTS;
 /// A follower with more unacknowledged blocks may be cut off from its relay.
 const MAX_RELAYED_LAG: u64 = 24;
 /// The followers that are not deferred, as a percentage of a quorum.
@@ -71,7 +73,7 @@ fn send_enclosed<C>(
 impl Replica {
     /// Whether the lane has enough followers for relays.
     pub fn is_wide(&self) -> bool {
-        self.membership.replicas.len() > MIN_RELAYED_RECIPIENTS
+        self.membership.replicas.len() > MAX_NARROW_REPLICAS
     }
 
     pub fn get_relay_group(&self, node: NodeId) -> Option<RelayGroup> {

@@ -1,4 +1,4 @@
-//! Decodes pushed and fetched blocks, and verifies their signatures, on workers.
+//! Decodes the pushed and fetched blocks of a wide tier, and verifies their signatures, on workers.
 //!
 //! That is most of a replica's CPU time. On the threads of its connections, it would delay each hop
 //! at a lane leader, and make the control lane's leader take working nodes for silent.
@@ -45,9 +45,8 @@ impl BlockChecker {
         !self.queue.is_empty()
     }
 
-    /// The tasks have low priority on a wide tier, whose quorum does not need the lane leaders.
-    pub fn start_tasks(&mut self, context: &mut Context, is_wide: bool) {
-        let kind = if is_wide { TaskKind::Bulk } else { TaskKind::Compute };
+    /// The tasks have low priority, because the quorum of a wide tier does not need the lane leaders.
+    pub fn start_tasks(&mut self, context: &mut Context) {
         while self.task_count < MAX_CONCURRENT_TASKS && !self.queue.is_empty() {
             let (mut packets, initial_bytes) = (Vec::new(), self.queued_bytes);
             while initial_bytes - self.queued_bytes < TASK_BYTES
@@ -62,7 +61,7 @@ impl BlockChecker {
                 let blocks = CheckedBlocks::from_packet(&registry, packet);
                 blocks.inspect_err(|error| tracing::debug!(%error, "refused blocks")).ok()
             };
-            context.spawn(kind, || {
+            context.spawn(TaskKind::Bulk, || {
                 Completion::BlocksChecked(packets.into_iter().filter_map(check_packet).collect())
             });
         }

@@ -49,6 +49,14 @@ pub fn check_packet(registry: &Registry, mut packet: CutPacket) -> Result<CutPac
     Ok(packet)
 }
 
+/// Whether `packet` carries blocks that the receiver need not pass on.
+pub fn has_only_blocks(packet: &CutPacket) -> bool {
+    match packet {
+        CutPacket::Push { forward_to, .. } => forward_to.is_empty(),
+        _ => matches!(packet, CutPacket::Fetched { .. }),
+    }
+}
+
 impl CheckedBlocks {
     pub fn from_packet(registry: &Registry, packet: CutPacket) -> Result<Self> {
         Ok(match packet {

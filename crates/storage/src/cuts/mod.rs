@@ -17,7 +17,7 @@ use std::{collections::BTreeSet, sync::Arc};
 pub use adoption::seed_cut_log;
 use block_checker::BlockChecker;
 use fetcher::{Fetcher, Target};
-pub use input::{CheckedBlocks, check_packet};
+pub use input::{CheckedBlocks, check_packet, has_only_blocks};
 pub use log::CutLog;
 use proposer::Proposer;
 pub use pusher::HEAVY_BLOCK_BYTES;
@@ -38,7 +38,7 @@ const LEADERLESS_TIMEOUT: u64 = 600 * MILLISECOND;
 pub struct Cuts {
     pub log: CutLog,
     pub fetcher: Fetcher,
-    block_checker: BlockChecker,
+    pub block_checker: BlockChecker,
     /// Present while this node leads the lane of cuts.
     proposer: Option<Proposer>,
     /// Indexed by lane; present while this node leads that lane in a certified generation.
@@ -128,7 +128,6 @@ impl Cuts {
         lanes: &mut [Lane],
         batches: Vec<CheckedBlocks>,
     ) {
-        self.block_checker.finish_task();
         for batch in batches {
             match batch {
                 CheckedBlocks::Pushed(lane, blocks) => {
@@ -241,7 +240,7 @@ impl Cuts {
 
     /// Requests the blocks that pushes have not supplied, and reports the large ones that they have.
     pub fn exchange_blocks(&mut self, context: &mut Context, replica: &Replica, lanes: &[Lane]) {
-        self.block_checker.start_tasks(context, replica.is_wide());
+        self.block_checker.start_tasks(context);
         for packet in self.log.take_holdings() {
             if let Some(leader) = replica.get_leader().filter(|_| self.proposer.is_none()) {
                 send_packet(context, leader, packet);

@@ -223,6 +223,11 @@ impl Machine for StorageMachine {
                     cuts.handle_packet(context, &self.replica, lanes, node, input);
                 }
             }
+            Input::Blocks(blocks) => {
+                if let Lanes { lanes, cuts: Some(cuts) } = &mut self.committed {
+                    cuts.add_checked_blocks(context, lanes, vec![blocks]);
+                }
+            }
             Input::Lane(lane, input) => self.handle_lane_input(context, from, lane, input),
             Input::Registry(registry) => {
                 registry.into_iter().for_each(|registry| context.publish_registry(registry))
@@ -250,6 +255,7 @@ impl Machine for StorageMachine {
             }
             Completion::BlocksChecked(batches) => {
                 if let Lanes { lanes, cuts: Some(cuts) } = &mut self.committed {
+                    cuts.block_checker.finish_task();
                     cuts.add_checked_blocks(context, lanes, batches);
                 }
             }
