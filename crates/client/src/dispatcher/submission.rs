@@ -225,6 +225,11 @@ impl Submission {
         }
         let detail = match (routing_error, &self.rejection) {
             (Some(error), _) => error.to_owned(),
+            // The scheduler also counts its uncertified proposals, whose slots can be bound again.
+            (None, Some(Error::DuplicateMessage { .. })) => {
+                "the scheduler claims to have proposed the message, but no certificate was found"
+                    .to_owned()
+            }
             (None, Some(rejection)) => format!("the scheduler's last answer was: {rejection}"),
             (None, None) => "the scheduler did not respond".to_owned(),
         };

@@ -89,6 +89,17 @@ async fn unconfirmed_rejection_is_an_unknown_outcome_and_is_retried_with_backoff
 }
 
 #[tokio::test]
+async fn unknown_outcome_names_no_uncertified_slot() {
+    let (network, client) = MockNetwork::start();
+    network.update(|model| {
+        model.behavior = SchedulerBehavior::Reject(Error::DuplicateMessage { slot: 99 })
+    });
+    let error = client.with_timeout(SHORT_TIMEOUT).submit(sign_tree(&client, 1)).await.unwrap_err();
+    let ClientError::OutcomeUnknown { cause, .. } = error else { panic!("{error}") };
+    assert!(cause.contains("no certificate") && !cause.contains("slot 99"), "{cause}");
+}
+
+#[tokio::test]
 async fn true_rejections_are_confirmed() {
     let (network, client) = MockNetwork::start();
     let mut forged = sign_tree(&client, 1);
