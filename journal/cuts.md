@@ -95,7 +95,35 @@ measured together, so their separate gains are not known:
 Leaders were still replaced every 3 to 10 s, because they lagged as replicas. That now takes 3 s instead of 350 ms.
 
 In three regions the p50 / p99 was then 1,038 / 4,098 ms, and the busiest unit executed only 55% of its slots early. The limit on forks
-counted a copied chunk once per slot instead of once per fork. That is fixed, and both limits of speculation were doubled.
+counted a copied chunk once per slot instead of once per fork. Fixing that, and doubling both limits of speculation, was a wrong
+guess: the share stayed at 57%. A unit dropped the waiting entries beyond one round's fuel, so a hot process that had fallen behind
+never returned to speculation. With those entries kept, the share on 14 nodes rose from 95% to 100%, and the run
+from 1,471 / 3,811 to 644 / 967 ms; lane leaders in their sites and the scheduler's window changed too.
+
+| Later version, on other hosts; 25 s | Settlement p50 / p99, ms | Observation |
+| --- | --- | --- |
+| `569bfb2`, audited | 266 / 2,056 | The control lane's leader was slow and fetched blocks. It checked them on the threads of its connections, missed heartbeats, and suspended working units four times. |
+| Release | 582 / 8,807 | Not traced |
+| `569bfb2` again | 226 / 586 | |
+| Fetched blocks are checked on workers too (`274774b`), audited | 190 / 452 | No generation under load |
+
+Workers also checked a narrow tier's blocks at first. The simulator then showed that a cut leader with slow workers stalls every
+cut, so they do that only on a wide tier, where that weakness remains.
+
+## Failures
+
+[Scale](../docs/scale.md#failures) has the figures. The plot shows the worst generator.
+
+![Settlement p99 by second](cuts-failures.svg)
+
+| Run | Events, by second |
+| --- | --- |
+| All faults | 8: the cut leader is killed. 15: a lane leader is paused. 22: the hot scheduler is killed. 29: a tenth is killed. 41: all restart. |
+| A tenth, with catch-up from followers only | 15: killed. 27: restarted. |
+| 14 nodes in three regions | 7: one is cut off. 19: it returns. |
+
+An earlier run of all faults, with the pacing that was kept, peaked at 474, 895, 1,422, 2,607 and 4,450 ms. So the gain of sparing the
+leaders, from 13.5 to 4.8 s, is within the difference between runs.
 
 ## Not tried
 

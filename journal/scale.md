@@ -117,3 +117,71 @@ On paper, for 4,000 schedulers, 5,000 compute units, 1,000 storage nodes and 600
    rate that saturated a leader here, and it has 1,000 replicas under either setting.
 
 Node and shard ids have 16 bits, which suffices.
+
+## The figures of release 0.1.0
+
+### Set-up
+
+| Item | Value |
+| --- | --- |
+| Storage | 100 nodes, each on its own 4-core AMD EPYC virtual machine; a synchronous 4 KiB write takes 0.2 to 0.4 ms |
+| Schedulers and compute units | 400 and 500, with 4 and 5 on each of 100 such machines |
+| Load | `veract bench market` on 16 more machines; the audits and disputes ran on 8 cores |
+| Round trip | 2 to 3 ms idle |
+| Build | Release, at commit `3c8743b`, with `send_datagrams = true` |
+| Rows marked † | An earlier build (`851c54e` plus the [first round of changes](#changes)), without datagrams or link-time optimization, and 20 or 21 generators at 1,000 nodes |
+
+Traffic passes through user-space tunnels, which cost about 100 µs of a machine's CPU time per packet.
+Hosts are shared, and their speed varies by a factor of two. Each figure is from one run. A p50 is the median
+generator's and a p99 the worst generator's. Both include the first seconds, in which connections open.
+
+```sh
+veract network init inventory.toml --out network    # then start the nodes: see operations.md
+veract bench market --network network/network.toml --processes 200000 --rate 60000 --duration 180 \
+  --seed 1 --start-at UNIX_TIME --generator-count 16 --generator-index INDEX --json
+```
+
+### Results at 1,000 nodes
+
+Every run below passed the audit. The two runs of `3c8743b` settled all 1,160,000 bids.
+
+| Run | Target | Measured | Result |
+| --- | --- | --- | --- |
+| 51 of 100, 60,000 messages/s, 180 s | Settlement p99 250 ms; assignment p99 50 ms | 59,549 messages/s. Settlement p50 / p99 / p99.9: 499 / 715 / 1,434 ms. Assignment p50 / p99: 51 / 102 ms. | **Missed** |
+| `replication_factor = 5`, 60,000 messages/s, 30 s † | Settlement p99 120 ms | p50 167 ms, p99 1.6 s; assignment p50 17 ms. A [later build](#second-round) had 139 and 249 ms. | **Missed** |
+| 51 of 100, the hot scheduler and a tenth of each role killed at 60,000 messages/s | p99 normal within 10 s | p99 peaks at 9.7 s. It is 2.0 s after 10 s, and 1.5 s after 12 s. | **Missed** |
+| Storage split 60 to 40, then 50 to 50, at that load | The majority continues; an even split refuses | Both do, with a slow tail: see below | Met |
+| 51 of 100, a bid on the hot auction is disputed | Its cascade verifies in 5 s | 1.0, 2.0 and 2.0 s for three bids, after the load | Met |
+| `replication_factor = 5`, 2 million processes, 600,000 messages/s, 8 s † | p99 250 ms | 248,000 messages/s at p99 17 s | **Missed** |
+
+Full verification of the hot auction's 544,669 slots took 2.0 s, which is 270,000 slots/s. A network that has
+just started spawns 200,000 processes in 4.6 s.
+
+| In the 180 s run: median (worst) machine | Storage | Schedulers and compute units |
+| --- | --- | --- |
+| Cores in use; of those, in user mode | 2.2 (2.9); 1.1 | 1.6 (2.9); 0.8 |
+| Received; sent, MB/s | 24 (25); 23 (62) | 3.0 (11); 1.9 (14) |
+| Memory, GB | 1.3 (1.5) | 0.4 (0.5) |
+| Disk growth, MB/s | 18 | None |
+
+#### Failures
+
+One 52 s run on a new network, whose machines also served the audit of the 180 s run. Each p50 and p99 is the
+median generator's for the bids of one second. In the first four seconds, p99 was already 1.3 to 3.5 s.
+
+| Second | Event | Effect |
+| --- | --- | --- |
+| 8 | SIGKILL for the hot scheduler and every tenth node of each role | p50 peaks at 2.1 s and is below 0.8 s from second 16, when the stalled bids also settle. |
+| 22 | They restart. | p50 stays near 1 s or below, but **p99 rises to about 30 s**. The cause is not known. |
+| 36 | Storage splits 60 to 40, with every preferred leader on the small side. | The small side certifies nothing. The majority continues within 2 s, at two thirds of its block rate; p50 is 1.5 to 3.2 s. |
+| 46 | Storage splits 50 to 50. | No new block is certified. |
+| 52 | The network heals. | Blocks resume within 2 s, and the backlog is gone after 14 s. The longest settlement took 42 s. |
+
+### Causes of the misses
+
+| Miss | Cause |
+| --- | --- |
+| Latency with 51 of 100 | A hop takes 50 ms. On average it waits 12 ms for a proposal, 8 ms for a block and 16 ms for the commit; the rest is three more trips and their checks. Every replica verifies and stores every proposal, so shorter intervals lengthen the commit. Speculation is [slower at this size](#second-round). |
+| Recovery from losing a tenth | By arithmetic, 3% of the committees lose two members. Their shards wait 5 s for the suspension, and then for substitutes to load their states. |
+| Latency with five replicas † | Ten hops take 80 ms on an idle network with this round trip. Batches hold about one message, so each message costs the schedulers and compute units 15 packets, and the hot auction's machines set the tail. |
+| 600,000 messages/s † | The generators' machines were saturated, and those of schedulers and compute units had a median of 3.2 of 4 cores. Storage still committed in 5 ms. |
