@@ -141,6 +141,8 @@ impl Workload {
             22 => "clear-timer".to_owned(),
             23..=28 => format!("fanout {} {other} dirty 1", random.random_range(1..10)),
             29..=32 => format!("send {other} echo; dirty 2; trap rollback"),
+            // It runs out of fuel, which takes long, so about one seed in a hundred has one.
+            33 if world.now().is_multiple_of(499) => format!("spin {}", u32::MAX),
             33 => "spin 60000".to_owned(),
             34..=60 => "dirty 1".to_owned(),
             _ => "echo".to_owned(),
