@@ -53,10 +53,10 @@ async fn oversized_lists_and_payloads_are_refused() {
         (cluster.get_node("compute-0").id, Request::GetResults(vec![(*process, 1)]));
     let wait_for_result = async {
         while client.request_node(unit, LANE, request.clone()).await.is_err() {
-            tokio::time::sleep(std::time::Duration::from_millis(20)).await;
+            tokio::time::sleep(Duration::from_millis(20)).await;
         }
     };
-    tokio::time::timeout(std::time::Duration::from_secs(30), wait_for_result).await.unwrap();
+    tokio::time::timeout(Duration::from_secs(30), wait_for_result).await.unwrap();
     for (count, payload_bytes, is_valid) in
         [(MAX_BATCH_ITEMS, MAX_PAYLOAD_BYTES, true), (1_000_000, 30 << 20, false)]
     {
