@@ -250,3 +250,26 @@ and so every gateway, now also compares the log hash with storage's. Tests:
 The first run, on `da910b7`, took a dead process's pid file for a running node, and restarted only two of five storage
 nodes after the power loss. The network assigned nothing for the remaining 85 s, as it should. The script was
 corrected, and the run is not counted.
+
+## After the change to cuts
+
+A checker that wrote none of the code ran `veract-blackbox local --seed SEED --resubmission-rate 100`, in the development profile. No
+run found a safety violation.
+
+| Commit | Seed and faults | On 10 cores of a busy machine | On an idle machine of 8 cores |
+| --- | --- | --- | --- |
+| `274774b` | 7001, all | Passed | |
+| `570831c` | 7102, `--leader-faults` | Passed; one refill took 44 s of the limit of 60 | |
+| `960d538` | 7103, all | Passed | |
+| `960d538` | 7104, `--leader-faults` | An emptied node was not ready after 60 s | Passed |
+| `960d538` | 7105, all | 3,495 messages did not complete in 120 s | Passed |
+| `73793fb` | 7106, `--leader-faults`; 7107, all | | Passed |
+
+The two runs that failed shared their cores with each other, and had backlogs of 190,000 and 310,000 messages. The authors repeated
+them on idle machines, at `73793fb`, where the largest backlogs were 10,000 and 38,000.
+
+These runs inject no partition, loss of unsynced writes, disk or clock fault, or membership change, and use no wide tier; the simulator
+does. They do not check the results feed, upgrades, pauses, origins or the TypeScript client.
+
+The checker found three replaced tests weaker than before. The relay test accepts a copy to any other client. The cascade tests
+slow only fsyncs, and no longer every task of a storage node. One counter is exempt from the simulator's coverage rule.
