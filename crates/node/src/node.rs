@@ -18,7 +18,7 @@ use veract_protocol::{Identity, NodeDescriptor, PublicKey, Registry};
 use veract_transport::bind_listener;
 
 use crate::http::{create_monitoring_router, serve_http};
-use crate::logging::initialize_logging;
+use crate::logging::{Logger, initialize_logging};
 use crate::monitor::{Monitor, RoleSources};
 use crate::object_collector::start_object_collector;
 use crate::pid_file::{lock_pid_file, retry_while_busy};
@@ -42,6 +42,7 @@ pub struct Node {
     pub(crate) sources: RoleSources,
     node_runtimes: Vec<Handle>,
     client_runtime: Handle,
+    _logger: Logger,
 }
 
 impl Node {
@@ -51,7 +52,7 @@ impl Node {
         let secret_key = read_key_file(&config.key_file)?;
         let registry = read_registry(&config.network_file)?;
         let site_command = veract_config::read_site_command(path)?;
-        initialize_logging(&config.settings)?;
+        let logger = initialize_logging(&config.settings)?;
         config.pid_file.as_deref().map_or(Ok(()), lock_pid_file)?;
         let resources = Resources::acquire(&config.settings)?;
         // A runtime polls none of its sockets while its only busy thread runs a round, so connections
@@ -79,6 +80,7 @@ impl Node {
             sources: RoleSources::default(),
             node_runtimes,
             client_runtime,
+            _logger: logger,
         })
     }
 

@@ -11,6 +11,7 @@ mod datagrams;
 mod guest_project;
 mod health;
 mod load;
+mod logging;
 mod membership;
 mod mistakes;
 mod monitoring;
