@@ -10,6 +10,7 @@ use crate::{
     RecordProof, RegistryVersion, Result, ShardId, Timestamp, decode, encode, ensure, hash_value,
     limits::{MAX_BATCH_ITEMS, check_limit},
     merkle::{Tree, compute_proven_root},
+    work::{Operation, record_work},
 };
 
 /// The fields that a block and its header share.
@@ -116,6 +117,7 @@ impl HashedBlock {
     }
 
     fn from_parts(block: Block, bytes: Bytes) -> Self {
+        record_work(Operation::RecordHashing, block.records.len());
         let record_tree = Tree::new(block.records.iter().map(Record::compute_hash).collect());
         let header = BlockHeader {
             metadata: block.metadata,

@@ -9,8 +9,11 @@ use ed25519_zebra::batch;
 use rayon::prelude::*;
 
 use crate::{
-    Error, Hash, NetworkId, NodeId, PROTOCOL_VERSION, Result, encoding::define_byte_array, ensure,
+    Error, Hash, NetworkId, NodeId, PROTOCOL_VERSION, Result,
+    encoding::define_byte_array,
+    ensure,
     key_tables::verify_with_table,
+    work::{Operation, record_work},
 };
 
 /// Signatures per thread in a large batch. Larger chunks barely lower the cost per signature.
@@ -83,6 +86,7 @@ impl SecretKey {
 
     /// Signs a domain-tagged `digest` for one network.
     pub fn sign(&self, network_id: NetworkId, digest: Hash) -> Signature {
+        record_work(Operation::Signing, 1);
         let signature = self.0.sign(&build_signed_bytes(network_id, digest));
         Signature(signature.as_ref().try_into().expect("a signature has 64 bytes"))
     }
@@ -133,6 +137,8 @@ impl SignatureBatch {
     pub fn verify(mut self) -> Result<()> {
         self.items.sort_unstable();
         self.items.dedup();
+        record_work(Operation::SignatureBatch, self.items.len().min(1));
+        record_work(Operation::SignatureCheck, self.items.len());
         if crate::HAS_SIGNATURE_CACHE {
             let items = std::mem::take(&mut self.items);
             return crate::signature_cache::verify_uncached(self.network_id, items, |items| {

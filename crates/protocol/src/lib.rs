@@ -42,6 +42,7 @@ mod spawn;
 #[cfg(feature = "testing")]
 pub mod testing;
 pub mod wire;
+pub mod work;
 
 pub use assignment::*;
 pub use attestation::*;

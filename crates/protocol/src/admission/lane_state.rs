@@ -10,6 +10,7 @@ use super::{
 use crate::{
     Block, BlockMetadata, Error, Grant, Hash, LaneId, Parameters, Proposal, Record, Registry,
     Result, ShardId, Timestamp, ensure,
+    work::{Operation, record_work},
 };
 
 /// Entries whose state is prefetched together. More would evict each other.
@@ -149,6 +150,7 @@ impl LaneState {
 
     /// Checks and applies `record`, whole or not at all.
     pub fn admit_record(&mut self, record: &Record, undo: &mut BlockUndo) -> Result<()> {
+        record_work(Operation::RecordAdmission, 1);
         undo.records.push(match record {
             Record::Proposal(proposal) => RecordUndo::Heads(self.admit_proposal(proposal)?),
             Record::Grant(grant) => RecordUndo::Grants(self.admit_grant(grant)?),
