@@ -11,8 +11,56 @@ pub type Completion = Box<dyn Any + Send>;
 pub enum Input {
     /// With its sender and target lane.
     Packet(Address, LaneId, Packet),
+    Prepared(PreparedPacket),
     Completion(Completion),
     Disconnect(Peer),
+}
+
+/// A packet after [`Machine::prepare`].
+pub struct PreparedPacket {
+    from: Address,
+    lane: LaneId,
+    request_id: Option<u64>,
+    is_proposal: bool,
+    result: Result<Box<dyn Any>>,
+}
+
+fn prepare_packet<M: Machine>(
+    registry: &Registry,
+    lane: LaneId,
+    from: Address,
+    packet: Packet,
+) -> PreparedPacket {
+    let request_id = if let Packet::Request { id, .. } = packet { Some(id) } else { None };
+    let is_proposal = matches!(packet, Packet::Propose(_));
+    let result = M::prepare(registry, lane, from, packet).map(|input| Box::new(input) as _);
+    PreparedPacket { from, lane, request_id, is_proposal, result }
+}
+
+fn handle_packet<M: Machine>(
+    machine: &mut M,
+    context: &mut Context<M::Completion>,
+    machine_lane: LaneId,
+    PreparedPacket { from, lane, request_id, is_proposal, result }: PreparedPacket,
+) {
+    match (result, request_id) {
+        (Ok(input), _) => {
+            let input = input.downcast().expect("this machine's role prepared the packet");
+            machine.handle_input(context, from, *input)
+        }
+        (Err(error), Some(id)) => {
+            context.select_lane(lane);
+            context.send_response(from, id, Err(error));
+            context.select_lane(machine_lane);
+        }
+        (Err(error), None) => {
+            tracing::debug!(?from, %error, "packet rejected");
+            context.count("sim_rejected_packets", 1);
+            if is_proposal && !error.is_retryable() {
+                context.count("sim_rejected_proposals", 1);
+            }
+        }
+    }
 }
 
 /// The arguments of one round: some inputs, then a flush.
@@ -33,6 +81,13 @@ pub trait AnyRole {
         registry: &Registry,
         seed: u64,
     ) -> Result<Box<dyn AnyMachine>>;
+    fn prepare_packet(
+        &self,
+        registry: &Registry,
+        lane: LaneId,
+        from: Address,
+        packet: Packet,
+    ) -> PreparedPacket;
 }
 
 pub trait AnyMachine {
@@ -59,6 +114,16 @@ impl<R: Role> AnyRole for R {
     ) -> Result<Box<dyn AnyMachine>> {
         Ok(Box::new(Role::create_machine(self, lane, registry, seed)?))
     }
+
+    fn prepare_packet(
+        &self,
+        registry: &Registry,
+        lane: LaneId,
+        from: Address,
+        packet: Packet,
+    ) -> PreparedPacket {
+        prepare_packet::<R::Machine>(registry, lane, from, packet)
+    }
 }
 
 impl<M: Machine> AnyMachine for M {
@@ -67,25 +132,10 @@ impl<M: Machine> AnyMachine for M {
         for input in round.inputs {
             match input {
                 Input::Packet(from, lane, packet) => {
-                    let request_id =
-                        if let Packet::Request { id, .. } = packet { Some(id) } else { None };
-                    let is_proposal = matches!(packet, Packet::Propose(_));
-                    match (M::prepare(&context.registry, lane, from, packet), request_id) {
-                        (Ok(input), _) => self.handle_input(&mut context, from, input),
-                        (Err(error), Some(id)) => {
-                            context.select_lane(lane);
-                            context.send_response(from, id, Err(error));
-                            context.select_lane(round.lane);
-                        }
-                        (Err(error), None) => {
-                            tracing::debug!(?from, %error, "packet rejected");
-                            context.count("sim_rejected_packets", 1);
-                            if is_proposal && !error.is_retryable() {
-                                context.count("sim_rejected_proposals", 1);
-                            }
-                        }
-                    }
+                    let packet = prepare_packet::<M>(&context.registry, lane, from, packet);
+                    handle_packet(self, &mut context, round.lane, packet);
                 }
+                Input::Prepared(packet) => handle_packet(self, &mut context, round.lane, packet),
                 Input::Completion(completion) => {
                     let completion = completion.downcast().expect("this machine spawned the task");
                     self.handle_completion(&mut context, *completion);

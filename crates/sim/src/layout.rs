@@ -4,7 +4,7 @@ use rand::{RngExt, SeedableRng};
 use veract_machine::Peer;
 use veract_protocol::{MILLISECOND, NodeId, Parameters, SiteAssignment};
 
-use crate::Random;
+use crate::{Costs, Random};
 
 /// One seed in this many has a lane that is wide enough for relays.
 const WIDE_LANE_PERIOD: u64 = 200;
@@ -28,6 +28,8 @@ pub struct Layout {
     pub site_round_trips: Vec<Vec<u64>>,
     /// Whether the administrator records each node's site in the registry.
     pub has_registered_sites: bool,
+    /// Without costs, work takes no CPU time.
+    pub costs: Option<Costs>,
 }
 
 impl Default for Layout {
@@ -49,6 +51,7 @@ impl Default for Layout {
             round_delay: 200,
             site_round_trips: Vec::new(),
             has_registered_sites: false,
+            costs: None,
         }
     }
 }
@@ -107,6 +110,27 @@ impl Layout {
             compute_count: 5,
             storage_count: 5,
             parameters: Parameters { lane_count: 4, shard_count: 20, ..default.parameters },
+            ..default
+        }
+    }
+
+    /// Returns a network whose storage nodes are as busy at `message_rate` messages per second as
+    /// those of the 1,000-node network at 60,000.
+    pub fn create_busy_tier(storage_count: usize, lane_count: u16, message_rate: u64) -> Self {
+        let default = Self::default();
+        let scheduler_count = 4 * usize::from(lane_count);
+        Self {
+            scheduler_count,
+            compute_count: 5 * usize::from(lane_count),
+            storage_count,
+            parameters: Parameters {
+                lane_count,
+                shard_count: scheduler_count as u16,
+                ..Parameters::default()
+            },
+            network_delay: 3 * MILLISECOND / 2,
+            round_delay: 50,
+            costs: Some(Costs { core_count: 4, storage_scale: 60_000.0 / message_rate as f64 }),
             ..default
         }
     }

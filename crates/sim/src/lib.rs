@@ -4,11 +4,14 @@
 //! certified block and every packet of an honest node, and panics on a broken promise.
 
 mod client;
+mod costs;
+mod cpu;
 mod dishonest;
 mod fault;
 mod host;
 mod layout;
 mod ledgers;
+mod load;
 mod network;
 mod oracle;
 mod scenario;
@@ -17,9 +20,11 @@ mod workload;
 mod world;
 
 pub use client::{Client, QUERY};
+pub use costs::Costs;
 pub use dishonest::Lie;
 pub use fault::{DiskDamage, Fault, FaultId};
 pub use layout::Layout;
+pub use load::CascadeLoad;
 pub use network::{Conditions, CutKind};
 pub use oracle::Oracle;
 pub use scenario::{Report, list_unreached_counters, run_scenario};

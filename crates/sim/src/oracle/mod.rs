@@ -93,6 +93,11 @@ impl Oracle {
         self.lanes.values().flat_map(|lane| &lane.blocks)
     }
 
+    /// Returns the certified blocks of `lane`.
+    pub fn get_lane_blocks(&self, lane: LaneId) -> &[Arc<HashedBlock>] {
+        self.lanes.get(&lane).map_or(&[], |history| &history.blocks)
+    }
+
     pub fn list_processes(&self) -> Vec<ProcessId> {
         self.processes.keys().copied().collect()
     }

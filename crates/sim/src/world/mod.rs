@@ -1,5 +1,6 @@
 //! The event loop.
 
+mod jobs;
 mod node;
 mod transport;
 mod verdict;
@@ -11,7 +12,7 @@ use std::{
 };
 
 use rand::{RngExt, SeedableRng};
-use veract_machine::{Address, Instant, Peer};
+use veract_machine::{Address, Instant, Peer, TaskKind};
 use veract_protocol::{
     LaneId, NodeId, NodeRole, Registry, SECOND, Timestamp,
     testing::{START_TIME, build_genesis},
@@ -39,13 +40,15 @@ pub(crate) enum Event {
         lane: LaneId,
         event: LaneEvent,
     },
+    /// A job on the node's cores ends.
+    Cpu(NodeId),
     ClientTick,
     FaultEnd(FaultId),
 }
 
 pub(crate) enum LaneEvent {
     Round,
-    Task(Box<dyn FnOnce() -> Completion + Send>),
+    Task(TaskKind, Box<dyn FnOnce() -> Completion + Send>),
     Completion(Completion),
 }
 
@@ -192,6 +195,7 @@ impl World {
                     self.run_lane_event(node, lane, event);
                 }
             }
+            Event::Cpu(node) => self.finish_jobs(node),
             Event::ClientTick => self.run_client_tick(),
             Event::FaultEnd(fault) => self.end_fault(fault),
         }

@@ -4,15 +4,17 @@ use std::{collections::BTreeMap, fmt::Write, mem, sync::Arc};
 
 use rand::RngExt;
 use veract_compute::{ComputeOptions, ComputeRole};
-use veract_machine::{Address, Effect, Instant, MachineStatus, Peer};
+use veract_machine::{Address, Effect, Instant, MachineStatus, Peer, TaskKind};
 use veract_protocol::{Height, LaneId, NodeId, NodeRole, Registry, testing::build_identity};
 use veract_scheduler::SchedulerRole;
 use veract_storage::StorageRole;
 use veract_store::{DiskSnapshot, LaneLog, MemoryDisk, Store, StoreOptions};
 
-use super::{Event, LaneEvent, World};
+use super::{Event, LaneEvent, World, jobs::Job};
 use crate::{
     Fault, Lie,
+    costs::{compute_round_cost, take_operation_cost},
+    cpu::{Cpu, Thread},
     host::{AnyMachine, AnyRole, Completion, Input, Round},
 };
 
@@ -30,6 +32,8 @@ pub(crate) struct Node {
     pub pause_count: usize,
     pub clock_offset: i64,
     pub extra_task_delay: u64,
+    pub(super) cpu: Cpu<Job>,
+    pub(super) next_cpu_event: Option<Instant>,
     /// Whether the disk has lost durable data, and the node has not caught up since.
     pub is_rolled_back: bool,
     /// The highest certificate with this node's vote, since its disk last lost durable data.
@@ -41,7 +45,7 @@ pub(crate) struct Node {
 pub(crate) struct Process {
     pub registry: Arc<Registry>,
     pub lanes: BTreeMap<LaneId, Lane>,
-    role: Box<dyn AnyRole>,
+    pub role: Box<dyn AnyRole>,
     pub store: Option<Arc<Store>>,
     started_at: Instant,
 }
@@ -54,6 +58,10 @@ pub(crate) struct Lane {
     observed_height: Height,
     inputs: Vec<Input>,
     next_round: Option<Instant>,
+    /// Whether the last round still waits for its CPU time.
+    is_busy: bool,
+    /// Whether another round must follow that one.
+    is_round_due: bool,
 }
 
 impl Node {
@@ -108,6 +116,8 @@ impl World {
                 pause_count: 0,
                 clock_offset: 0,
                 extra_task_delay: 0,
+                cpu: Cpu::new(self.layout.costs.map_or(1, |costs| costs.core_count)),
+                next_cpu_event: None,
                 is_rolled_back: false,
                 voted_heights: BTreeMap::new(),
                 initial_registry: registry.clone(),
@@ -162,6 +172,7 @@ impl World {
     pub(crate) fn stop_node(&mut self, id: NodeId, closes_connections: bool) {
         let node = self.get_node_mut(id);
         node.generation += 1;
+        node.cpu.clear_jobs();
         if node.process.take().is_some() && closes_connections {
             self.close_connections(id);
         }
@@ -197,6 +208,8 @@ impl World {
             observed_height: 0,
             inputs: Vec::new(),
             next_round: None,
+            is_busy: false,
+            is_round_due: false,
         });
         state.inputs.extend(input);
         let time = self.draw_time(self.layout.round_delay);
@@ -211,14 +224,30 @@ impl World {
         self.virtual_machines.units.inject_failures(if is_failing { draw_mask() } else { 0 });
         match event {
             LaneEvent::Round => self.run_round(id, lane),
-            LaneEvent::Task(task) => {
-                let time = self.draw_time(self.layout.round_delay);
-                self.schedule_lane_event(time, id, lane, LaneEvent::Completion(task()));
-            }
+            LaneEvent::Task(kind, task) => self.run_task(id, lane, kind, task),
             LaneEvent::Completion(completion) => {
                 self.push_input(id, lane, Some(Input::Completion(completion)))
             }
         }
+    }
+
+    fn run_task(
+        &mut self,
+        id: NodeId,
+        lane: LaneId,
+        kind: TaskKind,
+        task: impl FnOnce() -> Completion,
+    ) {
+        let Some(scale) = self.get_cost_scale(id) else {
+            let time = self.draw_time(self.layout.round_delay);
+            return self.schedule_lane_event(time, id, lane, LaneEvent::Completion(task()));
+        };
+        take_operation_cost(scale);
+        let job = Job::Input(lane, Input::Completion(task()));
+        let cost = compute_round_cost(0, 0) + take_operation_cost(scale);
+        let thread =
+            Thread::Worker { id: self.event_count, has_low_priority: kind == TaskKind::Bulk };
+        self.add_job(id, thread, cost, job);
     }
 
     /// Lists the status of every machine, for the report of a failure.
@@ -263,13 +292,19 @@ impl World {
     }
 
     fn run_round(&mut self, id: NodeId, lane: LaneId) {
-        let (now, time) = (self.now, self.get_time());
+        let (now, time, scale) = (self.now, self.get_time(), self.get_cost_scale(id));
         let node = self.get_node_mut(id);
         let Some(process) = &mut node.process else { return };
         let Some(state) = process.lanes.get_mut(&lane) else { return };
         if state.next_round.take_if(|time| *time == now).is_none() || node.pause_count > 0 {
             return;
         }
+        if state.is_busy {
+            state.is_round_due = true;
+            return;
+        }
+        let input_count = state.inputs.len();
+        take_operation_cost(1.0);
         let effects = state.machine.run_round(Round {
             lane,
             now: now - process.started_at,
@@ -277,17 +312,35 @@ impl World {
             registry: process.registry.clone(),
             inputs: mem::take(&mut state.inputs),
         });
-        let deadline = state
-            .machine
-            .get_deadline()
-            .map(|deadline| deadline.saturating_add(process.started_at));
+        let cost = scale.map(|scale| {
+            take_operation_cost(scale) + compute_round_cost(input_count, count_sends(&effects))
+        });
+        state.is_busy = true;
         let committed_height = state.log.as_ref().map_or(0, LaneLog::get_committed_height);
         if mem::replace(&mut state.observed_height, committed_height) != committed_height
             && let Some(store) = process.store.clone()
         {
             self.observe_commit(id, lane, &store);
         }
-        if let Some(deadline) = deadline {
+        match cost {
+            Some(cost) => self.add_job(id, Thread::Machine(lane), cost, Job::Round(lane, effects)),
+            None => self.finish_round(id, lane, effects),
+        }
+    }
+
+    pub(super) fn finish_round(
+        &mut self,
+        id: NodeId,
+        lane: LaneId,
+        effects: Vec<Effect<Completion>>,
+    ) {
+        let process = self.get_node_mut(id).process.as_mut().expect("a stop ends the node's jobs");
+        let state = process.lanes.get_mut(&lane).expect("the machine has run");
+        state.is_busy = false;
+        let deadline =
+            if mem::take(&mut state.is_round_due) { Some(0) } else { state.machine.get_deadline() };
+        if let Some(deadline) = deadline.map(|deadline| deadline.saturating_add(process.started_at))
+        {
             let time = deadline.max(self.draw_time(self.layout.round_delay));
             self.schedule_round(id, lane, time);
         }
@@ -335,15 +388,13 @@ impl World {
                     }
                 }
                 Effect::Spawn(kind, task) => {
-                    let sync_delay = if matches!(kind, veract_machine::TaskKind::Sync) {
-                        self.extra_sync_delay
-                    } else {
-                        0
+                    let base_delay = match kind {
+                        TaskKind::Sync => self.layout.task_delay + self.extra_sync_delay,
+                        _ if self.layout.costs.is_some() => self.layout.round_delay,
+                        _ => self.layout.task_delay,
                     };
-                    let time = self.draw_time(
-                        self.layout.task_delay + self.nodes[&id].extra_task_delay + sync_delay,
-                    );
-                    self.schedule_lane_event(time, id, lane, LaneEvent::Task(task));
+                    let time = self.draw_time(base_delay + self.nodes[&id].extra_task_delay);
+                    self.schedule_lane_event(time, id, lane, LaneEvent::Task(kind, task));
                 }
                 Effect::PublishRegistry(registry) => {
                     if let Some(process) = &mut self.get_node_mut(id).process {
@@ -363,4 +414,13 @@ impl World {
         self.add_count("sim_halts", 1);
         self.stop_node(id, true);
     }
+}
+
+fn count_sends(effects: &[Effect<Completion>]) -> usize {
+    let count_packets = |effect: &Effect<Completion>| match effect {
+        Effect::Send(..) => 1,
+        Effect::Broadcast(nodes, _) => nodes.len(),
+        _ => 0,
+    };
+    effects.iter().map(count_packets).sum()
 }
