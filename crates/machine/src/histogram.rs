@@ -16,12 +16,14 @@ pub struct LatencyHistogram {
     pub sum_counter: &'static str,
 }
 
+/// Defines a [`LatencyHistogram`]. A node exports it as `veract_NAME_seconds` from its first use on.
+#[macro_export]
 macro_rules! define_histogram {
     ($name:literal) => {
-        define_histogram!($name, 0 1 2 3 4 5 6 7 8 9 10 11 12 13)
+        $crate::define_histogram!($name, 0 1 2 3 4 5 6 7 8 9 10 11 12 13)
     };
     ($name:literal, $($index:literal)*) => {
-        LatencyHistogram {
+        $crate::LatencyHistogram {
             name: $name,
             bucket_counters: [$(concat!($name, "_bucket_", $index)),*],
             sum_counter: concat!($name, "_sum_microseconds"),

@@ -6,7 +6,7 @@ use std::fmt::Display;
 use veract_compute::Busiest;
 use veract_config::{LaneReport, format_lane};
 use veract_health::{Assessment, Disks};
-use veract_machine::{LATENCY_BUCKET_BOUNDS, LATENCY_HISTOGRAMS, LatencyHistogram};
+use veract_machine::{LATENCY_BUCKET_BOUNDS, LATENCY_HISTOGRAMS};
 use veract_protocol::{LaneId, NodeRole, SECOND};
 
 use crate::host::Snapshot;
@@ -14,6 +14,9 @@ use crate::monitor::{LocalState, WORKLOAD_PERIOD};
 
 /// Every node exports the problems of the whole network, so their series are bounded.
 const MAX_NODES_PER_PROBLEM: usize = 16;
+/// What `define_histogram!` adds to a histogram's name for its counters.
+const BUCKET_INFIX: &str = "_bucket_";
+const SUM_SUFFIX: &str = "_sum_microseconds";
 
 /// The text of each metric family by name. The format requires a family's samples to be adjacent.
 #[derive(Default)]
@@ -36,23 +39,21 @@ impl Families {
             &format!("{name}{suffix} {value}\n");
     }
 
-    fn add_histogram(&mut self, histogram: &LatencyHistogram, lanes: &[LaneReport]) {
-        let name = format!("veract_{}_seconds", histogram.name);
+    fn add_histogram(&mut self, histogram: &str, lanes: &[LaneReport]) {
+        let name = format!("veract_{histogram}_seconds");
         let sum_counter =
             |name: &str| lanes.iter().filter_map(|lane| lane.counters.get(name)).sum::<u64>();
         let bounds = LATENCY_BUCKET_BOUNDS.map(|bound| convert_to_seconds(bound).to_string());
         let mut count = 0;
-        for (counter, bound) in
-            histogram.bucket_counters.iter().zip(bounds.into_iter().chain(["+Inf".to_owned()]))
-        {
-            count += sum_counter(counter);
+        for (index, bound) in bounds.into_iter().chain(["+Inf".to_owned()]).enumerate() {
+            count += sum_counter(&format!("{histogram}{BUCKET_INFIX}{index}"));
             self.add_sample(&name, "histogram", &format!(r#"_bucket{{le="{bound}"}}"#), count);
         }
         self.add_sample(
             &name,
             "histogram",
             "_sum",
-            convert_to_seconds(sum_counter(histogram.sum_counter)),
+            convert_to_seconds(sum_counter(&format!("{histogram}{SUM_SUFFIX}"))),
         );
         self.add_sample(&name, "histogram", "_count", count);
     }
@@ -110,10 +111,8 @@ fn quote_label(value: &str) -> String {
     format!("\"{}\"", value.replace('\\', r"\\").replace('"', r#"\""#).replace('\n', r"\n"))
 }
 
-fn is_histogram_counter(name: &str) -> bool {
-    LATENCY_HISTOGRAMS
-        .iter()
-        .any(|histogram| histogram.sum_counter == name || histogram.bucket_counters.contains(&name))
+fn get_histogram_name(counter: &str) -> Option<&str> {
+    counter.strip_suffix(SUM_SUFFIX).or_else(|| Some(counter.rsplit_once(BUCKET_INFIX)?.0))
 }
 
 pub(super) fn format_metrics(
@@ -134,7 +133,12 @@ pub(super) fn format_metrics(
     families.add_disks(&state.observation.disks);
     families.add_slot_rates("process", &busiest.processes);
     families.add_slot_rates("owner", &busiest.owners);
-    for histogram in LATENCY_HISTOGRAMS.iter().filter(|_| report.role == NodeRole::Scheduler) {
+    let counters = report.lanes.iter().flat_map(|lane| lane.counters.keys());
+    let mut histograms = BTreeSet::from_iter(counters.filter_map(|name| get_histogram_name(name)));
+    if report.role == NodeRole::Scheduler {
+        histograms.extend(LATENCY_HISTOGRAMS.map(|histogram| histogram.name));
+    }
+    for histogram in histograms {
         families.add_histogram(histogram, &report.lanes);
     }
     for (name, value) in [
@@ -169,7 +173,7 @@ pub(super) fn format_metrics(
         families.add_gauge("lane_ready", &labels, u8::from(lane.unready_reason.is_none()));
         lane.gauges.iter().for_each(|(name, value)| families.add_gauge(name, &labels, *value));
         let mut counters = lane.counters.clone();
-        counters.retain(|name, _| !is_histogram_counter(name));
+        counters.retain(|name, _| get_histogram_name(name).is_none());
         // A rate over a counter that starts at its first event misses that event.
         if report.role == NodeRole::Compute && lane.lane != LaneId::CONTROL {
             for name in ["compute_failed_slots", "compute_traps"] {
