@@ -1,16 +1,21 @@
 //! Measures what each owner sends in large cascades, and reports it to the control lane's leader.
 //!
-//! A cascade may span every shard, so only that leader can tell that it has passed its limit.
+//! A cascade may span every shard, so only that leader can tell that it has passed its limit, and which
+//! owner has caused that.
 
 use std::collections::BTreeSet;
 
-use foldhash::{HashMap, HashSet};
+use foldhash::HashMap;
 use smallvec::SmallVec;
 use veract_machine::{Address, Instant};
 use veract_protocol::{
-    CascadeId, HashedEntry, LaneId, Message, PublicKey, Result, SECOND, ShardId,
+    Action, CascadeId, Delivery, HashedEntry, LaneId, Message, MessageId, PublicKey, Result,
+    SECOND, ShardId,
     limits::MAX_BATCH_ITEMS,
-    policy::{ContentionMeter, Meter, MeterReading, OwnerPolicy, Policy, Runaway, TokenBucket},
+    policy::{
+        ANSWER_FACTOR, ContentionMeter, Meter, MeterReading, Onset, OwnerPolicy, Policy, Runaway,
+        TokenBucket,
+    },
     wire::{Packet, Request, Response},
 };
 use veract_vm::Applied;
@@ -26,12 +31,18 @@ use crate::{
 /// A smaller message is counted as this size with a probability in proportion to its own. Most small
 /// cascades thus never get a meter, and all members choose the same messages, by their ids.
 const SAMPLE_BYTES: u64 = 4_096;
+/// A slot with this many outbox messages is a fan-out; see [`Onset`].
+const MIN_FAN_OUT_MESSAGES: usize = 16;
+/// The requester of a reply pays for this much of its output. The replier, which chooses the size, pays
+/// for the rest.
+const MAX_REQUESTED_OUTPUT_BYTES: usize = 4_096;
 /// What a spawn costs a throttled owner besides its message, since nodes keep each process in memory.
 const THROTTLED_SPAWN_BYTES: u64 = 4_096;
 const SWEEP_INTERVAL: u64 = 10 * SECOND;
 /// Each sweep forgets one in this many bytes of timer traffic, so its meter shows about 320 s.
 const TIMER_DECAY_DIVISOR: u64 = 32;
-/// A meter that is large enough to be reported is dropped after this many sweeps without a change.
+/// A meter that is large enough to be reported restarts from zero after this many sweeps without a
+/// change. It is dropped after twice as many, so that it outlasts the meters of the answers to it.
 const MAX_IDLE_SWEEPS: u8 = 60;
 /// The meters that are too small to be reported hold at most one in this many bytes of the limit.
 const UNREPORTED_SHARE_DIVISOR: u64 = 8;
@@ -46,7 +57,8 @@ pub struct SlotUsage {
     cascade: CascadeId,
     is_timer: bool,
     is_spawn: bool,
-    /// The size of the outbox, and of the entry if it is a timer, for which no sender has paid.
+    onset: Onset,
+    /// The size of the outbox, and of an entry for which no sender has paid: a timer or a reply.
     byte_count: u64,
     sampled_bytes: u64,
     spawn_count: u64,
@@ -67,23 +79,49 @@ pub struct Charges {
     pub bulk_bytes: u64,
 }
 
+/// Returns the bytes of `delivery` for which its target pays, because it has requested that reply.
+fn get_requested_bytes(delivery: &Delivery) -> usize {
+    let excess = delivery.body.payload.len().saturating_sub(MAX_REQUESTED_OUTPUT_BYTES);
+    match delivery.body.action() {
+        Action::Reply { .. } => estimate_delivery_size(delivery) - excess,
+        _ => 0,
+    }
+}
+
+impl SlotUsage {
+    fn add_message(&mut self, message_id: MessageId, size: usize) {
+        let size = size as u64;
+        let sample = u64::from(u16::from_le_bytes([message_id.0[0], message_id.0[1]]));
+        self.byte_count += size;
+        self.sampled_bytes += size.max(SAMPLE_BYTES) * u64::from(sample % SAMPLE_BYTES < size);
+    }
+}
+
 impl SliceUsage {
     pub fn add_slot(&mut self, entry: &HashedEntry, applied: &Applied) {
-        let is_timer = matches!(entry.message, Message::Timer(_));
+        let is_fan_out = applied.deliveries.len() >= MIN_FAN_OUT_MESSAGES;
         let mut usage = SlotUsage {
             cascade: applied.result.cascade,
-            is_timer,
+            is_timer: matches!(entry.message, Message::Timer(_)),
             is_spawn: entry.message.spawn().is_some(),
-            byte_count: if is_timer { entry.message.estimate_size() as u64 } else { 0 },
+            onset: if is_fan_out { Onset::FanOut } else { Onset::Sample }(entry.timestamp),
+            byte_count: 0,
             sampled_bytes: 0,
             spawn_count: 0,
         };
+        let entry_bytes = match &entry.message {
+            Message::Client(_) => 0,
+            Message::Delivery(delivery) => get_requested_bytes(delivery),
+            Message::Timer(_) => entry.message.estimate_size(),
+        };
+        usage.add_message(entry.message_id(), entry_bytes);
         for (message_id, delivery) in &applied.deliveries {
-            let size = estimate_delivery_size(delivery) as u64;
-            let sample = u64::from(u16::from_le_bytes([message_id.0[0], message_id.0[1]]));
-            usage.byte_count += size;
-            usage.sampled_bytes += size.max(SAMPLE_BYTES) * u64::from(sample % SAMPLE_BYTES < size);
+            let size = estimate_delivery_size(delivery) - get_requested_bytes(delivery);
+            usage.add_message(*message_id, size);
             usage.spawn_count += u64::from(delivery.body.spawn().is_some());
+        }
+        if is_fan_out {
+            usage.sampled_bytes = usage.byte_count;
         }
         self.slot_count += 1;
         if usage.byte_count > 0 || usage.is_spawn {
@@ -97,7 +135,25 @@ type MeterKey = (PublicKey, Runaway, ShardId);
 #[derive(Default)]
 struct SentBytes {
     byte_count: u64,
+    /// The bytes that no longer count for the limit: those from before and during a throttle.
+    past_bytes: u64,
+    onset: Onset,
     idle_sweep_count: u8,
+}
+
+impl SentBytes {
+    fn restart_count(&mut self) {
+        self.past_bytes += std::mem::take(&mut self.byte_count);
+    }
+}
+
+/// A cascade that a timer has started.
+#[derive(Clone, Copy)]
+struct TimerCascade {
+    /// The owner of the timer.
+    owner: PublicKey,
+    /// What other owners may still send in it before that counts as their own timer traffic.
+    answer_bytes: u64,
 }
 
 #[derive(Default)]
@@ -111,7 +167,7 @@ pub struct Meters {
     contention: ContentionMeter,
     /// The cascades that a timer of this lane started, and that were active in this sweep interval
     /// and in the one before.
-    timer_cascades: [HashSet<CascadeId>; 2],
+    timer_cascades: [HashMap<CascadeId, TimerCascade>; 2],
     /// The owners whose processes are counted.
     counted_owners: BTreeSet<PublicKey>,
     next_sweep: Instant,
@@ -127,25 +183,30 @@ impl Meters {
         self.counted_owners = counted.map(|(owner, _)| *owner).collect();
         self.has_news |= !(self.counted_owners.is_empty() && self.reported.is_empty());
         // A runaway whose throttle is lifted starts again from zero.
-        self.sent.retain(|(owner, runaway, _), _| {
-            policy.find_owner(owner).is_none_or(|rules| !rules.runaways.contains(runaway))
-        });
-        self.reported.retain(|key| self.sent.contains_key(key));
-        self.bulk.retain(|key| self.sent.contains_key(key));
+        for (key @ (owner, runaway, _), meter) in &mut self.sent {
+            if policy.find_owner(owner).is_some_and(|rules| rules.runaways.contains(runaway)) {
+                meter.restart_count();
+                self.bulk.remove(key);
+            }
+        }
     }
 
     pub fn has_bulk_traffic(&self) -> bool {
         !self.bulk.is_empty()
     }
 
-    /// Whether `entry` of a process of `owner` is bulk traffic for which other owners contend.
-    pub fn should_yield(&self, now: Instant, owner: PublicKey, entry: &HashedEntry) -> bool {
+    /// Whether `entry` of a process of `owner` is bulk traffic.
+    pub fn is_bulk(&self, owner: PublicKey, entry: &HashedEntry) -> bool {
         let runaway = match self.classify_entry(entry) {
             (_, true) => Runaway::Timers,
             (cascade, false) => Runaway::Cascade(cascade),
         };
         self.bulk.contains(&(owner, runaway, entry.process().shard()))
-            && self.contention.is_contended(now, &owner)
+    }
+
+    /// Whether `entry` of a process of `owner` is bulk traffic for which other owners contend.
+    pub fn should_yield(&self, now: Instant, owner: PublicKey, entry: &HashedEntry) -> bool {
+        self.is_bulk(owner, entry) && self.contention.is_contended(now, &owner)
     }
 
     /// Whether `entry` belongs to a runaway that `rules` throttle.
@@ -178,12 +239,29 @@ impl Meters {
     }
 
     fn is_timer_cascade(&self, cascade: &CascadeId) -> bool {
-        self.timer_cascades.iter().any(|cascades| cascades.contains(cascade))
+        self.timer_cascades.iter().any(|cascades| cascades.contains_key(cascade))
     }
 
-    fn add_bytes(&mut self, key: MeterKey, byte_count: u64, min_reported_bytes: u64) {
+    /// Returns the bytes of `slot`, in a process of `owner`, that count as the traffic of its timers;
+    /// `None` unless a timer has started its cascade.
+    fn count_timer_bytes(&mut self, owner: PublicKey, slot: &SlotUsage) -> Option<u64> {
+        let [current, previous] = &mut self.timer_cascades;
+        let known = current.get(&slot.cascade).or_else(|| previous.get(&slot.cascade)).copied();
+        let cascade = known.or(slot.is_timer.then_some(TimerCascade { owner, answer_bytes: 0 }))?;
+        let cascade = current.entry(slot.cascade).or_insert(cascade);
+        if cascade.owner == owner {
+            cascade.answer_bytes += ANSWER_FACTOR * slot.byte_count;
+            return Some(slot.byte_count);
+        }
+        let answer_bytes = cascade.answer_bytes.min(slot.byte_count);
+        cascade.answer_bytes -= answer_bytes;
+        Some(slot.byte_count - answer_bytes)
+    }
+
+    fn add_bytes(&mut self, key: MeterKey, onset: Onset, byte_count: u64, min_reported_bytes: u64) {
         let meter = self.sent.entry(key).or_default();
-        *meter = SentBytes { byte_count: meter.byte_count + byte_count, idle_sweep_count: 0 };
+        meter.byte_count += byte_count;
+        (meter.onset, meter.idle_sweep_count) = (meter.onset.min(onset), 0);
         if meter.byte_count >= MIN_BULK_BYTES {
             self.bulk.insert(key);
         }
@@ -197,13 +275,17 @@ impl Meters {
         self.next_sweep = now + SWEEP_INTERVAL;
         self.bulk.retain(|key| self.sent[key].idle_sweep_count == 0);
         self.timer_cascades.swap(0, 1);
-        self.timer_cascades[0] = HashSet::default();
+        self.timer_cascades[0] = HashMap::default();
         self.sent.retain(|key @ (_, runaway, _), meter| {
             if *runaway == Runaway::Timers {
                 meter.byte_count -= meter.byte_count / TIMER_DECAY_DIVISOR;
             }
             meter.idle_sweep_count += 1;
-            meter.idle_sweep_count <= if self.reported.contains(key) { MAX_IDLE_SWEEPS } else { 1 }
+            if meter.idle_sweep_count > MAX_IDLE_SWEEPS {
+                meter.restart_count();
+            }
+            let max_count = if self.reported.contains(key) { 2 * MAX_IDLE_SWEEPS } else { 1 };
+            meter.idle_sweep_count <= max_count
         });
         self.reported.retain(|key| self.sent.contains_key(key));
     }
@@ -223,28 +305,25 @@ impl Executor {
             self.policy.has_restrictions().then(|| self.policy.find_owner(&owner)).flatten();
         let (mut charges, mut is_bulk_slice) = (Charges::default(), false);
         for slot in usage.slots {
-            let is_from_timer = slot.is_timer || meters.is_timer_cascade(&slot.cascade);
-            if is_from_timer {
-                meters.timer_cascades[0].insert(slot.cascade);
-            }
             meters.has_news |= slot.is_spawn && meters.counted_owners.contains(&owner);
             charges.total_bytes += slot.byte_count;
-            if rules.is_some_and(|rules| is_throttled(rules, slot.cascade, is_from_timer)) {
-                charges.runaway_bytes += slot.byte_count + slot.spawn_count * THROTTLED_SPAWN_BYTES;
-                continue;
-            }
-            let (runaway, byte_count) = match is_from_timer {
-                true => (Runaway::Timers, slot.byte_count),
-                false => (Runaway::Cascade(slot.cascade), slot.sampled_bytes),
+            let timer_bytes = meters.count_timer_bytes(owner, &slot);
+            let (runaway, byte_count) = match timer_bytes {
+                Some(byte_count) => (Runaway::Timers, byte_count),
+                None => (Runaway::Cascade(slot.cascade), slot.sampled_bytes),
             };
             let meter_key = (owner, runaway, record.id.shard());
+            if rules.is_some_and(|rules| is_throttled(rules, slot.cascade, timer_bytes.is_some())) {
+                charges.runaway_bytes += slot.byte_count + slot.spawn_count * THROTTLED_SPAWN_BYTES;
+                if let Some(meter) = meters.sent.get_mut(&meter_key) {
+                    (meter.past_bytes, meter.idle_sweep_count) = (meter.past_bytes + byte_count, 0);
+                }
+                continue;
+            }
             if byte_count > 0 {
                 let divisor = UNREPORTED_SHARE_DIVISOR * u64::from(self.shard_count);
-                meters.add_bytes(
-                    meter_key,
-                    byte_count,
-                    self.policy.get_max_cascade_bytes(&owner) / divisor,
-                );
+                let min_reported_bytes = self.policy.get_max_cascade_bytes(&owner) / divisor;
+                meters.add_bytes(meter_key, slot.onset, byte_count, min_reported_bytes);
             }
             if meters.bulk.contains(&meter_key) {
                 is_bulk_slice = true;
@@ -272,11 +351,10 @@ impl Executor {
         (meters.has_news, meters.is_reporting, meters.next_repeat) =
             (false, true, now + REPEAT_INTERVAL);
         meters.report_budget.set_rate(MAX_REPORTS_PER_SECOND).take_tokens(now, 1);
-        let read_meter = |key @ &(owner, runaway, shard): &MeterKey| MeterReading {
-            owner,
-            meter: Meter::SentBytes(runaway),
-            shard,
-            value: meters.sent[key].byte_count,
+        let read_meter = |key @ &(owner, runaway, shard): &MeterKey| {
+            let SentBytes { byte_count: value, past_bytes, onset, .. } = meters.sent[key];
+            let meter = Meter::SentBytes(runaway);
+            MeterReading { owner, meter, shard, value, total: value + past_bytes, onset }
         };
         let readings = meters.reported.iter().map(read_meter).collect();
         let counted_owners = meters.counted_owners.clone();
@@ -309,9 +387,11 @@ async fn send_report(
             meter: Meter::Processes,
             shard,
             value,
+            total: value,
+            onset: Onset::default(),
         }));
     }
-    readings.sort_by_key(|reading| std::cmp::Reverse(reading.value));
+    readings.sort_by_key(|reading| std::cmp::Reverse(reading.total));
     readings.truncate(MAX_BATCH_ITEMS);
     if let Some(leader) = storage::find_control_leader(io).await? {
         io.send_packet(Address::for_node(leader, LaneId::CONTROL), Packet::ReportUsage(readings));

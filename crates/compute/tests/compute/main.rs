@@ -1,5 +1,6 @@
 //! Runs compute units against scripted storage and schedulers, in simulated time.
 
+mod attribution;
 mod checkpoints;
 mod delivery;
 mod fairness;

@@ -1,11 +1,11 @@
-//! Sums the meters that compute units report, and finds the owners that have passed a limit.
+//! Keeps the meter readings that compute units report, and finds the owners that have passed a limit.
 
 use std::collections::BTreeMap;
 
 use veract_machine::Instant;
 use veract_protocol::{
-    LaneId, NodeId, PublicKey, Registry, RegistryChange, SECOND, ShardId,
-    policy::{Meter, MeterReading, TokenBucket, Usage},
+    LaneId, NodeId, Registry, RegistryChange, SECOND,
+    policy::{MeterReading, TokenBucket, find_usage},
 };
 
 /// Units repeat their reports well within this time.
@@ -47,49 +47,22 @@ impl UsageCollector {
         }
         self.check_budget.set_rate(MAX_CHECKS_PER_SECOND).take_tokens(now, 1);
         self.reports.retain(|_, (received_at, _)| now < *received_at + REPORT_VALIDITY);
-        let policy = registry.policy();
-        let mut changes = Vec::new();
-        for ((owner, meter), (total, shard_count)) in self.sum_meters(registry.threshold()) {
-            let usage = match meter {
-                Meter::Processes => Usage::Processes { process_count: total, shard_count },
-                Meter::SentBytes(_) if total <= policy.get_max_cascade_bytes(&owner) => continue,
-                Meter::SentBytes(runaway) => Usage::Runaway(runaway),
-            };
-            if !policy.has_usage(&owner, usage) {
-                tracing::warn!(%owner, ?usage, "recording the usage of an owner");
-                changes.push(RegistryChange::Usage(owner, usage));
-            }
-        }
-        changes
-    }
-
-    /// Returns the sum of each meter and the number of shards in it. A shard contributes the highest
-    /// value that `threshold` members have reached, so one member cannot get an owner throttled.
-    fn sum_meters(&self, threshold: usize) -> BTreeMap<(PublicKey, Meter), (u64, u16)> {
-        let mut values = BTreeMap::<(PublicKey, Meter, ShardId), BTreeMap<NodeId, u64>>::new();
-        for ((unit, _), (_, readings)) in &self.reports {
-            for &MeterReading { owner, meter, shard, value } in readings {
-                values.entry((owner, meter, shard)).or_default().insert(*unit, value);
-            }
-        }
-        let mut sums = BTreeMap::<_, (u64, u16)>::new();
-        for ((owner, meter, _), values) in values {
-            let mut values = Vec::from_iter(values.into_values());
-            values.sort_unstable();
-            if let Some(value) = values.into_iter().nth_back(threshold - 1) {
-                let (total, shard_count) = sums.entry((owner, meter)).or_default();
-                (*total, *shard_count) = (total.saturating_add(value), *shard_count + 1);
-            }
-        }
-        sums
+        let readings = self.reports.iter().flat_map(|((unit, _), (_, readings))| {
+            readings.iter().map(move |reading| (*unit, *reading))
+        });
+        let build_change = |(owner, usage)| {
+            tracing::warn!(%owner, ?usage, "recording the usage of an owner");
+            RegistryChange::Usage(owner, usage)
+        };
+        find_usage(registry, readings).into_iter().map(build_change).collect()
     }
 }
 
 #[cfg(test)]
 mod tests {
     use veract_protocol::{
-        Parameters,
-        policy::{DEFAULT_MAX_CASCADE_BYTES, Runaway},
+        Parameters, ShardId,
+        policy::{DEFAULT_MAX_CASCADE_BYTES, Meter, Onset, Runaway, Usage},
         testing::{TestNetwork, derive_key},
     };
 
@@ -103,7 +76,9 @@ mod tests {
         let mut send_report = |shard, member_index: usize, value| {
             let (shard, meter) = (ShardId(shard), Meter::SentBytes(Runaway::Timers));
             let unit = registry.get_committee(shard)[member_index];
-            let readings = vec![MeterReading { owner, meter, shard, value }; 2];
+            let onset = Onset::default();
+            let readings =
+                vec![MeterReading { owner, meter, shard, value, total: value, onset }; 2];
             now += SECOND;
             collector.add_report(&registry, now, unit, registry.get_lane(shard), readings);
             collector.find_changes(&registry, now)

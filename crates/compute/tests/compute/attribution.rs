@@ -1,0 +1,110 @@
+//! The cost of a flood goes to the owner that causes it, and not to the one that answers.
+
+use std::collections::BTreeMap;
+
+use veract_protocol::{
+    policy::{OwnerLimits, PolicyAction, find_usage},
+    testing::derive_key,
+    wire::Packet,
+    *,
+};
+
+use crate::harness::Harness;
+
+const OWNERS: [&str; 2] = ["flooder", "target"];
+
+impl Harness {
+    /// Spawns one process for each of [`OWNERS`], and gives both owners `max_cascade_bytes`.
+    fn spawn_pair(&mut self, shards: [u16; 2], max_cascade_bytes: u64) -> [ProcessId; 2] {
+        let limits =
+            OwnerLimits { max_cascade_bytes: Some(max_cascade_bytes), ..Default::default() };
+        [0, 1].map(|index| {
+            let action = PolicyAction::SetLimits(derive_key(OWNERS[index]).public_key(), limits);
+            self.change_policy("administrator", action);
+            self.spawn_process(OWNERS[index], shards[index])
+        })
+    }
+
+    /// Runs for `duration`, and records usage as the control lane's leader does.
+    fn run_with_metering(&mut self, duration: u64) {
+        for _ in 0..duration / (50 * MILLISECOND) {
+            self.run_for(50 * MILLISECOND);
+            let mut latest = BTreeMap::new();
+            for (unit, packet) in &self.recorded {
+                let Packet::ReportUsage(readings) = packet else { continue };
+                for reading in readings {
+                    latest.insert((*unit, reading.owner, reading.meter, reading.shard), *reading);
+                }
+            }
+            let readings = latest.into_iter().map(|(key, reading)| (key.0, reading));
+            for (owner, usage) in find_usage(self.registry(), readings) {
+                self.change_registry(RegistryChange::Usage(owner, usage));
+            }
+        }
+    }
+
+    fn list_throttled_owners(&self) -> Vec<&'static str> {
+        let is_throttled = |owner: &&str| {
+            let rules = self.registry().policy().find_owner(&derive_key(owner).public_key());
+            rules.is_some_and(|rules| !rules.runaways.is_empty())
+        };
+        OWNERS.into_iter().filter(is_throttled).collect()
+    }
+
+    /// Checks that a message of another client passes through `process` within `timeout`.
+    #[track_caller]
+    fn check_pass_through(&mut self, process: ProcessId, timeout: u64) {
+        let receiver = self.spawn_process("receiver", 3);
+        self.send_command(process, &format!("send {receiver} echo"));
+        self.run_until(timeout, |harness| harness.get_head_slot(receiver) == 2);
+    }
+}
+
+#[test]
+fn requester_pays_for_failure_replies() {
+    let mut harness = Harness::new();
+    let [flooder, target] = harness.spawn_pair([0, 1], 256 << 10);
+    // The requests alone are below the limit, and the replies alone are above it.
+    let request = format!("send {target} trap {}; request-reply;", "x".repeat(200));
+    harness.send_command(flooder, &request.repeat(550));
+    harness.run_with_metering(SECOND);
+    assert_eq!(harness.list_throttled_owners(), ["flooder"]);
+    harness.check_pass_through(target, 10 * MILLISECOND);
+}
+
+#[test]
+fn answers_to_a_flood_do_not_count_even_after_its_throttle_is_lifted() {
+    let mut harness = Harness::new();
+    let [flooder, target] = harness.spawn_pair([0, 1], 64 << 10);
+    // The target needs four messages of its own for each answer.
+    let route = format!("{target} {target} {target} {target} {flooder}");
+    harness.send_command(flooder, &format!("fanout 200 {target} relay 5 {route}"));
+    harness.run_with_metering(SECOND);
+    assert_eq!(harness.get_head_slot(target), 1 + 5 * 200);
+    assert_eq!(harness.list_throttled_owners(), ["flooder"]);
+    harness.check_pass_through(target, 10 * MILLISECOND);
+
+    harness.run_for(4 * SECOND);
+    harness.change_policy("flooder", PolicyAction::Unthrottle(derive_key("flooder").public_key()));
+    harness.run_with_metering(4 * SECOND);
+    assert_eq!(harness.list_throttled_owners(), [""; 0]);
+}
+
+#[test]
+fn loop_that_a_fan_out_triggers_is_throttled_without_its_caller() {
+    let mut harness = Harness::new();
+    let [caller, target] = harness.spawn_pair([0, 1], 64 << 10);
+    harness.send_command(caller, &format!("fanout 20 {target} relay 1000000"));
+    harness.run_with_metering(SECOND);
+    assert_eq!(harness.list_throttled_owners(), ["target"]);
+}
+
+#[test]
+fn answers_to_timers_of_another_owner_do_not_count() {
+    let mut harness = Harness::new();
+    let [flooder, target] = harness.spawn_pair([0, 0], 64 << 10);
+    harness.send_command(flooder, &format!("start-timers 1 1000 fanout 300 {target} relay 4"));
+    harness.run_with_metering(SECOND);
+    assert_eq!(harness.get_head_slot(target), 1 + 5 * 300);
+    assert_eq!(harness.list_throttled_owners(), ["flooder"]);
+}
