@@ -215,7 +215,7 @@ impl<'a> Run<'a> {
                 fault: self.options.fault,
                 queries: join_thread(queries),
                 neighbor: join_thread(neighbor),
-                ..LoadReport::from_recording(recording, duration_us)
+                ..LoadReport::from_recording(recording, duration_us, self.options.with_samples)
             };
             if let Some(fault) = join_thread(fault)? {
                 report.fault_node = fault.nodes.first().cloned();

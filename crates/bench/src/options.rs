@@ -85,6 +85,9 @@ pub struct LoadOptions {
     /// Unix time at which the load starts; leave time for the set-up
     #[arg(long, help_heading = "Several generators", value_name = "SECONDS")]
     pub start_at: Option<u32>,
+    /// Add every latency to the JSON report, for percentiles over all generators
+    #[arg(long, help_heading = "Several generators")]
+    pub with_samples: bool,
 }
 
 /// The options of `market`.

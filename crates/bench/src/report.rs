@@ -64,6 +64,15 @@ pub struct SecondReport {
     pub settlement_p50_ms: f64,
     pub settlement_p99_ms: f64,
     pub node_memory_bytes: Option<u64>,
+    #[serde(flatten)]
+    pub samples: Option<Samples>,
+}
+
+/// The latencies of those bids of a second that were assigned, and of those that settled.
+#[derive(Clone, Debug, Serialize)]
+pub struct Samples {
+    pub assignment_us: Vec<u32>,
+    pub settlement_us: Vec<u32>,
 }
 
 /// The queries or the neighbor's messages that ran beside the bids.
@@ -84,10 +93,14 @@ impl From<Recording> for SideLoadReport {
 
 impl LoadReport {
     /// Fills the fields that the client's events determine.
-    pub(crate) fn from_recording(recording: Recording, duration_us: u64) -> Self {
+    pub(crate) fn from_recording(
+        recording: Recording,
+        duration_us: u64,
+        with_samples: bool,
+    ) -> Self {
         let bid_count = recording.get_request_count();
         let seconds: Vec<_> = (0..recording.request_counts.0.len())
-            .map(|second| summarize_second(&recording, second))
+            .map(|second| summarize_second(&recording, second, with_samples))
             .collect();
         let elapsed_s = duration_us.max(recording.last_event_us).max(1) as f64 / SECOND as f64;
         let is_hot_process_stalled =
@@ -224,7 +237,7 @@ pub(crate) fn write_rows(
     formatter.write_str(&lines.join("\n"))
 }
 
-fn summarize_second(recording: &Recording, second: usize) -> SecondReport {
+fn summarize_second(recording: &Recording, second: usize, with_samples: bool) -> SecondReport {
     let bid_count = recording.request_counts.get_second(second);
     let settlement =
         Percentiles::compute(recording.settlement_latencies.get_second(second), bid_count);
@@ -239,6 +252,10 @@ fn summarize_second(recording: &Recording, second: usize) -> SecondReport {
         settlement_p50_ms: settlement.p50,
         settlement_p99_ms: settlement.p99,
         node_memory_bytes: None,
+        samples: with_samples.then(|| Samples {
+            assignment_us: recording.assignment_latencies.get_second(second),
+            settlement_us: recording.settlement_latencies.get_second(second),
+        }),
     }
 }
 

@@ -29,6 +29,9 @@ struct Arguments {
     /// Messages per second, at which storage is as busy as the 1,000-node network's at 60,000
     #[arg(long, default_value_t = 2_000)]
     rate: u64,
+    /// Multiplies the storage nodes' costs
+    #[arg(long, default_value_t = 1.0)]
+    cost_factor: f64,
     /// Seconds of the disturbance, and of the load after it
     #[arg(long, default_value_t = 8)]
     duration: u64,
@@ -40,7 +43,8 @@ struct Arguments {
 fn main() {
     let arguments = Arguments::parse();
     let Arguments { disturbance, rate, duration, .. } = arguments;
-    let layout = Layout::create_busy_tier(arguments.storage_count, arguments.lane_count, rate);
+    let mut layout = Layout::create_busy_tier(arguments.storage_count, arguments.lane_count, rate);
+    layout.costs.iter_mut().for_each(|costs| costs.storage_scale *= arguments.cost_factor);
     let has_regions = matches!(disturbance, Disturbance::IsolateRegion);
     let layout = if has_regions { layout.with_three_regions() } else { layout };
     let world = &mut World::new(arguments.seed, layout.clone());
