@@ -164,12 +164,13 @@ impl Lane {
     }
 
     /// Returns the gauges in which a lane under cuts differs from the replica that commits it.
-    pub fn list_cut_gauges(&self) -> [(&'static str, u64); 4] {
+    pub fn list_cut_gauges(&self) -> [(&'static str, u64); 5] {
         [
             ("replication_term", self.ledger.state.metadata().term),
             ("replication_is_leader", self.leader.is_some().into()),
             ("replication_last_height", self.ledger.last_height()),
             ("replication_certified_height", self.certified_height()),
+            ("replication_damaged_ranges", self.ledger.log.get_damaged_ranges().len() as u64),
         ]
     }
 

@@ -2,6 +2,7 @@
 
 mod admission;
 mod adoption;
+mod damage;
 mod denial;
 mod harness;
 mod limits;
