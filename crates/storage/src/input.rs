@@ -168,7 +168,7 @@ impl LeaderInput {
 
 /// Keeps a leader from inventing entries. The scheduler and the leader have each checked the far more
 /// numerous client and committee signatures (journal/trust-gaps.md).
-pub(crate) fn verify_scheduler_signatures<'a>(
+pub fn verify_scheduler_signatures<'a>(
     registry: &Registry,
     blocks: impl Iterator<Item = &'a HashedBlock>,
 ) -> Result<()> {

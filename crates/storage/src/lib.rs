@@ -23,7 +23,8 @@ mod requests;
 mod role;
 mod slot_waiters;
 
-pub use input::Input;
+pub use input::{Input, verify_scheduler_signatures};
+pub use ledger::Ledger;
 pub use machine::{Completion, StorageMachine};
 pub use role::StorageRole;
 

@@ -48,6 +48,8 @@ pub struct Store {
 pub struct StoreStatistics {
     /// Entries in all lanes, sealed or not.
     pub entry_count: u64,
+    /// Entries in the sealed segments of all lanes.
+    pub sealed_entry_count: u64,
     /// Sealed segments in all lanes.
     pub segment_count: u64,
     /// The length of the segment files.

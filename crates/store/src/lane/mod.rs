@@ -190,6 +190,7 @@ impl LaneLog {
         statistics.damaged_segment_count += self.0.damaged_segments.lock().len() as u64;
         let LaneState { manifest, tail, .. } = &*self.0.state.read();
         statistics.segment_count += u64::from(manifest.get_segment_count());
+        statistics.sealed_entry_count += manifest.entry_count;
         statistics.segment_bytes += manifest.stored_bytes;
         statistics.unsealed_bytes += tail.count_bytes(tail.get_block_count());
         statistics.entry_count +=
