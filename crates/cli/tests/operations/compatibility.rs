@@ -7,10 +7,13 @@ use std::path::{Path, PathBuf};
 use std::time::UNIX_EPOCH;
 
 use serde::Deserialize;
-use serde_json::Value;
-use veract_protocol::{Hash, ProcessId, SECOND, Slot, limits::DEFAULT_TTL};
+use serde_json::{Value, json};
+use veract_protocol::{Hash, MessageId, ProcessId, SECOND, Slot, limits::DEFAULT_TTL};
 
-use crate::support::{ClusterDirectory, run_json};
+use crate::support::{ClusterDirectory, assert_failure, run_json};
+
+/// The `checkpoint_slots` of every fixture.
+const CHECKPOINT_SLOTS: Slot = 16;
 
 /// A fixture's `expected.json`.
 #[derive(Deserialize)]
@@ -19,6 +22,10 @@ struct Expected {
     created_at: u64,
     /// The first is also the state in `process.bundle`.
     states: Vec<State>,
+    /// A process that the administrator paused.
+    paused_process: Option<ProcessId>,
+    /// The first message of a cascade during which the storage nodes were killed.
+    open_cascade: Option<MessageId>,
 }
 
 #[derive(Debug, PartialEq, Deserialize)]
@@ -28,8 +35,8 @@ struct State {
     state_root: Hash,
 }
 
-fn list_fixtures() -> [(PathBuf, Expected); 1] {
-    ["v1"].map(|name| {
+fn list_fixtures() -> [(PathBuf, Expected); 2] {
+    ["v1", "v2"].map(|name| {
         let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures").join(name);
         let expected = serde_json::from_slice(&fs::read(directory.join("expected.json")).unwrap());
         (directory, expected.unwrap())
@@ -68,6 +75,14 @@ fn stored_proof_files_verify_offline() {
 }
 
 #[test]
+fn stored_cascade_bundle_and_fraud_proof_verify_offline() {
+    let [_, (fixture, _)] = list_fixtures();
+    let cascade = run_json(&fixture, "verify --file cascade.bundle");
+    assert_eq!(cascade["messages"].as_array().unwrap().len(), 5);
+    assert_eq!(run_json(&fixture, "verify --file fraud.proof")["culprits"], json!([5]));
+}
+
+#[test]
 fn stored_network_starts_replays_to_its_state_roots_and_continues() {
     // A genesis file fixes the ports, so concurrent test runs on one machine take turns.
     let port_lock = File::create(std::env::temp_dir().join("veract-fixture-ports.lock")).unwrap();
@@ -82,7 +97,9 @@ fn stored_network_starts_replays_to_its_state_roots_and_continues() {
             for level in ["full", "segment", "attested"] {
                 let result =
                     assert_state(directory, &format!("verify {process} --level {level}"), state);
-                assert_eq!(result["level"], level);
+                let has_checkpoint = state.slot > CHECKPOINT_SLOTS;
+                let expected = if level == "segment" && !has_checkpoint { "full" } else { level };
+                assert_eq!(result["level"], expected);
             }
         }
         run_json(directory, "key generate --out client.key");
@@ -92,6 +109,13 @@ fn stored_network_starts_replays_to_its_state_roots_and_continues() {
             format!("--key client.key --wait --nonce 0 --expires-at {}", block_time + DEFAULT_TTL);
         for State { process, slot, .. } in &expected.states {
             assert_eq!(run_json(directory, &format!("send {process} {options}"))["slot"], slot + 1);
+        }
+        if let Some(process) = expected.paused_process {
+            assert_failure(directory, &format!("send {process} {options}"), 2, "paused");
+        }
+        if let Some(message) = expected.open_cascade {
+            let trace = run_json(directory, &format!("trace {message} --wait"));
+            assert_eq!((&trace["settled"], &trace["depth"]), (&json!(true), &json!(201)));
         }
         run_json(directory, "audit");
     }
