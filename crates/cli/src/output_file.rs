@@ -9,6 +9,7 @@ use std::path::Path;
 use std::sync::Mutex;
 
 use anyhow::{Context, anyhow};
+use veract_config::write_file_durably;
 
 use crate::failure::{Classify, CommandResult, Failure};
 
@@ -37,10 +38,10 @@ pub fn check_output(path: &Path) -> CommandResult {
     check.with_context(|| format!("cannot write {}", path.display())).or_invalid_input()
 }
 
-/// Writes `bytes` to `path`. It may replace an earlier output, and nothing that is protected.
+/// Durably writes `bytes` to `path`. It may replace an earlier output, and nothing that is protected.
 pub fn write_file(path: &Path, bytes: &[u8]) -> CommandResult {
     check_unprotected(path)?;
-    fs::write(path, bytes)
+    write_file_durably(path, bytes)
         .with_context(|| format!("cannot write {}", path.display()))
         .or_invalid_input()
 }

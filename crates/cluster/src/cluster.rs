@@ -1,7 +1,7 @@
 //! Starting, stopping and waiting for the nodes of a cluster.
 
 use std::collections::{HashMap, HashSet};
-use std::fs::{self, File};
+use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::process::Child;
 use std::thread::sleep;
@@ -65,7 +65,7 @@ impl Cluster {
     /// Opens the cluster in `directory`, first creating it with `layout` if there is none.
     pub fn open_or_create(executable: &Path, directory: &Path, layout: &Layout) -> Result<Self> {
         let lock_directory = || {
-            fs::create_dir_all(directory)?;
+            veract_config::create_directory_durably(directory)?;
             let lock = File::open(directory)?;
             lock.lock()?;
             Ok((lock, NetworkDirectory(directory.canonicalize()?)))

@@ -48,7 +48,7 @@ impl BackupRecord {
 
     pub fn remove(directory: &Path) -> Result<()> {
         let path = directory.join(FILE_NAME);
-        std::fs::remove_file(&path).map_err(ConfigError::from_io("remove", &path))
+        crate::remove_file_durably(&path).map_err(ConfigError::from_io("remove", &path))
     }
 }
 

@@ -1,4 +1,4 @@
-//! Reading TOML as editors save it, and writing files atomically.
+//! Reading TOML as editors save it, and writing files atomically and durably.
 
 use std::fs::{self, File, Permissions};
 use std::io::{self, Read, Write};
@@ -73,8 +73,8 @@ pub(crate) fn write_toml(
 
 /// Makes `path` hold `bytes` durably, or leaves it unchanged. Creates missing parent directories.
 pub(crate) fn write_file(path: &Path, bytes: &[u8], mode: WriteMode) -> Result<()> {
-    let directory = path.parent().filter(|parent| *parent != "").unwrap_or(Path::new("."));
-    fs::create_dir_all(directory).map_err(ConfigError::from_io("create", directory))?;
+    let directory = get_parent(path);
+    create_directory_durably(directory).map_err(ConfigError::from_io("create", directory))?;
     let write = || -> io::Result<()> {
         let permissions = if mode == WriteMode::CreatePrivate { 0o600 } else { 0o644 };
         let mut file = tempfile::Builder::new()
@@ -83,10 +83,48 @@ pub(crate) fn write_file(path: &Path, bytes: &[u8], mode: WriteMode) -> Result<(
         file.write_all(bytes)?;
         file.as_file().sync_all()?;
         if mode == WriteMode::Replace { file.persist(path) } else { file.persist_noclobber(path) }?;
-        File::open(directory)?.sync_all()
+        sync_parent(path)
     };
     write().map_err(|error| match error.kind() {
         io::ErrorKind::AlreadyExists => ConfigError::AlreadyExists(path.to_owned()),
         _ => ConfigError::from_io("write", path)(error),
     })
+}
+
+/// Like [`fs::write`], and then syncs the file and its directory. Unlike an atomic replacement, it
+/// follows a symbolic link, and `path` may be a pipe or a device, which is not synced.
+pub fn write_file_durably(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    let mut file = File::create(path)?;
+    file.write_all(bytes)?;
+    if !file.metadata()?.is_file() {
+        return Ok(());
+    }
+    file.sync_all()?;
+    // An unlinked file, which `/dev/stdout` can name, has no directory.
+    path.canonicalize().map_or(Ok(()), |path| sync_parent(&path))
+}
+
+/// Like [`fs::remove_file`], and then syncs the file's directory.
+pub fn remove_file_durably(path: &Path) -> io::Result<()> {
+    fs::remove_file(path)?;
+    sync_parent(path)
+}
+
+/// Like [`fs::create_dir_all`], and syncs the parent of each directory that it creates.
+pub fn create_directory_durably(directory: &Path) -> io::Result<()> {
+    if directory.is_dir() {
+        return Ok(());
+    }
+    let is_missing = |path: &&Path| *path != "" && !path.exists();
+    let missing_directories = Vec::from_iter(directory.ancestors().take_while(is_missing));
+    fs::create_dir_all(directory)?;
+    missing_directories.into_iter().try_for_each(sync_parent)
+}
+
+fn sync_parent(path: &Path) -> io::Result<()> {
+    File::open(get_parent(path))?.sync_all()
+}
+
+fn get_parent(path: &Path) -> &Path {
+    path.parent().filter(|parent| *parent != "").unwrap_or(Path::new("."))
 }

@@ -16,6 +16,7 @@ mod sizing;
 pub use backup_record::BackupRecord;
 pub use directory::NetworkDirectory;
 pub use error::{ConfigError, Result};
+pub use file::{create_directory_durably, remove_file_durably, write_file_durably};
 pub use inventory::{Admission, Inventory, NodeGroup, PlannedNode};
 pub use key_file::{create_key_file, read_key_file, read_or_create_key_file};
 pub use network_file::{

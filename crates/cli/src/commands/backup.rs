@@ -6,7 +6,9 @@ use std::sync::Arc;
 use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, anyhow};
-use veract_config::{BackupRecord, NodeConfig, read_registry};
+use veract_config::{
+    BackupRecord, NodeConfig, create_directory_durably, read_registry, write_file_durably,
+};
 use veract_protocol::NetworkId;
 use veract_store::{DirectoryDisk, ReadOnlyDisk, StoreError, copy_store};
 
@@ -119,7 +121,7 @@ pub(super) fn copy_node_data(
             ))
         })?;
     if let Some(bytes) = registry_cache {
-        fs::write(directory.join(REGISTRY_CACHE_NAME), bytes).or_unavailable()?;
+        write_file_durably(&directory.join(REGISTRY_CACHE_NAME), &bytes).or_unavailable()?;
     }
     let record = BackupRecord::new(network_id, created_at, summary.heights);
     record.write(directory)?;
@@ -132,15 +134,12 @@ fn link_segments(base: &Path, directory: &Path) -> std::io::Result<()> {
         let relative_path = Path::new(&lane?.file_name()).join("segments");
         let Ok(segments) = fs::read_dir(base.join(&relative_path)) else { continue };
         let segment_directory = directory.join(relative_path);
-        fs::create_dir_all(&segment_directory)?;
+        create_directory_durably(&segment_directory)?;
         for segment in segments {
             let segment = segment?;
             fs::hard_link(segment.path(), segment_directory.join(segment.file_name()))?;
         }
-        segment_directory
-            .ancestors()
-            .take(2)
-            .try_for_each(|path| fs::File::open(path)?.sync_all())?;
+        fs::File::open(&segment_directory)?.sync_all()?;
     }
     Ok(())
 }

@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
+use veract_config::{create_directory_durably, write_file_durably};
 
 use crate::failure::{Classify, CommandResult};
 use crate::options::GlobalOptions;
@@ -71,12 +72,13 @@ fn get_package_name(directory: &Path) -> Result<String> {
 }
 
 fn write_project(directory: &Path, package: &str, module: &str) -> Result<()> {
-    fs::create_dir_all(directory)?;
+    create_directory_durably(directory)?;
     ensure!(fs::read_dir(directory)?.next().is_none(), "the directory is not empty");
     for (path, text) in TEMPLATE_FILES.iter().chain(SDK_FILES) {
         let path = directory.join(path);
-        fs::create_dir_all(path.parent().unwrap_or(directory))?;
-        fs::write(path, text.replace("@PACKAGE@", package).replace("@MODULE@", module))?;
+        create_directory_durably(path.parent().unwrap_or(directory))?;
+        let text = text.replace("@PACKAGE@", package).replace("@MODULE@", module);
+        write_file_durably(&path, text.as_bytes())?;
     }
     Ok(())
 }

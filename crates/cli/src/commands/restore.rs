@@ -4,7 +4,6 @@
 //! a restored tier would pass it and bind slots again. So a restored node stays down until its
 //! peers can refill it, or its operator accepts the loss.
 
-use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -14,6 +13,7 @@ use veract_client::Client;
 use veract_cluster::fetch_reports;
 use veract_config::{
     BackupRecord, ConfigError, NodeConfig, format_lane, read_key_file, read_registry,
+    remove_file_durably,
 };
 use veract_protocol::{LaneId, NodeRole, Registry};
 use veract_store::{RESTORE_MARKER_NAME, ReadOnlyDisk};
@@ -134,9 +134,7 @@ fn find_pending_restore(config: &NodeConfig) -> CommandResult<Option<BackupRecor
 
 fn remove_marker(config: &NodeConfig) -> CommandResult {
     let marker = config.data_directory.join(RESTORE_MARKER_NAME);
-    let removal =
-        fs::remove_file(&marker).and_then(|()| fs::File::open(&config.data_directory)?.sync_all());
-    removal.map_err(ConfigError::from_io("remove", &marker))?;
+    remove_file_durably(&marker).map_err(ConfigError::from_io("remove", &marker))?;
     Ok(BackupRecord::remove(&config.data_directory)?)
 }
 

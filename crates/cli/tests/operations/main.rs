@@ -8,6 +8,7 @@ mod checkpoint_space;
 mod cluster_commands;
 mod compatibility;
 mod datagrams;
+mod durability;
 mod guest_project;
 mod health;
 mod load;

@@ -10,6 +10,7 @@ use serde_json::json;
 use veract_cluster::reserve_port_pairs;
 use veract_config::{
     ConfigError, NetworkDirectory, NodeConfig, NodeGroup, PlannedNode, Settings, read_key_file,
+    remove_file_durably, write_file_durably,
 };
 use veract_protocol::{
     MembershipChange, NodeDescriptor, NodeRole, NodeStatus, PublicKey, Registry, RegistryVersion,
@@ -57,7 +58,7 @@ pub async fn run(arguments: Arguments, options: &GlobalOptions) -> CommandResult
         None => register_node(&arguments, group, &administrator).await?,
     };
     // Best effort: a leftover marker makes one later command report this node again.
-    let _ = fs::remove_file(get_pending_marker(directory, &descriptor.name));
+    let _ = remove_file_durably(&get_pending_marker(directory, &descriptor.name));
 
     let config = directory.node_config_file(&descriptor.name);
     let config = config.to_string_lossy();
@@ -147,7 +148,7 @@ async fn register_node(
     let directory = &administrator.directory;
     directory.create_node_files(&node, arguments.data_directory.as_deref(), settings)?;
     let marker = get_pending_marker(directory, &node.descriptor.name);
-    fs::write(&marker, format_request(arguments))
+    write_file_durably(&marker, format_request(arguments).as_bytes())
         .map_err(ConfigError::from_io("write", &marker))?;
     let version = administrator.apply_command(command).await.map_err(|failure| Failure {
         error: match failure.kind {
