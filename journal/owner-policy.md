@@ -57,6 +57,36 @@ cascades without a meter.
 | Policy commands grow the registry, which every fraud proof holds. | 2,000 per key and 20,000 in all. |
 | A shard with 600,000 processes cannot be handed over. | See below. |
 
+## Revocation
+
+`policy revoke` first checked only what the key itself uploaded and spawned. The key could still upgrade its processes and
+spawn through them, and lost the right to pause them. The ways to add code or processes, and where each now ends:
+
+| Way | Check |
+| --- | --- |
+| A client's upgrade | The scheduler, and the lane leader for an escalation |
+| Passing control to a fresh key or to a process, which then upgrades | The same; a fresh key also fails because the owner is not admitted |
+| A process of the owner spawns, upgrades or passes on control | The compute unit holds that slot, as at the process limit |
+| A replaced administrator key | It counts as revoked |
+
+Failing the spawn inside the VM was rejected, because a replay would then depend on the policy. Requiring an admission
+of every controller was rejected, because admitted owners may already use controller keys that have none.
+
+## Lifetime totals
+
+Totals of 2,000 commands per key and 20,000 in all kept the registry small enough for a published fraud proof (24 MiB). But a
+key that paused with its last command could never resume, ten keys could use up everybody's pauses, and one key could use up
+the 100,000 modules, and with them everybody's upgrades. Each total now starts a rate limit at the control lane's leader.
+
+| Option | Result |
+| --- | --- |
+| Exempt `pause` and `resume` | Alternating them grows the registry at the commit rate. |
+| An interval that grows with the count | Growth falls to the square root of time, but a busy open network would wait hours for a pause. |
+| Publish fraud proofs without the registry | The root fix. It changes the proof format and both verifiers, and every client would still load all records. Not built. |
+| **One record per 20 s and key, after a burst of 100** | By arithmetic a key adds at most 0.74 MB a day, so it needs about four weeks to crowd out fraud proofs. The administrator's pause of that owner stops it. |
+
+Unlisted keys of an open network share one bucket, so a user with many keys can delay their commands. Admitting a key gives it its own.
+
 ## What failed
 
 - **Members that are ahead.** When a fork bomb was throttled, one member had 4,207 channels that no other had executed.

@@ -9,7 +9,8 @@ use crate::{Error, Result, SECOND};
 pub const MAX_PAYLOAD_BYTES: usize = 1 << 20;
 pub const MAX_OUTPUT_BYTES: usize = 1 << 20;
 pub const MAX_MODULE_BYTES: usize = 8 << 20;
-/// Modules in one network. Each is a registry record, and a published fraud proof holds all records.
+/// From this many modules on, only the administrator and admitted keys upload. Each is a registry
+/// record, and a published fraud proof holds all records.
 pub const MAX_MODULE_COUNT: usize = 100_000;
 /// Nodes in one network, removed ones included.
 pub const MAX_NODE_COUNT: usize = 20_000;

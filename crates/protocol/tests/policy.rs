@@ -43,6 +43,12 @@ impl Fixture {
         self.submit_message(message.into())
     }
 
+    fn send_action(&mut self, sender: &str, action: Action) -> Result<()> {
+        let key = derive_key(sender);
+        let message = self.network.sign_message(&key, self.process, b"");
+        self.submit_message(ClientMessage { body: Body::new(action, ""), ..message }.into())
+    }
+
     /// Returns how many messages of `size` bytes pass in 10 s, of 1,000 per second.
     fn count_admitted(&mut self, sender: &str, size: usize) -> usize {
         let message: Message =
@@ -202,4 +208,98 @@ fn large_messages_yield_only_while_other_owners_are_busy() {
     assert_eq!(count_large_messages(4), 1_000);
     assert!((40..=46).contains(&count_large_messages(500)));
     assert!(count_large_messages(0) >= 800);
+}
+
+#[test]
+fn revoked_key_replaces_no_code_and_keeps_its_remedies() {
+    let mut fixture = Fixture::new();
+    let [owner, controller, heir] = ["owner", "controller", "heir"].map(get_key);
+    let upgrade = Action::Upgrade(fixture.module);
+    let pass_control = |controller| Action::SetController(Some(controller));
+    for action in [SetAdmitted(owner, true), SetAdmitted(heir, true), SetClosed(true)] {
+        fixture.network.change_policy(ADMINISTRATOR, action).unwrap();
+    }
+    fixture.send_action("controller", upgrade.clone()).unwrap();
+    // "unlisted" stands for any new key to which the revoked owner has passed control.
+    for (revoked, sender) in [(controller, "controller"), (owner, "owner"), (owner, "unlisted")] {
+        fixture.network.change_policy(ADMINISTRATOR, SetAdmitted(revoked, false)).unwrap();
+        for action in [
+            upgrade.clone(),
+            pass_control(Controller::Key(get_key("unlisted"))),
+            pass_control(Controller::Process(fixture.process)),
+        ] {
+            assert_error(fixture.send_action(sender, action), "not admitted");
+        }
+        for action in
+            [pass_control(Controller::Key(heir)), Action::SetController(None), Action::Retire]
+        {
+            fixture.send_action(sender, action).unwrap();
+        }
+    }
+    fixture.send_action("heir", upgrade).unwrap();
+    for scope in [Scope::Process(fixture.process), Scope::Owner(owner)] {
+        fixture.network.change_policy("owner", Pause(scope)).unwrap();
+        assert_error(fixture.send_bytes("heir", 0), "paused by the owner");
+        fixture.network.change_policy("owner", Resume(scope)).unwrap();
+    }
+    assert_error(fixture.network.change_policy("owner", Unthrottle(owner)), "not admitted");
+}
+
+#[test]
+fn unlisted_key_pauses_only_if_the_closed_network_has_been_open() {
+    let genesis = build_genesis(Parameters::default(), 1, 3, 1).close_network(Vec::new());
+    let mut network = TestNetwork::from_genesis(genesis);
+    let pause = Pause(Scope::Owner(get_key("owner")));
+    assert_error(network.change_policy("owner", pause), "not admitted");
+    for is_closed in [false, true] {
+        network.change_policy(ADMINISTRATOR, SetClosed(is_closed)).unwrap();
+    }
+    network.change_policy("owner", pause).unwrap();
+}
+
+/// The registry and the limiter of the control lane's leader.
+struct ControlLane {
+    registry: Registry,
+    limiter: RecordLimiter,
+    now: u64,
+}
+
+impl ControlLane {
+    fn apply_action(&mut self, key: &SecretKey, action: PolicyAction) -> Result<()> {
+        let sequence = self.registry.policy().get_next_sequence(&key.public_key());
+        let command = PolicyCommand::sign(self.registry.network_id(), key, sequence, action);
+        let record = self.registry.build_record(RegistryChange::Policy(command));
+        let next = self.registry.apply_record(&record)?;
+        self.limiter.admit_change(&self.registry, self.now, &record.change)?;
+        self.registry = next;
+        Ok(())
+    }
+
+    /// Alternates `Resume` and `Pause` until an error, and returns the number of accepted commands.
+    fn exhaust_commands(&mut self, key: &SecretKey) -> usize {
+        let scope = Scope::Owner(key.public_key());
+        let actions = [Resume(scope), Pause(scope)].into_iter().cycle().take(3_000);
+        actions.take_while(|action| self.apply_action(key, *action).is_ok()).count()
+    }
+}
+
+#[test]
+fn command_totals_start_a_rate_limit_and_block_no_key() {
+    let registry = TestNetwork::new(Parameters::default()).registry;
+    let mut lane = ControlLane { registry, limiter: RecordLimiter::default(), now: 0 };
+    let keys = Vec::from_iter((0..10).map(|index| derive_key(&format!("flooder {index}"))));
+    let counts = Vec::from_iter(keys.iter().map(|key| lane.exhaust_commands(key)));
+    assert_eq!(counts[..9], [2_100; 9]);
+    // The last key has also emptied the bucket that unlisted keys share.
+    assert_eq!(counts[9], 20_000 - 9 * 2_100 + 100);
+    let [administrator, owner, admitted] = [ADMINISTRATOR, "owner", "admitted"].map(derive_key);
+    lane.apply_action(&administrator, SetAdmitted(admitted.public_key(), true)).unwrap();
+    assert_eq!(lane.exhaust_commands(&admitted), 100);
+    let refusal = lane.apply_action(&owner, Pause(Scope::Owner(owner.public_key())));
+    assert!(refusal.unwrap_err().is_retryable());
+    lane.now += 20 * SECOND;
+    assert_eq!([&keys[0], &owner, &admitted].map(|key| lane.exhaust_commands(key)), [1; 3]);
+    lane.apply_action(&administrator, Pause(Scope::Owner(keys[1].public_key()))).unwrap();
+    let pause = Pause(Scope::Owner(keys[1].public_key()));
+    assert_error(lane.apply_action(&keys[1], pause), "signs no others");
 }

@@ -151,6 +151,30 @@ fn new_network_is_closed_and_the_administrator_limits_owners() {
     assert_eq!(owners.filter(|owner| owner["admitted"] == true).count(), 3, "{view}");
 }
 
+#[test]
+fn revoked_owner_neither_upgrades_nor_spawns_and_still_pauses() {
+    let cluster = start_cluster(SMALL_LAYOUT);
+    let path = &cluster.directory().0;
+    let owner = generate_key(path, "owner");
+    let spawned = run_json(path, "spawn example:stress --controller self --key owner.key --wait");
+    let process = get_text(&spawned["process"]);
+    run_json(path, &format!("policy close {ADMINISTRATOR}"));
+    run_json(path, &format!("policy revoke {owner} {ADMINISTRATOR}"));
+    // Schedulers learn a registry version within a heartbeat.
+    std::thread::sleep(Duration::from_secs(1));
+    let upgrade = format!("upgrade {process} example:stress --key owner.key");
+    assert_failure(path, &upgrade, 2, "is not admitted");
+    let spawn = format!("spawn {} inherit", veract_examples::STRESS.hash());
+    run_json(path, &build_send(&process, "owner", &spawn));
+    assert_eq!(run_json(path, &format!("pause {process} --key owner.key"))["paused"], true);
+    assert_eq!(run_json(path, &format!("resume {process} --key owner.key"))["paused"], false);
+    wait_until_still(path, &process);
+    let report = run_json(path, "audit --delivery-timeout 0");
+    assert_eq!([&report["held_count"], &report["delivery_count"]], [1, 0]);
+    run_json(path, &format!("policy admit {owner} {ADMINISTRATOR}"));
+    wait_until("the child is spawned", || run_json(path, "audit")["delivery_count"] == 1);
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn bound_on_strangers_holds_against_escalation_and_costs_no_grant() {
     let cluster = start_cluster(SMALL_LAYOUT);

@@ -9,7 +9,7 @@ use foldhash::HashSet;
 use veract_machine::Instant;
 use veract_protocol::{
     HashedEntry, ProcessId, PublicKey, ShardId, Timestamp,
-    policy::{OwnerPolicy, Policy, THROTTLED_BYTES_PER_SECOND, TokenBucket},
+    policy::{Policy, THROTTLED_BYTES_PER_SECOND, TokenBucket},
 };
 use veract_vm::Applied;
 
@@ -43,8 +43,8 @@ pub enum Quota {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Hold {
     Pause,
-    /// The next slot spawns, and the owner may have no more processes.
-    ProcessLimit,
+    /// The next slot sends a spawn or an upgrade that the policy does not allow its owner.
+    Output,
     Quota(Quota),
 }
 
@@ -88,6 +88,7 @@ fn get_rate(policy: &Policy, owner: PublicKey, quota: Quota, shard_count: u16) -
 #[derive(Default, PartialEq, Eq)]
 struct HoldRules {
     is_paused: bool,
+    is_unadmitted: bool,
     is_at_process_limit: bool,
     has_byte_limit: bool,
     runaway_count: usize,
@@ -96,7 +97,9 @@ struct HoldRules {
 impl HoldRules {
     fn new(policy: &Policy, owner: Option<PublicKey>) -> Self {
         let rules = owner.and_then(|owner| policy.find_owner(&owner));
-        rules.map_or_else(Self::default, |rules| Self {
+        let is_unadmitted = owner.is_some_and(|owner| !policy.is_admitted(&owner));
+        rules.map_or(Self { is_unadmitted, ..Self::default() }, |rules| Self {
+            is_unadmitted,
             is_paused: rules.is_paused_by_owner || rules.is_paused_by_administrator,
             is_at_process_limit: rules.is_at_process_limit(),
             has_byte_limit: rules.limits.bytes_per_second.is_some(),
@@ -158,7 +161,7 @@ impl Executor {
     ) -> bool {
         !self.may_hold()
             || !(self.is_paused(record)
-                || self.is_at_process_limit(record)
+                || self.has_output_rules(record)
                 || self.list_quotas(now, record, entry).next().is_some())
     }
 
@@ -167,11 +170,10 @@ impl Executor {
             && self.policy.find_pause(record.id, self.owners.get_public_key(record.owner)).is_some()
     }
 
-    pub(super) fn is_at_process_limit(&self, record: &ProcessRecord) -> bool {
+    pub(super) fn has_output_rules(&self, record: &ProcessRecord) -> bool {
         let owner =
             self.policy.has_restrictions().then(|| self.owners.get_public_key(record.owner));
-        let rules = owner.flatten().and_then(|owner| self.policy.find_owner(&owner));
-        rules.is_some_and(OwnerPolicy::is_at_process_limit)
+        owner.flatten().is_some_and(|owner| self.policy.has_output_rules(&owner))
     }
 
     /// Holds the process if it may not execute its next entry now, and returns whether it did.
@@ -205,14 +207,14 @@ impl Executor {
         record: &ProcessRecord,
         executed: &[(HashedEntry, Applied)],
     ) -> Option<Hold> {
-        let has_spawn = |(_, applied): &(HashedEntry, Applied)| {
-            applied.deliveries.iter().any(|(_, delivery)| delivery.body.spawn().is_some())
-        };
         if self.is_paused(record) {
             return Some(Hold::Pause);
         }
-        (self.is_at_process_limit(record) && executed.first().is_some_and(has_spawn))
-            .then_some(Hold::ProcessLimit)
+        let owner = self.owners.get_public_key(record.owner)?;
+        let mut deliveries = executed.first()?.1.deliveries.iter();
+        (self.has_output_rules(record)
+            && deliveries.any(|(_, delivery)| self.policy.is_output_held(&owner, &delivery.body)))
+        .then_some(Hold::Output)
     }
 
     /// Parks a process that is in no queue and has no task. Most of its backlog then waits in the log.
@@ -312,7 +314,8 @@ impl Executor {
     fn is_in_force(&self, record: &ProcessRecord, hold: Hold) -> bool {
         match hold {
             Hold::Pause => self.is_paused(record),
-            Hold::ProcessLimit => self.is_at_process_limit(record),
+            // Only its execution shows which rule applies to the slot.
+            Hold::Output => false,
             Hold::Quota(quota) => (self.owners.get_public_key(record.owner)).is_some_and(|owner| {
                 get_rate(&self.policy, owner, quota, self.shard_count).is_some()
             }),

@@ -167,14 +167,13 @@ impl Executor {
     /// Returns `None` unless `slot` of `process` is certified and not yet executed.
     pub fn get_backlog_status(&self, process: ProcessId, slot: Slot) -> Option<BacklogStatus> {
         let record = &self.records[*self.keys.get(&process)?];
-        let status =
-            if self.is_paused(record) || record.activity == Activity::Held(Hold::ProcessLimit) {
-                BacklogStatus::Held
-            } else if self.is_throttled(record) {
-                BacklogStatus::Throttled
-            } else {
-                BacklogStatus::Progressing
-            };
+        let status = if self.is_paused(record) || record.activity == Activity::Held(Hold::Output) {
+            BacklogStatus::Held
+        } else if self.is_throttled(record) {
+            BacklogStatus::Throttled
+        } else {
+            BacklogStatus::Progressing
+        };
         (record.next_slot..=record.head_slot).contains(&slot).then_some(status)
     }
 

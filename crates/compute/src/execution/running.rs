@@ -123,8 +123,8 @@ impl Executor {
         if !self.records.contains_key(key) || self.hold_if_restricted(now, key) {
             return 0;
         }
-        // Only a worker's fork can be discarded if the slot turns out to spawn.
-        let needs_fork = self.is_at_process_limit(&self.records[key]);
+        // Only a worker's fork can be discarded if the slot turns out to spawn or upgrade.
+        let needs_fork = self.has_output_rules(&self.records[key]);
         let record = &mut self.records[key];
         record.activity = Activity::Waiting;
         if record.needs_load() {
@@ -177,7 +177,7 @@ impl Executor {
 
     /// Runs the next entries of a process on a fork of its state; `None` if it was removed.
     fn start_worker(&mut self, key: ProcessKey) -> Option<()> {
-        let is_limited = self.is_at_process_limit(self.records.get(key)?);
+        let is_limited = self.has_output_rules(self.records.get(key)?);
         let max_entry_count = if is_limited { 1 } else { MAX_WORKER_ENTRIES };
         let record = &mut self.records[key];
         let (owner, mut state) = (record.owner, record.snapshot.as_ref()?.state.fork());

@@ -167,6 +167,27 @@ fn process_limit_holds_only_the_slots_that_spawn() {
 }
 
 #[test]
+fn revocation_holds_the_slots_that_add_code_or_processes_until_a_new_admission() {
+    let mut harness = Harness::new();
+    let [sibling, parent, upgrader, delegator] =
+        [0; 4].map(|shard| harness.spawn_process("owner", shard));
+    for action in [PolicyAction::SetClosed(true), PolicyAction::SetAdmitted(get_owner(), false)] {
+        harness.change_policy("administrator", action);
+    }
+    let (module, key) = (STRESS.hash(), derive_key("unlisted").public_key());
+    harness.send_command(parent, &format!("send {sibling} relay 2"));
+    harness.send_command(parent, &format!("spawn {module} inherit"));
+    harness.send_command(upgrader, &format!("upgrade {sibling} {module}"));
+    harness.send_command(delegator, &format!("set-controller {sibling} {key}"));
+    assert_eq!(harness.count_new_slots(SECOND), 3);
+    harness.restart_all_units();
+    assert_eq!(harness.count_new_slots(2 * SECOND), 0);
+    harness.change_policy("administrator", PolicyAction::SetAdmitted(get_owner(), true));
+    assert_eq!(harness.count_new_slots(SECOND), 3);
+    harness.check_exactly_once();
+}
+
+#[test]
 fn load_does_not_wait_behind_those_of_another_owner() {
     let mut harness = Harness::new();
     let children = harness.spawn_processes("owner", 3_000, "");

@@ -58,7 +58,7 @@ pub enum PolicyAction {
     // Only the administrator signs the following.
     SetLimits(PublicKey, OwnerLimits),
     SetAdmitted(PublicKey, bool),
-    /// In a closed network only admitted keys upload modules, spawn and sign policy commands.
+    /// In a closed network only admitted keys and their processes add code and processes.
     SetClosed(bool),
 }
 

@@ -7,6 +7,7 @@ mod bucket;
 mod client_limiter;
 mod command;
 mod contention;
+mod record_limiter;
 mod rotation;
 mod update;
 mod usage;
@@ -17,12 +18,13 @@ pub use client_limiter::ClientLimiter;
 pub use command::*;
 pub use contention::ContentionMeter;
 use imbl::{OrdMap, OrdSet};
+pub use record_limiter::RecordLimiter;
 pub use usage::*;
 pub use view::{OwnerView, PolicyView};
 
 use crate::{
-    ClientMessage, Genesis, ProcessId, PublicKey, RegistryVersion, Result, Signature, ensure,
-    limits::check_limit,
+    Action, Body, ClientMessage, Controller, Genesis, ProcessId, PublicKey, RegistryVersion,
+    Result, Signature, ensure, limits::check_limit,
 };
 
 /// What one owner's processes may send in one cascade before it is throttled: 655,360 messages
@@ -34,15 +36,17 @@ pub const THROTTLED_BYTES_PER_SECOND: u64 = 256 << 10;
 pub const DEFAULT_STRANGER_PAYLOAD_BYTES: u32 = 16 << 10;
 /// Likewise, what all those keys together send to one owner's processes in one shard.
 pub const DEFAULT_STRANGER_BYTES_PER_SECOND: u64 = 64 << 10;
-/// Policy commands of keys other than the administrator's, in total and of one key. Each is a registry
-/// record, and a published fraud proof holds all records.
-pub const MAX_OWNER_COMMAND_COUNT: u64 = 20_000;
-pub const MAX_COMMAND_COUNT_PER_OWNER: u64 = 2_000;
+/// Policy commands of keys other than the administrator's that have no rate limit, in total and of one
+/// key. Each is a registry record, and a published fraud proof holds all records.
+pub const UNPACED_OWNER_COMMAND_COUNT: u64 = 20_000;
+pub const UNPACED_COMMAND_COUNT_PER_OWNER: u64 = 2_000;
 
 /// What the registry says about one key.
 #[derive(Clone, Debug, Default)]
 pub struct OwnerPolicy {
     pub is_admitted: bool,
+    /// The administrator has withdrawn the admission, or this key has been replaced as the administrator's.
+    pub is_revoked: bool,
     pub is_paused_by_owner: bool,
     pub is_paused_by_administrator: bool,
     pub limits: OwnerLimits,
@@ -106,6 +110,9 @@ pub struct Policy {
     administrator: PublicKey,
     version: RegistryVersion,
     is_closed: bool,
+    /// Whether keys that the registry does not list may own processes.
+    has_been_open: bool,
+    has_revocations: bool,
     owners: OrdMap<PublicKey, OwnerPolicy>,
     /// By process and signer.
     processes: OrdMap<(ProcessId, PublicKey), ProcessPolicy>,
@@ -122,6 +129,8 @@ impl Policy {
             administrator: genesis.administrator,
             version: 0,
             is_closed: genesis.admitted_keys.is_some(),
+            has_been_open: genesis.admitted_keys.is_none(),
+            has_revocations: false,
             owners: admitted_keys.map(|key| (*key, admitted.clone())).collect(),
             processes: OrdMap::new(),
             owner_command_count: 0,
@@ -138,9 +147,11 @@ impl Policy {
         self.is_closed
     }
 
-    /// Whether any existing process may be subject to a pause, a limit, a bound or a throttle.
+    /// Whether any existing process may be subject to a pause, a limit, a bound or a throttle, or have
+    /// an owner that is not admitted.
     pub fn has_restrictions(&self) -> bool {
         !(self.restricted_owners.is_empty() && self.processes.is_empty())
+            || (self.is_closed && (self.has_been_open || self.has_revocations))
     }
 
     pub fn owners(&self) -> impl Iterator<Item = (&PublicKey, &OwnerPolicy)> {
@@ -166,11 +177,34 @@ impl Policy {
         limit.unwrap_or(DEFAULT_MAX_CASCADE_BYTES)
     }
 
-    /// Whether `key` may upload modules, spawn and sign policy commands.
+    /// Whether `key` and its processes may add code and processes.
     pub fn is_admitted(&self, key: &PublicKey) -> bool {
         !self.is_closed
             || *key == self.administrator
             || self.find_owner(key).is_some_and(|policy| policy.is_admitted)
+    }
+
+    /// Whether [`Self::is_output_held`] is true for any message of `owner`.
+    pub fn has_output_rules(&self, owner: &PublicKey) -> bool {
+        !self.is_admitted(owner)
+            || self.find_owner(owner).is_some_and(OwnerPolicy::is_at_process_limit)
+    }
+
+    /// Whether a process of `owner` must wait before a slot that sends `body`.
+    pub fn is_output_held(&self, owner: &PublicKey, body: &Body) -> bool {
+        match body.spawn() {
+            Some(_) => self.has_output_rules(owner),
+            None => !self.is_admitted(owner) && self.can_replace_code(body),
+        }
+    }
+
+    /// Whether `body` is an upgrade, or passes the right to upgrade to anyone but an admitted key.
+    fn can_replace_code(&self, body: &Body) -> bool {
+        match body.action() {
+            Action::Upgrade(_) | Action::SetController(Some(Controller::Process(_))) => true,
+            Action::SetController(Some(Controller::Key(key))) => !self.is_admitted(key),
+            _ => false,
+        }
     }
 
     /// Returns a pause of `process`, the administrator's first. `owner` is `None` if it is not known.
@@ -218,6 +252,13 @@ impl Policy {
         if let Some(pause) = self.find_owner_pause(owner) {
             return Some(pause.to_string());
         }
+        if !self.is_admitted(&owner) {
+            return Some(format!(
+                "the processes of owner {owner} wait before a slot that spawns, upgrades or passes on \
+                 control, because {}",
+                describe_unadmitted_key(owner)
+            ));
+        }
         let policy = self.find_owner(&owner)?;
         if let Some(runaway) = policy.runaways.get_min() {
             return Some(format!(
@@ -261,6 +302,11 @@ impl Policy {
             true => describe_process_limit(owner, self.find_owner(&owner)?, process_count),
             false => Some(describe_unadmitted_key(*sender)),
         };
+        // An admitted owner may choose a controller that has no admission of its own.
+        let may_replace_code = || {
+            let is_revoked = self.find_owner(sender).is_some_and(|policy| policy.is_revoked);
+            self.is_admitted(sender) || (self.is_admitted(&owner) && !is_revoked)
+        };
         let find_stranger_refusal = || {
             let default = StrangerBounds {
                 max_payload_bytes: Some(DEFAULT_STRANGER_PAYLOAD_BYTES),
@@ -282,6 +328,9 @@ impl Policy {
         let refusal = match self.find_pause(*target, Some(owner)) {
             Some(pause) => Some(pause.to_string()),
             None if body.spawn().is_some() => find_spawn_refusal(),
+            None if self.can_replace_code(body) && !may_replace_code() => {
+                Some(describe_unadmitted_key(*sender))
+            }
             None if *sender != owner => find_stranger_refusal(),
             None => None,
         };

@@ -18,6 +18,9 @@ impl Policy {
             merged.is_paused |= rule.is_paused;
             merged.stranger_bounds = rule.stranger_bounds.or(merged.stranger_bounds);
         }
+        if previous != key && !self.find_owner(&previous).is_some_and(|policy| policy.is_admitted) {
+            self.set_admitted(previous, false);
+        }
         self.version = version;
     }
 }

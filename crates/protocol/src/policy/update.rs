@@ -1,12 +1,10 @@
 //! Applies registry records to the policy.
 
 use super::{
-    MAX_COMMAND_COUNT_PER_OWNER, MAX_OWNER_COMMAND_COUNT, OwnerLimits, OwnerPolicy, Pause, Policy,
-    PolicyAction, PolicyCommand, ProcessPolicy, Scope, Usage, describe_unadmitted_key,
+    OwnerLimits, OwnerPolicy, Pause, Policy, PolicyAction, PolicyCommand, ProcessPolicy, Scope,
+    UNPACED_COMMAND_COUNT_PER_OWNER, UNPACED_OWNER_COMMAND_COUNT, Usage, describe_unadmitted_key,
 };
-use crate::{
-    NetworkId, ProcessId, PublicKey, RegistryVersion, Result, ensure, limits::check_limit,
-};
+use crate::{NetworkId, ProcessId, PublicKey, RegistryVersion, Result, ensure};
 
 impl Policy {
     /// Whether `command` is the last one of its signer.
@@ -52,16 +50,6 @@ impl Policy {
         if signer != self.administrator {
             self.authorize_owner(signer, action)?;
             self.owner_command_count += 1;
-            check_limit(
-                "policy command count of one key",
-                sequence + 1,
-                MAX_COMMAND_COUNT_PER_OWNER,
-            )?;
-            check_limit(
-                "policy command count of all owners",
-                self.owner_command_count,
-                MAX_OWNER_COMMAND_COUNT,
-            )?;
         }
         self.update_owner(signer, |policy| {
             (policy.command_count, policy.last_signature) = (sequence + 1, Some(signature))
@@ -90,8 +78,38 @@ impl Policy {
         Ok(())
     }
 
+    pub(super) fn set_admitted(&mut self, key: PublicKey, is_admitted: bool) {
+        self.has_revocations |= !is_admitted;
+        self.update_owner(key, |policy| {
+            (policy.is_admitted, policy.is_revoked) = (is_admitted, !is_admitted)
+        })
+    }
+
+    /// Whether `signer`, which is not admitted, may have processes that it needs to stop or protect.
+    fn is_former_owner(&self, signer: &PublicKey) -> bool {
+        // Any key can claim to own a process of the open period, so those claims have a total.
+        self.find_owner(signer).is_some_and(|policy| policy.is_revoked)
+            || (self.has_been_open && self.owner_command_count < UNPACED_OWNER_COMMAND_COUNT)
+    }
+
     fn authorize_owner(&self, signer: PublicKey, action: PolicyAction) -> Result<()> {
-        ensure!(self.is_admitted(&signer), Unauthorized, "{}", describe_unadmitted_key(signer));
+        let is_remedy = !matches!(action, PolicyAction::Unthrottle(_));
+        ensure!(
+            self.is_admitted(&signer) || (is_remedy && self.is_former_owner(&signer)),
+            Unauthorized,
+            "{}",
+            describe_unadmitted_key(signer)
+        );
+        // This lets the administrator stop a key that floods the registry. Its processes are stopped too.
+        ensure!(
+            self.find_owner(&signer).is_none_or(|policy| {
+                !policy.is_paused_by_administrator
+                    || policy.command_count < UNPACED_COMMAND_COUNT_PER_OWNER
+            }),
+            Unauthorized,
+            "key {signer} has signed {UNPACED_COMMAND_COUNT_PER_OWNER} policy commands or more, \
+             and signs no others while the administrator pauses its processes"
+        );
         let scope = match action {
             PolicyAction::Pause(scope)
             | PolicyAction::Resume(scope)
@@ -167,9 +185,11 @@ impl Policy {
             }
             PolicyAction::SetAdmitted(key, is_admitted) => {
                 key.validate()?;
-                self.update_owner(key, |policy| policy.is_admitted = is_admitted)
+                self.set_admitted(key, is_admitted)
             }
-            PolicyAction::SetClosed(is_closed) => self.is_closed = is_closed,
+            PolicyAction::SetClosed(is_closed) => {
+                (self.is_closed, self.has_been_open) = (is_closed, self.has_been_open || !is_closed)
+            }
         }
         Ok(())
     }

@@ -16,6 +16,7 @@ pub struct PolicyView {
 pub struct OwnerView {
     pub owner: PublicKey,
     pub admitted: bool,
+    pub revoked: bool,
     pub paused_by_owner: bool,
     pub paused_by_administrator: bool,
     pub limits: OwnerLimits,
@@ -45,6 +46,7 @@ impl Policy {
         let owners = owners.map(|(key, policy)| OwnerView {
             owner: *key,
             admitted: self.is_admitted(key),
+            revoked: policy.is_revoked,
             paused_by_owner: policy.is_paused_by_owner,
             paused_by_administrator: policy.is_paused_by_administrator,
             limits: policy.limits,

@@ -8,9 +8,8 @@ use veract_protocol::{
     Record, Registry, RegistryChange, RegistryVersion, Result, SECOND, ShardId,
     admission::{BlockUndo, LaneState},
     get_encoded_size,
-    limits::{
-        MAX_BATCH_ITEMS, MAX_MODULE_COUNT, MAX_PROPOSAL_BYTES, TARGET_BATCH_BYTES, check_limit,
-    },
+    limits::{MAX_BATCH_ITEMS, MAX_PROPOSAL_BYTES, TARGET_BATCH_BYTES},
+    policy::RecordLimiter,
     wire::{Packet, Response},
 };
 
@@ -42,6 +41,7 @@ pub struct BlockBuilder {
     /// Registry versions, each with the time from which blocks require it.
     announcements: VecDeque<(Instant, RegistryVersion)>,
     required_version: RegistryVersion,
+    record_limiter: RecordLimiter,
 }
 
 impl Default for BlockBuilder {
@@ -50,6 +50,7 @@ impl Default for BlockBuilder {
             queue: FairQueue::new(2 * MAX_PROPOSAL_BYTES),
             announcements: VecDeque::new(),
             required_version: 0,
+            record_limiter: RecordLimiter::default(),
         }
     }
 }
@@ -105,8 +106,14 @@ impl BlockBuilder {
             .inspect_err(|error| context.halt(error))
             .ok()?;
         let registry = ledger.registry_log.registry().clone();
-        let mut draft =
-            Draft { state: &mut ledger.state, registry, block, undo, responses: Vec::new() };
+        let mut draft = Draft {
+            state: &mut ledger.state,
+            registry,
+            record_limiter: &mut self.record_limiter,
+            block,
+            undo,
+            responses: Vec::new(),
+        };
         let initial_bytes = self.queue.byte_count();
         // A registry change takes up to two records.
         while initial_bytes - self.queue.byte_count() < TARGET_BATCH_BYTES
@@ -141,6 +148,7 @@ struct Draft<'a> {
     state: &'a mut LaneState,
     /// In the control lane, the registry after the records so far.
     registry: Arc<Registry>,
+    record_limiter: &'a mut RecordLimiter,
     block: Block,
     undo: BlockUndo,
     responses: Responses,
@@ -187,7 +195,7 @@ impl Draft<'_> {
                 }
             }
             Pending::Registry { change, blob, caller } => {
-                let result = self.add_registry_change(change, blob);
+                let result = self.add_registry_change(context.now, change, blob);
                 if let Some(caller) = caller {
                     self.add_response(
                         context,
@@ -212,13 +220,18 @@ impl Draft<'_> {
         );
     }
 
-    fn add_registry_change(&mut self, change: RegistryChange, blob: Option<Bytes>) -> Result<()> {
+    fn add_registry_change(
+        &mut self,
+        now: Instant,
+        change: RegistryChange,
+        blob: Option<Bytes>,
+    ) -> Result<()> {
         if is_recorded(&self.registry, &change) {
             return Ok(());
         }
         let record = self.registry.build_record(change);
         let registry = self.registry.apply_record(&record)?;
-        check_limit("module count", registry.module_count(), MAX_MODULE_COUNT)?;
+        self.record_limiter.admit_change(&self.registry, now, &record.change)?;
         self.registry = Arc::new(registry);
         blob.map(Record::Blob)
             .into_iter()

@@ -17,11 +17,10 @@ fn module_uploads_cannot_grow_the_registry_beyond_one_frame() {
         r#"(module (memory (export "memory") 1) (func (export "veract_handle") (param i32 i32)))"#;
     let module = wat::parse_str(text).unwrap();
     // The suffix is a custom section with an empty name.
-    let build_upload = |index: usize| {
-        Request::UploadModule(
-            [&module, &[0, 5, 0][..], &(index as u32).to_le_bytes()].concat().into(),
-        )
+    let build_module = |index: usize| {
+        Bytes::from([&module, &[0, 5, 0][..], &(index as u32).to_le_bytes()].concat())
     };
+    let build_upload = |index| Request::UploadModule(build_module(index));
     for index in 1..MAX_MODULE_COUNT {
         harness.send_request(CLIENT, build_upload(index));
         if index % 1_000 == 999 {
@@ -35,6 +34,17 @@ fn module_uploads_cannot_grow_the_registry_beyond_one_frame() {
     let update = harness.fetch_response(CLIENT, Request::GetRegistry { after_version: 0 });
     // A fraud proof includes the registry, and must fit in a blob together with its segment.
     assert!(get_encoded_size(&update.unwrap()) < MAX_BLOB_BYTES / 3);
+
+    // The full registry still takes an admitted owner's fix.
+    let network_id = harness.context.registry.network_id();
+    let (owner, fix) = (derive_key("owner"), build_module(0));
+    let signature = policy::UploadSignature::sign(network_id, &owner, hash_object(&fix));
+    let upload = || Request::UploadSignedModule(fix.clone(), signature);
+    assert!(matches!(harness.fetch_response(CLIENT, upload()), Err(Error::LimitExceeded { .. })));
+    let action = policy::PolicyAction::SetAdmitted(owner.public_key(), true);
+    let command = policy::PolicyCommand::sign(network_id, &derive_key("administrator"), 0, action);
+    harness.fetch_response(CLIENT, Request::ChangePolicy(command)).unwrap();
+    harness.fetch_response(CLIENT, upload()).unwrap();
 }
 
 #[test]

@@ -41,7 +41,7 @@ enum Command {
     Limit(LimitArguments),
     /// Let a key upload and spawn in a closed network (administrator)
     Admit(OwnerArguments),
-    /// Withdraw an admission; the key's processes keep running (administrator)
+    /// Withdraw an admission; the key's processes keep running, but no longer spawn or upgrade (administrator)
     Revoke(OwnerArguments),
     /// Let only admitted keys upload and spawn (administrator)
     Close(SignerArguments),
@@ -161,7 +161,14 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> CommandResult {
             (signer, PolicyAction::SetAdmitted(owner, true))
         }
         Command::Revoke(OwnerArguments { owner, signer }) => {
-            (signer, PolicyAction::SetAdmitted(owner, false))
+            return signer.apply_action(options, |policy| {
+                if !policy.is_closed() {
+                    options.output.print_progress(format_args!(
+                        "warning: the network is open, so the revocation takes effect with `veract policy close`"
+                    ));
+                }
+                PolicyAction::SetAdmitted(owner, false)
+            });
         }
         Command::Close(signer) => (signer, PolicyAction::SetClosed(true)),
         Command::Open(signer) => (signer, PolicyAction::SetClosed(false)),
