@@ -49,8 +49,10 @@ pub enum TaskKind {
     Sync,
     /// A disk read, or the encoding of a large answer.
     Read,
-    /// CPU work for which someone waits: execution, compilation, replay.
+    /// CPU work for which someone waits: verification, compilation.
     Compute,
+    /// Guest code of the owner with this tag. No owner occupies the whole pool.
+    Execution(u64),
     /// Work for which nobody waits: sealing, snapshots, checkpoints.
     Background,
     /// A read whose cost an anonymous caller chooses.

@@ -1,6 +1,6 @@
 //! Worker threads for machines' tasks. They start on demand, so an idle node has none.
 
-use std::collections::VecDeque;
+use std::collections::{HashMap, VecDeque, hash_map::Entry};
 use std::sync::Arc;
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
@@ -13,7 +13,9 @@ const MIN_FOREGROUND_THREADS: usize = 4;
 const MIN_BACKGROUND_THREADS: usize = 2;
 /// One slow compilation already uses several threads of the VM.
 const SLOW_COMPILATION_THREADS: usize = 1;
-pub(super) const POOL_COUNT: usize = 7;
+/// This many owners can run guest code at their limit before a further one waits for a thread.
+const CONCURRENT_OWNER_COUNT: usize = 8;
+pub(super) const POOL_COUNT: usize = 8;
 /// The nice value that the threads of bulk work add to the node's.
 const LOW_PRIORITY_INCREMENT: i32 = 10;
 
@@ -24,6 +26,8 @@ pub(super) struct Pools([Arc<Pool>; POOL_COUNT]);
 
 impl Pools {
     pub fn new(thread_count: usize) -> Self {
+        // One owner leaves a quarter of the cores to the machines' threads.
+        let owner_limit = thread_count.max(MIN_FOREGROUND_THREADS) * 3 / 4;
         Self([
             Pool::new("sync", MAX_SYNC_THREADS),
             Pool::new("read", thread_count.max(MIN_FOREGROUND_THREADS)),
@@ -32,11 +36,13 @@ impl Pools {
             Pool::new("expensive-read", thread_count.max(MIN_FOREGROUND_THREADS)),
             Pool::new("slow-compilation", SLOW_COMPILATION_THREADS),
             Pool::new("bulk", thread_count.max(MIN_BACKGROUND_THREADS)),
+            Pool::with_owner_limit("execution", CONCURRENT_OWNER_COUNT * owner_limit, owner_limit),
         ])
     }
 
     pub fn spawn_task(&self, kind: TaskKind, task: Task) {
-        let [sync, read, compute, background, expensive_read, slow_compilation, bulk] = &self.0;
+        let [sync, read, compute, background, expensive_read, slow_compilation, bulk, execution] =
+            &self.0;
         let pool = match kind {
             TaskKind::Sync => sync,
             TaskKind::Read => read,
@@ -45,13 +51,14 @@ impl Pools {
             TaskKind::ExpensiveRead => expensive_read,
             TaskKind::SlowCompilation => slow_compilation,
             TaskKind::Bulk => bulk,
+            TaskKind::Execution(owner) => return execution.spawn_owned_task(owner, task),
         };
         pool.spawn_task(task);
     }
 
     /// Returns each pool's name and the number of tasks that wait for a thread.
     pub fn count_queued_tasks(&self) -> [(&'static str, usize); POOL_COUNT] {
-        self.0.each_ref().map(|pool| (pool.name, pool.state.lock().tasks.len()))
+        self.0.each_ref().map(|pool| (pool.name, pool.count_queued_tasks()))
     }
 }
 
@@ -59,6 +66,8 @@ impl Pools {
 struct Pool {
     name: &'static str,
     max_thread_count: usize,
+    /// The tasks of one owner that may be running or in `PoolState::tasks`.
+    owner_limit: usize,
     state: Mutex<PoolState>,
     task_available: Condvar,
 }
@@ -67,12 +76,61 @@ struct Pool {
 struct PoolState {
     tasks: VecDeque<Task>,
     thread_count: usize,
+    /// The owners that have a task.
+    owners: HashMap<u64, OwnerTasks>,
+}
+
+#[derive(Default)]
+struct OwnerTasks {
+    admitted_count: usize,
+    /// The tasks beyond the owner's limit.
+    waiting: VecDeque<Task>,
 }
 
 impl Pool {
     fn new(name: &'static str, max_thread_count: usize) -> Arc<Self> {
+        Self::with_owner_limit(name, max_thread_count, max_thread_count)
+    }
+
+    fn with_owner_limit(
+        name: &'static str,
+        max_thread_count: usize,
+        owner_limit: usize,
+    ) -> Arc<Self> {
         let (state, task_available) = Default::default();
-        Arc::new(Self { name, max_thread_count, state, task_available })
+        Arc::new(Self { name, max_thread_count, owner_limit, state, task_available })
+    }
+
+    fn count_queued_tasks(&self) -> usize {
+        let state = self.state.lock();
+        state.tasks.len() + state.owners.values().map(|owner| owner.waiting.len()).sum::<usize>()
+    }
+
+    /// Runs `task` once `owner` has fewer than `owner_limit` earlier ones.
+    fn spawn_owned_task(self: &Arc<Self>, owner: u64, task: Task) {
+        let mut state = self.state.lock();
+        let tasks = state.owners.entry(owner).or_default();
+        if tasks.admitted_count >= self.owner_limit {
+            return tasks.waiting.push_back(task);
+        }
+        tasks.admitted_count += 1;
+        drop(state);
+        self.spawn_task(self.wrap_owned_task(owner, task));
+    }
+
+    /// Returns a task that runs `task`, and then queues the next one of `owner` behind all others.
+    fn wrap_owned_task(self: &Arc<Self>, owner: u64, task: Task) -> Task {
+        let pool = self.clone();
+        Box::new(move || {
+            task();
+            let PoolState { tasks, owners, .. } = &mut *pool.state.lock();
+            let Entry::Occupied(mut entry) = owners.entry(owner) else { return };
+            match entry.get_mut().waiting.pop_front() {
+                Some(next) => tasks.push_back(pool.wrap_owned_task(owner, next)),
+                None if entry.get().admitted_count == 1 => _ = entry.remove(),
+                None => entry.get_mut().admitted_count -= 1,
+            }
+        })
     }
 
     fn spawn_task(self: &Arc<Self>, task: Task) {
@@ -105,4 +163,37 @@ fn lower_thread_priority() -> Option<rayon::ThreadPool> {
         _ = rustix::process::nice(LOW_PRIORITY_INCREMENT);
     }
     rayon::ThreadPoolBuilder::new().num_threads(1).use_current_thread().build().ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{sync::mpsc, time::Duration};
+
+    use parking_lot::RwLock;
+
+    use super::*;
+
+    #[test]
+    fn long_tasks_of_one_owner_delay_neither_another_owner_nor_other_work() {
+        const TASK_COUNT: usize = 100;
+        let (pools, lock) = (Pools::new(4), Arc::new(RwLock::new(())));
+        let (sender, receiver) = mpsc::channel();
+        let receive_kind = || receiver.recv_timeout(Duration::from_secs(30)).unwrap();
+        let guard = lock.write();
+        for _ in 0..TASK_COUNT {
+            let (lock, sender, kind) = (lock.clone(), sender.clone(), TaskKind::Execution(1));
+            let task = move || {
+                drop(lock.read());
+                sender.send(kind).unwrap();
+            };
+            pools.spawn_task(kind, Box::new(task));
+        }
+        for kind in [TaskKind::Execution(2), TaskKind::Compute] {
+            let sender = sender.clone();
+            pools.spawn_task(kind, Box::new(move || sender.send(kind).unwrap()));
+            assert_eq!(receive_kind(), kind);
+        }
+        drop(guard);
+        (0..TASK_COUNT).for_each(|_| assert_eq!(receive_kind(), TaskKind::Execution(1)));
+    }
 }
