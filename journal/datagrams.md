@@ -72,3 +72,17 @@ cause: a sender never learned that its datagrams were lost.
 
 Keys last as long as the node keys, and a busy pair would pass AES-GCM's limit of 2^32 random nonces within days. GCM-SIV has
 no such limit in practice, and needs no counter that survives a restart. The gain at 400 nodes was not measured again.
+
+## Sizes and congestion
+
+A path that dropped packets above 1,472 bytes without ICMP delayed each 3 kB delivery by 2 to 5 s. A small probe had confirmed the
+path for 16 KiB, so every retry was lost again until the sender escalated.
+
+| Option | Verdict |
+| --- | --- |
+| Never exceed 1,232 bytes | Simplest. But every pair that once has a larger batch opens a connection, which is the cost that datagrams exist to avoid. Not measured. |
+| Padded probes, and the connection meanwhile | The same, for the first large frame of each pair. |
+| The large frame is its own probe, and is repeated on the connection after 200 ms | Chosen. A good path pays one acknowledgement per new maximum and lifetime. A bad one delays one frame per pair by 200 ms every ten minutes. |
+
+A rate estimator per pair would have almost no samples at two frames per second. So a fixed window of 64 KiB between acknowledgements bounds
+what ignores congestion, and the rest of a heavy or queued flow moves to TCP by itself.

@@ -21,7 +21,7 @@ use crate::socket::configure_socket;
 use crate::tls;
 
 /// The version of the hello and of everything inside frames. Peers must agree on it.
-pub const WIRE_VERSION: u16 = 2;
+pub const WIRE_VERSION: u16 = 3;
 
 /// Covers two SYN packets, a second apart. Dialing again is quicker than TCP's next retransmission.
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(1500);

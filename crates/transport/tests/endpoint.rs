@@ -354,6 +354,32 @@ async fn frames_use_the_connection_while_datagrams_do_not_arrive() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn large_frames_arrive_on_a_path_that_drops_large_datagrams_silently() {
+    let (_registry, first, mut second) = start_pair();
+    first.listen_udp();
+    let filter = tokio::net::UdpSocket::bind(&second.contact.address).await.unwrap();
+    let inner_address = std::net::UdpSocket::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+    second.endpoint.listen_udp(inner_address, true).unwrap();
+    let first_address = first.contact.address.parse().unwrap();
+    tokio::spawn(async move {
+        let mut buffer = vec![0; 1 << 16];
+        while let Ok((length, source)) = filter.recv_from(&mut buffer).await {
+            let target = if source == inner_address { first_address } else { inner_address };
+            if length <= 1472 {
+                filter.send_to(&buffer[..length], target).await.unwrap();
+            }
+        }
+    });
+
+    let large_frame = Bytes::from(vec![1; 3_000]);
+    assert!(first.endpoint.send_datagram(NodeId(2), &large_frame));
+    assert_eq!(second.receive_event().await, Event::Frame(first.peer, large_frame.clone()));
+    assert!(first.endpoint.send_datagram(NodeId(2), b"small"));
+    assert_eq!(second.receive_event().await, Event::Datagram(NodeId(1), "small".into()));
+    assert!(!first.endpoint.send_datagram(NodeId(2), &large_frame));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn datagrams_follow_a_node_to_its_new_address() {
     let (registry, first, _second) = start_pair();
     first.listen_udp();

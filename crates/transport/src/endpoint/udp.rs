@@ -7,12 +7,13 @@ use std::io;
 use std::net::{SocketAddr, UdpSocket};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use foldhash::HashMap;
 use parking_lot::{Mutex, RwLock};
 use rustix::net::{RecvFlags, SendFlags, recvfrom, sendto};
+use veract_machine::Peer;
 use veract_protocol::NodeId;
 
 use super::Endpoint;
@@ -22,6 +23,8 @@ use crate::socket::bind_udp_socket;
 
 /// A frame also uses the connection if its datagram would exceed the path's MTU.
 const MAX_DATAGRAM_BYTES: usize = 16 << 10;
+/// A frame that probes a size is repeated on the connection unless it is acknowledged in this time.
+const SIZE_PROBE_TIMEOUT: Duration = Duration::from_millis(200);
 /// Datagrams per call of the handler.
 const MAX_RECEIVED_DATAGRAMS: usize = 32;
 /// Datagrams to one node that wait for its address.
@@ -65,27 +68,43 @@ impl Endpoint {
     }
 
     /// Sends `frame` to `node` without blocking. If it returns false, the frame needs a connection.
-    pub fn send_datagram(&self, node: NodeId, frame: &[u8]) -> bool {
-        let fits = frame.len() + OVERHEAD_BYTES <= MAX_DATAGRAM_BYTES;
+    pub fn send_datagram(self: &Arc<Self>, node: NodeId, frame: &[u8]) -> bool {
+        let byte_count = frame.len() + OVERHEAD_BYTES;
+        let fits = byte_count <= MAX_DATAGRAM_BYTES;
         let Some(udp) = self.udp.get().filter(|udp| udp.is_sending_enabled && fits) else {
             return false;
         };
         let Some(peer) = self.find_udp_peer(udp, node) else { return false };
         let (action, address) = {
             let mut route = peer.route.lock();
-            (route.path.choose_action(Instant::now()), route.address)
+            (route.path.choose_action(Instant::now(), byte_count), route.address)
+        };
+        let send_frame = |header| {
+            let datagram = peer.keys.seal_frame(header, frame);
+            match address {
+                Some(address) => udp.send_to(&datagram, address),
+                None => self.send_after_resolution(udp, node, &peer, datagram),
+            }
         };
         let is_sent = match action {
             Action::Send(token) => {
-                let datagram =
-                    peer.keys.seal_frame(token.map_or(Header::Plain, Header::Request), frame);
-                let is_sent = match address {
-                    Some(address) => udp.send_to(&datagram, address),
-                    None => self.send_after_resolution(udp, node, &peer, datagram),
-                };
+                let is_sent = send_frame(token.map_or(Header::Plain, Header::Request));
                 // The request must leave even if its frame exceeds the path's MTU.
                 if let Some((token, address)) = token.zip(address).filter(|_| !is_sent) {
                     udp.send_to(&peer.keys.seal_frame(Header::Request(token), &[]), address);
+                }
+                is_sent
+            }
+            Action::ProbeSize(token) => {
+                let is_sent = send_frame(Header::Request(token));
+                if is_sent {
+                    let frame = Bytes::copy_from_slice(frame);
+                    self.get_runtime(node).spawn(self.clone().repeat_lost_probe(
+                        node,
+                        peer.clone(),
+                        token,
+                        frame,
+                    ));
                 }
                 is_sent
             }
@@ -98,6 +117,19 @@ impl Endpoint {
         };
         self.counters.sent_datagrams.fetch_add(is_sent.into(), Ordering::Relaxed);
         is_sent
+    }
+
+    async fn repeat_lost_probe(
+        self: Arc<Self>,
+        node: NodeId,
+        peer: Arc<UdpPeer>,
+        token: u64,
+        frame: Bytes,
+    ) {
+        tokio::time::sleep(SIZE_PROBE_TIMEOUT).await;
+        if peer.route.lock().path.is_size_unconfirmed(token) {
+            self.send_frames([(Peer::Node(node), frame)]);
+        }
     }
 
     /// Resolves the registered address of `node`, and then sends `datagram`. Returns false if too
