@@ -9,6 +9,9 @@ use crate::{Costs, Random};
 /// One seed in this many has a lane that is wide enough for relays.
 const WIDE_LANE_PERIOD: u64 = 200;
 const WIDE_LANE_REPLICA_COUNT: usize = 37;
+/// Proposals per second at which the costs give the latency and CPU time that 1,000 real nodes have at
+/// 60,000 messages/s (journal/simulator.md). A simulated proposal has about one message.
+const BUSY_RECORD_RATE: f64 = 36_000.0;
 
 #[derive(Clone, Debug)]
 pub struct Layout {
@@ -130,7 +133,10 @@ impl Layout {
             },
             network_delay: 3 * MILLISECOND / 2,
             round_delay: 50,
-            costs: Some(Costs { core_count: 4, storage_scale: 60_000.0 / message_rate as f64 }),
+            costs: Some(Costs {
+                core_count: 4,
+                storage_scale: BUSY_RECORD_RATE / message_rate as f64,
+            }),
             ..default
         }
     }
