@@ -17,6 +17,7 @@ pub static VECTORS: LazyLock<Vectors> = LazyLock::new(|| {
     let vectors = [
         include_str!("../../docs/spec/vectors/proof-files.json"),
         include_str!("../../docs/spec/vectors/proof-files-2.json"),
+        include_str!("../../docs/spec/vectors/proof-files-3.json"),
     ]
     .map(|text| serde_json::from_str::<serde_json::Value>(text).unwrap());
     let genesis: Genesis = serde_json::from_value(vectors[0]["genesis"].clone()).unwrap();

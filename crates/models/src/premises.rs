@@ -191,6 +191,7 @@ fn build_proposal(premises: &[Option<BlockName>]) -> Proposal {
             grant: Hash::ZERO,
             sequence: 0,
             registry_version: 0,
+            previous: None,
         },
         signature,
         entries: vec![ENTRY.clone()],

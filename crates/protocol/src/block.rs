@@ -139,6 +139,10 @@ impl HashedBlock {
         self.hash
     }
 
+    pub fn record_hashes(&self) -> &[Hash] {
+        self.record_tree.leaves()
+    }
+
     pub fn height(&self) -> Height {
         self.block.metadata.height
     }

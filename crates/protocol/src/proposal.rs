@@ -1,10 +1,14 @@
 //! Grants, and the batches of entries that a scheduler signs under them.
 
+use std::io;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
     Domain, Evidence, Hash, HashedEntry, Height, Identity, LaneId, NodeId, NodeRole, Record,
-    Registry, RegistryVersion, Result, ShardId, Signature, hash_value,
+    Registry, RegistryVersion, Result, ShardId, Signature,
+    encoding::define_byte_array,
+    hash_value,
     merkle::{self, Pruned, Tree},
 };
 
@@ -44,7 +48,22 @@ impl Grant {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+define_byte_array!(
+    /// The first 16 bytes of a proposal's record hash. Only a second preimage would help a forger,
+    /// so it is as strong as the signature that covers it (journal/chained-proposals.md).
+    ProposalLink, 16, "a proposal link"
+);
+
+impl ProposalLink {
+    pub fn from_record_hash(record_hash: &Hash) -> Self {
+        Self(record_hash.0.as_chunks().0[0])
+    }
+}
+
+/// Starts a header that has a link, where one without has its scheduler. No node has this id.
+const LINKED_HEADER_TAG: NodeId = NodeId(u16::MAX);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ProposalHeader {
     pub scheduler: NodeId,
     pub grant: Hash,
@@ -52,9 +71,55 @@ pub struct ProposalHeader {
     pub sequence: u64,
     /// Decides committees and the presence of modules for these entries.
     pub registry_version: RegistryVersion,
+    /// Names the proposal at `sequence - 1`, whose signature a replica then need not verify. `None`
+    /// is format version 1, which the first proposal of a grant has. Admission does not depend on it.
+    pub previous: Option<ProposalLink>,
+}
+
+impl BorshSerialize for ProposalHeader {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        if let Some(link) = &self.previous {
+            (LINKED_HEADER_TAG, link).serialize(writer)?;
+        }
+        (self.scheduler, &self.grant, self.sequence, self.registry_version).serialize(writer)
+    }
+}
+
+impl BorshDeserialize for ProposalHeader {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (previous, scheduler) = match NodeId::deserialize_reader(reader)? {
+            LINKED_HEADER_TAG => {
+                let (link, scheduler) = BorshDeserialize::deserialize_reader(reader)?;
+                (Some(link), scheduler)
+            }
+            scheduler => (None, scheduler),
+        };
+        let (grant, sequence, registry_version) = BorshDeserialize::deserialize_reader(reader)?;
+        Ok(Self { scheduler, grant, sequence, registry_version, previous })
+    }
 }
 
 impl ProposalHeader {
+    /// Returns the header of the first proposal under `grant`.
+    pub fn for_grant(grant: &Grant, registry_version: RegistryVersion) -> Self {
+        let (scheduler, grant) = (grant.scheduler, grant.compute_hash());
+        Self { scheduler, grant, sequence: 0, registry_version, previous: None }
+    }
+
+    /// Returns the header that follows the proposal with this header and `record_hash`.
+    pub fn derive_successor(&self, record_hash: &Hash) -> Self {
+        let previous = Some(ProposalLink::from_record_hash(record_hash));
+        Self { sequence: self.sequence.wrapping_add(1), previous, ..*self }
+    }
+
+    /// Whether a signature over this header vouches for the proposal with `header` and `record_hash`.
+    /// Equal schedulers keep one scheduler from vouching for another, and consecutive sequences
+    /// give each attempt at a second preimage a single target.
+    pub fn is_successor_of(&self, header: &Self, record_hash: &Hash) -> bool {
+        Self { registry_version: header.registry_version, ..*self }
+            == header.derive_successor(record_hash)
+    }
+
     /// Returns the digest that the scheduler signs; `root` is over the entries' log hashes.
     pub fn compute_digest(&self, entry_count: usize, root: Hash) -> Hash {
         hash_value(Domain::Proposal, &(self, entry_count as u32, root))
@@ -110,6 +175,13 @@ impl Proposal {
 
     pub fn compute_record_hash(&self) -> Hash {
         compute_record_hash(self.compute_digest(), &self.signature, self.compute_evidence_hash())
+    }
+
+    /// Returns the link to this proposal, whose entries have `tree`.
+    pub fn compute_link(&self, tree: &Tree) -> ProposalLink {
+        let digest = self.header.compute_digest(self.entries.len(), tree.root());
+        let hash = compute_record_hash(digest, &self.signature, self.compute_evidence_hash());
+        ProposalLink::from_record_hash(&hash)
     }
 
     /// Returns the entries at the ascending `indexes`, with their proof.

@@ -8,7 +8,7 @@ use std::{
 
 use veract_machine::{ASSIGNMENT_LATENCY, Address, BaseLatency, COMMIT_LATENCY, Instant, Pacer};
 use veract_protocol::{
-    Assignment, Error, MILLISECOND, Proposal, RecordProof, SECOND, admission::Head,
+    Assignment, Error, MILLISECOND, Proposal, ProposalLink, RecordProof, SECOND, admission::Head,
     limits::TARGET_BATCH_BYTES, merkle::Tree, wire::Packet,
 };
 
@@ -70,6 +70,8 @@ pub struct Pipeline {
     pending: VecDeque<PendingProposal>,
     byte_count: usize,
     next_sequence: u64,
+    /// To the proposal before `next_sequence`.
+    last_link: Option<ProposalLink>,
     pacer: Pacer,
     resend_at: Instant,
     receipt_latency: u64,
@@ -79,6 +81,10 @@ pub struct Pipeline {
 impl Pipeline {
     pub fn next_sequence(&self) -> u64 {
         self.next_sequence
+    }
+
+    pub fn last_link(&self) -> Option<ProposalLink> {
+        self.last_link
     }
 
     pub fn pending(&self) -> &VecDeque<PendingProposal> {
@@ -112,7 +118,7 @@ impl Pipeline {
     /// Starts at sequence 0 of a successor that keeps `kept_count` proposals, and returns the others.
     pub fn restart(&mut self, context: &mut Context, kept_count: u64) -> VecDeque<PendingProposal> {
         self.confirm_proposals(context, kept_count);
-        (self.next_sequence, self.byte_count, self.pacer) = Default::default();
+        (self.next_sequence, self.last_link, self.byte_count, self.pacer) = Default::default();
         std::mem::take(&mut self.pending)
     }
 
@@ -139,6 +145,7 @@ impl Pipeline {
         self.pacer.record_batch(context.now, interval);
         context.count("scheduler_proposals", 1);
         self.next_sequence += 1;
+        self.last_link = Some(pending.proposal.compute_link(&pending.tree));
         self.byte_count += pending.byte_count;
         self.pending.push_back(pending);
     }

@@ -3,9 +3,10 @@
 use std::sync::Arc;
 
 use veract_machine::{Address, Peer};
+pub use veract_protocol::admission::verify_scheduler_signatures;
 use veract_protocol::{
-    Attested, Error, Hash, HashedBlock, Height, LaneId, Message, MessageId, NodeId, NodeRole,
-    Proposal, Registry, RegistryVersion, Result, ShardId, SignatureBatch, Timestamp,
+    Attested, Error, Hash, Height, LaneId, Message, MessageId, NodeId, NodeRole, Proposal,
+    Registry, RegistryVersion, Result, ShardId, Timestamp,
     admission::{verify_client_messages, verify_deliveries, verify_proposal},
     ensure,
     limits::{MAX_BATCH_ITEMS, MAX_BLOB_BYTES, MAX_MODULE_BYTES, MAX_PROPOSAL_BYTES, check_limit},
@@ -164,20 +165,6 @@ impl LeaderInput {
             _ => return Err(Error::Malformed("packet is not for a storage node".to_owned())),
         })
     }
-}
-
-/// Keeps a leader from inventing entries. The scheduler and the leader have each checked the far more
-/// numerous client and committee signatures (journal/trust-gaps.md).
-pub fn verify_scheduler_signatures<'a>(
-    registry: &Registry,
-    blocks: impl Iterator<Item = &'a HashedBlock>,
-) -> Result<()> {
-    let mut batch = SignatureBatch::new(registry.network_id());
-    for (_, proposal) in blocks.flat_map(|block| block.proposals()) {
-        let key = registry.get_key(proposal.header.scheduler, NodeRole::Scheduler)?;
-        batch.push(key, proposal.compute_digest(), proposal.signature);
-    }
-    batch.verify()
 }
 
 fn require_sender(peer: Peer, signer: NodeId) -> Result<()> {

@@ -8,6 +8,7 @@ mod lane_state;
 mod partitioned_map;
 mod premises;
 mod probing_table;
+mod proposal_chains;
 mod shard_state;
 mod submission;
 
@@ -15,5 +16,6 @@ pub use authorization::*;
 pub use lane_state::*;
 pub use partitioned_map::PartitionedMap;
 pub use premises::check_premises;
+pub use proposal_chains::verify_scheduler_signatures;
 pub use shard_state::*;
 pub use submission::*;

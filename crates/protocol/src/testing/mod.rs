@@ -157,13 +157,7 @@ impl TestNetwork {
     pub fn grant_lane(&mut self, lane: LaneId, scheduler: NodeId) -> CertifiedGrant {
         let shards = self.registry.parameters().get_shards(lane).collect();
         let grant = Grant { lane, epoch: self.get_height(lane) + 1, scheduler, nonce: 0, shards };
-        let header = ProposalHeader {
-            scheduler,
-            grant: grant.compute_hash(),
-            sequence: 0,
-            registry_version: 0,
-        };
-        self.next_headers.insert(lane, header);
+        self.next_headers.insert(lane, ProposalHeader::for_grant(&grant, 0));
         CertifiedGrant { proof: self.append_block(lane, vec![Record::Grant(grant.clone())]), grant }
     }
 
@@ -208,8 +202,10 @@ impl TestNetwork {
             registry_version: self.registry.version(),
             ..self.next_headers[&lane]
         };
-        self.next_headers.insert(lane, ProposalHeader { sequence: header.sequence + 1, ..header });
-        Proposal::sign(&self.get_identity(header.scheduler), header, entries, evidence).0
+        let proposal =
+            Proposal::sign(&self.get_identity(header.scheduler), header, entries, evidence).0;
+        self.next_headers.insert(lane, header.derive_successor(&proposal.compute_record_hash()));
+        proposal
     }
 
     /// Appends `proposal` in a block of its own and returns the assignment of all its entries.

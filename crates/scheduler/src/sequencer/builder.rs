@@ -52,6 +52,7 @@ impl Sequencer {
             grant: self.grant()?.hash,
             sequence: self.pipeline.next_sequence(),
             registry_version: view.registry_version,
+            previous: self.pipeline.last_link(),
         };
         let mut draft = Draft { signed_at, ..Draft::default() };
         self.append_client_messages(

@@ -153,12 +153,7 @@ impl Market {
             for (scheduler, shards) in homes {
                 let grant = Grant { lane, epoch: 1, scheduler, nonce: 0, shards };
                 let identity = build_identity(&self.registry, scheduler);
-                let next_header = ProposalHeader {
-                    scheduler,
-                    grant: grant.compute_hash(),
-                    sequence: 0,
-                    registry_version: 0,
-                };
+                let next_header = ProposalHeader::for_grant(&grant, 0);
                 self.schedulers.insert(scheduler, Scheduler { identity, next_header });
                 grants.push(Record::Grant(grant));
             }
@@ -327,7 +322,7 @@ impl Market {
         let Scheduler { identity, next_header } =
             self.schedulers.get_mut(&scheduler).expect("every scheduler has a grant");
         let proposal = Proposal::sign(identity, *next_header, entries, evidence).0;
-        next_header.sequence += 1;
+        *next_header = next_header.derive_successor(&proposal.compute_record_hash());
         proposal
     }
 

@@ -50,6 +50,7 @@ impl Workload {
                     grant,
                     sequence: height,
                     registry_version: 3,
+                    previous: None,
                 },
                 signature: Signature(random.random()),
                 entries: (0..count).map(|_| self.build_entry(random, time)).collect(),

@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use serde_json::{Value, json};
-use veract_protocol::{BlockProof, Genesis, Hash, Message, NodeId};
+use veract_protocol::{
+    BlockProof, Entry, Genesis, Hash, Message, NodeId, ProposalHeader, ProposalLink,
+};
 use veract_verifier::*;
 
 use crate::{
@@ -58,6 +60,39 @@ fn build_scheduler_files() -> Files {
             "refused: grant precedes the assignment",
             encode_fraud(FraudProof::Rebinding { assignment, grant, slice: equivocation.clone() }),
         ),
+    ];
+    files.map(|(name, file)| (name.to_owned(), file)).into()
+}
+
+/// Proposal headers of version 2. Each signature stands alone, whatever its link.
+fn build_link_files() -> Files {
+    let (mut network, proposal, rival) = build_rival_entries();
+    let (header, entry) = (proposal.header, proposal.entries[0].clone().into_entry());
+    assert!(header.previous.is_some());
+    let assignment = network.chain.append_proposal(proposal);
+    let other_link = Some(ProposalLink([7; 16]));
+    let relink_assignment = |previous| {
+        let mut assignment = assignment.clone();
+        assignment.slice.header.previous = previous;
+        network.encode_proof(Proof::Assignment(Box::new(assignment)))
+    };
+    let accuse_scheduler = |previous, entry: &Entry| {
+        let (_, second) =
+            network.sign_proposal(ProposalHeader { previous, ..header }, entry.clone());
+        let proof = FraudProof::Equivocation { first: assignment.slice.clone(), second };
+        network.encode_proof(Proof::Fraud(Box::new(proof)))
+    };
+    let (logged, process) = Network::with_log(3);
+    let bundle = Proof::Bundle(Box::new(export_bundle(&logged, process, 3, Level::Full)));
+    let files = [
+        ("assignment with a link", relink_assignment(header.previous)),
+        ("refused: altered link", relink_assignment(other_link)),
+        ("refused: removed link", relink_assignment(None)),
+        ("equivocation with equal links", accuse_scheduler(header.previous, &rival)),
+        ("equivocation with different links", accuse_scheduler(other_link, &rival)),
+        ("equivocation with and without a link", accuse_scheduler(None, &rival)),
+        ("refused: one entry with different links", accuse_scheduler(other_link, &entry)),
+        ("bundle of linked proposals", logged.encode_proof(bundle)),
     ];
     files.map(|(name, file)| (name.to_owned(), file)).into()
 }
@@ -208,35 +243,39 @@ fn assert_same_verdicts(vectors: &Value) {
 
 /// `UPDATE_VECTORS` leaves these files alone, because no later code can write them again.
 #[test]
-fn proof_files_of_the_first_release_keep_their_verdicts() {
-    let text = include_str!("../../../../docs/spec/vectors/proof-files.json");
-    assert_same_verdicts(&serde_json::from_str(text).unwrap());
+fn proof_files_of_earlier_releases_keep_their_verdicts() {
+    for text in [
+        include_str!("../../../../docs/spec/vectors/proof-files.json"),
+        include_str!("../../../../docs/spec/vectors/proof-files-2.json"),
+    ] {
+        assert_same_verdicts(&serde_json::from_str(text).unwrap());
+    }
 }
 
 #[test]
-fn new_files_of_each_version_1_kind_are_accepted_or_refused_as_named() {
+fn new_files_of_each_kind_are_accepted_or_refused_as_named() {
     let genesis = Network::new().registry().genesis().clone();
     let files = [
         build_scheduler_files(),
         build_bundle_files(),
         build_compute_files(),
         build_premise_files(),
+        cuts::build_files(),
+        crate::origins::build_files(),
+        build_link_files(),
     ];
     for (name, file) in files.concat() {
         let vector = build_vector(&genesis, &name, &file);
         assert_eq!(vector["verdict"].is_null(), name.starts_with("refused"), "{name}");
     }
+    let (genesis, file) = cuts::build_partially_replicated_file();
+    build_vector(&genesis, "refused: cut with a replication factor", &file);
 }
 
 #[test]
-fn committed_version_2_proof_files_keep_their_verdicts() {
-    assert_same_verdicts(&load_vectors("proof-files-2.json", || {
-        let mut vectors =
-            build_vectors(&[cuts::build_files(), crate::origins::build_files()].concat());
-        let (genesis, file) = cuts::build_partially_replicated_file();
-        let mut vector = build_vector(&genesis, "refused: cut with a replication factor", &file);
-        vector["genesis"] = json!(genesis);
-        vectors["files"].as_array_mut().unwrap().push(vector);
-        vectors
-    }));
+fn committed_files_with_linked_proposals_keep_their_verdicts() {
+    assert_same_verdicts(&load_vectors(
+        "proof-files-3.json",
+        || build_vectors(&build_link_files()),
+    ));
 }

@@ -21,7 +21,13 @@ pub fn build_rival_entries() -> (Network, Proposal, Entry) {
 /// Grants the lane to `scheduler`, and returns the header of its first proposal.
 pub fn fail_over(network: &mut Network, scheduler: NodeId) -> ProposalHeader {
     let grant = network.chain.grant_lane(LANE, scheduler).grant.compute_hash();
-    ProposalHeader { scheduler, grant, sequence: 0, registry_version: network.registry().version() }
+    ProposalHeader {
+        scheduler,
+        grant,
+        sequence: 0,
+        registry_version: network.registry().version(),
+        previous: None,
+    }
 }
 
 /// Certifies `proposal` on a fork that the network then forgets.

@@ -2,7 +2,16 @@
 
 import type { Hex } from "./bytes.js";
 import { checkRecordProof, defineRecordHash, recordProofCodec, RecordTag } from "./certificate.js";
-import { type Decoded, defineHex, defineList, defineStruct, u16, u32, u64 } from "./codec.js";
+import {
+  type Codec,
+  type Decoded,
+  defineHex,
+  defineList,
+  defineStruct,
+  u16,
+  u32,
+  u64,
+} from "./codec.js";
 import { defineHash, hashCodec, HashTag, signatureCodec } from "./hash.js";
 import { computeProvenRoot, definePruned, type Pruned } from "./merkle.js";
 import { entryCodec, type HashedEntry, hashEntry } from "./message.js";
@@ -15,12 +24,31 @@ export const grantCodec = defineStruct({
   nonce: defineHex(16),
   shards: defineList(u16),
 });
-const proposalHeaderCodec = defineStruct({
+const unlinkedHeaderCodec = defineStruct({
   scheduler: u16,
   grant: hashCodec,
   sequence: u64,
   registryVersion: u64,
 });
+/** Starts a header that has a link, where one without has its scheduler. No node has this id. */
+const LINKED_HEADER_TAG = 0xffff;
+const proposalLinkCodec = defineHex(16);
+/** `previous` is the link to the grant's preceding proposal, and null in format version 1. */
+const proposalHeaderCodec: Codec<Decoded<typeof unlinkedHeaderCodec> & { previous: Hex | null }> = {
+  read(reader) {
+    const { offset } = reader;
+    const previous = u16.read(reader) === LINKED_HEADER_TAG ? proposalLinkCodec.read(reader) : null;
+    if (previous === null) reader.offset = offset;
+    return { ...unlinkedHeaderCodec.read(reader), previous };
+  },
+  write(writer, header) {
+    if (header.previous !== null) {
+      u16.write(writer, LINKED_HEADER_TAG);
+      proposalLinkCodec.write(writer, header.previous);
+    }
+    unlinkedHeaderCodec.write(writer, header);
+  },
+};
 export const signedHeaderFields = { header: proposalHeaderCodec, signature: signatureCodec };
 export const sliceCodec = defineStruct({
   ...signedHeaderFields,

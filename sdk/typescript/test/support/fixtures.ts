@@ -23,7 +23,8 @@ interface FileVectors {
 }
 
 export const fileVectors = readJson("docs/spec/vectors/proof-files.json") as FileVectors;
-fileVectors.files.push(...(readJson("docs/spec/vectors/proof-files-2.json") as FileVectors).files);
+for (const name of ["proof-files-2.json", "proof-files-3.json"])
+  fileVectors.files.push(...(readJson(`docs/spec/vectors/${name}`) as FileVectors).files);
 export const fileVectorGenesis = parseGenesis(JSON.stringify(fileVectors.genesis));
 
 export function getFileVector(name: string): Uint8Array {
