@@ -9,10 +9,10 @@ use crate::{Hash, Height, LaneCertificate, LaneHead, LaneId, NodeId};
 pub enum CutPacket {
     /// Lane leader to replicas: new blocks. The receiver passes them on to `forward_to`.
     Push { lane: LaneId, blocks: Vec<Bytes>, forward_to: Vec<NodeId> },
-    /// Lane leader to cut leader, periodically. The reply is `Followers` on a wide tier.
+    /// Lane leader to cut leader, periodically.
     Report(LeaderReport),
-    /// The replicas that keep up with the cuts, those that are fit to relay first.
-    Followers { nodes: Vec<NodeId>, relay_count: u16 },
+    /// Cut leader to lane leader: the reply to a report, or a request to stop or to resume.
+    Instruction(LeaderInstruction),
     /// Replica to cut leader: it holds the large blocks of `lane` up to `height`.
     Holding { lane: LaneId, generation: u64, height: Height },
     /// Asks any replica for the blocks under `head` from `first_height` on. The reply is `Fetched`.
@@ -28,15 +28,44 @@ pub enum CutPacket {
 }
 
 /// The progress of a lane's leader.
-#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct LeaderReport {
     pub generation: u64,
     /// The last block that it has pushed.
     pub head: LaneHead,
-    /// The height of its last certificate in the lane of cuts.
-    pub certified_cut: Height,
-    /// Microseconds by which the push that follows may delay the next report.
-    pub delay: u32,
+    /// The last block that it has built.
+    pub built_height: Height,
+    /// The last instruction that it has obeyed, and the microseconds since that arrived.
+    pub echo: Option<(InstructionId, u64)>,
+    /// The size of a heavy push that follows, and may delay the next report; otherwise 0.
+    pub push_bytes: u32,
+    /// The shards without a working scheduler, or without a threshold of subscribed units.
+    pub unserved_shard_count: u32,
+    /// Those of all instructions so far, so that a new cut leader learns them.
+    pub distrusted_units: Vec<NodeId>,
+}
+
+/// Orders the instructions of all cut leaders.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct InstructionId {
+    pub term: u64,
+    /// Microseconds on the cut leader's monotonic clock. Each instruction to a lane has a later time.
+    pub sent_at: u64,
+}
+
+/// What the cut leader tells the leader of `lane` in `generation`. It holds until the next one.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct LeaderInstruction {
+    pub id: InstructionId,
+    pub lane: LaneId,
+    pub generation: u64,
+    /// Whether to build no more blocks, so that the next generation voids none.
+    pub is_stop_requested: bool,
+    /// The replicas that keep up with the cuts. The first `relay_count` are fit to relay.
+    pub followers: Vec<NodeId>,
+    pub relay_count: u16,
+    /// The compute units that have attested a premise which does not exist.
+    pub distrusted_units: Vec<NodeId>,
 }
 
 /// The end of the log that a replica stored for a lane before the first cut.

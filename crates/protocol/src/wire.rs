@@ -181,6 +181,9 @@ pub enum Packet {
     },
     /// Lane leader to the lane's replicas, every second while there are any.
     Penalties(Vec<Penalty>),
+    /// Lane leader to scheduler, with each status while there are any: the compute units whose
+    /// attestations count only without a premise.
+    DistrustedUnits(Vec<NodeId>),
 }
 
 /// The record of a scheduler that has ignored escalated messages.

@@ -39,6 +39,9 @@ pub(crate) struct Log {
     membership_height: Height,
     committed_height: Height,
     certificate: Option<Arc<Certificate>>,
+    /// The replica set that counts as certified before the first certificate. The log of cuts
+    /// continues the changes that lane 0 has made in a Raft log of its own.
+    initial_membership: u32,
 }
 
 /// Returns the longest prefix of `heights` that `get_bytes` supplies and that fits in one message.
@@ -63,7 +66,10 @@ impl Log {
     /// Blocking.
     pub fn open(store: &Store, lane: LaneId, raft_id: u64) -> Self {
         let lane_log = store.open_lane(lane);
+        let inherited =
+            (lane == LaneId::CUTS).then(|| store.open_lane(LaneId(0)).get_certificate());
         let mut log = Self {
+            initial_membership: inherited.flatten().map_or(0, |last| last.vote.membership),
             loaded_batch: None,
             lane,
             raft_id,
@@ -129,7 +135,7 @@ impl Log {
     }
 
     pub fn get_certified_membership(&self) -> u32 {
-        self.get_certificate().map_or(0, |certificate| certificate.vote.membership)
+        self.get_certificate().map_or(self.initial_membership, |last| last.vote.membership)
     }
 
     pub fn get_committed_height(&self) -> Height {

@@ -59,6 +59,8 @@ pub(crate) struct Membership {
     pub relay_groups: BTreeMap<NodeId, RelayGroup>,
     /// The preferred leader of the control lane, which gets every node's heartbeats.
     pub control_leader: Option<NodeId>,
+    /// Whether the log serves all lanes, as those of the cuts and of the control lane do.
+    pub is_shared_log: bool,
 }
 
 impl Membership {
@@ -92,6 +94,7 @@ impl Membership {
             source: Some((active, announced, registry.version())),
             relay_groups: assign_relay_groups(registry, &replicas),
             control_leader: leaders.get(&LaneId::CONTROL).copied(),
+            is_shared_log: lane.0 >= registry.parameters().lane_count,
             replicas,
             members: sets[first_known..].iter().flatten().copied().collect(),
             ranking,

@@ -34,6 +34,8 @@ pub(crate) struct Header {
     pub can_lead: bool,
     /// Recent microseconds from a write to the handling of its fsync; 0 on an idle lane.
     pub sync_latency: u32,
+    /// Microseconds in which the sender reacts and hears from a majority, as its probes measure them.
+    pub delay: u32,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -112,6 +114,13 @@ pub(crate) enum Body {
     RepairResponse,
     /// The message encloses encoded messages instead of blocks, and its own header is unused.
     Relay(RelayBody),
+    /// Asks for an answer with `sent_at`, a time on the sender's clock. Both headers are unused.
+    Probe {
+        sent_at: u64,
+    },
+    ProbeAnswer {
+        sent_at: u64,
+    },
 }
 
 /// A step on the path of an append through a relay.

@@ -1,5 +1,7 @@
 //! A scheduler's work in one lane: routes inputs to its sequencers and talks to the lane's leader.
 
+use std::collections::BTreeSet;
+
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use veract_machine::{Address, Instant, LeaderTracker, MachineStatus, Peer};
 use veract_protocol::{
@@ -43,6 +45,8 @@ pub struct LaneScheduler {
     rejections: Rejections,
     /// The shards of this lane whose home this scheduler is.
     home_shards: Vec<ShardId>,
+    /// The compute units whose premises the lane's leader refuses.
+    distrusted_units: BTreeSet<NodeId>,
     next_heartbeat: Instant,
     next_cleanup: Instant,
 }
@@ -61,6 +65,7 @@ impl LaneScheduler {
             result_buffer: ResultBuffer::default(),
             rejections: Rejections::new(),
             home_shards: Vec::new(),
+            distrusted_units: BTreeSet::new(),
             next_heartbeat: 0,
             next_cleanup: 0,
         }
@@ -213,6 +218,10 @@ impl LaneScheduler {
     }
 
     fn route_deliveries(&mut self, context: &mut Context, deliveries: VerifiedDeliveries) {
+        let Attested { signer, premise, .. } = &deliveries.attested;
+        if premise.is_some() && self.distrusted_units.contains(signer) {
+            return;
+        }
         let mut receivers: Vec<_> = (self.sequencers.iter_mut())
             .filter(|sequencer| {
                 deliveries
@@ -232,6 +241,7 @@ impl LaneScheduler {
     fn handle_storage_packet(&mut self, context: &mut Context, replica: NodeId, packet: Packet) {
         match packet {
             Packet::Status(status) => self.handle_status(context, replica, status),
+            Packet::DistrustedUnits(units) => self.distrusted_units.extend(units),
             Packet::Offer(_) if self.find_competing_status(context.now, replica).is_some() => {}
             Packet::Offer(shards) => {
                 self.abandon_sequencers(|sequencer| {

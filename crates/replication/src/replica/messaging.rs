@@ -132,6 +132,7 @@ impl Replica {
             is_ready: self.is_ready(),
             can_lead: self.can_lead(),
             sync_latency: self.sync_queue.get_latency(self.clock.uptime),
+            delay: self.prober.get_delay(),
         };
         encode_message(&header, body, blocks)
     }

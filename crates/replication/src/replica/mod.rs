@@ -9,6 +9,7 @@ mod leader;
 mod messaging;
 mod peers;
 mod polling;
+mod probing;
 mod progress;
 mod reconfiguration;
 mod refill;
@@ -35,6 +36,7 @@ use self::{
     follower::DeferredBlocks,
     leader::Leadership,
     messaging::Peer,
+    probing::{Prober, send_probe_message},
     relay::DeferredAppends,
     repair::Repair,
 };
@@ -112,6 +114,7 @@ pub struct Replica {
     balancer: Balancer,
     deferred_appends: Option<DeferredAppends>,
     repair: Repair,
+    prober: Prober,
 }
 
 /// The `raft` crate reserves id 0.
@@ -176,6 +179,7 @@ impl Replica {
             balancer: Balancer::default(),
             deferred_appends: None,
             repair: Repair::default(),
+            prober: Prober::default(),
         };
         replica.refresh_membership(registry);
         replica
@@ -201,7 +205,9 @@ impl Replica {
             return;
         }
         let Prepared { header, body, blocks, enclosed } = message;
-        if !matches!(body, Body::Relay(_)) && !self.accept_header(context, from, header) {
+        let has_header =
+            !matches!(body, Body::Relay(_) | Body::Probe { .. } | Body::ProbeAnswer { .. });
+        if has_header && !self.accept_header(context, from, header) {
             if !matches!(body, Body::Superseded) {
                 self.send(context, vec![from], Body::Superseded, &[]);
             }
@@ -218,7 +224,14 @@ impl Replica {
             Body::PollAnswer { incarnation, round, answer } => {
                 self.handle_poll_answer(from, incarnation, round, answer)
             }
-            Body::Superseded => {}
+            Body::Probe { sent_at } => {
+                send_probe_message(context, from, Body::ProbeAnswer { sent_at })
+            }
+            // A later time is that of an earlier process.
+            Body::ProbeAnswer { sent_at } if sent_at <= context.now => {
+                self.prober.add_round_trip(from, context.now - sent_at)
+            }
+            Body::ProbeAnswer { .. } | Body::Superseded => {}
             Body::Removed { membership } => {
                 self.announced_membership = self.announced_membership.max(membership)
             }
@@ -283,6 +296,7 @@ impl Replica {
         self.run_election_timer(context, application);
         self.run_leader(context, application);
         self.run_repair(context);
+        self.run_prober(context);
         self.flush_writes(context);
         if self.deferred_appends.as_ref().is_some_and(|batch| self.clock.uptime >= batch.deadline) {
             self.send_deferred_appends(context);
@@ -301,7 +315,8 @@ impl Replica {
         let poll_deadline = self.poll.as_ref().map_or(Uptime::MAX, |poll| poll.retry_at);
         let relay_deadline =
             self.deferred_appends.as_ref().map_or(Uptime::MAX, |batch| batch.deadline);
-        Some(self.clock.get_wake_instant(deadline.min(poll_deadline).min(relay_deadline)))
+        let instant = self.clock.get_wake_instant(deadline.min(poll_deadline).min(relay_deadline));
+        Some(instant.min(self.prober.due_at.unwrap_or(instant)))
     }
 
     /// Returns the leader of the current term, unless it is unknown or suspected.

@@ -1,8 +1,8 @@
 //! What a replica tells its owner about the other replicas, for work that the log does not order.
 
-use veract_protocol::{Appointment, NodeId};
+use veract_protocol::{Appointment, Height, NodeId};
 
-use super::Replica;
+use super::{Replica, leader::HEARTBEAT_INTERVAL};
 
 impl Replica {
     /// Identifies this process. It changes if another process with the same key supersedes it.
@@ -24,6 +24,26 @@ impl Replica {
             (latency.is_some() && Some(*node) == self.membership.control_leader, latency, *node)
         });
         nodes.into_iter().map(|node| self.build_appointment(node)).collect()
+    }
+
+    /// On the leader, returns whether a majority has answered within the last two heartbeats.
+    pub fn has_recent_quorum(&self) -> bool {
+        self.membership.has_quorum(|node| {
+            node == self.identity.node_id
+                || self.peers.get(&node).is_some_and(|peer| {
+                    self.clock.get_elapsed(peer.received_at) < 2 * HEARTBEAT_INTERVAL
+                })
+        })
+    }
+
+    /// On the leader, returns whether `process` answers, but has no certificate for `height` yet.
+    pub fn is_catching_up(&self, process: Appointment, height: Height) -> bool {
+        let peer = self.peers.get(&process.node);
+        self.build_appointment(process.node) == process
+            && peer.is_some_and(|peer| {
+                self.clock.get_elapsed(peer.received_at) < 2 * HEARTBEAT_INTERVAL
+                    && peer.header.certified_height < height
+            })
     }
 
     /// The nodes of the active replica sets and of the next one.

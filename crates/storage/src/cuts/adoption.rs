@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use veract_machine::Instant;
 use veract_protocol::{
     Block, BlockMetadata, Generation, HashedBlock, Height, LaneHead, LaneId, MILLISECOND, NodeId,
-    Result, SECOND, extend_closed_heights,
+    SECOND, extend_closed_heights,
     wire::{CutPacket, LaneTail, Packet},
 };
 use veract_replication::{Replica, is_restart_quorum};
@@ -18,7 +18,7 @@ use super::{
     fetcher::Target,
     log::{LedgerGraph, has_head},
 };
-use crate::{Context, lane::Lane, reader::convert_store_error};
+use crate::{Context, lane::Lane};
 
 const REQUEST_INTERVAL: u64 = 100 * MILLISECOND;
 /// The answers expire if the chosen logs cannot be fetched in this time, as when their holder fails.
@@ -28,12 +28,16 @@ const FETCH_TIMEOUT: u64 = 5 * SECOND;
 ///
 /// Every node derives this first block by itself. Its term grows with the replica set, so equal
 /// positions hold equal blocks, and a node that missed a change cannot win an election.
-pub fn seed_cut_log(store: &Store) -> Result<()> {
+pub fn seed_cut_log(store: &Store) {
     let (cut_log, lane_log) = (store.open_lane(LaneId::CUTS), store.open_lane(LaneId(0)));
     let height = lane_log.find_height_before_term(Generation::MIN_NUMBER);
     if cut_log.get_last_height() == 0 && height > 0 {
-        let previous = lane_log.read_block(height).map_err(convert_store_error)?.metadata;
-        let (membership, term) = (previous.membership, u64::from(previous.membership) + 1);
+        // With its last block damaged, the node counts as one whose disk was rolled back.
+        let membership = match lane_log.read_block(height) {
+            Ok(block) => block.metadata.membership,
+            Err(_) => lane_log.get_certificate().map_or(0, |last| last.vote.membership),
+        };
+        let term = u64::from(membership) + 1;
         let metadata = BlockMetadata {
             lane: LaneId::CUTS,
             height: 1,
@@ -44,7 +48,6 @@ pub fn seed_cut_log(store: &Store) -> Result<()> {
         };
         cut_log.append(Arc::new(HashedBlock::new(Block { metadata, records: Vec::new() })));
     }
-    Ok(())
 }
 
 /// Returns the end of each lane's blocks from before any generation; `None` while one is damaged.

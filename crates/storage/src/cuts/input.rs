@@ -41,7 +41,8 @@ pub fn check_packet(registry: &Registry, mut packet: CutPacket) -> Result<CutPac
             Malformed,
             "expected one tail for each of {lane_count} lanes"
         ),
-        CutPacket::Followers { .. } | CutPacket::RequestTails => {}
+        CutPacket::Instruction(instruction) => check_lane(instruction.lane)?,
+        CutPacket::RequestTails => {}
     }
     if let CutPacket::Push { forward_to, .. } = &mut packet {
         forward_to.retain(|node| registry.get_node(*node).is_ok());

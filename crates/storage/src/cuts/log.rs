@@ -325,7 +325,7 @@ impl CutLog {
         if let Some((block, cut)) = read_last_cut(&self.log, height, lanes.len())? {
             let path = self.log.prove_blocks(block.height()..=block.height(), height);
             let path = path.map_err(convert_store_error)?;
-            let is_announcing = replica.is_wide() && replica.get_leading_term().is_some();
+            let is_announcing = replica.get_leading_term().is_some();
             for ((lane, head), leader) in
                 lanes.iter_mut().zip(cut.heads).zip(cut.generation.leaders)
             {

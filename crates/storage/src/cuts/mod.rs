@@ -4,7 +4,6 @@
 //! blocks that it holds, and a replica appends a cut once it holds them too.
 
 mod adoption;
-mod appointments;
 mod block_checker;
 mod fetcher;
 mod input;
@@ -109,9 +108,11 @@ impl Cuts {
                     send_packet(context, from, CutPacket::Tails(tails));
                 }
             }
-            CutPacket::Followers { nodes, relay_count } => {
-                for pusher in self.pushers.iter_mut().flatten() {
-                    pusher.set_followers(replica, &nodes, relay_count.into());
+            CutPacket::Instruction(instruction) => {
+                let index = usize::from(instruction.lane.0);
+                if let Some(pusher) = &mut self.pushers[index] {
+                    pusher.follow_instruction(context.now, replica, &instruction);
+                    lanes[index].distrust_units(&instruction.distrusted_units);
                 }
             }
             packet => {
@@ -224,7 +225,7 @@ impl Cuts {
         let term = replica.get_leading_term().filter(|_| replica.is_ready());
         if self.proposer.as_ref().map(Proposer::term) != term {
             let create_proposer =
-                |term| Proposer::new(context.now, term, &self.log, &self.disconnected);
+                |term| Proposer::new(context, term, &self.log, &self.disconnected);
             self.proposer = term.map(create_proposer);
         }
         if let Some(proposer) = &mut self.proposer {

@@ -6,9 +6,9 @@ use std::collections::{BTreeMap, VecDeque};
 use veract_machine::{Instant, Pacer};
 use veract_protocol::{
     Block, BlockMetadata, Bytes, Height, LaneHead, LaneId, MILLISECOND, NodeId, SECOND,
-    wire::{CutPacket, LeaderReport, Packet},
+    wire::{CutPacket, InstructionId, LeaderInstruction, LeaderReport, Packet},
 };
-use veract_replication::{Replica, compute_transmission_time, read_batch};
+use veract_replication::{Replica, read_batch};
 
 use super::send_packet;
 use crate::{Context, lane::Lane, ledger::Ledger};
@@ -43,6 +43,9 @@ pub struct Pusher {
     next_report: Instant,
     /// The receiver of the last report.
     cut_leader: Option<NodeId>,
+    /// The last instruction, and when it arrived.
+    instruction: Option<(InstructionId, Instant)>,
+    is_stopped: bool,
 }
 
 impl Pusher {
@@ -61,6 +64,8 @@ impl Pusher {
             groups: Vec::new(),
             next_report: 0,
             cut_leader: None,
+            instruction: None,
+            is_stopped: false,
         }
     }
 
@@ -86,7 +91,8 @@ impl Pusher {
     ) -> Option<Block> {
         let now = context.now;
         self.build_times.drain(..self.build_times.len().saturating_sub(ledger.tail().len()));
-        if ledger.tail_bytes() >= MAX_UNCERTIFIED_BYTES
+        if self.is_stopped
+            || ledger.tail_bytes() >= MAX_UNCERTIFIED_BYTES
             || self
                 .build_times
                 .front()
@@ -112,8 +118,28 @@ impl Pusher {
         self.has_unpushed_blocks = true;
     }
 
+    /// Ignores an `instruction` that is older than the last one. A stop is confirmed at once.
+    pub fn follow_instruction(
+        &mut self,
+        now: Instant,
+        replica: &Replica,
+        instruction: &LeaderInstruction,
+    ) {
+        if instruction.generation != self.generation
+            || self.instruction.is_some_and(|(id, _)| instruction.id <= id)
+        {
+            return;
+        }
+        if instruction.is_stop_requested && !self.is_stopped {
+            (self.next_report, self.push_pacer) = (now, Pacer::default());
+        }
+        self.instruction = Some((instruction.id, now));
+        self.is_stopped = instruction.is_stop_requested;
+        self.set_followers(replica, &instruction.followers, instruction.relay_count.into());
+    }
+
     /// Divides `nodes`, of which the first `relay_count` are fit to relay, into groups.
-    pub fn set_followers(&mut self, replica: &Replica, nodes: &[NodeId], relay_count: usize) {
+    fn set_followers(&mut self, replica: &Replica, nodes: &[NodeId], relay_count: usize) {
         let mut groups = BTreeMap::<_, (Vec<NodeId>, usize)>::new();
         for (index, node) in nodes.iter().enumerate() {
             let (members, fit_count) = groups.entry(replica.get_relay_group(*node)).or_default();
@@ -160,10 +186,8 @@ impl Pusher {
             }
         }
         let byte_count: usize = batches.iter().flatten().map(Bytes::len).sum();
-        let copy_count =
-            if self.groups.is_empty() { replica.replicas().len() } else { self.groups.len() };
-        let delay = compute_transmission_time(byte_count * copy_count);
-        let report = self.send_report(context, replica, lane, delay);
+        let push_bytes = if byte_count >= HEAVY_BLOCK_BYTES { byte_count } else { 0 };
+        let report = self.send_report(context, replica, lane, push_bytes);
         batches.into_iter().for_each(|batch| self.send_batch(context, replica, batch));
         if byte_count > 0 {
             self.pushed_height = ledger.last_height();
@@ -171,28 +195,32 @@ impl Pusher {
         report
     }
 
-    /// A report precedes a push that may delay the next one by `delay` microseconds.
+    /// A report precedes a heavy push of `push_bytes`, which may delay the next report.
     fn send_report(
         &mut self,
         context: &mut Context,
         replica: &Replica,
         lane: &Lane,
-        delay: u32,
+        push_bytes: usize,
     ) -> Option<CutPacket> {
         let is_leader_new =
             std::mem::replace(&mut self.cut_leader, replica.get_leader()) != self.cut_leader;
-        if context.now < self.next_report && !is_leader_new && u64::from(delay) < REPORT_INTERVAL {
+        if context.now < self.next_report && !is_leader_new && push_bytes == 0 {
             return None;
         }
         self.next_report = context.now + REPORT_INTERVAL;
         // A leader that cannot build blocks falls silent, and is replaced.
         let cut_leader = self.cut_leader.filter(|_| replica.can_write_blocks(true))?;
         let root = lane.ledger.log.get_root(self.pushed_height).ok()?;
+        let leader = lane.leader()?;
         let report = CutPacket::Report(LeaderReport {
             generation: self.generation,
             head: LaneHead { lane: self.lane, height: self.pushed_height, root },
-            certified_cut: lane.get_certificate()?.certificate.vote.height,
-            delay,
+            built_height: lane.ledger.last_height(),
+            echo: self.instruction.map(|(id, received_at)| (id, context.now - received_at)),
+            push_bytes: push_bytes.try_into().unwrap_or(u32::MAX),
+            unserved_shard_count: leader.count_unserved_shards(context, &lane.ledger),
+            distrusted_units: leader.list_distrusted_units(),
         });
         if cut_leader == replica.get_appointment().node {
             return Some(report);

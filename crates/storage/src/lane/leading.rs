@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use veract_machine::{Address, Peer};
 use veract_protocol::{
-    Block, BlockId, HashedBlock,
+    Block, BlockId, HashedBlock, NodeId,
     wire::{LaneBase, Packet},
 };
 
@@ -77,6 +77,14 @@ impl Lane {
             Some(leader) if is_reappointed => leader.suspend(),
             _ => self.end_leader(context),
         }
+    }
+
+    pub fn leader(&self) -> Option<&Leader> {
+        self.leader.as_ref()
+    }
+
+    pub fn distrust_units(&mut self, units: &[NodeId]) {
+        self.leader.iter_mut().for_each(|leader| leader.distrust_units(units));
     }
 
     pub fn run_leader(&mut self, context: &mut Context) {

@@ -96,10 +96,6 @@ impl Lane {
         self.certificate.as_ref().map_or(0, |certificate| certificate.head().height)
     }
 
-    pub fn get_certificate(&self) -> Option<&LaneCertificate> {
-        self.certificate.as_deref()
-    }
-
     /// Ignores a `certificate` below the last one.
     pub fn set_certificate(&mut self, certificate: LaneCertificate) {
         let last_height = self.certificate.as_ref().map(|last| last.certificate.vote.height);

@@ -90,7 +90,7 @@ impl GrantManager {
 
     pub fn handle_disconnect(&mut self, now: Uptime, state: &LaneState, node: NodeId) {
         let is_working = |(hash, active): (&Hash, &ActiveGrant)| {
-            active.grant.scheduler == node && self.deadlines.get(hash).is_some_and(Option::is_some)
+            active.grant.scheduler == node && self.is_grant_working(hash)
         };
         if self.is_live_for(now, node, 0)
             || self.offers.iter().any(|offer| offer.scheduler == node)
@@ -124,6 +124,10 @@ impl GrantManager {
             let has_failed = health.is_some_and(|health| health.live_until == 0);
             self.deadlines.insert(*hash, (!has_failed).then_some(now + GRACE_PERIOD));
         }
+    }
+
+    pub fn is_grant_working(&self, grant: &Hash) -> bool {
+        self.deadlines.get(grant).is_some_and(Option::is_some)
     }
 
     pub fn confirm_grant(&mut self, now: Uptime, grant: Hash) {

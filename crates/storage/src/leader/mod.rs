@@ -27,9 +27,9 @@ use subscriptions::Subscriptions;
 use usage::UsageCollector;
 use veract_machine::{Address, Instant, Peer};
 use veract_protocol::{
-    Block, BlockId, Bytes, Checkpoint, Cursor, Error, HashedBlock, Height, LaneId, NodeId,
-    Proposal, ProposalHeader, Record, Registry, RegistryChange, RegistryVersion, Result, Signed,
-    Timestamp,
+    Block, BlockId, Bytes, Checkpoint, Cursor, Error, Evidence, HashedBlock, Height, LaneId,
+    NodeId, Proposal, ProposalHeader, Record, Registry, RegistryChange, RegistryVersion, Result,
+    Signed, Timestamp,
     admission::check_premises,
     ensure,
     wire::{LaneBase, Packet, Response},
@@ -71,6 +71,8 @@ pub struct Leader {
     /// Whether the lane's schedulers and units have been told of this leader.
     is_announced: bool,
     announced_version: RegistryVersion,
+    /// The compute units that have attested a premise which does not exist.
+    distrusted_units: BTreeSet<NodeId>,
 }
 
 impl Leader {
@@ -93,6 +95,7 @@ impl Leader {
             has_new_status: false,
             is_announced: false,
             announced_version: 0,
+            distrusted_units: BTreeSet::new(),
         }
     }
 
@@ -139,6 +142,28 @@ impl Leader {
         Ok(())
     }
 
+    /// Admits the premises of `units` from now on only if this node holds their blocks.
+    pub fn distrust_units(&mut self, units: &[NodeId]) {
+        self.distrusted_units.extend(units);
+    }
+
+    pub fn list_distrusted_units(&self) -> Vec<NodeId> {
+        self.distrusted_units.iter().copied().collect()
+    }
+
+    /// Counts the shards without a working scheduler, or without a threshold of subscribed units.
+    pub fn count_unserved_shards(&self, context: &Context, ledger: &Ledger) -> u32 {
+        let registry = &context.registry;
+        let grants = ledger.state.grants().iter();
+        let working = grants.filter(|(hash, _)| self.grants.is_grant_working(hash));
+        let served = working.flat_map(|(_, active)| &active.grant.shards).filter(|shard| {
+            let members = registry.get_committee(**shard).iter();
+            members.filter(|unit| self.subscriptions.is_subscribed(context.now, **unit)).count()
+                >= registry.threshold()
+        });
+        (ledger.state.shards().len() - served.count()) as u32
+    }
+
     pub fn queued_bytes(&self) -> usize {
         self.builder.queued_bytes()
     }
@@ -161,6 +186,9 @@ impl Leader {
                 self.control.handle_heartbeat(self.clock.uptime(), node, registry_version);
             }
             LeaderInput::Heartbeat { node, epochs, .. } => {
+                if !self.distrusted_units.is_empty() {
+                    context.send(from, Packet::DistrustedUnits(self.list_distrusted_units()));
+                }
                 self.renewals.handle_heartbeat(context, &ledger.state, node, &epochs);
                 self.grants.handle_heartbeat(self.clock.uptime(), &ledger.state, node, &epochs)
             }
@@ -444,7 +472,18 @@ impl Leader {
             return;
         }
         let generation = context.registry.parameters().has_cuts().then_some(self.term);
-        match check_premises(&proposal, generation, has_block) {
+        let check_distrusted = |attestation: &Evidence| {
+            let signer = attestation.signer;
+            ensure!(
+                !self.distrusted_units.contains(&signer)
+                    || attestation.premise.is_none_or(|premise| has_block(&premise.block)),
+                Inadmissible,
+                "unit {signer} has attested a false premise, and the block of this one is unknown"
+            );
+            Ok(())
+        };
+        let checked = proposal.evidence.iter().try_for_each(check_distrusted);
+        match checked.and_then(|()| check_premises(&proposal, generation, has_block)) {
             // A scheduler that exceeds its window loses the proposal and resends it.
             Ok(()) => {
                 _ = self.builder.push(

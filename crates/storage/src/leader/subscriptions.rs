@@ -69,6 +69,10 @@ impl Subscriptions {
         self.subscriptions.keys().copied()
     }
 
+    pub fn is_subscribed(&self, now: Instant, unit: NodeId) -> bool {
+        self.subscriptions.get(&unit).is_some_and(|subscription| now < subscription.expires_at)
+    }
+
     pub fn renew_subscription(
         &mut self,
         context: &mut Context,

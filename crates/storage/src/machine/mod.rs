@@ -99,7 +99,7 @@ impl StorageMachine {
             Lane::open(shared_identity.clone(), store.clone(), registry, id, is_speculative)
         };
         let committed = if lane == LaneId::CUTS {
-            seed_cut_log(&store)?;
+            seed_cut_log(&store);
             let ids = Vec::from_iter(registry.parameters().lanes());
             let mut log = CutLog::open(&store, ids.len());
             let lanes = ids.into_par_iter().map(|id| open_lane(id, is_speculative));

@@ -1,8 +1,16 @@
 //! The first cut, on the logs that the lanes' own elections left behind.
 
-use veract_protocol::{Generation, LaneId, encode, hash_object};
+use veract_protocol::{
+    AdministratorCommand, Generation, LaneId, MembershipChange, NodeId, NodeRole, NodeStatus,
+    RegistryChange, encode, hash_object,
+    testing::{TestNetwork, build_descriptor, derive_key},
+};
 
-use crate::{harness::build_store, premises::TwoLanes, replicas::run_replicas};
+use crate::{
+    harness::build_store,
+    premises::TwoLanes,
+    replicas::{run_nodes, run_replicas},
+};
 
 const LANES: [LaneId; 2] = [LaneId(0), LaneId(1)];
 const MAX_TAIL_LENGTH: usize = 4;
@@ -44,5 +52,115 @@ fn replicas_with_different_tails_adopt_the_most_up_to_date_one_of_each_lane() {
                 assert!(log.get_term(height + 1) >= Some(Generation::MIN_NUMBER), "{case}");
             }
         }
+    }
+}
+
+/// How far a lane's own Raft log has followed the last membership change.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Progress {
+    NotStarted,
+    Uncertified,
+    Finished,
+}
+
+/// Builds the network that has made `changes`, of which each lane has made the last with `progress`.
+/// Returns it with the network as of its last certificates.
+fn apply_changes(
+    storage_count: usize,
+    changes: &[Change],
+    progress: [Progress; 2],
+) -> (TestNetwork, TestNetwork) {
+    let mut network = TwoLanes::new(storage_count).network;
+    network.generation = 1;
+    let first_id = network.registry.get_replicas(LaneId::CUTS)[0].0;
+    let mut certified = network.clone();
+    for (number, change) in (1..).zip(changes) {
+        let change = match *change {
+            Change::Add(index) => MembershipChange::Add(build_descriptor(NodeRole::Storage, index)),
+            Change::Drain(index) => MembershipChange::Drain(NodeId(first_id + index)),
+            Change::Remove(index) => MembershipChange::Remove(NodeId(first_id + index)),
+        };
+        let (registry, key) = (&network.registry, derive_key("administrator"));
+        let command = AdministratorCommand::sign(
+            registry.network_id(),
+            &key,
+            registry.command_count(),
+            change,
+        );
+        network.change_registry(RegistryChange::Membership(command), None);
+        certified.registry = network.registry.clone();
+        for (lane, progress) in LANES.into_iter().zip(progress) {
+            let progress = if number < changes.len() { Progress::Finished } else { progress };
+            if progress != Progress::NotStarted {
+                network.append_block(lane, Vec::new());
+            }
+            if progress == Progress::Finished {
+                certified.lanes.insert(lane, network.lanes[&lane].clone());
+            }
+        }
+    }
+    (network, certified)
+}
+
+/// A membership change of the storage node with this index.
+#[derive(Clone, Copy, Debug)]
+enum Change {
+    Add(usize),
+    Drain(u16),
+    Remove(u16),
+}
+
+/// Starts the nodes that the previous release would have needed, which must adopt all blocks and
+/// reach the latest replica set.
+fn assert_network_opens(storage_count: usize, changes: &[Change], progress: [Progress; 2]) {
+    let (network, certified) = apply_changes(storage_count, changes, progress);
+    let (registry, case) = (&network.registry, format!("{changes:?} with {progress:?}"));
+    let needs_drained_nodes = progress != [Progress::Finished; 2];
+    let nodes = registry.nodes().iter().filter(|node| {
+        node.role == NodeRole::Storage
+            && (node.status == NodeStatus::Active || needs_drained_nodes && node.can_connect())
+    });
+    let node_ids = Vec::from_iter(nodes.map(|node| node.id));
+    let stores = Vec::from_iter(node_ids.iter().map(|_| build_store(&network)));
+    for (store, lane) in stores.iter().flat_map(|store| LANES.map(|lane| (store, lane))) {
+        let height = certified.get_height(lane);
+        let certificate = certified.prove_blocks(lane, height..=height).certificate;
+        store.open_lane(lane).set_certificate((*certificate.certificate).clone());
+    }
+    run_nodes(registry, LaneId::CUTS, &node_ids, &stores);
+    let members = registry.get_replicas(LaneId::CUTS);
+    for (_, store) in node_ids.iter().zip(&stores).filter(|(id, _)| members.contains(id)) {
+        let membership =
+            store.open_lane(LaneId::CUTS).get_certificate().map(|last| last.vote.membership);
+        assert_eq!(membership, Some(changes.len() as u32), "{case}");
+        for lane in LANES {
+            let (log, last) = (store.open_lane(lane), network.lanes[&lane].last().unwrap());
+            assert!(log.get_committed_height() > last.height(), "{case}");
+            assert_eq!(log.read_block_hash(last.height()), Ok(last.hash()), "{case}");
+        }
+    }
+}
+
+#[test]
+fn network_opens_without_the_nodes_that_have_left() {
+    use Change::*;
+    for (storage_count, changes) in [
+        (5, &[Remove(0)][..]),
+        (5, &[Drain(4)]),
+        (5, &[Remove(1), Remove(3)]),
+        (3, &[Add(3), Remove(0)]),
+        (3, &[Add(3), Remove(0), Add(4), Remove(1), Add(5), Remove(2)]),
+    ] {
+        assert_network_opens(storage_count, changes, [Progress::Finished; 2]);
+    }
+}
+
+#[test]
+fn network_opens_and_finishes_a_change_at_any_stage_in_each_lane() {
+    use {Change::*, Progress::*};
+    let stages = [NotStarted, Uncertified, Finished];
+    for progress in stages.into_iter().flat_map(|first| stages.map(|second| [first, second])) {
+        assert_network_opens(5, &[Remove(0), Drain(1)], progress);
+        assert_network_opens(4, &[Remove(0), Add(4)], progress);
     }
 }

@@ -62,13 +62,18 @@ impl Harness {
     /// Starts from a store that holds the blocks of `network`, which adopts those of the start.
     pub fn new(network: &mut TestNetwork, lane: LaneId) -> Self {
         let harness = Self::start_leader(build_store(network), &network.registry, lane);
+        harness.copy_new_blocks(network);
+        harness
+    }
+
+    /// Appends the blocks to `network` that the node has built.
+    pub fn copy_new_blocks(&self, network: &mut TestNetwork) {
         for lane in network.registry.parameters().lanes() {
-            let log = harness.store.open_lane(lane);
+            let log = self.store.open_lane(lane);
             for height in network.get_height(lane) + 1..=log.get_last_height() {
                 network.adopt_block(log.read_block(height).unwrap());
             }
         }
-        harness
     }
 
     /// Starts the machine, and returns once it leads and has certified its log.
@@ -114,8 +119,14 @@ impl Harness {
     /// Flushes the machine but runs none of its tasks, so new blocks stay uncertified.
     pub fn flush_machine(&mut self) {
         self.machine.flush(&mut self.context);
-        for effect in self.context.effects.drain(..) {
+        for effect in mem::take(&mut self.context.effects) {
             match effect {
+                // The node is its own cut leader.
+                Effect::Send(to, packet @ Packet::Cuts(_)) => {
+                    let input =
+                        StorageMachine::prepare(&self.context.registry, to.lane, to, packet);
+                    self.machine.handle_input(&mut self.context, to, input.unwrap());
+                }
                 Effect::Send(_, packet) => self.sent_packets.push(packet),
                 Effect::Spawn(_, task) => self.tasks.push(task),
                 Effect::Halt(reason) => panic!("the node halted: {reason}"),

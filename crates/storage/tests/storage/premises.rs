@@ -155,6 +155,20 @@ fn proposal_with_a_premise_that_does_not_exist_is_never_certified() {
     }
 }
 
+/// A scheduler that colludes with the units could otherwise cause one rollback after another.
+#[test]
+fn second_false_premise_of_the_same_units_is_refused() {
+    let mut fixture = Fixture::new();
+    for expected_refusal in [false, true] {
+        let block = fixture.get_last_block(SOURCE_LANE);
+        let absent = Premise { block: BlockId { height: Height::MAX, ..block.block }, ..block };
+        let mut lanes = fixture.lanes.clone();
+        fixture.send_proposal(LANE, lanes.build_delivery([Some(absent); 2]));
+        assert_eq!(fixture.collect_answers(300 * MILLISECOND), (0, expected_refusal));
+        fixture.harness.copy_new_blocks(&mut fixture.lanes.network);
+    }
+}
+
 #[test]
 fn premise_of_an_earlier_generation_is_decided_at_once() {
     let kept = Premise::new(Fixture::new().lanes.network.lanes[&SOURCE_LANE][1].header());

@@ -3,15 +3,19 @@
 use std::{mem, sync::Arc};
 
 use veract_machine::{Address, Context, Effect, Machine, Peer, Role};
-use veract_protocol::{LaneId, MILLISECOND, Registry, testing};
+use veract_protocol::{LaneId, MILLISECOND, NodeId, Registry, testing};
 use veract_storage::{StorageMachine, StorageRole};
 use veract_store::Store;
 
 /// Runs the machines that commit `lane` for two seconds, each on its replica's entry in `stores`.
 pub fn run_replicas(registry: &Registry, lane: LaneId, stores: &[Arc<Store>]) {
+    run_nodes(registry, lane, registry.get_replicas(lane), stores);
+}
+
+/// Runs them on `node_ids`, which need not be in the latest replica set.
+pub fn run_nodes(registry: &Registry, lane: LaneId, node_ids: &[NodeId], stores: &[Arc<Store>]) {
     let registry = Arc::new(registry.clone());
-    let (node_ids, machine_lane) =
-        (registry.get_replicas(lane), registry.parameters().get_committing_lane(lane));
+    let machine_lane = registry.parameters().get_committing_lane(lane);
     let mut replicas = Vec::new();
     for (seed, (node_id, store)) in (0..).zip(node_ids.iter().zip(stores)) {
         let role = StorageRole::new(testing::build_identity(&registry, *node_id), store.clone());

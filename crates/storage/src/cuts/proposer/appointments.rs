@@ -1,4 +1,4 @@
-//! Chooses the lane leaders of a generation. A change costs a rollback, so working leaders stay.
+//! Chooses the lane leaders of a generation. Workers must find a new leader, so working ones stay.
 
 use std::collections::BTreeMap;
 
@@ -6,16 +6,16 @@ use veract_protocol::{Appointment, LaneId, NodeId};
 
 /// Returns a leader from the non-empty `candidates` for each lane, in the lane's site if possible. A
 /// lane keeps its `current` leader if that is a candidate, unless another has at least two lanes
-/// fewer. `cut_leader` is chosen last, and counts as leading `cut_load` lanes.
+/// fewer. `cut_leader` is chosen last, and counts as leading one lane.
 pub fn appoint_leaders(
     current: &[Option<NodeId>],
     candidates: &[Appointment],
-    (cut_leader, cut_load): (NodeId, usize),
+    cut_leader: NodeId,
     is_in_site: impl Fn(LaneId, NodeId) -> bool,
 ) -> Vec<Appointment> {
     let mut loads: BTreeMap<NodeId, usize> = candidates
         .iter()
-        .map(|candidate| (candidate.node, if candidate.node == cut_leader { cut_load } else { 0 }))
+        .map(|candidate| (candidate.node, usize::from(candidate.node == cut_leader)))
         .collect();
     for node in current.iter().flatten() {
         loads.entry(*node).and_modify(|load| *load += 1);
@@ -45,12 +45,8 @@ mod tests {
             candidates.iter().map(|node| Appointment { node: NodeId(*node), incarnation: 0 });
         // Lane 3 and the nodes from 10 on are in a second site.
         let is_in_site = |lane: LaneId, node: NodeId| (lane.0 == 3) == (node.0 >= 10);
-        let leaders = appoint_leaders(
-            &current,
-            &Vec::from_iter(candidates),
-            (NodeId(cut_leader), 1),
-            is_in_site,
-        );
+        let leaders =
+            appoint_leaders(&current, &Vec::from_iter(candidates), NodeId(cut_leader), is_in_site);
         leaders.iter().map(|leader| leader.node.0).collect()
     }
 

@@ -1,0 +1,83 @@
+//! Measures how quickly this replica reaches its peers, whoever leads.
+//!
+//! A leader's own traffic cannot tell a slow leader from a wide network. Probes between all
+//! replicas can, and they show which replica would be quicker (journal/generations.md).
+
+use std::collections::{BTreeMap, VecDeque};
+
+use veract_machine::{Context, Instant};
+use veract_protocol::{MILLISECOND, NodeId, wire::Packet};
+
+use super::{Replica, leader::HEARTBEAT_INTERVAL};
+use crate::wire::{Body, Header, encode_message};
+
+/// The number of round trips in the median.
+const SAMPLE_COUNT: usize = 15;
+/// Limits the effect of one pause on the average stall.
+const MAX_STALL_SAMPLE: u64 = 500 * MILLISECOND;
+
+#[derive(Default)]
+pub(super) struct Prober {
+    /// When the next probe is due; `None` before the first.
+    pub due_at: Option<Instant>,
+    /// Selects the next peer.
+    probe_count: usize,
+    /// The last round trip to each peer.
+    round_trips: BTreeMap<NodeId, u64>,
+    recent_round_trips: VecDeque<u64>,
+    median_round_trip: u64,
+    /// The moving average of the time by which the probes were late. A node that is starved of CPU
+    /// time measures short round trips whenever it runs.
+    average_stall: u64,
+}
+
+impl Prober {
+    pub fn add_round_trip(&mut self, peer: NodeId, round_trip: u64) {
+        self.round_trips.insert(peer, round_trip);
+        self.recent_round_trips.push_front(round_trip);
+        self.recent_round_trips.truncate(SAMPLE_COUNT);
+        let mut samples = Vec::from(self.recent_round_trips.clone());
+        let median_index = (samples.len() - 1) / 2;
+        self.median_round_trip = *samples.select_nth_unstable(median_index).1;
+    }
+
+    /// Returns the microseconds in which this replica reacts and hears from a majority.
+    pub fn get_delay(&self) -> u32 {
+        (self.median_round_trip + self.average_stall).try_into().unwrap_or(u32::MAX)
+    }
+}
+
+/// Sends `body` without the sender's state: a probe is no evidence that its receiver is heard.
+pub(super) fn send_probe_message<C>(context: &mut Context<C>, node: NodeId, body: Body) {
+    let bytes = encode_message(&Header::default(), &body, &[]);
+    context.broadcast(vec![node], Packet::Replication(bytes));
+}
+
+impl Replica {
+    /// Returns the last round trip to `node` in microseconds, queues included.
+    pub fn get_round_trip(&self, node: NodeId) -> Option<u64> {
+        self.prober.round_trips.get(&node).copied()
+    }
+
+    /// Probes the next peer in each heartbeat interval. A node has many logs of single lanes, whose
+    /// leaders are spread evenly instead.
+    pub(super) fn run_prober<C>(&mut self, context: &mut Context<C>) {
+        let (now, node_id) = (context.now, self.identity.node_id);
+        let Some(stall) = now.checked_sub(self.prober.due_at.unwrap_or(now)) else { return };
+        let is_probing = self.is_member() && self.membership.is_shared_log;
+        self.prober.due_at = is_probing.then_some(now + HEARTBEAT_INTERVAL);
+        let prober = &mut self.prober;
+        prober.average_stall = (7 * prober.average_stall + stall.min(MAX_STALL_SAMPLE)) / 8;
+        // The ranking is in hash order, so consecutive peers are a fair sample of the sites.
+        let ranking = &self.membership.ranking;
+        let offset = usize::from(node_id.0) + prober.probe_count;
+        let peers = ranking.iter().cycle().skip(offset % ranking.len().max(1)).take(2);
+        if prober.due_at.is_some()
+            && let Some((skipped_count, peer)) =
+                peers.enumerate().find(|(_, peer)| **peer != node_id)
+        {
+            prober.probe_count += 1 + skipped_count;
+            send_probe_message(context, *peer, Body::Probe { sent_at: now });
+        }
+    }
+}

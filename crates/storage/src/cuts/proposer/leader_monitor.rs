@@ -1,0 +1,171 @@
+//! What the cut leader knows about one lane's leader in the current generation.
+
+use veract_machine::Instant;
+use veract_protocol::{
+    Appointment, Height, LaneHead, MILLISECOND, SECOND,
+    wire::{InstructionId, LeaderReport},
+};
+
+use crate::{clock::Uptime, cuts::pusher::REPORT_INTERVAL};
+
+/// A leader has this long to connect again.
+const RECONNECTION_TIMEOUT: u64 = 20 * MILLISECOND;
+/// A leader has this long to start, or to supply the next of the blocks that it has reported.
+const PROGRESS_TIMEOUT: u64 = 3 * SECOND;
+/// The time that a heavy push may take for each MiB, until one has been measured.
+const INITIAL_TIME_PER_MEBIBYTE: u64 = SECOND;
+/// A heavy push may take this many times as long as the last one did for its size.
+const PUSH_TIME_FACTOR: u64 = 4;
+/// The weight of the previous average in the delay, per tick.
+const DELAY_AVERAGE_WEIGHT: u64 = 24;
+
+pub struct LeaderMonitor {
+    pub leader: Appointment,
+    /// The silence after which the leader has failed.
+    timeout: u64,
+    /// When it has failed, unless a report or a block arrives.
+    deadline: Uptime,
+    /// Whether its connection has closed since its last report.
+    is_disconnected: bool,
+    /// When it last supplied a block, or had none to supply.
+    progressed_at: Uptime,
+    pub received_height: Height,
+    /// The highest of all reports.
+    pub reported_head: Option<LaneHead>,
+    pub built_height: Height,
+    pub unserved_shard_count: u32,
+    /// When the latest instruction that it has obeyed was sent, and when the last one was.
+    obeyed_at: Instant,
+    instructed_at: Instant,
+    /// When the first of the instructions that now stop it was sent.
+    stop_requested_at: Option<Instant>,
+    /// The latest report is known to have been current at this time, less one round trip.
+    known_at: Instant,
+    average_age: u64,
+    /// The announcement of a heavy push that has not been followed by a report, and its size.
+    heavy_push: Option<(Instant, u64)>,
+    time_per_mebibyte: u64,
+}
+
+impl LeaderMonitor {
+    pub fn new(leader: Appointment, timeout: u64) -> Self {
+        Self {
+            leader,
+            timeout,
+            deadline: 0,
+            is_disconnected: false,
+            progressed_at: 0,
+            received_height: 0,
+            reported_head: None,
+            built_height: 0,
+            unserved_shard_count: 0,
+            obeyed_at: 0,
+            instructed_at: 0,
+            stop_requested_at: None,
+            known_at: 0,
+            average_age: 0,
+            heavy_push: None,
+            time_per_mebibyte: INITIAL_TIME_PER_MEBIBYTE,
+        }
+    }
+
+    /// Starts the timeouts again, and gives the leader `timeout` for its first report.
+    pub fn await_first_report(&mut self, now: Instant, uptime: Uptime, timeout: u64) {
+        (self.deadline, self.progressed_at, self.known_at) = (uptime + timeout, uptime, now);
+    }
+
+    /// Postpones the deadline, because the leader's node has answered.
+    pub fn record_answer(&mut self, uptime: Uptime) {
+        if !self.is_disconnected {
+            self.deadline = self.deadline.max(uptime + self.timeout);
+        }
+    }
+
+    pub fn handle_disconnect(&mut self, uptime: Uptime) {
+        self.is_disconnected = true;
+        self.deadline = self.deadline.min(uptime + RECONNECTION_TIMEOUT);
+    }
+
+    /// Records a `report`. Only the instructions of `term` have times on this node's clock.
+    pub fn add_report(&mut self, now: Instant, uptime: Uptime, term: u64, report: &LeaderReport) {
+        self.is_disconnected = false;
+        self.record_answer(uptime);
+        if self.reported_head.is_none_or(|head| head.height < report.head.height) {
+            self.reported_head = Some(report.head);
+        }
+        self.built_height = self.built_height.max(report.built_height);
+        self.unserved_shard_count = report.unserved_shard_count;
+        match report.echo.filter(|(id, _)| id.term == term) {
+            Some((InstructionId { sent_at, .. }, age)) => {
+                self.obeyed_at = self.obeyed_at.max(sent_at);
+                self.known_at = self.known_at.max(sent_at.saturating_add(age).min(now));
+            }
+            None => self.known_at = now,
+        }
+        if let Some((announced_at, byte_count)) = self.heavy_push.take() {
+            self.time_per_mebibyte = PUSH_TIME_FACTOR * ((now - announced_at) << 20) / byte_count;
+        }
+        if let byte_count @ 1.. = u64::from(report.push_bytes) {
+            self.heavy_push = Some((now, byte_count));
+            let allowance = byte_count.saturating_mul(self.time_per_mebibyte) >> 20;
+            self.record_answer(uptime + allowance);
+            self.progressed_at = self.progressed_at.max(uptime + allowance);
+        }
+    }
+
+    /// Records the height of the lane on this node.
+    pub fn set_received_height(&mut self, uptime: Uptime, height: Height) {
+        let previous = std::mem::replace(&mut self.received_height, height);
+        let has_advanced = previous < height && self.reported_head.is_some();
+        if has_advanced || self.reported_head.is_some_and(|head| head.height <= height) {
+            self.progressed_at = self.progressed_at.max(uptime);
+        }
+    }
+
+    /// Whether the leader is silent, or answers but makes no progress. It may need `round_trip` more.
+    pub fn has_failed(&self, uptime: Uptime, round_trip: u64) -> bool {
+        uptime >= self.deadline.min(self.progressed_at + PROGRESS_TIMEOUT) + round_trip
+    }
+
+    /// Adds the age of the latest report to its average. Call it in every tick.
+    pub fn sample_age(&mut self, now: Instant) {
+        if self.heavy_push.is_none() {
+            self.average_age = (DELAY_AVERAGE_WEIGHT * self.average_age + (now - self.known_at))
+                / (DELAY_AVERAGE_WEIGHT + 1);
+        }
+    }
+
+    /// Returns the average time for which a request to the leader waits: a round trip and its stalls.
+    pub fn get_delay(&self) -> u64 {
+        self.average_age.saturating_sub(REPORT_INTERVAL / 2)
+    }
+
+    /// Returns the time of a new instruction.
+    pub fn record_instruction(&mut self, now: Instant) -> Instant {
+        self.instructed_at = now.max(self.instructed_at + 1);
+        self.instructed_at
+    }
+
+    /// Returns whether that changes the request, so that an instruction is due.
+    pub fn set_stop_requested(&mut self, now: Instant, is_requested: bool) -> bool {
+        let has_changed = self.is_stop_requested() != is_requested;
+        if has_changed {
+            self.stop_requested_at = is_requested.then_some(now.max(self.instructed_at + 1));
+        }
+        has_changed
+    }
+
+    pub fn is_stop_requested(&self) -> bool {
+        self.stop_requested_at.is_some()
+    }
+
+    /// Whether `built_height` is final.
+    pub fn is_stopped(&self) -> bool {
+        self.stop_requested_at.is_some_and(|requested_at| self.has_reported_since(requested_at))
+    }
+
+    /// Whether a report has arrived that the leader sent after `time`.
+    pub fn has_reported_since(&self, time: Instant) -> bool {
+        self.obeyed_at >= time
+    }
+}

@@ -1,0 +1,258 @@
+//! The cut leader's duties: proposes the largest closed cut, and starts the generations. They last
+//! for one term, and a new term continues the generation in its log.
+
+mod appointments;
+mod backoff;
+mod false_premises;
+mod leader_monitor;
+mod placement;
+mod supervisor;
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use veract_machine::Instant;
+use veract_protocol::{
+    Block, Cut, Generation, HashedBlock, Height, LaneHead, NodeId, Result, SECOND,
+    extend_closed_heights, wire::CutPacket,
+};
+use veract_replication::Replica;
+
+use self::{
+    false_premises::find_false_signers,
+    leader_monitor::LeaderMonitor,
+    supervisor::{NextGeneration, Supervisor},
+};
+use super::{CutLog, adoption::Adoption, fetcher::Target, log::LedgerGraph};
+use crate::{Context, lane::Lane, reader::convert_store_error};
+
+/// A heavy block is cut after this long even if no majority has reported it.
+const HOLDING_TIMEOUT: u64 = SECOND;
+
+/// What keeps the blocks of one lane out of the cuts.
+#[derive(Clone, Default)]
+struct LaneBacklog {
+    /// Since when this node has had the block above the closed height.
+    blocked_since: Option<Instant>,
+    /// The last heavy block that each replica has reported.
+    holdings: BTreeMap<NodeId, Height>,
+}
+
+pub struct Proposer {
+    term: u64,
+    supervisor: Supervisor,
+    /// Indexed by lane; empty before the first cut.
+    backlogs: Vec<LaneBacklog>,
+    /// The largest closed cut that is known.
+    closed_heights: Vec<Height>,
+    adoption: Adoption,
+}
+
+impl Proposer {
+    pub fn new(
+        context: &Context,
+        term: u64,
+        log: &CutLog,
+        disconnected: &BTreeSet<NodeId>,
+    ) -> Self {
+        let lane_count = context.registry.parameters().lane_count.into();
+        let closed_heights = log.last().map(Cut::list_heights).unwrap_or_default();
+        let mut supervisor = Supervisor::new(context.now, term, lane_count, log.last());
+        disconnected.iter().for_each(|node| supervisor.handle_disconnect(*node));
+        let backlogs = vec![LaneBacklog::default(); closed_heights.len()];
+        Self { term, supervisor, backlogs, closed_heights, adoption: Adoption::default() }
+    }
+
+    pub fn term(&self) -> u64 {
+        self.term
+    }
+
+    pub fn get_deadline(&self) -> Instant {
+        self.supervisor.get_next_tick()
+    }
+
+    pub fn handle_packet(
+        &mut self,
+        context: &mut Context,
+        replica: &Replica,
+        from: NodeId,
+        packet: CutPacket,
+    ) {
+        match packet {
+            CutPacket::Report(report) => {
+                self.supervisor.handle_report(context, replica, from, &report)
+            }
+            CutPacket::Holding { lane, generation, height }
+                if generation == self.supervisor.generation =>
+            {
+                if let Some(backlog) = self.backlogs.get_mut(usize::from(lane.0)) {
+                    backlog.holdings.insert(from, height);
+                }
+            }
+            CutPacket::Tails(tails) if self.backlogs.is_empty() => {
+                self.adoption.add_answer(from, tails)
+            }
+            _ => {}
+        }
+    }
+
+    pub fn handle_disconnect(&mut self, node: NodeId) {
+        self.supervisor.handle_disconnect(node);
+    }
+
+    /// Returns the blocks that this node lacks for its next cut, if their pushes were lost.
+    pub fn list_targets(&self) -> Vec<Target> {
+        let build_target = |monitor: &LeaderMonitor| {
+            let head = monitor.reported_head?;
+            Some(Target {
+                head,
+                required_height: head.height,
+                committed_height: 0,
+                source: Some(monitor.leader.node),
+            })
+        };
+        let reported = self.supervisor.monitors.iter().filter_map(build_target);
+        reported.chain(self.adoption.targets().iter().copied()).collect()
+    }
+
+    /// Proposes a cut if pacing allows one. It covers no block above `limits`.
+    pub fn propose_cut(
+        &mut self,
+        context: &mut Context,
+        replica: &mut Replica,
+        log: &mut CutLog,
+        lanes: &mut [Lane],
+        limits: Vec<Height>,
+    ) {
+        self.extend_closed_cut(context.now, replica, lanes, limits);
+        if context.now >= self.supervisor.get_next_tick() {
+            let is_certified = log.certified_generation() == self.supervisor.generation;
+            self.supervisor.run_tick(context, replica, is_certified);
+            self.check_premises(context, replica, lanes);
+        }
+        let base_heights = match log.last() {
+            Some(cut) => cut.list_heights(),
+            None => match self.adoption.advance(context, replica, lanes) {
+                Some(heights) => heights,
+                None => return,
+            },
+        };
+        let has_new_blocks = log.last().is_some() && base_heights != self.closed_heights;
+        let next = self.supervisor.find_next_generation(context, replica, log.last());
+        if !has_new_blocks && next.is_none() {
+            return;
+        }
+        let Some(mut block) = replica.begin_block(context) else { return };
+        let cut = match (next, log.last()) {
+            (Some(next), _) => {
+                self.start_generation(context, log, lanes, &mut block, &base_heights, next)
+            }
+            (None, last) => {
+                let generation = &last.expect("new blocks follow a cut").generation;
+                build_cut(lanes, &self.closed_heights, generation.clone())
+            }
+        };
+        match cut {
+            Ok(cut) => {
+                block.records = cut.to_records();
+                log.record_own_cut(cut);
+                replica.propose(Arc::new(HashedBlock::new(block)));
+            }
+            Err(error) => context.halt(format!("cannot build a cut: {error}")),
+        }
+    }
+
+    /// Replaces the blocks above `base_heights`, and returns the cut for `block` that starts `next`.
+    fn start_generation(
+        &mut self,
+        context: &mut Context,
+        log: &mut CutLog,
+        lanes: &mut [Lane],
+        block: &mut Block,
+        base_heights: &[Height],
+        NextGeneration { leaders, is_rollback }: NextGeneration,
+    ) -> Result<Cut> {
+        let number = Generation::compute_next_number(self.supervisor.generation, self.term);
+        let nodes = Vec::from_iter(leaders.iter().map(|leader| leader.node.0));
+        let has_uncut_blocks =
+            |(lane, height): (&Lane, &Height)| lane.ledger.last_height() > *height;
+        if is_rollback || lanes.iter().zip(base_heights).any(has_uncut_blocks) {
+            tracing::info!(generation = number, leaders = ?nodes, "starting a generation");
+            context.count("storage_generations", 1);
+        } else {
+            tracing::info!(generation = number, leaders = ?nodes, "appointing lane leaders");
+            context.count("storage_planned_generations", 1);
+        }
+        let times = lanes.iter().map(|lane| lane.ledger.committed().time);
+        block.metadata.time = times.fold(block.metadata.time, u64::max);
+        for (Lane { ledger, .. }, height) in lanes.iter_mut().zip(base_heights) {
+            log.start_generation(ledger, *height, number, block.metadata.time)?;
+        }
+        self.closed_heights = base_heights.iter().map(|height| height + 1).collect();
+        self.backlogs = vec![LaneBacklog::default(); lanes.len()];
+        self.adoption = Adoption::default();
+        let cut = build_cut(lanes, &self.closed_heights, Generation { number, leaders })?;
+        self.supervisor.begin_generation(context.now, &cut, block.metadata.height);
+        Ok(cut)
+    }
+
+    fn extend_closed_cut(
+        &mut self,
+        now: Instant,
+        replica: &Replica,
+        lanes: &[Lane],
+        mut limits: Vec<Height>,
+    ) {
+        for (index, backlog) in self.backlogs.iter().enumerate() {
+            let (ledger, closed_height) = (&lanes[index].ledger, self.closed_heights[index]);
+            let is_held = |height: Height| {
+                // The lane's leader and this node hold it too.
+                let holder_count =
+                    backlog.holdings.values().filter(|held| **held >= height).count();
+                2 * (holder_count + 2) > replica.replicas().len()
+                    || backlog.blocked_since.is_some_and(|since| now >= since + HOLDING_TIMEOUT)
+            };
+            if ledger.state.metadata().term != self.supervisor.generation {
+                limits[index] = closed_height;
+            } else if let Some(height) =
+                ledger.heavy_heights().find(|height| *height > closed_height && !is_held(*height))
+            {
+                limits[index] = limits[index].min(height - 1);
+            }
+        }
+        let previous_heights = self.closed_heights.clone();
+        extend_closed_heights(&LedgerGraph(lanes), &mut self.closed_heights, &limits);
+        for (index, backlog) in self.backlogs.iter_mut().enumerate() {
+            let (closed_height, last_height) =
+                (self.closed_heights[index], lanes[index].ledger.last_height());
+            let since = backlog.blocked_since.filter(|_| closed_height == previous_heights[index]);
+            backlog.blocked_since = (closed_height < last_height).then_some(since.unwrap_or(now));
+            self.supervisor.set_received_height(index, last_height);
+        }
+    }
+
+    /// Ends the generation if the next block of a lane has a false premise, and so can never be cut.
+    fn check_premises(&mut self, context: &mut Context, replica: &Replica, lanes: &[Lane]) {
+        let find_signers = |(index, backlog): (usize, &LaneBacklog)| {
+            let block = (&lanes[index], self.closed_heights[index] + 1);
+            Some(find_false_signers(
+                lanes,
+                &self.supervisor.monitors,
+                block,
+                backlog.blocked_since?,
+            ))
+        };
+        let units = self.backlogs.iter().enumerate().filter_map(find_signers).flatten().collect();
+        self.supervisor.distrust_units(context, replica, units);
+    }
+}
+
+fn build_cut(lanes: &[Lane], heights: &[Height], generation: Generation) -> Result<Cut> {
+    let read_head = |(lane, &height): (&Lane, &Height)| {
+        let root = lane.ledger.log.get_root(height).map_err(convert_store_error)?;
+        Ok(LaneHead { lane: lane.id(), height, root })
+    };
+    Ok(Cut { heads: lanes.iter().zip(heights).map(read_head).collect::<Result<_>>()?, generation })
+}

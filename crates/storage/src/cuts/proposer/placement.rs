@@ -1,0 +1,254 @@
+//! Decides which lanes need another leader, and which nodes may lead.
+//!
+//! Only the cut leader's own measurements and the reports of storage nodes count, so no client can
+//! steer a lane. A move that does not help is undone for its victim, and not repeated for a while.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use veract_protocol::{Appointment, LaneId, MILLISECOND, NodeId, Registry, SECOND, SiteId};
+use veract_replication::Replica;
+
+use super::{appointments::appoint_leaders, backoff::Backoff, leader_monitor::LeaderMonitor};
+use crate::{clock::Uptime, cuts::pusher::REPORT_INTERVAL};
+
+/// The silence after which a leader has failed. It doubles, up to `MAX_DOUBLING_COUNT` times, with
+/// each further leader of its lane that fails within `TRIAL_PERIOD`: the cause is then the lane's load.
+pub const LEADER_TIMEOUT: u64 = 7 * REPORT_INTERVAL;
+const MAX_DOUBLING_COUNT: u32 = 4;
+/// A leader is slow when its excess delay is above `SLOW_FACTOR * median + SLOW_MARGIN`.
+const SLOW_FACTOR: u64 = 3;
+const SLOW_MARGIN: u64 = 50 * MILLISECOND;
+/// How long a leader must be slow, or out of reach of its workers, before its lane moves.
+const POOR_SERVICE_PERIOD: u64 = 2 * SECOND;
+/// A successor that is no better within this time shows that its predecessor was not the cause.
+const TRIAL_PERIOD: u64 = 2 * POOR_SERVICE_PERIOD;
+/// The first appointments of a term wait this long for the replicas that are passing their gate.
+const CANDIDATE_DELAY: u64 = 200 * MILLISECOND;
+/// A node gets a lane once it has kept up for this long. Working leaders move once the same lanes
+/// have had better ones for this long.
+const STABILITY_PERIOD: u64 = 3 * SECOND;
+
+/// Why a planned generation is due.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum MoveReason {
+    /// A leader serves its lane poorly, or is drained. The lane moves even if that voids blocks.
+    Required,
+    /// A lane has a leader in its site, or one node has too many lanes.
+    Optional,
+}
+
+/// What outlasts a lane's leaders.
+#[derive(Clone, Default)]
+struct LaneHistory {
+    appointed_at: Uptime,
+    poor_since: Option<Uptime>,
+    /// The previous leader, if it lost the lane for poor service.
+    displaced_leader: Option<NodeId>,
+    /// Active after a move that did not help.
+    futile_moves: Backoff,
+    /// The consecutive leaders that have failed during their trial.
+    quick_failure_count: u32,
+}
+
+#[derive(Default)]
+pub struct Placement {
+    /// Indexed by lane.
+    histories: Vec<LaneHistory>,
+    exclusions: BTreeMap<NodeId, Backoff>,
+    /// The processes that could lead, fastest first, and since when each has kept up.
+    candidates: Vec<Appointment>,
+    candidate_times: BTreeMap<NodeId, Uptime>,
+    /// The lanes that have better leaders, and since when that list is unchanged.
+    misplaced_lanes: (Vec<usize>, Uptime),
+    /// Active after an optional move that the leaders did not complete.
+    abandoned_moves: Backoff,
+}
+
+fn get_median(mut values: Vec<u64>) -> Option<u64> {
+    let index = values.len().checked_sub(1)? / 2;
+    Some(*values.select_nth_unstable(index).1)
+}
+
+/// Returns the median round trip from this node to the replicas of each site.
+fn measure_sites(registry: &Registry, replica: &Replica) -> BTreeMap<Option<SiteId>, u64> {
+    let mut sites = BTreeMap::<_, Vec<u64>>::new();
+    for node in replica.replicas() {
+        sites.entry(registry.get_site(node)).or_default().extend(replica.get_round_trip(node));
+    }
+    sites.into_iter().map(|(site, times)| (site, get_median(times).unwrap_or(0))).collect()
+}
+
+/// Returns for each lane whether its leader serves it far worse than the other leaders do theirs.
+fn find_poor_lanes(
+    registry: &Registry,
+    replica: &Replica,
+    monitors: &[LeaderMonitor],
+) -> Vec<bool> {
+    let round_trips = measure_sites(registry, replica);
+    // Distance is no fault, and it varies among nodes that have no site.
+    let get_excess = |monitor: &LeaderMonitor| {
+        let round_trip = round_trips.get(&registry.get_site(monitor.leader.node));
+        monitor.get_delay().saturating_sub(2 * round_trip.unwrap_or(&0))
+    };
+    let is_poor = |monitor: &LeaderMonitor| {
+        let peers = monitors.iter().filter(|other| other.leader.node != monitor.leader.node);
+        let get_typical =
+            |measure: &dyn Fn(_) -> u64| get_median(peers.clone().map(measure).collect());
+        get_excess(monitor) > SLOW_FACTOR * get_typical(&get_excess).unwrap_or(0) + SLOW_MARGIN
+            || u64::from(monitor.unserved_shard_count)
+                > SLOW_FACTOR * get_typical(&|peer| peer.unserved_shard_count.into()).unwrap_or(0)
+    };
+    monitors.iter().map(is_poor).collect()
+}
+
+impl Placement {
+    pub fn new(lane_count: usize) -> Self {
+        Self { histories: vec![LaneHistory::default(); lane_count], ..Self::default() }
+    }
+
+    pub fn get_leader_timeout(&self, index: usize) -> u64 {
+        let failure_count = self.histories[index].quick_failure_count;
+        LEADER_TIMEOUT << failure_count.saturating_sub(1).min(MAX_DOUBLING_COUNT)
+    }
+
+    /// Excludes `leader`, which has failed in the lane with `index`.
+    pub fn record_failure(&mut self, now: Uptime, index: usize, leader: NodeId) {
+        if !self.is_excluded(now, leader) {
+            let history = &mut self.histories[index];
+            let is_quick = now < history.appointed_at + TRIAL_PERIOD;
+            history.quick_failure_count =
+                if is_quick { history.quick_failure_count + 1 } else { 0 };
+        }
+        self.exclusions.entry(leader).or_default().add_fault(now);
+    }
+
+    /// Starts the trial of the new leader of the lane with `index`.
+    pub fn record_appointment(&mut self, now: Uptime, index: usize) {
+        (self.histories[index].appointed_at, self.histories[index].poor_since) = (now, None);
+    }
+
+    pub fn record_abandoned_move(&mut self, now: Uptime) {
+        self.abandoned_moves.add_fault(now);
+    }
+
+    pub fn update_candidates(&mut self, now: Uptime, replica: &Replica) {
+        self.candidates = replica.list_candidates();
+        let get_time = |node| (node, self.candidate_times.get(&node).copied().unwrap_or(now));
+        self.candidate_times = self.candidates.iter().map(|item| get_time(item.node)).collect();
+    }
+
+    /// Excludes the leaders whose service has been poor for a period. Returns their number.
+    pub fn judge_service(
+        &mut self,
+        now: Uptime,
+        registry: &Registry,
+        replica: &Replica,
+        monitors: &[LeaderMonitor],
+    ) -> u64 {
+        let mut excluded_count = 0;
+        let poor_lanes = find_poor_lanes(registry, replica, monitors);
+        for ((history, monitor), is_poor) in self.histories.iter_mut().zip(monitors).zip(poor_lanes)
+        {
+            let leader = monitor.leader.node;
+            history.poor_since = is_poor.then(|| history.poor_since.unwrap_or(now));
+            let is_on_trial = now < history.appointed_at + TRIAL_PERIOD;
+            history.displaced_leader.take_if(|node| *node != leader && !is_on_trial);
+            if history.poor_since.is_none_or(|since| now < since + POOR_SERVICE_PERIOD)
+                || history.futile_moves.is_active(now)
+                || self.exclusions.get(&leader).is_some_and(|backoff| backoff.is_active(now))
+            {
+                continue;
+            }
+            if let Some(predecessor) = history.displaced_leader.take_if(|node| *node != leader) {
+                self.exclusions.remove(&predecessor);
+                history.futile_moves.add_fault(now);
+            } else {
+                tracing::info!(%leader, delay = monitor.get_delay(), unserved_shard_count = monitor.unserved_shard_count, "a lane leader serves poorly");
+                history.displaced_leader = Some(leader);
+                self.exclusions.entry(leader).or_default().add_fault(now);
+                excluded_count += 1;
+            }
+        }
+        excluded_count
+    }
+
+    /// Returns why the lanes should move from `current` to the proposed `leaders`, if they should.
+    pub fn find_move_reason(
+        &mut self,
+        now: Uptime,
+        registry: &Registry,
+        current: &[NodeId],
+        leaders: &[Appointment],
+    ) -> Option<MoveReason> {
+        let moved = (0..current.len()).filter(|index| current[*index] != leaders[*index].node);
+        let members = registry.get_replicas(LaneId::CUTS);
+        let is_displaced = |node| self.is_excluded(now, node) || !members.contains(&node);
+        if moved.clone().any(|index| is_displaced(current[index])) {
+            return Some(MoveReason::Required);
+        }
+        let count_lanes = |node| leaders.iter().filter(|leader| leader.node == node).count();
+        let is_misplaced = |index: &usize| {
+            let (old, new) = (current[*index], leaders[*index].node);
+            let site = registry.get_lane_site(LaneId(*index as u16));
+            site.is_some() && registry.get_site(old) != site && registry.get_site(new) == site
+                || current.iter().filter(|node| **node == old).count() > 2 * count_lanes(new)
+        };
+        let misplaced = Vec::from_iter(moved.filter(is_misplaced));
+        if misplaced != self.misplaced_lanes.0 {
+            self.misplaced_lanes = (misplaced, now);
+        }
+        let (lanes, since) = &self.misplaced_lanes;
+        let is_due = !lanes.is_empty() && now >= since + STABILITY_PERIOD;
+        (is_due && !self.abandoned_moves.is_active(now)).then_some(MoveReason::Optional)
+    }
+
+    /// Returns the leaders of a next generation, or `None` while too few nodes could lead. `current`
+    /// is empty before the first. Excluded nodes are chosen only if that generation `is_urgent`.
+    pub fn choose_leaders(
+        &self,
+        now: Uptime,
+        registry: &Registry,
+        cut_leader: NodeId,
+        current: &[NodeId],
+        is_urgent: bool,
+    ) -> Option<Vec<Appointment>> {
+        let mut candidates = self.candidates.clone();
+        candidates.retain(|candidate| !self.is_excluded(now, candidate.node));
+        if candidates.is_empty() && is_urgent {
+            candidates.clone_from(&self.candidates);
+        }
+        let members = registry.get_replicas(LaneId::CUTS);
+        // After a restart of the whole tier, the first replica past its gate would get every lane.
+        let expected_count = if current.is_empty() { members.len() } else { members.len() / 2 + 1 };
+        if candidates.is_empty() || now < CANDIDATE_DELAY && candidates.len() < expected_count {
+            return None;
+        }
+        let is_stable = |candidate: &Appointment| {
+            current.contains(&candidate.node)
+                || now >= self.candidate_times[&candidate.node] + STABILITY_PERIOD
+        };
+        if 2 * candidates.iter().filter(|item| is_stable(item)).count() > candidates.len() {
+            candidates.retain(is_stable);
+        }
+        // The first node of a site to catch up would otherwise get all of that site's lanes.
+        let is_available = |site: &SiteId| {
+            let is_inside = |node: NodeId| registry.get_site(node) == Some(*site);
+            2 * candidates.iter().filter(|item| is_inside(item.node)).count()
+                >= members.iter().filter(|node| is_inside(**node)).count()
+        };
+        let lanes = registry.parameters().lanes();
+        let mut sites = BTreeSet::from_iter(lanes.filter_map(|lane| registry.get_lane_site(lane)));
+        sites.retain(is_available);
+        let is_in_site = |lane, node| {
+            let site = registry.get_lane_site(lane).filter(|site| sites.contains(site));
+            site.is_none_or(|site| registry.get_site(node) == Some(site))
+        };
+        let current =
+            Vec::from_iter((0..self.histories.len()).map(|index| current.get(index).copied()));
+        Some(appoint_leaders(&current, &candidates, cut_leader, is_in_site))
+    }
+
+    fn is_excluded(&self, now: Uptime, node: NodeId) -> bool {
+        self.exclusions.get(&node).is_some_and(|backoff| backoff.is_active(now))
+    }
+}

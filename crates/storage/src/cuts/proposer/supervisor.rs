@@ -1,0 +1,286 @@
+//! Watches the lane leaders of a generation, and decides when the next one starts.
+//!
+//! Silence ends a generation at once, with a rollback. Every other change is planned: the leaders
+//! stop, all their blocks are cut, and the next generation voids nothing.
+
+use std::collections::BTreeSet;
+
+use veract_machine::{Address, Instant};
+use veract_protocol::{
+    Appointment, Cut, Height, LaneHead, LaneId, MILLISECOND, NodeId,
+    wire::{CutPacket, InstructionId, LeaderInstruction, LeaderReport, Packet},
+};
+use veract_replication::Replica;
+
+use super::{
+    leader_monitor::LeaderMonitor,
+    placement::{LEADER_TIMEOUT, MoveReason, Placement},
+};
+use crate::{Context, clock::Uptime, cuts::pusher::REPORT_INTERVAL};
+
+const TICK_INTERVAL: u64 = 20 * MILLISECOND;
+/// The leaders have this long, and two commits, to answer a new term.
+const TERM_TIMEOUT: u64 = 2 * REPORT_INTERVAL;
+/// They have this long, and two commits, to stop and to have their blocks cut.
+const STOP_TIMEOUT: u64 = 2 * LEADER_TIMEOUT;
+
+/// A generation that is due.
+pub struct NextGeneration {
+    pub leaders: Vec<Appointment>,
+    /// Whether it may void blocks.
+    pub is_rollback: bool,
+}
+
+/// A planned move. The leaders that lose their lanes stop first, so that a slow one stalls no other.
+struct PlannedMove {
+    reason: MoveReason,
+    deadline: Uptime,
+}
+
+pub struct Supervisor {
+    term: u64,
+    /// 0 before the first cut.
+    pub generation: u64,
+    /// The height of the generation's first cut, if that is of this term.
+    start_height: Height,
+    /// Advances only while a majority answers, so that no lane leader is blamed for this node's links.
+    uptime: Uptime,
+    last_tick: Instant,
+    /// Indexed by lane; empty before the first cut.
+    pub monitors: Vec<LeaderMonitor>,
+    placement: Placement,
+    planned_move: Option<PlannedMove>,
+    /// Set from a failure or a false premise until the next generation.
+    is_rollback_due: bool,
+    distrusted_units: BTreeSet<NodeId>,
+}
+
+impl Supervisor {
+    /// Continues the generation of the `last` cut.
+    pub fn new(now: Instant, term: u64, lane_count: usize, last: Option<&Cut>) -> Self {
+        let mut supervisor = Self {
+            term,
+            generation: 0,
+            start_height: 0,
+            uptime: 0,
+            last_tick: now,
+            monitors: Vec::new(),
+            placement: Placement::new(lane_count),
+            planned_move: None,
+            is_rollback_due: false,
+            distrusted_units: BTreeSet::new(),
+        };
+        if let Some(cut) = last {
+            supervisor.begin_generation(now, cut, 0);
+            supervisor.await_first_reports(now, TERM_TIMEOUT);
+        }
+        supervisor
+    }
+
+    pub fn get_next_tick(&self) -> Instant {
+        self.last_tick + TICK_INTERVAL
+    }
+
+    /// Follows the generation of `cut`, which starts at `start_height` in the log of cuts.
+    pub fn begin_generation(&mut self, now: Instant, cut: &Cut, start_height: Height) {
+        let previous_leaders = self.list_leaders();
+        self.monitors.clear();
+        for (index, leader) in cut.generation.leaders.iter().enumerate() {
+            if previous_leaders.get(index) != Some(&leader.node) {
+                self.placement.record_appointment(self.uptime, index);
+            }
+            let timeout = self.placement.get_leader_timeout(index);
+            self.monitors.push(LeaderMonitor::new(*leader, timeout));
+        }
+        (self.generation, self.start_height) = (cut.generation.number, start_height);
+        (self.planned_move, self.is_rollback_due) = (None, false);
+        self.await_first_reports(now, LEADER_TIMEOUT);
+    }
+
+    pub fn handle_disconnect(&mut self, node: NodeId) {
+        let monitors = self.monitors.iter_mut().filter(|monitor| monitor.leader.node == node);
+        monitors.for_each(|monitor| monitor.handle_disconnect(self.uptime));
+    }
+
+    pub fn handle_report(
+        &mut self,
+        context: &mut Context,
+        replica: &Replica,
+        from: NodeId,
+        report: &LeaderReport,
+    ) {
+        let index = usize::from(report.head.lane.0);
+        if let Some(monitor) = self.monitors.get_mut(index)
+            && (monitor.leader.node, self.generation) == (from, report.generation)
+        {
+            monitor.add_report(context.now, self.uptime, self.term, report);
+            self.distrusted_units.extend(&report.distrusted_units);
+            self.send_instruction(context, replica, index);
+        }
+    }
+
+    pub fn set_received_height(&mut self, index: usize, height: Height) {
+        self.monitors[index].set_received_height(self.uptime, height);
+    }
+
+    /// Voids the blocks that depend on the false premises of `units`, whose premises no longer count.
+    pub fn distrust_units(
+        &mut self,
+        context: &mut Context,
+        replica: &Replica,
+        units: BTreeSet<NodeId>,
+    ) {
+        if !units.is_empty() && !std::mem::replace(&mut self.is_rollback_due, true) {
+            tracing::warn!(?units, "compute units have attested a premise that does not exist");
+            context.count("storage_distrusted_units", units.len() as u64);
+            self.distrusted_units.extend(units);
+            (0..self.monitors.len())
+                .for_each(|index| self.send_instruction(context, replica, index));
+        }
+    }
+
+    /// Judges the leaders. Call it at [`Self::get_next_tick`].
+    pub fn run_tick(&mut self, context: &mut Context, replica: &Replica, is_certified: bool) {
+        let now = context.now;
+        // A pause of this node counts as two ticks.
+        let elapsed = (now - std::mem::replace(&mut self.last_tick, now)).min(2 * TICK_INTERVAL);
+        if replica.has_recent_quorum() {
+            self.uptime += elapsed;
+        }
+        self.placement.update_candidates(self.uptime, replica);
+        if !is_certified {
+            // No leader starts before its appointment is certified.
+            return self.await_first_reports(now, LEADER_TIMEOUT);
+        }
+        self.detect_failures(now, replica);
+        if self.is_rollback_due || self.monitors.is_empty() {
+            return;
+        }
+        let (uptime, registry) = (self.uptime, context.registry.clone());
+        let poor_count = self.placement.judge_service(uptime, &registry, replica, &self.monitors);
+        if poor_count > 0 {
+            context.count("storage_poor_lane_leaders", poor_count);
+        }
+        match &self.planned_move {
+            None => self.begin_move(context, replica),
+            Some(planned) if uptime < planned.deadline => {}
+            Some(PlannedMove { reason: MoveReason::Required, .. }) => self.is_rollback_due = true,
+            Some(_) => {
+                self.placement.record_abandoned_move(uptime);
+                self.planned_move = None;
+                self.request_stops(context, replica, |_| false);
+            }
+        }
+    }
+
+    /// Returns the generation that should follow the `last` cut now, if there is one.
+    pub fn find_next_generation(
+        &mut self,
+        context: &mut Context,
+        replica: &Replica,
+        last: Option<&Cut>,
+    ) -> Option<NextGeneration> {
+        if let Some(cut) = last.filter(|_| !self.is_rollback_due) {
+            let planned = self.planned_move.as_mut()?;
+            let is_finished = |(monitor, head): (&LeaderMonitor, &LaneHead)| {
+                !monitor.is_stop_requested()
+                    || monitor.is_stopped() && monitor.built_height <= head.height
+            };
+            if !self.monitors.iter().zip(&cut.heads).all(is_finished) {
+                return None;
+            }
+            if !self.monitors.iter().all(LeaderMonitor::is_stop_requested) {
+                planned.deadline = self.uptime + STOP_TIMEOUT + 2 * replica.get_commit_latency();
+                self.request_stops(context, replica, |_| true);
+                return None;
+            }
+        }
+        let leaders = self.choose_leaders(context, replica, true)?;
+        Some(NextGeneration { leaders, is_rollback: self.is_rollback_due })
+    }
+
+    fn list_leaders(&self) -> Vec<NodeId> {
+        self.monitors.iter().map(|monitor| monitor.leader.node).collect()
+    }
+
+    fn choose_leaders(
+        &self,
+        context: &Context,
+        replica: &Replica,
+        is_urgent: bool,
+    ) -> Option<Vec<Appointment>> {
+        let (node, current) = (replica.get_appointment().node, self.list_leaders());
+        self.placement.choose_leaders(self.uptime, &context.registry, node, &current, is_urgent)
+    }
+
+    fn await_first_reports(&mut self, now: Instant, timeout: u64) {
+        let monitors = self.monitors.iter_mut();
+        monitors.for_each(|monitor| monitor.await_first_report(now, self.uptime, timeout));
+    }
+
+    fn detect_failures(&mut self, now: Instant, replica: &Replica) {
+        let round_trips = 2 * replica.get_commit_latency();
+        for (index, monitor) in self.monitors.iter_mut().enumerate() {
+            monitor.sample_age(now);
+            // A leader reports once its node has caught up with its appointment, and with the term.
+            let height = if self.uptime < TERM_TIMEOUT { Height::MAX } else { self.start_height };
+            if replica.is_catching_up(monitor.leader, height) {
+                monitor.record_answer(self.uptime);
+            }
+            if monitor.has_failed(self.uptime, round_trips) {
+                self.is_rollback_due = true;
+                // One that has resigned during the election, for lack of a cut leader, is not at fault.
+                let has_resigned = self.start_height == 0
+                    && monitor.reported_head.is_none()
+                    && (monitor.leader == replica.get_appointment()
+                        || replica.is_catching_up(monitor.leader, Height::MAX));
+                if !has_resigned {
+                    self.placement.record_failure(self.uptime, index, monitor.leader.node);
+                }
+            }
+        }
+    }
+
+    fn begin_move(&mut self, context: &mut Context, replica: &Replica) {
+        let current = self.list_leaders();
+        if let Some(leaders) = self.choose_leaders(context, replica, false)
+            && let Some(reason) =
+                self.placement.find_move_reason(self.uptime, &context.registry, &current, &leaders)
+        {
+            tracing::info!(?reason, "stopping the lane leaders for a planned move");
+            let deadline = self.uptime + STOP_TIMEOUT + 2 * replica.get_commit_latency();
+            self.planned_move = Some(PlannedMove { reason, deadline });
+            self.request_stops(context, replica, |index| current[index] != leaders[index].node);
+        }
+    }
+
+    /// Stops the leaders of the lanes whose index `is_stopping`, and resumes the others.
+    fn request_stops(
+        &mut self,
+        context: &mut Context,
+        replica: &Replica,
+        is_stopping: impl Fn(usize) -> bool,
+    ) {
+        for index in 0..self.monitors.len() {
+            if self.monitors[index].set_stop_requested(context.now, is_stopping(index)) {
+                self.send_instruction(context, replica, index);
+            }
+        }
+    }
+
+    fn send_instruction(&mut self, context: &mut Context, replica: &Replica, index: usize) {
+        let (monitor, lane) = (&mut self.monitors[index], LaneId(index as u16));
+        let (followers, relay_count) = replica.list_healthy_followers();
+        let instruction = LeaderInstruction {
+            id: InstructionId { term: self.term, sent_at: monitor.record_instruction(context.now) },
+            lane,
+            generation: self.generation,
+            is_stop_requested: monitor.is_stop_requested(),
+            followers,
+            relay_count: relay_count as u16,
+            distrusted_units: self.distrusted_units.iter().copied().collect(),
+        };
+        let leader = Address::for_node(monitor.leader.node, lane);
+        context.send(leader, Packet::Cuts(CutPacket::Instruction(instruction)));
+    }
+}
