@@ -4,7 +4,7 @@ mod shards;
 
 use std::collections::{BTreeMap, VecDeque};
 
-use veract_machine::{Address, Instant, MachineStatus, Peer};
+use veract_machine::{Address, Instant, LatencyHistogram, MachineStatus, Peer, define_histogram};
 use veract_protocol::{
     Feed, HashedEntry, Height, MILLISECOND, Premise, RegistryVersion, ShardId,
     wire::{Packet, Request},
@@ -24,6 +24,9 @@ use crate::{
 
 /// The longest time for which deliveries postpone the machine's other work.
 const MAX_DEFERRAL: u64 = MILLISECOND;
+
+/// From the round that receives a tentative block to the round that sends the outbox of its entry.
+const OUTBOX_STAGE: LatencyHistogram = define_histogram!("stage_unit_outbox");
 
 /// What tasks report to their machine.
 pub enum Event {
@@ -71,12 +74,13 @@ pub struct LaneUnit {
 
 /// Returns the consumer of the subscription's entries.
 fn build_sink(
+    now: Instant,
     executor: &mut Executor,
     cursors: &mut CursorWriter,
 ) -> impl FnMut(Height, Vec<HashedEntry>) {
-    |height, entries| {
+    move |height, entries| {
         cursors.entry_heights.extend(entries.iter().map(|entry| (entry.process().shard(), height)));
-        executor.add_entries(height, entries);
+        executor.add_entries(now, height, entries);
     }
 }
 
@@ -107,20 +111,25 @@ impl LaneUnit {
     pub(crate) fn handle_packet(&mut self, context: &mut Context, from: Address, packet: Packet) {
         match (packet, from.peer) {
             (Packet::Feed(feed), _) => {
-                self.subscription
-                    .handle_feed(*feed, &mut build_sink(&mut self.executor, &mut self.cursors));
-                self.executor.drop_waiting_entries(self.subscription.certified_height());
+                self.subscription.handle_feed(
+                    *feed,
+                    &mut build_sink(context.now, &mut self.executor, &mut self.cursors),
+                );
+                self.executor.drop_void_entries(self.subscription.certified_height());
             }
             (Packet::TentativeBlock { shards, block }, _)
                 if self.is_speculative
                     && self.subscription.accepts_tentative_block(from, &block) =>
             {
-                if let Some(block) = self.subscription.tentative_blocks.insert_block(shards, *block)
+                if let Some((block, is_current)) =
+                    self.subscription.insert_tentative_block(shards, *block)
                 {
+                    let premise = Premise::new(&block.header);
                     self.executor.speculate_on_block(
                         context.now,
-                        Premise::new(&block.header),
+                        premise,
                         &block.entries,
+                        is_current,
                     );
                 }
             }
@@ -163,15 +172,14 @@ impl LaneUnit {
 
     pub(crate) fn flush(&mut self, context: &mut Context) {
         self.apply_registry(context.now, &context.registry);
+        self.executor.resume_speculation(context.now);
         if self.yield_to_deliveries(context) {
             return;
         }
         self.poll_tasks(context);
         self.executor.release_due_processes(context.now);
-        if self.executor.has_ready_processes() {
-            self.executor.run_ready_processes(context.now);
-            self.executor.resume_speculation(context.now);
-        }
+        self.executor.run_ready_processes(context.now);
+        self.executor.resume_speculation(context.now);
         let time = self.subscription.get_time(context);
         for process in self.executor.outbox.send_due_timers(context, time) {
             self.executor.resolve_timer_hint(process);
@@ -184,8 +192,12 @@ impl LaneUnit {
     }
 
     pub(crate) fn get_deadline(&self) -> Option<Instant> {
-        if self.deferred_since.is_some()
-            || self.executor.has_ready_processes()
+        if self.deferred_since.is_some() { Some(0) } else { self.get_work_deadline() }
+    }
+
+    fn get_work_deadline(&self) -> Option<Instant> {
+        if self.executor.has_ready_processes()
+            || self.executor.has_resumable_speculation()
             || !self.recoveries.is_empty()
             || self.reads.can_start_read()
             || !self.executor.log.slots.is_empty()
@@ -226,9 +238,11 @@ impl LaneUnit {
     }
 
     /// Sends the queued deliveries, and returns whether the flush should end for them: the host sends
-    /// nothing before it does, and the next hop waits.
+    /// nothing before it does, and the next hop waits. Without other work, a second flush would cost more.
     fn yield_to_deliveries(&mut self, context: &mut Context) -> bool {
+        context.observe_latencies(&OUTBOX_STAGE, self.executor.log.outbox_start_times.drain(..));
         self.executor.outbox.send_batches(context)
+            && self.get_work_deadline().is_some_and(|deadline| deadline <= context.now)
             && context.now < *self.deferred_since.get_or_insert(context.now) + MAX_DEFERRAL
     }
 
@@ -246,6 +260,7 @@ impl LaneUnit {
                 self.results.push_result(result, origin);
             }
         }
+        self.results.add_start_times(log.result_start_times.drain(..));
         log.forks.drain(..).for_each(|fork| self.reads.cache_fork(fork));
         self.results.flush(context, &self.io.identity, &mut self.executor.outbox);
         self.reads.start_reads(context, &self.executor);
@@ -271,7 +286,7 @@ impl LaneUnit {
                 Event::GapRead(feed) => {
                     self.subscription.handle_gap_read(
                         feed,
-                        &mut build_sink(&mut self.executor, &mut self.cursors),
+                        &mut build_sink(context.now, &mut self.executor, &mut self.cursors),
                     );
                 }
                 Event::Recovered(number, recovery) => self.recoveries.push_back((number, recovery)),

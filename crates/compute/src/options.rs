@@ -6,8 +6,6 @@ pub struct ComputeOptions {
     pub memory_budget_bytes: usize,
     /// Processes with long logs, and processes with short ones, that one lane replays concurrently.
     pub max_concurrent_loads: usize,
-    /// Worker tasks that the slow messages of one owner may occupy in one lane.
-    pub max_workers_per_owner: usize,
     /// Whether to execute blocks before they are certified (journal/speculation.md).
     pub is_speculative: bool,
     /// Receives the count of executed slots by process and owner.
@@ -19,7 +17,6 @@ impl Default for ComputeOptions {
         Self {
             memory_budget_bytes: 4 << 30,
             max_concurrent_loads: 32,
-            max_workers_per_owner: 2,
             is_speculative: true,
             workload: Default::default(),
         }

@@ -119,6 +119,8 @@ pub struct Replay {
     pub is_cancelled: Option<Arc<AtomicBool>>,
     /// The certified log hash at the `prefetch_slot` of [`Self::advance_to`], if it is known.
     pub prefetch_hash: Option<Hash>,
+    /// Whether `prefetch_hash` comes from a tentative entry. The replay then signs no checkpoint.
+    pub is_tentative: bool,
     pub kind: TaskKind,
     pub owner_gate: Option<OwnerGate>,
     next_search: Instant,
@@ -136,6 +138,7 @@ impl Replay {
             deadline: Instant::MAX,
             is_cancelled: None,
             prefetch_hash: None,
+            is_tentative: false,
             kind,
             owner_gate: None,
             next_search: 0,
@@ -208,7 +211,7 @@ impl Replay {
                 &mut entries,
                 last_slot,
                 limits,
-                |entry, applied| {
+                |entry, applied, _| {
                     collector.passed.add_result(&applied.result, origin);
                     if collector.slots.contains(&entry.slot) {
                         collector.add_slot(applied, origin);
@@ -223,6 +226,9 @@ impl Replay {
         io.count("compute_replayed_slots", self.snapshot.slot() - first_slot);
         match end {
             SliceEnd::Limit => Ok(false),
+            SliceEnd::Checkpoint if self.is_tentative => Err(Error::Unavailable(
+                "a tentative replay has reached a checkpoint slot".to_owned(),
+            )),
             SliceEnd::Checkpoint => {
                 if let Some(link) = self.link.take().filter(|_| self.rebuilds_checkpoints) {
                     io.count("compute_checkpoint_rebuilds", 1);

@@ -52,7 +52,7 @@ impl ReplayPermit {
 
     pub async fn acquire(&mut self, ReplayGate(semaphores): &ReplayGate, kind: TaskKind) {
         let index = match kind {
-            TaskKind::Compute => 0,
+            TaskKind::Execution(_) => 0,
             TaskKind::Read => 1,
             TaskKind::ExpensiveRead => 2,
             _ => 3,

@@ -35,7 +35,7 @@ pub struct Subscription {
     reported_time: Option<(Timestamp, Instant)>,
     next_renewal: Instant,
     is_filling_gap: bool,
-    pub tentative_blocks: TentativeBlocks,
+    tentative_blocks: TentativeBlocks,
 }
 
 impl Subscription {
@@ -65,6 +65,18 @@ impl Subscription {
         self.tracker.get_leader() == Some(sender)
             && block.height() > self.expected_height
             && block.header.metadata.term >= self.tentative_blocks.generation()
+    }
+
+    /// Stores the accepted `block` unless too many wait. Returns it with a function that tells whether
+    /// all certified entries of a shard were yielded.
+    pub fn insert_tentative_block(
+        &mut self,
+        shards: Vec<ShardId>,
+        block: FeedBlock,
+    ) -> Option<(&FeedBlock, impl Fn(ShardId) -> bool)> {
+        let (heights, expected) = (&self.heights, Some(self.expected_height));
+        let is_current = move |shard| heights.get(&shard).is_some_and(|height| *height >= expected);
+        Some((self.tentative_blocks.insert_block(shards, block)?, is_current))
     }
 
     pub fn list_shards(&self) -> Vec<ShardId> {

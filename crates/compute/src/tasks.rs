@@ -266,7 +266,10 @@ impl Tasks {
 
     pub fn get_deadline(&self) -> Option<Instant> {
         let mailbox = self.io.mailbox.lock();
-        if !mailbox.new_tasks.is_empty() || !mailbox.effects.is_empty() {
+        if self.wake_flag.0.load(Relaxed)
+            || !mailbox.new_tasks.is_empty()
+            || !mailbox.effects.is_empty()
+        {
             return Some(0);
         }
         mailbox.deadlines.first().map(|(deadline, _)| *deadline)

@@ -1,6 +1,6 @@
 //! Sends execution results to the schedulers that relay them to clients.
 
-use veract_machine::{Address, Instant, Pacer};
+use veract_machine::{Address, Instant, LatencyHistogram, Pacer, define_histogram};
 use veract_protocol::{
     Attestable, Attested, ExecutionResult, Identity, MILLISECOND, Origins, Parent, bind_origin,
     compute_attestation_digest,
@@ -18,6 +18,9 @@ const MIN_BATCH_INTERVAL: u64 = 2 * MILLISECOND;
 const ROUTE_WAIT_INTERVAL: u64 = 5 * MILLISECOND;
 const MAX_ROUTE_WAIT: u64 = 1_000 * MILLISECOND;
 
+/// From the round that receives the certificate of a process's entries to the round that sends their results.
+const RESULT_STAGE: LatencyHistogram = define_histogram!("stage_unit_result");
+
 /// A result with its origin.
 type PendingResult = (ExecutionResult, Option<Parent>);
 
@@ -25,6 +28,8 @@ type PendingResult = (ExecutionResult, Option<Parent>);
 #[derive(Default)]
 pub struct ResultSender {
     pending: Vec<PendingResult>,
+    /// When each slice with `pending` results was certified.
+    start_times: Vec<Instant>,
     pacer: Pacer,
     next_batch: Instant,
     /// When results first waited for the holders of a lane.
@@ -36,6 +41,10 @@ impl ResultSender {
         self.pending.push((result, origin));
     }
 
+    pub fn add_start_times(&mut self, times: impl Iterator<Item = Instant>) {
+        self.start_times.extend(times.take(self.pending.len()));
+    }
+
     pub fn get_deadline(&self) -> Option<Instant> {
         (!self.pending.is_empty()).then_some(self.next_batch)
     }
@@ -45,6 +54,7 @@ impl ResultSender {
         if self.get_deadline().is_none_or(|deadline| now < deadline) {
             return;
         }
+        context.observe_latencies(&RESULT_STAGE, self.start_times.drain(..));
         let may_wait = self.unrouted_since.is_none_or(|since| now < since + MAX_ROUTE_WAIT);
         let (mut routed, mut unrouted_bytes) = (Vec::with_capacity(self.pending.len()), 0);
         let mut unrouted = Vec::new();

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use foldhash::HashSet;
 use veract_machine::Instant;
 use veract_protocol::{
-    HashedEntry, ProcessId, PublicKey, ShardId, Timestamp,
+    HashedEntry, Message, ProcessId, PublicKey, ShardId, Timestamp,
     policy::{Policy, THROTTLED_BYTES_PER_SECOND, TokenBucket},
 };
 use veract_vm::Applied;
@@ -219,6 +219,10 @@ impl Executor {
 
     /// Parks a process that is in no queue and has no task. Most of its backlog then waits in the log.
     pub(super) fn hold_process(&mut self, key: ProcessKey, hold: Hold) {
+        // After an early load there may be nothing to hold, and the record keeps its timer.
+        if !self.records[key].has_backlog() {
+            return self.schedule_process(key);
+        }
         let is_within_share = self.is_within_queue_share(&self.records[key]);
         let record = &mut self.records[key];
         record.activity = Activity::Held(hold);
@@ -229,15 +233,32 @@ impl Executor {
             Hold::Quota(_) if is_within_share => MAX_HELD_ENTRIES,
             _ => 0,
         };
+        record.tentative = Default::default();
         record.queue.truncate(kept_count);
         record.queue.shrink_to_fit();
         let byte_count = record.queue.iter().map(|entry| entry.message.estimate_size()).sum();
         self.owners.set_queued_bytes(record, byte_count);
     }
 
+    /// Exempts the slots before `entry` from yielding as bulk traffic, if `entry` is neither that nor the
+    /// owner's. The target of a flood would otherwise keep its other users waiting.
+    pub(super) fn expedite_backlog(&mut self, key: ProcessKey, entry: &HashedEntry) {
+        let record = &mut self.records[key];
+        let owner =
+            self.meters.has_bulk_traffic().then(|| self.owners.get_public_key(record.owner));
+        let Some(owner) = owner.flatten() else { return };
+        let is_own = match &entry.message {
+            Message::Client(message) => message.sender == owner,
+            message => message.source() == Some(record.id),
+        };
+        if !is_own && !self.meters.is_bulk(owner, entry) {
+            record.expedited_slot = entry.slot;
+        }
+    }
+
     /// Releases the processes whose quota has tokens again.
     pub fn release_due_processes(&mut self, now: Instant) {
-        let mut released = Vec::new();
+        let mut released = indexmap::IndexSet::<_, foldhash::fast::RandomState>::default();
         self.quotas.0.retain(|(owner, _, quota), QuotaQueue { bucket, waiting, is_blocked }| {
             *is_blocked = *quota == Quota::Bulk
                 && self.owners.get_unconfirmed_bytes(owner) > MAX_BULK_UNCONFIRMED_BYTES;
@@ -245,9 +266,10 @@ impl Executor {
                 && bucket.has_tokens(now)
                 && let Some((_, _, key)) = waiting.pop_first()
             {
-                if self.records.contains_key(key) {
+                // A process that was expedited has left this item behind, and may have added another.
+                let activity = self.records.get(key).map(|record| record.activity);
+                if activity == Some(Activity::Held(Hold::Quota(*quota))) && released.insert(key) {
                     bucket.take_tokens(now, RELEASE_BYTES);
-                    released.push(key);
                 }
             }
             !(waiting.is_empty() && bucket.is_full(now))
@@ -286,7 +308,7 @@ impl Executor {
         self.policy.has_restrictions() || self.meters.has_bulk_traffic()
     }
 
-    fn release_process(&mut self, key: ProcessKey) {
+    pub(super) fn release_process(&mut self, key: ProcessKey) {
         self.held_count -= 1;
         self.cursor_candidates.insert(key);
         self.schedule_process(key);
@@ -304,7 +326,11 @@ impl Executor {
             [
                 (Quota::Runaways, rules.is_some_and(|rules| self.meters.is_runaway(rules, entry))),
                 (Quota::Bytes, rules.is_some_and(|rules| rules.limits.bytes_per_second.is_some())),
-                (Quota::Bulk, self.meters.should_yield(now, owner, entry)),
+                (
+                    Quota::Bulk,
+                    entry.slot > record.expedited_slot
+                        && self.meters.should_yield(now, owner, entry),
+                ),
             ]
             .map(|(quota, applies)| applies.then_some((owner, quota)))
         });

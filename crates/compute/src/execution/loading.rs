@@ -45,6 +45,8 @@ pub struct Load {
     pub gap_end: Slot,
     /// The certified log hash at `gap_end`, if it is known.
     pub end_hash: Option<Hash>,
+    /// Whether `end_hash` comes from a tentative entry instead.
+    pub is_tentative: bool,
     /// The log up to `gap_end`, if it was prefetched.
     pub entries: Vec<HashedEntry>,
 }
@@ -201,22 +203,25 @@ impl Executor {
             next_slot: record.next_slot,
             gap_end,
             end_hash: record.get_gap_end_hash().filter(|_| gap_end == record.get_gap_end()),
+            is_tentative: record.is_head_tentative,
             entries: Vec::new(),
         })
     }
 
     fn start_load(&self, load: Load, is_fetched: bool) {
         let ticket = LoadTicket { key: load.key, owner: load.owner, is_fetched };
-        let gate =
-            self.records.get(load.key).map(|record| self.owners.get_replay_gate(record.owner));
+        let owner = self.records.get(load.key).map(|record| record.owner);
+        let gate = owner.map(|owner| self.owners.get_replay_gate(owner));
+        let kind = self.owners.get_task_kind(owner.unwrap_or(self.owners.unknown));
         self.io.start_task(async move |io| {
             // Without a gate, the record was removed.
             let Some(gate) = gate else {
                 return io.emit_event(ExecutionEvent::Loaded(ticket, None));
             };
-            let process = load.process;
-            let loaded = load_process(&io, load, gate).await;
-            if let Err(error) = &loaded {
+            let (process, is_tentative) = (load.process, load.is_tentative);
+            let loaded = load_process(&io, load, kind, gate).await;
+            // A tentative load is repeated only for a certified entry.
+            if let Some(error) = loaded.as_ref().err().filter(|_| !is_tentative) {
                 tracing::debug!(%process, %error, "load failed");
                 io.count("compute_load_failures", 1);
                 io.sleep(RETRY_DELAY).await;
@@ -258,6 +263,7 @@ impl Executor {
         record.snapshot = Some(Box::new(snapshot));
         self.residents.push_back(key);
         self.record_state_use(key);
+        self.schedule_speculation(key);
     }
 
     pub(super) fn wait_for_module(&mut self, key: ProcessKey, module: Hash) {
@@ -281,8 +287,14 @@ impl Executor {
     }
 }
 
-async fn load_process(io: &Io, load: Load, owner_gate: OwnerGate) -> Result<Loaded> {
-    let Load { process, needs_state, next_slot, gap_end, end_hash, entries, .. } = load;
+async fn load_process(
+    io: &Io,
+    load: Load,
+    kind: TaskKind,
+    owner_gate: OwnerGate,
+) -> Result<Loaded> {
+    let Load { process, needs_state, next_slot, gap_end, end_hash, is_tentative, entries, .. } =
+        load;
     if !needs_state {
         io.count("compute_backlog_reads", 1);
         if !entries.is_empty() {
@@ -298,15 +310,17 @@ async fn load_process(io: &Io, load: Load, owner_gate: OwnerGate) -> Result<Load
         .await?;
         return Ok(Loaded { state: None, entries: entries.into() });
     }
-    let mut replay = Replay::new(Snapshot::new(&io.registry(), process), TaskKind::Compute);
-    replay.rebuilds_checkpoints = true;
+    let mut replay = Replay::new(Snapshot::new(&io.registry(), process), kind);
+    (replay.rebuilds_checkpoints, replay.is_tentative) = (true, is_tentative);
     replay.owner_gate = Some(owner_gate);
     replay.prefetch_hash = end_hash;
     replay.entries = entries.into();
     let mut reached_slot = 0;
     // A long replay keeps its progress across the failure of a storage node.
     while let Err(error) = replay.advance_to(io, next_slot - 1, gap_end).await {
-        if std::mem::replace(&mut reached_slot, replay.snapshot.slot()) == reached_slot {
+        if std::mem::replace(&mut reached_slot, replay.snapshot.slot()) == reached_slot
+            || is_tentative
+        {
             return Err(error);
         }
         io.sleep(RETRY_DELAY).await;

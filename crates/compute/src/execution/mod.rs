@@ -2,7 +2,9 @@
 
 mod cache_hints;
 mod checkpointing;
+mod early_load;
 mod eviction;
+mod forks;
 mod holding;
 mod load_queue;
 mod loading;
@@ -16,13 +18,14 @@ mod record;
 mod running;
 mod slice;
 mod speculation;
+mod speculative_worker;
 mod statistics;
 
 use std::collections::VecDeque;
 
 use cache_hints::RECORD_PREFETCH_COUNT;
 use foldhash::HashSet;
-use holding::{Hold, QuotaQueues};
+use holding::{Hold, Quota, QuotaQueues};
 use loading::{Load, LoadTicket, Loaded, Loader};
 use metering::Meters;
 use owner_lookup::OwnerLookup;
@@ -33,7 +36,8 @@ use record::{Activity, ProcessRecord};
 use running::WorkerOutput;
 pub use slice::{SliceEnd, SliceLimits, run_slice};
 use slotmap::SlotMap;
-use speculation::WaitingEntries;
+use speculation::WaitingProcesses;
+use speculative_worker::SpeculativeOutput;
 use veract_machine::Instant;
 use veract_protocol::{
     ExecutionResult, Hash, HashedEntry, Height, Parent, ProcessId, ShardId, Slot,
@@ -63,6 +67,7 @@ pub enum ExecutionEvent {
     /// An attempt to load the module has ended.
     ModuleLoaded(Hash),
     WorkerFinished(Box<WorkerOutput>),
+    SpeculationFinished(Box<SpeculativeOutput>),
     /// The delay after a host failure has passed.
     RetryDue(ProcessKey),
     CheckpointPublished(ProcessKey, ChainLink),
@@ -92,6 +97,10 @@ pub struct ExecutionLog {
     pub forks: Vec<Snapshot>,
     /// How many of `slots` were executed before their certification.
     pub speculated_slot_count: u64,
+    /// When the tentative block arrived, for each outbox that is about to be sent with it as its premise.
+    pub outbox_start_times: Vec<Instant>,
+    /// When the backlog began, for each slice in `slots`.
+    pub result_start_times: Vec<Instant>,
 }
 
 pub struct Executor {
@@ -118,8 +127,7 @@ pub struct Executor {
     next_eviction: Instant,
     /// The states that eviction has examined since it last aged those of every owner.
     eviction_step_count: usize,
-
-    waiting_entries: WaitingEntries,
+    waiting: WaitingProcesses,
     pub outbox: Outbox,
     pub log: ExecutionLog,
 }
@@ -148,8 +156,7 @@ impl Executor {
             residents: VecDeque::new(),
             next_eviction: 0,
             eviction_step_count: 0,
-
-            waiting_entries: WaitingEntries::new(),
+            waiting: WaitingProcesses::default(),
             log: ExecutionLog::default(),
         }
     }
@@ -161,7 +168,7 @@ impl Executor {
 
     /// Returns the latest state of `process`, if it is in memory.
     pub fn get_snapshot(&self, process: ProcessId) -> Option<&Snapshot> {
-        self.records[*self.keys.get(&process)?].snapshot.as_deref()
+        self.records[*self.keys.get(&process)?].get_certified_snapshot()
     }
 
     /// Returns `None` unless `slot` of `process` is certified and not yet executed.
@@ -197,24 +204,19 @@ impl Executor {
     }
 
     /// Accepts the next `entries` of their processes, which are in the block at `height`.
-    pub fn add_entries(&mut self, height: Height, entries: Vec<HashedEntry>) {
+    pub fn add_entries(&mut self, now: Instant, height: Height, entries: Vec<HashedEntry>) {
         let mut entries = entries.into_iter();
         while entries.len() > 0 {
             self.prefetch_records(entries.as_slice());
             entries
                 .by_ref()
                 .take(RECORD_PREFETCH_COUNT)
-                .for_each(|entry| self.add_entry(height, entry));
+                .for_each(|entry| self.add_entry(now, height, entry));
         }
     }
 
-    fn add_entry(&mut self, height: Height, entry: HashedEntry) {
-        let mut key = self.find_or_insert_record(entry.process(), entry.slot - 1);
-        if entry.slot <= self.records[key].head_slot {
-            // The state was preloaded from a member that was ahead of this unit's feed.
-            self.remove_record(key);
-            key = self.find_or_insert_record(entry.process(), entry.slot - 1);
-        }
+    fn add_entry(&mut self, now: Instant, height: Height, entry: HashedEntry) {
+        let key = self.open_record(&entry);
         let record = &mut self.records[key];
         // The process id commits to the owner in a spawn.
         if let Some(spawn) = entry.message.spawn()
@@ -222,10 +224,11 @@ impl Executor {
         {
             self.owners.assign_process(record, spawn.owner);
         }
+        self.expedite_backlog(key, &entry);
         let has_room = self.has_queue_capacity(&self.records[key]);
         let record = &mut self.records[key];
         if !record.has_backlog() {
-            record.backlog_height = height;
+            (record.backlog_height, record.backlog_time) = (height, now);
             self.cursor_candidates.insert(key);
         }
         (record.head_slot, record.head_hash) = (entry.slot, Some(entry.log_hash()));
@@ -238,9 +241,15 @@ impl Executor {
                     self.spare_queues.pop().unwrap_or_else(|| VecDeque::with_capacity(1));
             }
             record.queue.push_back(entry);
+        } else {
+            record.tentative = VecDeque::new();
         }
         if record.activity == Activity::Idle {
             self.schedule_process(key);
+        } else if record.activity == Activity::Held(Hold::Quota(Quota::Bulk))
+            && record.expedited_slot == record.head_slot
+        {
+            self.release_process(key);
         } else if record.snapshot.is_none() {
             self.loader.promote_load(record.owner, key);
         }
@@ -254,6 +263,9 @@ impl Executor {
             ExecutionEvent::UsageReported => self.meters.finish_report(),
             ExecutionEvent::ModuleLoaded(module) => self.finish_module_load(module),
             ExecutionEvent::WorkerFinished(output) => self.finish_worker(context.now, *output),
+            ExecutionEvent::SpeculationFinished(output) => {
+                self.finish_speculative_worker(context.now, *output)
+            }
             ExecutionEvent::RetryDue(key) => self.schedule_process(key),
             ExecutionEvent::CheckpointPublished(key, link) => self.continue_checkpoints(key, link),
             ExecutionEvent::CheckpointCounted { process, parent, restored } => {
@@ -334,7 +346,7 @@ impl Executor {
         let is_paused = self.is_paused(&self.records[key]);
         let record = &mut self.records[key];
         record.activity = if !record.has_backlog() {
-            if let Some(snapshot) = &record.snapshot {
+            if let Some(snapshot) = record.snapshot.as_ref().filter(|_| !record.is_head_tentative) {
                 self.outbox.timers.update_timer(&mut record.timer, snapshot);
             }
             if is_paused {

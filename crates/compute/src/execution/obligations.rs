@@ -70,6 +70,10 @@ impl Executor {
             let ProcessRecord {
                 id, owner, next_slot, head_slot, head_hash, logged_obligation, ..
             } = self.records[key];
+            if self.records[key].is_head_tentative {
+                self.remove_record(key);
+                continue;
+            }
             let first_slot = first_unconfirmed.get(&key).map_or(next_slot, |(slot, _)| *slot);
             let owner = self.owners.get_public_key(owner);
             self.remove_record(key);

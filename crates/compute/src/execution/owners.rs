@@ -1,9 +1,10 @@
-//! Shares execution time, workers, memory and delivery buffers fairly among owners.
+//! Shares execution time, memory and delivery buffers fairly among owners.
 
 use std::collections::VecDeque;
 
 use foldhash::HashMap;
 use slotmap::SlotMap;
+use veract_machine::TaskKind;
 use veract_protocol::PublicKey;
 
 use super::{ProcessKey, record::ProcessRecord};
@@ -27,8 +28,6 @@ struct Owner {
     unconfirmed_bytes: usize,
     /// The owner is in `rotation` or `throttled` exactly while this is not empty.
     ready: VecDeque<ProcessKey>,
-    worker_count: usize,
-    waiting_for_worker: VecDeque<ProcessKey>,
     replay_gate: OwnerGate,
 }
 
@@ -103,6 +102,12 @@ impl Owners {
     /// In unspecified order.
     pub fn list_owners(&self) -> impl Iterator<Item = (PublicKey, OwnerKey)> {
         self.keys.iter().map(|(public_key, key)| (*public_key, *key))
+    }
+
+    /// Returns the kind of the tasks that run the owner's guests.
+    pub fn get_task_kind(&self, key: OwnerKey) -> TaskKind {
+        let tag = self.get_public_key(key).and_then(|key| key.0.first_chunk().copied());
+        TaskKind::Execution(u64::from_le_bytes(tag.unwrap_or_default()))
     }
 
     pub fn get_replay_gate(&self, key: OwnerKey) -> OwnerGate {
@@ -199,25 +204,6 @@ impl Owners {
             return ready.pop_front();
         }
         None
-    }
-
-    /// Reserves one of the owner's `limit` workers, or queues `process` for one and returns false.
-    pub fn acquire_worker(&mut self, key: OwnerKey, process: ProcessKey, limit: usize) -> bool {
-        let owner = &mut self.owners[key];
-        if owner.worker_count >= limit.max(1) {
-            owner.waiting_for_worker.push_back(process);
-            return false;
-        }
-        owner.worker_count += 1;
-        true
-    }
-
-    /// Passes a reserved worker to the returned process, or releases it if none waits.
-    pub fn release_worker(&mut self, key: OwnerKey) -> Option<ProcessKey> {
-        let owner = self.owners.get_mut(key)?;
-        let next = owner.waiting_for_worker.pop_front();
-        owner.worker_count -= usize::from(next.is_none());
-        next
     }
 
     fn is_over_budget(&self) -> bool {

@@ -10,7 +10,7 @@ impl Executor {
     pub fn list_states(&self, shards: &[ShardId], first_index: u32) -> Response {
         let keys = self.residents.iter().skip(first_index as usize).take(MAX_BATCH_ITEMS);
         let heads = (keys.filter_map(|key| self.records.get(*key)))
-            .filter(|record| shards.contains(&record.id.shard()))
+            .filter(|record| shards.contains(&record.id.shard()) && !record.is_head_tentative)
             .filter_map(|record| Some((record.id, record.head_slot, record.head_hash?)));
         let next_index = first_index.saturating_add(MAX_BATCH_ITEMS as u32);
         let next_index = Some(next_index).filter(|index| (*index as usize) < self.residents.len());
@@ -28,6 +28,7 @@ impl Executor {
             record.snapshot.is_none()
                 && record.activity == Activity::Idle
                 && record.head_slot == slot
+                && !record.is_head_tentative
         })
     }
 

@@ -3,10 +3,12 @@
 use std::collections::VecDeque;
 
 use veract_machine::Instant;
-use veract_protocol::{Hash, HashedEntry, Height, Parent, ProcessId, PublicKey, Slot, Timer};
+use veract_protocol::{
+    Hash, HashedEntry, Height, Parent, Premise, ProcessId, PublicKey, Slot, Timer,
+};
 use veract_vm::Process;
 
-use super::{holding::Hold, owners::OwnerKey, speculation::SpeculativeFork};
+use super::{forks::SpeculativeFork, holding::Hold, owners::OwnerKey};
 use crate::{checkpoint::ChainLink, cursor::Obligation, replay::Snapshot};
 
 /// A process with this many bytes of unconfirmed deliveries is not executed.
@@ -33,6 +35,28 @@ pub enum Activity {
     Held(Hold),
 }
 
+/// The tentative block in which an entry arrived.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct TentativeSource {
+    pub premise: Premise,
+    pub received_at: Instant,
+}
+
+impl TentativeSource {
+    pub fn height(&self) -> Height {
+        self.premise.block.height
+    }
+}
+
+/// Whether a worker executes tentative entries of a process.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum SpeculativeWorker {
+    None,
+    Running,
+    /// It runs, and the certified entries wait for its fork.
+    Awaited,
+}
+
 /// The checkpoints of one process, which are published in order.
 pub struct CheckpointQueue {
     /// `None` while a task publishes a checkpoint.
@@ -56,6 +80,12 @@ pub struct ProcessRecord {
     pub snapshot: Option<Box<Snapshot>>,
     /// Successive continuations of `snapshot`, by entries that were not certified at the time.
     pub forks: VecDeque<SpeculativeFork>,
+    /// The entries of tentative blocks that are not executed yet, in ascending slot order. Those that
+    /// have been certified since are attested with the same premise as on the members that ran ahead.
+    pub tentative: VecDeque<(TentativeSource, HashedEntry)>,
+    pub worker: SpeculativeWorker,
+    /// Whether `head_slot` and `head_hash`, and thus `snapshot`, come from a tentative entry.
+    pub is_head_tentative: bool,
     /// The slot of the checkpoint from which `snapshot` was restored, or 0.
     pub origin_slot: Slot,
     /// The outbox of every earlier slot is scheduled or held by a channel.
@@ -66,6 +96,10 @@ pub struct ProcessRecord {
     pub head_hash: Option<Hash>,
     /// A lower bound of the height of `next_slot`, while there is a backlog.
     pub backlog_height: Height,
+    /// When the backlog began.
+    pub backlog_time: Instant,
+    /// The slots up to this one do not yield as bulk traffic, because a third party waits for it.
+    pub expedited_slot: Slot,
     /// Some of the backlog, in ascending slot order. The rest waits in the log.
     pub queue: VecDeque<HashedEntry>,
     /// The size of `queue` and of the entries lent to a worker.
@@ -97,11 +131,16 @@ impl ProcessRecord {
             activity: Activity::Idle,
             snapshot: None,
             forks: VecDeque::new(),
+            tentative: VecDeque::new(),
+            worker: SpeculativeWorker::None,
+            is_head_tentative: false,
             origin_slot: 0,
             next_slot: head_slot + 1,
             head_slot,
             head_hash: None,
             backlog_height: 0,
+            backlog_time: 0,
+            expedited_slot: 0,
             queue: VecDeque::new(),
             queued_bytes: 0,
             state_bytes: 0,
@@ -119,6 +158,26 @@ impl ProcessRecord {
     /// Returns the counted checkpoint from which the next slots follow.
     pub fn get_origin(&self) -> Option<Parent> {
         self.snapshot.as_ref()?.parent
+    }
+
+    /// Returns the state, unless it may follow from a void block.
+    pub fn get_certified_snapshot(&self) -> Option<&Snapshot> {
+        self.snapshot.as_deref().filter(|_| !self.is_head_tentative)
+    }
+
+    pub fn pop_tentative_entry(&mut self) -> Option<(TentativeSource, HashedEntry)> {
+        let first = self.tentative.pop_front();
+        if self.tentative.is_empty() {
+            self.tentative = VecDeque::new();
+        }
+        first
+    }
+
+    /// Drops the tentative entries up to `last_slot`.
+    pub fn drop_tentative_entries(&mut self, last_slot: Slot) {
+        while self.tentative.front().is_some_and(|(_, entry)| entry.slot <= last_slot) {
+            self.pop_tentative_entry();
+        }
     }
 
     pub fn has_backlog(&self) -> bool {

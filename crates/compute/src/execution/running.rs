@@ -2,17 +2,17 @@
 
 use std::collections::VecDeque;
 
-use veract_machine::{Instant, TaskKind};
+use veract_machine::Instant;
 use veract_protocol::{HashedEntry, Height, Parent, SECOND, Slot};
 use veract_vm::{Applied, HostError, Process};
 
 use super::{
     ExecutionEvent, ExecutionLog, Executor, ProcessKey,
+    forks::SpeculativeFork,
     metering::SliceUsage,
     owners::OwnerKey,
-    record::{Activity, ProcessRecord},
+    record::{Activity, ProcessRecord, SpeculativeWorker, TentativeSource},
     slice::{Slice, SliceEnd, SliceLimits, run_slice},
-    speculation::SpeculativeFork,
 };
 use crate::{
     delivery::{Outbox, PendingDelivery},
@@ -30,13 +30,13 @@ const INLINE_SLICE: SliceLimits = SliceLimits {
     output_bytes: 256 << 10,
 };
 /// A slow message after cheap ones starts a slice of its own, so that they do not wait for it.
-const WORKER_SLICE: SliceLimits = SliceLimits {
+pub(super) const WORKER_SLICE: SliceLimits = SliceLimits {
     first_entry_fuel: u64::MAX,
     entry_fuel: 10_000_000,
     total_fuel: 10_000_000,
     output_bytes: 1 << 20,
 };
-const MAX_WORKER_ENTRIES: usize = 256;
+pub(super) const MAX_WORKER_ENTRIES: usize = 256;
 /// Inline execution after which the machine sends its deliveries and takes new input.
 pub(super) const FLUSH_FUEL: u64 = 8_000_000;
 /// The cost of a turn that executes nothing.
@@ -45,7 +45,6 @@ const HOST_FAILURE_RETRY_DELAY: u64 = SECOND;
 
 pub struct WorkerOutput {
     key: ProcessKey,
-    owner: OwnerKey,
     state: Process,
     executed: Vec<(HashedEntry, Applied)>,
     unexecuted: VecDeque<HashedEntry>,
@@ -77,6 +76,26 @@ impl SliceEffects {
             delivery_bytes: 0,
             usage: SliceUsage::default(),
         }
+    }
+
+    /// Like [`Self::add_slot`], for a slot that did not run ahead. If its entry is in `tentative`, other
+    /// members may have, so it is attested with the same premise: a quorum needs equal ones.
+    fn add_late_slot(
+        &mut self,
+        outbox: &mut Outbox,
+        log: &mut ExecutionLog,
+        tentative: &mut VecDeque<(TentativeSource, HashedEntry)>,
+        entry: HashedEntry,
+        applied: Applied,
+    ) {
+        while tentative.pop_front_if(|(_, other)| other.slot < entry.slot).is_some() {}
+        let known = tentative.pop_front_if(|(_, other)| other.log_hash() == entry.log_hash());
+        let source = known.map(|(source, _)| source).filter(|_| !applied.deliveries.is_empty());
+        let sent = source.filter(|source| {
+            outbox.send_speculative(self.now, source.premise, self.origin, &applied.deliveries)
+        });
+        log.outbox_start_times.extend(sent.map(|source| source.received_at));
+        self.add_slot(outbox, log, entry, applied, sent.is_some());
     }
 
     fn add_slot(
@@ -140,15 +159,18 @@ impl Executor {
                 None => self.io.count("compute_discarded_speculations", 1),
             }
         }
+        if record.worker != SpeculativeWorker::None {
+            record.worker = SpeculativeWorker::Awaited;
+            return 0;
+        }
         if record.is_slow || needs_fork {
-            if self.owners.acquire_worker(record.owner, key, self.options.max_workers_per_owner) {
-                self.start_worker(key);
-            }
+            self.start_worker(key);
             return 0;
         }
         let mut effects = SliceEffects::new(key, record, now);
-        let sink = |entry, applied| {
-            effects.add_slot(&mut self.outbox, &mut self.log, entry, applied, false)
+        let sink = |entry, applied, _| {
+            let tentative = &mut record.tentative;
+            effects.add_late_slot(&mut self.outbox, &mut self.log, tentative, entry, applied)
         };
         let slice = run_slice(
             self.io.vm(),
@@ -175,34 +197,31 @@ impl Executor {
         self.finish_slice(effects, fork.slice);
     }
 
-    /// Runs the next entries of a process on a fork of its state; `None` if it was removed.
-    fn start_worker(&mut self, key: ProcessKey) -> Option<()> {
-        let is_limited = self.has_output_rules(self.records.get(key)?);
+    /// Runs the next entries of a process on a fork of its state.
+    fn start_worker(&mut self, key: ProcessKey) {
+        let is_limited = self.has_output_rules(&self.records[key]);
         let max_entry_count = if is_limited { 1 } else { MAX_WORKER_ENTRIES };
         let record = &mut self.records[key];
-        let (owner, mut state) = (record.owner, record.snapshot.as_ref()?.state.fork());
+        let kind = self.owners.get_task_kind(record.owner);
+        let mut state = record.snapshot.as_ref().expect("the state needs no load").state.fork();
         let mut unexecuted =
             record.queue.drain(..record.queue.len().min(max_entry_count)).collect();
         let work = move |io: &Io| {
             let mut executed = Vec::new();
-            let sink = |entry, applied| executed.push((entry, applied));
+            let sink = |entry, applied, _| executed.push((entry, applied));
             let slice =
                 run_slice(io.vm(), &mut state, &mut unexecuted, Slot::MAX, &WORKER_SLICE, sink);
-            Box::new(WorkerOutput { key, owner, state, executed, unexecuted, slice })
+            Box::new(WorkerOutput { key, state, executed, unexecuted, slice })
         };
         self.io.count("compute_worker_slices", 1);
         self.io.start_task(async move |io| {
-            let output = io.run_on_worker(TaskKind::Compute, work).await;
+            let output = io.run_on_worker(kind, work).await;
             io.emit_event(ExecutionEvent::WorkerFinished(output));
         });
-        Some(())
     }
 
     pub(super) fn finish_worker(&mut self, now: Instant, output: WorkerOutput) {
-        let WorkerOutput { key, owner, state, executed, unexecuted, slice } = output;
-        while let Some(next) = self.owners.release_worker(owner)
-            && self.start_worker(next).is_none()
-        {}
+        let WorkerOutput { key, state, executed, unexecuted, slice } = output;
         let Some(record) = self.records.get(key) else { return };
         if let Some(hold) = self.find_output_hold(record, &executed) {
             return self.hold_process(key, hold);
@@ -212,7 +231,8 @@ impl Executor {
         unexecuted.into_iter().rev().for_each(|entry| record.queue.push_front(entry));
         let mut effects = SliceEffects::new(key, record, now);
         for (entry, applied) in executed {
-            effects.add_slot(&mut self.outbox, &mut self.log, entry, applied, false);
+            let tentative = &mut record.tentative;
+            effects.add_late_slot(&mut self.outbox, &mut self.log, tentative, entry, applied);
         }
         self.finish_slice(effects, slice);
     }
@@ -223,8 +243,9 @@ impl Executor {
         let record = &mut self.records[key];
         self.owners.set_queued_bytes(record, record.queued_bytes - entry_bytes);
         let snapshot = record.snapshot.as_deref().expect("a slice ran on this state");
-        record.next_slot = snapshot.slot() + 1;
-
+        if std::mem::replace(&mut record.next_slot, snapshot.slot() + 1) <= snapshot.slot() {
+            self.log.result_start_times.extend(Some(record.backlog_time).filter(|time| *time > 0));
+        }
         record.unconfirmed_bytes += delivery_bytes;
         self.owners.add_unconfirmed(record.owner, delivery_bytes);
         record.is_slow = slice.peak_cost > INLINE_ENTRY_FUEL
@@ -237,7 +258,9 @@ impl Executor {
             record.last_fork = (snapshot.slot(), now);
             self.log.forks.push(snapshot.clone());
         }
+        record.drop_tentative_entries(record.next_slot - 1);
         self.record_state_use(key);
+        self.schedule_speculation(key);
         match slice.end {
             SliceEnd::Limit | SliceEnd::Error(HostError::BudgetExceeded) => {
                 self.schedule_process(key)

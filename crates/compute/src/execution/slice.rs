@@ -36,14 +36,15 @@ pub struct Slice {
     pub peak_cost: u64,
 }
 
-/// Applies entries from the front of `entries` to `state`, up to `last_slot`, and passes each to `sink`.
+/// Applies entries from the front of `entries` to `state`, up to `last_slot`, and passes each to `sink`
+/// with its cost on this host.
 pub fn run_slice(
     vm: &Vm,
     state: &mut Process,
     entries: &mut VecDeque<HashedEntry>,
     last_slot: Slot,
     limits: &SliceLimits,
-    mut sink: impl FnMut(HashedEntry, Applied),
+    mut sink: impl FnMut(HashedEntry, Applied, u64),
 ) -> Slice {
     let (mut cost, mut peak_cost, mut output_bytes) = (0, 0, 0);
     let end = loop {
@@ -76,7 +77,7 @@ pub fn run_slice(
             .iter()
             .map(|(_, delivery)| estimate_delivery_size(delivery))
             .sum::<usize>();
-        sink(entry, applied);
+        sink(entry, applied, entry_cost);
         if is_checkpoint_slot {
             break SliceEnd::Checkpoint;
         }

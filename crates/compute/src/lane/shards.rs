@@ -147,7 +147,7 @@ impl LaneUnit {
         self.cursors.adopt_cursors(context.now, own_cursors);
         self.preloader.add_shards(&shards);
         for shard in shards {
-            let mut sink = build_sink(&mut self.executor, &mut self.cursors);
+            let mut sink = build_sink(context.now, &mut self.executor, &mut self.cursors);
             self.subscription.start_shard(shard, height, &mut sink);
         }
     }

@@ -108,3 +108,16 @@ fn answers_to_timers_of_another_owner_do_not_count() {
     assert_eq!(harness.get_head_slot(target), 1 + 5 * 300);
     assert_eq!(harness.list_throttled_owners(), ["flooder"]);
 }
+
+#[test]
+fn message_of_a_third_party_does_not_wait_behind_paced_answers() {
+    let mut harness = Harness::new();
+    let [flooder, target] = harness.spawn_pair([0, 0], 1 << 30);
+    let neighbour = harness.spawn_process("neighbour", 0);
+    harness.send_command(neighbour, "relay 4000");
+    harness.run_for(SECOND);
+    harness.send_command(flooder, &format!("fanout 200 {target} send-bytes 65536 {flooder}"));
+    harness.run_for(500 * MILLISECOND);
+    assert!(harness.get_head_slot(flooder) < 100, "the answers are bulk traffic");
+    harness.check_pass_through(target, 200 * MILLISECOND);
+}

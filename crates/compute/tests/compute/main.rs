@@ -3,6 +3,7 @@
 mod attribution;
 mod checkpoints;
 mod delivery;
+mod early_load;
 mod fairness;
 mod harness;
 mod modules;

@@ -154,6 +154,24 @@ impl Harness {
         });
     }
 
+    /// Sends the last block of `lane` to its subscribers as a tentative one.
+    pub fn push_tentative_block(&mut self, lane: LaneId) {
+        let block = self.backend.network.lanes[&lane].last().unwrap().clone();
+        let from = Address::for_node(self.backend.get_leader(), lane);
+        for (id, (shards, _)) in self.subscriptions.clone() {
+            if id.1 == lane && block.header().has_entries_of(&shards) {
+                let block = FeedBlock::new(&block, &shards).into();
+                self.push_input(id, Input::Packet(from, Packet::TentativeBlock { shards, block }));
+            }
+        }
+    }
+
+    /// Pushes feeds again, from the current height of each lane.
+    pub fn resume_feeds(&mut self) {
+        self.push_feeds();
+        self.is_feed_pushed = true;
+    }
+
     pub fn drop_deliveries(&mut self, is_dropping: bool) {
         self.is_lost =
             Box::new(move |_, _, packet| is_dropping && matches!(packet, Packet::Deliver(_)));
