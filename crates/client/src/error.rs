@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use veract_protocol::{Error, MessageId, Slot};
+use veract_verifier::HistoryChange;
 
 pub type Result<T, E = ClientError> = std::result::Result<T, E>;
 
@@ -15,6 +16,9 @@ pub enum ClientError {
     /// Every node that answered sent data that fails verification.
     #[error("verification failed: {0}")]
     InvalidAnswer(Error),
+    /// The log no longer contains what a reader has consumed. A retry fails in the same way.
+    #[error(transparent)]
+    HistoryChanged(Box<HistoryChange>),
     /// The nodes asked do not have the item. It may exist nevertheless.
     #[error("not found on the storage nodes asked, which does not prove absence: {0}")]
     NotFound(String),
@@ -42,7 +46,7 @@ impl ClientError {
     pub fn kind(&self) -> ErrorKind {
         match self {
             Self::Rejected(_) => ErrorKind::InvalidInput,
-            Self::InvalidAnswer(_) => ErrorKind::CheckFailed,
+            Self::InvalidAnswer(_) | Self::HistoryChanged(_) => ErrorKind::CheckFailed,
             Self::NotFound(_)
             | Self::Timeout { .. }
             | Self::OutcomeUnknown { .. }

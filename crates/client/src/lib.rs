@@ -39,8 +39,9 @@ pub use client::{Client, get_wall_time};
 pub use error::{ClientError, ErrorKind, Result};
 pub use request::{
     Answer, DEFAULT_TIMEOUT, DryRun, LogEntries, LogReader, NetworkSource, ProcessFilter,
-    ProcessPage, Requester, ResultFilter, ResultPage, ResultReader,
+    ProcessPage, Requester, ResultFilter, ResultLink, ResultPage, ResultReader,
 };
 pub use stream::{
     AssignedMessage, Completion, Event, EventKind, EventReceiver, StreamOptions, Submitter,
 };
+pub use veract_verifier::{Cursor, HistoryChange, LogDivergence};

@@ -1,6 +1,7 @@
 //! The JSON form and HTTP status of failures.
 
 use std::collections::BTreeMap;
+use std::error::Error;
 
 use axum::Json;
 use axum::http::{StatusCode, header};
@@ -21,6 +22,7 @@ pub(crate) type ApiResult<T> = Result<T, ApiError>;
 pub(crate) enum ErrorCode {
     InvalidInput,
     NotFound,
+    HistoryChanged,
     Unavailable,
 }
 
@@ -31,7 +33,8 @@ pub(crate) struct ErrorBody {
     kind: ErrorCode,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug, thiserror::Error)]
+#[error("{}", body.error)]
 pub(crate) struct ApiError {
     status: StatusCode,
     pub body: ErrorBody,
@@ -41,6 +44,7 @@ impl ApiError {
     pub fn new(status: StatusCode, error: impl ToString) -> Self {
         let kind = match status {
             StatusCode::NOT_FOUND => ErrorCode::NotFound,
+            StatusCode::CONFLICT => ErrorCode::HistoryChanged,
             StatusCode::REQUEST_TIMEOUT | StatusCode::TOO_MANY_REQUESTS => ErrorCode::Unavailable,
             _ if status.is_client_error() => ErrorCode::InvalidInput,
             _ => ErrorCode::Unavailable,
@@ -52,6 +56,18 @@ impl ApiError {
         Self::new(StatusCode::SERVICE_UNAVAILABLE, error)
     }
 
+    /// Recovers the error with which a stream failed.
+    pub fn from_stream_error(error: axum::Error) -> Self {
+        let mut causes = std::iter::successors(Some(&error as &dyn Error), |&cause| cause.source());
+        let original = causes.find_map(|cause| cause.downcast_ref::<Self>());
+        original.map_or_else(|| Self::from_unavailable(&error), Self::clone)
+    }
+
+    /// Returns the last event of a stream that fails. Its data is the error's body.
+    pub fn to_event(&self) -> String {
+        format!("event: error\ndata: {}\n\n", serde_json::json!(self.body))
+    }
+
     pub fn from_invalid_input(error: veract_protocol::Error) -> Self {
         Self::new(StatusCode::BAD_REQUEST, error)
     }
@@ -61,6 +77,7 @@ impl From<ClientError> for ApiError {
     fn from(error: ClientError) -> Self {
         let status = match (&error, error.kind()) {
             (ClientError::NotFound(_), _) => StatusCode::NOT_FOUND,
+            (ClientError::HistoryChanged(_), _) => StatusCode::CONFLICT,
             (_, ErrorKind::InvalidInput) => StatusCode::BAD_REQUEST,
             (_, ErrorKind::CheckFailed) => StatusCode::BAD_GATEWAY,
             (_, ErrorKind::Unavailable) => StatusCode::SERVICE_UNAVAILABLE,
@@ -79,6 +96,7 @@ impl IntoResponses for ApiError {
     fn responses() -> BTreeMap<String, RefOr<utoipa::openapi::Response>> {
         let descriptions = [
             ("404", "This gateway did not find the item. That does not prove its absence."),
+            ("409", "The log does not contain the cursor, as after a restore from a backup."),
             ("4XX", "Invalid input. A retry fails in the same way."),
             ("5XX", "Unavailable or overloaded. The outcome is unknown; repeat the same request."),
         ];

@@ -47,9 +47,6 @@ const BODY_READ_TIMEOUT: Duration = Duration::from_secs(10);
 /// The longest time from admission to the response's headers.
 const HANDLER_TIMEOUT: Duration = Duration::from_secs(120);
 
-/// The name of the last event of a stream that fails. Its data is an error body.
-const ERROR_EVENT: &str = "error";
-
 /// Routes that share a memory budget, so that one class cannot starve another.
 #[derive(Clone, Copy)]
 pub(crate) struct RouteClass {
@@ -103,13 +100,10 @@ fn charge_events(body: Body, reservation: OwnedSemaphorePermit, budget: Arc<Sema
         let empty = budget.clone().try_acquire_many_owned(0).expect("the budget is never closed");
         async move {
             let (mut events, reservation) = state?;
-            let event = events.next().await?.map_err(ApiError::from_unavailable);
+            let event = events.next().await?.map_err(ApiError::from_stream_error);
             let (bytes, state) = match event.and_then(|event| charge_bytes(event, empty)) {
                 Ok(bytes) => (bytes, Some((events, reservation))),
-                Err(error) => {
-                    let data = serde_json::json!(error.body);
-                    (format!("event: {ERROR_EVENT}\ndata: {data}\n\n").into(), None)
-                }
+                Err(error) => (error.to_event().into(), None),
             };
             Some((Ok::<_, Infallible>(bytes), state))
         }

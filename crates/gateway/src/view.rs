@@ -2,7 +2,7 @@
 
 use serde::Serialize;
 use utoipa::ToSchema;
-use veract_client::{Answer, Cascade, CascadeMessage, DryRun};
+use veract_client::{Answer, Cascade, CascadeMessage, Cursor, DryRun};
 use veract_protocol::{
     Action, Body, Bytes, Controller, DryRunAnswer, ExecutionResult, FiredTimer, Hash, HashedEntry,
     Message, MessageId, Outcome, ProcessEvent, ProcessId, Status,
@@ -93,6 +93,9 @@ enum SenderView {
 pub struct EntryView {
     #[serde(flatten)]
     assignment: AssignmentView,
+    /// The position from which a reader continues after this slot.
+    #[schema(value_type = String)]
+    cursor: Cursor,
     #[serde(flatten)]
     sender: SenderView,
     #[serde(flatten)]
@@ -112,7 +115,7 @@ impl From<&HashedEntry> for EntryView {
             }
         };
         let body = entry.message.body().unwrap_or(&Body::from_payload(Bytes::new())).into();
-        Self { assignment: entry.into(), sender, body }
+        Self { assignment: entry.into(), cursor: entry.into(), sender, body }
     }
 }
 
@@ -214,6 +217,9 @@ pub struct SlotResultView {
     message_id: MessageId,
     #[schema(value_type = String)]
     log_hash: Hash,
+    /// The position from which a reader continues after this slot.
+    #[schema(value_type = String)]
+    cursor: Cursor,
     #[serde(flatten)]
     effects: EffectsView,
     /// The number of messages that the slot sent.
@@ -227,6 +233,7 @@ impl From<&ExecutionResult> for SlotResultView {
             slot,
             message_id,
             log_hash,
+            cursor: result.into(),
             effects: result.into(),
             outbox_count: result.outbox.len(),
         }

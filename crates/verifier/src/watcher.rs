@@ -7,8 +7,9 @@ use veract_protocol::{CountedCheckpoint, ExecutionResult, Hash, ProcessId, Slot,
 use veract_vm::Process;
 
 use crate::{
-    ComputeStatement, Error, FalseCheckpoint, Level, LogDetail, Refutation, ReplayOptions, Result,
-    Verifier, process::CheckpointRoots,
+    ComputeStatement, Cursor, Error, FalseCheckpoint, HistoryChange, Level, LogDetail,
+    LogDivergence, Refutation, ReplayOptions, Result, Verifier, error::build_invalid_proof,
+    process::CheckpointRoots,
 };
 
 /// The state of one watched process. It descends from the empty state and trusts no checkpoint.
@@ -52,7 +53,10 @@ impl Watcher {
     /// Replays the new entries, then checks the checkpoints and the committee's answers for the last
     /// slot. After an error, the next call continues from the state reached.
     pub fn poll(&mut self, verifier: &Verifier) -> Result<WatcherUpdate> {
-        verifier.refresh_registry()?;
+        // A restored network's registry fails to refresh, so that error must not hide this one.
+        let refresh = verifier.refresh_registry();
+        self.check_history(verifier)?;
+        refresh?;
         self.replay_new_entries(verifier)?;
         let false_checkpoints = self.find_false_checkpoints(verifier)?;
         let mut statements: Vec<_> =
@@ -93,6 +97,26 @@ impl Watcher {
         self.false_digests
             .extend(false_checkpoints.iter().map(|counted| counted.checkpoint.compute_digest()));
         Ok(update)
+    }
+
+    /// Fails if the certified log no longer contains the replayed entries.
+    fn check_history(&self, verifier: &Verifier) -> Result<()> {
+        let (process, slot, log_hash) = (self.state.id(), self.state.slot(), self.state.log_hash());
+        let divergence = match verifier.resolve_slot(process, Some(slot)) {
+            Err(Error::Source(error)) => {
+                LogDivergence::from_refusal(&error).ok_or(Error::Source(error))?
+            }
+            resolved => {
+                let entries =
+                    verifier.read_entries(process, resolved?..slot + 1, LogDetail::Entries)?;
+                match entries.first().filter(|entry| entry.log_hash() != log_hash) {
+                    Some(entry) => LogDivergence::LogHash(entry.log_hash()),
+                    None => return Ok(()),
+                }
+            }
+        };
+        let change = HistoryChange { process, cursor: Cursor { slot, log_hash }, divergence };
+        Err(build_invalid_proof(change.to_string()))
     }
 
     fn replay_new_entries(&mut self, verifier: &Verifier) -> Result<()> {

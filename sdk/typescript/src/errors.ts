@@ -20,6 +20,9 @@ export class UnavailableError extends Error {
   override name = "UnavailableError";
 }
 
+/** A gateway's answer precedes a slot that this client has verified. */
+export class StaleAnswerError extends UnavailableError {}
+
 /** A replay exceeded its fuel budget, or the engine's stack or memory. This is not a verdict. */
 export class ResourceError extends Error {
   override name = "ResourceError";

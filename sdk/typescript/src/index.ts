@@ -4,6 +4,7 @@ export type { Answer } from "./client/answers.js";
 export type { AttestedResult, Cascade, CascadeMessage } from "./client/cascade.js";
 export { Client, type ReadOptions } from "./client/client.js";
 export type { ConnectOptions } from "./client/connection.js";
+export { type Cursor, formatCursor, HistoryChangedError, type Start } from "./client/cursor.js";
 export { readEntries, readEvidence } from "./client/evidence.js";
 export type { Health, Problem } from "./client/health.js";
 export { readInterface } from "./client/interface.js";

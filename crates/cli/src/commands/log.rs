@@ -2,7 +2,7 @@
 
 use serde::Serialize;
 use serde_json::Value;
-use veract_client::{ErrorKind, LogEntries};
+use veract_client::{Cursor, ErrorKind, LogEntries};
 use veract_gateway::view::EntryView;
 use veract_protocol::{Action, Body, HashedEntry, Message, ProcessId, Slot};
 
@@ -15,7 +15,7 @@ use crate::output::Output;
 
 const EXAMPLES: &str = "Examples:
   veract log $PROCESS --from 100 --to 200
-  veract log $PROCESS --follow --json";
+  veract log $PROCESS --after $CURSOR --follow --json";
 
 /// Print a process's certified log
 #[derive(clap::Args)]
@@ -26,6 +26,9 @@ pub struct Arguments {
     /// First slot
     #[arg(long, value_name = "SLOT", default_value_t = 1, value_parser = clap::value_parser!(u64).range(1..))]
     from: Slot,
+    /// Continue after the `cursor` of a JSON line, and fail if the history has changed since
+    #[arg(long, value_name = "CURSOR", conflicts_with = "from")]
+    after: Option<Cursor>,
     /// Last slot [default: the end of the log]
     #[arg(long, value_name = "SLOT")]
     to: Option<Slot>,
@@ -46,10 +49,13 @@ struct Line {
 }
 
 pub fn run(
-    Arguments { process, from, to, follow, timeout }: Arguments,
+    Arguments { process, from, after, to, follow, timeout }: Arguments,
     options: &GlobalOptions,
 ) -> CommandResult {
     timeout.run_client(options, async |client| {
+        if let Some(cursor) = after {
+            client.check_cursor(process, cursor).await?;
+        }
         let head_slot = client.get_head(process).await?.slot;
         if !follow && from > head_slot {
             client.pin_slot(process, Some(from)).await?;
@@ -58,6 +64,7 @@ pub fn run(
             process,
             from..=to.unwrap_or(if follow { Slot::MAX } else { head_slot.max(from) }),
         );
+        after.inspect(|cursor| reader.seek_after(*cursor));
         let mut decoder = LogDecoder::new(client, options.output);
         loop {
             match if follow { reader.wait_for_page().await } else { reader.read_page().await } {

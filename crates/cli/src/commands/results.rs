@@ -1,6 +1,6 @@
 //! `veract results`.
 
-use veract_client::{ErrorKind, ResultFilter, ResultPage};
+use veract_client::{Cursor, ErrorKind, ResultFilter, ResultPage};
 use veract_gateway::view::SlotResultView;
 use veract_protocol::{ExecutionResult, ProcessId, Slot};
 
@@ -13,9 +13,9 @@ use crate::output::Output;
 
 const EXAMPLES: &str = "Examples:
   veract results $PROCESS --failed
-  veract results $PROCESS --from 1001 --follow --tag credit --json
+  veract results $PROCESS --after $CURSOR --follow --tag credit --json
 
-To resume, pass the last printed slot plus one to --from.";
+To resume, pass the `cursor` of the last JSON line to --after.";
 
 /// Print a process's attested results and events, one line per slot
 #[derive(clap::Args)]
@@ -26,6 +26,9 @@ pub struct Arguments {
     /// First slot
     #[arg(long, value_name = "SLOT", default_value_t = 1, value_parser = clap::value_parser!(u64).range(1..))]
     from: Slot,
+    /// Continue after the `cursor` of a JSON line, and fail if the history has changed since
+    #[arg(long, value_name = "CURSOR", conflicts_with = "from")]
+    after: Option<Cursor>,
     /// Last slot [default: the end of the log]
     #[arg(long, value_name = "SLOT")]
     to: Option<Slot>,
@@ -46,14 +49,18 @@ pub struct Arguments {
 }
 
 pub fn run(
-    Arguments { process, from, to, follow, tags, failed, decode, timeout }: Arguments,
+    Arguments { process, from, after, to, follow, tags, failed, decode, timeout }: Arguments,
     options: &GlobalOptions,
 ) -> CommandResult {
     let filter = ResultFilter { tags, is_failure_only: failed };
     timeout.run_client(options, async |client| {
+        if let Some(cursor) = after {
+            client.check_cursor(process, cursor).await?;
+        }
         let default_end =
             if follow { Slot::MAX } else { client.get_head(process).await?.slot.max(from) };
         let mut reader = client.open_results(process, from..=to.unwrap_or(default_end))?;
+        after.inspect(|cursor| reader.seek_after(*cursor));
         let mut decoder = decode.then(|| LogDecoder::new(client, options.output));
         loop {
             match if follow { reader.wait_for_page().await } else { reader.read_page().await } {

@@ -1,6 +1,7 @@
 //! The client commands, the Rust client and the gateway against real clusters.
 
 mod commands;
+mod cursors;
 mod debugging;
 mod dishonest_unit;
 mod failover;

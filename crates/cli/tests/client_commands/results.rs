@@ -2,7 +2,7 @@
 
 use std::io::{BufRead, BufReader};
 use std::path::Path;
-use std::process::{Command, Stdio};
+use std::process::{Command, Output, Stdio};
 
 use serde_json::{Value, json};
 use veract_examples::{COUNTER, STRESS};
@@ -11,6 +11,19 @@ use crate::{EXECUTABLE, Fixture, get_stdout};
 
 fn parse_lines(text: &str) -> Vec<Value> {
     text.lines().map(|line| serde_json::from_str(line).unwrap()).collect()
+}
+
+pub fn run_indexer(fixture: &Fixture, ledger: &str) -> Output {
+    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/indexer/index_ledger.py");
+    let path = format!(
+        "{}:{}",
+        Path::new(EXECUTABLE).parent().unwrap().display(),
+        std::env::var("PATH").unwrap()
+    );
+    let mut indexer = Command::new("python3");
+    indexer.args([script, "index.sqlite", ledger]).current_dir(&fixture.home_directory);
+    indexer.env("PATH", &path).env("VERACT_NETWORK", fixture.cluster.network_file());
+    indexer.output().unwrap()
 }
 
 #[test]
@@ -83,22 +96,13 @@ fn example_indexer_resumes_and_agrees_with_the_ledger() {
     let fixture = Fixture::start();
     let ledger = fixture.run_text(&["spawn", "example:ledger"]);
     let ledger = ledger.trim();
-    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/indexer/index_ledger.py");
-    let path = format!(
-        "{}:{}",
-        Path::new(EXECUTABLE).parent().unwrap().display(),
-        std::env::var("PATH").unwrap()
-    );
     for (command, expected) in [
         ("mint alice 100".to_owned(), "alice 100\n"),
         (format!("transfer alice 30 {} bob 60000000", "0".repeat(48)), "alice 100\n"),
         ("lock alice 5 60000000".to_owned(), "alice 95\n"),
     ] {
         fixture.run_text(&["send", ledger, "--data", &command, "--wait"]);
-        let mut indexer = Command::new("python3");
-        indexer.args([script, "index.sqlite", ledger]).current_dir(&fixture.home_directory);
-        indexer.env("PATH", &path).env("VERACT_NETWORK", fixture.cluster.network_file());
-        assert_eq!(get_stdout(indexer.output().unwrap()), expected);
+        assert_eq!(get_stdout(run_indexer(&fixture, ledger)), expected);
     }
     assert_eq!(fixture.run_text(&["query", ledger, "--data", "alice"]), "95\n");
 }

@@ -2,15 +2,16 @@
 
 use std::collections::VecDeque;
 use std::ops::RangeInclusive;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use tokio::task::JoinHandle;
-use veract_protocol::wire::Request;
-use veract_protocol::{Error, Hash, ProcessId, Slot};
+use veract_protocol::{ProcessId, Slot};
+use veract_verifier::Cursor;
 
+use super::position::LogPosition;
 use super::{LogEntries, Requester};
+use crate::Result;
 use crate::timing::Backoff;
-use crate::{ClientError, Result};
 
 /// Pages that are fetched and verified while the caller works on an earlier one.
 const MAX_PREFETCHED_PAGES: usize = 4;
@@ -19,52 +20,34 @@ impl Requester {
     /// Returns a reader that pages through `slots` of `process`.
     pub fn open_log(&self, process: ProcessId, slots: RangeInclusive<Slot>) -> LogReader {
         let (next_slot, end_slot) = slots.into_inner();
-        let (head_slot, log_hash, prefetched_pages) = Default::default();
-        let requester = self.clone();
-        LogReader { requester, process, next_slot, end_slot, head_slot, log_hash, prefetched_pages }
-    }
-
-    /// Returns once a storage node reports `slot` of `process`.
-    pub(super) async fn wait_for_slot(&self, process: ProcessId, slot: Slot) -> Result<()> {
-        let (lane, requester) = (self.get_process_lane(process)?, self.with_lookup_timeout(1));
-        let started_at = Instant::now();
-        loop {
-            if let Some(leader) = self.discover_leader(lane).await {
-                match requester
-                    .request_node(leader, lane, Request::WaitForSlot { process, slot })
-                    .await
-                {
-                    Ok(_) => return Ok(()),
-                    Err(Error::NotFound(_)) => {}
-                    Err(_) => {
-                        tokio::time::sleep(Backoff::Recovery.get_delay(started_at.elapsed())).await
-                    }
-                }
-            }
-            // This replaces a failed leader, and fails if no replica answers.
-            if self.get_heads(&[process]).await?.iter().any(|head| head.slot >= slot) {
-                return Ok(());
-            }
-        }
+        let position = LogPosition::new(self.clone(), process, next_slot);
+        LogReader { position, end_slot, head_slot: 0, prefetched_pages: VecDeque::new() }
     }
 }
 
 /// Reads consecutive pages and checks that each continues the hash chain of the previous one.
 /// A failed or cancelled call leaves the position unchanged.
 pub struct LogReader {
-    requester: Requester,
-    process: ProcessId,
-    next_slot: Slot,
+    position: LogPosition,
     end_slot: Slot,
     /// The highest `last_slot` of any page, so that a lagging replica never lowers it.
     head_slot: Slot,
-    /// The log hash at `next_slot - 1`, once a page has been read.
-    log_hash: Option<Hash>,
     /// Requests for disjoint ranges in ascending order, each with its first slot.
     prefetched_pages: VecDeque<(Slot, JoinHandle<Result<LogEntries>>)>,
 }
 
 impl LogReader {
+    /// Continues after `cursor`. Reads then fail unless the log contains it.
+    pub fn seek_after(&mut self, cursor: Cursor) {
+        self.position.seek_after(cursor);
+        self.prefetched_pages.clear();
+    }
+
+    /// The position to store with the pages that have been returned.
+    pub fn cursor(&self) -> Option<Cursor> {
+        self.position.cursor()
+    }
+
     /// Returns the next page, or `None` at the end of the range or of the log.
     pub async fn read_page(&mut self) -> Result<Option<LogEntries>> {
         let page = self.advance_page(false).await?;
@@ -74,11 +57,11 @@ impl LogReader {
     /// Like [`Self::read_page`], but waits at the end of the log for further entries. It fetches
     /// nothing ahead, so a slow subscriber holds no further pages.
     pub async fn wait_for_page(&mut self) -> Result<Option<LogEntries>> {
-        let mut is_at_head = self.next_slot > self.head_slot;
+        let mut is_at_head = self.position.next_slot > self.head_slot;
         while !self.is_finished() {
             // An empty range goes straight to the read that refuses it.
-            if is_at_head && self.next_slot <= self.end_slot {
-                self.requester.wait_for_slot(self.process, self.next_slot).await?;
+            if is_at_head && self.position.next_slot <= self.end_slot {
+                self.position.wait_for_slot().await?;
             }
             if let Some(page) = self.advance_page(is_at_head).await? {
                 return Ok(Some(page));
@@ -96,14 +79,13 @@ impl LogReader {
         }
         let mut page = self.fetch_page(prefers_leader).await?;
         let Some((first, last)) = page.entries.first().zip(page.entries.last()) else {
+            if self.position.cursor().is_some() {
+                self.position.read_last_slot().await?;
+            }
             return Ok(None);
         };
-        if self.log_hash.is_some_and(|log_hash| log_hash != first.previous) {
-            let reason =
-                format!("hash chain of process {} breaks before slot {}", self.process, first.slot);
-            return Err(ClientError::InvalidAnswer(Error::InvalidProof(reason)));
-        }
-        (self.next_slot, self.log_hash) = (last.slot + 1, Some(last.log_hash()));
+        self.position.check_entry(first)?;
+        self.position.seek_after(last.into());
         self.head_slot = self.head_slot.max(page.last_slot);
         page.last_slot = self.head_slot;
         Ok(Some(page))
@@ -112,7 +94,7 @@ impl LogReader {
     /// A prefetched page can be shorter than its range, which leaves a gap before the next.
     async fn fetch_page(&mut self, prefers_leader: bool) -> Result<LogEntries> {
         if let Some((_, task)) =
-            self.prefetched_pages.front_mut().filter(|(slot, _)| *slot == self.next_slot)
+            self.prefetched_pages.front_mut().filter(|(slot, _)| *slot == self.position.next_slot)
         {
             let page = task.await;
             self.prefetched_pages.pop_front();
@@ -121,9 +103,8 @@ impl LogReader {
             }
         }
         let last_slot = self.prefetched_pages.front().map_or(self.end_slot, |(slot, _)| slot - 1);
-        self.requester
-            .request_log_page(self.process, self.next_slot..=last_slot, false, prefers_leader)
-            .await
+        let LogPosition { requester, process, next_slot, .. } = &self.position;
+        requester.request_log_page(*process, *next_slot..=last_slot, false, prefers_leader).await
     }
 
     /// Requests the next ranges of `slot_count` slots, once the earlier requests are used up.
@@ -131,18 +112,21 @@ impl LogReader {
         if !self.prefetched_pages.is_empty() {
             return;
         }
-        let (process, end_slot) = (self.process, self.end_slot.min(self.head_slot));
-        for first_slot in
-            (self.next_slot..=end_slot).step_by(slot_count as usize).take(MAX_PREFETCHED_PAGES)
+        let (process, end_slot) = (self.position.process, self.end_slot.min(self.head_slot));
+        for first_slot in (self.position.next_slot..=end_slot)
+            .step_by(slot_count as usize)
+            .take(MAX_PREFETCHED_PAGES)
         {
-            let (requester, slots) =
-                (self.requester.clone(), first_slot..=end_slot.min(first_slot + slot_count - 1));
+            let (requester, slots) = (
+                self.position.requester.clone(),
+                first_slot..=end_slot.min(first_slot + slot_count - 1),
+            );
             let task = tokio::spawn(async move { requester.read_log(process, slots, false).await });
             self.prefetched_pages.push_back((first_slot, task));
         }
     }
 
     fn is_finished(&self) -> bool {
-        self.log_hash.is_some() && self.next_slot > self.end_slot
+        self.cursor().is_some() && self.position.next_slot > self.end_slot
     }
 }

@@ -6,23 +6,36 @@ use std::time::Duration;
 use veract_protocol::limits::MAX_BATCH_ITEMS;
 use veract_protocol::wire::Request;
 use veract_protocol::{
-    Attested, Error, ExecutionResult, ProcessId, Registry, RegistryVersion, Slot,
+    Attested, Error, ExecutionResult, Hash, ProcessId, Registry, RegistryVersion, Slot, Timestamp,
 };
+use veract_verifier::Cursor;
 
 use super::failover::Failover;
+use super::position::LogPosition;
 use super::{Conflict, Requester};
 use crate::attestation::find_quorum;
 use crate::timing::Backoff;
 use crate::{AttestedResult, ClientError, Result};
 
-/// The results of consecutive slots, each signed by the threshold of one committee.
+/// The results of consecutive slots, all signed by the same threshold of one committee.
 #[derive(Clone, Debug, Default)]
 pub struct ResultPage {
     pub results: Vec<AttestedResult>,
     /// The last certified slot, as far as storage has reported it.
     pub last_slot: Slot,
+    /// Absent in an empty page.
+    pub link: Option<ResultLink>,
     /// The matching statements of every counted signer.
     attestations: Vec<AttestedResult>,
+}
+
+/// With the slot and message id of a page's first result, the preimage of its log hash. It proves
+/// which history the page continues.
+#[derive(Clone, Copy, Debug)]
+pub struct ResultLink {
+    pub previous: Hash,
+    pub timestamp: Timestamp,
+    pub is_module_missing: bool,
 }
 
 impl ResultPage {
@@ -48,41 +61,72 @@ impl ResultFilter {
     }
 }
 
-/// Reads consecutive pages of results. A failed or cancelled call leaves the position unchanged.
+/// Reads consecutive pages of results, and checks that each continues the history of the previous
+/// one. A failed or cancelled call leaves the position unchanged.
 pub struct ResultReader {
-    requester: Requester,
-    process: ProcessId,
-    next_slot: Slot,
+    position: LogPosition,
     end_slot: Slot,
     /// The highest certified slot that is known.
     head_slot: Slot,
 }
 
 impl ResultReader {
+    /// Continues after `cursor`. Reads then fail unless the log contains it.
+    pub fn seek_after(&mut self, cursor: Cursor) {
+        self.position.seek_after(cursor);
+    }
+
+    /// The position to store with the pages that have been returned.
+    pub fn cursor(&self) -> Option<Cursor> {
+        self.position.cursor()
+    }
+
     /// Returns the next page, or `None` at the end of the range or of the log.
     pub async fn read_page(&mut self) -> Result<Option<ResultPage>> {
-        if self.next_slot > self.end_slot {
+        let LogPosition { ref requester, process, next_slot, .. } = self.position;
+        if next_slot > self.end_slot {
             return Ok(None);
         }
-        if self.next_slot > self.head_slot {
-            self.head_slot = self.head_slot.max(self.requester.get_head(self.process).await?.slot);
-        }
-        if self.next_slot > self.head_slot {
+        let head_slot = match self.position.read_last_slot().await? {
+            0 => requester.get_head(process).await?.slot,
+            head_slot => head_slot,
+        };
+        self.head_slot = self.head_slot.max(head_slot);
+        if next_slot > self.head_slot {
             return Ok(None);
         }
         let last_slot =
-            (self.next_slot + MAX_BATCH_ITEMS as u64 - 1).min(self.end_slot).min(self.head_slot);
-        let page =
-            self.requester.request_result_page(self.process, self.next_slot, last_slot).await?;
-        self.next_slot += page.results.len() as u64;
-        Ok(Some(ResultPage { last_slot: self.head_slot, ..page }))
+            (next_slot + MAX_BATCH_ITEMS as u64 - 1).min(self.end_slot).min(self.head_slot);
+        // A result names no predecessor, so the entry of the first one links the page to the cursor.
+        let read_entry = async {
+            let entry = requester.read_entry(process, next_slot).await?;
+            self.position.check_entry(&entry).map(|()| entry)
+        };
+        let (entry, page) = tokio::try_join!(
+            read_entry,
+            requester.request_result_page(process, next_slot, last_slot)
+        )?;
+        if page.results[0].log_hash != entry.log_hash() {
+            return Err(ClientError::InvalidAnswer(Error::InvalidProof(format!(
+                "the committee signed log hash {} for slot {next_slot}, but storage has {}",
+                page.results[0].log_hash,
+                entry.log_hash()
+            ))));
+        }
+        self.position.seek_after(Cursor::from(&*page.results[page.results.len() - 1]));
+        let link = ResultLink {
+            previous: entry.previous,
+            timestamp: entry.timestamp,
+            is_module_missing: entry.is_module_missing,
+        };
+        Ok(Some(ResultPage { last_slot: self.head_slot, link: Some(link), ..page }))
     }
 
     /// Like [`Self::read_page`], but waits at the end of the log for further slots.
     pub async fn wait_for_page(&mut self) -> Result<Option<ResultPage>> {
-        while self.next_slot <= self.end_slot {
-            if self.head_slot > 0 && self.next_slot > self.head_slot {
-                self.requester.wait_for_slot(self.process, self.next_slot).await?;
+        while self.position.next_slot <= self.end_slot {
+            if self.head_slot > 0 && self.position.next_slot > self.head_slot {
+                self.position.wait_for_slot().await?;
             }
             if let Some(page) = self.read_page().await? {
                 return Ok(Some(page));
@@ -112,7 +156,8 @@ impl Requester {
             );
             return Err(ClientError::Rejected(Error::Malformed(reason)));
         }
-        Ok(ResultReader { requester: self.clone(), process, next_slot, end_slot, head_slot: 0 })
+        let position = LogPosition::new(self.clone(), process, next_slot);
+        Ok(ResultReader { position, end_slot, head_slot: 0 })
     }
 
     /// Returns the results of a non-empty prefix of the certified slots `first_slot..=last_slot`.
@@ -185,14 +230,15 @@ impl Requester {
     }
 }
 
-/// Returns the longest run from `first_slot` on in which each slot has a quorum among `replies`.
+/// Returns the longest run from `first_slot` on in which each slot has the same quorum among `replies`.
+/// An honest member's reply is about one history, so the whole run is.
 fn count_replies(
     registry: &Registry,
     since_version: RegistryVersion,
     replies: &[Vec<AttestedResult>],
     first_slot: Slot,
 ) -> ResultPage {
-    let mut page = ResultPage::default();
+    let (mut page, mut first_signers) = (ResultPage::default(), None);
     for (index, slot) in (first_slot..).enumerate() {
         let statements = replies
             .iter()
@@ -202,7 +248,10 @@ fn count_replies(
             let matching = statements.clone().filter(|other| other.agrees_with(candidate));
             let has_signed = |unit| matching.clone().any(|other| other.signer() == unit);
             let signers =
-                find_quorum(registry, candidate.process.shard(), since_version, has_signed)?;
+                find_quorum(registry, candidate.process.shard(), since_version, has_signed)
+                    .filter(|signers| {
+                        signers == first_signers.get_or_insert_with(|| signers.clone())
+                    })?;
             page.attestations
                 .extend(matching.filter(|other| signers.contains(&other.signer())).cloned());
             Some(candidate.clone())

@@ -6,10 +6,11 @@ use axum::response::sse::{Event, KeepAlive, Sse};
 use axum::response::{IntoResponse, Response};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
-use veract_client::{Client, LogEntries, LogReader};
+use veract_client::{Client, Cursor, LogEntries, LogReader};
 use veract_protocol::Slot;
 
 use super::processes::ProcessPath;
+use super::start::Start;
 use crate::encoding::Base64;
 use crate::error::{ApiError, ApiResult};
 use crate::limits::{run_serialization, serialize_response};
@@ -19,6 +20,9 @@ use crate::view::EntryView;
 pub(super) struct LogResponse {
     /// The last slot that the gateway knows. It may be stale, and has no proof.
     last_slot: u64,
+    /// The `after` of the next page. Null if this page is empty and had none.
+    #[schema(value_type = Option<String>)]
+    cursor: Option<Cursor>,
     /// Empty with `proof_only`.
     entries: Vec<EntryView>,
     /// `LogPage`.
@@ -26,9 +30,14 @@ pub(super) struct LogResponse {
 }
 
 impl LogResponse {
-    fn new(page: LogEntries, is_proof_only: bool) -> Self {
+    fn new(page: LogEntries, cursor: Option<Cursor>, is_proof_only: bool) -> Self {
         let entries = page.entries.iter().filter(|_| !is_proof_only).map(Into::into).collect();
-        Self { last_slot: page.last_slot, entries, proof: Base64::encode(&page.into_page()) }
+        Self {
+            last_slot: page.last_slot,
+            cursor,
+            entries,
+            proof: Base64::encode(&page.into_page()),
+        }
     }
 }
 
@@ -37,6 +46,9 @@ impl LogResponse {
 pub(super) struct LogParameters {
     /// The first slot; by default 1.
     from: Option<u64>,
+    /// A `cursor`, instead of `from`. The request fails with 409 unless the log contains it.
+    #[param(value_type = Option<String>)]
+    after: Option<Cursor>,
     /// The last slot; by default the end of the log.
     to: Option<u64>,
     /// Include every scheduler and committee signature in the proof.
@@ -55,13 +67,20 @@ pub(super) async fn get_log(
     Path(path): Path<ProcessPath>,
     Query(parameters): Query<LogParameters>,
 ) -> ApiResult<Response> {
-    let slots = parameters.from.unwrap_or(1)..=parameters.to.unwrap_or(Slot::MAX);
+    let start = Start::from_parameters(parameters.from, parameters.after)?;
+    let slots = start.slot..=parameters.to.unwrap_or(Slot::MAX);
     let page = client.read_log(path.process, slots, parameters.provenance).await?;
+    if page.entries.first().map(|entry| entry.previous)
+        != start.cursor.map(|cursor| cursor.log_hash)
+    {
+        start.check_cursor(&client, path.process).await?;
+    }
+    let cursor = page.entries.last().map(Cursor::from).or(start.cursor);
     if page.last_slot == 0 {
         client.get_head(path.process).await?;
     }
     serialize_response(estimate_page_size(&page), move || {
-        LogResponse::new(page, parameters.proof_only)
+        LogResponse::new(page, cursor, parameters.proof_only)
     })
     .await
 }
@@ -69,8 +88,11 @@ pub(super) async fn get_log(
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
 pub(super) struct SubscriptionParameters {
-    /// The first slot; by default 1. A `Last-Event-ID` header overrides it.
+    /// The first slot; by default 1. A `Last-Event-ID` header overrides it and `after`.
     from: Option<u64>,
+    /// A `cursor`, instead of `from`. The request fails with 409 unless the log contains it.
+    #[param(value_type = Option<String>)]
+    after: Option<Cursor>,
     /// Leave out the readable entries, which repeat the proof's content.
     #[serde(default)]
     proof_only: bool,
@@ -78,8 +100,8 @@ pub(super) struct SubscriptionParameters {
 
 /// Follow a log
 ///
-/// Each event's data is a log page, and its id is the page's last slot. If storage stays
-/// unreachable, the stream ends with an event named `error`, and the caller reconnects.
+/// Each event's data is a log page, and its id is the page's `cursor`. If storage stays
+/// unreachable or the history changes, the stream ends with an event named `error`.
 #[utoipa::path(get, path = "/v1/processes/{process}/log/events", tag = "processes",
     params(ProcessPath, SubscriptionParameters),
     responses((status = OK, body = LogResponse, content_type = "text/event-stream"), ApiError))]
@@ -89,27 +111,26 @@ pub(super) async fn subscribe_log(
     Query(parameters): Query<SubscriptionParameters>,
     headers: HeaderMap,
 ) -> ApiResult<impl IntoResponse> {
+    let start = Start::from_parameters(parameters.from, parameters.after)?;
+    let start = Start::from_last_event_id(&headers)?.unwrap_or(start);
+    start.check_cursor(&client, path.process).await?;
     client.get_head(path.process).await?;
-    let first_slot = get_resumed_slot(&headers).or(parameters.from).unwrap_or(1).max(1);
+    let mut reader = client.open_log(path.process, start.slot.max(1)..=Slot::MAX);
+    start.cursor.inspect(|cursor| reader.seek_after(*cursor));
     let read_event = move |mut reader: LogReader| async move {
         let page = match reader.wait_for_page().await {
             Ok(page) => page?,
-            Err(error) => return Some((Err(axum::Error::new(error)), reader)),
+            Err(error) => return Some((Err(axum::Error::new(ApiError::from(error))), reader)),
         };
-        let event = Event::default().id(page.entries.last()?.slot.to_string());
+        let cursor = reader.cursor()?;
+        let event = Event::default().id(cursor.to_string());
         let event = run_serialization(estimate_page_size(&page), move || {
-            event.json_data(LogResponse::new(page, parameters.proof_only))
+            event.json_data(LogResponse::new(page, Some(cursor), parameters.proof_only))
         });
         Some((event.await.ok()?, reader))
     };
-    let events =
-        futures::stream::unfold(client.open_log(path.process, first_slot..=Slot::MAX), read_event);
+    let events = futures::stream::unfold(reader, read_event);
     Ok(Sse::new(events).keep_alive(KeepAlive::default()))
-}
-
-/// Returns the slot after the last event that a reconnecting subscriber has received.
-pub(super) fn get_resumed_slot(headers: &HeaderMap) -> Option<Slot> {
-    headers.get("last-event-id")?.to_str().ok()?.parse::<Slot>().ok()?.checked_add(1)
 }
 
 fn estimate_page_size(page: &LogEntries) -> usize {

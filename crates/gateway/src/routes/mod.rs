@@ -9,6 +9,7 @@ mod policy;
 mod processes;
 mod reports;
 mod results;
+mod start;
 
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;

@@ -1,16 +1,16 @@
 //! Pages of attested results, and subscriptions to them as server-sent events.
 
 use axum::extract::{Path, Query, State};
-use axum::http::HeaderMap;
+use axum::http::{HeaderMap, StatusCode};
 use axum::response::sse::{Event, KeepAlive, Sse};
 use axum::response::{IntoResponse, Response};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
-use veract_client::{Client, ResultFilter, ResultPage, ResultReader};
-use veract_protocol::Slot;
+use veract_client::{Client, Cursor, ResultFilter, ResultPage, ResultReader};
+use veract_protocol::{ProcessId, Slot};
 
-use super::log::get_resumed_slot;
 use super::processes::ProcessPath;
+use super::start::Start;
 use crate::encoding::Base64;
 use crate::error::{ApiError, ApiResult};
 use crate::limits::{run_serialization, serialize_response};
@@ -22,8 +22,11 @@ const RESULT_OVERHEAD_BYTES: usize = 1_024;
 #[derive(Clone, Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
 pub(super) struct ResultParameters {
-    /// The first slot; by default 1. In a subscription, a `Last-Event-ID` header overrides it.
+    /// The first slot; by default 1. In a subscription, a `Last-Event-ID` header overrides it and `after`.
     from: Option<u64>,
+    /// A `cursor`, instead of `from`. The request fails with 409 unless the log contains it.
+    #[param(value_type = Option<String>)]
+    after: Option<Cursor>,
     /// The last slot; by default there is none.
     to: Option<u64>,
     /// List only the results that have an event with this tag.
@@ -40,24 +43,35 @@ pub(super) struct ResultParameters {
 pub(super) struct ResultsResponse {
     /// The last slot that the gateway knows. It may be stale, and has no proof.
     last_slot: u64,
-    /// The `from` of the next page.
+    /// The `from` of the next page. Unlike `cursor`, it names no history.
     next_slot: u64,
+    /// The `after` of the next page. Null if this page is empty and had none.
+    #[schema(value_type = Option<String>)]
+    cursor: Option<Cursor>,
     /// Those of the page that match the filters. Empty with `proof_only`.
     results: Vec<SlotResultView>,
     /// `Vec<Attested<ExecutionResult>>`, for every slot of the page.
     results_proof: Base64,
+    /// The previous log hash, timestamp and `is_module_missing` of the first slot's entry, which
+    /// complete the preimage of its log hash. Null in an empty page.
+    link_proof: Option<Base64>,
 }
 
 impl ResultsResponse {
     fn new(page: &ResultPage, parameters: ResultParameters) -> Self {
-        let ResultParameters { from, tag, failed, proof_only, .. } = parameters;
+        let ResultParameters { from, after, tag, failed, proof_only, .. } = parameters;
         let filter = ResultFilter { tags: Vec::from_iter(tag), is_failure_only: failed };
         let results = page.results.iter().filter(|result| !proof_only && filter.is_match(result));
+        let cursor = page.results.last().map(|result| Cursor::from(&**result)).or(after);
         Self {
             last_slot: page.last_slot,
-            next_slot: page.results.last().map_or(from.unwrap_or(1), |result| result.slot + 1),
+            next_slot: cursor.map_or(from.unwrap_or(1), |cursor| cursor.slot + 1),
+            cursor,
             results: results.map(|result| (&**result).into()).collect(),
             results_proof: Base64::encode(&page.build_proofs()),
+            link_proof: (page.link).map(|link| {
+                Base64::encode(&(link.previous, link.timestamp, link.is_module_missing))
+            }),
         }
     }
 }
@@ -70,8 +84,8 @@ pub(super) async fn get_results(
     Path(path): Path<ProcessPath>,
     Query(parameters): Query<ResultParameters>,
 ) -> ApiResult<Response> {
-    let slots = parameters.from.unwrap_or(1)..=parameters.to.unwrap_or(Slot::MAX);
-    let mut reader = client.open_results(path.process, slots)?;
+    let start = Start::from_parameters(parameters.from, parameters.after)?;
+    let mut reader = open_reader(&client, path.process, start, parameters.to)?;
     let mut page = reader.read_page().await?.unwrap_or_default();
     page.last_slot = reader.head_slot();
     serialize_response(estimate_page_size(&page), move || ResultsResponse::new(&page, parameters))
@@ -80,36 +94,56 @@ pub(super) async fn get_results(
 
 /// Follow the results of a process
 ///
-/// Each event's data is a page of results, and its id is the page's last slot. The stream ends
-/// after `to`, or with an event named `error` if the committee stays unreachable.
+/// Each event's data is a page of results, and its id is the page's `cursor`. The stream ends
+/// after `to`, or with an event named `error` if the committee stays unreachable or the history changes.
 #[utoipa::path(get, path = "/v1/processes/{process}/results/events", tag = "processes",
     params(ProcessPath, ResultParameters),
-    responses((status = OK, body = ResultsResponse, content_type = "text/event-stream"), ApiError))]
+    responses((status = OK, body = ResultsResponse, content_type = "text/event-stream"),
+        (status = NO_CONTENT, description = "The subscriber has received slot `to`."), ApiError))]
 pub(super) async fn subscribe_results(
     State(client): State<Client>,
     Path(path): Path<ProcessPath>,
     Query(parameters): Query<ResultParameters>,
     headers: HeaderMap,
-) -> ApiResult<impl IntoResponse> {
+) -> ApiResult<Response> {
+    let start = Start::from_parameters(parameters.from, parameters.after)?;
+    let resumption = Start::from_last_event_id(&headers)?;
+    let start = resumption.unwrap_or(start);
+    start.check_cursor(&client, path.process).await?;
     client.get_head(path.process).await?;
-    let first_slot = get_resumed_slot(&headers).or(parameters.from).unwrap_or(1);
-    let reader =
-        client.open_results(path.process, first_slot..=parameters.to.unwrap_or(Slot::MAX))?;
+    // An `EventSource` reconnects whenever a stream ends, until it gets this status.
+    if resumption.is_some() && parameters.to.is_some_and(|to| start.slot > to) {
+        return Ok(StatusCode::NO_CONTENT.into_response());
+    }
+    let reader = open_reader(&client, path.process, start, parameters.to)?;
     let read_event = move |mut reader: ResultReader| {
         let parameters = parameters.clone();
         async move {
             let page = match reader.wait_for_page().await {
                 Ok(page) => page?,
-                Err(error) => return Some((Err(axum::Error::new(error)), reader)),
+                Err(error) => return Some((Err(axum::Error::new(ApiError::from(error))), reader)),
             };
-            let event = Event::default().id(page.results.last()?.slot.to_string());
+            let event = Event::default().id(reader.cursor()?.to_string());
             let event = run_serialization(estimate_page_size(&page), move || {
                 event.json_data(ResultsResponse::new(&page, parameters))
             });
             Some((event.await.ok()?, reader))
         }
     };
-    Ok(Sse::new(futures::stream::unfold(reader, read_event)).keep_alive(KeepAlive::default()))
+    Ok(Sse::new(futures::stream::unfold(reader, read_event))
+        .keep_alive(KeepAlive::default())
+        .into_response())
+}
+
+fn open_reader(
+    client: &Client,
+    process: ProcessId,
+    start: Start,
+    end_slot: Option<Slot>,
+) -> ApiResult<ResultReader> {
+    let mut reader = client.open_results(process, start.slot..=end_slot.unwrap_or(Slot::MAX))?;
+    start.cursor.inspect(|cursor| reader.seek_after(*cursor));
+    Ok(reader)
 }
 
 fn estimate_page_size(page: &ResultPage) -> usize {

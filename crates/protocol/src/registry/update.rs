@@ -52,7 +52,8 @@ impl Registry {
         ensure!(
             record.previous == self.last_record_hash,
             InvalidProof,
-            "registry record does not follow version {}",
+            "registry record does not follow version {}; if the network was restored from a backup, \
+             delete any cached network.registry and restart this program",
             self.version
         );
         let mut next = self.clone();

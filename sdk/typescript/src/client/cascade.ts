@@ -78,9 +78,17 @@ export function checkResults(
   json: unknown,
   sinceVersion: bigint,
 ): Map<Hex, AttestedResult> {
+  return checkBatches(context, decodeField(resultsCodec, json, "results_proof"), sinceVersion);
+}
+
+export function checkBatches(
+  context: CheckContext,
+  batches: Attested<ExecutionResult>[],
+  sinceVersion: bigint,
+): Map<Hex, AttestedResult> {
   const candidates = new Map<Hex, { result: ExecutionResult; signers: Set<number> }>();
   let previous: { batch: object; digest: Hex; signerSets: Set<number>[] } | undefined;
-  for (const attested of decodeField(resultsCodec, json, "results_proof")) {
+  for (const attested of batches) {
     if (previous?.batch === attested.batch) {
       context.requireNodeSignature("compute", attested, previous.digest);
     } else {

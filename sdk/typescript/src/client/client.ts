@@ -1,6 +1,6 @@
 /** The client. It returns only values that it has verified, unless a method says otherwise. */
 
-import { ensure, ensureEqual, UnavailableError } from "../errors.js";
+import { ensure, ensureEqual, StaleAnswerError, UnavailableError } from "../errors.js";
 import { assignmentCodec, checkAssignment } from "../protocol/assignment.js";
 import { encodePayload, type Hex, type Payload } from "../protocol/bytes.js";
 import { hashObject } from "../protocol/hash.js";
@@ -22,6 +22,7 @@ import {
 import { encodeMessage, fetchBatchAnswer } from "./batch.js";
 import { type AttestedResult, buildCascade, type Cascade, checkResults } from "./cascade.js";
 import { Connection, type ConnectOptions, type RefusalRule } from "./connection.js";
+import { checkCursor, type Cursor, HistoryChangedError, parseCursor } from "./cursor.js";
 import { decodeField, type GatewayRequest } from "./gateway.js";
 import { fetchHealth, type Health } from "./health.js";
 import {
@@ -68,8 +69,8 @@ function checkAssignedEntry(context: CheckContext, json: unknown, messageId: Hex
 
 export class Client {
   readonly #connection: Connection;
-  /** The highest verified slot of recently used processes, least recent first. */
-  readonly #highestSlots = new Map<Hex, bigint>();
+  /** The highest verified position of recently used processes, least recent first. */
+  readonly #cursors = new Map<Hex, Cursor>();
 
   private constructor(connection: Connection) {
     this.#connection = connection;
@@ -262,9 +263,20 @@ export class Client {
     );
   }
 
+  /** Throws a {@link HistoryChangedError} unless the log of `process` contains `cursor`. */
+  async checkCursor(process: Hex, cursor: Cursor | string): Promise<void> {
+    await checkCursor(this.#connection, process, parseCursor(cursor)).catch((error: unknown) => {
+      // Later reads are about the new history.
+      if (error instanceof HistoryChangedError) this.#cursors.delete(process);
+      throw error;
+    });
+  }
+
   /** Returns one page of the log. */
   readLog(process: Hex, range: LogRange = {}): Promise<LogEntries> {
-    return readLog(this.#connection, process, range, this.#highestSlots.get(process) ?? 0n);
+    return this.#readFromKnownSlot(process, (slot) =>
+      readLog(this.#connection, process, range, slot),
+    );
   }
 
   /** Yields each entry once, in order, as the log grows. It resumes at another gateway on failure. */
@@ -274,7 +286,9 @@ export class Client {
 
   /** Returns the attested results of a prefix of `range`, which is empty beyond the end of the log. */
   readResults(process: Hex, range: ResultRange = {}): Promise<AttestedResult[]> {
-    return readResults(this.#connection, process, range, this.#highestSlots.get(process) ?? 0n);
+    return this.#readFromKnownSlot(process, (slot) =>
+      readResults(this.#connection, process, range, slot),
+    );
   }
 
   /** Yields each slot's attested result once, in order, as the log grows. It survives failures like `subscribeLog`. */
@@ -434,19 +448,16 @@ export class Client {
     { path, query, body }: GatewayRequest,
     extractValue: (statement: Statement) => Value,
   ): Promise<Answer & Value> {
-    const minimumSlot = slot ?? this.#highestSlots.get(process) ?? 0n;
     const request = { path: `${getProcessPath(process)}/${path}`, query: { ...query, slot }, body };
     const payload = body instanceof Uint8Array ? body : undefined;
     const rule = defineReadRule(this.#connection, { process, slot: slot ?? 1n, payload });
-    const answer = await this.#connection.fetchVerified(
-      request,
-      rule,
-      (context, json, sinceVersion) => {
+    const fetchAnswer = (minimumSlot: bigint) =>
+      this.#connection.fetchVerified(request, rule, (context, json, sinceVersion) => {
         const answer = checkAnswer(context, format, json, sinceVersion);
         ensureEqual("process of the answer", answer.process, process);
         if (slot !== undefined) ensureEqual("slot of the answer", answer.slot, slot);
         if (answer.slot < minimumSlot)
-          throw new UnavailableError(
+          throw new StaleAnswerError(
             `the answer at slot ${answer.slot} precedes the known slot ${minimumSlot}`,
           );
         return {
@@ -456,18 +467,35 @@ export class Client {
           signers: answer.signers,
           ...extractValue(answer),
         };
-      },
+      });
+    return this.#recordSlot(
+      await this.#readFromKnownSlot(process, (knownSlot) => fetchAnswer(slot ?? knownSlot)),
     );
-    return this.#recordSlot(answer);
   }
 
-  #recordSlot<T extends { process: Hex; slot: bigint }>(position: T): T {
-    const { process, slot } = position;
-    const slots = this.#highestSlots;
-    const highestSlot = slots.get(process) ?? 0n;
-    slots.delete(process);
-    slots.set(process, slot > highestSlot ? slot : highestSlot);
-    if (slots.size > MAX_TRACKED_PROCESS_COUNT) slots.delete(slots.keys().next().value ?? process);
+  /** Runs `read` with the highest verified slot. If every answer precedes it, the cause is looked up. */
+  async #readFromKnownSlot<T>(process: Hex, read: (knownSlot: bigint) => Promise<T>): Promise<T> {
+    const cursor = this.#cursors.get(process);
+    try {
+      return await read(cursor?.slot ?? 0n);
+    } catch (error) {
+      if (cursor && error instanceof UnavailableError && error.cause instanceof StaleAnswerError) {
+        await this.checkCursor(process, cursor).catch((cause: unknown) => {
+          if (cause instanceof HistoryChangedError) throw cause;
+        });
+      }
+      throw error;
+    }
+  }
+
+  #recordSlot<T extends Cursor & { process: Hex }>(position: T): T {
+    const { process, slot, logHash } = position;
+    const cursors = this.#cursors;
+    const highest = cursors.get(process);
+    cursors.delete(process);
+    cursors.set(process, highest && highest.slot > slot ? highest : { slot, logHash });
+    if (cursors.size > MAX_TRACKED_PROCESS_COUNT)
+      cursors.delete(cursors.keys().next().value ?? process);
     return position;
   }
 }

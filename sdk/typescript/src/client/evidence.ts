@@ -16,8 +16,9 @@ export async function readEntries(
   to: bigint,
 ): Promise<HashedEntry[]> {
   const entries: HashedEntry[] = [];
-  for (let next = from; next <= to; next = from + BigInt(entries.length)) {
-    const page = await client.readLog(process, { from: next, to });
+  while (from + BigInt(entries.length) <= to) {
+    const start = entries.length > 0 ? { after: entries.at(-1) } : { from };
+    const page = await client.readLog(process, { ...start, to });
     entries.push(...page.entries);
     if (page.entries.length === 0 || from + BigInt(entries.length) > page.lastSlot) break;
   }

@@ -1,6 +1,6 @@
 /** Verified log pages and subscriptions. */
 
-import { ensureEqual, InvalidInputError, UnavailableError } from "../errors.js";
+import { ensureEqual, InvalidInputError, StaleAnswerError } from "../errors.js";
 import type { Hex } from "../protocol/bytes.js";
 import {
   checkLogPage,
@@ -11,6 +11,14 @@ import {
 import type { HashedEntry } from "../protocol/message.js";
 import type { CheckContext } from "../protocol/signatures.js";
 import type { Connection } from "./connection.js";
+import {
+  checkCursor,
+  type Cursor,
+  fetchCursor,
+  formatCursor,
+  resolveStart,
+  type Start,
+} from "./cursor.js";
 import { isGatewayFailure, raceWithTimeout } from "./gateway-pool.js";
 import { decodeField, Gateway } from "./gateway.js";
 import { getProcessPath } from "./paths.js";
@@ -20,9 +28,7 @@ import { defineReadRule } from "./refusals.js";
 const STREAM_IDLE_TIMEOUT_MS = 20_000;
 const RECONNECT_DELAY_MS = 100;
 
-export interface LogRange {
-  /** Default: 1. */
-  from?: bigint;
+export interface LogRange extends Start {
   /** Inclusive. Default: the end of the log. */
   to?: bigint;
   /** Also verify every scheduler, client and committee signature. */
@@ -38,9 +44,7 @@ export interface LogEntries {
   schedulers: number[];
 }
 
-export interface SubscribeOptions {
-  /** Default: 1. */
-  from?: bigint;
+export interface SubscribeOptions extends Start {
   /** Ends the subscription. */
   signal?: AbortSignal;
 }
@@ -53,14 +57,21 @@ export function checkRange(from: bigint, to: bigint | undefined): void {
   }
 }
 
+/** Checks that a page whose first entry follows the log hash `previous` continues `cursor`. */
+export function checkContinuation(previous: Hex | undefined, cursor: Cursor | undefined): void {
+  if (previous && cursor) ensureEqual("previous log hash", previous, cursor.logHash);
+}
+
 /** Reads one page. The log is known to reach `knownSlot`, so a gateway cannot claim an earlier end. */
 export async function readLog(
   connection: Connection,
   process: Hex,
-  { from = 1n, to, provenance }: LogRange,
+  { to, provenance, ...start }: LogRange,
   knownSlot: bigint,
 ): Promise<LogEntries> {
+  const { from, cursor } = resolveStart(start);
   checkRange(from, to);
+  if (cursor) await checkCursor(connection, process, cursor);
   const request = {
     path: `${getProcessPath(process)}/log`,
     query: { from, to, provenance, proof_only: true },
@@ -69,8 +80,9 @@ export async function readLog(
   return connection.fetchVerified(request, rule, (context, json) => {
     const page = decodeField(logPageCodec, json);
     const entries = checkLogPage(context, page, process, from);
+    checkContinuation(entries[0]?.previous, cursor);
     if (entries.length === 0 && from <= knownSlot && from <= (to ?? from)) {
-      throw new UnavailableError(`the gateway has no entry for the known slot ${from}`);
+      throw new StaleAnswerError(`the gateway has no entry for the known slot ${from}`);
     }
     if (provenance) checkProvenance(context, page, entries);
     const requested = entries.filter(({ slot }) => slot <= (to ?? slot));
@@ -79,42 +91,48 @@ export async function readLog(
   });
 }
 
-/** Checks a page of a stream, and returns one item for each slot from `nextSlot` on. */
+/** The next slot of a subscription, and the history before it once that is known. */
+type Position = ReturnType<typeof resolveStart>;
+
+/** Checks that a page of a stream continues `position`, and returns one item for each slot. */
 type PageCheck<T> = (
   context: CheckContext,
   json: unknown,
   sinceVersion: bigint,
-  nextSlot: bigint,
+  position: Position,
 ) => T[];
 
-/** Yields the pages that one gateway streams, until it fails or is idle for too long. */
-async function* streamPages<T>(
+/** Yields the pages that one gateway streams and advances `position`, until it fails or is idle. */
+async function* streamPages<T extends Cursor>(
   connection: Connection,
   url: string,
   path: string,
-  { from = 1n, signal }: SubscribeOptions,
+  position: Position,
+  signal: AbortSignal | undefined,
   check: PageCheck<T>,
 ): AsyncGenerator<T[]> {
   const controller = new AbortController();
   const closeStream = () => controller.abort();
   signal?.addEventListener("abort", closeStream);
   const gateway = new Gateway(url, controller.signal);
-  const events = gateway.streamEvents({ path, query: { from, proof_only: true } });
-  let nextSlot = from;
+  const start = position.cursor
+    ? { after: formatCursor(position.cursor) }
+    : { from: position.from };
+  const events = gateway.streamEvents({ path, query: { ...start, proof_only: true } });
   const readPage = async () => {
     const sinceVersion = await connection.refreshOldRegistry(gateway);
     const { done, value } = await events.next();
     if (done) return undefined;
     if (value === undefined) return [];
     return connection.verifyResponse(gateway, (context) =>
-      check(context, value, sinceVersion, nextSlot),
+      check(context, value, sinceVersion, position),
     );
   };
   try {
     while (!signal?.aborted) {
       const page = await raceWithTimeout([readPage()], STREAM_IDLE_TIMEOUT_MS);
       if (!page) return;
-      nextSlot += BigInt(page.length);
+      if (page.length > 0) Object.assign(position, resolveStart({ after: page.at(-1) }));
       yield page;
     }
   } catch (error) {
@@ -126,30 +144,28 @@ async function* streamPages<T>(
 }
 
 /** Yields the pages of a process's `resource` in order. It resumes at another gateway on failure. */
-export async function* subscribePages<T>(
+export async function* subscribePages<T extends Cursor>(
   connection: Connection,
   process: Hex,
-  { from = 1n, signal }: SubscribeOptions,
+  { signal, ...start }: SubscribeOptions,
   resource: "log" | "results",
   check: PageCheck<T>,
 ): AsyncGenerator<T[], void> {
-  const path = getProcessPath(process);
+  const [path, position] = [getProcessPath(process), resolveStart(start)];
   const rule = defineReadRule(connection, { process, slot: 1n });
   while (!signal?.aborted) {
+    // A stream of another history fails like any invalid one, and this check then names the cause.
+    if (position.cursor) await checkCursor(connection, process, position.cursor);
     const url = await connection.runOperation(rule, async (gateway) => {
       await gateway.fetchJson({ path });
+      // A subscription that starts at a slot adopts the history that it finds there.
+      if (position.from > 1n && !position.cursor) {
+        const cursor = await fetchCursor(connection, gateway, process, position.from - 1n);
+        position.cursor ??= cursor;
+      }
       return gateway.url;
     });
-    for await (const page of streamPages(
-      connection,
-      url,
-      `${path}/${resource}/events`,
-      { from, signal },
-      check,
-    )) {
-      from += BigInt(page.length);
-      yield page;
-    }
+    yield* streamPages(connection, url, `${path}/${resource}/events`, position, signal, check);
     connection.pool.demoteGateway(url);
     await raceWithTimeout([], RECONNECT_DELAY_MS);
   }
@@ -160,15 +176,11 @@ export async function* subscribeLog(
   process: Hex,
   options: SubscribeOptions,
 ): AsyncGenerator<HashedEntry, void> {
-  const pages = subscribePages(connection, process, options, "log", (context, json, _, nextSlot) =>
-    checkLogPage(context, decodeField(logPageCodec, json), process, nextSlot),
-  );
-  let previous: HashedEntry | undefined;
-  for await (const page of pages) {
-    for (const entry of page) {
-      if (previous) ensureEqual("previous log hash", entry.previous, previous.logHash);
-      previous = entry;
-      yield entry;
-    }
-  }
+  const checkPage: PageCheck<HashedEntry> = (context, json, _, { from, cursor }) => {
+    const entries = checkLogPage(context, decodeField(logPageCodec, json), process, from);
+    checkContinuation(entries[0]?.previous, cursor);
+    return entries;
+  };
+  for await (const page of subscribePages(connection, process, options, "log", checkPage))
+    yield* page;
 }

@@ -1,18 +1,28 @@
 /** The attested results of one process, in slot order. */
 
-import { ensure, UnavailableError } from "../errors.js";
+import { ensure, ensureEqual, StaleAnswerError } from "../errors.js";
 import type { Hex } from "../protocol/bytes.js";
+import { bool, defineStruct, u64 } from "../protocol/codec.js";
+import { hashCodec } from "../protocol/hash.js";
+import { hashLogLink } from "../protocol/message.js";
 import type { CheckContext } from "../protocol/signatures.js";
 import { hasFailure } from "../protocol/statements.js";
-import { type AttestedResult, checkResults } from "./cascade.js";
+import { type AttestedResult, checkBatches, resultsCodec } from "./cascade.js";
 import type { Connection } from "./connection.js";
-import { getField } from "./gateway.js";
-import { checkRange, type LogRange, type SubscribeOptions, subscribePages } from "./log.js";
+import { checkCursor, type Cursor, resolveStart } from "./cursor.js";
+import { decodeField } from "./gateway.js";
+import {
+  checkContinuation,
+  checkRange,
+  type LogRange,
+  type SubscribeOptions,
+  subscribePages,
+} from "./log.js";
 import { getProcessPath } from "./paths.js";
 import { defineReadRule } from "./refusals.js";
 
-/** An empty list in Base64. */
-const EMPTY_PROOF = "AAAAAA==";
+/** With the slot and message id of a result, the preimage of its log hash. */
+const linkCodec = defineStruct({ previous: hashCodec, timestamp: u64, isModuleMissing: bool });
 
 export type ResultRange = Omit<LogRange, "provenance">;
 
@@ -26,26 +36,36 @@ export interface ResultSubscription extends SubscribeOptions {
   failed?: boolean;
 }
 
-/** Returns the results of a response, which must be those of `process` from slot `from` on. */
+/** Returns the results of a response, which must continue those of `process` before slot `from`. */
 function checkPage(
   context: CheckContext,
   json: unknown,
   sinceVersion: bigint,
   process: Hex,
-  from: bigint,
+  { from, cursor }: { from: bigint; cursor?: Cursor },
 ): AttestedResult[] {
-  const results = [...checkResults(context, json, sinceVersion).values()];
-  ensure(
-    results.length > 0 || getField(json, "results_proof") === EMPTY_PROOF,
-    () => `the page has no attested result for slot ${from} of ${process}`,
-  );
+  const batches = decodeField(resultsCodec, json, "results_proof");
+  if (batches.length === 0) return [];
+  const results = [...checkBatches(context, batches, sinceVersion).values()];
   results.sort((first, second) => Number(first.slot - second.slot));
+  const [first] = results;
+  ensure(first, () => `the page has no attested result for slot ${from} of ${process}`);
+  // An honest signer's batch is about one history, so a page that one quorum signed whole is too.
+  const signerCount = new Set(batches.map(({ signer }) => signer)).size;
+  ensureEqual("batch count of the page", batches.length, signerCount);
   for (const [index, result] of results.entries()) {
+    ensureEqual("signers of a result", result.signers.join(), first.signers.join());
     const slot = from + BigInt(index);
     ensure(
       result.process === process && result.slot === slot,
       () => `the page has no attested result for slot ${slot} of ${process}`,
     );
+  }
+  if (cursor) {
+    const link = decodeField(linkCodec, json, "link_proof");
+    const logHash = hashLogLink({ entry: { ...link, slot: from }, messageId: first.messageId });
+    ensureEqual("log hash of the page's link", logHash, first.logHash);
+    checkContinuation(link.previous, cursor);
   }
   return results;
 }
@@ -54,19 +74,21 @@ function checkPage(
 export async function readResults(
   connection: Connection,
   process: Hex,
-  { from = 1n, to }: ResultRange,
+  { to, ...start }: ResultRange,
   knownSlot: bigint,
 ): Promise<AttestedResult[]> {
+  const { from, cursor } = resolveStart(start);
   checkRange(from, to);
+  if (cursor) await checkCursor(connection, process, cursor);
   const request = {
     path: `${getProcessPath(process)}/results`,
     query: { from, to, proof_only: true },
   };
   const rule = defineReadRule(connection, { process, slot: 1n });
   return connection.fetchVerified(request, rule, (context, json, sinceVersion) => {
-    const results = checkPage(context, json, sinceVersion, process.toLowerCase(), from);
+    const results = checkPage(context, json, sinceVersion, process, { from, cursor });
     if (results.length === 0 && from <= knownSlot)
-      throw new UnavailableError(`the gateway has no result for the known slot ${from}`);
+      throw new StaleAnswerError(`the gateway has no result for the known slot ${from}`);
     return results.filter(({ slot }) => slot <= (to ?? slot));
   });
 }
@@ -74,17 +96,19 @@ export async function readResults(
 export async function* subscribeResults(
   connection: Connection,
   process: Hex,
-  { from = 1n, to, tags = [], failed = false, signal }: ResultSubscription,
+  { to, tags = [], failed = false, ...options }: ResultSubscription,
 ): AsyncGenerator<AttestedResult, void> {
+  const { from, cursor } = resolveStart(options);
+  if (cursor && cursor.slot === to) return checkCursor(connection, process, cursor);
   checkRange(from, to);
   const pages = subscribePages(
     connection,
     process,
-    { from, signal },
+    options,
     "results",
-    (context, json, sinceVersion, nextSlot) => {
-      const results = checkPage(context, json, sinceVersion, process.toLowerCase(), nextSlot);
-      ensure(results.length > 0, () => `the page has no attested result for slot ${nextSlot}`);
+    (context, json, sinceVersion, position) => {
+      const results = checkPage(context, json, sinceVersion, process, position);
+      ensure(results.length > 0, () => `the page has no attested result for slot ${position.from}`);
       return results;
     },
   );

@@ -78,7 +78,7 @@ export const hashLogStart = defineHash(
   HashTag.logStart,
   defineStruct({ networkId: hashCodec, process: processIdCodec }),
 );
-const hashLogLink = defineHash(
+export const hashLogLink = defineHash(
   HashTag.logLink,
   defineStruct({ entry: defineStruct(linkFields), messageId: hashCodec }),
 );

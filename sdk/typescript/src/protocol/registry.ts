@@ -213,7 +213,11 @@ export class Registry {
   applyRecord(context: CheckContext, record: Decoded<typeof registryRecordCodec>): void {
     const { change } = record;
     const state = this.#state;
-    ensureEqual("previous registry record", record.previous, state.lastRecordHash);
+    ensure(
+      record.previous === state.lastRecordHash,
+      () =>
+        `registry record does not follow version ${state.version}; if the network was restored from a backup, create a new client`,
+    );
     state.lastRecordHash = hashRegistryRecord(record);
     state.version++;
     switch (change.kind) {

@@ -86,6 +86,30 @@ export class TestCluster {
     return runVeract(...commandArguments, "--network", this.networkFile);
   }
 
+  async #runCheckedCommand(...commandArguments: string[]): Promise<void> {
+    const { exitCode, stderr } = await this.runCommand(...commandArguments);
+    assert.equal(exitCode, 0, stderr);
+  }
+
+  /** Backs up one storage node, and returns the function that restores the whole network from it. */
+  async backUp(): Promise<() => Promise<void>> {
+    const backup = join(this.directory, "backup");
+    // A node that lags would lack the last slots, so the backup follows a restart.
+    for (const command of ["down", "up"]) await runClusterCommand(this.directory, command);
+    const source = this.getNode("storage-0").config;
+    await this.#runCheckedCommand("backup", "--config", source, "--out", backup);
+    return async () => {
+      await runClusterCommand(this.directory, "down");
+      for (const name of ["data", "network.registry"])
+        await rm(join(this.directory, name), { recursive: true, force: true });
+      for (const { config } of this.nodes.filter(({ name }) => name.startsWith("storage"))) {
+        await this.#runCheckedCommand("restore", backup, "--config", config);
+        await this.#runCheckedCommand("network", "accept-data-loss", "--config", config, "--yes");
+      }
+      await runClusterCommand(this.directory, "up");
+    };
+  }
+
   async stop(): Promise<void> {
     await runClusterCommand(this.directory, "down");
     await rm(this.directory, { recursive: true });

@@ -1,0 +1,117 @@
+//! A reader's position in a log, and the checks that keep it on one history.
+
+use std::time::Instant;
+
+use veract_protocol::wire::Request;
+use veract_protocol::{Error, Hash, HashedEntry, ProcessId, Registry, Slot};
+use veract_verifier::{Cursor, HistoryChange, LogDivergence};
+
+use super::{Requester, expect_response};
+use crate::timing::Backoff;
+use crate::{ClientError, Result};
+
+impl Requester {
+    /// Fails with [`ClientError::HistoryChanged`] unless the log of `process` contains `cursor`.
+    pub async fn check_cursor(&self, process: ProcessId, cursor: Cursor) -> Result<()> {
+        let divergence = match self.pin_slot(process, Some(cursor.slot)).await {
+            Err(ClientError::Rejected(error)) => {
+                LogDivergence::from_refusal(&error).ok_or(ClientError::Rejected(error))?
+            }
+            slot => match self.read_entry(process, slot?).await?.log_hash() {
+                log_hash if log_hash == cursor.log_hash => return Ok(()),
+                log_hash => LogDivergence::LogHash(log_hash),
+            },
+        };
+        Err(ClientError::HistoryChanged(Box::new(HistoryChange { process, cursor, divergence })))
+    }
+
+    /// Returns the entry at `slot`, which a storage node has reported as certified.
+    pub(super) async fn read_entry(&self, process: ProcessId, slot: Slot) -> Result<HashedEntry> {
+        let verify = |registry: &Registry, response| {
+            let page = *expect_response!(response, Log)?;
+            let entry = page.verify(registry, process, slot, false)?.into_iter().next();
+            entry.ok_or_else(|| Error::Unavailable(format!("replica lacks slot {slot}")))
+        };
+        let request =
+            Request::ReadLog { process, first_slot: slot, last_slot: slot, with_provenance: false };
+        self.request_leader_first(self.get_process_lane(process)?, request, verify).await
+    }
+}
+
+pub(super) struct LogPosition {
+    pub requester: Requester,
+    pub process: ProcessId,
+    pub next_slot: Slot,
+    /// The log hash at `next_slot - 1`. A reader that starts at a slot does not know it at first.
+    log_hash: Option<Hash>,
+}
+
+impl LogPosition {
+    pub fn new(requester: Requester, process: ProcessId, next_slot: Slot) -> Self {
+        Self { requester, process, next_slot, log_hash: None }
+    }
+
+    pub fn cursor(&self) -> Option<Cursor> {
+        self.log_hash.map(|log_hash| Cursor { slot: self.next_slot - 1, log_hash })
+    }
+
+    pub fn seek_after(&mut self, cursor: Cursor) {
+        (self.next_slot, self.log_hash) = (cursor.slot.saturating_add(1), Some(cursor.log_hash));
+    }
+
+    /// Checks that the certified `entry` at `next_slot` continues the consumed history.
+    pub fn check_entry(&self, entry: &HashedEntry) -> Result<()> {
+        let Some(cursor) = self.cursor().filter(|cursor| cursor.log_hash != entry.previous) else {
+            return Ok(());
+        };
+        let (process, divergence) = (self.process, LogDivergence::LogHash(entry.previous));
+        Err(ClientError::HistoryChanged(Box::new(HistoryChange { process, cursor, divergence })))
+    }
+
+    /// Returns the last slot of the log. If that precedes `next_slot`, no entry can show that the
+    /// history has changed, so the head is compared with the cursor.
+    pub async fn read_last_slot(&self) -> Result<Slot> {
+        let head = self.requester.get_heads(&[self.process]).await?[0];
+        let is_doubtful =
+            |cursor: &Cursor| head.slot <= cursor.slot && head.log_hash != cursor.log_hash;
+        // A head has no proof, and may be stale. Only a proven change ends the reader.
+        if let Some(cursor) = self.cursor().filter(is_doubtful)
+            && let Err(error @ ClientError::HistoryChanged(_)) =
+                Box::pin(self.requester.check_cursor(self.process, cursor)).await
+        {
+            return Err(error);
+        }
+        Ok(head.slot)
+    }
+
+    /// Returns once a storage node reports `next_slot`, and fails if the history changes meanwhile.
+    pub async fn wait_for_slot(&mut self) -> Result<()> {
+        let (process, slot) = (self.process, self.next_slot);
+        let (lane, started_at) = (self.requester.get_process_lane(process)?, Instant::now());
+        let requester = self.requester.with_lookup_timeout(1);
+        loop {
+            if let Some(leader) = self.requester.discover_leader(lane).await {
+                match requester
+                    .request_node(leader, lane, Request::WaitForSlot { process, slot })
+                    .await
+                {
+                    Ok(_) => return Ok(()),
+                    Err(Error::NotFound(_)) => {}
+                    Err(_) => {
+                        tokio::time::sleep(Backoff::Recovery.get_delay(started_at.elapsed())).await
+                    }
+                }
+            }
+            // This replaces a failed leader, and fails if no replica answers.
+            let last_slot = self.read_last_slot().await?;
+            if last_slot >= slot {
+                return Ok(());
+            }
+            // A reader that starts at the end of the log adopts the history that it finds there.
+            if self.log_hash.is_none() && last_slot > 0 && last_slot + 1 == slot {
+                let entry = Box::pin(self.requester.read_entry(process, last_slot)).await?;
+                self.log_hash = Some(entry.log_hash());
+            }
+        }
+    }
+}

@@ -1,0 +1,122 @@
+/** Streams and cursors across a restore of the whole network. */
+
+import assert from "node:assert/strict";
+import { after, test } from "node:test";
+import {
+  Client,
+  decodeBase64,
+  formatCursor,
+  HistoryChangedError,
+  InvalidInputError,
+  SecretKey,
+  VerificationError,
+} from "@veract/sdk";
+import { resultsCodec } from "../../src/client/cascade.js";
+import { encodeBase64 } from "../../src/protocol/bytes.js";
+import { decode, encode } from "../../src/protocol/codec.js";
+import { TestCluster } from "../support/cluster.js";
+import { readModule } from "../support/fixtures.js";
+import { forwardRequest, startMockGateway } from "../support/mock-gateway.js";
+
+const cluster = await TestCluster.start();
+after(() => cluster.stop());
+const { genesis } = cluster;
+const gatewayUrl = cluster.getNode("storage-0").http_url;
+const [key, module] = [SecretKey.generate(), await readModule("counter")];
+const oldClient = await Client.connect({ genesis, timeoutMs: 90_000 });
+const spawnCounter = async () => (await oldClient.spawnProcess(key, module)).process;
+
+async function sendMessages(client: Client, process: string, count: number): Promise<void> {
+  for (let index = 0; index < count; index++) await client.settleMessage(key, process, "");
+}
+
+async function fetchResultProof(process: string, slot: number): Promise<string> {
+  const query = `from=${slot}&to=${slot}`;
+  const response = await fetch(`${gatewayUrl}/v1/processes/${process}/results?${query}`);
+  return ((await response.json()) as { results_proof: string }).results_proof;
+}
+
+/** Returns the last position of `process`, and the next outcome of two subscriptions at it. */
+async function followProcess(process: string) {
+  const streams = [oldClient.subscribeResults(process), oldClient.subscribeLog(process)];
+  const outcomes = [];
+  for (const stream of streams) {
+    for (const slot of [1n, 2n, 3n]) assert.equal((await stream.next()).value?.slot, slot);
+    outcomes.push(stream.next().catch((error: unknown) => error));
+  }
+  return { process, outcomes, cursor: formatCursor(await oldClient.readState(process)) };
+}
+
+const [longer, equal, shorter] = [await spawnCounter(), await spawnCounter(), await spawnCounter()];
+const keptCursor = await oldClient.readState(longer);
+const restoreNetwork = await cluster.backUp();
+const followers: Awaited<ReturnType<typeof followProcess>>[] = [];
+for (const process of [longer, equal, shorter, await spawnCounter()]) {
+  await sendMessages(oldClient, process, 2);
+  followers.push(await followProcess(process));
+}
+const lostProof = await fetchResultProof(longer, 3);
+const staleClient = await Client.connect({ genesis, timeoutMs: 5000 });
+await staleClient.readState(shorter);
+await restoreNetwork();
+const client = await cluster.connectClient();
+await sendMessages(client, longer, 3);
+await sendMessages(client, equal, 2);
+
+const isHistoryChange = (error: unknown) =>
+  error instanceof HistoryChangedError && error.message.includes("restored from a backup");
+
+test("every running subscription ends with the cause", async () => {
+  for (const outcome of await Promise.all(followers.flatMap(({ outcomes }) => outcomes)))
+    assert(isHistoryChange(outcome), String(outcome));
+});
+
+test("every read after a lost cursor is refused", async () => {
+  for (const { process, cursor: after } of followers) {
+    await assert.rejects(client.readLog(process, { after }), isHistoryChange);
+    await assert.rejects(client.readResults(process, { after }), isHistoryChange);
+    await assert.rejects(client.subscribeLog(process, { after }).next(), isHistoryChange);
+    await assert.rejects(client.subscribeResults(process, { after }).next(), isHistoryChange);
+  }
+});
+
+test("a cursor that the backup holds resumes, and so does a slot", async () => {
+  for (const start of [{ after: keptCursor }, { after: formatCursor(keptCursor) }, { from: 2n }]) {
+    const slots = [];
+    for await (const { slot } of client.subscribeResults(longer, { ...start, to: 4n }))
+      slots.push(slot);
+    assert.deepEqual(slots, [2n, 3n, 4n]);
+    assert.equal((await client.readLog(longer, start)).entries[0]?.slot, 2n);
+    assert.equal((await client.readResults(longer, start))[0]?.slot, 2n);
+  }
+  await assert.rejects(client.readLog(longer, { after: "2" }), InvalidInputError);
+  await assert.rejects(client.readLog(longer, { after: keptCursor, from: 2n }), InvalidInputError);
+});
+
+test("a client that has seen lost slots names the cause once, and then reads on", async () => {
+  await assert.rejects(staleClient.readState(shorter), isHistoryChange);
+  assert.equal((await staleClient.readState(shorter)).slot, 1n);
+});
+
+test("a gateway cannot splice two histories, between pages or within one", async (context) => {
+  const [second] = await client.readResults(longer, { from: 2n, to: 2n });
+  const joinProofs = (...proofs: string[]) =>
+    encodeBase64(
+      encode(
+        resultsCodec,
+        proofs.flatMap((proof) => decode(resultsCodec, decodeBase64(proof))),
+      ),
+    );
+  for (const [after, proof] of [
+    [second, lostProof],
+    [keptCursor, joinProofs(await fetchResultProof(longer, 2), lostProof)],
+  ] as const) {
+    const url = await startMockGateway(context, async (request) => {
+      const response = await forwardRequest(request, gatewayUrl);
+      if (request.url?.includes("/results")) response.json.results_proof = proof;
+      return response;
+    });
+    const deceived = await cluster.connectClient([url]);
+    await assert.rejects(deceived.readResults(longer, { after }), VerificationError);
+  }
+});
