@@ -22,6 +22,8 @@ trap 'rm -rf "$build_directory"' EXIT
 mkdir "$build_directory/sdk"
 tar -C "$repository/examples" --exclude=target --exclude=node_modules -cf - . | tar -C "$build_directory" -xf -
 cp -R "$repository/sdk/rust-guest" "$build_directory/sdk/"
+# As a member, the SDK would add its tests' dependencies to the lock file.
+sed '/^\[dev-dependencies\]/,$d' "$repository/sdk/rust-guest/Cargo.toml" > "$build_directory/sdk/rust-guest/Cargo.toml"
 sed 's|"\.\./sdk/|"sdk/|' "$repository/examples/Cargo.toml" > "$build_directory/Cargo.toml"
 cd "$build_directory"
 

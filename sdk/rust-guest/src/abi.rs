@@ -56,8 +56,10 @@ unsafe extern "C" {
     pub fn emit_event(tag: *const u8, tag_length: usize, pointer: *const u8, length: usize);
     pub fn start_timer(wake_time_us: u64, pointer: *const u8, length: usize, id: *mut [u8; 16]);
     pub fn cancel_timer(id: *const [u8; 16], was_pending: *mut u8);
+    #[cfg(not(test))]
     pub fn write_state(pointer: *const u8, length: usize);
     pub fn read_state_size(size: *mut u32);
+    #[cfg(not(test))]
     pub fn read_state(offset: usize, pointer: *mut u8, length: usize);
     pub safe fn set_timer(wake_time_us: u64);
     pub fn write_output(pointer: *const u8, length: usize);

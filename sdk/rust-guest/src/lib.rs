@@ -42,6 +42,8 @@ pub mod interface;
 mod replies;
 #[doc(hidden)]
 pub mod runtime;
+#[cfg(any(feature = "serde", test))]
+mod state;
 mod timers;
 mod upgrade;
 

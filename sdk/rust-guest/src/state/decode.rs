@@ -1,0 +1,485 @@
+//! Deserializes a state, and fails where the new type cannot hold a value of the old one.
+
+use std::any::TypeId;
+use std::marker::PhantomData;
+use std::mem::{ManuallyDrop, transmute_copy};
+
+use serde::de::value::StrDeserializer;
+use serde::de::{self, DeserializeOwned, DeserializeSeed, IntoDeserializer, Visitor};
+
+use super::*;
+use crate::StateReader;
+
+type Names = &'static [&'static str];
+
+pub(crate) fn decode_value<T: DeserializeOwned>(reader: &mut StateReader) -> Result<T> {
+    Decoder { reader }.read_value(PhantomData)
+}
+
+/// The start of a value, without the contents of a string or collection.
+#[derive(Clone, Copy)]
+enum Header {
+    Nil,
+    Some,
+    Bool(bool),
+    Unsigned(u64),
+    Signed(i64),
+    F32(f32),
+    F64(f64),
+    /// The type of an extension of 16 bytes.
+    Extension(u8),
+    String(usize),
+    Binary(usize),
+    /// `bin 32`.
+    ByteVector(usize),
+    Array(usize),
+    Map(usize),
+}
+
+struct Decoder<'a> {
+    reader: &'a mut StateReader,
+}
+
+#[cold]
+fn build_truncation_error() -> StateError {
+    StateError::new("the exported state is shorter than expected")
+}
+
+impl Decoder<'_> {
+    #[inline(always)]
+    fn read_value<'de, S: DeserializeSeed<'de>>(&mut self, seed: S) -> Result<S::Value> {
+        if typeid::of::<S>() != TypeId::of::<PhantomData<Vec<u8>>>() {
+            return seed.deserialize(self);
+        }
+        let bytes = ManuallyDrop::new(self.read_byte_vector()?);
+        // SAFETY: the `Value` of `PhantomData<Vec<u8>>` is `Vec<u8>`, and `bytes` is not dropped.
+        Ok(unsafe { transmute_copy::<Vec<u8>, S::Value>(&bytes) })
+    }
+
+    /// Allocates the exact length. Serde would double a large vector's capacity as it grows.
+    fn read_byte_vector(&mut self) -> Result<Vec<u8>> {
+        match self.read_header()? {
+            Header::String(length) | Header::Binary(length) | Header::ByteVector(length) => {
+                self.read_bytes(length)
+            }
+            Header::Array(length) => {
+                let mut bytes = Vec::with_capacity(length.min(self.reader.remaining_bytes()));
+                for _ in 0..length {
+                    bytes.push(de::Deserialize::deserialize(&mut *self)?);
+                }
+                Ok(bytes)
+            }
+            _ => Err(StateError::new("invalid type: expected a sequence of bytes")),
+        }
+    }
+
+    #[inline(always)]
+    fn read_array<const LENGTH: usize>(&mut self) -> Result<[u8; LENGTH]> {
+        self.reader.take_array().ok_or_else(build_truncation_error)
+    }
+
+    fn read_bytes(&mut self, length: usize) -> Result<Vec<u8>> {
+        self.reader.take_vector(length).ok_or_else(build_truncation_error)
+    }
+
+    #[inline(always)]
+    fn peek_marker(&mut self) -> Result<u8> {
+        self.reader.peek_bytes(1).map(|bytes| bytes[0]).ok_or_else(build_truncation_error)
+    }
+
+    fn read_header(&mut self) -> Result<Header> {
+        macro_rules! read_number {
+            ($number:ty) => {
+                <$number>::from_be_bytes(self.read_array()?) as _
+            };
+        }
+        let [marker] = self.read_array()?;
+        Ok(match marker {
+            0..FIXED_MAP => Header::Unsigned(marker.into()),
+            FIXED_MAP..FIXED_ARRAY => Header::Map((marker - FIXED_MAP).into()),
+            FIXED_ARRAY..FIXED_STRING => Header::Array((marker - FIXED_ARRAY).into()),
+            FIXED_STRING..NIL => Header::String((marker - FIXED_STRING).into()),
+            NIL => Header::Nil,
+            SOME => Header::Some,
+            FALSE | TRUE => Header::Bool(marker == TRUE),
+            BINARY_8 => Header::Binary(read_number!(u8)),
+            BINARY_16 => Header::Binary(read_number!(u16)),
+            BINARY_32 => Header::ByteVector(read_number!(u32)),
+            FLOAT_32 => Header::F32(read_number!(f32)),
+            FLOAT_64 => Header::F64(read_number!(f64)),
+            UNSIGNED_8 => Header::Unsigned(read_number!(u8)),
+            UNSIGNED_16 => Header::Unsigned(read_number!(u16)),
+            UNSIGNED_32 => Header::Unsigned(read_number!(u32)),
+            UNSIGNED_64 => Header::Unsigned(read_number!(u64)),
+            SIGNED_8 => Header::Signed(read_number!(i8)),
+            SIGNED_16 => Header::Signed(read_number!(i16)),
+            SIGNED_32 => Header::Signed(read_number!(i32)),
+            SIGNED_64 => Header::Signed(read_number!(i64)),
+            EXTENSION_16_BYTES => Header::Extension(read_number!(u8)),
+            STRING_8 => Header::String(read_number!(u8)),
+            STRING_16 => Header::String(read_number!(u16)),
+            STRING_32 => Header::String(read_number!(u32)),
+            ARRAY_16 => Header::Array(read_number!(u16)),
+            ARRAY_32 => Header::Array(read_number!(u32)),
+            MAP_16 => Header::Map(read_number!(u16)),
+            MAP_32 => Header::Map(read_number!(u32)),
+            0xe0.. => Header::Signed((marker as i8).into()),
+            _ => return Err(StateError::new(format_args!("marker {marker:#04x} is unknown"))),
+        })
+    }
+
+    #[inline]
+    fn visit_value<'de, V: Visitor<'de>>(
+        &mut self,
+        header: Header,
+        visitor: V,
+    ) -> Result<V::Value> {
+        match header {
+            Header::Nil => visitor.visit_unit(),
+            Header::Some => visitor.visit_some(self),
+            Header::Bool(value) => visitor.visit_bool(value),
+            Header::Unsigned(value) => visitor.visit_u64(value),
+            Header::Signed(value) => visitor.visit_i64(value),
+            Header::F32(value) => visitor.visit_f32(value),
+            Header::F64(value) => visitor.visit_f64(value),
+            Header::Extension(I128_EXTENSION) => {
+                visitor.visit_i128(i128::from_be_bytes(self.read_array()?))
+            }
+            Header::Extension(U128_EXTENSION) => {
+                visitor.visit_u128(u128::from_be_bytes(self.read_array()?))
+            }
+            Header::Extension(kind) => {
+                Err(StateError::new(format_args!("extension type {kind} is unknown")))
+            }
+            Header::String(length) => visitor.visit_string(
+                String::from_utf8(self.read_bytes(length)?).map_err(StateError::new)?,
+            ),
+            Header::Binary(length) => visitor.visit_byte_buf(self.read_bytes(length)?),
+            Header::ByteVector(length) => self.visit_items::<true, _>(length, visitor),
+            Header::Array(length) => self.visit_items::<false, _>(length, visitor),
+            Header::Map(length) => {
+                let mut items = Items::<false> { decoder: self, remaining_count: length };
+                let value = visitor.visit_map(&mut items)?;
+                check_remainder(items.remaining_count, length).map(|()| value)
+            }
+        }
+    }
+
+    #[inline]
+    fn visit_items<'de, const IS_BINARY: bool, V: Visitor<'de>>(
+        &mut self,
+        length: usize,
+        visitor: V,
+    ) -> Result<V::Value> {
+        let mut items = Items::<IS_BINARY> { decoder: self, remaining_count: length };
+        let value = visitor.visit_seq(&mut items)?;
+        check_remainder(items.remaining_count, length).map(|()| value)
+    }
+
+    /// Reads the name of a field or variant, and returns its index in `names`. The search starts at
+    /// `first_index`, since fields usually keep their order.
+    fn read_name(&mut self, kind: &str, names: Names, first_index: usize) -> Result<usize> {
+        let Header::String(length) = self.read_header()? else {
+            return Err(StateError::new(format_args!(
+                "invalid type: expected the name of a {kind}"
+            )));
+        };
+        let name = self.reader.peek_bytes(length).ok_or_else(build_truncation_error)?;
+        let mut indexes = (first_index..names.len()).chain(0..first_index.min(names.len()));
+        let Some(index) = indexes.find(|index| names[*index].as_bytes() == name) else {
+            return Err(StateError::new(format_args!(
+                "unknown {kind} `{}`, whose value would be lost; the new type has {names:?}",
+                String::from_utf8_lossy(name)
+            )));
+        };
+        self.reader.skip_peeked(length);
+        Ok(index)
+    }
+
+    /// Returns the number that follows as an `f64`, if that and `is_exact` keep its value.
+    fn read_float(&mut self, type_name: &str, is_exact: fn(f64) -> bool) -> Result<f64> {
+        let convert = |integer: i128| (integer as f64, integer as f64 as i128 == integer);
+        let (value, is_converted_exactly) = match self.read_header()? {
+            Header::F32(value) => (value.into(), true),
+            Header::F64(value) => (value, true),
+            Header::Unsigned(value) => convert(value.into()),
+            Header::Signed(value) => convert(value.into()),
+            _ => return Err(StateError::new(format_args!("invalid type: expected {type_name}"))),
+        };
+        if is_converted_exactly && is_exact(value) {
+            return Ok(value);
+        }
+        Err(StateError::new(format_args!("{type_name} cannot hold a number near {value} exactly")))
+    }
+}
+
+#[inline]
+fn check_remainder(remaining_count: usize, length: usize) -> Result {
+    if remaining_count == 0 {
+        return Ok(());
+    }
+    Err(StateError::new(format_args!("the new type drops {remaining_count} of {length} items")))
+}
+
+macro_rules! decode_integers {
+    ($($method:ident),*) => {$(
+        #[inline]
+        fn $method<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value> {
+            match self.read_header()? {
+                Header::Unsigned(value) => visitor.visit_u64(value),
+                Header::Binary(16) => {
+                    let value = u128::from_be_bytes(self.read_array()?);
+                    match u64::try_from(value) {
+                        Ok(value) => visitor.visit_u64(value),
+                        Err(_) => visitor.visit_u128(value),
+                    }
+                }
+                header => self.visit_value(header, visitor),
+            }
+        }
+    )*};
+}
+
+impl<'de> de::Deserializer<'de> for &mut Decoder<'_> {
+    type Error = StateError;
+
+    serde::forward_to_deserialize_any!(bool char str string unit map identifier ignored_any);
+    decode_integers!(deserialize_u16, deserialize_u32, deserialize_u64, deserialize_u128);
+    decode_integers!(deserialize_i8, deserialize_i16, deserialize_i32, deserialize_i64);
+
+    fn is_human_readable(&self) -> bool {
+        false
+    }
+
+    fn deserialize_any<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value> {
+        let header = self.read_header()?;
+        self.visit_value(header, visitor)
+    }
+
+    /// Ids and keys are arrays of bytes, so this is most of many states.
+    #[inline(always)]
+    fn deserialize_u8<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value> {
+        match self.reader.peek_bytes(2) {
+            Some(&[value @ 0..FIXED_MAP, _]) => {
+                self.reader.skip_peeked(1);
+                visitor.visit_u8(value)
+            }
+            Some(&[UNSIGNED_8, value]) => {
+                self.reader.skip_peeked(2);
+                visitor.visit_u8(value)
+            }
+            _ => self.deserialize_any(visitor),
+        }
+    }
+
+    fn deserialize_i128<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value> {
+        match self.read_header()? {
+            Header::Binary(16) => visitor.visit_i128(i128::from_be_bytes(self.read_array()?)),
+            header => self.visit_value(header, visitor),
+        }
+    }
+
+    fn deserialize_f32<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value> {
+        // A conversion to `f64` and back would change the bits of a NaN.
+        if self.peek_marker()? == FLOAT_32 {
+            return self.deserialize_any(visitor);
+        }
+        let is_exact = |value: f64| value.is_nan() || f64::from(value as f32) == value;
+        visitor.visit_f32(self.read_float("f32", is_exact)? as f32)
+    }
+
+    fn deserialize_f64<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value> {
+        visitor.visit_f64(self.read_float("f64", |_| true)?)
+    }
+
+    fn deserialize_bytes<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value> {
+        visitor.visit_byte_buf(self.read_byte_vector()?)
+    }
+
+    fn deserialize_byte_buf<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value> {
+        self.deserialize_bytes(visitor)
+    }
+
+    fn deserialize_option<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value> {
+        let marker = self.peek_marker()?;
+        self.reader.skip_peeked(matches!(marker, NIL | SOME).into());
+        if marker == NIL { visitor.visit_none() } else { visitor.visit_some(self) }
+    }
+
+    fn deserialize_unit_struct<V: Visitor<'de>>(self, _: &str, visitor: V) -> Result<V::Value> {
+        match self.read_header()? {
+            Header::Array(0) => visitor.visit_unit(),
+            header => self.visit_value(header, visitor),
+        }
+    }
+
+    fn deserialize_newtype_struct<V: Visitor<'de>>(self, _: &str, visitor: V) -> Result<V::Value> {
+        visitor.visit_newtype_struct(self)
+    }
+
+    #[inline]
+    fn deserialize_seq<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value> {
+        match self.read_header()? {
+            Header::Array(length) => self.visit_items::<false, _>(length, visitor),
+            Header::Binary(length) | Header::ByteVector(length) => {
+                self.visit_items::<true, _>(length, visitor)
+            }
+            header => self.visit_value(header, visitor),
+        }
+    }
+
+    #[inline]
+    fn deserialize_tuple<V: Visitor<'de>>(self, _length: usize, visitor: V) -> Result<V::Value> {
+        self.deserialize_seq(visitor)
+    }
+
+    fn deserialize_tuple_struct<V: Visitor<'de>>(
+        self,
+        _name: &str,
+        _length: usize,
+        visitor: V,
+    ) -> Result<V::Value> {
+        self.deserialize_seq(visitor)
+    }
+
+    fn deserialize_struct<V: Visitor<'de>>(
+        self,
+        _name: &str,
+        names: Names,
+        visitor: V,
+    ) -> Result<V::Value> {
+        let length = match self.read_header()? {
+            Header::Map(length) => length,
+            header => return self.visit_value(header, visitor),
+        };
+        let mut fields = Fields { decoder: self, names, next_index: 0, remaining_count: length };
+        let value = visitor.visit_map(&mut fields)?;
+        check_remainder(fields.remaining_count, length).map(|()| value)
+    }
+
+    fn deserialize_enum<V: Visitor<'de>>(
+        self,
+        _name: &str,
+        names: Names,
+        visitor: V,
+    ) -> Result<V::Value> {
+        let has_content = self.peek_marker()? == FIXED_MAP | 1;
+        self.reader.skip_peeked(has_content.into());
+        let name = names[self.read_name("variant", names, 0)?];
+        let result = match has_content {
+            true => visitor.visit_enum(Variant { decoder: self, name }),
+            false => visitor.visit_enum(StrDeserializer::new(name)),
+        };
+        result.map_err(|error| error.add_parent(name))
+    }
+}
+
+/// The items of an array, a map or, if `IS_BINARY`, a byte string.
+struct Items<'b, 'a, const IS_BINARY: bool> {
+    decoder: &'b mut Decoder<'a>,
+    remaining_count: usize,
+}
+
+impl<'de, const IS_BINARY: bool> de::SeqAccess<'de> for Items<'_, '_, IS_BINARY> {
+    type Error = StateError;
+
+    #[inline(always)]
+    fn next_element_seed<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Result<Option<S::Value>> {
+        if self.remaining_count == 0 {
+            return Ok(None);
+        }
+        self.remaining_count -= 1;
+        if IS_BINARY {
+            let [byte] = self.decoder.read_array()?;
+            return seed.deserialize(byte.into_deserializer()).map(Some);
+        }
+        self.decoder.read_value(seed).map(Some)
+    }
+
+    fn size_hint(&self) -> Option<usize> {
+        Some(self.remaining_count)
+    }
+}
+
+impl<'de> de::MapAccess<'de> for Items<'_, '_, false> {
+    type Error = StateError;
+
+    #[inline]
+    fn next_key_seed<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Result<Option<S::Value>> {
+        de::SeqAccess::next_element_seed(self, seed)
+    }
+
+    #[inline]
+    fn next_value_seed<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Result<S::Value> {
+        self.decoder.read_value(seed)
+    }
+
+    fn size_hint(&self) -> Option<usize> {
+        Some(self.remaining_count)
+    }
+}
+
+/// The fields of a struct. One that `names` lacks is an error.
+struct Fields<'b, 'a> {
+    decoder: &'b mut Decoder<'a>,
+    names: Names,
+    /// One more than the index of the last field that was read.
+    next_index: usize,
+    remaining_count: usize,
+}
+
+impl<'de> de::MapAccess<'de> for Fields<'_, '_> {
+    type Error = StateError;
+
+    #[inline]
+    fn next_key_seed<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Result<Option<S::Value>> {
+        if self.remaining_count == 0 {
+            return Ok(None);
+        }
+        self.remaining_count -= 1;
+        let index = self.decoder.read_name("field", self.names, self.next_index)?;
+        self.next_index = index + 1;
+        seed.deserialize(StrDeserializer::new(self.names[index])).map(Some)
+    }
+
+    #[inline]
+    fn next_value_seed<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Result<S::Value> {
+        let result = self.decoder.read_value(seed);
+        result.map_err(|error| error.add_parent(self.names[self.next_index - 1]))
+    }
+}
+
+/// A variant whose content follows.
+struct Variant<'b, 'a> {
+    decoder: &'b mut Decoder<'a>,
+    name: &'static str,
+}
+
+impl<'de> de::EnumAccess<'de> for Variant<'_, '_> {
+    type Error = StateError;
+    type Variant = Self;
+
+    fn variant_seed<S: DeserializeSeed<'de>>(self, seed: S) -> Result<(S::Value, Self)> {
+        Ok((seed.deserialize(StrDeserializer::<StateError>::new(self.name))?, self))
+    }
+}
+
+impl<'de> de::VariantAccess<'de> for Variant<'_, '_> {
+    type Error = StateError;
+
+    fn unit_variant(self) -> Result {
+        self.decoder.read_value(PhantomData)
+    }
+
+    fn newtype_variant_seed<S: DeserializeSeed<'de>>(self, seed: S) -> Result<S::Value> {
+        self.decoder.read_value(seed)
+    }
+
+    fn tuple_variant<V: Visitor<'de>>(self, _length: usize, visitor: V) -> Result<V::Value> {
+        de::Deserializer::deserialize_seq(self.decoder, visitor)
+    }
+
+    fn struct_variant<V: Visitor<'de>>(self, names: Names, visitor: V) -> Result<V::Value> {
+        de::Deserializer::deserialize_struct(self.decoder, "", names, visitor)
+    }
+}
