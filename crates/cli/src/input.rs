@@ -43,8 +43,7 @@ impl PayloadArguments {
         let Some(text) = &self.data_json else {
             return self.read_payload().map(PayloadInput::Bytes);
         };
-        let value = serde_json::from_str(text)
-            .context("--data-json is not JSON; a string needs double quotes");
+        let value = text.parse().context("--data-json is not JSON; a string needs double quotes");
         value.map(PayloadInput::Json).or_invalid_input()
     }
 

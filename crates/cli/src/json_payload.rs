@@ -4,7 +4,7 @@ use anyhow::{Context, anyhow};
 use serde::Serialize;
 use serde_json::Value;
 use veract_client::Client;
-use veract_interface::{Interface, Role};
+use veract_interface::{Interface, JsonText, Role};
 use veract_protocol::{
     Action, Bytes, ExecutionResult, HashedEntry, Outcome, ProcessEvent, ProcessId, Slot, Status,
 };
@@ -14,7 +14,7 @@ use crate::output::Output;
 
 pub enum PayloadInput {
     Bytes(Bytes),
-    Json(Value),
+    Json(JsonText),
 }
 
 impl PayloadInput {
@@ -56,8 +56,9 @@ pub fn require_interface(interface: Option<Interface>) -> CommandResult<Interfac
     })
 }
 
-fn encode_value(interface: &Interface, role: Role, value: &Value) -> CommandResult<Bytes> {
-    let payload = interface.encode(role, value).context("--data-json does not match the interface");
+fn encode_value(interface: &Interface, role: Role, value: &JsonText) -> CommandResult<Bytes> {
+    let payload =
+        interface.encode_text(role, value).context("--data-json does not match the interface");
     payload.map(Bytes::from).or_invalid_input()
 }
 

@@ -5,8 +5,7 @@ mod json;
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use serde_json::Value;
-use veract_interface::Interface;
+use veract_interface::{Interface, check_upgrade};
 use veract_protocol::{
     Action, Bytes, Controller, FiredTimer, Hash, MILLISECOND, Outcome, ProcessId, Spawn, Status,
 };
@@ -37,6 +36,8 @@ struct Step {
     module: Option<String>,
     /// With `spawn`: the name of a process, or else of a key.
     controller: Option<String>,
+    /// With `upgrade`: skips the comparison of the two modules' interfaces.
+    allow_incompatible: bool,
     sender: Option<String>,
     data: String,
     /// Replaces `data`, for a module with an interface description.
@@ -197,9 +198,7 @@ impl Runner {
             None => outcomes.first().map(|outcome| format_output(outcome)).unwrap_or_default(),
         };
         let is_output = |expected: &str| match &decoded {
-            Some(value) => {
-                serde_json::from_str::<Value>(expected).is_ok_and(|expected| expected == *value)
-            }
+            Some(value) => self.is_json_output(step, value, expected),
             None => output == expected,
         };
         let trap = outcomes.iter().find(|outcome| outcome.status != Status::Success);
@@ -278,12 +277,17 @@ impl Runner {
             ("send", None, None) => {
                 self.harness.send_message(sender, self.get_process(name)?, data)?
             }
-            ("upgrade", Some(module), None) => self.harness.send_action(
-                sender,
-                self.get_process(name)?,
-                Action::Upgrade(module),
-                data,
-            )?,
+            ("upgrade", Some(module), None) => {
+                let process = self.get_process(name)?;
+                let current = self.harness.get_process(process)?.module();
+                if !step.allow_incompatible {
+                    let current = current.and_then(|current| self.interfaces.get(&current));
+                    check_upgrade(current, self.interfaces.get(&module)).map_err(|error| {
+                        format!("{error}; `allow_incompatible = true` upgrades nevertheless")
+                    })?;
+                }
+                self.harness.send_action(sender, process, Action::Upgrade(module), data)?
+            }
             ("retire", None, None) => {
                 self.harness.send_action(sender, self.get_process(name)?, Action::Retire, data)?
             }

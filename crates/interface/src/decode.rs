@@ -28,7 +28,7 @@ struct Decoder<'a> {
 }
 
 impl<'a> Decoder<'a> {
-    fn read_value(&mut self, value_type: &Type) -> Result<Value> {
+    fn count_value(&mut self) -> Result<()> {
         self.value_count += 1;
         if self.value_count > self.value_limit {
             return Err(InterfaceError::new(format!(
@@ -36,14 +36,21 @@ impl<'a> Decoder<'a> {
                 self.value_limit
             )));
         }
+        Ok(())
+    }
+
+    fn read_value(&mut self, value_type: &Type) -> Result<Value> {
+        self.count_value()?;
         Ok(match value_type {
             Type::Unit => Value::Null,
             Type::Bool => self.read_flag()?.into(),
             Type::F32 => convert_float(f32::from_le_bytes(self.read_array()?).into())?,
             Type::F64 => convert_float(f64::from_le_bytes(self.read_array()?))?,
-            Type::String => str::from_utf8(self.read_sized()?)
-                .map_err(|_| InterfaceError::new("the string is not UTF-8"))?
+            Type::Char => Some(self.read_string()?)
+                .filter(|text| text.chars().count() == 1)
+                .ok_or_else(|| InterfaceError::new("the string is not one character"))?
                 .into(),
+            Type::String => self.read_string()?.into(),
             Type::Bytes => hex::encode(self.read_sized()?).into(),
             Type::FixedBytes(length) => hex::encode(self.read_bytes(*length as usize)?).into(),
             Type::Option(inner) => {
@@ -53,9 +60,17 @@ impl<'a> Decoder<'a> {
                     Value::Null
                 }
             }
-            Type::List(item_type) => {
+            Type::List(item_type) | Type::Set(item_type) => {
                 let count = self.read_length()?;
                 self.read_items(std::iter::repeat_n(&**item_type, count))?
+            }
+            Type::Map(pair) => {
+                let count = self.read_length()?;
+                let read_pair = |index| {
+                    self.count_value()?;
+                    self.read_items(pair.iter()).map_err(|error| error.within(index))
+                };
+                (0..count).map(read_pair).collect::<Result<_>>()?
             }
             Type::Tuple(types) => self.read_items(types.iter())?,
             Type::Struct(fields) => self.read_members(fields)?,
@@ -134,6 +149,11 @@ impl<'a> Decoder<'a> {
             [byte @ 0..=1] => Ok(byte == 1),
             [byte] => Err(InterfaceError::new(format!("found the byte {byte}, expected 0 or 1"))),
         }
+    }
+
+    fn read_string(&mut self) -> Result<&'a str> {
+        str::from_utf8(self.read_sized()?)
+            .map_err(|_| InterfaceError::new("the string is not UTF-8"))
     }
 
     fn read_sized(&mut self) -> Result<&'a [u8]> {

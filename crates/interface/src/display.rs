@@ -40,6 +40,8 @@ impl Display for Type {
             Self::FixedBytes(length) => write!(formatter, "hex({length} bytes)"),
             Self::Option(inner) => write!(formatter, "{inner} | null"),
             Self::List(item) => write!(formatter, "[{item}, ...]"),
+            Self::Set(item) => write!(formatter, "set [{item}, ...]"),
+            Self::Map(pair) => write!(formatter, "map [[{}, {}], ...]", pair[0], pair[1]),
             Self::Tuple(items) => {
                 write!(formatter, "[{}]", join_items(items, ", ", Type::to_string))
             }

@@ -1,26 +1,39 @@
 //! JSON to postcard.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
 use std::fmt::Display;
 
-use serde_json::Value;
-
+use crate::json::Json;
+use crate::number::{parse_f32, parse_f64, parse_integer};
 use crate::types::{IntegerType, Type};
 use crate::{InterfaceError, Result};
 
-pub(crate) fn encode_value(value_type: &Type, value: &Value, output: &mut Vec<u8>) -> Result<()> {
+pub(crate) fn encode_value(value_type: &Type, value: Json, output: &mut Vec<u8>) -> Result<()> {
     let refuse = |expected: &str| build_mismatch(expected, value);
     match value_type {
-        Type::Unit => value.as_null().ok_or_else(|| refuse("null"))?,
-        Type::Bool => output.push(value.as_bool().ok_or_else(|| refuse("true or false"))?.into()),
-        Type::F32 => {
-            let number =
-                value.as_f64().map(|number| number as f32).filter(|number| number.is_finite());
-            output.extend(number.ok_or_else(|| refuse("an f32"))?.to_le_bytes());
+        Type::Unit => value.is_null().then_some(()).ok_or_else(|| refuse("null"))?,
+        Type::Bool => {
+            output.push(value.parse::<bool>().ok_or_else(|| refuse("true or false"))?.into())
         }
-        Type::F64 => output.extend(value.as_f64().ok_or_else(|| refuse("an f64"))?.to_le_bytes()),
+        Type::F32 => {
+            let number = parse_f32(value.get_text());
+            output.extend(
+                number.ok_or_else(|| refuse("a number that an f32 can hold"))?.to_le_bytes(),
+            );
+        }
+        Type::F64 => {
+            let number = parse_f64(value.get_text());
+            output.extend(
+                number.ok_or_else(|| refuse("a number that an f64 can hold"))?.to_le_bytes(),
+            );
+        }
+        Type::Char => {
+            let text = value.parse::<String>().filter(|text| text.chars().count() == 1);
+            write_sized(text.ok_or_else(|| refuse("one character"))?.as_bytes(), output)
+        }
         Type::String => {
-            write_sized(value.as_str().ok_or_else(|| refuse("a string"))?.as_bytes(), output)
+            let text = value.parse::<String>();
+            write_sized(text.ok_or_else(|| refuse("a string of valid Unicode"))?.as_bytes(), output)
         }
         Type::Bytes => {
             write_sized(&parse_hex(value).ok_or_else(|| refuse("hexadecimal bytes"))?, output)
@@ -36,20 +49,32 @@ pub(crate) fn encode_value(value_type: &Type, value: &Value, output: &mut Vec<u8
             }
         }
         Type::List(item_type) => {
-            let items = value.as_array().ok_or_else(|| refuse("an array"))?;
-            write_varint(items.len() as u128, output);
-            encode_items(std::iter::repeat(&**item_type), items, output)?;
+            encode_list(value, output, |_, item, output| encode_value(item_type, item, output))?
+        }
+        Type::Set(item_type) => {
+            let mut keys = UniqueKeys::default();
+            encode_list(value, output, |index, item, output| {
+                keys.encode_key(index, item_type, item, output)
+            })?
+        }
+        Type::Map(pair) => {
+            let mut keys = UniqueKeys::default();
+            encode_list(value, output, |index, item, output| {
+                let items = split_tuple(item, 2)?;
+                keys.encode_key(index, &pair[0], items[0], output)
+                    .map_err(|error| error.within(0))?;
+                encode_value(&pair[1], items[1], output).map_err(|error| error.within(1))
+            })?
         }
         Type::Tuple(types) => {
-            let items = value.as_array().filter(|items| items.len() == types.len());
-            let items =
-                items.ok_or_else(|| refuse(&format!("an array of {} items", types.len())))?;
-            encode_items(types.iter(), items, output)?;
+            for (index, item) in split_tuple(value, types.len())?.into_iter().enumerate() {
+                encode_value(&types[index], item, output).map_err(|error| error.within(index))?;
+            }
         }
         Type::Struct(fields) => encode_struct(fields, value, output)?,
         Type::Enum(variants) => {
             let found = split_variant(value).and_then(|(name, content)| {
-                Some((variants.iter().position(|(candidate, _)| candidate == name)?, content))
+                Some((variants.iter().position(|(candidate, _)| *candidate == name)?, content))
             });
             let (index, content) =
                 found.ok_or_else(|| refuse(&format!("one of {}", list_names(variants))))?;
@@ -64,59 +89,91 @@ pub(crate) fn encode_value(value_type: &Type, value: &Value, output: &mut Vec<u8
     Ok(())
 }
 
-/// Returns the name and content of `"Name"` or `{"Name": content}`.
-pub(crate) fn split_variant(value: &Value) -> Option<(&str, &Value)> {
-    match value {
-        Value::String(name) => Some((name, &Value::Null)),
-        Value::Object(members) if members.len() == 1 => {
-            members.iter().next().map(|(name, content)| (&name[..], content))
+/// The index of each encoded key of a map or set. A guest would keep only one of two equal keys.
+#[derive(Default)]
+struct UniqueKeys(HashMap<Vec<u8>, usize>);
+
+impl UniqueKeys {
+    fn encode_key(
+        &mut self,
+        index: usize,
+        key_type: &Type,
+        key: Json,
+        output: &mut Vec<u8>,
+    ) -> Result<()> {
+        let start = output.len();
+        encode_value(key_type, key, output)?;
+        match self.0.insert(output[start..].to_vec(), index) {
+            Some(first) => Err(InterfaceError::new(format!("it repeats the key of item {first}"))),
+            None => Ok(()),
         }
-        _ => None,
     }
 }
 
-fn encode_items<'a>(
-    types: impl Iterator<Item = &'a Type>,
-    items: &[Value],
+/// Returns the name and content of `"Name"` or `{"Name": content}`.
+fn split_variant(value: Json<'_>) -> Option<(String, Json<'_>)> {
+    match value.list_members() {
+        Some(mut members) => members.pop().filter(|_| members.is_empty()),
+        None => Some((value.parse()?, Json::NULL)),
+    }
+}
+
+fn split_tuple(value: Json<'_>, length: usize) -> Result<Vec<Json<'_>>> {
+    let items = value.list_items().filter(|items| items.len() == length);
+    items.ok_or_else(|| build_mismatch(format!("an array of {length} items"), value))
+}
+
+fn encode_list(
+    value: Json,
     output: &mut Vec<u8>,
+    mut encode_item: impl FnMut(usize, Json, &mut Vec<u8>) -> Result<()>,
 ) -> Result<()> {
-    for (index, (item_type, item)) in types.zip(items).enumerate() {
-        encode_value(item_type, item, output).map_err(|error| error.within(index))?;
+    let items = value.list_items().ok_or_else(|| build_mismatch("an array", value))?;
+    write_varint(items.len() as u128, output);
+    for (index, item) in items.into_iter().enumerate() {
+        encode_item(index, item, output).map_err(|error| error.within(index))?;
     }
     Ok(())
 }
 
-fn encode_struct(fields: &[(String, Type)], value: &Value, output: &mut Vec<u8>) -> Result<()> {
-    let members = value.as_object();
-    let members = members
+fn encode_struct(fields: &[(String, Type)], value: Json, output: &mut Vec<u8>) -> Result<()> {
+    let listed_members = value
+        .list_members()
         .ok_or_else(|| build_mismatch(format!("an object with {}", list_names(fields)), value))?;
     let names: BTreeSet<_> = fields.iter().map(|(name, _)| name).collect();
-    if let Some(name) = members.keys().find(|name| !names.contains(name)) {
-        return Err(InterfaceError::new(format!(
-            "unknown field {name:?}, expected {}",
-            list_names(fields)
-        )));
+    let mut members = HashMap::new();
+    for (name, member) in &listed_members {
+        if !names.contains(name) {
+            let expected = list_names(fields);
+            return Err(InterfaceError::new(format!(
+                "unknown field {name:?}, expected {expected}"
+            )));
+        }
+        if members.insert(name, *member).is_some() {
+            return Err(InterfaceError::new(format!("the field {name:?} is repeated")));
+        }
     }
     for (name, field_type) in fields {
         let result = match members.get(name) {
             None if !matches!(field_type, Type::Option(_)) => {
                 Err(InterfaceError::new("the field is missing"))
             }
-            member => encode_value(field_type, member.unwrap_or(&Value::Null), output),
+            member => encode_value(field_type, *member.unwrap_or(&Json::NULL), output),
         };
         result.map_err(|error| error.within(name))?;
     }
     Ok(())
 }
 
-fn encode_integer(integer_type: IntegerType, value: &Value, output: &mut Vec<u8>) -> Result<()> {
-    // A number with a fraction or an exponent, which includes any above 64 bits, does not parse.
-    let text = value.as_str().map_or_else(|| value.to_string(), str::to_owned);
-    let bits = match integer_type.is_signed {
-        _ if text.starts_with('+') => None,
-        true => text.parse::<i128>().ok().map(|number| ((number << 1) ^ (number >> 127)) as u128),
-        false => text.parse::<u128>().ok(),
-    };
+fn encode_integer(integer_type: IntegerType, value: Json, output: &mut Vec<u8>) -> Result<()> {
+    let bits = parse_integer(value).and_then(|(is_negative, magnitude)| {
+        match (integer_type.is_signed, is_negative && magnitude > 0) {
+            (true, true) => Some((magnitude - 1).checked_mul(2)? + 1),
+            (true, false) => magnitude.checked_mul(2),
+            (false, true) => None,
+            (false, false) => Some(magnitude),
+        }
+    });
     let bits = bits.filter(|bits| integer_type.contains(*bits));
     let bits =
         bits.ok_or_else(|| build_mismatch(format!("an integer of type {integer_type}"), value))?;
@@ -143,14 +200,14 @@ fn write_sized(bytes: &[u8], output: &mut Vec<u8>) {
     output.extend(bytes);
 }
 
-fn parse_hex(value: &Value) -> Option<Vec<u8>> {
-    hex::decode(value.as_str()?).ok()
+fn parse_hex(value: Json) -> Option<Vec<u8>> {
+    hex::decode(value.parse::<String>()?).ok()
 }
 
 fn list_names(members: &[(String, Type)]) -> String {
     members.iter().map(|(name, _)| &name[..]).collect::<Vec<_>>().join(", ")
 }
 
-fn build_mismatch(expected: impl Display, value: &Value) -> InterfaceError {
-    InterfaceError::new(format!("found {:.80}, expected {expected}", value.to_string()))
+fn build_mismatch(expected: impl Display, value: Json) -> InterfaceError {
+    InterfaceError::new(format!("found {:.80}, expected {expected}", value.get_text()))
 }

@@ -1,9 +1,12 @@
 //! Interface descriptions: the types of a module's payloads, stored in one of its custom sections.
 //! With one, a client converts between JSON and the binary encoding. `docs/interfaces.md` specifies both.
 
+mod compatibility;
 mod decode;
 mod display;
 mod encode;
+mod json;
+mod number;
 mod types;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -12,14 +15,17 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use wasmparser::{Parser, Payload};
 
+pub use compatibility::{IncompatibleUpgrade, check_upgrade};
+pub use json::JsonText;
 pub use types::Type;
 
 /// The name of the custom section.
 pub const SECTION_NAME: &str = "veract:interface";
-const VERSION: u64 = 1;
+/// Version 2 adds the types `char`, `set` and `map`.
+const VERSION: u64 = 2;
 const MAX_SECTION_BYTES: usize = 256 << 10;
 
-/// A description or value that is refused, with the place and the cause.
+/// A description or value that is refused, with the path and the cause.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("{path}: {cause}")]
 pub struct InterfaceError {
@@ -103,10 +109,18 @@ impl Interface {
         Description::parse(section).map(Self).map_err(|error| error.within(SECTION_NAME))
     }
 
-    /// Returns the payload for `value`.
+    /// Returns the payload for `value`. For a user's text use [`Self::encode_text`], because parsing
+    /// it into a `Value` rounds numbers and drops repeated keys.
     pub fn encode(&self, role: Role, value: &Value) -> Result<Vec<u8>> {
+        self.encode_text(role, &value.to_string().parse().map_err(InterfaceError::new)?)
+    }
+
+    /// Returns the payload for `text`, or refuses it if the payload would mean anything else.
+    pub fn encode_text(&self, role: Role, text: &JsonText) -> Result<Vec<u8>> {
         let mut bytes = Vec::new();
-        self.convert(role, |value_type| encode::encode_value(value_type, value, &mut bytes))?;
+        self.convert(role, |value_type| {
+            encode::encode_value(value_type, text.get_root(), &mut bytes)
+        })?;
         Ok(bytes)
     }
 
@@ -125,7 +139,8 @@ impl Interface {
             Role::Event(tag) => ("event", events.get(tag)),
             Role::Answer(payload) => {
                 let query = self.decode(Role::Query, payload)?;
-                ("answer", encode::split_variant(&query).and_then(|(name, _)| answers.get(name)))
+                let variant = query.as_str().or_else(|| Some(query.as_object()?.keys().next()?));
+                ("answer", variant.and_then(|name| answers.get(name)))
             }
         };
         let value_type =
@@ -147,8 +162,10 @@ impl Description {
             )));
         }
         let Versioned { version } = serde_json::from_slice(section).map_err(InterfaceError::new)?;
-        if version != VERSION {
-            return Err(InterfaceError::new(format!("version is {version}, expected {VERSION}")));
+        if !(1..=VERSION).contains(&version) {
+            return Err(InterfaceError::new(format!(
+                "version is {version}, expected 1 to {VERSION}"
+            )));
         }
         let description: Self = serde_json::from_slice(section).map_err(InterfaceError::new)?;
         description.check_types()?;

@@ -27,11 +27,16 @@ pub enum Type {
     I128,
     F32,
     F64,
+    Char,
     String,
     Bytes,
     FixedBytes(u32),
     Option(Box<Type>),
     List(Box<Type>),
+    /// A list whose items differ.
+    Set(Box<Type>),
+    /// A list of pairs whose keys differ.
+    Map(Box<[Type; 2]>),
     Tuple(Vec<Type>),
     Struct(Vec<(String, Type)>),
     Enum(Vec<(String, Type)>),
@@ -82,7 +87,8 @@ impl Type {
             Self::Option(inner) if matches!(**inner, Self::Option(_) | Self::Unit) => Err(
                 InterfaceError::new("null would be ambiguous in an option of an option or unit"),
             ),
-            Self::Option(inner) | Self::List(inner) => inner.check(depth + 1),
+            Self::Option(inner) | Self::List(inner) | Self::Set(inner) => inner.check(depth + 1),
+            Self::Map(pair) => pair.iter().try_for_each(|item| item.check(depth + 2)),
             Self::Tuple(items) => items.iter().try_for_each(|item| item.check(depth + 1)),
             Self::Struct(members) | Self::Enum(members) => {
                 check_members(members.iter().map(|(name, member)| (name, member)), depth + 1)

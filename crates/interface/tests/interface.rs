@@ -6,7 +6,7 @@ use veract_example_messages::auction::{AuctionMessage, AuctionStatus};
 use veract_example_messages::escrow::{Account, EscrowMessage};
 use veract_example_messages::{STATUS_QUERY, decode_payload, encode_payload};
 use veract_examples::{AUCTION, COUNTER, ESCROW};
-use veract_interface::{Interface, InterfaceError, Role};
+use veract_interface::{Interface, InterfaceError, Role, check_upgrade};
 
 fn list_vectors(name: &str) -> Vec<Value> {
     let vectors: Value =
@@ -56,6 +56,68 @@ fn invalid_input_is_refused_with_its_place_and_cause() {
         assert_error(Interface::parse(vector["description"].to_string().as_bytes()), &vector);
     }
     assert_error(Interface::parse(&vec![b' '; 300_000]), &json!({ "error": "above the limit" }));
+}
+
+fn encode_text(value_type: Value, text: &str) -> Result<Vec<u8>, InterfaceError> {
+    describe_message(&json!({ "type": value_type }))
+        .encode_text(Role::Message, &text.parse().unwrap())
+}
+
+#[test]
+fn text_that_a_json_parser_would_change_is_refused() {
+    let account = json!({ "struct": [["id", "u8"]] });
+    for (value_type, text, error) in [
+        (json!({ "enum": [["Deposit", "u64"]] }), r#"{"Deposit":1,"Deposit":1000}"#, "one of"),
+        (
+            json!({ "list": account }),
+            r#"[{"id":1,"\u0069d":2}]"#,
+            "0: the field \"id\" is repeated",
+        ),
+        (json!("u64"), "1.0000000000000000001", "type u64"),
+        (json!("u64"), "18446744073709551616", "type u64"),
+        (json!("u64"), "1e-400", "type u64"),
+        (json!("u64"), "1e99999999999999999999", "type u64"),
+        (json!("f64"), "9007199254740993", "f64"),
+        (json!("f64"), "1e-400", "f64"),
+        (json!("f64"), "1e400", "f64"),
+        (json!("f32"), "1.00000005960464477539062500001", "f32"),
+        (json!("string"), r#""\ud800""#, "valid Unicode"),
+    ] {
+        assert_error(encode_text(value_type, text), &json!({ "error": error, "text": text }));
+    }
+}
+
+#[test]
+fn numbers_in_text_are_encoded_exactly() {
+    let expected = encode_text(json!("u128"), r#""18446744073709551616""#).unwrap();
+    assert_eq!(encode_text(json!("u128"), " 18446744073709551616\n"), Ok(expected));
+    assert_eq!(encode_text(json!("f64"), "-0").unwrap(), (-0.0_f64).to_le_bytes());
+    let mut random = StdRng::seed_from_u64(2);
+    for _ in 0..20_000 {
+        let (single, double) = (f32::from_bits(random.random()), f64::from_bits(random.random()));
+        if single.is_finite() && double.is_finite() {
+            for text in [format!("{double:e}"), format!("{double:.16e}"), format!("{double}")] {
+                assert_eq!(encode_text(json!("f64"), &text).unwrap(), double.to_le_bytes());
+            }
+            for text in [format!("{single:e}"), format!("{:e}", f64::from(single))] {
+                assert_eq!(encode_text(json!("f32"), &text).unwrap(), single.to_le_bytes());
+            }
+        }
+    }
+}
+
+#[test]
+fn upgrade_names_each_incompatible_difference() {
+    for vector in list_vectors("upgrades") {
+        let [old, new] = [&vector["old"], &vector["new"]].map(|description| {
+            description
+                .as_object()
+                .map(|_| Interface::parse(description.to_string().as_bytes()).unwrap())
+        });
+        let differences =
+            check_upgrade(old.as_ref(), new.as_ref()).err().map(|error| error.differences);
+        assert_eq!(json!(differences.unwrap_or_default()), vector["differences"]);
+    }
 }
 
 #[test]

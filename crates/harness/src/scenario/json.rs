@@ -20,9 +20,9 @@ impl Runner {
             Step { query: Some(_), .. } => Role::Query,
             _ => return Err("only spawn, send and query take data_json".into()),
         };
-        let value = serde_json::from_str(&self.expand_variables(json)?)
+        let text = (self.expand_variables(json)?.parse())
             .map_err(|error| format!("data_json is not JSON: {error}"))?;
-        Ok(self.get_interface(step)?.encode(role, &value)?)
+        Ok(self.get_interface(step)?.encode_text(role, &text)?)
     }
 
     /// Returns the output of a successful step with `data_json`, if it has a type.
@@ -30,9 +30,25 @@ impl Runner {
         if step.data_json.is_none() || step.spawn.is_some() || outcome.status != Status::Success {
             return None;
         }
+        self.convert_output(step, |interface, role| interface.decode(role, &outcome.output).ok())
+    }
+
+    /// Whether the JSON text `expected` is `output`, as the interface of `step` reads it.
+    pub(super) fn is_json_output(&self, step: &Step, output: &Value, expected: &str) -> bool {
+        let normalize = |interface: &Interface, role: Role| {
+            interface.decode(role, &interface.encode_text(role, &expected.parse().ok()?).ok()?).ok()
+        };
+        self.convert_output(step, normalize).is_some_and(|expected| expected == *output)
+    }
+
+    fn convert_output(
+        &self,
+        step: &Step,
+        convert: impl FnOnce(&Interface, Role) -> Option<Value>,
+    ) -> Option<Value> {
         let payload = self.encode_data(step).ok()?;
         let role = if step.query.is_some() { Role::Answer(&payload) } else { Role::Output };
-        self.get_interface(step).ok()?.decode(role, &outcome.output).ok()
+        convert(self.get_interface(step).ok()?, role)
     }
 
     fn get_interface(&self, step: &Step) -> Result<&Interface, StepError> {
@@ -73,6 +89,9 @@ mod tests {
         };
         assert_eq!(query(0), None);
         assert!(query(1).unwrap().contains("output is"));
+        let repeated =
+            r#"spawn='c', module='bot', data_json='{"subscriber": "${a}", "subscriber": null}'"#;
+        assert!(find_problem(repeated).unwrap().contains("the field \"subscriber\" is repeated"));
         let problem = find_problem(r#"send='b', data_json='"Quote"'"#).unwrap();
         assert!(problem.contains("step 3: message: found \"Quote\", expected one of"), "{problem}");
     }

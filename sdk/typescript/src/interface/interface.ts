@@ -1,6 +1,6 @@
 /** Interface descriptions, with which a client converts between JSON and binary payloads. */
 
-import { ensure, ensureAtMost, ensureEqual } from "../errors.js";
+import { ensure, ensureAtMost } from "../errors.js";
 import { decodeText } from "../protocol/bytes.js";
 import { Reader, Writer } from "../protocol/codec.js";
 import { readSized } from "../vm/binary.js";
@@ -8,7 +8,8 @@ import { type Converter, ensureMatch, type JsonValue, PayloadReader } from "./sc
 import { buildConverter, buildMembers, listMembers, runWithin, splitVariant } from "./types.js";
 
 const SECTION_NAME = "veract:interface";
-const VERSION = 1;
+/** Version 2 adds the types `char`, `set` and `map`. */
+const VERSIONS: unknown[] = [1, 2];
 const MAX_SECTION_BYTES = 256 << 10;
 const MODULE_HEADER_BYTES = 8;
 const CUSTOM_SECTION_ID = 0;
@@ -35,7 +36,8 @@ export class ModuleInterface {
     };
     const takeTypes = (name: string) =>
       runWithin(name, () => buildMembers(listMembers(takeMember(name) ?? {}), 1));
-    ensureEqual("version", takeMember("version") as number, VERSION);
+    const version = takeMember("version");
+    ensure(VERSIONS.includes(version), `version is ${JSON.stringify(version)}, expected 1 to 2`);
     const [queryKind, variants] = splitVariant(members.get("query")) ?? [];
     for (const role of PAYLOAD_ROLES) {
       const type = takeMember(role);

@@ -1,7 +1,13 @@
 /** Converters between JSON and postcard for the types that contain no others. */
 
 import { ensure } from "../errors.js";
-import { decodeHex, decodeText, encodeHex, encodePayload } from "../protocol/bytes.js";
+import {
+  decodeHex,
+  decodeText,
+  encodeHex,
+  encodePayload,
+  isUnicodeText,
+} from "../protocol/bytes.js";
 import { Reader, type Writer } from "../protocol/codec.js";
 
 export type JsonValue =
@@ -44,7 +50,7 @@ export function ensureMatch(
   ensure(condition, () => {
     const replaceBigint = (_: string, item: unknown) =>
       typeof item === "bigint" ? String(item) : item;
-    const text = value === undefined ? "nothing" : JSON.stringify(value, replaceBigint);
+    const text = (JSON.stringify(value, replaceBigint) as string | undefined) ?? "nothing";
     return `found ${text.slice(0, 80)}, expected ${expected}`;
   });
 }
@@ -85,7 +91,7 @@ function writeSized(writer: Writer, bytes: Uint8Array): void {
 function parseInteger(value: unknown): bigint | undefined {
   if (typeof value === "bigint") return value;
   if (typeof value === "number") return Number.isSafeInteger(value) ? BigInt(value) : undefined;
-  return typeof value === "string" && /^-?\d{1,40}$/.test(value) ? BigInt(value) : undefined;
+  return typeof value === "string" && /^-?0*\d{1,40}$/.test(value) ? BigInt(value) : undefined;
 }
 
 function parseBytes(value: unknown): Uint8Array | undefined {
@@ -120,6 +126,13 @@ function defineInteger(name: string): Converter {
   };
 }
 
+/** Whether the nearest f32 differs from `value` by less than one unit of its last decimal digit. */
+function isSinglePrecision(value: number): boolean {
+  const [mantissa = "", exponent] = Math.abs(value).toExponential().split("e");
+  const digitCount = mantissa.replace(".", "").length;
+  return Math.abs(Math.fround(value) - value) < Number(`1e${Number(exponent) - digitCount + 1}`);
+}
+
 function defineFloat(bitCount: 32 | 64): Converter {
   const [getter, setter] = [`getFloat${bitCount}`, `setFloat${bitCount}`] as const;
   return {
@@ -129,9 +142,11 @@ function defineFloat(bitCount: 32 | 64): Converter {
       return number;
     },
     write(writer, value) {
-      const isFinite =
-        typeof value === "number" && Number.isFinite(bitCount === 32 ? Math.fround(value) : value);
-      ensureMatch(isFinite, value, `an f${bitCount}`);
+      const isHeld =
+        typeof value === "number" &&
+        Number.isFinite(value) &&
+        (bitCount === 64 || isSinglePrecision(value));
+      ensureMatch(isHeld, value, `a number that an f${bitCount} can hold`);
       const offset = writer.reserveBytes(bitCount / 8);
       writer.view[setter](offset, value, true);
     },
@@ -169,8 +184,24 @@ const STRING: Converter = {
     return text;
   },
   write(writer, value) {
-    ensureMatch(typeof value === "string", value, "a string");
+    ensureMatch(isUnicodeText(value), value, "a string of valid Unicode");
     writeSized(writer, encodePayload(value));
+  },
+};
+
+function isCharacter(value: unknown): boolean {
+  return isUnicodeText(value) && /^.$/su.test(value);
+}
+
+const CHAR: Converter = {
+  read(reader) {
+    const text = STRING.read(reader);
+    ensure(isCharacter(text), "the string is not one character");
+    return text;
+  },
+  write(writer, value) {
+    ensureMatch(isCharacter(value), value, "one character");
+    STRING.write(writer, value);
   },
 };
 
@@ -186,7 +217,7 @@ const BYTES: Converter = {
 const INTEGER_NAMES = [8, 16, 32, 64, 128].flatMap((bitCount) => [`u${bitCount}`, `i${bitCount}`]);
 
 export const SCALARS = new Map<string, Converter>([
-  ...Object.entries({ unit: UNIT, bool: BOOL, string: STRING, bytes: BYTES }),
+  ...Object.entries({ unit: UNIT, bool: BOOL, char: CHAR, string: STRING, bytes: BYTES }),
   ...Object.entries({ f32: defineFloat(32), f64: defineFloat(64) }),
   ...INTEGER_NAMES.map((name) => [name, defineInteger(name)] as const),
 ]);

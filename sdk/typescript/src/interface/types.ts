@@ -1,7 +1,7 @@
 /** Checks the types of an interface description, and builds their converters. */
 
 import { describeError, ensure, InvalidInputError } from "../errors.js";
-import { encodePayload } from "../protocol/bytes.js";
+import { encodeHex, encodePayload, getTypeTag } from "../protocol/bytes.js";
 import {
   type Converter,
   defineFixedBytes,
@@ -16,7 +16,7 @@ import {
 const MAX_DEPTH = 32;
 const MAX_NAME_BYTES = 64;
 
-/** An invalid description or value, with its place, such as `message.Bid.amount`. */
+/** An invalid description or value, with its path, such as `message.Bid.amount`. */
 export class InterfaceError extends InvalidInputError {
   override name = "InterfaceError";
 
@@ -41,8 +41,8 @@ export function runWithin<T>(name: string | number, convert: () => T): T {
 
 /** Returns the members of a JSON object, or undefined for any other value. */
 export function listMembers(value: unknown): [string, unknown][] | undefined {
-  const isObject = typeof value === "object" && value !== null && !Array.isArray(value);
-  return isObject ? Object.entries(value) : undefined;
+  // A `Map` or a `Promise` has no members, and would pass for a struct of absent options.
+  return getTypeTag(value) === "Object" ? Object.entries(value as object) : undefined;
 }
 
 /** Returns the name and content of `"Name"` or `{ Name: content }`. */
@@ -98,6 +98,24 @@ function defineList(item: Converter): Converter {
       writeVarint(writer, value.length);
       for (const [index, element] of value.entries())
         runWithin(index, () => item.write(writer, element));
+    },
+  };
+}
+
+/** A list of what `defineItem` builds around `key`. A guest would keep only one of two equal keys. */
+function defineKeyedList(key: Converter, defineItem: (key: Converter) => Converter): Converter {
+  return {
+    read: defineList(defineItem(key)).read,
+    write(writer, value) {
+      const indexes = new Map<string, number>();
+      const writeKey: Converter["write"] = (_, element) => {
+        const start = writer.length;
+        key.write(writer, element);
+        const encoded = encodeHex(writer.getBytes().subarray(start));
+        ensure(!indexes.has(encoded), () => `it repeats the key of item ${indexes.get(encoded)}`);
+        indexes.set(encoded, indexes.size);
+      };
+      defineList(defineItem({ ...key, write: writeKey })).write(writer, value);
     },
   };
 }
@@ -187,6 +205,15 @@ export function buildConverter(type: unknown, depth = 1): Converter {
     }
     case "list":
       return defineList(buildConverter(content, depth + 1));
+    case "set":
+      return defineKeyedList(buildConverter(content, depth + 1), (key) => key);
+    case "map": {
+      ensureMatch(Array.isArray(content) && content.length === 2, content, "an array of two types");
+      const value = buildConverter(content[1], depth + 2);
+      return defineKeyedList(buildConverter(content[0], depth + 2), (key) =>
+        defineTuple([key, value]),
+      );
+    }
     case "tuple":
       ensureMatch(Array.isArray(content), content, "an array of types");
       return defineTuple(content.map((item) => buildConverter(item, depth + 1)));

@@ -1,6 +1,6 @@
 /** Conversions between bytes and text. */
 
-import { ensure, VerificationError } from "../errors.js";
+import { ensure, InvalidInputError, VerificationError } from "../errors.js";
 
 /** Lowercase hexadecimal: the form of every id, hash, key and signature in this package. */
 export type Hex = string;
@@ -69,8 +69,26 @@ export function decodeBase64(text: string): Uint8Array {
   return bytes;
 }
 
+/** Whether `value` is a string without a lone surrogate, which UTF-8 cannot encode. */
+export function isUnicodeText(value: unknown): value is string {
+  return typeof value === "string" && !/\p{Surrogate}/u.test(value);
+}
+
+/** Refuses whatever it could encode only by changing it. */
 export function encodePayload(payload: Payload): Uint8Array {
-  return typeof payload === "string" ? encoder.encode(payload) : payload;
+  if (isUnicodeText(payload)) return encoder.encode(payload);
+  // `instanceof` would refuse an array of another realm.
+  if (getTypeTag(payload) === "Uint8Array") return payload;
+  throw new InvalidInputError(
+    typeof payload === "string"
+      ? "the payload has a lone surrogate, which UTF-8 cannot encode"
+      : `the payload is of type ${getTypeTag(payload)}, expected a string or a Uint8Array`,
+  );
+}
+
+/** Returns the built-in class of `value`, such as `Object`, `Map` or `Uint8Array`. */
+export function getTypeTag(value: unknown): string {
+  return Object.prototype.toString.call(value).slice("[object ".length, -1);
 }
 
 /** Returns `bytes` as text, or undefined if they are not UTF-8. */

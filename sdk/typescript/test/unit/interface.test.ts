@@ -5,10 +5,13 @@ import {
   encodeHex,
   type Hex,
   InterfaceError,
+  InvalidInputError,
   type JsonValue,
   ModuleInterface,
 } from "@veract/sdk";
+import { listIncompatibilities } from "../../src/interface/compatibility.js";
 import { encodeBid } from "../../src/market.js";
+import { encodePayload, type Payload } from "../../src/protocol/bytes.js";
 import { readJson, readModule } from "../support/fixtures.js";
 
 type Vector = Record<"type" | "value" | "description", JsonValue> & { payload: Hex; error: string };
@@ -44,6 +47,28 @@ test("invalid input is refused with its place and cause", () => {
   for (const { description, error } of vectors.invalid_descriptions)
     assertRefused(() => ModuleInterface.fromDescription(description), error);
   assertRefused(() => describeMessage("u64").encode("message", 2 ** 53), "type u64");
+});
+
+test("values that have no exact encoding are refused", () => {
+  assertRefused(() => describeMessage("string").encode("message", "a\ud800"), "valid Unicode");
+  const settings = describeMessage({ struct: [["limit", { option: "u8" }]] });
+  for (const value of [new Map([["limit", 5]]), Promise.resolve({ limit: 5 }), new Date(), () => 5])
+    assertRefused(() => settings.encode("message", value), "an object with limit");
+  for (const payload of ["\udc00", [300], new Uint16Array([300]), new ArrayBuffer(1), 5, {}])
+    assert.throws(() => encodePayload(payload as Payload), InvalidInputError);
+});
+
+test("an upgrade names each incompatible difference", () => {
+  const { upgrades } = vectors as unknown as {
+    upgrades: { old: JsonValue; new: JsonValue; differences: string[] }[];
+  };
+  const parse = (description: JsonValue) =>
+    description === null ? undefined : ModuleInterface.fromDescription(description);
+  for (const upgrade of upgrades)
+    assert.deepEqual(
+      listIncompatibilities(parse(upgrade.old), parse(upgrade.new)),
+      upgrade.differences,
+    );
 });
 
 test("the auction's description encodes a bid", async () => {
