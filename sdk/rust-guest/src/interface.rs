@@ -63,10 +63,12 @@ impl Description {
     }
 
     const fn write<const LENGTH: usize>(&self) -> Writer<LENGTH> {
-        let mut writer = Writer { bytes: [0; LENGTH], length: 0 };
-        writer.write_text("{\"version\":1,\"answers\":{").write_members(self.answers);
+        let mut writer = Writer { bytes: [0; LENGTH], length: 0, version: 1 };
+        writer.write_text("{\"answers\":{").write_members(self.answers);
         writer.write_text("},\"events\":{").write_members(self.events).write_text("}");
-        writer.write_separator(self.payloads.len()).write_members(self.payloads).write_text("}");
+        writer.write_separator(self.payloads.len()).write_members(self.payloads);
+        let version = writer.version;
+        writer.write_text(",\"version\":").write_number(version).write_text("}");
         writer
     }
 }
@@ -75,6 +77,8 @@ impl Description {
 struct Writer<const LENGTH: usize> {
     bytes: [u8; LENGTH],
     length: usize,
+    /// The lowest version of the format that has every type written so far.
+    version: usize,
 }
 
 /// A `for` loop over a slice, which constant functions lack.
@@ -123,6 +127,11 @@ impl<const LENGTH: usize> Writer<LENGTH> {
         if count > 0 { self.write_byte(b',') } else { self }
     }
 
+    const fn require_version_2(&mut self) -> &mut Self {
+        self.version = 2;
+        self
+    }
+
     const fn write_members(&mut self, members: NamedTypes) -> &mut Self {
         for_each!(index, member in members => {
             self.write_separator(index).write_string(member.0).write_byte(b':').write_type(member.1)
@@ -147,13 +156,18 @@ impl<const LENGTH: usize> Writer<LENGTH> {
             I128 => self.write_string("i128"),
             F32 => self.write_string("f32"),
             F64 => self.write_string("f64"),
-            Char | String => self.write_string("string"),
+            Char => self.require_version_2().write_string("char"),
+            String => self.write_string("string"),
+            Seq(item) if is_set(named.name) => {
+                self.require_version_2().write_text("{\"set\":").write_type(item).write_byte(b'}')
+            }
             ByteArray | Seq(NamedType { ty: U8, .. }) => self.write_string("bytes"),
             NewtypeStruct(inner) => self.write_type(inner),
             Option(inner) => self.write_text("{\"option\":").write_type(inner).write_byte(b'}'),
             Seq(item) => self.write_text("{\"list\":").write_type(item).write_byte(b'}'),
             Map { key, val } => {
-                self.write_text("{\"list\":").write_tuple(&[key, val]).write_byte(b'}')
+                self.require_version_2().write_text("{\"map\":[").write_type(key);
+                self.write_byte(b',').write_type(val).write_text("]}")
             }
             Tuple(items) if is_byte_array(items) => {
                 self.write_text("{\"fixed_bytes\":").write_number(items.len()).write_byte(b'}')
@@ -197,6 +211,11 @@ impl<const LENGTH: usize> Writer<LENGTH> {
     }
 }
 
+/// Serde's data model has no sets, so only a name such as `BTreeSet<K>` tells one from a list.
+const fn is_set(type_name: &str) -> bool {
+    matches!(type_name.as_bytes(), [.., b'S', b'e', b't', b'<', _, b'>'])
+}
+
 const fn is_byte_array(items: &[&NamedType]) -> bool {
     for_each!(index, item in items => if !matches!(item.ty, DataModelType::U8) {
         return false;
@@ -224,6 +243,7 @@ mod tests {
         All,
         One(crate::ProcessId),
         Range(u8, Option<i64>),
+        Initials(std::collections::BTreeSet<char>),
         Search { words: Vec<String>, index: std::collections::BTreeMap<u32, Vec<u8>> },
     }
 
@@ -235,9 +255,10 @@ mod tests {
             events: &[],
         };
         let expected = concat!(
-            r#"{"version":1,"answers":{"All":"bool","One":"f64"},"events":{},"init":"unit","query":{"enum":["#,
+            r#"{"answers":{"All":"bool","One":"f64"},"events":{},"init":"unit","query":{"enum":["#,
             r#"["All","unit"],["One",{"fixed_bytes":24}],["Range",{"tuple":["u8",{"option":"i64"}]}],"#,
-            r#"["Search",{"struct":[["words",{"list":"string"}],["index",{"list":{"tuple":["u32","bytes"]}}]]}]]}}"#,
+            r#"["Initials",{"set":"char"}],"#,
+            r#"["Search",{"struct":[["words",{"list":"string"}],["index",{"map":["u32","bytes"]}]]}]]},"version":2}"#,
         );
         assert_eq!(
             str::from_utf8(&DESCRIPTION.encode::<{ DESCRIPTION.count_bytes() }>()),

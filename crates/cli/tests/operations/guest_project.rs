@@ -7,6 +7,15 @@ use crate::support::{assert_failure, run_json};
 
 const REPOSITORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
 
+fn assert_copied(source: &Path, copy: &Path) {
+    let Ok(children) = fs::read_dir(source) else {
+        return assert_eq!(fs::read(copy).ok(), fs::read(source).ok(), "{copy:?}");
+    };
+    for child in children.map(Result::unwrap) {
+        assert_copied(&child.path(), &copy.join(child.file_name()));
+    }
+}
+
 #[test]
 fn new_copies_the_whole_sdk_and_overwrites_nothing() {
     let directory = tempfile::tempdir().unwrap();
@@ -16,10 +25,12 @@ fn new_copies_the_whole_sdk_and_overwrites_nothing() {
         result["module"],
         "my-process/target/wasm32-unknown-unknown/release/my_process.wasm"
     );
-    for source in fs::read_dir(Path::new(REPOSITORY).join("sdk/rust-guest/src")).unwrap() {
-        let source = source.unwrap();
-        let copy = directory.join("my-process/vendor/veract-guest/src").join(source.file_name());
-        assert_eq!(fs::read(&copy).ok(), fs::read(source.path()).ok(), "{copy:?}");
+    let sdk = Path::new(REPOSITORY).join("sdk/rust-guest");
+    for path in ["src", "derive"] {
+        assert_copied(
+            &sdk.join(path),
+            &directory.join("my-process/vendor/veract-guest").join(path),
+        );
     }
     assert_failure(directory, "new my-process", 2, "not empty");
     assert_failure(directory, "new 1\"x", 2, "must start with a letter");
