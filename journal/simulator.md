@@ -258,3 +258,29 @@ unreached counters: []
 
 10000 of 10000 seeds passed in 921s; failed: []
 ```
+
+## CPU time and link rates
+
+The simulator passed 10,000 seeds of code that collapsed on 1,000 nodes, because work took no time there.
+
+| Option | Verdict |
+| --- | --- |
+| Charge each round its real CPU time | Faithful, but a seed would no longer repeat. |
+| A cost per packet type and size | It cannot see that a change skips signatures, which is the change to judge. |
+| Count signatures and records inside the protocol crate, and price them | Chosen. Four call sites; they compile to nothing in the node. |
+| Cores as a queue, first come first served | Rejected on paper: with costs scaled 36 times, one batch of signature checks takes tens of milliseconds, and would delay rounds that preempt it on a real node. Threads share the cores by weight instead. |
+
+Calibration, on the code of `e729916` with 40 storage nodes, 10 lanes and 1,000 messages/s. Each cell is one run of seed 1.
+The first guess, 60,000 records a second, forgot that a real proposal holds 1.4 messages and that a leader of one in ten lanes
+has twice the work of one in twenty.
+
+| Records per second that the costs stand for | Median storage node | p50 | Twice the rate: worst second's p99, generations | A tenth restarts: the same |
+| --- | --- | --- | --- | --- |
+| 60,000 | 3.1 cores | 5,200 ms | Collapsed before the event | |
+| 42,000 | 2.2 cores | 900 ms | 5,284 ms, 5; not normal 6 s later | 1,374 ms, 0 |
+| **36,000** | 2.3 cores | 380 ms | 4,253 ms, 4; normal 6 s later | 1,570 ms, 1 |
+| 33,000 | 2.2 cores | 211 ms | 1,449 ms, 0 | 1,191 ms, 0 |
+| 1,000 real nodes | 2.6 cores | 250 ms | 9,869 ms; not normal 15 s later | 21,528 ms, 12 |
+
+So the model shows the burst's loop, in which lateness starts generations that cause more lateness. It shows the restart's
+rollback, but not its collapse: four nodes catch up instead of ten, and disk reads cost nothing.
