@@ -48,6 +48,10 @@ fn write_frames() {
         }
     }
     world.run_for(SECOND);
+    for block in world.oracle.list_blocks() {
+        write_seed("block", block.bytes());
+        write_seed("block", &encode(&**block));
+    }
     let mut seed_counts = HashMap::new();
     for (from, to, packet) in world.recorded_packets.take().unwrap() {
         let variant = match &packet {

@@ -6,11 +6,13 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
 use crate::{
-    Assignment, Domain, Hash, HashedEntry, Height, LaneId, LaneProof, Proposal, Record,
-    RecordProof, RegistryVersion, Result, ShardId, Timestamp, decode, encode, ensure, hash_value,
+    Assignment, Domain, Error, Hash, HashedEntry, Height, LaneId, LaneProof, Proposal, Record,
+    RecordProof, RegistryVersion, Result, ShardId, Timestamp,
+    block_hashing::{build_headers, hash_entries},
+    compact::{self, Encoding},
+    decode, ensure, get_encoded_size, hash_value,
     limits::{MAX_BATCH_ITEMS, check_limit},
     merkle::{Tree, compute_proven_root},
-    work::{Operation, record_work},
 };
 
 /// The fields that a block and its header share.
@@ -78,27 +80,12 @@ impl BlockHeader {
     }
 }
 
-/// Returns, in ascending shard order, the hash of each shard's list of log hashes.
-pub(crate) fn compute_shard_digests<'a>(
-    entries: impl IntoIterator<Item = &'a HashedEntry>,
-) -> Vec<(ShardId, Hash)> {
-    let mut leaves: Vec<_> =
-        entries.into_iter().map(|entry| (entry.process().shard(), entry)).collect();
-    leaves.sort_by_key(|(shard, _)| *shard);
-    let mut hashes = Vec::with_capacity(leaves.len());
-    let hash_shard = |leaves: &[(ShardId, &HashedEntry)]| {
-        hashes.clear();
-        hashes.extend(leaves.iter().map(|(_, entry)| entry.log_hash()));
-        (leaves[0].0, hash_value(Domain::ShardDigest, &hashes))
-    };
-    leaves.chunk_by(|left, right| left.0 == right.0).map(hash_shard).collect()
-}
-
-/// A block with its encoding, header and hash.
+/// A block with its compact encoding, header and hash.
 #[derive(Debug)]
 pub struct HashedBlock {
     block: Block,
-    bytes: Bytes,
+    encoding: Encoding,
+    canonical_size: usize,
     header: BlockHeader,
     hash: Hash,
     record_tree: Tree,
@@ -106,29 +93,58 @@ pub struct HashedBlock {
 
 impl HashedBlock {
     pub fn new(block: Block) -> Self {
-        let bytes = encode(&block).into();
-        Self::from_parts(block, bytes)
+        let encoding = compact::encode_block(&block);
+        Self::hash_blocks(vec![(block, encoding)]).remove(0)
     }
 
+    /// Decodes [`HashedBlock::bytes`], or the canonical encoding that earlier releases stored.
     pub fn decode(bytes: Bytes) -> Result<Self> {
-        let block: Block = decode(&bytes)?;
-        check_limit("record count", block.records.len(), MAX_BATCH_ITEMS)?;
-        Ok(Self::from_parts(block, bytes))
+        Ok(Self::decode_all(vec![bytes])?.remove(0))
     }
 
-    fn from_parts(block: Block, bytes: Bytes) -> Self {
-        record_work(Operation::RecordHashing, block.records.len());
-        let record_tree = Tree::new(block.records.iter().map(Record::compute_hash).collect());
-        let header = BlockHeader {
-            metadata: block.metadata,
-            records_root: record_tree.root(),
-            shard_digests: compute_shard_digests(block.entries()),
+    /// Returns [`HashedBlock::decode`] of each of `encodings`, in less time.
+    pub fn decode_all(encodings: Vec<Bytes>) -> Result<Vec<Self>> {
+        let mut blocks = Vec::with_capacity(encodings.len());
+        for bytes in encodings {
+            blocks.push(if compact::is_compact(&bytes) {
+                compact::decode_block(bytes).map_err(|error| Error::Malformed(error.to_string()))?
+            } else {
+                let block: Block = decode(&bytes)?;
+                check_limit("record count", block.records.len(), MAX_BATCH_ITEMS)?;
+                let encoding = compact::encode_block(&block);
+                (block, encoding)
+            });
+        }
+        hash_entries(blocks.iter_mut().map(|(block, _)| block));
+        Ok(Self::hash_blocks(blocks))
+    }
+
+    fn hash_blocks(blocks: Vec<(Block, Encoding)>) -> Vec<Self> {
+        let headers = build_headers(&Vec::from_iter(blocks.iter().map(|(block, _)| block)));
+        let assemble = |((block, encoding), (header, record_tree)): (_, (BlockHeader, _))| Self {
+            canonical_size: get_encoded_size::<Block>(&block),
+            hash: header.compute_hash(),
+            block,
+            encoding,
+            header,
+            record_tree,
         };
-        Self { hash: header.compute_hash(), block, bytes, header, record_tree }
+        blocks.into_iter().zip(headers).map(assemble).collect()
     }
 
+    /// The compact encoding. Equal blocks may have different ones.
     pub fn bytes(&self) -> &Bytes {
-        &self.bytes
+        &self.encoding.bytes
+    }
+
+    /// The offset in [`HashedBlock::bytes`] of each entry, where [`crate::CompactEntry`] decodes it.
+    pub fn entry_offsets(&self) -> &[u32] {
+        &self.encoding.entry_offsets
+    }
+
+    /// The length of the canonical encoding.
+    pub fn canonical_size(&self) -> usize {
+        self.canonical_size
     }
 
     pub fn header(&self) -> &BlockHeader {

@@ -1,6 +1,6 @@
 //! Log entries and the per-process hash chain.
 
-use std::{io, ops::Deref};
+use std::{borrow::BorrowMut, io, ops::Deref};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -58,21 +58,31 @@ impl HashedEntry {
         Self { log_hash, message_id, entry }
     }
 
-    /// Decodes a `Vec<HashedEntry>`, and hashes its entries together.
-    pub fn deserialize_list<R: io::Read>(reader: &mut R) -> io::Result<Vec<Self>> {
-        let mut entries = deserialize_batch_with(reader, |reader| {
-            let entry = Entry::deserialize_reader(reader)?;
-            Ok(Self { entry, message_id: MessageId([0; 32]), log_hash: Hash::ZERO })
-        })?;
-        let message_ids = Message::compute_ids(entries.iter().map(|entry| &entry.message));
+    /// Returns `entry` with placeholders, for [`HashedEntry::compute_hashes`].
+    pub(crate) fn without_hashes(entry: Entry) -> Self {
+        Self { entry, message_id: MessageId([0; 32]), log_hash: Hash::ZERO }
+    }
+
+    /// Hashes `entries` together.
+    pub(crate) fn compute_hashes(entries: &mut [impl BorrowMut<Self>]) {
+        let message_ids = Message::compute_ids(entries.iter().map(|entry| &entry.borrow().message));
         let links = entries
             .iter()
             .zip(&message_ids)
-            .map(|(entry, id)| (Domain::LogLink, entry.get_link(MessageId(id.0))));
+            .map(|(entry, id)| (Domain::LogLink, entry.borrow().get_link(MessageId(id.0))));
         let hashes = message_ids.iter().zip(hash_values(links));
         for (entry, (message_id, log_hash)) in entries.iter_mut().zip(hashes) {
+            let entry: &mut Self = entry.borrow_mut();
             (entry.message_id, entry.log_hash) = (MessageId(message_id.0), log_hash);
         }
+    }
+
+    /// Decodes a `Vec<HashedEntry>`, and hashes its entries together.
+    pub fn deserialize_list<R: io::Read>(reader: &mut R) -> io::Result<Vec<Self>> {
+        let mut entries = deserialize_batch_with(reader, |reader| {
+            Entry::deserialize_reader(reader).map(Self::without_hashes)
+        })?;
+        Self::compute_hashes(&mut entries);
         Ok(entries)
     }
 

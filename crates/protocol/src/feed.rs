@@ -5,7 +5,7 @@ use bytes::Bytes;
 
 use crate::{
     BlockHeader, HashedBlock, HashedEntry, Height, LaneId, LaneProof, Registry, Result, ShardId,
-    block::compute_shard_digests, ensure,
+    block_hashing::compute_shard_digests, ensure,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -39,7 +39,7 @@ impl FeedBlock {
         let digests = self.header.shard_digests.iter();
         let expected = digests.filter(|(shard, _)| shards.binary_search(shard).is_ok());
         ensure!(
-            expected.eq(&compute_shard_digests(&self.entries)),
+            expected.eq(&compute_shard_digests([&self.entries].into_iter())[0]),
             InvalidProof,
             "entries of block {} differ from its shard digests",
             self.height()
@@ -97,8 +97,7 @@ impl BlockRange {
         lane: LaneId,
         first_height: Height,
     ) -> Result<Vec<HashedBlock>> {
-        let blocks: Vec<_> =
-            self.blocks.into_iter().map(HashedBlock::decode).collect::<Result<_>>()?;
+        let blocks = HashedBlock::decode_all(self.blocks)?;
         self.proof.verify(registry, lane, first_height, blocks.iter().map(HashedBlock::header))?;
         Ok(blocks)
     }

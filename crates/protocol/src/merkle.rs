@@ -237,6 +237,29 @@ impl Tree {
         Self { levels: std::iter::successors(Some(leaves), build_parents).collect() }
     }
 
+    /// Returns [`Tree::new`] of each of `leaf_lists`, and hashes each level of all trees together.
+    pub(crate) fn build_all(leaf_lists: impl Iterator<Item = Vec<Hash>>) -> Vec<Self> {
+        let create_tree = |leaves: Vec<Hash>| {
+            let mut levels = Vec::with_capacity(leaves.len().max(1).ilog2() as usize + 1);
+            levels.push(leaves);
+            Self { levels }
+        };
+        let mut trees = Vec::from_iter(leaf_lists.map(create_tree));
+        loop {
+            let top_levels = trees.iter().filter_map(|tree| tree.levels.last());
+            let pairs = Vec::from_iter(top_levels.flat_map(|level| level.as_chunks::<2>().0));
+            if pairs.is_empty() {
+                return trees;
+            }
+            let parents = hash_values(pairs.into_iter().map(|pair| (Domain::MerkleNode, pair)));
+            let mut remaining = parents.as_slice();
+            for Self { levels } in &mut trees {
+                let level = remaining.split_off(..levels[levels.len() - 1].len() / 2);
+                levels.extend(level.filter(|level| !level.is_empty()).map(<[Hash]>::to_vec));
+            }
+        }
+    }
+
     pub fn leaves(&self) -> &[Hash] {
         &self.levels[0]
     }

@@ -30,6 +30,35 @@ impl Payload {
         prefix.copy_from_slice(source);
         Self(Storage::Inline { length: source.len() as u8, bytes })
     }
+
+    /// Copies `view` if it fits inline. Otherwise shares `buffer`, of which it is a part.
+    #[inline]
+    pub(crate) fn from_view(buffer: &Bytes, view: &[u8]) -> Self {
+        match view.len() <= MAX_INLINE_BYTES {
+            true => Self::copy_from_slice(view),
+            false => Self(Storage::Shared(buffer.slice_ref(view))),
+        }
+    }
+
+    #[inline]
+    pub(crate) fn read_bytes(reader: &mut impl io::Read, length: u32) -> io::Result<Self> {
+        let mut bytes = [0; MAX_INLINE_BYTES];
+        let Some(prefix) = bytes.get_mut(..length as usize) else {
+            // Borsh bounds what a false length can allocate.
+            let length_bytes = length.to_le_bytes();
+            let mut reader = io::Read::chain(&length_bytes[..], reader);
+            return Bytes::deserialize_reader(&mut reader).map(Self::from);
+        };
+        reader.read_exact(prefix).map_err(|error| match error.kind() {
+            // Like Borsh: the store tells damage from other failures by this kind.
+            io::ErrorKind::UnexpectedEof => io::Error::new(
+                io::ErrorKind::InvalidData,
+                format!("payload of {length} bytes is truncated"),
+            ),
+            _ => error,
+        })?;
+        Ok(Self(Storage::Inline { length: length as u8, bytes }))
+    }
 }
 
 impl Default for Payload {
@@ -87,22 +116,7 @@ impl BorshDeserialize for Payload {
     #[inline]
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let length = u32::deserialize_reader(reader)?;
-        let mut bytes = [0; MAX_INLINE_BYTES];
-        let Some(prefix) = bytes.get_mut(..length as usize) else {
-            // Borsh bounds what a false length can allocate.
-            let length_bytes = length.to_le_bytes();
-            let mut reader = io::Read::chain(&length_bytes[..], reader);
-            return Bytes::deserialize_reader(&mut reader).map(Self::from);
-        };
-        reader.read_exact(prefix).map_err(|error| match error.kind() {
-            // Like Borsh: the store tells damage from other failures by this kind.
-            io::ErrorKind::UnexpectedEof => io::Error::new(
-                io::ErrorKind::InvalidData,
-                format!("payload of {length} bytes is truncated"),
-            ),
-            _ => error,
-        })?;
-        Ok(Self(Storage::Inline { length: length as u8, bytes }))
+        Self::read_bytes(reader, length)
     }
 }
 

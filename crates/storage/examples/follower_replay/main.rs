@@ -169,7 +169,7 @@ fn open_ledger(store: &Store, registry: &Registry, lane: LaneId, node: NodeId) -
 
 fn decode_push(packet: &[u8]) -> Vec<Arc<HashedBlock>> {
     let Ok(CutPacket::Push { blocks, .. }) = decode(packet) else { panic!("expected a push") };
-    blocks.into_iter().map(|bytes| Arc::new(HashedBlock::decode(bytes).unwrap())).collect()
+    HashedBlock::decode_all(blocks).unwrap().into_iter().map(Arc::new).collect()
 }
 
 fn generate_rounds(registry: &Registry, arguments: &Arguments) -> Vec<Round> {

@@ -3,14 +3,13 @@
 use std::io;
 use std::ops::RangeInclusive;
 
-use borsh::BorshDeserialize;
 use veract_protocol::{Entry, Height, ProcessId, Slot, get_encoded_size};
 
 use super::LaneLog;
 use crate::error::{Result, create_damage_error};
 use crate::index::join_fields;
 use crate::segment::tables::{PROCESS_TABLE, SlotRangeRow};
-use crate::segment::{IndexedBlock, POSTING_BYTES, Segment, SegmentCursor};
+use crate::segment::{IndexedBlock, Segment, SegmentCursor};
 
 /// Where an entry's encoding starts.
 enum EntryLocation<'a, 'b> {
@@ -28,10 +27,8 @@ impl EntryLocation<'_, '_> {
 
     fn read_entry(self) -> io::Result<Entry> {
         match self {
-            Self::Sealed { cursor, stream_offset, .. } => cursor.read_value(stream_offset),
-            Self::Unsealed { block, offset } => {
-                Entry::deserialize(&mut &block.bytes[offset as usize..])
-            }
+            Self::Sealed { cursor, stream_offset, .. } => cursor.read_entry(stream_offset),
+            Self::Unsealed { block, offset } => block.read_entry(offset),
         }
     }
 }
@@ -142,8 +139,7 @@ fn visit_slot_range(
     let (mut postings, cursor) = (segment.create_cursor(), &mut segment.create_cursor());
     let first_slot = row.get_first_slot();
     for slot in first_slot.max(*slots.start())..=row.last_slot.min(*slots.end()) {
-        let posting_offset = row.postings_offset + (slot - first_slot) as u32 * POSTING_BYTES;
-        let stream_offset = postings.read_value(posting_offset)?;
+        let stream_offset = postings.read_posting(row, (slot - first_slot) as u32)?;
         if !visit(slot, EntryLocation::Sealed { segment, cursor, stream_offset })? {
             return Ok(false);
         }

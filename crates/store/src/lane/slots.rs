@@ -6,15 +6,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
-use borsh::BorshDeserialize;
 use veract_protocol::{Entry, Height, MessageId, ProcessId, Slot};
 
 use super::LaneLog;
 use crate::error::Result;
+use crate::segment::Segment;
 use crate::segment::tables::{
     MESSAGE_PREFIX_BYTES, MESSAGE_TABLE, PROCESS_TABLE, SlotRangeRow, decode_message_height,
 };
-use crate::segment::{IndexedBlock, POSTING_BYTES, Segment};
 
 type Locations = BTreeMap<(ProcessId, MessageId), Option<(Height, Slot)>>;
 
@@ -28,7 +27,7 @@ impl LaneLog {
         // The tail comes first, so that a block which is sealed in between is not missed.
         let candidates = self.0.state.read().tail.find_message_candidates(messages);
         for (block, entry_index) in candidates {
-            let entry = decode_entry(&block, block.entries[entry_index].offset)?;
+            let entry = block.read_entry(block.entries[entry_index].offset)?;
             record_location(&mut locations, block.height, &entry);
         }
         let mut candidates = BTreeSet::new();
@@ -66,7 +65,7 @@ impl LaneLog {
             let block = state.tail.get_block(index as usize).clone();
             drop(state);
             let entries = (block.entries.iter().filter(|entry| entry.process == process))
-                .map(|entry| decode_entry(&block, entry.offset));
+                .map(|entry| block.read_entry(entry.offset));
             return Ok(entries.collect::<io::Result<_>>()?);
         }
         let segment_count = state.manifest.get_segment_count();
@@ -97,10 +96,6 @@ fn record_location(locations: &mut Locations, height: Height, entry: &Entry) {
     locations.entry(key).and_modify(|location| *location = Some((height, entry.slot)));
 }
 
-fn decode_entry(block: &IndexedBlock, offset: u32) -> io::Result<Entry> {
-    Entry::deserialize(&mut &block.bytes[offset as usize..])
-}
-
 /// Returns the entries of `row` at `height`, which a binary search of its postings finds.
 fn read_row_entries(
     segment: &Segment,
@@ -108,8 +103,7 @@ fn read_row_entries(
     height: Height,
 ) -> io::Result<Vec<Entry>> {
     let (mut postings, mut cursor) = (segment.create_cursor(), segment.create_cursor());
-    let mut read_posting =
-        |index: u32| postings.read_value::<u32>(row.postings_offset + index * POSTING_BYTES);
+    let mut read_posting = |index| postings.read_posting(row, index);
     let (mut low, mut high) = (0_u32, row.slot_count);
     while low < high {
         let middle = low.midpoint(high);
@@ -125,7 +119,7 @@ fn read_row_entries(
         if segment.get_height_at(stream_offset) != height {
             break;
         }
-        entries.push(cursor.read_value(stream_offset)?);
+        entries.push(cursor.read_entry(stream_offset)?);
     }
     Ok(entries)
 }

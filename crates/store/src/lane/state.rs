@@ -246,7 +246,7 @@ impl LaneState {
     }
 }
 
-/// Returns a decoded block's size for cache budgets: its encoding plus its fixed allocations.
+/// Returns a decoded block's size for cache budgets: its canonical encoding plus its fixed allocations.
 pub(super) fn get_cache_weight(block: &HashedBlock) -> usize {
-    block.bytes().len() + size_of::<HashedBlock>()
+    block.canonical_size() + size_of::<HashedBlock>()
 }

@@ -1,19 +1,20 @@
 //! An encoded block with everything that the indexes need from it.
 
+use std::io;
+
+use borsh::BorshDeserialize;
 use bytes::Bytes;
 use veract_protocol::{
-    Hash, HashedBlock, Height, MessageId, ProcessId, Record, RecordKey, Slot, get_encoded_size,
+    CompactEntry, Entry, Hash, HashedBlock, Height, MessageId, ProcessId, RecordKey, Slot,
 };
-
-/// Borsh writes an enum's variant in one byte and a vector's length in four.
-const TAG_BYTES: usize = 1;
-const LENGTH_BYTES: usize = 4;
 
 pub(crate) struct IndexedBlock {
     pub height: Height,
     pub term: u64,
     pub hash: Hash,
     pub bytes: Bytes,
+    /// The size of the canonical encoding, which unlike that of `bytes` is the same on all replicas.
+    pub canonical_size: u32,
     pub entries: Vec<IndexedEntry>,
     pub record_keys: Vec<RecordKey>,
 }
@@ -28,37 +29,30 @@ pub(crate) struct IndexedEntry {
 
 impl IndexedBlock {
     pub fn new(block: &HashedBlock) -> Self {
-        let entry_count = block.proposals().map(|(_, proposal)| proposal.entries.len()).sum();
-        let mut entries = Vec::with_capacity(entry_count);
-        let mut offset = get_encoded_size(&block.metadata) + LENGTH_BYTES;
-        for record in &block.records {
-            let Record::Proposal(proposal) = record else {
-                offset += get_encoded_size(record);
-                continue;
-            };
-            offset += TAG_BYTES + get_encoded_size(&(proposal.header, proposal.signature));
-            offset += LENGTH_BYTES;
-            for entry in &proposal.entries {
-                entries.push(IndexedEntry {
-                    process: entry.process(),
-                    slot: entry.slot,
-                    message_prefix: get_message_prefix(entry.message_id()),
-                    offset: offset as u32,
-                });
-                offset += get_encoded_size(entry);
+        let mut entries = Vec::with_capacity(block.entry_offsets().len());
+        entries.extend(block.entries().zip(block.entry_offsets()).map(|(entry, &offset)| {
+            IndexedEntry {
+                process: entry.process(),
+                slot: entry.slot,
+                message_prefix: get_message_prefix(entry.message_id()),
+                offset,
             }
-            offset += get_encoded_size(&proposal.evidence);
-        }
-        assert_eq!(offset, block.bytes().len(), "entry offsets follow the encoding of Block");
+        }));
         let height = block.height();
         Self {
             height,
             term: block.metadata.term,
             hash: block.hash(),
             bytes: block.bytes().clone(),
+            canonical_size: block.canonical_size() as u32,
             entries,
             record_keys: block.records.iter().filter_map(|record| record.get_key(height)).collect(),
         }
+    }
+
+    /// Decodes the entry at `offset`, which is that of one of `entries`.
+    pub fn read_entry(&self, offset: u32) -> io::Result<Entry> {
+        Ok(CompactEntry::deserialize(&mut &self.bytes[offset as usize..])?.0)
     }
 }
 

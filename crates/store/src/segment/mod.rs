@@ -3,7 +3,8 @@
 //! The file holds one logical stream, cut into frames that are compressed and checksummed
 //! separately. The stream has the encoded blocks in height order, then the postings (the stream
 //! offset of each entry, grouped by process), then the Merkle nodes that those blocks complete.
-//! Stream offsets depend only on the blocks, so index runs stay valid when a segment is rewritten.
+//! An index row locates a posting as if the blocks were canonical, as they are in version 1. So index
+//! runs stay valid when a segment is rewritten, in whichever encoding peers supply its blocks.
 
 mod indexed_block;
 mod reader;
@@ -18,10 +19,12 @@ pub(crate) use self::reader::{Segment, SegmentCursor};
 pub(crate) use self::writer::SegmentBuilder;
 use crate::files::Format;
 
-const SEGMENT_FORMAT: Format = Format { magic: *b"VRCT-SEG", version: 1 };
-pub(crate) const POSTING_BYTES: u32 = 4;
+const SEGMENT_FORMAT: Format = Format { magic: *b"VRCT-SEG", version: 2 };
+const VERSION_1_FORMAT: Format = Format { version: 1, ..SEGMENT_FORMAT };
+const POSTING_BYTES: u32 = 4;
 const NODE_BYTES: u32 = 32;
 
+/// In version 2, the canonical size of all blocks follows, as a wrapping `u32`.
 #[derive(BorshSerialize, BorshDeserialize)]
 struct SegmentFooter {
     first_height: Height,

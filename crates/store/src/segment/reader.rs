@@ -6,29 +6,42 @@ use std::sync::Arc;
 
 use borsh::BorshDeserialize;
 use bytes::Bytes;
-use veract_protocol::{Hash, Height};
+use veract_protocol::{CompactEntry, Entry, Hash, Height};
 
-use super::{NODE_BYTES, SEGMENT_FORMAT, SegmentFooter, compute_frame_salt};
+use super::tables::SlotRangeRow;
+use super::{
+    NODE_BYTES, POSTING_BYTES, SEGMENT_FORMAT, SegmentFooter, VERSION_1_FORMAT, compute_frame_salt,
+};
 use crate::checksum::parse_record;
 use crate::compression::decompress_into;
 use crate::disk::DiskFile;
-use crate::error::create_damage_error;
+use crate::error::{create_damage_error, ignore_damage, is_damage};
 use crate::files::Files;
 
 /// An open segment file.
 pub(crate) struct Segment {
     file: Arc<dyn DiskFile>,
     footer: SegmentFooter,
+    /// The size that the blocks would have in the canonical encoding; `None` if they are in it.
+    canonical_size: Option<u32>,
 }
 
 impl Segment {
     /// Opens file `name`, which must end at the block whose lane root is `expected_root`.
     pub fn open(files: &Files, name: &str, expected_root: Hash) -> io::Result<Self> {
-        let (file, footer) = files.open_with_footer::<SegmentFooter>(name, SEGMENT_FORMAT)?;
+        let (file, footer, canonical_size): (_, SegmentFooter, _) =
+            match files.open_with_footer(name, SEGMENT_FORMAT) {
+                Ok((file, (footer, canonical_size))) => (file, footer, Some(canonical_size)),
+                Err(error) if !is_damage(&error) => return Err(error),
+                Err(error) => {
+                    let opened = ignore_damage(files.open_with_footer(name, VERSION_1_FORMAT))?;
+                    opened.map(|(file, footer)| (file, footer, None)).ok_or(error)?
+                }
+            };
         if footer.root != expected_root {
             return Err(create_damage_error(format!("file {name} holds other blocks")));
         }
-        Ok(Self { file, footer })
+        Ok(Self { file, footer, canonical_size })
     }
 
     pub fn create_cursor(&self) -> SegmentCursor<'_> {
@@ -87,10 +100,25 @@ pub(crate) struct SegmentCursor<'a> {
 
 impl SegmentCursor<'_> {
     /// Decodes the value at `stream_offset`.
-    pub fn read_value<T: BorshDeserialize>(&mut self, stream_offset: u32) -> io::Result<T> {
+    fn read_value<T: BorshDeserialize>(&mut self, stream_offset: u32) -> io::Result<T> {
         self.position = stream_offset as usize;
         // Decoding from a slice is faster, and fails only if the value continues in the next frame.
         T::deserialize(&mut self.fill_buffer()?).or_else(|_| T::deserialize_reader(self))
+    }
+
+    /// Returns the stream offset of the entry at `index` in `row`.
+    pub fn read_posting(&mut self, row: &SlotRangeRow, index: u32) -> io::Result<u32> {
+        let Segment { footer, canonical_size, .. } = self.segment;
+        let blocks_end = footer.block_offsets[footer.block_offsets.len() - 1];
+        let offset = row.postings_offset.wrapping_sub(canonical_size.unwrap_or(blocks_end));
+        self.read_value(offset.wrapping_add(blocks_end + index * POSTING_BYTES))
+    }
+
+    pub fn read_entry(&mut self, stream_offset: u32) -> io::Result<Entry> {
+        match self.segment.canonical_size {
+            Some(_) => self.read_value(stream_offset).map(|CompactEntry(entry)| entry),
+            None => self.read_value(stream_offset),
+        }
     }
 
     /// Reads a block of this segment.

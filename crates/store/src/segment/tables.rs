@@ -19,7 +19,7 @@ pub(crate) struct SlotRangeRow {
     pub last_slot: Slot,
     pub slot_count: u32,
     pub segment_number: u32,
-    /// The stream offset of the first slot's posting.
+    /// The stream offset that the first slot's posting would have after canonical blocks.
     pub postings_offset: u32,
 }
 

@@ -24,6 +24,7 @@ const PREFETCH_DISTANCE: usize = 16;
 pub(crate) struct SegmentBuilder<'a> {
     blocks: &'a [Arc<IndexedBlock>],
     block_offsets: Vec<u32>,
+    canonical_size: u32,
     postings: Vec<u8>,
     slot_ranges: Vec<SlotRangeRow>,
 }
@@ -31,10 +32,11 @@ pub(crate) struct SegmentBuilder<'a> {
 impl<'a> SegmentBuilder<'a> {
     /// `blocks` is not empty and has consecutive heights.
     pub fn new(segment_number: u32, blocks: &'a [Arc<IndexedBlock>]) -> Self {
-        let (mut block_offsets, mut blocks_end) = (vec![0], 0);
+        let (mut block_offsets, mut blocks_end, mut canonical_size) = (vec![0], 0, 0_u32);
         for block in blocks {
             blocks_end += block.bytes.len() as u32;
             block_offsets.push(blocks_end);
+            canonical_size = canonical_size.wrapping_add(block.canonical_size);
         }
         let entries = sort_entries(blocks, &block_offsets);
         let mut postings = Vec::with_capacity(entries.len() * POSTING_BYTES as usize);
@@ -57,12 +59,12 @@ impl<'a> SegmentBuilder<'a> {
                     last_slot: entry.slot,
                     slot_count: 1,
                     segment_number,
-                    postings_offset: blocks_end + postings.len() as u32,
+                    postings_offset: canonical_size.wrapping_add(postings.len() as u32),
                 }),
             }
             postings.extend_from_slice(&stream_offset.to_le_bytes());
         }
-        Self { blocks, block_offsets, postings, slot_ranges }
+        Self { blocks, block_offsets, canonical_size, postings, slot_ranges }
     }
 
     /// Commits the segment and returns its length. `nodes` and `root` are from the lane's tree.
@@ -86,7 +88,7 @@ impl<'a> SegmentBuilder<'a> {
             block_offsets: self.block_offsets.clone(),
             nodes_offset: self.block_offsets[self.blocks.len()] + self.postings.len() as u32,
         };
-        stream.file.commit_with_footer(SEGMENT_FORMAT, footer)
+        stream.file.commit_with_footer(SEGMENT_FORMAT, (footer, self.canonical_size))
     }
 
     /// Writes the segment's rows of the three index tables.

@@ -11,7 +11,7 @@ use crate::disk::{DiskFile, Placement};
 use crate::error::{Result, StoreError, ignore_damage};
 use crate::files::{Files, Format};
 
-pub(super) const WAL_FORMAT: Format = Format { magic: *b"VRCT-WAL", version: 2 };
+pub(super) const WAL_FORMAT: Format = Format { magic: *b"VRCT-WAL", version: 3 };
 pub(super) const WAL_DIRECTORY: &str = "wal";
 pub(super) const WAL_SUFFIX: &str = ".wal";
 
@@ -20,6 +20,8 @@ pub(super) const WAL_SUFFIX: &str = ".wal";
 pub(super) const VERSION_FILE_SEQUENCE: u64 = 0;
 
 const VERSION_1_FORMAT: Format = Format { version: 1, ..WAL_FORMAT };
+/// It differs from the current version only in that its blocks are canonical.
+const VERSION_2_FORMAT: Format = Format { version: 2, ..WAL_FORMAT };
 const MAX_HEADER_BYTES: u64 = 512;
 
 /// Starts the payload of every record in a file. It is drawn when the file is taken into use, so
@@ -46,6 +48,9 @@ impl WalHeader {
             Err(StoreError::UnsupportedVersion { found: 1, .. }) => files
                 .parse_envelope(&name, VERSION_1_FORMAT, bytes)?
                 .map(|(sequence, previous_end)| Self { sequence, previous_end, nonce: None }),
+            Err(StoreError::UnsupportedVersion { found: 2, .. }) => {
+                files.parse_envelope(&name, VERSION_2_FORMAT, bytes)?
+            }
             result => result?,
         };
         Ok(header.filter(|header| header.sequence == sequence))

@@ -9,7 +9,7 @@ use super::file::{
 };
 use super::pool::RetiredFile;
 use super::upgrade::{SealedBlockScanner, find_imitated_records};
-use crate::error::{Result, ignore_damage};
+use crate::error::{Result, StoreError, ignore_damage};
 use crate::files::Files;
 
 /// What recovery found.
@@ -65,11 +65,14 @@ pub(super) fn recover_log(
 /// Durably closes the directory to earlier releases. Precedes every other write.
 fn write_version_file(files: &Files, headers: &[WalHeader]) -> Result<()> {
     let name = get_file_name(VERSION_FILE_SEQUENCE);
-    if files.read_value::<()>(&name, WAL_FORMAT)?.is_some() {
-        return Ok(());
+    match files.read_value::<()>(&name, WAL_FORMAT) {
+        Ok(Some(())) => return Ok(()),
+        Ok(None) | Err(StoreError::UnsupportedVersion { found: 2, .. }) => {}
+        Err(error) => return Err(error),
     }
     match files.write_value(&name, WAL_FORMAT, ()) {
-        // A full disk still opens if another file has the same effect.
+        // A full disk still opens if release 0.1 refuses another file. Later releases refuse the
+        // header that precedes the first new record.
         Err(_) if headers.iter().any(|header| header.nonce.is_some()) => Ok(()),
         result => result,
     }

@@ -84,7 +84,7 @@ fn imitations_after_the_end_of_a_version_1_log_are_ignored() {
         let mut file = encode_record(0, &header);
         if block_bytes < StoreOptions::for_simulation().segment_bytes {
             let operation = encode(&(LANE, 0u8, 1u64, 0u64));
-            file.extend(encode_record(9, &[&operation, &block.bytes()[..]].concat()));
+            file.extend(encode_record(9, &[&operation, &encode(&**block)[..]].concat()));
         }
         file.extend(encode_metadata_record(9, &[], b"true"));
         file.extend(&imitations);
@@ -99,7 +99,7 @@ fn imitations_after_the_end_of_a_version_1_log_are_ignored() {
     }
 }
 
-fn load_directory(disk: &MemoryDisk, root: &Path, directory: &Path) {
+pub fn load_directory(disk: &MemoryDisk, root: &Path, directory: &Path) {
     for path in std::fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path()) {
         match std::fs::read(&path) {
             Ok(bytes) => {
@@ -151,7 +151,7 @@ fn release_directory_opens_whole_after_a_power_loss_at_any_step_of_its_upgrade()
             Ok(())
         });
         disk.simulate_power_loss();
-        if read_version(&disk, VERSION_FILE_NAME) != Some(2) {
+        if read_version(&disk, VERSION_FILE_NAME) != Some(3) {
             assert_eq!(list_files(&disk), list_files(&original), "release 0.1 would still start");
         }
         let has_version_1_file = (list_files(&disk).iter()).any(|name| {

@@ -8,6 +8,7 @@ mod crash;
 mod damage;
 mod imitation;
 mod model;
+mod released_segments;
 mod resources;
 mod volumes;
 mod workload;
