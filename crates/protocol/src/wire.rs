@@ -1,9 +1,12 @@
 //! What nodes and clients send each other. Any packet may be lost, so senders retry.
 
+mod credit;
+
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
+pub use credit::Credit;
 
 pub use crate::cut_wire::*;
 use crate::{
@@ -181,6 +184,8 @@ pub enum Packet {
     },
     /// Lane leader to the lane's replicas, every second while there are any.
     Penalties(Vec<Penalty>),
+    /// Lane leader to scheduler, in reply to each heartbeat. It applies to each of its grants.
+    Credit(Credit),
     /// Lane leader to scheduler, with each status while there are any: the compute units whose
     /// attestations count only without a premise.
     DistrustedUnits(Vec<NodeId>),

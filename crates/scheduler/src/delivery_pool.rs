@@ -10,10 +10,10 @@ use std::{
 
 use foldhash::HashMap;
 use smallvec::SmallVec;
-use veract_machine::Instant;
+use veract_machine::{FairQueue, Instant};
 use veract_protocol::{
-    Attested, ChannelPosition, Evidence, Hash, Message, MessageId, NodeId, Premise, SECOND,
-    wire::LaneBase,
+    Attested, ChannelPosition, Evidence, Hash, Message, MessageId, NodeId, Premise, PublicKey,
+    SECOND, wire::LaneBase,
 };
 
 /// Messages that are not scheduled within this time are dropped; their senders retry.
@@ -61,6 +61,10 @@ impl Attestation {
         MessageId(self.batch.message_ids[self.item_index].0)
     }
 
+    pub fn received_at(&self) -> Instant {
+        self.batch.received_at
+    }
+
     fn get_claim(&self) -> (MessageId, &Option<Premise>) {
         (self.message_id(), &self.batch.attested.premise)
     }
@@ -105,6 +109,10 @@ pub struct DeliveryPool {
     positions: HashMap<ChannelPosition, Attestations>,
     /// Positions that may be ready. A channel's next position joins at the back, so channels alternate.
     candidates: VecDeque<ChannelPosition>,
+    /// The candidates whose target's owner has been looked up. Owners alternate.
+    owner_queues: FairQueue<ChannelPosition, PublicKey>,
+    /// Candidates that precede all others, and need no credit.
+    escalated: VecDeque<ChannelPosition>,
     signer_usage: BTreeMap<NodeId, Arc<AtomicUsize>>,
     batch_count: u64,
 }
@@ -114,8 +122,10 @@ impl DeliveryPool {
         self.positions.len()
     }
 
-    pub fn has_candidates(&self) -> bool {
-        !self.candidates.is_empty()
+    /// Whether [`Self::pop_candidate`] may return a position.
+    pub fn has_candidates(&self, has_capacity: impl Fn(&PublicKey) -> bool) -> bool {
+        !(self.candidates.is_empty() && self.escalated.is_empty())
+            || self.owner_queues.heads().any(|(owner, _)| has_capacity(&owner))
     }
 
     /// Adds the messages of a verified batch that are `is_needed`. Returns false if the signer is over quota.
@@ -158,7 +168,7 @@ impl DeliveryPool {
             attestations.retain(|attestation| attestation.signer() != signer);
             attestations.push(Attestation { batch: batch.clone(), item_index });
             if is_escalated {
-                self.candidates.push_front(position);
+                self.escalated.push_back(position);
             } else if attestations.len() >= threshold {
                 self.candidates.push_back(position);
             }
@@ -183,13 +193,27 @@ impl DeliveryPool {
             attestations.retain(|attestation| !filter.is_void(attestation.batch.attested.premise));
             !attestations.is_empty()
         });
+        self.owner_queues = FairQueue::default();
         self.candidates = self.positions.keys().copied().collect();
         self.candidates.make_contiguous().sort_unstable();
         self.filter = filter;
     }
 
-    pub fn pop_candidate(&mut self) -> Option<ChannelPosition> {
-        self.candidates.pop_front()
+    /// Returns an escalated position, or else that of the next owner that `has_capacity`.
+    pub fn pop_candidate(
+        &mut self,
+        find_owner: impl Fn(&Message) -> PublicKey,
+        has_capacity: impl Fn(&PublicKey) -> bool,
+    ) -> Option<ChannelPosition> {
+        for position in self.candidates.drain(..) {
+            if let Some(attestations) = self.positions.get(&position) {
+                let owner = find_owner(attestations[0].message());
+                self.owner_queues.push_unlimited(owner, 0, position);
+            }
+        }
+        self.escalated
+            .pop_front()
+            .or_else(|| Some(self.owner_queues.pop_eligible(|owner, _| has_capacity(&owner))?.1))
     }
 
     /// Makes `position` a candidate again if it has any attestation.

@@ -96,6 +96,10 @@ impl LaneScheduler {
     }
 
     pub fn handle_disconnect(&mut self, peer: Peer) {
+        if let Peer::Client(_) = peer {
+            // Nobody awaits these messages. A client that reconnects sends them again.
+            self.sequencers.iter_mut().for_each(|item| item.client_queue.remove_peer(peer));
+        }
         self.tracker.handle_disconnect(peer);
         self.relay.remove_client(peer);
     }
@@ -242,6 +246,11 @@ impl LaneScheduler {
         match packet {
             Packet::Status(status) => self.handle_status(context, replica, status),
             Packet::DistrustedUnits(units) => self.distrusted_units.extend(units),
+            Packet::Credit(credit)
+                if self.tracker.get_leader() == Some(Address::for_node(replica, self.lane)) =>
+            {
+                self.sequencers.iter_mut().for_each(|item| item.pipeline.account.credit = credit)
+            }
             Packet::Offer(_) if self.find_competing_status(context.now, replica).is_some() => {}
             Packet::Offer(shards) => {
                 self.abandon_sequencers(|sequencer| {
@@ -396,9 +405,11 @@ impl LaneScheduler {
         let oldest =
             self.sequencers.iter().filter_map(|sequencer| sequencer.pipeline.pending().front());
         let storage_delay = oldest.map(|pending| now - pending.signed_at).max().unwrap_or(0);
-        let latencies =
-            self.sequencers.iter().filter_map(|sequencer| sequencer.pipeline.get_commit_latency());
-        self.window.run_timers(now, storage_delay, latencies.min().unwrap_or(0));
+        let latencies = self
+            .sequencers
+            .iter()
+            .map(|sequencer| sequencer.pipeline.account.credit.commit_latency);
+        self.window.run_timers(now, storage_delay, latencies.max().unwrap_or(0));
         if let Some((status, _)) = self.status.as_ref().filter(|_| now >= self.next_cleanup) {
             self.next_cleanup = now + CLEANUP_INTERVAL;
             self.sequencers

@@ -2,6 +2,7 @@
 //!
 //! A scheduler keeps nothing on disk. All that it knows about a shard comes with the grant.
 
+mod account;
 mod delivery_pool;
 mod input;
 mod lane;

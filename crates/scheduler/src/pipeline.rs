@@ -6,28 +6,26 @@ use std::{
     sync::Arc,
 };
 
-use veract_machine::{ASSIGNMENT_LATENCY, Address, BaseLatency, COMMIT_LATENCY, Instant, Pacer};
+use veract_machine::{
+    ASSIGNMENT_LATENCY, Address, COMMIT_LATENCY, Instant, LatencyHistogram, define_histogram,
+};
 use veract_protocol::{
     Assignment, Error, MILLISECOND, Proposal, ProposalLink, RecordProof, SECOND, admission::Head,
     limits::TARGET_BATCH_BYTES, merkle::Tree, wire::Packet,
 };
 
-use crate::{Context, delivery_pool::Attestation};
+use crate::{
+    Context,
+    account::{Charge, CreditAccount},
+    delivery_pool::Attestation,
+};
 
-/// The least average time between proposals while one is in flight. Each costs the network dozens of
-/// packets and signatures (journal/batch-overhead.md).
-const PROPOSAL_INTERVAL: u64 = 6 * MILLISECOND / 5;
-/// That interval is at least this many microseconds for each replica, all of which verify each proposal.
-const CUT_INTERVAL_PER_REPLICA: u64 = 25;
-/// Proposals are also spaced by this fraction of the time for which the oldest has waited beyond two
-/// unhindered commits. A slow leader then gets fewer, larger proposals instead of a queue whose
-/// timestamps go out of date.
-const WAIT_DIVISOR: u64 = 4;
-/// Without cuts a hop waits for a commit anyway. So proposals are spaced ten times as far.
-const INTERVAL_PER_REPLICA: u64 = 250;
-const MAX_PROPOSAL_INTERVAL: u64 = 100 * MILLISECOND;
-/// No proposal is signed while those without a receipt have this size, or the first is this old.
-const MAX_BYTES_IN_FLIGHT: usize = 4 * TARGET_BATCH_BYTES;
+/// From the sending of a proposal until its receipt, for each of its entries.
+const RECEIPT_STAGE: LatencyHistogram = define_histogram!("stage_proposal_to_receipt");
+
+/// No proposal is signed while those without a receipt have this size, which the leader can queue, or
+/// the first is this old.
+const MAX_BYTES_IN_FLIGHT: usize = 8 * TARGET_BATCH_BYTES;
 const MAX_TIME_IN_FLIGHT: u64 = 3 * SECOND;
 /// Bounds of the time without a receipt after which everything in flight is sent again. The leader
 /// verifies each copy, so the timeout is a multiple of the last receipt's latency, and grows with each resend.
@@ -47,6 +45,7 @@ pub struct PendingProposal {
     pub previous_heads: Vec<Head>,
     pub attestations: Vec<Attestation>,
     pub byte_count: usize,
+    pub charges: Vec<Charge>,
     pub signed_at: Instant,
 }
 
@@ -72,10 +71,9 @@ pub struct Pipeline {
     next_sequence: u64,
     /// To the proposal before `next_sequence`.
     last_link: Option<ProposalLink>,
-    pacer: Pacer,
+    pub account: CreditAccount,
     resend_at: Instant,
     receipt_latency: u64,
-    base_latency: BaseLatency,
 }
 
 impl Pipeline {
@@ -89,11 +87,6 @@ impl Pipeline {
 
     pub fn pending(&self) -> &VecDeque<PendingProposal> {
         &self.pending
-    }
-
-    /// Returns the time that a receipt takes when it meets no queue.
-    pub fn get_commit_latency(&self) -> Option<u64> {
-        self.base_latency.get()
     }
 
     pub fn is_pending(&self, sequence: u64) -> bool {
@@ -112,13 +105,14 @@ impl Pipeline {
         };
         (self.byte_count < MAX_BYTES_IN_FLIGHT
             && last.signed_at < first.signed_at + MAX_TIME_IN_FLIGHT)
-            .then_some(self.pacer.next_batch_at())
+            .then_some(self.account.next_proposal_at())
     }
 
     /// Starts at sequence 0 of a successor that keeps `kept_count` proposals, and returns the others.
     pub fn restart(&mut self, context: &mut Context, kept_count: u64) -> VecDeque<PendingProposal> {
         self.confirm_proposals(context, kept_count);
-        (self.next_sequence, self.last_link, self.byte_count, self.pacer) = Default::default();
+        (self.next_sequence, self.last_link, self.byte_count) = Default::default();
+        self.account.release_all();
         std::mem::take(&mut self.pending)
     }
 
@@ -132,17 +126,7 @@ impl Pipeline {
             self.schedule_resend(context.now);
         }
         context.send(leader, Packet::Propose(pending.proposal.clone()));
-        let oldest_wait = context.now - self.pending.front().unwrap_or(&pending).signed_at;
-        let queueing_delay = oldest_wait.saturating_sub(2 * self.base_latency.get().unwrap_or(0));
-        let replica_count = context.registry.get_replicas(leader.lane).len() as u64;
-        let has_cuts = context.registry.parameters().has_cuts();
-        let interval = (queueing_delay / WAIT_DIVISOR)
-            .max(
-                replica_count
-                    * if has_cuts { CUT_INTERVAL_PER_REPLICA } else { INTERVAL_PER_REPLICA },
-            )
-            .clamp(PROPOSAL_INTERVAL, MAX_PROPOSAL_INTERVAL);
-        self.pacer.record_batch(context.now, interval);
+        self.account.record_proposal(context.now);
         context.count("scheduler_proposals", 1);
         self.next_sequence += 1;
         self.last_link = Some(pending.proposal.compute_link(&pending.tree));
@@ -179,7 +163,6 @@ impl Pipeline {
         self.confirm_proposals(context, sequence);
         let Some(pending) = self.pop_certified(context) else { return };
         self.receipt_latency = context.now - pending.signed_at;
-        self.base_latency.add_sample(context.now, self.receipt_latency);
         self.schedule_resend(context.now);
         context.observe_latencies(&COMMIT_LATENCY, [pending.signed_at]);
         context.observe_latencies(&ASSIGNMENT_LATENCY, pending.received_times.iter().copied());
@@ -206,6 +189,9 @@ impl Pipeline {
     fn pop_certified(&mut self, context: &mut Context) -> Option<PendingProposal> {
         let pending = self.pending.pop_front()?;
         self.byte_count -= pending.byte_count;
+        self.account.release_charges(&pending.charges);
+        let start_times = std::iter::repeat_n(pending.signed_at, pending.proposal.entries.len());
+        context.observe_latencies(&RECEIPT_STAGE, start_times);
         context.count("scheduler_assigned_messages", pending.proposal.entries.len() as u64);
         Some(pending)
     }

@@ -1,12 +1,12 @@
 //! One scheduler, driven packet by packet. The simulator tests schedulers in a whole network.
 
-use std::sync::Arc;
+use std::{ops::Range, sync::Arc};
 
 use veract_machine::{Address, Context, Effect, Machine, Peer, Role};
 use veract_protocol::{
     admission::{ShardSnapshot, ShardState, verify_proposal},
     testing::{TestNetwork, derive_key},
-    wire::{LaneStatus, Packet},
+    wire::{Credit, LaneStatus, Packet},
     *,
 };
 use veract_scheduler::{SchedulerMachine, SchedulerRole};
@@ -23,6 +23,7 @@ struct Harness {
     process: ProcessId,
     /// The shard's heads, then its client messages.
     snapshot_parts: Vec<ShardSnapshot>,
+    now: u64,
 }
 
 impl Harness {
@@ -46,7 +47,7 @@ impl Harness {
             holders: Vec::new(),
         };
         let (leader, snapshot_parts) = (Peer::Node(leader), state.export_snapshot());
-        let mut harness = Self { network, machine, leader, process, snapshot_parts };
+        let mut harness = Self { network, machine, leader, process, snapshot_parts, now: 0 };
         let packets = harness
             .run_round([(leader, Packet::Status(status)), (leader, Packet::Offer(vec![SHARD]))]);
         let Some(Packet::GrantRequest { nonce, shards }) = packets.into_iter().next() else {
@@ -94,10 +95,44 @@ impl Harness {
         Packet::Submit { messages: messages.collect(), watch: false }
     }
 
+    fn send_credit(&mut self, credit: Credit) -> Vec<Packet> {
+        self.run_round([(self.leader, Packet::Credit(credit))])
+    }
+
+    /// Spawns a process of another owner, and returns it with the header of its proposal.
+    fn spawn_neighbor(&mut self) -> (ProcessId, ProposalHeader) {
+        let module = hash_object(b"module");
+        let spawn = self.network.sign_spawn(&derive_key("neighbor"), SHARD, module, b"");
+        let (process, packet) =
+            (spawn.target, Packet::Submit { messages: vec![spawn], watch: false });
+        (process, find_proposal(&self.run_round([(Peer::Client(0), packet)])).unwrap().header)
+    }
+
+    /// Returns the committee's attestations of the first message from each of `sources` to `target`.
+    fn attest_deliveries(&self, sources: Range<u16>, target: ProcessId) -> Vec<(Peer, Packet)> {
+        let build_delivery = |index: u16| {
+            Message::Delivery(Delivery {
+                source: ProcessId::new(SHARD, hash_object(&index.to_le_bytes())),
+                source_slot: 1,
+                outbox_index: 0,
+                target,
+                sequence: 1,
+                cascade: CascadeId([0; 16]),
+                body: Body::from_payload(""),
+            })
+        };
+        let messages = Vec::from_iter(sources.map(build_delivery));
+        let attest = |unit: &NodeId| {
+            let attested = Attested::sign(&self.network.get_identity(*unit), messages.clone());
+            (Peer::Node(*unit), Packet::Deliver(attested))
+        };
+        self.network.registry.get_committee(SHARD).iter().map(attest).collect()
+    }
+
     /// Handles `inputs`, flushes, and returns the packets that the scheduler sends.
     fn run_round(&mut self, inputs: impl IntoIterator<Item = (Peer, Packet)>) -> Vec<Packet> {
         let mut context =
-            Context::new(0, self.network.time, Arc::new(self.network.registry.clone()));
+            Context::new(self.now, self.network.time, Arc::new(self.network.registry.clone()));
         for (peer, packet) in inputs {
             let from = Address { peer, lane: LANE };
             if let Ok(input) = SchedulerMachine::prepare(&context.registry, LANE, from, packet) {
@@ -201,4 +236,70 @@ fn cascades_of_a_refused_proposal_are_not_open() {
     let error = Error::Inadmissible("the timestamps are too old".to_owned());
     harness.run_round([(harness.leader, Packet::Refused { grant, sequence, error })]);
     assert!(has_open_count(&harness, 0));
+}
+
+/// Returns the target of each proposed entry.
+fn list_targets(packets: &[Packet]) -> Vec<ProcessId> {
+    let proposals = packets.chunks(1).filter_map(find_proposal);
+    proposals.flat_map(|proposal| &proposal.entries).map(|entry| entry.process()).collect()
+}
+
+#[test]
+fn delivery_waits_neither_behind_nor_for_the_credit_of_another_owner() {
+    let mut harness = Harness::with_active_grant();
+    let (neighbor, _) = harness.spawn_neighbor();
+    harness.send_credit(Credit { delivery_bytes: 100 * 256, ..Credit::FULL });
+    let mut inputs = harness.attest_deliveries(0..1_000, harness.process);
+    inputs.extend(harness.attest_deliveries(1_000..1_001, neighbor));
+    let targets = list_targets(&harness.run_round(inputs));
+    assert_eq!((targets.len(), targets[1]), (100, neighbor));
+    let inputs = harness.attest_deliveries(1_001..1_002, neighbor);
+    assert_eq!(list_targets(&harness.run_round(inputs)), [neighbor]);
+}
+
+#[test]
+fn exhausted_client_credit_holds_and_then_refuses_only_that_owners_client_messages() {
+    let mut harness = Harness::with_active_grant();
+    let (neighbor, ProposalHeader { grant, .. }) = harness.spawn_neighbor();
+    harness.run_round([(harness.leader, Packet::Receipt { grant, sequence: 0, proof: None })]);
+    harness.send_credit(Credit { client_bytes: 4 * 256, ..Credit::FULL });
+    let submission = harness.build_submission(10);
+    assert_eq!(list_targets(&harness.run_round([(Peer::Client(0), submission)])).len(), 4);
+
+    harness.now = SECOND;
+    let message = harness.network.sign_message(&derive_key("client"), neighbor, b"");
+    let mut inputs = harness.attest_deliveries(0..1, harness.process);
+    inputs.push((Peer::Client(0), harness.build_submission(1)));
+    inputs.push((Peer::Client(0), Packet::Submit { messages: vec![message], watch: false }));
+    let packets = harness.run_round(inputs);
+    assert_eq!(list_targets(&packets), [neighbor, harness.process]);
+    let is_refusal = |packet: &Packet| matches!(packet, Packet::Rejected(items) if matches!(items[..], [(_, Error::Overloaded(_))]));
+    assert!(packets.iter().any(is_refusal));
+    let receipt = Packet::Receipt { grant, sequence: 2, proof: None };
+    assert_eq!(list_targets(&harness.run_round([(harness.leader, receipt)])).len(), 4);
+}
+
+#[test]
+fn proposals_grow_instead_of_exceeding_the_credited_rate() {
+    let mut harness = Harness::with_active_grant();
+    harness.send_credit(Credit { proposal_interval: 10 * MILLISECOND, ..Credit::FULL });
+    let mut sizes = Vec::new();
+    for index in 0..=40 {
+        harness.now = u64::from(index) * MILLISECOND;
+        let inputs = harness.attest_deliveries(index..index + 1, harness.process);
+        sizes.extend(find_proposal(&harness.run_round(inputs)).map(|item| item.entries.len()));
+    }
+    assert_eq!(sizes, [1, 1, 1, 1, 7, 10, 10, 10]);
+}
+
+#[test]
+fn queued_messages_of_a_closed_connection_are_dropped() {
+    let mut harness = Harness::with_active_grant();
+    harness.send_credit(Credit { client_bytes: 256, ..Credit::FULL });
+    let inputs = [(0, 100), (1, 3)]
+        .map(|(client, count)| (Peer::Client(client), harness.build_submission(count)));
+    assert_eq!(list_targets(&harness.run_round(inputs)).len(), 1);
+    let mut context = Context::new(0, 0, Arc::new(harness.network.registry.clone()));
+    harness.machine.handle_disconnect(&mut context, Peer::Client(0));
+    assert_eq!(list_targets(&harness.send_credit(Credit::FULL)).len(), 3);
 }

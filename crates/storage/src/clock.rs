@@ -16,12 +16,26 @@ const MIN_NOMINAL_LATENCY: u64 = 50 * MILLISECOND;
 /// Microseconds for which a leader has been responsive.
 pub type Uptime = u64;
 
+/// How long the lane's blocks wait for their certificates, in microseconds.
+#[derive(Clone, Copy, Default)]
+pub struct CommitLag {
+    /// Of the oldest uncertified block; 0 if there is none.
+    pub age: u64,
+    /// Of the last certified block.
+    pub last_latency: u64,
+    /// Of a recent commit that met no queue; 0 before the first.
+    pub base_latency: u64,
+    /// The latency up to which a commit counts as unhindered.
+    pub nominal_latency: u64,
+}
+
 pub struct Clock {
     uptime: Uptime,
     last_tick: Instant,
     /// The uncertified blocks of this term, and when each was built.
     blocks: VecDeque<(Height, Instant)>,
     base_latency: BaseLatency,
+    last_latency: u64,
 }
 
 impl Clock {
@@ -31,6 +45,7 @@ impl Clock {
             last_tick: now,
             blocks: VecDeque::new(),
             base_latency: BaseLatency::default(),
+            last_latency: 0,
         }
     }
 
@@ -50,7 +65,8 @@ impl Clock {
     pub fn record_certified(&mut self, now: Instant, height: Height) -> (u64, u64) {
         let (mut block_count, mut total_latency) = (0, 0);
         while let Some((_, built_at)) = self.blocks.pop_front_if(|(built, _)| *built <= height) {
-            self.base_latency.add_sample(now, now - built_at);
+            self.last_latency = now - built_at;
+            self.base_latency.add_sample(now, self.last_latency);
             (block_count, total_latency) = (block_count + 1, total_latency + now - built_at);
         }
         (block_count, total_latency)
@@ -61,12 +77,21 @@ impl Clock {
         self.blocks.clear();
     }
 
+    pub fn get_lag(&self, now: Instant) -> CommitLag {
+        let base_latency = self.base_latency.get().unwrap_or(0);
+        CommitLag {
+            age: self.blocks.front().map_or(0, |(_, built_at)| now - built_at),
+            last_latency: self.last_latency,
+            base_latency,
+            nominal_latency: MIN_NOMINAL_LATENCY.max(2 * base_latency),
+        }
+    }
+
     /// Ticks, and returns the increase of the uptime. A pause of the leader counts as two ticks.
     pub fn advance_to(&mut self, now: Instant) -> u64 {
-        let latency = self.blocks.front().map_or(0, |(_, built_at)| now - built_at);
-        let nominal_latency = MIN_NOMINAL_LATENCY.max(2 * self.base_latency.get().unwrap_or(0));
+        let CommitLag { age, nominal_latency, .. } = self.get_lag(now);
         let elapsed = (now - self.last_tick).min(2 * TICK_INTERVAL) * nominal_latency
-            / latency.max(nominal_latency);
+            / age.max(nominal_latency);
         (self.uptime, self.last_tick) = (self.uptime + elapsed, now);
         elapsed
     }

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use veract_machine::{Address, Instant};
+use veract_machine::{Address, Instant, LatencyHistogram, define_histogram};
 use veract_protocol::{
     ChannelPosition, Entry, Error, HashedEntry, Identity, Message, MessageId, Proposal,
     ProposalHeader, Registry, Result,
@@ -10,8 +10,21 @@ use veract_protocol::{
     limits::{MAX_BATCH_ITEMS, TARGET_BATCH_BYTES},
 };
 
-use super::{LaneView, Rejections, Sequencer, Submission};
-use crate::{delivery_pool::EvidenceBuilder, pipeline::PendingProposal, window::CascadeWindow};
+use super::{LaneView, Rejections, Sequencer, Submission, find_owner, select_owner};
+use crate::{
+    Context,
+    account::Charge,
+    delivery_pool::{Attestation, EvidenceBuilder},
+    pipeline::PendingProposal,
+    window::CascadeWindow,
+};
+
+/// From a delivery's first attestation until the one that completes its quorum.
+const QUORUM_STAGE: LatencyHistogram = define_histogram!("stage_attestation_to_quorum");
+/// From that attestation until the proposal is sent.
+const PROPOSAL_STAGE: LatencyHistogram = define_histogram!("stage_quorum_to_proposal");
+/// From a client message's arrival until its proposal is sent.
+const ADMISSION_STAGE: LatencyHistogram = define_histogram!("stage_submission_to_proposal");
 
 /// Clients are guaranteed one part in this many of a full proposal. Deliveries have priority in the
 /// remainder, so that cascades in progress finish under overload.
@@ -24,7 +37,10 @@ struct Draft {
     evidence: EvidenceBuilder,
     clients: BTreeMap<Address, Vec<u16>>,
     received_times: Vec<Instant>,
+    /// When the first and the last attestation of each delivery arrived.
+    quorum_times: Vec<(Instant, Instant)>,
     byte_count: usize,
+    charges: Vec<Charge>,
     signed_at: Instant,
 }
 
@@ -40,13 +56,13 @@ impl Sequencer {
     /// Signs the waiting messages that fit one proposal; `None` if none is admissible.
     pub(super) fn build_proposal(
         &mut self,
-        registry: &Registry,
+        context: &mut Context,
         identity: &Identity,
         view: LaneView,
-        signed_at: Instant,
         window: &mut CascadeWindow,
         rejections: &mut Rejections,
     ) -> Option<PendingProposal> {
+        let (registry, signed_at) = (&*context.registry, context.now);
         let header = ProposalHeader {
             scheduler: identity.node_id,
             grant: self.grant()?.hash,
@@ -64,15 +80,30 @@ impl Sequencer {
             rejections,
         );
         while draft.has_capacity(1)
-            && let Some(position) = self.pool.pop_candidate()
+            && let Some(position) = self.pool.pop_candidate(
+                |message| find_owner(&self.shards, message),
+                |owner| self.pipeline.account.has_delivery_capacity(owner),
+            )
         {
             self.append_delivery(registry, view, &mut draft, position);
         }
         self.append_client_messages(registry, view, &mut draft, 1, window, rejections);
         let Draft {
-            entries, previous_heads, evidence, clients, received_times, byte_count, ..
+            entries,
+            previous_heads,
+            evidence,
+            clients,
+            received_times,
+            quorum_times,
+            byte_count,
+            charges,
+            ..
         } = draft;
         entries.first()?;
+        let quorum_starts = quorum_times.iter().map(|(first, last)| signed_at - (last - first));
+        context.observe_latencies(&QUORUM_STAGE, quorum_starts);
+        context.observe_latencies(&PROPOSAL_STAGE, quorum_times.iter().map(|(_, last)| *last));
+        context.observe_latencies(&ADMISSION_STAGE, received_times.iter().copied());
 
         let (evidence, attestations) = evidence.build();
         let (proposal, tree) = Proposal::sign(identity, header, entries, evidence);
@@ -84,6 +115,7 @@ impl Sequencer {
             previous_heads,
             attestations,
             byte_count,
+            charges,
             signed_at,
         })
     }
@@ -99,8 +131,11 @@ impl Sequencer {
     ) {
         // A node's message is an escalation, whose deadline holds however many clients wait.
         while draft.has_capacity(divisor)
-            && let Some(Submission { client, message_id, message, received_at }) =
-                self.client_queue.pop_nodes_first(|peer| window.is_admitted(draft.signed_at, peer))
+            && let Some((flow, Submission { client, message_id, message, received_at })) =
+                self.client_queue.pop_nodes_first(|flow| {
+                    let has_credit = self.pipeline.account.has_client_capacity(&flow.owner);
+                    window.is_admitted(draft.signed_at, flow, has_credit)
+                })
         {
             let cascade = message.get_cascade(message_id);
             let checked =
@@ -109,7 +144,7 @@ impl Sequencer {
                 .and_then(|()| self.append_message(registry, view, draft, message, message_id))
             {
                 Ok(entry_index) => {
-                    window.open_cascade(draft.signed_at, client.peer, cascade);
+                    window.open_cascade(draft.signed_at, flow, cascade);
                     draft.clients.entry(client).or_default().push(entry_index);
                     draft.received_times.push(received_at);
                 }
@@ -142,6 +177,8 @@ impl Sequencer {
         } else if let Ok(entry_index) =
             self.append_message(registry, view, draft, message.clone(), message_id)
         {
+            let times = quorum.iter().map(Attestation::received_at);
+            draft.quorum_times.extend(times.clone().min().zip(times.max()));
             draft.evidence.add_entry(entry_index, quorum);
             self.pool.remove_position(&position);
             self.pool
@@ -173,7 +210,11 @@ impl Sequencer {
             },
         )?;
         self.limiter.record_message(registry.policy(), draft.signed_at, &head, &message);
-        draft.byte_count += message.estimate_size();
+        let (owner, byte_count) = (select_owner(head.owner, &message), message.estimate_size());
+        let is_client = message.source().is_none();
+        let charge = Charge { owner, is_client, byte_count: byte_count as u64 };
+        self.pipeline.account.add_charge(&mut draft.charges, charge);
+        draft.byte_count += byte_count;
         let (previous, slot, timestamp) =
             (head.log_hash, head.slot + 1, view.time.max(head.timestamp));
         let entry = HashedEntry::with_message_id(

@@ -8,11 +8,12 @@ mod renewal;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use paging::MissingPages;
-use veract_machine::{Address, FairQueue, Instant};
+use veract_machine::{Address, FairQueue, Instant, Peer};
 use veract_protocol::{
-    ChannelPosition, Error, Grant, Hash, Identity, Message, MessageId, NetworkId, RegistryVersion,
-    Result, ShardId, Timestamp,
+    ChannelPosition, Error, Grant, Hash, Identity, Message, MessageId, NetworkId, PublicKey,
+    RegistryVersion, Result, SECOND, ShardId, Timestamp,
     admission::{ShardSnapshot, ShardState},
+    ensure,
     policy::ClientLimiter,
     wire::SNAPSHOT_ITEMS_PER_ROUND,
 };
@@ -21,10 +22,12 @@ use crate::{
     Context,
     delivery_pool::{DeliveryPool, PremiseFilter, VerifiedDeliveries},
     pipeline::Pipeline,
-    window::CascadeWindow,
+    window::{CascadeWindow, Flow},
 };
 
-const MAX_QUEUED_BYTES_PER_CLIENT: usize = 4 << 20;
+const MAX_QUEUED_BYTES_PER_FLOW: usize = 4 << 20;
+/// While storage is overloaded, a flow whose first message has waited this long is refused others.
+const MAX_OVERLOAD_WAIT: u64 = SECOND;
 
 /// A verified client message that waits for its slot.
 pub struct Submission {
@@ -70,7 +73,7 @@ pub struct Sequencer {
     requested_at: Instant,
     /// When the grant was requested, or a part of its state was last loaded.
     pub progressed_at: Instant,
-    pub client_queue: FairQueue<Submission>,
+    pub client_queue: FairQueue<Submission, Flow>,
     pub pool: DeliveryPool,
     pub pipeline: Pipeline,
     grant: Option<AdoptedGrant>,
@@ -86,7 +89,7 @@ impl Sequencer {
             nonce,
             requested_at: now,
             progressed_at: now,
-            client_queue: FairQueue::new(MAX_QUEUED_BYTES_PER_CLIENT),
+            client_queue: FairQueue::new(MAX_QUEUED_BYTES_PER_FLOW),
             pool: DeliveryPool::default(),
             pipeline: Pipeline::default(),
             grant: None,
@@ -182,11 +185,21 @@ impl Sequencer {
     }
 
     pub fn queue_submission(&mut self, submission: Submission) -> Result<()> {
-        self.client_queue.push(
-            submission.client.peer,
-            submission.message.estimate_size(),
-            submission,
-        )
+        let Submission { client, message, received_at, .. } = &submission;
+        let flow = Flow { peer: client.peer, owner: find_owner(&self.shards, message) };
+        if let Peer::Client(_) = flow.peer
+            && self.pipeline.account.is_overloaded()
+            && let Some(first) = self.client_queue.get_head(&flow)
+        {
+            let wait = received_at.saturating_sub(first.received_at);
+            ensure!(
+                wait < MAX_OVERLOAD_WAIT,
+                Overloaded,
+                "storage is at its capacity, and an earlier message has waited {} ms",
+                wait / 1_000
+            );
+        }
+        self.client_queue.push(flow, message.estimate_size(), submission)
     }
 
     pub fn add_deliveries(&mut self, context: &mut Context, deliveries: VerifiedDeliveries) {
@@ -206,16 +219,19 @@ impl Sequencer {
 
     /// Returns when a proposal is next due.
     pub fn get_deadline(&self, window: &CascadeWindow) -> Option<Instant> {
-        let work_time =
-            if self.pool.has_candidates() { 0 } else { self.get_admission_time(window)? };
+        let has_deliveries =
+            self.pool.has_candidates(|owner| self.pipeline.account.has_delivery_capacity(owner));
+        let work_time = if has_deliveries { 0 } else { self.get_admission_time(window)? };
         let proposal_time = self.pipeline.get_next_proposal_time()?;
         self.is_active().then_some(proposal_time.max(work_time))
     }
 
-    /// Returns when the window first admits a waiting client message.
+    /// Returns when the window and the credit first admit a waiting client message.
     fn get_admission_time(&self, window: &CascadeWindow) -> Option<Instant> {
-        let list_times =
-            || self.client_queue.peers().filter_map(|peer| window.get_admission_time(peer));
+        let get_time = |(flow, _): (Flow, _)| {
+            window.get_admission_time(flow, self.pipeline.account.has_client_capacity(&flow.owner))
+        };
+        let list_times = || self.client_queue.heads().filter_map(get_time);
         list_times().find(|time| *time == 0).or_else(|| list_times().min())
     }
 
@@ -229,14 +245,8 @@ impl Sequencer {
         rejections: &mut Rejections,
     ) {
         while self.get_deadline(window).is_some_and(|deadline| deadline <= context.now) {
-            if let Some(pending) = self.build_proposal(
-                &context.registry,
-                identity,
-                view,
-                context.now,
-                window,
-                rejections,
-            ) {
+            if let Some(pending) = self.build_proposal(context, identity, view, window, rejections)
+            {
                 self.pipeline.send_proposal(context, view.leader, pending);
             }
         }
@@ -275,4 +285,20 @@ impl Sequencer {
             reject(submission.client, submission.message_id, &submission.message);
         }
     }
+}
+
+/// Returns the owner whose turn and share `message` uses.
+fn find_owner(shards: &BTreeMap<ShardId, ShardState>, message: &Message) -> PublicKey {
+    let target = message.target();
+    let head = shards.get(&target.shard()).map(|state| state.get_head(target));
+    select_owner(head.and_then(|head| head.owner), message)
+}
+
+/// A client's message to a process without `owner` stays behind the same key's spawn.
+fn select_owner(owner: Option<PublicKey>, message: &Message) -> PublicKey {
+    owner.unwrap_or_else(|| match (message, message.spawn()) {
+        (Message::Client(message), _) => message.sender,
+        (_, Some(spawn)) => spawn.owner,
+        (_, None) => PublicKey([0; 32]),
+    })
 }

@@ -9,14 +9,12 @@ mod progress;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeMap;
-
 use foldhash::HashMap;
 use limit::{Limit, MAX_LIMIT};
 use progress::Progress;
 pub use progress::Report;
 use veract_machine::{Instant, Peer};
-use veract_protocol::{CascadeId, MILLISECOND, SECOND};
+use veract_protocol::{CascadeId, MILLISECOND, PublicKey, SECOND};
 
 /// Escalated messages pass a full window at this interval, which is well within their deadline.
 const ESCALATION_INTERVAL: u64 = 400 * MILLISECOND;
@@ -39,33 +37,69 @@ pub enum Urgency {
     Completing,
 }
 
+/// The client messages from one connection to the processes of one owner.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Flow {
+    pub peer: Peer,
+    pub owner: PublicKey,
+}
+
+impl From<Flow> for Peer {
+    fn from(flow: Flow) -> Self {
+        flow.peer
+    }
+}
+
 struct Cascade {
-    sender: Peer,
+    flow: Flow,
     opened_at: Instant,
     progressed_at: Instant,
     is_stalled: bool,
     progress: Box<Progress>,
 }
 
-/// The number of open cascades, in all and of each connection that has any.
+/// The number of open cascades: in all, and of each owner and flow that has any.
 #[derive(Default)]
 struct OpenCounts {
     total: usize,
-    senders: BTreeMap<Peer, usize>,
+    /// The cascades and the flows of each owner.
+    owners: HashMap<PublicKey, (usize, usize)>,
+    flows: HashMap<Flow, usize>,
 }
 
 impl OpenCounts {
-    fn add_cascade(&mut self, sender: Peer) {
-        self.total += 1;
-        *self.senders.entry(sender).or_default() += 1;
+    fn add_cascade(&mut self, flow: Flow) {
+        let (count, flow_count) = self.owners.entry(flow.owner).or_default();
+        let own_count = self.flows.entry(flow).or_default();
+        *flow_count += usize::from(*own_count == 0);
+        (self.total, *count, *own_count) = (self.total + 1, *count + 1, *own_count + 1);
     }
 
-    fn remove_cascade(&mut self, sender: Peer) {
+    fn remove_cascade(&mut self, flow: Flow) {
         self.total -= 1;
-        match self.senders.get_mut(&sender) {
-            Some(count @ 2..) => *count -= 1,
-            _ => _ = self.senders.remove(&sender),
+        let is_last = match self.flows.get_mut(&flow) {
+            Some(count @ 2..) => {
+                *count -= 1;
+                false
+            }
+            _ => self.flows.remove(&flow).is_some(),
+        };
+        match self.owners.get_mut(&flow.owner) {
+            Some((count @ 2.., flow_count)) => {
+                (*count, *flow_count) = (*count - 1, *flow_count - usize::from(is_last))
+            }
+            _ => _ = self.owners.remove(&flow.owner),
         }
+    }
+
+    /// Owners share `limit` equally, and so do the flows of each. New flows can take an owner to twice
+    /// its share, which leaves a third `limit` for new owners.
+    fn is_below_share(&self, flow: Flow, limit: usize) -> bool {
+        let (count, flow_count) = self.owners.get(&flow.owner).copied().unwrap_or_default();
+        let own_count = self.flows.get(&flow).copied().unwrap_or(0);
+        self.total < 3 * limit
+            && count * self.owners.len() < 2 * limit
+            && own_count * flow_count * self.owners.len() < limit
     }
 }
 
@@ -73,7 +107,7 @@ impl OpenCounts {
 pub struct CascadeWindow {
     cascades: HashMap<CascadeId, Cascade>,
     open: OpenCounts,
-    /// From this many open cascades to twice as many, only connections below an equal share are served.
+    /// From this many open cascades on, only flows below their share are served.
     limit: Limit,
     /// The longest time between two results of a cascade. It halves in about a second.
     longest_hop: u64,
@@ -89,34 +123,33 @@ impl CascadeWindow {
         self.open.total
     }
 
-    /// Returns the time from which `sender` may start a cascade; `None` until others have finished.
-    pub fn get_admission_time(&self, sender: Peer) -> Option<Instant> {
-        let OpenCounts { total, senders } = &self.open;
+    /// Returns the time from which `flow` may start a cascade; `None` until others have finished, or
+    /// while its owner lacks the credit.
+    pub fn get_admission_time(&self, flow: Flow, has_credit: bool) -> Option<Instant> {
         let limit = self.limit.value();
-        if *total < limit {
+        if has_credit && self.open.total < limit {
             return Some(0);
         }
-        if let Peer::Node(_) = sender {
+        if let Peer::Node(_) = flow.peer {
             return Some(self.last_escalation + ESCALATION_INTERVAL);
         }
-        let is_below_share = senders.get(&sender).is_none_or(|count| count * senders.len() < limit);
-        (*total < 2 * limit && is_below_share).then_some(0)
+        (has_credit && self.open.is_below_share(flow, limit)).then_some(0)
     }
 
-    /// Whether `sender` may start a cascade at `now`. All escalations that wait pass together.
-    pub fn is_admitted(&self, now: Instant, sender: Peer) -> bool {
-        self.get_admission_time(sender)
+    /// Whether `flow` may start a cascade at `now`. All escalations that wait pass together.
+    pub fn is_admitted(&self, now: Instant, flow: Flow, has_credit: bool) -> bool {
+        self.get_admission_time(flow, has_credit)
             .is_some_and(|time| time <= now || now == self.last_escalation)
     }
 
-    pub fn open_cascade(&mut self, now: Instant, sender: Peer, id: CascadeId) {
-        if let Peer::Node(_) = sender {
+    pub fn open_cascade(&mut self, now: Instant, flow: Flow, id: CascadeId) {
+        if let Peer::Node(_) = flow.peer {
             self.last_escalation = now;
         }
         self.cascades.entry(id).or_insert_with(|| {
-            self.open.add_cascade(sender);
+            self.open.add_cascade(flow);
             Cascade {
-                sender,
+                flow,
                 opened_at: now,
                 progressed_at: now,
                 is_stalled: false,
@@ -139,7 +172,7 @@ impl CascadeWindow {
             (cascade.progressed_at, self.last_result) = (now, now);
             self.limit.count_result();
             if std::mem::take(&mut cascade.is_stalled) {
-                self.open.add_cascade(cascade.sender);
+                self.open.add_cascade(cascade.flow);
             }
         }
         if !cascade.progress.is_finished() {
@@ -152,7 +185,7 @@ impl CascadeWindow {
 
     pub fn close_cascade(&mut self, id: CascadeId) {
         if let Some(cascade) = self.cascades.remove(&id).filter(|cascade| !cascade.is_stalled) {
-            self.open.remove_cascade(cascade.sender);
+            self.open.remove_cascade(cascade.flow);
         }
     }
 
@@ -178,7 +211,7 @@ impl CascadeWindow {
                 return idle_time < RETENTION;
             }
             cascade.is_stalled = true;
-            self.open.remove_cascade(cascade.sender);
+            self.open.remove_cascade(cascade.flow);
             has_capacity
         });
         if now >= self.last_result + timeout {

@@ -16,11 +16,16 @@ struct Harness {
 impl Harness {
     /// Offers `count` messages from `sender`, and returns the cascades of those that are admitted.
     fn offer_messages(&mut self, sender: Peer, count: usize) -> Vec<CascadeId> {
+        self.offer_to_owner(sender, 0, count)
+    }
+
+    fn offer_to_owner(&mut self, peer: Peer, owner: u8, count: usize) -> Vec<CascadeId> {
+        let flow = Flow { peer, owner: PublicKey([owner; 32]) };
         let mut cascades = Vec::new();
-        while cascades.len() < count && self.window.is_admitted(self.now, sender) {
+        while cascades.len() < count && self.window.is_admitted(self.now, flow, true) {
             self.admitted_count += 1;
             let cascade = *cascades.push_mut(CascadeId(self.admitted_count.to_le_bytes()));
-            self.window.open_cascade(self.now, sender, cascade);
+            self.window.open_cascade(self.now, flow, cascade);
         }
         cascades
     }
@@ -62,6 +67,14 @@ fn full_window_leaves_a_share_to_other_clients_and_paces_escalations() {
         harness.now += delay;
         assert_eq!(harness.offer_messages(Peer::Node(NodeId(0)), 64).len(), expected_count);
     }
+}
+
+#[test]
+fn owner_gets_its_share_on_the_connections_with_which_another_has_filled_the_window() {
+    let mut harness = Harness::default();
+    (0..100).for_each(|index| _ = harness.offer_to_owner(Peer::Client(index), 0, usize::MAX));
+    assert_eq!(harness.offer_to_owner(CLIENT, 1, usize::MAX).len(), MIN_LIMIT / 2);
+    assert_eq!(harness.offer_to_owner(Peer::Client(100), 0, 1).len(), 0);
 }
 
 #[test]

@@ -1,5 +1,8 @@
 //! Overloads that must end by themselves.
 
+mod overload;
+mod senders;
+
 use veract_protocol::{MILLISECOND, SECOND};
 use veract_sim::Layout;
 

@@ -13,6 +13,7 @@ use veract_protocol::{
     wire::{Packet, Response},
 };
 
+use super::credits::Credits;
 use crate::{Context, jobs::Caller, ledger::Ledger};
 
 /// Time that schedulers have to adopt a registry version before the lane requires it.
@@ -36,7 +37,19 @@ pub enum Pending {
     },
 }
 
+impl Pending {
+    fn has_credit(&self, credits: &Credits) -> bool {
+        match self {
+            Self::Record(Record::Proposal(proposal), _) => {
+                credits.has_capacity(proposal.header.grant)
+            }
+            _ => true,
+        }
+    }
+}
+
 pub struct BlockBuilder {
+    pub credits: Credits,
     queue: FairQueue<Pending>,
     /// Registry versions, each with the time from which blocks require it.
     announcements: VecDeque<(Instant, RegistryVersion)>,
@@ -47,6 +60,7 @@ pub struct BlockBuilder {
 impl Default for BlockBuilder {
     fn default() -> Self {
         Self {
+            credits: Credits::default(),
             queue: FairQueue::new(2 * MAX_PROPOSAL_BYTES),
             announcements: VecDeque::new(),
             required_version: 0,
@@ -58,6 +72,11 @@ impl Default for BlockBuilder {
 impl BlockBuilder {
     pub fn is_empty(&self) -> bool {
         self.queue.is_empty()
+    }
+
+    /// Whether a queued record is within its sender's credit.
+    pub fn has_eligible_records(&self) -> bool {
+        self.queue.heads().any(|(_, pending)| pending.has_credit(&self.credits))
     }
 
     pub fn queued_bytes(&self) -> usize {
@@ -118,7 +137,8 @@ impl BlockBuilder {
         // A registry change takes up to two records.
         while initial_bytes - self.queue.byte_count() < TARGET_BATCH_BYTES
             && draft.block.records.len() + 2 <= MAX_BATCH_ITEMS
-            && let Some(pending) = self.queue.pop()
+            && let Some((_, pending)) =
+                self.queue.pop_eligible(|_, pending| pending.has_credit(&self.credits))
         {
             draft.add_pending(context, pending, &mut handle_refusal);
         }
@@ -132,6 +152,7 @@ impl BlockBuilder {
             return None;
         }
         let block = Arc::new(HashedBlock::new(block));
+        self.credits.add_block(&block);
         ledger.push_block(block.clone(), undo);
         Some((block, responses))
     }

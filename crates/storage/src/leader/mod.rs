@@ -3,6 +3,7 @@
 mod block_builder;
 mod checkpoints;
 mod control;
+mod credits;
 mod escalations;
 mod grants;
 mod handover;
@@ -31,7 +32,7 @@ use veract_protocol::{
     NodeId, Proposal, ProposalHeader, Record, Registry, RegistryChange, RegistryVersion, Result,
     Signed, Timestamp,
     admission::check_premises,
-    ensure,
+    ensure, get_encoded_size,
     wire::{LaneBase, Packet, Response},
 };
 
@@ -127,6 +128,7 @@ impl Leader {
         self.builder.refuse_queued(context);
         self.subscriptions.interrupt_tentative_blocks();
         self.clock.clear_blocks();
+        self.builder.credits.release_blocks(Height::MAX);
     }
 
     /// Sends the successors in the generation's first block to their schedulers.
@@ -189,6 +191,7 @@ impl Leader {
                 if !self.distrusted_units.is_empty() {
                     context.send(from, Packet::DistrustedUnits(self.list_distrusted_units()));
                 }
+                self.builder.credits.send_credit(context, from);
                 self.renewals.handle_heartbeat(context, &ledger.state, node, &epochs);
                 self.grants.handle_heartbeat(self.clock.uptime(), &ledger.state, node, &epochs)
             }
@@ -257,7 +260,7 @@ impl Leader {
 
     /// Lets the units execute the new `block` before its certificate, unless it is `None`.
     pub fn send_tentative_block(&mut self, context: &mut Context, block: Option<&HashedBlock>) {
-        match block {
+        match block.filter(|_| !self.builder.credits.is_congested()) {
             Some(block) => self.subscriptions.send_tentative_block(context, block),
             None => self.subscriptions.interrupt_tentative_blocks(),
         }
@@ -273,6 +276,15 @@ impl Leader {
         caller: Caller,
         append: Append,
     ) -> Result<()> {
+        let unit_record = match &append {
+            Append::Cursor(signed) => Some((signed.signer, get_encoded_size(signed))),
+            Append::Checkpoint(signed, _) => Some((signed.signer, get_encoded_size(signed))),
+            Append::Registry(..) => None,
+        };
+        if let Some((unit, size)) = unit_record {
+            let credits = &mut self.builder.credits;
+            credits.charge_unit(&context.registry, context.now, (unit, self.lane), size)?;
+        }
         let pending = match append {
             Append::Cursor(cursor) => {
                 Pending::Record(Record::Cursor(cursor), Some((caller, Response::Done.into())))
@@ -309,7 +321,8 @@ impl Leader {
 
     /// Whether a block is due. The control lane builds on committed state only, one block at a time.
     pub fn has_queued_records(&self, ledger: &Ledger) -> bool {
-        !self.builder.is_empty() && (self.lane != LaneId::CONTROL || ledger.tail().len() == 0)
+        self.builder.has_eligible_records()
+            && (self.lane != LaneId::CONTROL || ledger.tail().len() == 0)
     }
 
     /// Fills the empty `block` from the queue and applies it to `ledger`; `None` if nothing is admissible.
@@ -342,6 +355,7 @@ impl Leader {
     ) {
         let (block_count, total_latency) =
             self.clock.record_certified(context.now, reader.height());
+        self.builder.credits.release_blocks(reader.height());
         context.count("storage_certified_blocks", block_count);
         context.count("storage_certification_microseconds", total_latency);
         self.subscriptions.record_certified(context.now, blocks);
@@ -401,6 +415,7 @@ impl Leader {
             }
             return;
         }
+        self.builder.credits.update_credit(context, self.clock.get_lag(context.now));
         for scheduler in self.escalations.find_negligent_schedulers(
             context,
             ledger,
