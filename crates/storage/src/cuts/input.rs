@@ -84,8 +84,7 @@ fn decode_blocks(
     encodings: Vec<Bytes>,
 ) -> Result<Vec<Arc<HashedBlock>>> {
     check_limit("block count", encodings.len(), MAX_BATCH_ITEMS)?;
-    let blocks = encodings.into_iter().map(|bytes| HashedBlock::decode(bytes).map(Arc::new));
-    let blocks = blocks.collect::<Result<Vec<_>>>()?;
+    let blocks = Vec::from_iter(HashedBlock::decode_all(encodings)?.into_iter().map(Arc::new));
     for block in &blocks {
         ensure!(
             block.metadata.lane == lane
