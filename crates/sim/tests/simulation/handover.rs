@@ -9,7 +9,7 @@ use veract_protocol::{
     CascadeId, LaneId, MILLISECOND, NodeId, NodeRole, NodeStatus, SECOND, ShardId,
     testing::derive_key,
 };
-use veract_sim::{CutKind, Fault, Layout};
+use veract_sim::{CutKind, Fault, Layout, World};
 
 use crate::support::Simulation;
 
@@ -211,6 +211,26 @@ fn region_is_cut_off_and_returns() {
         let last_second = traffic.latencies.values().rev().take((SECOND / SEND_INTERVAL) as usize);
         assert_normal(*last_second.max().unwrap(), normal_latency);
     }
+}
+
+/// A lane's leader has no connection to the substitutes, of which a large network has hundreds.
+#[test]
+fn shards_of_a_lost_region_get_holders_although_a_connection_outlasts_an_offer() {
+    let mut layout = Layout::create_standard_size().with_three_regions();
+    (layout.scheduler_count, layout.compute_count, layout.storage_count) = (120, 18, 9);
+    (layout.parameters.lane_count, layout.parameters.shard_count) = (6, 120);
+    // The other two sites are 140 ms apart.
+    let nodes = layout.list_site_nodes(0);
+    let mut world = World::new(9, layout);
+    world.run_for(6 * SECOND);
+    world.delay_new_connections();
+    world.start_fault(world.build_isolation(&nodes));
+    let time = world.wait_until("holders outside the region", 30 * SECOND, |world| {
+        let find_holder = |shard| Some(world.oracle.get_grant(ShardId(shard))?.scheduler);
+        (0..120).all(|shard| find_holder(shard).is_some_and(|holder| !nodes.contains(&holder)))
+    });
+    println!("{time} us, {} offers", world.get_count("storage_failover_offers"));
+    assert!(time < 3_500 * MILLISECOND, "{time} us");
 }
 
 #[test]

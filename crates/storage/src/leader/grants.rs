@@ -47,12 +47,21 @@ struct Offer {
     is_accepted: bool,
 }
 
+impl Offer {
+    fn has_any_shard(&self, shards: &[ShardId]) -> bool {
+        self.shards.iter().any(|shard| shards.contains(shard))
+    }
+}
+
 #[derive(Default)]
 pub struct GrantManager {
     schedulers: BTreeMap<NodeId, SchedulerHealth>,
     /// When each active grant times out; `None` once it has ended.
     deadlines: BTreeMap<Hash, Option<Uptime>>,
     offers: Vec<Offer>,
+    /// The unanswered offers whose shards have had no holder since. They can still be accepted, because
+    /// a first connection to another region takes longer than an offer lasts.
+    expired_offers: Vec<Offer>,
 }
 
 impl GrantManager {
@@ -102,11 +111,18 @@ impl GrantManager {
 
     /// Returns whether `shards` are on offer to `scheduler`. Each offer is accepted once.
     pub fn accept_request(&mut self, now: Uptime, scheduler: NodeId, shards: &[ShardId]) -> bool {
-        let is_match = |offer: &&mut Offer| {
+        let is_match = |offer: &mut Offer| {
             offer.scheduler == scheduler && offer.shards == shards && !offer.is_accepted
         };
-        let Some(offer) = self.offers.iter_mut().find(is_match) else { return false };
-        (offer.is_accepted, offer.expires_at) = (true, now + GRACE_PERIOD);
+        let current = self.offers.extract_if(.., is_match).next();
+        let find_expired = || self.expired_offers.extract_if(.., is_match).next();
+        let Some(offer) = current.or_else(find_expired) else { return false };
+        if now >= offer.expires_at {
+            self.schedulers.entry(scheduler).or_default().excluded_until = now;
+        }
+        self.offers.retain(|other| !other.has_any_shard(shards));
+        self.expired_offers.retain(|other| !other.has_any_shard(shards));
+        self.offers.push(Offer { is_accepted: true, expires_at: now + GRACE_PERIOD, ..offer });
         true
     }
 
@@ -119,6 +135,7 @@ impl GrantManager {
     /// The successor of a scheduler that has failed ends at once.
     pub fn begin_generation(&mut self, now: Uptime, state: &LaneState) {
         self.offers.clear();
+        self.expired_offers.clear();
         for (hash, active) in state.grants() {
             let health = self.schedulers.get(&active.grant.scheduler);
             let has_failed = health.is_some_and(|health| health.live_until == 0);
@@ -170,6 +187,10 @@ impl GrantManager {
         let (registry, lane) = (context.registry.clone(), state.metadata().lane);
         self.expire_offers(now, state);
         let holders = self.find_working_holders(&registry, now, state);
+        self.expired_offers.retain(|offer| {
+            now < offer.expires_at + GRACE_PERIOD
+                && !offer.shards.iter().any(|shard| holders.contains_key(shard))
+        });
         let offered: BTreeSet<_> =
             self.offers.iter().flat_map(|offer| offer.shards.iter().copied()).collect();
         let get_exclusion = |scheduler: &NodeId| {
@@ -240,7 +261,11 @@ impl GrantManager {
 
     fn expire_offers(&mut self, now: Uptime, state: &LaneState) {
         while let Some(offer) = self.offers.iter().find(|offer| now >= offer.expires_at) {
-            self.exclude_scheduler(now, state, offer.scheduler);
+            let scheduler = offer.scheduler;
+            let is_unanswered =
+                |offer: &mut Offer| offer.scheduler == scheduler && !offer.is_accepted;
+            self.expired_offers.extend(self.offers.extract_if(.., is_unanswered));
+            self.exclude_scheduler(now, state, scheduler);
         }
     }
 
@@ -283,8 +308,12 @@ impl GrantManager {
             return None;
         }
         let ranking = registry.rank_schedulers(shard);
+        // An offer to each silent home of a lost site would cost a timeout.
+        let shards = registry.parameters().get_shards(registry.get_lane(shard));
+        let homes: BTreeSet<_> = shards.filter_map(|shard| registry.get_home(shard)).collect();
         let is_suspected = |scheduler: &NodeId| {
             self.schedulers.get(scheduler).is_some_and(|health| now < health.suspected_until)
+                || (homes.contains(scheduler) && !self.is_live_for(now, *scheduler, 0))
         };
         let substitute = ranking
             .iter()
