@@ -51,15 +51,23 @@ pub fn find_module(name: &str) -> Option<&'static ExampleModule> {
     EXAMPLE_MODULES.iter().copied().find(|module| module.name == name)
 }
 
-/// The builds of release 0.1.0 that have changed since. Their processes run for ever, and the current
-/// builds still decode their messages.
-const RELEASED_HASHES: [(&str, &str); 6] = [
+/// The builds of earlier releases. Their processes run for ever, and the current builds still decode
+/// their messages.
+const RELEASED_HASHES: [(&str, &str); 14] = [
     ("auction", "81d18da302e35aaf1033bb75a16dde6083d547a858898aedf3f80f050601f620"),
     ("chain", "b7842dac5b844229a4c8e5d589efe4537b43df97e958ceb7814a318bfcf6088e"),
     ("counter", "50fe2d3d862d8ce81217fab8104902bb8f4977410fa3bbc6109712f63dedb005"),
     ("escrow", "dc8e4f4ffde62fa2980268fe9f90582276f88d399dacb11ac71eb6c20a05d54e"),
     ("price-bot", "d409d0518819a8c5e2dbab175ab6042a297539ede1bd17de1834e42eb4e9ade6"),
     ("stress", "8b65673593e67ff89ef62fbb8c0f88efb6a88948d02446c5a2a07c9a9767ff0e"),
+    ("auction", "4c8035fa1a69aef6f5c9ad36cc10e4a1b0b63a7d8d26fb7508bec6d42a2410c4"),
+    ("chain", "4899a1e71c8b3b28cad23e88971a75146f53d16a9b4eb769ce05f1f864f0adee"),
+    ("counter", "50dc26b1d8d982422a605eb18901136de7cf45230fffe173c8e0a8549718db4d"),
+    ("escrow", "ebf2489471b3ade5b5f5faecdee7f9437975f6889f34c2fe15daca0e14d36b0b"),
+    ("key-value", "6c5309ea69db1c7bfc52319f7977297703546ff5159d0d3d21d6d0601b3198b1"),
+    ("ledger", "196892669eb6de6b6b5964a7868fe7893ca2e32a02e0ed0596e35fad107c9362"),
+    ("price-bot", "0d4a7ea10e391203b149ae1e8703ff4ece876654d5eb4b14d31fc0b9f4e24f01"),
+    ("stress", "80b4df0de5d7fe38116e827ea184c5121c4feeeed91714fb3bc9cb4d6036797f"),
 ];
 
 /// Iterates over the content hash of every current and released build, with its example.

@@ -32,7 +32,10 @@ impl MockNetwork {
         let mut genesis = build_genesis(Parameters::default(), 4, 5, 5);
         let mut listeners = Vec::new();
         for node in &mut genesis.nodes {
-            let listener = listeners.push_mut(std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+            // It reserves the port until the endpoint listens there.
+            let listener = listeners.push_mut(tokio::net::TcpSocket::new_v4().unwrap());
+            listener.set_reuseaddr(true).unwrap();
+            listener.bind(([127, 0, 0, 1], 0).into()).unwrap();
             let address = listener.local_addr().unwrap();
             node.address =
                 if round_trip.is_zero() { address } else { start_proxy(address, round_trip) }
@@ -55,9 +58,7 @@ impl MockNetwork {
                 options,
                 Arc::new(MockNode { id: node.id, network: network.clone() }),
             );
-            let address = listener.local_addr().unwrap();
-            drop(listener);
-            endpoint.listen(address).unwrap();
+            endpoint.listen(listener.local_addr().unwrap()).unwrap();
             endpoint
         });
         network.endpoints.get_or_init(|| endpoints.collect());
