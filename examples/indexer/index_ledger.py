@@ -6,8 +6,11 @@ Usage: index_ledger.py DATABASE PROCESS [OPTIONS OF `veract results`, such as --
 `veract results` verifies each slot. A slot's events are stored in one transaction with its
 cursor, so the index can be stopped at any time, and resumes without a gap or a repetition. If the
 network has lost indexed slots in a restore, it fails: delete the database, and run it again.
+
+SQLite's integers end at 2^63, and the ledger's do not. A larger amount or balance is stored as decimal text.
 """
 
+import base64
 import json
 import sqlite3
 import subprocess
@@ -18,14 +21,20 @@ SCHEMA = """
 PRAGMA journal_mode = WAL;
 PRAGMA synchronous = NORMAL;
 CREATE TABLE IF NOT EXISTS movements (
-    process TEXT, slot INTEGER, event_index INTEGER, account TEXT, amount INTEGER,
+    process TEXT, slot INTEGER, event_index INTEGER, account TEXT, amount,
     PRIMARY KEY (process, slot, event_index)
 );
 CREATE TABLE IF NOT EXISTS cursors (process TEXT PRIMARY KEY, cursor TEXT);
-CREATE VIEW IF NOT EXISTS balances AS
-    SELECT process, account, SUM(amount) AS balance FROM movements GROUP BY process, account;
+CREATE TABLE IF NOT EXISTS balances (process TEXT, account TEXT, balance, PRIMARY KEY (process, account));
+PRAGMA user_version = 1;
 """
+# Version 0 summed 64-bit amounts in a view. The feed has all that is needed to rebuild it.
+REMOVAL_OF_VERSION_0 = "DROP VIEW balances; DROP TABLE movements; DROP TABLE IF EXISTS cursors;"
 SIGNS = {"credit": 1, "debit": -1}
+
+
+def encode_integer(value: int) -> int | str:
+    return value if -(2**63) <= value < 2**63 else str(value)
 
 
 def store_result(database: sqlite3.Connection, process: str, result: dict[str, Any]) -> None:
@@ -33,9 +42,13 @@ def store_result(database: sqlite3.Connection, process: str, result: dict[str, A
         database.execute("REPLACE INTO cursors VALUES (?, ?)", (process, result["cursor"]))
         for event_index, event in enumerate(result["events"]):
             if event["tag"] in SIGNS:
-                account, amount = event["data"].split(" ")
-                row = (process, result["slot"], event_index, account, SIGNS[event["tag"]] * int(amount))
+                account, digits = base64.b64decode(event["data_base64"]).decode().split(" ")
+                amount, key = SIGNS[event["tag"]] * int(digits), (process, account)
+                row = (process, result["slot"], event_index, account, encode_integer(amount))
                 database.execute("INSERT INTO movements VALUES (?, ?, ?, ?, ?)", row)
+                rows = database.execute("SELECT balance FROM balances WHERE process = ? AND account = ?", key)
+                balance = amount + sum(int(balance) for (balance,) in rows)
+                database.execute("REPLACE INTO balances VALUES (?, ?, ?)", (*key, encode_integer(balance)))
 
 
 def main() -> int:
@@ -44,13 +57,12 @@ def main() -> int:
         return 2
     _, database_path, process, *options = sys.argv
     database = sqlite3.connect(database_path)
+    if database.execute("SELECT 1 FROM sqlite_master WHERE type = 'view' AND name = 'balances'").fetchone():
+        database.executescript(f"BEGIN; {REMOVAL_OF_VERSION_0} COMMIT;")
     database.executescript(SCHEMA)
     command = ["veract", "results", process, "--json", *options]
     if row := database.execute("SELECT cursor FROM cursors WHERE process = ?", (process,)).fetchone():
         command.append(f"--after={row[0]}")
-    else:
-        # Rows without a cursor are of an unknown history.
-        database.execute("DELETE FROM movements WHERE process = ?", (process,))
     command += [f"--tag={tag}" for tag in SIGNS]
     with subprocess.Popen(command, stdout=subprocess.PIPE) as feed:
         for line in feed.stdout or []:

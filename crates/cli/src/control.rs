@@ -3,8 +3,8 @@
 use std::str::FromStr;
 
 use anyhow::anyhow;
-use veract_client::Client;
-use veract_protocol::{Body, Controller, ProcessId, PublicKey, SecretKey, Status};
+use veract_client::{Client, ClientError};
+use veract_protocol::{Body, Controller, Error, ProcessId, PublicKey, SecretKey, Status};
 
 use crate::connection::TimeoutArguments;
 use crate::display::format_outcome;
@@ -40,6 +40,26 @@ impl FromStr for ControllerArgument {
                 "expected self, none, a public key (64 hexadecimal digits) or a process id (48)"
             })?)),
         })
+    }
+}
+
+/// Warns if a process with a controller would run `module` for ever.
+pub fn warn_of_final_module(options: &GlobalOptions, module: &[u8]) {
+    if !veract_interface::can_export_state(module) {
+        options.output.print_progress(format_args!(
+            "warning: the module does not export its state, so a process that runs it can be \
+             retired, but can never be upgraded; implement `export_state` with a current SDK"
+        ));
+    }
+}
+
+/// Adds `remedy` to the error of a check that refused the input.
+pub fn suggest_override(check: veract_client::Result<()>, remedy: &str) -> CommandResult {
+    match check {
+        Err(ClientError::Rejected(Error::Refused(cause))) => {
+            Err(anyhow!("{cause}; {remedy}")).or_invalid_input()
+        }
+        other => Ok(other?),
     }
 }
 

@@ -78,17 +78,9 @@ impl DecodedEffects {
         outcome: &Outcome,
         events: &[ProcessEvent],
     ) -> Self {
-        let Some(interface) = interface else { return Self::default() };
-        let decode_event = |ProcessEvent { tag, data }: &ProcessEvent| {
-            (tag.clone(), interface.decode(Role::Event(tag), data).ok())
-        };
-        Self {
-            output: interface
-                .decode(role, &outcome.output)
-                .ok()
-                .filter(|_| outcome.status == Status::Success),
-            events: events.iter().map(decode_event).collect(),
-        }
+        let output = (interface.filter(|_| outcome.status == Status::Success))
+            .and_then(|interface| interface.decode(role, &outcome.output).ok());
+        Self { output, events: decode_events(interface, events) }
     }
 
     /// Returns `view` with `output_json`, and with `data_json` in each of its `events`.
@@ -133,17 +125,17 @@ impl<'a> LogDecoder<'a> {
         let mut values = Vec::with_capacity(entries.len());
         for entry in entries {
             let payload = entry.message.payload();
-            let interface = self.prepare_entry(entry, !payload.is_empty()).await;
             let role = match entry.message.body().map(|body| body.action()) {
                 Some(Action::Spawn(_)) => Some(Role::Init),
                 Some(Action::Message) => Some(Role::Message),
                 _ => None,
             };
-            values.push(
-                interface
-                    .zip(role)
-                    .and_then(|(interface, role)| interface.decode(role, payload).ok()),
-            );
+            self.is_stale |= entry.message.module().is_some();
+            values.push(match role.filter(|_| !payload.is_empty()) {
+                Some(role) => (self.get_interface(entry.process(), entry.slot).await)
+                    .and_then(|interface| interface.decode(role, payload).ok()),
+                None => None,
+            });
         }
         values
     }
@@ -160,33 +152,57 @@ impl<'a> LogDecoder<'a> {
         let mut decoded = Vec::with_capacity(results.len());
         while let Some(page) = reader.wait_for_page().await? {
             for (entry, result) in page.entries.iter().zip(&results[decoded.len()..]) {
-                let interface = self.prepare_entry(entry, true).await;
-                let mut effects =
-                    DecodedEffects::new(interface, Role::Output, &result.outcome, &result.events);
-                let is_message =
-                    entry.message.body().is_some_and(|body| *body.action() == Action::Message);
-                effects.output.take_if(|_| !is_message);
-                decoded.push(effects);
+                decoded.push(self.decode_result(entry, result).await);
             }
         }
         Ok(decoded)
     }
 
-    /// Returns the interface of `entry` if it `is_needed`. An upgrade has none, since two modules run in it.
-    async fn prepare_entry(&mut self, entry: &HashedEntry, is_needed: bool) -> Option<&Interface> {
-        let names_module = entry.message.module().is_some();
-        self.is_stale |= names_module;
-        if !is_needed || (names_module && entry.message.spawn().is_none()) {
-            return None;
+    async fn decode_result(
+        &mut self,
+        entry: &HashedEntry,
+        result: &ExecutionResult,
+    ) -> DecodedEffects {
+        let ExecutionResult { process, slot, outcome, timers, events, .. } = result;
+        let (mut old_events, mut new_events) = (Vec::new(), &events[..]);
+        if entry.message.module().is_some() {
+            // The timers in an upgrade's slot ran the old module, and the migration the new one.
+            let count = timers.iter().map(|timer| usize::from(timer.event_count)).sum();
+            if let Some(timer_events @ [_, ..]) = new_events.split_off(..count) {
+                old_events =
+                    decode_events(self.get_interface(*process, slot - 1).await, timer_events);
+            }
+            self.is_stale = true;
         }
+        let interface = self.get_interface(*process, *slot).await;
+        let mut effects = DecodedEffects::new(interface, Role::Output, outcome, new_events);
+        effects.events.splice(..0, old_events);
+        let is_message = entry.message.body().is_some_and(|body| *body.action() == Action::Message);
+        effects.output.take_if(|_| !is_message);
+        effects
+    }
+
+    /// Returns the interface after `slot`. It is read again only if `is_stale`.
+    async fn get_interface(&mut self, process: ProcessId, slot: Slot) -> Option<&Interface> {
         if std::mem::take(&mut self.is_stale) {
-            let result = self.client.read_interface(entry.process(), Some(entry.slot)).await;
+            let result = self.client.read_interface(process, Some(slot)).await;
             self.interface = result.unwrap_or_else(|error| {
-                self.output
-                    .print_progress(format_args!("warning: payloads are not decoded: {error}"));
+                self.output.print_progress(format_args!(
+                    "warning: payloads from slot {slot} on are not decoded: {error}"
+                ));
                 None
             });
         }
         self.interface.as_ref()
     }
+}
+
+fn decode_events(
+    interface: Option<&Interface>,
+    events: &[ProcessEvent],
+) -> Vec<(String, Option<Value>)> {
+    let decode_event = |ProcessEvent { tag, data }: &ProcessEvent| {
+        (tag.clone(), interface.and_then(|interface| interface.decode(Role::Event(tag), data).ok()))
+    };
+    events.iter().map(decode_event).collect()
 }

@@ -5,10 +5,12 @@
 
 use bytes::Bytes;
 use veract_protocol::{
-    Action, Body, ClientMessage, Controller, ExecutionResult, Hash, ProcessId, SecretKey,
+    Action, Body, ClientMessage, Controller, Error, ExecutionResult, Hash, ProcessCode, ProcessId,
+    SecretKey,
 };
 
-use crate::{Client, Result};
+use crate::request::interface::parse_interface;
+use crate::{Client, ClientError, Result};
 
 impl Client {
     /// Signs a message with any `action`, a random nonce and the default validity period.
@@ -23,7 +25,34 @@ impl Client {
     }
 
     /// Replaces the code of `process` by the uploaded `module`, whose migration receives `payload`.
+    /// It first calls [`Self::check_upgrade`].
     pub async fn upgrade_process(
+        &self,
+        key: &SecretKey,
+        process: ProcessId,
+        module: Hash,
+        payload: impl Into<Bytes>,
+    ) -> Result<ExecutionResult> {
+        if self.get_recent_registry().await.has_module(module)
+            || self.refresh_registry().await?.has_module(module)
+        {
+            self.check_upgrade(process, &self.get_blob(module).await?).await?;
+        }
+        self.upgrade_process_unchecked(key, process, module, payload).await
+    }
+
+    /// Refuses `module` as the next code of `process` if its interface changes the meaning of a payload.
+    pub async fn check_upgrade(&self, process: ProcessId, module: &[u8]) -> Result<()> {
+        if process.is_immutable() {
+            return Ok(());
+        }
+        let current = self.read_interface(process, None).await?;
+        veract_interface::check_upgrade(current.as_ref(), parse_interface(module)?.as_ref())
+            .map_err(|error| ClientError::Rejected(Error::Refused(error.to_string())))
+    }
+
+    /// Like [`Self::upgrade_process`], also if the two interfaces are incompatible.
+    pub async fn upgrade_process_unchecked(
         &self,
         key: &SecretKey,
         process: ProcessId,
@@ -34,7 +63,32 @@ impl Client {
     }
 
     /// Passes control of `process` to `controller`. `None` makes the process immutable for ever.
+    /// It first calls [`Self::check_controller`].
     pub async fn set_controller(
+        &self,
+        key: &SecretKey,
+        process: ProcessId,
+        controller: Option<Controller>,
+    ) -> Result<ExecutionResult> {
+        self.check_controller(controller).await?;
+        self.set_controller_unchecked(key, process, controller).await
+    }
+
+    /// Refuses a process as `controller` unless it is running.
+    pub async fn check_controller(&self, controller: Option<Controller>) -> Result<()> {
+        let Some(Controller::Process(process)) = controller else { return Ok(()) };
+        let condition = match self.read_code(process, None).await.map(|answer| answer.value) {
+            Ok(ProcessCode { is_retired: true, .. }) => "is retired",
+            Ok(ProcessCode { module: Some(_), .. }) => return Ok(()),
+            Ok(_) | Err(ClientError::Rejected(_)) => "does not exist",
+            Err(error) => return Err(error),
+        };
+        let cause = format!("control would be lost, because process {process} {condition}");
+        Err(ClientError::Rejected(Error::Refused(cause)))
+    }
+
+    /// Like [`Self::set_controller`], also for a process that is yet to be spawned.
+    pub async fn set_controller_unchecked(
         &self,
         key: &SecretKey,
         process: ProcessId,

@@ -306,7 +306,7 @@ impl From<&Cascade> for CascadeView {
 
 /// The point of the log that an answer is about, and who signed the answer.
 #[derive(Serialize, ToSchema)]
-struct AnswerView {
+pub(crate) struct AnswerView {
     slot: u64,
     #[schema(value_type = String)]
     log_hash: Hash,

@@ -49,6 +49,14 @@ impl InterfaceError {
     }
 }
 
+/// Whether `module` imports the host function with which an upgrade takes its state.
+pub fn can_export_state(module: &[u8]) -> bool {
+    Parser::new(0).parse_all(module).map_while(std::result::Result::ok).any(|payload| {
+        let Payload::ImportSection(section) = payload else { return false };
+        section.into_imports().flatten().any(|import| import.name == "write_state")
+    })
+}
+
 /// What a payload is for.
 #[derive(Clone, Copy, Debug)]
 pub enum Role<'a> {

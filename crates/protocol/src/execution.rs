@@ -8,8 +8,8 @@ use serde::Serialize;
 use smallvec::SmallVec;
 
 use crate::{
-    Attestable, Body, CascadeId, Domain, Hash, MessageId, NodeRole, Parent, ProcessId, PublicKey,
-    Slot, Statement, Timestamp, hash_value, hash_values,
+    Attestable, Body, CascadeId, Controller, Domain, Hash, MessageId, NodeRole, Parent, ProcessId,
+    PublicKey, Slot, Statement, Timestamp, hash_value, hash_values,
     limits::{MAX_EVENTS_PER_SLOT, MAX_TIMERS_PER_SLOT, deserialize_list},
 };
 
@@ -174,6 +174,18 @@ pub enum StateValue {
         query: Hash,
         outcome: Outcome,
     },
+    Code(ProcessCode),
+}
+
+/// Which code a process runs, and who can change that.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ProcessCode {
+    /// `None` until a spawn has succeeded. A retired process keeps its last one.
+    pub module: Option<Hash>,
+    pub controller: Option<Controller>,
+    pub is_retired: bool,
+    /// The messages that a pause deferred, and that the code has yet to handle.
+    pub deferred_count: u64,
 }
 
 /// A compute unit's answer about the state of `process` after `slot`.

@@ -360,6 +360,8 @@ pub enum Request {
     /// To any replica of the lane of `first`. `Processes`: the [`PROCESS_PAGE_SIZE`] lowest spawned
     /// processes of its shard from `first` on, or of those with `owner`, in ascending order.
     FindProcesses { first: ProcessId, owner: Option<PublicKey> },
+    /// To any compute unit. `State`, with the [`crate::ProcessCode`].
+    ReadCode { process: ProcessId, slot: Slot },
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

@@ -259,7 +259,7 @@ impl Verifier<'_> {
 fn get_answered_root(answer: &Signed<StateAnswer>) -> Option<Hash> {
     match answer.statement.value {
         StateValue::Root(root) => Some(root),
-        StateValue::Query { .. } => None,
+        StateValue::Query { .. } | StateValue::Code(_) => None,
     }
 }
 

@@ -159,6 +159,15 @@ impl Process {
         self.spawn()?.controller
     }
 
+    pub fn describe_code(&self) -> veract_protocol::ProcessCode {
+        veract_protocol::ProcessCode {
+            module: self.spawn().map(|spawn| spawn.module),
+            controller: self.controller(),
+            is_retired: self.is_retired(),
+            deferred_count: 0,
+        }
+    }
+
     /// The last [`crate::limits::MAX_LISTED_UPGRADE_COUNT`] upgrades, oldest first.
     pub fn upgrades(&self) -> &[Upgrade] {
         self.guest.as_ref().and_then(|guest| guest.upgrades.as_deref()).unwrap_or_default()

@@ -86,3 +86,5 @@ export type { Progress, ReplayedSlot, ReplayOptions } from "./verifier/replay.js
 export type { TrustedState } from "./verifier/start.js";
 export type { CodeHistory } from "./vm/process.js";
 export type { Upgrade } from "./vm/state.js";
+export { IncompatibleUpgradeError } from "./interface/compatibility.js";
+export type { ProcessCode } from "./protocol/statements.js";

@@ -156,6 +156,7 @@ impl Deviation {
             Response::State(signed) if self.behavior == Behavior::FalseExecution => {
                 match &mut signed.statement.value {
                     StateValue::Root(root) => root.0[0] ^= 1,
+                    StateValue::Code(code) => code.is_retired ^= true,
                     StateValue::Query { outcome, .. } => outcome.output = "false".into(),
                 }
                 *signed = Signed::new(&self.identity, signed.statement.clone());

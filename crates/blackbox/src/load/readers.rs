@@ -156,6 +156,10 @@ async fn read_from_node(
             let log_hash = signed.statement.log_hash;
             match signed.statement.value {
                 StateValue::Root(root) => Answer::State { slot, log_hash, root },
+                StateValue::Code(_) => {
+                    let reason = format!("node {node} answered a read of the state with its code");
+                    return Err(ClientError::InvalidAnswer(Error::Malformed(reason)));
+                }
                 StateValue::Query { outcome, .. } => {
                     Answer::Query { slot, log_hash, output: outcome.output.into() }
                 }

@@ -24,7 +24,7 @@ pub struct Arguments {
     /// Only those that this public key spawned, and their descendants
     #[arg(long, value_name = "KEY")]
     owner: Option<PublicKey>,
-    /// Only those that were spawned with this module: a hash, a .wasm file, or example:NAME
+    /// Only those that now run this module: a hash, a .wasm file, or example:NAME
     #[arg(long)]
     module: Option<String>,
     #[command(flatten)]

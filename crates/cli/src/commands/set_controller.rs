@@ -2,7 +2,7 @@
 
 use veract_protocol::{Action, Body, ProcessId};
 
-use crate::control::{ControlArguments, ControllerArgument};
+use crate::control::{ControlArguments, ControllerArgument, suggest_override};
 use crate::failure::CommandResult;
 use crate::options::GlobalOptions;
 
@@ -20,15 +20,23 @@ pub struct Arguments {
     process: ProcessId,
     /// A public key, a process id, or `none` to make the process immutable
     controller: ControllerArgument,
+    /// Pass control also to a process that does not exist yet
+    #[arg(long)]
+    allow_missing: bool,
     #[command(flatten)]
     control: ControlArguments,
 }
 
 pub fn run(
-    Arguments { process, controller, control }: Arguments,
+    Arguments { process, controller, allow_missing, control }: Arguments,
     options: &GlobalOptions,
 ) -> CommandResult {
-    control.run_operation(options, "the change of controller", process, async |_, signer| {
-        Ok(Body::new(Action::SetController(controller.resolve(signer.public_key())), ""))
+    control.run_operation(options, "the change of controller", process, async |client, signer| {
+        let controller = controller.resolve(signer.public_key());
+        if !allow_missing {
+            let check = client.check_controller(controller).await;
+            suggest_override(check, "--allow-missing passes it nevertheless")?;
+        }
+        Ok(Body::new(Action::SetController(controller), ""))
     })
 }

@@ -10,7 +10,7 @@ use veract_protocol::limits::{MAX_FUEL_PER_MESSAGE, MAX_MEMORY_PAGES, MAX_MODULE
 use veract_protocol::{Body, Bytes, Creator, ProcessLimits, Spawn, Status};
 
 use crate::connection::TimeoutArguments;
-use crate::control::ControllerArgument;
+use crate::control::{ControllerArgument, warn_of_final_module};
 use crate::display::format_outcome;
 use crate::failure::{Classify, CommandResult, Failure};
 use crate::input::{KeyArguments, PayloadArguments, read_limited_file};
@@ -63,6 +63,13 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> CommandResult {
         let shard = client.resolve_shard(arguments.scheduler.as_deref(), nonce).await?;
         let limits = ProcessLimits { memory_pages, fuel_per_message };
         let controller = arguments.controller.resolve(key.public_key());
+        if controller.is_some() {
+            warn_of_final_module(options, &module);
+        }
+        // The id of a controlling process can be derived before its spawn, so this is no refusal.
+        if let Err(error) = client.check_controller(controller).await {
+            options.output.print_progress(format_args!("warning: {error}"));
+        }
         let spawn = Spawn {
             limits,
             controller,

@@ -5,7 +5,7 @@ use std::path::Path;
 use veract_protocol::{Action, Body, ProcessId};
 
 use super::spawn::read_module;
-use crate::control::ControlArguments;
+use crate::control::{ControlArguments, suggest_override, warn_of_final_module};
 use crate::failure::CommandResult;
 use crate::input::PayloadArguments;
 use crate::options::GlobalOptions;
@@ -24,6 +24,9 @@ pub struct Arguments {
     process: ProcessId,
     /// A .wasm file, or example:NAME
     module: String,
+    /// Upgrade also if the new module's interface changes the meaning of a payload
+    #[arg(long)]
+    allow_incompatible: bool,
     #[command(flatten)]
     payload: PayloadArguments,
     #[command(flatten)]
@@ -31,11 +34,16 @@ pub struct Arguments {
 }
 
 pub fn run(
-    Arguments { process, module, payload, control }: Arguments,
+    Arguments { process, module, allow_incompatible, payload, control }: Arguments,
     options: &GlobalOptions,
 ) -> CommandResult {
     let (module, payload) = (read_module(Path::new(""), &module)?, payload.read_payload()?);
     control.run_operation(options, "the upgrade", process, async |client, key| {
+        if !allow_incompatible {
+            let check = client.check_upgrade(process, &module).await;
+            suggest_override(check, "--allow-incompatible upgrades nevertheless")?;
+        }
+        warn_of_final_module(options, &module);
         Ok(Body::new(Action::Upgrade(client.upload_module_as(key, module).await?), payload))
     })
 }

@@ -21,7 +21,7 @@ fn build_echo_module(description: &Value) -> Vec<u8> {
             (if (i32.eq (local.get 0) (i32.const 4))
               (then (call $write_state (i32.const 0) (i32.const 0)) return))
             (if (i32.eq (local.get 0) (i32.const 5))
-              (then (call $read_state_size (i32.const 4)) return))
+              (then (call $read_state_size (i32.const 8))))
             (call $read (i32.const 4))
             (call $output (i32.const 4) (local.get 1))
             (call $emit (i32.const 0) (i32.const 4) (i32.const 4) (local.get 1))))"#
@@ -75,21 +75,58 @@ fn each_slot_uses_the_interface_of_its_module_and_a_bad_one_is_refused() {
     let sent = fixture.run_json(&["send", process, "--data-json", "301", "--wait"]);
     assert_eq!(json!([sent["output_json"], sent["events"][0]["data_json"]]), json!([301, 301]));
     fixture.assert_failure(&["upgrade", process, "bad"], 2, "u17");
-    fixture.run_json(&["upgrade", process, "new"]);
+    fixture.run_json(&["upgrade", process, "new", "--allow-incompatible", "--data-hex", "03"]);
     assert!(
         fixture.run_text(&["dry-run", process, "--data-json", "-151"]).contains("output: -151")
     );
     fixture.run_json(&["send", process, "--data-json", "-151", "--wait"]);
 
     // Both messages have the same bytes.
-    for (command, pointer) in [
-        (&["log"][..], "/payload_json"),
-        (&["results", "--decode"], "/output_json"),
-        (&["results", "--decode"], "/events/0/data_json"),
+    for (command, pointer, migration_value) in [
+        (&["log"][..], "/payload_json", None),
+        (&["results", "--decode"], "/output_json", None),
+        (&["results", "--decode"], "/events/0/data_json", Some(-2)),
     ] {
         let text = fixture.run_text(&[command, &[process, "--json"]].concat());
         let lines = text.lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
         let values: Value = lines.map(|line| json!(line.pointer(pointer))).collect();
-        assert_eq!(values, json!([null, 301, null, -151]), "{pointer}");
+        assert_eq!(values, json!([null, 301, migration_value, -151]), "{pointer}");
     }
+}
+
+#[tokio::test]
+async fn incompatible_upgrade_is_refused_by_default_and_names_the_difference() {
+    let fixture = Fixture::start();
+    let build_module = |names: &[&str]| {
+        let variants: Value = names.iter().map(|name| json!([name, "u64"])).collect();
+        build_echo_module(&json!({ "version": 1, "message": { "enum": variants } }))
+    };
+    let swapped = build_module(&["Withdraw", "Deposit"]);
+    fixture.write_file("old", &build_module(&["Deposit", "Withdraw"]));
+    fixture.write_file("swapped", &swapped);
+    fixture.write_file("appended", &build_module(&["Deposit", "Withdraw", "Lock"]));
+    let spawned = fixture.run_json(&["spawn", "old", "--controller", "self", "--wait"]);
+    let process = spawned["process"].as_str().unwrap();
+    let difference = r#"message: variant 0 was "Deposit", and is "Withdraw""#;
+
+    fixture.assert_failure(&["upgrade", process, "swapped"], 2, difference);
+    let (client, id) = (&fixture.client, process.parse().unwrap());
+    let module = client.upload_module(swapped).await.unwrap();
+    let error = client.upgrade_process(&fixture.key, id, module, "").await.unwrap_err();
+    assert!(error.to_string().contains(difference), "{error}");
+    let repeated = r#"{"Deposit":1,"Deposit":1000}"#;
+    fixture.assert_failure(&["send", process, "--data-json", repeated], 2, "expected one of");
+    assert_eq!(fixture.run_json(&["upgrade", process, "appended"])["slot"], 2);
+    // The comparison is with the current module, not with that of the spawn.
+    fixture.assert_failure(&["upgrade", process, "old"], 2, r#"variant 2 was "Lock""#);
+    let list_processes = |module| fixture.run_text(&["processes", "--module", module]);
+    assert!(list_processes("old").is_empty() && list_processes("appended").contains(process));
+
+    let scenario = "modules = { old = 'old', new = 'swapped' }
+        steps = [{ spawn = 'a', module = 'old', controller = 'default' }, { upgrade = 'a', module = 'new' }]";
+    fixture.write_file("scenario.toml", scenario.as_bytes());
+    fixture.assert_failure(&["test"], 2, difference);
+    let allowed = scenario.replace("{ upgrade", "{ allow_incompatible = true, upgrade");
+    fixture.write_file("scenario.toml", allowed.as_bytes());
+    assert_eq!(fixture.run_json(&["test"])["passed"], true);
 }

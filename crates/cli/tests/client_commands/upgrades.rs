@@ -60,3 +60,43 @@ async fn only_the_controller_changes_a_process_and_failures_change_nothing() {
     assert_eq!(fixture.run_text(&["query", process, "--slot", "4"]), "1\n");
     assert_eq!(fixture.run_json(&["verify", process])["retired"], true);
 }
+
+#[tokio::test]
+async fn control_is_not_lost_silently() {
+    let fixture = Fixture::start();
+    let spawn_with_warnings = |module| {
+        let arguments = ["spawn", module, "--controller", "self", "--wait", "--json"];
+        let output = fixture.build_command(&arguments).output().unwrap();
+        let receipt: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
+        (receipt["process"].as_str().unwrap().to_owned(), String::from_utf8(output.stderr).unwrap())
+    };
+    let (process, warnings) = spawn_with_warnings("example:counter");
+    assert_eq!(warnings, "");
+    let (other, warnings) = spawn_with_warnings("example:key-value");
+    assert!(warnings.contains("can never be upgraded"), "{warnings}");
+
+    let missing = "0".repeat(48);
+    fixture.assert_failure(&["set-controller", &process, &missing], 2, "does not exist");
+    let id = process.parse().unwrap();
+    let error = fixture.client.set_controller(&fixture.key, id, missing.parse().ok()).await;
+    assert!(error.unwrap_err().to_string().contains("control would be lost"));
+    fixture.run_text(&["retire", &other]);
+    fixture.assert_failure(&["set-controller", &process, &other], 2, "is retired");
+    assert_eq!(
+        fixture.run_json(&["set-controller", &process, &missing, "--allow-missing"])["slot"],
+        2
+    );
+    let code = fixture.client.read_code(id, None).await.unwrap().value;
+    assert_eq!((code.module, code.controller), (Some(COUNTER.hash()), missing.parse().ok()));
+}
+
+#[test]
+fn indexer_keeps_balances_above_64_bits() {
+    let fixture = Fixture::start();
+    let ledger = fixture.run_text(&["spawn", "example:ledger"]);
+    for _ in 0..2 {
+        fixture.run_text(&["send", ledger.trim(), "--data", "mint alice 10000000000000000001"]);
+    }
+    let output = crate::results::run_indexer(&fixture, ledger.trim());
+    assert_eq!(crate::get_stdout(output), "alice 20000000000000000002\n");
+}

@@ -5,9 +5,9 @@ use veract_protocol::admission::Head;
 use veract_protocol::limits::{MAX_PAYLOAD_BYTES, check_limit};
 use veract_protocol::wire::{Request, Response};
 use veract_protocol::{
-    Body, DryRunAnswer, Error, FiredTimer, Hash, HashedEntry, NodeId, Outcome, ProcessEvent,
-    ProcessId, PublicKey, Registry, Signed, Slot, StateAnswer, StateValue, Statement, ensure,
-    hash_object,
+    Body, DryRunAnswer, Error, FiredTimer, Hash, HashedEntry, NodeId, Outcome, ProcessCode,
+    ProcessEvent, ProcessId, PublicKey, Registry, Signed, Slot, StateAnswer, StateValue, Statement,
+    ensure, hash_object,
 };
 
 use super::failover::Failover;
@@ -64,11 +64,11 @@ impl ReadStatement for StateAnswer {
         second: &Signed<Self>,
         request: &Request,
     ) -> Option<Conflict> {
-        let Request::ReadState { query, .. } = request else { return None };
-        Some(Conflict::States {
-            answers: Box::new([first.clone(), second.clone()]),
-            query: query.clone(),
-        })
+        let query = match request {
+            Request::ReadState { query, .. } => query.clone(),
+            _ => None,
+        };
+        Some(Conflict::States { answers: Box::new([first.clone(), second.clone()]), query })
     }
 }
 
@@ -94,7 +94,7 @@ impl Requester {
     pub async fn read_state(&self, process: ProcessId, slot: Option<Slot>) -> Result<Answer<Hash>> {
         let get_root = |answer: &StateAnswer| match answer.value {
             StateValue::Root(root) => Some(root),
-            StateValue::Query { .. } => None,
+            _ => None,
         };
         self.read_at_slot(
             process,
@@ -103,6 +103,19 @@ impl Requester {
             get_root,
         )
         .await
+    }
+
+    /// Returns the module and controller of `process` after `slot`, by default its last certified slot.
+    pub async fn read_code(
+        &self,
+        process: ProcessId,
+        slot: Option<Slot>,
+    ) -> Result<Answer<ProcessCode>> {
+        let get_code = |answer: &StateAnswer| match answer.value {
+            StateValue::Code(code) => Some(code),
+            _ => None,
+        };
+        self.read_at_slot(process, slot, |slot| Request::ReadCode { process, slot }, get_code).await
     }
 
     /// Runs the guest's query handler on the state after `slot`, by default the last certified slot.

@@ -7,7 +7,7 @@ mod conflict;
 mod connection;
 mod control;
 mod failover;
-mod interface;
+pub(crate) mod interface;
 mod lane;
 mod log;
 mod log_reader;

@@ -8,14 +8,14 @@ use veract_protocol::{Hash, ProcessId, PublicKey, Registry, ShardId, ensure};
 use super::{Requester, expect_response};
 use crate::Result;
 
-/// Logs that are read concurrently to learn their modules.
+/// Processes whose modules are read concurrently.
 const MAX_CONCURRENT_READS: usize = 32;
 
 /// The default selects every spawned process.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct ProcessFilter {
     pub owner: Option<PublicKey>,
-    /// The module of the spawn, whatever upgrades followed. It costs one read per process of `owner`.
+    /// The current module. It costs one read per process of `owner`.
     pub module: Option<Hash>,
 }
 
@@ -41,7 +41,7 @@ impl Requester {
         }
         if let Some(module) = filter.module {
             let check_module = |item: (ProcessId, Head)| async move {
-                Ok((self.find_spawn_module(item.0).await? == Some(module)).then_some(item))
+                Ok((self.find_module(item.0, None).await? == Some(module)).then_some(item))
                     as Result<_>
             };
             let matches =
@@ -79,18 +79,5 @@ impl Requester {
                 .map(|next| ProcessId::new(next, Hash::ZERO)),
         };
         Ok(ProcessPage { processes, next })
-    }
-
-    /// Slot 1 is the spawn, unless messages of other processes came before it.
-    async fn find_spawn_module(&self, process: ProcessId) -> Result<Option<Hash>> {
-        let mut slots = 1..=1;
-        loop {
-            let entries = self.read_log(process, slots, false).await?.entries;
-            let module = entries.iter().find_map(|entry| Some(entry.message.spawn()?.module));
-            match entries.last().filter(|_| module.is_none()) {
-                Some(last) => slots = last.slot + 1..=2 * last.slot + 1,
-                None => return Ok(module),
-            }
-        }
     }
 }

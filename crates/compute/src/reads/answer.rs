@@ -85,8 +85,10 @@ async fn answer_question(
 ) -> Result<Option<Response>> {
     replay.advance_to(io, slot, slot).await?;
     let snapshot = replay.snapshot.clone();
-    if let Some(module) =
-        snapshot.state.module().filter(|_| !matches!(question, Question::StateRoot))
+    if let Some(module) = snapshot
+        .state
+        .module()
+        .filter(|_| !matches!(question, Question::StateRoot | Question::Code))
     {
         load_module(io, module).await?;
     }
@@ -109,6 +111,7 @@ fn sign_answer(
     let (process, slot, log_hash) = (state.id(), state.slot(), state.log_hash());
     let value = match question {
         Question::StateRoot => StateValue::Root(state.get_state_root()),
+        Question::Code => StateValue::Code(state.describe_code()),
         Question::Query(query) => {
             let outcome = io.vm().query_with_budget(&state, &query, query_fuel)?;
             StateValue::Query { query: hash_object(&query), outcome }

@@ -32,6 +32,7 @@ const REQUEST_OVERHEAD_BYTES: usize = 1_024;
 #[derive(Clone)]
 pub enum Question {
     StateRoot,
+    Code,
     Query(Bytes),
     DryRun { sender: PublicKey, payload: Bytes },
 }
@@ -65,6 +66,7 @@ impl ReadRequest {
             Request::ReadState { process, slot, query } => {
                 (process, slot, query.map_or(Question::StateRoot, Question::Query))
             }
+            Request::ReadCode { process, slot } => (process, slot, Question::Code),
             Request::DryRun { process, slot, sender, payload } => {
                 (process, slot, Question::DryRun { sender, payload })
             }
@@ -90,7 +92,8 @@ impl ReadRequest {
 
     pub fn estimate_size(&self) -> usize {
         let content_bytes = match self {
-            Self::State { question: Question::StateRoot, .. } | Self::Deliveries(_) => 0,
+            Self::State { question: Question::StateRoot | Question::Code, .. }
+            | Self::Deliveries(_) => 0,
             Self::State {
                 question: Question::Query(payload) | Question::DryRun { payload, .. },
                 ..

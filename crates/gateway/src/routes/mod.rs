@@ -51,6 +51,7 @@ pub(crate) fn create_routes() -> OpenApiRouter<Client> {
             processes::list_processes,
             processes::get_process,
             processes::get_state,
+            processes::get_code,
             processes::run_query,
             processes::list_checkpoints,
             messages::get_message,

@@ -10,7 +10,8 @@ use veract_client::{Answer, Client, ProcessFilter};
 use veract_protocol::admission::Head;
 use veract_protocol::limits::check_limit;
 use veract_protocol::{
-    Bytes, CountedCheckpoint, Hash, ProcessId, PublicKey, Slot, get_encoded_size,
+    Bytes, Controller, CountedCheckpoint, Hash, ProcessCode, ProcessId, PublicKey, Slot,
+    get_encoded_size,
 };
 
 use crate::encoding::{Base64, Binary};
@@ -154,6 +155,40 @@ pub(super) async fn get_state(
     Query(parameters): Query<SlotParameters>,
 ) -> ApiResult<Json<AnswerResponse<StateView>>> {
     let answer = client.read_state(path.process, parameters.slot).await?;
+    Ok(Json(AnswerResponse::new(&answer)))
+}
+
+#[derive(Serialize, ToSchema)]
+pub(super) struct CodeView {
+    #[serde(flatten)]
+    answer: crate::view::AnswerView,
+    /// Null until a spawn has succeeded. A retired process keeps its last one.
+    #[schema(value_type = Option<String>)]
+    module: Option<Hash>,
+    /// The public key or process id that can change the code.
+    #[schema(value_type = Option<String>)]
+    controller: Option<Controller>,
+    retired: bool,
+    /// The messages that a pause deferred, and that the code has yet to handle.
+    deferred_count: u64,
+}
+
+impl From<&Answer<ProcessCode>> for CodeView {
+    fn from(answer: &Answer<ProcessCode>) -> Self {
+        let ProcessCode { module, controller, is_retired: retired, deferred_count } = answer.value;
+        Self { answer: answer.into(), module, controller, retired, deferred_count }
+    }
+}
+
+/// Get the module and the controller after a slot
+#[utoipa::path(get, path = "/v1/processes/{process}/code", tag = "processes", params(ProcessPath, SlotParameters),
+    responses((status = OK, body = AnswerResponse<CodeView>), ApiError))]
+pub(super) async fn get_code(
+    State(client): State<Client>,
+    Path(path): Path<ProcessPath>,
+    Query(parameters): Query<SlotParameters>,
+) -> ApiResult<Json<AnswerResponse<CodeView>>> {
+    let answer = client.read_code(path.process, parameters.slot).await?;
     Ok(Json(AnswerResponse::new(&answer)))
 }
 

@@ -99,6 +99,7 @@ impl Oracle {
         let state = replay_state(answer.slot);
         let is_value_true = match &answer.value {
             StateValue::Root(root) => *root == state.get_state_root(),
+            StateValue::Code(code) => *code == state.describe_code(),
             StateValue::Query { outcome, .. } => {
                 self.vm.query(&state, QUERY).is_ok_and(|expected| expected == *outcome)
             }

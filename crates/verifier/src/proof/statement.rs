@@ -265,6 +265,7 @@ impl ComputeStatement {
             }
             Self::State { answer, query: payload } => match &answer.statement.value {
                 StateValue::Root(root) => compare_root(*root),
+                StateValue::Code(code) => compare_values("code", *code, end.state.describe_code()),
                 StateValue::Query { query, outcome } => {
                     ensure!(
                         hash_object(payload) == *query,

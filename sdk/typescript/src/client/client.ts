@@ -9,7 +9,7 @@ import { type ClientMessage, hashClientMessage, type HashedEntry } from "../prot
 import { hashModuleUpload, type PolicyAction, type PolicyScope } from "../protocol/policy.js";
 import type { Registry } from "../protocol/registry.js";
 import type { CheckContext } from "../protocol/signatures.js";
-import type { DryRunAnswer, Outcome } from "../protocol/statements.js";
+import type { DryRunAnswer, Outcome, ProcessCode } from "../protocol/statements.js";
 import type { Level } from "../verifier/bundle.js";
 import { MAX_FILE_BYTES } from "../verifier/proof-file.js";
 import {
@@ -23,6 +23,7 @@ import { encodeMessage, fetchBatchAnswer } from "./batch.js";
 import { type AttestedResult, buildCascade, type Cascade, checkResults } from "./cascade.js";
 import { Connection, type ConnectOptions, type RefusalRule } from "./connection.js";
 import { checkCursor, type Cursor, HistoryChangedError, parseCursor } from "./cursor.js";
+import { checkController, checkUpgrade } from "./control.js";
 import { decodeField, type GatewayRequest } from "./gateway.js";
 import { fetchHealth, type Health } from "./health.js";
 import {
@@ -138,13 +139,17 @@ export class Client {
     return { process: entry.process, outcome };
   }
 
-  /** Replaces the code of `process`. A refusal or a failed migration is the status of `outcome`. */
+  /**
+   * Replaces the code of `process`. A refusal or a failed migration is the status of `outcome`.
+   * Without `allowIncompatible`, an interface that changes the meaning of a payload is an error.
+   */
   async upgradeProcess(
     key: SecretKey,
     process: Hex,
     module: Uint8Array | Hex,
-    options?: ControlOptions,
+    options?: ControlOptions & { allowIncompatible?: boolean },
   ): Promise<Cascade & { outcome: Outcome }> {
+    if (!options?.allowIncompatible) await checkUpgrade(this, process, module);
     const hash = typeof module === "string" ? module : await this.uploadModule(module, key);
     return this.settleSigned(
       await signControl(
@@ -157,12 +162,17 @@ export class Client {
     );
   }
 
-  /** Passes control to a public key or process id. Null makes `process` immutable for ever. */
+  /**
+   * Passes control to a public key or process id. Null makes `process` immutable for ever.
+   * Without `allowMissing`, a process that is not running is an error.
+   */
   async setController(
     key: SecretKey,
     process: Hex,
     controller: Hex | null,
+    { allowMissing = false } = {},
   ): Promise<Cascade & { outcome: Outcome }> {
+    if (!allowMissing) await checkController(this, controller);
     return this.settleSigned(
       await signControl(
         this.registry,
@@ -308,6 +318,14 @@ export class Client {
     return this.#fetchAnswer(STATE_FORMAT, process, slot, { path: "state" }, ({ value }) => {
       ensure(value.kind === "root", "the answer is not a state root");
       return { stateRoot: value.stateRoot };
+    });
+  }
+
+  /** Returns the module and controller of `process`. */
+  async readCode(process: Hex, { slot }: ReadOptions = {}): Promise<Answer & ProcessCode> {
+    return this.#fetchAnswer(STATE_FORMAT, process, slot, { path: "code" }, ({ value }) => {
+      ensure(value.kind === "code", "the answer is not about the code");
+      return value.code;
     });
   }
 

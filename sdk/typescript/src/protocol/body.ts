@@ -38,7 +38,7 @@ export const statusCodec = defineEnum([
 ]);
 
 /** A public key or a process id, which differ in length. */
-const controllerCodec: Codec<Hex> = {
+export const controllerCodec: Codec<Hex> = {
   read: (reader) => (bool.read(reader) ? processIdCodec : publicKeyCodec).read(reader),
   write(writer, controller) {
     const isProcess = controller.length !== PUBLIC_KEY_DIGITS;

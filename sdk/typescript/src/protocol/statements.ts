@@ -1,9 +1,10 @@
 /** What compute units sign. */
 
 import { ensure } from "../errors.js";
-import { statusCodec } from "./body.js";
+import { controllerCodec, statusCodec } from "./body.js";
 import type { Hex } from "./bytes.js";
 import {
+  bool,
   bytes,
   type Codec,
   type Decoded,
@@ -88,12 +89,22 @@ const resultV1Fields = {
 /** A result that states nothing about timers and events. Only fraud proofs accept it. */
 export const executionResultV1Codec = defineStruct(resultV1Fields);
 export const executionResultCodec = defineStruct({ ...resultV1Fields, ...effectFields });
+export const processCodeCodec = defineStruct({
+  /** Null until a spawn has succeeded. A retired process keeps its last one. */
+  module: defineOption(hashCodec),
+  controller: defineOption(controllerCodec),
+  isRetired: bool,
+  /** The messages that a pause deferred, and that the code has yet to handle. */
+  deferredCount: u64,
+});
+export type ProcessCode = Decoded<typeof processCodeCodec>;
 export const stateAnswerCodec = defineStruct({
   ...positionFields,
   parent: defineOption(parentCodec),
   value: defineUnion({
     root: defineStruct({ stateRoot: hashCodec }),
     query: defineStruct({ query: hashCodec, outcome: outcomeCodec }),
+    code: defineStruct({ code: processCodeCodec }),
   }),
 });
 export const dryRunAnswerCodec = defineStruct({

@@ -46,6 +46,7 @@ import {
   hashExecutionResultV1,
   hashStateAnswer,
   outcomeCodec,
+  processCodeCodec,
   type Parent,
   stateAnswerCodec,
 } from "../protocol/statements.js";
@@ -244,6 +245,10 @@ async function findContradiction(
     const { value } = statement.answer.statement;
     if (value.kind === "root")
       return value.stateRoot !== (await process.computeStateRoot()) && "state root";
+    if (value.kind === "code") {
+      const replayed = encode(processCodeCodec, process.describeCode());
+      return !areBytesEqual(encode(processCodeCodec, value.code), replayed) && "code";
+    }
     ensureEqual("hash of the query", hashObject(statement.query), value.query);
     const replayed = encode(outcomeCodec, await process.runQuery(statement.query));
     return !areBytesEqual(encode(outcomeCodec, value.outcome), replayed) && "query outcome";

@@ -11,7 +11,7 @@ import {
   hashLogStart,
   type Timer,
 } from "../protocol/message.js";
-import type { ExecutionResult, Outcome } from "../protocol/statements.js";
+import type { ExecutionResult, Outcome, ProcessCode } from "../protocol/statements.js";
 import { isEarlyCheckpoint } from "./checkpoint-rule.js";
 import { Guest } from "./guest.js";
 import { PAGE_BYTES } from "./host.js";
@@ -126,6 +126,11 @@ export class Process {
   getCodeHistory(): CodeHistory {
     const { spawn, guest, upgrades = [] } = this.#spawned ?? {};
     return { controller: spawn?.controller ?? null, upgrades, isRetired: guest === null };
+  }
+
+  describeCode(): ProcessCode {
+    const { controller, isRetired } = this.getCodeHistory();
+    return { module: this.module, controller, isRetired, deferredCount: 0n };
   }
 
   async computeStateRoot(): Promise<Hex> {

@@ -3,6 +3,8 @@ import { after, test } from "node:test";
 import {
   decodeText,
   hashObject,
+  IncompatibleUpgradeError,
+  InvalidInputError,
   isImmutable,
   SecretKey,
   verifyCascade,
@@ -57,4 +59,23 @@ test("a ledger refunds a failed transfer, is upgraded and retired, and replay ag
   }
   await client.retireProcess(successor, process);
   assert.equal((await verifyProcess(client, process)).isRetired, true);
+});
+
+test("an incompatible upgrade and a missing controller are refused before signing", async () => {
+  const counter = await readModule("counter");
+  const describeMessage = (type: string) => {
+    const name = "veract:interface";
+    const section = Buffer.from(`${name}{"version":1,"message":"${type}"}`);
+    return Uint8Array.from([...counter, 0, section.length + 1, name.length, ...section]);
+  };
+  const [unsigned, signed] = [describeMessage("u64"), describeMessage("i64")];
+  const { process } = await client.spawnProcess(key, unsigned, { controller: key.publicKey });
+  await assert.rejects(client.upgradeProcess(key, process, signed), {
+    name: IncompatibleUpgradeError.name,
+    differences: ["message: the type was u64, and is i64"],
+  });
+  await assert.rejects(client.setController(key, process, "00".repeat(24)), InvalidInputError);
+  await client.upgradeProcess(key, process, signed, { allowIncompatible: true });
+  const { slot, module, controller } = await client.readCode(process);
+  assert.deepEqual([slot, module, controller], [2n, hashObject(signed), key.publicKey]);
 });
