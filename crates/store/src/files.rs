@@ -8,12 +8,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::checksum::{append_record, compute_record_header, parse_record};
 use crate::disk::{Disk, DiskFile, Placement};
 use crate::error::{Result, StoreError, create_damage_error, ignore_damage};
-use crate::pacing::Pacer;
+use crate::pacing::{MIN_STEP_BYTES, Pacer};
 use crate::removed_files::RemovedFiles;
-
-/// A new file is synced each time this much is buffered, so that the write-ahead log's fsync never
-/// queues behind a large writeback. See journal/pauses.md.
-pub(crate) const WRITEBACK_BYTES: usize = 256 << 10;
 
 const TEMPORARY_SUFFIX: &str = ".tmp";
 
@@ -161,7 +157,9 @@ impl FileWriter {
         &mut self,
         write_bytes: impl FnOnce(&mut Vec<u8>) -> io::Result<()>,
     ) -> io::Result<()> {
-        self.write_back(self.buffer.len() - self.buffer.len() % WRITEBACK_BYTES)?;
+        if self.buffer.len() >= self.files.pacer.get_step_bytes() {
+            self.write_back(self.buffer.len() - self.buffer.len() % MIN_STEP_BYTES)?;
+        }
         write_bytes(&mut self.buffer)
     }
 
@@ -187,9 +185,10 @@ impl FileWriter {
         self.commit().map(|()| file_length)
     }
 
-    /// Makes the first `length` bytes of the buffer durable.
+    /// Makes the first `length` bytes of the buffer durable, in steps, so that the write-ahead log's
+    /// fsync never queues behind a large writeback.
     fn write_back(&mut self, length: usize) -> io::Result<()> {
-        for chunk in self.buffer[..length].chunks(WRITEBACK_BYTES) {
+        for chunk in self.buffer[..length].chunks(self.files.pacer.get_step_bytes()) {
             if self.written_bytes > 0 {
                 self.files.yield_disk(&mut self.seen_sync_count);
             }

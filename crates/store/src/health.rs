@@ -11,7 +11,7 @@ pub struct StoreHealth {
     pub reserve_bytes: u64,
     /// Why the last maintenance call failed, if it did.
     pub maintenance_error: Option<String>,
-    /// Whether blocks with records are refused because sealing fails and its backlog is at its limit.
+    /// Whether blocks with records are refused because sealing fails or is too far behind.
     pub is_sealing_stalled: bool,
 }
 
@@ -28,7 +28,8 @@ impl StoreHealth {
             ));
         }
         if self.is_sealing_stalled {
-            let cause = self.maintenance_error.as_deref().unwrap_or("unknown cause");
+            let cause =
+                self.maintenance_error.as_deref().unwrap_or("the disk is slower than the load");
             return Some(format!("new blocks are refused until sealing in {path} works: {cause}"));
         }
         self.volumes.iter().find_map(|VolumeStatus { path, error, .. }| {

@@ -17,6 +17,8 @@ pub struct StoreOptions {
     /// A lane is sealed when its committed, unsealed blocks reach this size. Unsealed blocks stay
     /// in memory and are replayed on restart. Also the size of an object pack. At most 1 GiB.
     pub segment_bytes: usize,
+    /// The store reports itself full while the committed, unsealed blocks of all lanes exceed this size.
+    pub max_backlog_bytes: u64,
     /// The unit of compression in a segment. Reading one entry decompresses one frame.
     pub frame_bytes: usize,
     /// The codec for new segments.
@@ -25,7 +27,7 @@ pub struct StoreOptions {
     pub wal_file_bytes: usize,
     /// Past this size, lanes that keep the oldest write-ahead log file in use are moved off it.
     pub max_wal_bytes: usize,
-    /// The encoded size of the decoded blocks that each lane keeps for `get_cached_block`.
+    /// The canonical size of the decoded blocks that each lane keeps for `get_cached_block`.
     pub block_cache_bytes: usize,
     /// The size of each of two shared caches: index pages, and older decoded blocks.
     pub read_cache_bytes: usize,
@@ -41,6 +43,7 @@ impl Default for StoreOptions {
     fn default() -> Self {
         Self {
             segment_bytes: 32 * MIB,
+            max_backlog_bytes: 512 * MIB as u64,
             frame_bytes: 8 * KIB,
             compression: Compression::Lz4,
             wal_file_bytes: 16 * MIB,
@@ -86,6 +89,7 @@ impl StoreOptions {
     pub fn for_simulation() -> Self {
         Self {
             segment_bytes: 16 * KIB,
+            max_backlog_bytes: 64 * MIB as u64,
             frame_bytes: 2 * KIB,
             compression: Compression::Lz4,
             wal_file_bytes: 16 * KIB,

@@ -26,6 +26,9 @@ const SPACE_CHECK_DIVISOR: u64 = 16;
 /// A maintenance call that had other work scrubs this fraction of the usual amount.
 const BUSY_SCRUB_DIVISOR: usize = 8;
 
+/// While sealing is overdue, a maintenance call visits every lane up to this many times.
+const MAX_PASS_COUNT: usize = 16;
+
 /// The disk engine of one storage node.
 pub struct Store {
     shared: Arc<SharedResources>,
@@ -37,7 +40,7 @@ pub struct Store {
     was_full: AtomicBool,
     /// The write-ahead log's byte count at the last free space check.
     checked_wal_bytes: AtomicU64,
-    /// Set when a lane's backlog is over its limit and sealing it has failed.
+    /// Set when sealing is behind in a lane and maintenance has failed.
     is_sealing_stalled: AtomicBool,
     volumes: Mutex<Vec<VolumeStatus>>,
     maintenance_error: Mutex<Option<String>>,
@@ -125,8 +128,7 @@ impl Store {
     /// Makes every earlier change of every lane durable. Concurrent calls share one fsync. Blocking.
     ///
     /// After [`StoreError::Full`] the changes stay queued and the call can be repeated. After
-    /// [`StoreError::Poisoned`] every later call fails too. If maintenance is several segments
-    /// behind, the call also seals, which slows writers to the rate of sealing.
+    /// [`StoreError::Poisoned`] every later call fails too. It never does or awaits maintenance.
     pub fn sync(&self) -> Result<()> {
         let result = self.shared.wal.sync();
         let written_bytes = self.shared.wal.get_counters().written_bytes;
@@ -136,27 +138,16 @@ impl Store {
             self.checked_wal_bytes.store(written_bytes, Ordering::Relaxed);
             self.measure_fullness();
         }
-        let sealable_bytes = self.lanes.read().values().map(LaneLog::count_sealable_bytes).max();
-        let segment_bytes = self.shared.options.segment_bytes as u64;
-        self.shared.files.pacer.record_sync(sealable_bytes.unwrap_or(0), segment_bytes);
-        if result.is_ok()
-            && !self.is_full()
-            && let Err(error) = self.list_lanes().iter().try_for_each(LaneLog::limit_backlog)
-        {
-            // The changes are durable, so the sync itself has succeeded.
-            tracing::error!(%error, "sealing a backlog failed; refusing blocks until it succeeds");
-            *self.maintenance_error.lock() = Some(error.to_string());
-            self.is_sealing_stalled.store(true, Ordering::Relaxed);
-        }
+        self.shared.files.pacer.record_sync();
+        self.measure_backlog();
         result
     }
 
     /// Whether new blocks should be refused, because free space is below the reserve or blocks
     /// cannot leave memory. The reserve leaves space for blocks in flight, elections and sealing.
-    /// Two atomic loads unless it is full.
+    /// Three atomic loads unless it is full.
     pub fn is_full(&self) -> bool {
-        self.is_sealing_stalled.load(Ordering::Relaxed)
-            || (self.was_full.load(Ordering::Relaxed) && self.measure_fullness())
+        self.is_backlog_over_limit() || self.is_unwritable()
     }
 
     /// Returns the state of the disks at the last [`Self::run_maintenance`]. Does no I/O.
@@ -165,7 +156,8 @@ impl Store {
             volumes: self.volumes.lock().clone(),
             reserve_bytes: self.shared.options.reserve_bytes,
             maintenance_error: self.maintenance_error.lock().clone(),
-            is_sealing_stalled: self.is_sealing_stalled.load(Ordering::Relaxed),
+            is_sealing_stalled: self.is_sealing_stalled.load(Ordering::Relaxed)
+                || self.is_backlog_over_limit(),
         }
     }
 
@@ -212,7 +204,7 @@ impl Store {
         let has_work = (!self.wal_maintenance.is_locked() && self.needs_wal_maintenance())
             || self.lanes.read().values().any(LaneLog::needs_maintenance)
             || (!self.object_maintenance.is_locked() && self.objects.needs_maintenance());
-        has_work && !self.is_full() && self.shared.wal.check_poison().is_ok()
+        has_work && !self.is_unwritable() && self.shared.wal.check_poison().is_ok()
     }
 
     /// Does a bounded amount of sealing, index merging, log file recycling and scrubbing. Call it
@@ -223,9 +215,9 @@ impl Store {
         let volumes = self.shared.files.disk.check_volumes();
         *self.volumes.lock() = volumes;
         *self.maintenance_error.lock() = result.as_ref().err().map(StoreError::to_string);
-        if !self.lanes.read().values().any(LaneLog::is_backlog_over_limit) {
-            self.is_sealing_stalled.store(false, Ordering::Relaxed);
-        }
+        let is_stalled =
+            result.is_err() && self.lanes.read().values().any(LaneLog::is_sealing_behind);
+        self.is_sealing_stalled.store(is_stalled, Ordering::Relaxed);
         result
     }
 
@@ -234,8 +226,14 @@ impl Store {
         let lanes = self.list_lanes();
         // One failing task, as on a full disk, must not keep the others from freeing space.
         let mut results = vec![self.maintain_wal()];
-        for lane in &lanes {
-            results.extend([lane.run_maintenance(), self.maintain_wal()]);
+        for _ in 0..MAX_PASS_COUNT {
+            for lane in &lanes {
+                results.extend([lane.run_maintenance(), self.maintain_wal()]);
+                self.measure_backlog();
+            }
+            if !self.shared.files.pacer.is_overdue() || results.iter().any(Result::is_err) {
+                break;
+            }
         }
         results.push(self.maintain_objects());
         results.push(self.shared.files.removed.free_space(&self.shared.files).map(|()| false));
@@ -266,6 +264,24 @@ impl Store {
 
     fn list_lanes(&self) -> Vec<LaneLog> {
         self.lanes.read().values().cloned().collect()
+    }
+
+    fn measure_backlog(&self) {
+        let (mut total_bytes, mut max_bytes) = (0, 0);
+        for bytes in self.lanes.read().values().map(LaneLog::count_sealable_bytes) {
+            (total_bytes, max_bytes) = (total_bytes + bytes, max_bytes.max(bytes));
+        }
+        self.shared.backlog_bytes.store(total_bytes, Ordering::Relaxed);
+        self.shared.files.pacer.record_backlog(max_bytes, self.shared.options.segment_bytes as u64);
+    }
+
+    fn is_backlog_over_limit(&self) -> bool {
+        self.shared.backlog_bytes.load(Ordering::Relaxed) > self.shared.options.max_backlog_bytes
+    }
+
+    fn is_unwritable(&self) -> bool {
+        self.is_sealing_stalled.load(Ordering::Relaxed)
+            || (self.was_full.load(Ordering::Relaxed) && self.measure_fullness())
     }
 
     fn measure_fullness(&self) -> bool {
@@ -305,7 +321,7 @@ impl Store {
         }
         while self.is_oldest_wal_file_unused() {
             // The records that supersede the file's may still be queued.
-            wal.sync()?;
+            wal.wait_until_durable(&self.shared.files, wal.get_next_position())?;
             wal.pool.release_oldest_file()?;
         }
         wal.pool.prepare_spare_file(self.shared.options.reserve_bytes)?;

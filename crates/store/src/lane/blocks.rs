@@ -9,7 +9,7 @@ use veract_protocol::{HashedBlock, Height, LaneId};
 
 use super::LaneLog;
 use super::manifest::Manifest;
-use super::state::get_cache_weight;
+use super::recent_blocks::get_cache_weight;
 use crate::error::{Result, create_damage_error, ignore_damage, is_damage};
 use crate::files::Files;
 use crate::segment::Segment;

@@ -6,6 +6,7 @@ mod lookup;
 mod manifest;
 mod operation;
 mod proofs;
+mod recent_blocks;
 mod repair;
 mod scrub;
 mod sealing;
@@ -49,6 +50,8 @@ pub(crate) struct SharedResources {
     pub options: StoreOptions,
     pub wal: Wal,
     pub page_cache: Arc<PageCache>,
+    /// The committed, unsealed blocks of all lanes, as of the last sync or maintenance task.
+    pub backlog_bytes: AtomicU64,
     /// By lane, segment number and the lane's segment generation.
     open_segments: Cache<(LaneId, u32, u64), Arc<Segment>>,
     /// Committed blocks that were read after they had left their lane's cache.
@@ -59,6 +62,7 @@ impl SharedResources {
     pub fn new(files: Files, options: StoreOptions, wal: Wal) -> Self {
         Self {
             page_cache: Arc::new(PageCache::new(options.read_cache_bytes)),
+            backlog_bytes: AtomicU64::new(0),
             open_segments: Cache::new(MAX_OPEN_SEGMENT_COUNT, 1),
             decoded_blocks: Cache::new(options.read_cache_bytes, TYPICAL_BLOCK_BYTES),
             files,
@@ -115,8 +119,18 @@ impl LaneLog {
     /// # Panics
     /// If its height is not `get_last_height() + 1`.
     pub fn append(&self, block: Arc<HashedBlock>) {
+        self.append_block(block, false);
+    }
+
+    /// Like [`Self::append`], but until the next call of that, committed blocks are not cached.
+    pub fn append_as_follower(&self, block: Arc<HashedBlock>) {
+        self.append_block(block, true);
+    }
+
+    fn append_block(&self, block: Arc<HashedBlock>, is_following: bool) {
         let indexed = IndexedBlock::new(&block);
         let mut state = self.0.state.write();
+        state.recent_blocks.is_following = is_following;
         state.append(&self.0.shared.wal, indexed, block);
         let _evicted_blocks = state.evict_cached_blocks(self.0.shared.options.block_cache_bytes);
         drop(state);
@@ -155,7 +169,10 @@ impl LaneLog {
     /// Marks the present blocks up to `height` committed, so that they can be sealed before a
     /// certificate covers them. The mark itself is not stored.
     pub fn set_committed_height(&self, height: Height) {
-        self.0.state.write().set_committed_height(height);
+        let mut state = self.0.state.write();
+        state.set_committed_height(height);
+        let _evicted_blocks = state.evict_cached_blocks(self.0.shared.options.block_cache_bytes);
+        drop(state);
     }
 
     /// Returns the height below which [`Self::truncate_after`] must not go.
@@ -182,7 +199,7 @@ impl LaneLog {
 
     /// Returns a recent block without I/O or decoding.
     pub fn get_cached_block(&self, height: Height) -> Option<Arc<HashedBlock>> {
-        self.0.state.read().get_cached_block(height)
+        self.0.state.read().recent_blocks.get_block(height)
     }
 
     pub(crate) fn add_statistics(&self, statistics: &mut StoreStatistics) {

@@ -1,12 +1,13 @@
 //! A lane's maintenance: sealing committed blocks and keeping the index complete.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use veract_protocol::Hash;
 
-use super::LaneLog;
 use super::manifest::{Manifest, SegmentDescriptor, get_segment_name};
 use super::tree::{ResidentTree, get_peaks};
+use super::{LaneLog, SharedResources};
 use crate::disk::Placement;
 use crate::error::{Result, StoreError};
 use crate::segment::{IndexedBlock, SegmentBuilder};
@@ -15,9 +16,6 @@ use crate::wal::WalPosition;
 /// A lane that has to leave an old log file seals its tail if that fills this fraction of a
 /// segment. A smaller tail is logged again, so that a quiet lane does not write tiny segments.
 const MIN_SEGMENT_DIVISOR: u64 = 8;
-
-/// Past this many segments of committed, unsealed blocks, writers wait for sealing.
-const MAX_BACKLOG_SEGMENT_COUNT: u64 = 4;
 
 /// A bounded unit of a lane's maintenance, in order of priority.
 enum LaneTask {
@@ -53,21 +51,12 @@ impl LaneLog {
         }
     }
 
-    /// Seals on the calling thread while maintenance is too far behind, which bounds the tail's
-    /// memory when blocks arrive faster than they are sealed, as in a refill.
-    pub(crate) fn limit_backlog(&self) -> Result<()> {
-        while self.is_backlog_over_limit() {
-            let _maintenance_guard = self.0.maintenance.lock();
-            if self.is_backlog_over_limit() {
-                self.seal_segment()?;
-            }
-        }
-        Ok(())
-    }
-
-    pub(crate) fn is_backlog_over_limit(&self) -> bool {
-        let max_bytes = self.0.shared.options.segment_bytes as u64 * MAX_BACKLOG_SEGMENT_COUNT;
-        self.count_sealable_bytes() > max_bytes
+    /// Whether this lane's committed, unsealed blocks exceed half of what the store can still take.
+    /// Its leader then slows down, before the store is full for all lanes.
+    pub fn is_sealing_behind(&self) -> bool {
+        let SharedResources { options, backlog_bytes, .. } = &*self.0.shared;
+        2 * self.count_sealable_bytes() + backlog_bytes.load(Ordering::Relaxed)
+            > options.max_backlog_bytes
     }
 
     /// Returns the position of the oldest write-ahead log record that this lane needs.
@@ -118,6 +107,7 @@ impl LaneLog {
         let peaks = get_peaks(&state.tree, last_height).expect("unsealed nodes are resident");
         let term_starts = state.get_term_starts(last_height).to_vec();
         drop(state);
+        let wal_position = shared.wal.get_next_position();
 
         let mut manifest = Manifest::clone(&self.get_manifest());
         let segment_number = manifest.get_segment_count();
@@ -133,7 +123,7 @@ impl LaneLog {
         manifest.term_starts = term_starts;
         manifest.entry_count += blocks.iter().map(|block| block.entries.len() as u64).sum::<u64>();
         // Metadata that was set before these blocks must be durable no later than they are.
-        shared.wal.sync()?;
+        shared.wal.wait_until_durable(&shared.files, wal_position)?;
         manifest.write(&shared.files, self.0.id)?;
 
         let mut state = self.0.state.write();

@@ -4,8 +4,8 @@ use borsh::BorshSerialize;
 use bytes::Bytes;
 use veract_protocol::{Hash, Height, get_encoded_size};
 
-use super::LaneLog;
 use super::manifest::get_lane_path;
+use super::{LaneLog, SharedResources};
 use crate::error::Result;
 use crate::files::Format;
 
@@ -29,9 +29,9 @@ impl LaneLog {
         let _snapshot_guard = self.0.snapshot_lock.lock();
         let body = (height, self.get_root(height)?, bytes);
         // A crash must not leave a snapshot of blocks that were lost in place of a usable one.
-        self.0.shared.wal.sync()?;
+        let SharedResources { files, wal, .. } = &*self.0.shared;
+        wal.wait_until_durable(files, wal.get_next_position())?;
         let name = get_lane_path(self.0.id, SNAPSHOT_NAME);
-        let files = &self.0.shared.files;
         let previous_file = files.disk.open_file(&name);
         files.write_value(&name, SNAPSHOT_FORMAT, body)?;
         previous_file.into_iter().for_each(|file| files.removed.add_file(file));

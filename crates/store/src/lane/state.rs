@@ -1,7 +1,6 @@
 //! A lane's in-memory state. Each change is queued on the write-ahead log under the lane's lock,
 //! and recovery replays it through the same code.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -10,6 +9,7 @@ use veract_protocol::{Certificate, HashedBlock, Height, LaneId, decode, encode};
 
 use super::manifest::Manifest;
 use super::operation::Operation;
+use super::recent_blocks::RecentBlocks;
 use super::tail::Tail;
 use super::tree::ResidentTree;
 use crate::error::{Result, StoreError, create_damage_error};
@@ -28,9 +28,7 @@ pub(crate) struct LaneState {
     pub(super) metadata: Option<(Bytes, WalPosition)>,
     pub(super) certificate: Option<(Certificate, WalPosition)>,
     pub(super) committed_height: Height,
-    /// A suffix of the log, decoded.
-    cached_blocks: VecDeque<Arc<HashedBlock>>,
-    cached_bytes: usize,
+    pub(super) recent_blocks: RecentBlocks,
 }
 
 impl LaneState {
@@ -53,8 +51,7 @@ impl LaneState {
             metadata: None,
             certificate: None,
             committed_height: manifest.get_last_height(),
-            cached_blocks: VecDeque::new(),
-            cached_bytes: 0,
+            recent_blocks: RecentBlocks::default(),
             manifest: Arc::new(manifest),
         }
     }
@@ -187,20 +184,9 @@ impl LaneState {
         (self.committed_height - self.manifest.get_last_height()) as usize
     }
 
-    pub(super) fn get_cached_block(&self, height: Height) -> Option<Arc<HashedBlock>> {
-        let index = height.checked_sub(self.cached_blocks.front()?.height())?;
-        self.cached_blocks.get(usize::try_from(index).ok()?).cloned()
-    }
-
-    /// Shrinks the cache to `max_bytes`, but keeps the last block. Returns the evicted blocks, so
-    /// that the caller can free them after it has released the lock.
+    /// See [`RecentBlocks::evict_blocks`].
     pub(super) fn evict_cached_blocks(&mut self, max_bytes: usize) -> Vec<Arc<HashedBlock>> {
-        let mut count = 0;
-        while self.cached_bytes > max_bytes && count + 1 < self.cached_blocks.len() {
-            self.cached_bytes -= get_cache_weight(&self.cached_blocks[count]);
-            count += 1;
-        }
-        self.cached_blocks.drain(..count).collect()
+        self.recent_blocks.evict_blocks(max_bytes, self.committed_height)
     }
 
     fn log_block(&self, wal: &Wal, block: &IndexedBlock) -> WalPosition {
@@ -220,17 +206,14 @@ impl LaneState {
         }
         self.tree.append(indexed.hash);
         self.tail.push(indexed, position);
-        self.cached_bytes += get_cache_weight(&block);
-        self.cached_blocks.push_back(block);
+        self.recent_blocks.push_block(block);
     }
 
     fn apply_truncation(&mut self, height: Height) {
         self.tail.truncate((height - self.manifest.get_last_height()) as usize);
         self.tree.truncate_after(height);
         self.term_starts.truncate(self.get_term_starts(height).len());
-        while let Some(block) = self.cached_blocks.pop_back_if(|block| block.height() > height) {
-            self.cached_bytes -= get_cache_weight(&block);
-        }
+        self.recent_blocks.truncate_after(height);
     }
 
     fn accepts_certificate(&self, Certificate { vote, .. }: &Certificate) -> bool {
@@ -244,9 +227,4 @@ impl LaneState {
         self.set_committed_height(certificate.vote.height);
         self.certificate = Some((certificate, position));
     }
-}
-
-/// Returns a decoded block's size for cache budgets: its canonical encoding plus its fixed allocations.
-pub(super) fn get_cache_weight(block: &HashedBlock) -> usize {
-    block.canonical_size() + size_of::<HashedBlock>()
 }

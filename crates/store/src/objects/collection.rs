@@ -13,7 +13,7 @@ use super::{ObjectStore, get_pack_name, list_pack_numbers};
 use crate::checksum::{RECORD_HEADER_BYTES, scan_records};
 use crate::compression::decompress_into;
 use crate::error::ignore_damage;
-use crate::files::WRITEBACK_BYTES;
+use crate::pacing::MIN_STEP_BYTES;
 
 /// The current period and the three before it.
 const PROTECTED_PERIOD_COUNT: usize = 4;
@@ -124,7 +124,7 @@ impl ObjectStore {
         let (mut batch, mut seen_sync_count) = (Vec::new(), 0);
         for (_, record) in kept {
             batch.extend_from_slice(record);
-            if batch.len() >= WRITEBACK_BYTES {
+            if batch.len() >= MIN_STEP_BYTES {
                 let write_guard = self.write_lock.lock();
                 self.write_batch(&std::mem::take(&mut batch))?;
                 drop(write_guard);

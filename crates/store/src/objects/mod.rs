@@ -19,8 +19,9 @@ use crate::checksum::{RECORD_HEADER_BYTES, append_record, parse_record, scan_rec
 use crate::compression::{Compression, compress_into, decompress_into};
 use crate::disk::{DiskFile, Placement};
 use crate::error::{Result, create_damage_error, ignore_damage};
-use crate::files::{Files, Format, WRITEBACK_BYTES};
+use crate::files::{Files, Format};
 use crate::index::{Index, PageCache, Table, join_fields, list_run_files};
+use crate::pacing::MIN_STEP_BYTES;
 
 const PACK_FORMAT: Format = Format { magic: *b"VRCT-OBJ", version: 1 };
 const PACK_DIRECTORY: &str = "objects/packs";
@@ -100,7 +101,7 @@ impl ObjectStore {
                 output.extend_from_slice(&hash.0);
                 compress_into(Compression::Zstd, object, output)
             })?;
-            if batch.len() >= WRITEBACK_BYTES {
+            if batch.len() >= MIN_STEP_BYTES {
                 self.write_batch(&std::mem::take(&mut batch))?;
             }
         }

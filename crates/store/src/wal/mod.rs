@@ -10,6 +10,8 @@ mod recovery;
 mod upgrade;
 mod writer;
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
@@ -21,6 +23,10 @@ use self::writer::WalWriter;
 use crate::StoreOptions;
 use crate::error::{Result, StoreError};
 use crate::files::Files;
+
+/// Background work waits 100 ms for a commit, which is several times their interval under load.
+const POLL_INTERVAL: Duration = Duration::from_millis(2);
+const MAX_POLL_COUNT: usize = 50;
 
 /// The ordinal of a record, counted from the oldest record that the last start recovered.
 pub(crate) type WalPosition = u64;
@@ -93,8 +99,28 @@ impl Wal {
     /// Blocks until every record queued before the call is durable. One of the waiting threads
     /// commits the whole queue for all of them.
     pub fn sync(&self) -> Result<()> {
+        self.sync_before(self.get_next_position())
+    }
+
+    pub fn get_next_position(&self) -> WalPosition {
+        self.state.lock().next_position
+    }
+
+    /// Blocks until the records before `target_position` are durable. For background work, which
+    /// leaves the fsync to the message path if that is active. Otherwise a commit would queue behind
+    /// another fsync, and behind a thread of low priority.
+    pub fn wait_until_durable(&self, files: &Files, target_position: WalPosition) -> Result<()> {
+        for _ in 0..MAX_POLL_COUNT {
+            if self.state.lock().durable_position >= target_position {
+                break;
+            }
+            files.disk.pause_thread(POLL_INTERVAL);
+        }
+        self.sync_before(target_position)
+    }
+
+    fn sync_before(&self, target_position: WalPosition) -> Result<()> {
         let mut state = self.state.lock();
-        let target_position = state.next_position;
         loop {
             if let Some(error) = &state.poison {
                 return Err(error.clone());

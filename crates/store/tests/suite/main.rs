@@ -1,5 +1,6 @@
 //! Tests of the store through its public API, against an in-memory model.
 
+mod backlog;
 mod backup;
 mod collection;
 mod concurrency;

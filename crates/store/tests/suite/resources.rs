@@ -59,20 +59,6 @@ fn write_ahead_log_and_index_stay_small_beside_an_idle_lane() {
 }
 
 #[test]
-fn unsealed_blocks_stay_bounded_when_maintenance_is_behind() {
-    let (store, mut model) = (open_store(&MemoryDisk::new(1)), LaneModel::new(LANE));
-    let log = store.open_lane(LANE);
-    for height in 1..=100 {
-        log.append(model.build_block(30));
-        log.set_committed_height(height);
-        store.sync().unwrap();
-        let max_bytes = 4 * StoreOptions::for_simulation().segment_bytes as u64;
-        assert!(store.get_statistics().unsealed_bytes <= max_bytes);
-    }
-    model.assert_equal(&log);
-}
-
-#[test]
 fn options_may_change_between_restarts_but_must_be_in_range() {
     let (disk, mut model) = (MemoryDisk::new(1), LaneModel::new(LANE));
     let mut options = StoreOptions::for_simulation();

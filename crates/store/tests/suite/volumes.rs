@@ -12,7 +12,8 @@ use crate::workload::NETWORK_ID;
 
 fn open_store(data_directory: &Path, volumes: &[PathBuf]) -> Arc<Store> {
     let disk = Arc::new(DirectoryDisk::open(data_directory, volumes).unwrap());
-    Store::open(disk, NETWORK_ID, StoreOptions::for_simulation()).unwrap()
+    let options = StoreOptions { max_backlog_bytes: 64 << 10, ..StoreOptions::for_simulation() };
+    Store::open(disk, NETWORK_ID, options).unwrap()
 }
 
 #[test]
