@@ -11,6 +11,7 @@ use veract_protocol::{
     wire::{Packet, SCHEDULER_HEARTBEAT_INTERVAL},
 };
 
+use super::service::ServiceMonitor;
 use crate::{Context, clock::Uptime, penalties::Penalties};
 
 /// Time without a heartbeat or proposal after which a grant's shards are offered again.
@@ -25,6 +26,9 @@ const MAX_DOUBLING_COUNT: u32 = 3;
 /// Time of uninterrupted heartbeats after which a home takes its shards back from a working holder.
 /// A scheduler that was paused first has to read the obsolete packets in its sockets.
 const FAILBACK_DELAY: u64 = SECOND;
+/// A working holder hands shards over only while fewer grants than this are offered or not yet adopted.
+/// Each interrupts its shards for a commit, and this leader sends their state.
+const MAX_CONCURRENT_HANDOVERS: usize = 2;
 
 #[derive(Default)]
 struct SchedulerHealth {
@@ -62,6 +66,9 @@ pub struct GrantManager {
     /// The unanswered offers whose shards have had no holder since. They can still be accepted, because
     /// a first connection to another region takes longer than an offer lasts.
     expired_offers: Vec<Offer>,
+    /// The working grants that their scheduler has not confirmed yet.
+    unconfirmed: BTreeSet<Hash>,
+    pub service: ServiceMonitor,
 }
 
 impl GrantManager {
@@ -129,6 +136,7 @@ impl GrantManager {
     pub fn begin_grant(&mut self, now: Uptime, grant: &Grant) {
         self.offers.retain(|offer| offer.shards != grant.shards);
         self.deadlines.insert(grant.compute_hash(), Some(now + GRACE_PERIOD));
+        self.unconfirmed.insert(grant.compute_hash());
     }
 
     /// Drops the offers of an ended generation, and awaits the holders of the successors in `state`.
@@ -148,6 +156,7 @@ impl GrantManager {
     }
 
     pub fn confirm_grant(&mut self, now: Uptime, grant: Hash) {
+        self.unconfirmed.remove(&grant);
         if let Some(Some(deadline)) = self.deadlines.get_mut(&grant) {
             *deadline = (now + GRANT_TIMEOUT).max(*deadline);
         }
@@ -176,13 +185,13 @@ impl GrantManager {
         self.deadlines.extend(held.map(|(hash, _)| (*hash, None)));
     }
 
-    /// Offers each shard that has no working holder, or whose home has returned.
+    /// Offers each shard that has no working holder, whose holder is slow, or whose home has returned.
     pub fn send_offers(
         &mut self,
         context: &mut Context,
         now: Uptime,
         state: &LaneState,
-        penalties: &Penalties,
+        penalties: &mut Penalties,
     ) {
         let (registry, lane) = (context.registry.clone(), state.metadata().lane);
         self.expire_offers(now, state);
@@ -191,6 +200,7 @@ impl GrantManager {
             now < offer.expires_at + GRACE_PERIOD
                 && !offer.shards.iter().any(|shard| holders.contains_key(shard))
         });
+        self.service.run_timers(context, &holders, penalties);
         let offered: BTreeSet<_> =
             self.offers.iter().flat_map(|offer| offer.shards.iter().copied()).collect();
         let get_exclusion = |scheduler: &NodeId| {
@@ -199,6 +209,10 @@ impl GrantManager {
             excluded_until
                 .saturating_sub(now)
                 .max(penalties.get_remaining_exclusion(context.now, *scheduler))
+                .max(self.service.is_unfit(context.now, *scheduler).into())
+        };
+        let is_in_site = |node: &NodeId| {
+            registry.get_lane_site(lane).is_none_or(|site| registry.get_site(*node) == Some(site))
         };
         // A grant ends as a whole, so one never mixes the shards of two homes.
         let mut groups = BTreeMap::<(NodeId, Option<NodeId>), Vec<ShardId>>::new();
@@ -209,20 +223,25 @@ impl GrantManager {
             let available_home =
                 home.filter(|home| self.is_live_for(now, *home, delay) && get_exclusion(home) == 0);
             // A lane that works in its fallback site returns as a whole, when its committees do.
-            let is_in_site = |home: &NodeId| {
-                registry
-                    .get_lane_site(lane)
-                    .is_none_or(|site| registry.get_site(*home) == Some(site))
-            };
             let target = available_home
                 .filter(|home| holder.is_none() || holder == Some(*home) || is_in_site(home))
-                .or(holder)
-                .or_else(|| self.select_substitute(&registry, now, shard, get_exclusion));
+                .or(holder.filter(|holder| !self.service.is_on_trial(*holder)))
+                .or_else(|| {
+                    let substitute = self.select_substitute(&registry, now, shard, get_exclusion);
+                    substitute.filter(|other| holder.is_none() || get_exclusion(other) == 0)
+                });
             if let Some(target) = target.filter(|_| target != holder) {
                 groups.entry((target, home)).or_default().push(shard);
             }
         }
         for ((scheduler, home), shards) in groups {
+            // A holder outside the lane's site adds a long trip to each hop, so it does not wait.
+            let can_wait = |shard| holders.get(shard).is_some_and(is_in_site);
+            if self.offers.len() + self.unconfirmed.len() >= MAX_CONCURRENT_HANDOVERS
+                && shards.iter().all(can_wait)
+            {
+                continue;
+            }
             tracing::info!(%lane, %scheduler, ?home, ?shards, "offering shards");
             let is_failover = home.is_some_and(|home| home != scheduler);
             context.count(
@@ -277,6 +296,7 @@ impl GrantManager {
         state: &LaneState,
     ) -> BTreeMap<ShardId, NodeId> {
         self.deadlines.retain(|hash, _| state.grants().contains_key(hash));
+        self.unconfirmed.retain(|hash| self.deadlines.get(hash).is_some_and(Option::is_some));
         let mut holders = BTreeMap::new();
         for (hash, active) in state.grants() {
             let Grant { scheduler, shards, .. } = &active.grant;

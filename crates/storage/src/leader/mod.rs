@@ -10,6 +10,7 @@ mod handover;
 mod receipts;
 mod renewals;
 mod seats;
+mod service;
 mod subscriptions;
 mod usage;
 
@@ -29,8 +30,8 @@ use usage::UsageCollector;
 use veract_machine::{Address, Instant, Peer};
 use veract_protocol::{
     Block, BlockId, Bytes, Checkpoint, Cursor, Error, Evidence, HashedBlock, Height, LaneId,
-    NodeId, Proposal, ProposalHeader, Record, Registry, RegistryChange, RegistryVersion, Result,
-    Signed, Timestamp,
+    NodeId, NodeRole, Proposal, ProposalHeader, Record, Registry, RegistryChange, RegistryVersion,
+    Result, Signed, Timestamp,
     admission::check_premises,
     ensure, get_encoded_size,
     wire::{LaneBase, Packet, Response},
@@ -192,6 +193,9 @@ impl Leader {
                     context.send(from, Packet::DistrustedUnits(self.list_distrusted_units()));
                 }
                 self.builder.credits.send_credit(context, from);
+                if context.registry.get_key(node, NodeRole::Scheduler).is_ok() {
+                    self.grants.service.record_heartbeat(context.now, node);
+                }
                 self.renewals.handle_heartbeat(context, &ledger.state, node, &epochs);
                 self.grants.handle_heartbeat(self.clock.uptime(), &ledger.state, node, &epochs)
             }
@@ -336,6 +340,7 @@ impl Leader {
             self.grants.handle_refusal(self.clock.uptime(), header.grant, header.scheduler)
         })?;
         self.clock.add_block(context.now, block.height());
+        self.grants.service.record_block(&block);
         for record in &block.records {
             if let Record::Grant(grant) = record {
                 self.grants.begin_grant(self.clock.uptime(), grant);
@@ -398,6 +403,7 @@ impl Leader {
         if context.now < self.clock.get_next_tick() {
             return;
         }
+        self.grants.service.record_own_delay(context.now - self.clock.get_next_tick());
         let elapsed = self.clock.advance_to(context.now);
         if self.lane == LaneId::CONTROL {
             for change in self.usage.find_changes(&context.registry, context.now) {

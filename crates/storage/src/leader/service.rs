@@ -1,0 +1,221 @@
+//! Finds the schedulers that are far slower than their peers (journal/slow-schedulers.md).
+//!
+//! A cascade passes many schedulers, so a few slow ones set the tail latency of all. Only this leader's own
+//! measurements count. A flood slows any holder of a shard, so each move is a trial: if the successor is no
+//! faster, the shards return and stay.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use veract_machine::Instant;
+use veract_protocol::{
+    HashedBlock, MILLISECOND, NodeId, SECOND, ShardId, wire::SCHEDULER_HEARTBEAT_INTERVAL,
+};
+
+use super::credits::measure_round_trip;
+use crate::{Context, penalties::Penalties};
+
+const PERIOD: u64 = SECOND;
+/// A delay is excessive from twice the upper quartile of the peers' on, plus this margin.
+const WAKEUP_MARGIN: u64 = 3 * MILLISECOND;
+const ROUND_TRIP_MARGIN: u64 = 10 * MILLISECOND;
+/// The microseconds by which each ordered entry may delay its scheduler's next heartbeat.
+const ENTRY_ALLOWANCE: u64 = 10;
+/// A period's round trips count from this many proposals on, and up to a volume that no link delays.
+const MIN_PROPOSAL_COUNT: u64 = 5;
+const MAX_PERIOD_BYTES: usize = 2 << 20;
+/// A scheduler is slow from this score on, until it is back at zero. An excessive period adds one, or two
+/// at ten times the threshold, and another period subtracts one.
+const SLOW_SCORE: u8 = 3;
+const TRIAL_PERIOD_COUNT: u64 = 4;
+/// After a move that gained nothing, its schedulers keep their shards for this long.
+const IMMUNITY: u64 = 60 * SECOND;
+/// One scheduler in this many may be excluded for being slow, and always one.
+const EXCLUSION_DIVISOR: usize = 4;
+
+/// The measurements of one period.
+#[derive(Default)]
+struct Samples {
+    /// The times between heartbeats.
+    gap_sum: u64,
+    gap_count: u64,
+    entry_count: u64,
+    proposal_count: u64,
+    byte_count: usize,
+    round_trip_sum: u64,
+}
+
+impl Samples {
+    /// A scheduler counts each heartbeat's interval from the last one, so the mean gap exceeds the
+    /// interval by the time that its timers wait for a thread. Transit times cancel out.
+    fn get_wakeup_delay(&self) -> Option<u64> {
+        let sum = self.gap_sum.saturating_sub(self.entry_count * ENTRY_ALLOWANCE);
+        Some(sum.checked_div(self.gap_count)?.saturating_sub(SCHEDULER_HEARTBEAT_INTERVAL))
+    }
+
+    fn get_round_trip(&self) -> Option<u64> {
+        (self.proposal_count >= MIN_PROPOSAL_COUNT && self.byte_count <= MAX_PERIOD_BYTES)
+            .then(|| self.round_trip_sum / self.proposal_count)
+    }
+}
+
+#[derive(Default)]
+struct SchedulerService {
+    last_heartbeat: Option<Instant>,
+    samples: Samples,
+    score: u8,
+    is_slow: bool,
+    immune_until: Instant,
+    /// The end of its trial, or of the exclusion that has followed.
+    excluded_until: Instant,
+}
+
+struct Trial {
+    scheduler: NodeId,
+    shards: Vec<ShardId>,
+    remaining_period_count: u64,
+}
+
+#[derive(Default)]
+pub struct ServiceMonitor {
+    schedulers: BTreeMap<NodeId, SchedulerService>,
+    /// The sum and the number of this leader's own timer delays in the period.
+    own_delays: (u64, u64),
+    period_end: Instant,
+    trials: Vec<Trial>,
+}
+
+/// Returns by how much `delay` raises a score, among peers with `peer_delays`.
+fn rate_delay(delay: Option<u64>, peer_delays: impl Iterator<Item = u64>, margin: u64) -> u8 {
+    let mut peer_delays = Vec::from_iter(peer_delays);
+    peer_delays.sort_unstable();
+    let threshold = peer_delays.get(peer_delays.len() * 3 / 4).map(|delay| 2 * delay + margin);
+    delay.zip(threshold).map_or(0, |(delay, threshold)| {
+        u8::from(delay > threshold) + u8::from(delay > 10 * threshold)
+    })
+}
+
+impl ServiceMonitor {
+    pub fn record_heartbeat(&mut self, now: Instant, scheduler: NodeId) {
+        let service = self.schedulers.entry(scheduler).or_default();
+        // A longer gap is an outage, which the timeouts of grants handle.
+        if let Some(last) = service.last_heartbeat.replace(now).filter(|last| now < last + PERIOD) {
+            service.samples.gap_sum += now - last;
+            service.samples.gap_count += 1;
+        }
+    }
+
+    pub fn record_block(&mut self, block: &HashedBlock) {
+        for (_, proposal) in block.proposals() {
+            let samples =
+                &mut self.schedulers.entry(proposal.header.scheduler).or_default().samples;
+            let sizes = proposal.entries.iter().map(|entry| entry.message.estimate_size());
+            samples.byte_count += sizes.sum::<usize>();
+            samples.round_trip_sum += measure_round_trip(block, proposal).min(PERIOD);
+            samples.entry_count += proposal.entries.len() as u64;
+            samples.proposal_count += 1;
+        }
+    }
+
+    /// Counts this leader as a peer, for a lane with one scheduler and for nodes that share a machine.
+    pub fn record_own_delay(&mut self, delay: u64) {
+        self.own_delays = (self.own_delays.0 + delay, self.own_delays.1 + 1);
+    }
+
+    /// Whether `scheduler` must hand its shards over.
+    pub fn is_on_trial(&self, scheduler: NodeId) -> bool {
+        self.trials.iter().any(|trial| trial.scheduler == scheduler)
+    }
+
+    /// Whether `scheduler` should get no further shards.
+    pub fn is_unfit(&self, now: Instant, scheduler: NodeId) -> bool {
+        let is_slow = |service: &SchedulerService| service.is_slow && now >= service.immune_until;
+        self.schedulers.get(&scheduler).is_some_and(is_slow) || self.is_on_trial(scheduler)
+    }
+
+    /// At the end of each period, rates the schedulers, and ends and starts trials.
+    pub fn run_timers(
+        &mut self,
+        context: &mut Context,
+        holders: &BTreeMap<ShardId, NodeId>,
+        penalties: &mut Penalties,
+    ) {
+        if context.now < self.period_end {
+            return;
+        }
+        self.period_end = context.now + PERIOD;
+        let active_count = self.update_scores();
+        self.trials.iter_mut().for_each(|trial| trial.remaining_period_count -= 1);
+        let has_ended = |trial: &mut Trial| trial.remaining_period_count == 0;
+        for trial in Vec::from_iter(self.trials.extract_if(.., has_ended)) {
+            self.end_trial(context, trial, holders, penalties);
+        }
+        let now = context.now;
+        for scheduler in BTreeSet::from_iter(holders.values().copied()) {
+            let shards = holders.iter().filter(|(_, holder)| **holder == scheduler);
+            let shards = Vec::from_iter(shards.map(|(shard, _)| *shard));
+            let is_successor =
+                |trial: &Trial| trial.shards.iter().any(|shard| shards.contains(shard));
+            let services = self.schedulers.values();
+            let excluded_count = services.filter(|service| now < service.excluded_until).count();
+            if self.is_unfit(now, scheduler)
+                && !self.trials.iter().any(is_successor)
+                && excluded_count < (active_count / EXCLUSION_DIVISOR).max(1)
+            {
+                tracing::warn!(%scheduler, ?shards, "moving the shards of a slow scheduler");
+                context.count("storage_slow_scheduler_moves", 1);
+                self.schedulers.entry(scheduler).or_default().excluded_until = Instant::MAX;
+                let remaining_period_count = TRIAL_PERIOD_COUNT;
+                self.trials.push(Trial { scheduler, shards, remaining_period_count });
+            }
+        }
+    }
+
+    /// Returns the number of schedulers that have sent heartbeats in the period.
+    fn update_scores(&mut self) -> usize {
+        let take_samples = |service: &mut SchedulerService| std::mem::take(&mut service.samples);
+        let samples = Vec::from_iter(self.schedulers.values_mut().map(take_samples));
+        let (sum, count) = std::mem::take(&mut self.own_delays);
+        for (index, service) in self.schedulers.values_mut().enumerate() {
+            let peers = || samples[..index].iter().chain(&samples[index + 1..]);
+            let wakeup_delays =
+                peers().filter_map(Samples::get_wakeup_delay).chain(sum.checked_div(count));
+            let round_trips = peers().filter_map(Samples::get_round_trip);
+            let increase =
+                rate_delay(samples[index].get_wakeup_delay(), wakeup_delays, WAKEUP_MARGIN).max(
+                    rate_delay(samples[index].get_round_trip(), round_trips, ROUND_TRIP_MARGIN),
+                );
+            service.score = match increase {
+                0 => service.score.saturating_sub(1),
+                _ => SLOW_SCORE.min(service.score + increase),
+            };
+            service.is_slow = service.score >= if service.is_slow { 1 } else { SLOW_SCORE };
+        }
+        samples.iter().filter(|samples| samples.gap_count > 0).count()
+    }
+
+    fn end_trial(
+        &mut self,
+        context: &mut Context,
+        Trial { scheduler, shards, .. }: Trial,
+        holders: &BTreeMap<ShardId, NodeId>,
+        penalties: &mut Penalties,
+    ) {
+        let now = context.now;
+        let is_no_faster = |holder: &NodeId| {
+            *holder == scheduler || self.schedulers.get(holder).is_some_and(|other| other.score > 1)
+        };
+        let successors = shards.iter().filter_map(|shard| holders.get(shard).copied());
+        let slow_successors = Vec::from_iter(successors.filter(is_no_faster));
+        let mut excluded_until = now;
+        if slow_successors.is_empty() {
+            penalties.add_fault(now, scheduler);
+            excluded_until += penalties.get_remaining_exclusion(now, scheduler);
+        } else {
+            tracing::warn!(%scheduler, ?shards, "returning shards whose successor is no faster");
+            for id in slow_successors.into_iter().chain([scheduler]) {
+                self.schedulers.entry(id).or_default().immune_until = now + IMMUNITY;
+            }
+        }
+        self.schedulers.entry(scheduler).or_default().excluded_until = excluded_until;
+    }
+}
