@@ -54,3 +54,41 @@ still said that it led, and the page loaded once. Pages had to reload themselves
 
 A test that paused all compute units failed in its own client: the four came first in its list of
 gateways, and hedge delays of 2, 4, 8 and 16 s used up the timeout. The delay now stops at 4 s.
+
+## What evidence does not cover
+
+A loser's report said "Took the lead" in green, as the winner's did. Every word of it was true: the replay ended before the next bid.
+
+| Option | Verdict |
+| --- | --- |
+| Add the auction's latest state to each bid's bundle | It proves the winner, but only for exports after the close. It doubles the file of a busy process, and the exporter would have to know auctions. |
+| Run the status query on the file's last state | Verdicts would keep whole states in memory, and that state is still earlier than the close. |
+| **Name the last replayed slot, and add the present standing online** | Chosen. It is marked as outside the bundle. The lead is neutral, and only a win is green. |
+
+Rivals were any signed messages, so three junk messages hid a real one. The verifiers now keep each slot's status and the start of its
+output, and attribute an output to a client message through its cascade id. They drop failures; only the reports know that "closed" and
+"unfunded" are rejections. A bid without an escrow account fails in another process, so as a rival it is only "undecided".
+
+Browsers print no closed `details`, and opening them on `beforeprint` misses a saved report. The long text is now a sibling that only
+the screen's style sheet hides.
+
+Other instances:
+
+| Where | Was |
+| --- | --- |
+| A bundle of one slot, in `verify --file` | "Executed without output" for a bid, with no word on the messages that it sent |
+| A valid file for a part of a cascade | "Settled", in both verifiers. The explorer's Verify and `verifyCascade` also started in the middle. |
+| Keys, ids and technical details on paper and in saved reports | Cut to ten digits, or collapsed |
+| `verify --message` | Outputs cut at 60 characters and at 1,024 bytes without a mark, binary outputs garbled, and failed timers missing from the outcome |
+| Upgrades, changes of controller and retirements | "No payload", without the module or controller. Spawns lacked their payload. |
+| A bid's content | Only its amount, without its account |
+| The explorer's outcome | Three outputs, with no count of the others. A green box for any cascade without a failure. |
+| `dispute check` | Skipped silent units, and succeeded without having compared anything. Its payload was cut at 256 bytes. |
+| `verify PROCESS`, and of an assignment | "Trusting no compute unit", although deliveries rest on their committees; no word on the outcome |
+| Files at the level `segment` | No word on later fraud proofs against their start |
+
+## A page whose node has gone
+
+A request that hangs says nothing for 10 s. An event stream would notice at once, but takes one of the browser's six connections to the
+host in every tab. A probe of `/health` could queue behind six slow requests during an outage, and blame a working node. Without
+credentials it gets a connection pool of its own, so the page probes that way, twice a second.

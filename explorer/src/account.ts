@@ -1,18 +1,30 @@
 /** The account of one message: who signed what, when, and in which position. */
 
-import type { Evidence, HashedEntry, TrustedState } from "@veract/sdk";
+import {
+  type Evidence,
+  hasFailed,
+  type HashedEntry,
+  type Hex,
+  type Neighbor,
+  selectRivals,
+  type TrustedState,
+} from "@veract/sdk";
+import { findNeighborOutcome, isBid } from "./bid.js";
+import { type Code, selectOutputCode, UNKNOWN_CODE } from "./code.js";
 import {
   describeMessage,
+  describePayload,
   renderContent,
   renderFullSender,
-  renderPayload,
   renderSender,
 } from "./content.js";
 import {
   type Content,
   createElement,
   type Fields,
+  renderBadge,
   renderCode,
+  renderList,
   renderNote,
   renderTable,
 } from "./dom.js";
@@ -24,25 +36,26 @@ import {
   getProcessUrl,
   renderMessageLink,
   renderShortId,
+  renderValue,
 } from "./format.js";
 
 /** Further trusted states are only counted. */
 const MAX_LISTED_STATES = 20;
 
-export function describeEntry(entry: HashedEntry, moduleName: string): Fields {
+export function describeEntry(entry: HashedEntry, code: Code): Fields {
   const { message, process } = entry;
-  const name = describeMessage(message, moduleName);
+  const name = describeMessage(message, code);
   const target = createElement(
     "a",
     { href: getProcessUrl(process) },
-    moduleName || "process",
+    code.name || "process",
     " ",
     renderCode(process),
   );
   return {
     [message.kind === "client" ? "Signed by" : "Sent by"]: renderFullSender(message),
     ...(name && { Content: name }),
-    ...(message.kind !== "timer" && { Payload: renderPayload(message) }),
+    ...describePayload(message, code),
     To: target,
     Scheduled: formatTime(entry.timestamp),
     Position: `slot ${formatCount(entry.slot)}`,
@@ -52,34 +65,71 @@ export function describeEntry(entry: HashedEntry, moduleName: string): Fields {
 
 export function describeEvidence(
   { entry, scheduler }: Evidence,
-  moduleName: string,
+  code: Code,
   nodeNames: string[],
 ): Fields {
   const signer = formatNodes(nodeNames, [scheduler]);
   return {
-    ...describeEntry(entry, moduleName),
+    ...describeEntry(entry, code),
     Position: `slot ${formatCount(entry.slot)}; ${signer} signed the slot and its time`,
   };
 }
 
+function renderRivalOutcome(rival: Neighbor, code: Code): Content {
+  const { answer, status, slot, message } = rival;
+  const bid = findNeighborOutcome(rival, code);
+  if (bid) return renderBadge(bid.tone, bid.title.toLowerCase());
+  if (!status) return "unknown";
+  if (!answer)
+    return isBid(message, code)
+      ? "undecided here, so it may not count"
+      : "no output in these slots";
+  const isWhole = answer.bytes.length === answer.size;
+  const outputCode =
+    isWhole && answer.slot === slot ? selectOutputCode(message, code) : UNKNOWN_CODE;
+  const omission = isWhole ? "" : ` (the start of ${formatCount(answer.size)} bytes)`;
+  return createElement("div", {}, renderValue(outputCode, "output", answer.bytes), omission);
+}
+
+/** `code` is that of the entry, and `getCode` returns that of another module. */
 export function renderRivals(
-  { entry, rivals, searchedSlots }: Evidence,
-  moduleName: string,
+  evidence: Evidence,
+  code: Code,
+  getCode: (module: Hex | null) => Code,
 ): Content[] {
+  const { entry, neighbors, searchedSlots } = evidence;
   const range = `slots ${searchedSlots.map(formatCount).join(" to ")}`;
-  if (rivals.length === 0) return [renderNote(`No other signed message is in ${range}.`)];
+  const isRejected = (neighbor: Neighbor) =>
+    hasFailed(neighbor) ||
+    findNeighborOutcome(neighbor, getCode(neighbor.module))?.tone === "failure";
+  const rejectedLinks = neighbors
+    .filter(isRejected)
+    .flatMap((neighbor) => [", ", renderMessageLink(neighbor, formatCount(neighbor.slot))]);
+  const rejections =
+    rejectedLinks.length > 0
+      ? renderNote(
+          "The signed messages in these slots were rejected, and are no rivals: ",
+          ...rejectedLinks.slice(1),
+          ".",
+        )
+      : "";
+  const rivals = selectRivals(evidence, (neighbor) => !isRejected(neighbor));
+  if (rivals.length === 0) return [renderNote(`No rival is in ${range}.`), rejections];
   const describeOrder = ({ slot, timestamp }: HashedEntry) => {
     if (slot === entry.slot) return createElement("strong", {}, "this message");
     return slot < entry.slot
       ? `${formatDuration(entry.timestamp - timestamp)} before`
       : `${formatDuration(timestamp - entry.timestamp)} after`;
   };
-  const entries = [...rivals, entry].sort((first, second) => Number(first.slot - second.slot));
+  const entries: (Neighbor | HashedEntry)[] = [...rivals, entry].sort((first, second) =>
+    Number(first.slot - second.slot),
+  );
   const rows = entries.map((rival) => ({
     Slot: renderMessageLink(rival, formatCount(rival.slot)),
     Order: describeOrder(rival),
     From: renderSender(rival.message),
-    Content: renderContent(rival.message, moduleName),
+    Content: renderContent(rival.message, "answer" in rival ? getCode(rival.module) : code),
+    Outcome: "answer" in rival ? renderRivalOutcome(rival, getCode(rival.module)) : "",
   }));
   return [
     renderNote(`The nearest signed messages to the same process, in ${range}.`),
@@ -88,11 +138,16 @@ export function renderRivals(
       "",
       entries.map(({ messageId }) => messageId),
     ),
+    rejections,
   ];
 }
 
 /** Lists what a replay from `states`, or else from slot 1, takes on trust. */
-export function renderTrusts(states: TrustedState[], nodeNames: string[]): HTMLElement {
+export function renderTrusts(
+  states: TrustedState[],
+  nodeNames: string[],
+  isOnline: boolean,
+): HTMLElement {
   const stateItems = states
     .slice(0, MAX_LISTED_STATES)
     .map(({ process, slot, signers }) => [
@@ -112,6 +167,30 @@ export function renderTrusts(states: TrustedState[], nodeNames: string[]): HTMLE
       ? stateItems
       : [["No compute unit for any state: the replay starts at slot 1."]]),
     ["The senders' committees, for messages from slots that were not replayed."],
+    ...(isOnline
+      ? [["The process's committee, for the rivals' outcomes and for anything about later slots."]]
+      : []),
   ];
-  return createElement("ul", {}, ...items.map((item) => createElement("li", {}, ...item)));
+  return renderList(items);
+}
+
+/** Lists what lies outside any replay of the process of `entry` up to `lastSlot`. */
+export function listOmissions(entry: HashedEntry, lastSlot: bigint, code: Code): Content[][] {
+  const example = isBid(entry.message, code)
+    ? ", such as later bids, the auction's close and its winner"
+    : "";
+  const origin =
+    entry.message.kind === "delivery"
+      ? [
+          [
+            "The start of the cascade: what made process ",
+            renderShortId(entry.message.source),
+            " send this message.",
+          ],
+        ]
+      : [];
+  return [
+    ...origin,
+    [`A replay of the slots of this process after ${formatCount(lastSlot)}${example}.`],
+  ];
 }

@@ -11,6 +11,7 @@ import { renderFraudPage } from "./pages/fraud.js";
 import { renderMessagePage } from "./pages/message.js";
 import { renderNetworkPage } from "./pages/network.js";
 import { ProcessPage } from "./pages/process.js";
+import { watchServingNode } from "./serving-node.js";
 
 const NAVIGATION = { "#/": "Network", "#/fraud-proofs": "Fraud proofs", "#/file": "Verify a file" };
 const MAX_SLOT = 2n ** 64n - 1n;
@@ -43,6 +44,8 @@ function parseRoute(fragment: string): Route {
 class Router {
   readonly main = createElement("main", { tabindex: "-1" });
   #processPage: ProcessPage | undefined;
+  /** It keeps its files, network and verdicts while other pages are open. */
+  #filePage: Content[] | undefined;
 
   /** Returns whether the page was replaced. Another slot of the same process only updates it. */
   showRoute(route: Route): boolean {
@@ -57,7 +60,7 @@ class Router {
   }
 
   #renderPage(route: Route): Content[] {
-    if (route.page === "file") return renderFilePage();
+    if (route.page === "file") return (this.#filePage ??= renderFilePage());
     if (route.page === "invalid")
       return [renderHeading("Page not found"), renderNotice("warning", route.cause)];
     const processPage = this.#processPage;
@@ -102,7 +105,7 @@ function renderSearch(reloadPage: () => void): HTMLElement {
 
 export function startApplication(): void {
   // A copy that the browser saved holds the elements of the moment at which it was saved.
-  for (const element of document.querySelectorAll("header, main")) element.remove();
+  for (const element of document.querySelectorAll("header, main, .connection")) element.remove();
   const router = new Router();
   const links = Object.entries(NAVIGATION).map(([href, text]) =>
     createElement("a", { href }, text),
@@ -110,7 +113,10 @@ export function startApplication(): void {
   const showPage = () => {
     const fragment = location.hash || "#/";
     for (const link of links) link.ariaCurrent = link.hash === fragment ? "page" : null;
-    return router.showRoute(parseRoute(fragment));
+    const route = parseRoute(fragment);
+    // Files verify without the node.
+    document.body.classList.toggle("offline-page", route.page === "file");
+    return router.showRoute(route);
   };
   const openPage = () => {
     if (!showPage()) return;
@@ -119,7 +125,8 @@ export function startApplication(): void {
   };
   const header = createElement("header", {}, createElement("strong", {}, "Veract"));
   if (!isSavedCopy()) header.append(createElement("nav", {}, ...links), renderSearch(openPage));
-  document.body.append(header, router.main);
+  document.body.classList.remove("disconnected");
+  document.body.append(header, isSavedCopy() ? "" : watchServingNode(), router.main);
   addEventListener("hashchange", openPage);
   showPage();
 }

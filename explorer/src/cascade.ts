@@ -1,25 +1,36 @@
 /** The outcome and the timeline of a cascade. */
 
 import {
-  decodeText,
   type ExecutionResult,
-  type HashedEntry,
+  hasFailed,
   hasFailure,
+  type HashedEntry,
   type Hex,
 } from "@veract/sdk";
-import { describeMessage } from "./content.js";
+import {
+  type BidOutcome,
+  convertBidOutput,
+  isBid,
+  NO_ESCROW,
+  REJECTED,
+  UNRESERVED,
+} from "./bid.js";
+import { type Code, selectOutputCode } from "./code.js";
+import { describeMessage, renderPayload } from "./content.js";
 import { type Content, createElement, renderBadge, renderNotice, renderTable } from "./dom.js";
 import { renderSlotResult } from "./effects.js";
 import {
   formatCount,
   formatDuration,
-  renderBytes,
   renderMessageLink,
+  renderOutput,
   renderProcessLink,
   renderSlotLink,
 } from "./format.js";
-import { BID_OUTCOMES, decodeMarketMessage, ESCROW_ROLES } from "./market.js";
+import { decodeMarketMessage, ESCROW_ROLES } from "./market.js";
 
+/** A bid's `Reserve` is the fourth message on its chain. */
+const RESERVE_DEPTH = 4;
 /** Further outputs and failures are left to the timeline. */
 const MAX_LISTED_ITEMS = 3;
 
@@ -33,76 +44,81 @@ export interface Step {
   result: ExecutionResult | null;
   /** Undefined until it is loaded. */
   entry: HashedEntry | undefined;
-  moduleName: string;
+  code: Code;
 }
 
-function getMarketName({ entry, moduleName }: Step): string | undefined {
-  return entry && decodeMarketMessage(entry.message, moduleName)?.name;
+function getMarketName({ entry, code }: Step): string | undefined {
+  return entry && decodeMarketMessage(entry.message, code.name)?.name;
 }
 
-/** Returns the results with an output from the first step's process, which is its answer. */
-function listAnswers(steps: Step[]): ExecutionResult[] {
-  return steps.flatMap(({ process, result }) =>
-    process === steps[0]?.process &&
+/** Returns the steps with an output from the first step's process, which is its answer. */
+export function listAnswers(steps: Step[]): (Step & { result: ExecutionResult })[] {
+  return steps.flatMap(({ result, ...step }) =>
+    step.process === steps[0]?.process &&
     result?.outcome.status === "success" &&
     result.outcome.output.length > 0
-      ? result
+      ? { ...step, result }
       : [],
   );
 }
 
-/** Returns a key of `BID_OUTCOMES` if the first step is a bid that its auction has answered. */
-export function findBidOutcome(steps: Step[]): string | undefined {
-  if (!steps[0] || getMarketName(steps[0]) !== "Bid") return undefined;
-  const outputs = listAnswers(steps).map(({ outcome }) => decodeText(outcome.output) ?? "");
-  return outputs.find((output) => BID_OUTCOMES.has(output));
-}
-
-export function findBidderEscrow(steps: Step[]): Hex | undefined {
-  return steps.find((step) => getMarketName(step) === "Reserve")?.process;
+/** Returns undefined unless the first step is a bid that has been decided. */
+export function findBidOutcome(steps: Step[]): BidOutcome | undefined {
+  if (!steps[0] || !isBid(steps[0].entry?.message, steps[0].code)) return undefined;
+  const [answer] = listAnswers(steps);
+  if (answer) return convertBidOutput(answer.result.outcome.output);
+  const failed = steps.find(({ result }) => result && hasFailed(result.outcome));
+  if (!failed || failed.depth > RESERVE_DEPTH) return undefined;
+  if (failed.depth === 1) return REJECTED;
+  const lacksEscrow =
+    failed.depth === RESERVE_DEPTH && failed.result?.outcome.status === "not_spawned";
+  return lacksEscrow ? NO_ESCROW : UNRESERVED;
 }
 
 function describeProgress(steps: Step[]): string {
   const count = `${formatCount(steps.length)} ${steps.length === 1 ? "message" : "messages"}`;
   const pendingCount = steps.filter(({ result }) => !result).length;
+  const subject = steps[0]?.entry?.message.kind === "delivery" ? "This part of the cascade" : "It";
   if (pendingCount > 0) return `${count} so far, ${formatCount(pendingCount)} without a result.`;
   const times = steps.flatMap(({ entry }) => entry?.timestamp ?? []);
   const [startTime = 0n] = times;
-  if (times.length < steps.length || steps.length === 1) return `It settled with ${count}.`;
+  if (times.length < steps.length || steps.length === 1) return `${subject} settled with ${count}.`;
   const endTime = times.reduce((latest, time) => (time > latest ? time : latest));
-  return `It settled with ${count}. The last was scheduled ${formatDuration(endTime - startTime)} after the first.`;
+  return `${subject} settled with ${count}. The last was scheduled ${formatDuration(endTime - startTime)} after the first.`;
+}
+
+/** Renders the first few of `lines`, and counts the others. */
+function renderLines(lines: (() => Content[])[], noun: string): Content[] {
+  const omittedCount = lines.length - MAX_LISTED_ITEMS;
+  return [
+    ...lines
+      .slice(0, MAX_LISTED_ITEMS)
+      .map((line) => createElement("div", { class: "line" }, ...line())),
+    ...(omittedCount > 0 ? [`Further ${noun} in the cascade: ${formatCount(omittedCount)}.`] : []),
+  ];
 }
 
 /** Says what the first message achieved, and names failures anywhere in its cascade. */
-export function renderOutcome(steps: Step[]): HTMLElement {
+export function renderOutcome(steps: Step[], bid = findBidOutcome(steps)): HTMLElement {
   const failures = steps.flatMap(({ result }) => (result && hasFailure(result) ? result : []));
-  const renderLine = (...children: Content[]) =>
-    createElement("div", { class: "line" }, ...children);
-  const failureLines = failures
-    .slice(0, MAX_LISTED_ITEMS)
-    .map((result) =>
-      renderLine(
-        renderProcessLink(result.process),
-        ` in slot ${formatCount(result.slot)}: `,
-        renderSlotResult(result),
-      ),
-    );
-  const bid = BID_OUTCOMES.get(findBidOutcome(steps) ?? "");
-  const details = bid
-    ? [bid.meaning]
-    : listAnswers(steps)
-        .slice(0, MAX_LISTED_ITEMS)
-        .map(({ slot, outcome }) =>
-          renderLine(`Output in slot ${formatCount(slot)}: `, renderBytes(outcome.output)),
-        );
-  const lines = [...details, ...failureLines, describeProgress(steps)];
+  const failureLines = failures.map((result) => () => [
+    renderProcessLink(result.process),
+    ` in slot ${formatCount(result.slot)}: `,
+    renderSlotResult(result),
+  ]);
+  const outputLines = listAnswers(steps).map(({ result, entry, code }) => () => [
+    `Output in slot ${formatCount(result.slot)}: `,
+    renderOutput(result.outcome, selectOutputCode(entry?.message, code)),
+  ]);
+  const details = bid ? [bid.meaning] : renderLines(outputLines, "outputs");
+  const lines = [...details, ...renderLines(failureLines, "failures"), describeProgress(steps)];
   if (failures.length > 0) {
     const title = `${formatCount(failures.length)} of ${formatCount(steps.length)} messages failed`;
     return renderNotice("failure", bid ? `${bid.title}, and ${title}` : title, ...lines);
   }
   if (bid) return renderNotice(bid.tone, bid.title, ...lines);
   return steps.every(({ result }) => result)
-    ? renderNotice("success", "No message failed", ...lines)
+    ? renderNotice("neutral", "No message failed", ...lines)
     : renderNotice("warning", "No outcome yet", ...lines);
 }
 
@@ -135,15 +151,20 @@ export function renderTimeline(steps: Step[], shownSteps: Step[]): HTMLElement {
   );
   const duration = [...offsets.values()].reduce((longest, offset) => Math.max(longest, offset), 1);
   const roles = listEscrowRoles(steps);
-  const rows = shownSteps.map(({ entry, result, moduleName, ...step }) => {
+  // The names of the example market's messages say what they hold.
+  const hasPayloads = shownSteps.some((step) => step.entry && !getMarketName(step));
+  const rows = shownSteps.map(({ entry, result, code, ...step }) => {
     const offset = offsets.get(step.messageId) ?? 0;
     const slot = entry?.slot ?? result?.slot;
     return {
       Hop: String(step.depth),
-      Message: renderMessageLink(step, entry && describeMessage(entry.message, moduleName)),
-      To: renderProcessLink(step.process, roles.get(step.process) ?? moduleName),
+      Message: renderMessageLink(step, entry && describeMessage(entry.message, code)),
+      To: renderProcessLink(step.process, roles.get(step.process) ?? code.name),
       Slot: slot ? renderSlotLink(step.process, slot) : "",
-      Result: result ? renderSlotResult(result) : renderBadge("warning", "pending"),
+      ...(hasPayloads && { Payload: entry ? renderPayload(entry.message, code) : "" }),
+      Result: result
+        ? renderSlotResult(result, selectOutputCode(entry?.message, code))
+        : renderBadge("warning", "no result"),
       Scheduled: entry ? formatDuration(offset) : "",
       "Since its parent": entry
         ? renderBar((offsets.get(step.parent) ?? 0) / duration, offset / duration)

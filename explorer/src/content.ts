@@ -1,8 +1,15 @@
 /** Renders who sent a message, and what it holds. */
 
 import type { Message } from "@veract/sdk";
-import { type Content, createElement, renderCode } from "./dom.js";
-import { formatCount, renderBytes, renderProcessLink, renderShortId } from "./format.js";
+import { type Code, UNKNOWN_CODE } from "./code.js";
+import { type Content, createElement, type Fields, renderCode } from "./dom.js";
+import {
+  formatCount,
+  renderBytes,
+  renderProcessLink,
+  renderShortId,
+  renderValue,
+} from "./format.js";
 import { decodeMarketMessage, formatMarketMessage } from "./market.js";
 
 const ACTION_NAMES = {
@@ -12,23 +19,63 @@ const ACTION_NAMES = {
   reply: "Reply",
 };
 
-/** Returns a readable name for anything but an ordinary message to an unknown module. */
-export function describeMessage(message: Message, moduleName: string): string | undefined {
+/** Returns a readable name for anything but an ordinary message to a module that is no example. */
+export function describeMessage(message: Message, code: Code): string | undefined {
   if (message.kind === "timer") return "Timer";
   const { spawn, action } = message.body;
   if (spawn) return "Spawn";
   if (action) return ACTION_NAMES[action.kind];
-  const decoded = decodeMarketMessage(message, moduleName);
+  const decoded = decodeMarketMessage(message, code.name);
   return decoded && formatMarketMessage(decoded);
 }
 
-export function renderPayload(message: Message): Content {
-  return message.kind === "timer" ? "" : renderBytes(message.body.payload);
+/** Returns what a spawn, control action or reply holds beside its payload. */
+function listOperands(message: Message, renderId: (id: string) => Content): Content[] {
+  if (message.kind === "timer") return [];
+  const { spawn, action } = message.body;
+  if (spawn) {
+    const controller = spawn.controller ? [", controller ", renderId(spawn.controller)] : [];
+    return ["module ", renderId(spawn.module), ...controller];
+  }
+  if (action?.kind === "upgrade") return ["new module ", renderId(action.module)];
+  if (action?.kind === "retire") return ["discards the state for good"];
+  if (action?.kind === "reply") return [`status ${action.status.replaceAll("_", " ")}`];
+  if (!action) return [];
+  return action.controller
+    ? ["new controller ", renderId(action.controller)]
+    : ["no controller any more"];
 }
 
-/** Renders the name of `message`, or else its payload. */
-export function renderContent(message: Message, moduleName: string): Content {
-  return describeMessage(message, moduleName) ?? renderPayload(message);
+/** Renders all that `message` holds, as its module describes it. */
+export function renderPayload(
+  message: Message,
+  code: Code,
+  renderId: (id: string) => Content = renderShortId,
+): Content {
+  if (message.kind === "timer") return "";
+  const { spawn, action, payload } = message.body;
+  const value = renderValue(action ? UNKNOWN_CODE : code, spawn ? "init" : "message", payload);
+  const operands = listOperands(message, renderId);
+  if (operands.length === 0) return value;
+  return createElement("div", {}, ...operands, ...(payload.length > 0 ? [", with ", value] : []));
+}
+
+/** Returns the payload, and its bytes too if a description may have decoded them. */
+export function describePayload(message: Message, code: Code): Fields {
+  if (message.kind === "timer") return {};
+  const { action, payload } = message.body;
+  return {
+    Payload: renderPayload(message, code, renderCode),
+    ...(code.description && !action && payload.length > 0 && { Bytes: renderBytes(payload) }),
+  };
+}
+
+/** Renders the name of an example's message, and else its payload. */
+export function renderContent(message: Message, code: Code): Content {
+  const name = describeMessage(message, code);
+  if (name === undefined) return renderPayload(message, code);
+  if (listOperands(message, renderShortId).length === 0) return name;
+  return createElement("div", {}, name, renderPayload(message, code));
 }
 
 export function renderSender(message: Message): Content {

@@ -55,6 +55,16 @@ export function renderNotice(tone: Tone, title: string, ...children: Content[]):
   );
 }
 
+/** Renders `content` behind `summary`. Browsers print no closed `details`, so it is outside of that. */
+export function renderCollapsed(summary: Content, content: HTMLElement): HTMLElement {
+  const toggle = createElement("details", {}, createElement("summary", {}, summary));
+  return createElement("div", { class: "collapsed" }, toggle, content);
+}
+
+export function renderList(items: Content[][]): HTMLElement {
+  return createElement("ul", {}, ...items.map((item) => createElement("li", {}, ...item)));
+}
+
 export function renderFields(fields: Fields): HTMLElement {
   return createElement(
     "dl",

@@ -1,8 +1,16 @@
 /** The timers and events of a slot. */
 
 import { type ExecutionResult, findPrincipalTimer } from "@veract/sdk";
+import { type Code, UNKNOWN_CODE } from "./code.js";
 import { type Content, createElement, type Fields, renderCode } from "./dom.js";
-import { escapeText, formatCount, renderBytes, renderStatus } from "./format.js";
+import {
+  escapeText,
+  formatCount,
+  renderBytes,
+  renderOutput,
+  renderStatus,
+  renderValue,
+} from "./format.js";
 
 /** Renders the status of a slot's message, and that of its timers if any fired. */
 function renderSlotStatus({ outcome, timers }: ExecutionResult): HTMLElement {
@@ -13,14 +21,14 @@ function renderSlotStatus({ outcome, timers }: ExecutionResult): HTMLElement {
 }
 
 /** Renders the statuses of a slot, and the start of its output. */
-export function renderSlotResult(result: ExecutionResult): HTMLElement {
+export function renderSlotResult(result: ExecutionResult, code = UNKNOWN_CODE): HTMLElement {
   const { output } = result.outcome;
   return createElement(
     "div",
     {},
     renderSlotStatus(result),
     " ",
-    output.length > 0 ? renderBytes(output) : "",
+    output.length > 0 ? renderOutput(result.outcome, code) : "",
   );
 }
 
@@ -29,7 +37,7 @@ function renderLines(lines: Content[][]): HTMLElement {
 }
 
 /** Returns no field for a slot without timers and events. */
-export function describeEffects({ timers, events }: ExecutionResult): Fields {
+export function describeEffects({ timers, events }: ExecutionResult, code: Code): Fields {
   return {
     ...(timers.length > 0 && {
       Timers: renderLines(
@@ -38,7 +46,11 @@ export function describeEffects({ timers, events }: ExecutionResult): Fields {
     }),
     ...(events.length > 0 && {
       Events: renderLines(
-        events.map(({ tag, data }) => [renderCode(escapeText(tag)), " ", renderBytes(data)]),
+        events.map(({ tag, data }) => [
+          renderCode(escapeText(tag)),
+          " ",
+          renderValue(code, { event: tag }, data),
+        ]),
       ),
     }),
   };

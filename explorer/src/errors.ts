@@ -1,7 +1,7 @@
 /** Explains errors to a reader who is no programmer, and keeps the original for one who is. */
 
 import { describeError, InvalidInputError, NotFoundError, VerificationError } from "@veract/sdk";
-import { type Content, createElement } from "./dom.js";
+import { type Content, createElement, renderCollapsed } from "./dom.js";
 
 /** Its message needs no explanation. */
 export class ReadableError extends Error {}
@@ -16,8 +16,7 @@ const FILE_EXPLANATIONS: [RegExp, string][] = [
 ];
 
 export function renderDetails(explanation: string, detail: string): Content[] {
-  const summary = createElement("summary", {}, "Technical details");
-  return [explanation, createElement("details", {}, summary, createElement("p", {}, detail))];
+  return [explanation, renderCollapsed("Technical details", createElement("p", {}, detail))];
 }
 
 export function explainInvalidFile(reason: string): string {

@@ -1,9 +1,18 @@
 /** Renders protocol values. */
 
-import { decodeText, encodeHex, type Hex, type Outcome } from "@veract/sdk";
-import { type Content, createElement, type Fields, renderBadge, renderCode } from "./dom.js";
+import { decodeText, encodeHex, type Hex, type Outcome, type PayloadRole } from "@veract/sdk";
+import { type Code, decodeValue, UNKNOWN_CODE } from "./code.js";
+import {
+  type Content,
+  createElement,
+  type Fields,
+  renderBadge,
+  renderCode,
+  renderCollapsed,
+} from "./dom.js";
 
 const PREVIEW_CHARACTERS = 40;
+const VALUE_PREVIEW_CHARACTERS = 100;
 const SHORT_ID_DIGITS = 10;
 
 export function formatCount(count: number | bigint): string {
@@ -27,8 +36,10 @@ export function formatNodes(nodeNames: readonly string[], ids: readonly number[]
   return ids.map((id) => nodeNames[id] ?? `node ${id}`).join(", ") || "none";
 }
 
+/** On paper and in a saved report, the style sheet shows the whole id. */
 export function renderShortId(id: Hex): HTMLElement {
-  return createElement("code", { title: id }, `${id.slice(0, SHORT_ID_DIGITS)}…`);
+  const remainder = createElement("span", {}, id.slice(SHORT_ID_DIGITS));
+  return createElement("code", { class: "id", title: id }, id.slice(0, SHORT_ID_DIGITS), remainder);
 }
 
 export function getProcessUrl(process: Hex, slot?: bigint): string {
@@ -68,32 +79,61 @@ export function escapeText(text: string): string {
   );
 }
 
+/** Renders `text` after `label`, or else in quotes. On a screen, a long one starts collapsed. */
+function renderText(text: string, label: string | undefined, previewLength: number): HTMLElement {
+  const renderPart = (text: string) =>
+    label
+      ? createElement(
+          "span",
+          {},
+          createElement("span", { class: "tag" }, label),
+          " ",
+          renderCode(text),
+        )
+      : createElement("span", {}, "“", renderCode(text), "”");
+  if (text.length <= previewLength) return renderPart(text);
+  const whole = renderPart(text);
+  whole.className = "long-text";
+  return renderCollapsed(renderPart(`${text.slice(0, previewLength)}…`), whole);
+}
+
 /** Renders text in quotes, with its invisible characters escaped, and other data as labelled bytes. */
 export function renderBytes(bytes: Uint8Array, previewLength = PREVIEW_CHARACTERS): Content {
   if (bytes.length === 0) return createElement("span", { class: "note" }, "empty");
   const decoded = decodeText(bytes);
-  const isText = decoded !== undefined && !/[^\P{Cc}\t\n\r]/u.test(decoded);
-  const text = isText ? escapeText(decoded) : encodeHex(bytes).replace(/..(?!$)/g, "$& ");
-  const renderValue = (text: string) =>
-    isText
-      ? createElement("span", {}, "“", renderCode(text), "”")
-      : createElement(
-          "span",
-          {},
-          createElement("span", { class: "tag" }, "hex"),
-          " ",
-          renderCode(text),
-        );
-  if (text.length <= previewLength) return renderValue(text);
-  const summary = createElement("summary", {}, renderValue(`${text.slice(0, previewLength)}…`));
-  return createElement("details", {}, summary, createElement("pre", {}, text));
+  return decoded !== undefined && !/[^\P{Cc}\t\n\r]/u.test(decoded)
+    ? renderText(escapeText(decoded), undefined, previewLength)
+    : renderText(encodeHex(bytes).replace(/..(?!$)/g, "$& "), "hex", previewLength);
 }
 
-export function renderStatus({ status }: Outcome): HTMLElement {
+/** Renders the value that the module's description gives `bytes`, or else the bytes. */
+export function renderValue(
+  code: Code,
+  role: PayloadRole,
+  bytes: Uint8Array,
+  previewLength?: number,
+): Content {
+  const value = decodeValue(code, role, bytes);
+  if (value === undefined) return renderBytes(bytes, previewLength);
+  const text = escapeText(JSON.stringify(value));
+  return renderText(text, "decoded", previewLength ?? VALUE_PREVIEW_CHARACTERS);
+}
+
+/** The output of a failure is its text, and is never decoded. */
+export function renderOutput(
+  { status, output }: Outcome,
+  code: Code,
+  previewLength?: number,
+): Content {
+  const hasValue = status === "success" && output.length > 0;
+  return renderValue(hasValue ? code : UNKNOWN_CODE, "output", output, previewLength);
+}
+
+export function renderStatus({ status }: Pick<Outcome, "status">): HTMLElement {
   return renderBadge(status === "success" ? "success" : "failure", status.replaceAll("_", " "));
 }
 
-export function describeOutcome(outcome: Outcome): Fields {
+export function describeOutcome(outcome: Outcome, code = UNKNOWN_CODE): Fields {
   return {
     Outcome: createElement(
       "span",
@@ -101,6 +141,6 @@ export function describeOutcome(outcome: Outcome): Fields {
       renderStatus(outcome),
       ` ${formatCount(outcome.fuelUsed)} fuel`,
     ),
-    Output: renderBytes(outcome.output, 25 * PREVIEW_CHARACTERS),
+    Output: renderOutput(outcome, code, 25 * PREVIEW_CHARACTERS),
   };
 }

@@ -9,7 +9,12 @@ const TONES: Record<Problem["severity"], Tone> = {
   notice: "neutral",
 };
 
-export function renderHealthBadge({ isHealthy, canSettle }: Health): HTMLElement {
+/** An assessment takes seconds to notice a failure, so a lane without a leader overrides it. */
+export function renderHealthBadge(
+  { isHealthy, canSettle }: Health,
+  hasAllLeaders: boolean,
+): HTMLElement {
+  if (isHealthy && !hasAllLeaders) return renderBadge("warning", "a lane has no leader");
   if (isHealthy) return renderBadge("success", "healthy");
   return canSettle ? renderBadge("warning", "degraded") : renderBadge("failure", "outage");
 }

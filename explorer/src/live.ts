@@ -27,7 +27,7 @@ export interface LiveOptions {
 export class LiveContent {
   readonly element: HTMLElement;
   readonly #content: HTMLElement;
-  readonly #failure = createElement("div", {});
+  readonly #failure = createElement("div", { class: "request-failure" });
   #loadedKey: string | undefined;
   #loadTime: number | undefined;
   /** Identifies the latest load. An earlier one that ends later is discarded. */
@@ -39,6 +39,7 @@ export class LiveContent {
     private readonly options: LiveOptions = {},
   ) {
     this.#content = createElement("div", {}, ...(options.placeholder ?? [renderNote("Loading…")]));
+    if (options.isVolatile) markVolatile(this.#content, () => (this.#loadedKey = undefined));
     this.element = createElement("div", {}, this.#failure, this.#content);
     // The caller finishes its construction first, so that `load` can refer to this object.
     queueMicrotask(() => this.reload());
@@ -86,6 +87,21 @@ export class LiveContent {
       if (!loadTime && !keepsPlaceholder) this.#content.replaceChildren();
     }
   }
+}
+
+/** Makes {@link expireVolatileContent} empty `element`, and then call `onExpiry`. */
+export function markVolatile(element: HTMLElement, onExpiry?: () => void): void {
+  element.classList.add("volatile");
+  element.addEventListener("expiry", () => {
+    element.replaceChildren();
+    onExpiry?.();
+  });
+}
+
+/** Removes all content that is true only for the present. */
+export function expireVolatileContent(): void {
+  for (const element of document.querySelectorAll(".volatile"))
+    element.dispatchEvent(new Event("expiry"));
 }
 
 /** Replaces the children of `parent`, and keeps focus, selections and open details where it can. */

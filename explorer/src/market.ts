@@ -2,7 +2,6 @@
 
 import { encodeHex, type Message } from "@veract/sdk";
 import { getMessageName } from "@veract/sdk/market";
-import type { Tone } from "./dom.js";
 import { formatCount } from "./format.js";
 
 /** The leading integer fields of each message. Those with an empty name are not shown. */
@@ -20,42 +19,43 @@ const FIELD_NAMES: Partial<Record<string, string[]>> = {
   IndexUpdate: ["moving price"],
 };
 
-/** What an auction's output means for the bid that caused it. */
-export const BID_OUTCOMES = new Map<string, { tone: Tone; title: string; meaning: string }>([
-  [
-    "leading",
-    {
-      tone: "success",
-      title: "Took the lead",
-      meaning: "Its funds were reserved, and no funded bid was better at that moment.",
-    },
-  ],
-  [
-    "outbid",
-    {
-      tone: "warning",
-      title: "Outbid",
-      meaning:
-        "Another funded bid was higher, or equal and earlier, or the auction had ended. Its funds were released.",
-    },
-  ],
-  [
-    "unfunded",
-    {
-      tone: "failure",
-      title: "Unfunded",
-      meaning: "The bidder's escrow agent lacked the funds, so the bid did not count.",
-    },
-  ],
-  [
-    "closed",
-    {
-      tone: "failure",
-      title: "Too late",
-      meaning: "The auction had closed, so the bid did not count.",
-    },
-  ],
-]);
+const PROCESS_ID_BYTES = 24;
+const PHASES = ["open", "closing", "closed"] as const;
+export const STATUS_QUERY = Uint8Array.of(0);
+
+/** The example modules of release 0.1.0 have no description, so their fields are read directly. */
+class VarintReader {
+  constructor(
+    private readonly bytes: Uint8Array,
+    public offset: number,
+  ) {}
+
+  readInteger(): bigint | undefined {
+    const bytes = this.bytes.subarray(this.offset, this.offset + 10);
+    const length = bytes.findIndex((byte) => byte < 0x80) + 1;
+    const value = bytes
+      .subarray(0, length)
+      .reduceRight((sum, byte) => (sum << 7n) | BigInt(byte & 0x7f), 0n);
+    this.offset += length;
+    return length > 0 && value < 1n << 64n ? value : undefined;
+  }
+}
+
+export interface AuctionStatus {
+  /** A closing auction takes no more bids, and waits for those in flight. */
+  phase: (typeof PHASES)[number];
+  leader: { amount: bigint; slot: bigint } | undefined;
+}
+
+/** Decodes an auction's answer to {@link STATUS_QUERY}. */
+export function decodeAuctionStatus(answer: Uint8Array): AuctionStatus {
+  const reader = new VarintReader(answer, 0);
+  const phase = PHASES[Number(reader.readInteger())] ?? "open";
+  const hasLeader = reader.readInteger() === 1n;
+  reader.offset += PROCESS_ID_BYTES;
+  const [amount = 0n, slot = 0n] = [reader.readInteger(), reader.readInteger()];
+  return { phase, leader: hasLeader ? { amount, slot } : undefined };
+}
 
 export interface MarketMessage {
   name: string;
@@ -72,16 +72,11 @@ export function decodeMarketMessage(
   const name = getMessageName(moduleName, payload);
   if (!name) return undefined;
   const fields = new Map<string, bigint>();
-  let offset = 1;
+  const reader = new VarintReader(payload, 1);
   for (const fieldName of FIELD_NAMES[name] ?? []) {
-    const bytes = payload.subarray(offset, offset + 10);
-    const length = bytes.findIndex((byte) => byte < 0x80) + 1;
-    const value = bytes
-      .subarray(0, length)
-      .reduceRight((sum, byte) => (sum << 7n) | BigInt(byte & 0x7f), 0n);
-    if (length === 0 || value >= 1n << 64n) return undefined;
+    const value = reader.readInteger();
+    if (value === undefined) return undefined;
     if (fieldName) fields.set(fieldName, value);
-    offset += length;
   }
   return { name, fields };
 }

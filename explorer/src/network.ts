@@ -1,14 +1,25 @@
 /** The network that served this page. */
 
-import { Client, decodeBase64, decodeGenesis, type Genesis, getSpawn, type Hex } from "@veract/sdk";
+import {
+  Client,
+  computeNetworkId,
+  decodeBase64,
+  decodeGenesis,
+  type Genesis,
+  getSpawn,
+  type Hex,
+} from "@veract/sdk";
+import { type Code, parseDescription, UNKNOWN_CODE } from "./code.js";
 import { findEscrowHolder } from "./market.js";
 
 /** What a process's spawn says about it. */
 export interface ProcessInfo {
   owner: Hex;
-  /** The name of the example module that it was spawned with, or the empty string. */
-  moduleName: string;
-  /** `moduleName`, with what tells apart the processes of that module. */
+  /** The module of the spawn. */
+  module: Hex;
+  /** Whether it was spawned without a controller, so that `module` never changes. */
+  isImmutable: boolean;
+  /** The name of the example that `module` is, with what tells apart its processes. */
   label: string;
 }
 
@@ -19,6 +30,7 @@ const EXPORT_TIMEOUT_MS = 40_000;
 
 let client: Promise<Client> | undefined;
 const processInfos = new Map<Hex, Promise<ProcessInfo | undefined>>();
+const codes = new Map<Hex, Promise<Code>>();
 
 function readMetadata(name: string): string {
   return document.querySelector(`meta[name="veract-${name}"]`)?.getAttribute("content") ?? "";
@@ -31,6 +43,21 @@ export function isSavedCopy(): boolean {
 /** Returns the genesis that the node embedded in the page. */
 export function getEmbeddedGenesis(): Genesis {
   return decodeGenesis(decodeBase64(readMetadata("genesis")));
+}
+
+/** The page in the repository has no genesis. */
+export function findEmbeddedGenesis(): Genesis | undefined {
+  try {
+    return getEmbeddedGenesis();
+  } catch {
+    return undefined;
+  }
+}
+
+/** Whether a node of the network of `genesis` serves this page. */
+export function isServedNetwork(genesis: Genesis): boolean {
+  const embedded = isSavedCopy() ? undefined : findEmbeddedGenesis();
+  return embedded !== undefined && computeNetworkId(embedded) === computeNetworkId(genesis);
 }
 
 export function getGatewayUrl(): string {
@@ -69,8 +96,7 @@ async function fetchProcessInfo(client: Client, process: Hex): Promise<ProcessIn
   const moduleName = getModuleName(spawn.module);
   const holder = findEscrowHolder(moduleName, entry.message.body.payload);
   const label = holder ? `${moduleName} of key ${holder.slice(0, 6)}…` : moduleName;
-  // After an upgrade, the payloads may mean something else.
-  return { owner: spawn.owner, moduleName: spawn.controller ? "" : moduleName, label };
+  return { owner: spawn.owner, module: spawn.module, isImmutable: !spawn.controller, label };
 }
 
 /** Returns undefined if the first entry is unavailable or no spawn. A failure is not remembered. */
@@ -79,4 +105,27 @@ export function getProcessInfo(client: Client, process: Hex): Promise<ProcessInf
   const info = processInfos.get(process) ?? fetchProcessInfo(client, process).catch(forgetFailure);
   processInfos.set(process, info);
   return info;
+}
+
+/** Without the module's bytes, the code has only its name. A failure is not remembered. */
+export function getModuleCode(client: Client, module: Hex | null): Promise<Code> {
+  if (!module) return Promise.resolve(UNKNOWN_CODE);
+  const name = getModuleName(module);
+  const code =
+    codes.get(module) ??
+    client.downloadModule(module).then(
+      (bytes) => ({ name, description: parseDescription(bytes) }),
+      () => {
+        codes.delete(module);
+        return { name };
+      },
+    );
+  codes.set(module, code);
+  return code;
+}
+
+/** Returns the module that executes every slot of `process`. After an upgrade, payloads may mean something else. */
+export async function findFixedModule(client: Client, process: Hex): Promise<Hex | null> {
+  const info = await getProcessInfo(client, process);
+  return info?.isImmutable ? info.module : null;
 }

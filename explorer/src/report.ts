@@ -19,13 +19,14 @@ function serializeReport(report: HTMLElement): string {
   page.body.append(
     createElement(
       "main",
-      {},
+      { class: "saved-report" },
       createElement("h1", {}, page.title),
       createElement("p", {}, caveat),
       report.cloneNode(true),
     ),
   );
   for (const controls of page.querySelectorAll(".controls")) controls.remove();
+  for (const details of page.querySelectorAll("details")) details.remove();
   for (const link of page.querySelectorAll("a")) link.removeAttribute("href");
   return `<!doctype html>${page.documentElement.outerHTML}`;
 }

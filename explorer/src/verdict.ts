@@ -1,21 +1,38 @@
 /** Renders the result of a verification as a report, with its input and what it trusts. */
 
-import { computeNetworkId, type Level, type VerifiedFraud } from "@veract/sdk";
-import { describeEntry, describeEvidence, renderRivals, renderTrusts } from "./account.js";
-import { renderOutcome, renderTimeline } from "./cascade.js";
+import {
+  computeNetworkId,
+  type Hex,
+  type Level,
+  ModuleInterface,
+  type TrustedState,
+  type VerifiedFraud,
+} from "@veract/sdk";
+import {
+  describeEntry,
+  describeEvidence,
+  listOmissions,
+  renderRivals,
+  renderTrusts,
+} from "./account.js";
+import { findNeighborOutcome, LEADING, OVERTAKEN, renderStanding, type Standing } from "./bid.js";
+import { findBidOutcome, listAnswers, renderOutcome, renderTimeline } from "./cascade.js";
+import { type Code, selectOutputCode, UNKNOWN_CODE } from "./code.js";
 import {
   type Content,
   createElement,
   type Fields,
   renderCode,
   renderFields,
+  renderList,
   renderNote,
   renderNotice,
+  type Tone,
 } from "./dom.js";
 import { describeEffects } from "./effects.js";
 import { explainInvalidFile, renderDetails } from "./errors.js";
 import { describeOutcome, escapeText, formatCount, formatNodes, formatTime } from "./format.js";
-import { getModuleName } from "./network.js";
+import { getModuleName, isServedNetwork } from "./network.js";
 import { renderReportControls } from "./report.js";
 import type { Task, TaskResult } from "./worker.js";
 
@@ -51,65 +68,131 @@ function describeInput(task: Task, { fileHash }: TaskResult): Fields {
   };
 }
 
-function renderBundle(result: ResultOf<"bundle">): Content[] {
-  const { evidence, nodeNames, trustedState, controller, upgrades } = result;
-  const moduleName = getModuleName(result.module);
-  const sentCount = result.result.outbox.length;
+/** Returns the function that gives the code of each module that the verification loaded. */
+function createCodeLookup({ descriptions }: TaskResult): (module: Hex | null) => Code {
+  const codes = new Map<Hex | null, Code>();
+  for (const [module, description] of descriptions ?? []) {
+    codes.set(module, {
+      name: getModuleName(module),
+      description:
+        description === undefined ? undefined : ModuleInterface.fromDescription(description),
+    });
+  }
+  return (module) => codes.get(module) ?? UNKNOWN_CODE;
+}
+
+function renderLimits(
+  { nodeNames, level }: ResultOf<"bundle" | "cascade">,
+  task: Task,
+  trustedStates: TrustedState[],
+  omissions: Content[][],
+): Content[] {
+  const revocations =
+    task.kind === "file" && level === "segment"
+      ? [
+          [
+            "Fraud proofs against the trusted states that were published after the file was written.",
+          ],
+        ]
+      : [];
+  return [
+    renderPart("This verdict trusts", renderTrusts(trustedStates, nodeNames, task.kind !== "file")),
+    renderPart("This verdict does not cover", renderList([...omissions, ...revocations])),
+  ];
+}
+
+function renderBundle(result: ResultOf<"bundle">, task: Task): Content[] {
+  const { evidence, nodeNames, trustedState, controller, upgrades, isRetired, module } = result;
+  const getCode = createCodeLookup(result);
+  const [code, sentCount] = [getCode(module), result.result.outbox.length];
+  const omissions = listOmissions(evidence.entry, result.slot, code);
+  if (sentCount > 0) {
+    omissions.unshift([
+      `What became of the messages that this slot sent (${formatCount(sentCount)}), which may decide its outcome. The bundle of the message's cascade proves that.`,
+    ]);
+  }
   return [
     renderPart(
       `The message in slot ${formatCount(result.slot)}`,
       renderFields({
-        ...describeEvidence(evidence, moduleName, nodeNames),
-        ...describeOutcome(result.result.outcome),
-        ...describeEffects(result.result),
+        ...describeEvidence(evidence, code, nodeNames),
+        ...describeOutcome(result.result.outcome, selectOutputCode(evidence.entry.message, code)),
+        ...describeEffects(result.result, code),
       }),
-      sentCount > 0
-        ? renderNote(
-            `This slot sent ${formatCount(sentCount)} more. The bundle of the message's cascade proves what became of them.`,
-          )
-        : "",
     ),
-    // The messages before an upgrade were for another module.
-    renderPart("Its position", ...renderRivals(evidence, upgrades.length > 0 ? "" : moduleName)),
+    renderPart("Its position", ...renderRivals(evidence, code, getCode)),
     renderPart(
       "The replay",
       renderFields({
         Replayed: `slots ${formatCount(result.startSlot + 1n)} to ${formatCount(result.slot)}`,
         "State root": renderCode(result.stateRoot),
+        ...(module && { Module: renderCode(module) }),
         ...(controller && { "Code controlled by": renderCode(controller) }),
         ...(upgrades.length > 0 && { Upgrades: formatCount(upgrades.length) }),
+        ...(isRetired && { Retired: "yes, so every later message fails" }),
       }),
     ),
-    renderPart("This verdict trusts", renderTrusts(trustedState ? [trustedState] : [], nodeNames)),
+    ...renderLimits(result, task, trustedState ? [trustedState] : [], omissions),
   ];
 }
 
-function renderCascade({
-  messages,
-  evidence,
-  nodeNames,
-  trustedStates,
-}: ResultOf<"cascade">): Content[] {
-  const moduleNames = new Map(
-    [...new Set(messages.map(({ module }) => module))].map((module) => [
-      module,
-      getModuleName(module),
-    ]),
-  );
+function renderCascade(result: ResultOf<"cascade">, task: Task, standing?: Standing): Content[] {
+  const { messages, evidence, nodeNames, trustedStates } = result;
+  const getCode = createCodeLookup(result);
   const steps = messages.map((message) => ({
     ...message,
     ...message.entry,
-    moduleName: moduleNames.get(message.module) ?? "",
+    code: getCode(message.module),
   }));
-  const moduleName = steps[0]?.moduleName ?? "";
+  const [code, firstResult] = [steps[0]?.code ?? UNKNOWN_CODE, steps[0]?.result];
+  const [bid, answerSlot] = [findBidOutcome(steps), listAnswers(steps)[0]?.result.slot ?? 0n];
+  const successor = evidence.neighbors.find(
+    (other) =>
+      findNeighborOutcome(other, getCode(other.module)) === LEADING &&
+      (other.answer?.slot ?? 0n) > answerSlot,
+  );
+  const isOvertaken = bid === LEADING && (standing ? !standing.isLeading : successor !== undefined);
+  const lastSlot =
+    task.kind === "file"
+      ? evidence.lastSlot
+      : steps.reduce(
+          (last, { process, slot }) =>
+            process === evidence.entry.process && slot > last ? slot : last,
+          0n,
+        );
+  const omissions = [
+    ...listOmissions(evidence.entry, lastSlot, code),
+    ["The later effects of any timers that these messages set."],
+  ];
   const omittedCount = steps.length - MAX_REPORTED_MESSAGES;
   return [
-    renderPart("The outcome", renderOutcome(steps)),
+    evidence.entry.message.kind === "delivery"
+      ? renderNotice(
+          "warning",
+          "Only a part of a cascade",
+          "Another process sent the first message of this file. The file does not show who started the cascade, or with what outcome.",
+        )
+      : "",
+    renderPart(
+      "The outcome",
+      renderOutcome(steps, isOvertaken ? OVERTAKEN : bid),
+      ...(standing && bid === LEADING
+        ? [
+            renderStanding(standing),
+            renderNote(
+              "The auction's committee signed that state. The bid's bundle does not prove it.",
+            ),
+          ]
+        : []),
+    ),
     renderPart(
       "The first message",
-      renderFields(describeEvidence(evidence, moduleName, nodeNames)),
+      renderFields({
+        ...describeEvidence(evidence, code, nodeNames),
+        ...(firstResult && describeEffects(firstResult, code)),
+      }),
     ),
-    renderPart("Its position", ...renderRivals(evidence, moduleName)),
+    renderPart("Its position", ...renderRivals(evidence, code, getCode)),
     renderPart(
       "All that it caused",
       renderTimeline(steps, steps.slice(0, MAX_REPORTED_MESSAGES)),
@@ -117,7 +200,7 @@ function renderCascade({
         ? renderNote(`${formatCount(omittedCount)} more messages were verified.`)
         : "",
     ),
-    renderPart("This verdict trusts", renderTrusts(trustedStates, nodeNames)),
+    ...renderLimits(result, task, trustedStates, omissions),
   ];
 }
 
@@ -138,28 +221,35 @@ function describeFraud(fraud: VerifiedFraud, nodeNames: string[]): Fields {
 }
 
 function renderReport(
+  tone: Tone,
   title: string,
-  summary: string,
+  summary: Content[],
   input: Fields,
-  parts: Content[],
+  parts: Content[] = [],
 ): HTMLElement {
   const report = createElement("div", { class: "report" });
-  const verdict = renderNotice(
-    "success",
-    title,
-    summary,
-    renderFields(input),
-    renderReportControls(report),
-  );
-  report.append(verdict, ...parts);
+  const controls = renderReportControls(report);
+  report.append(renderNotice(tone, title, ...summary, renderFields(input), controls), ...parts);
   return report;
 }
 
-export function renderNoVerdict(explanation: Content[], input: Fields = {}): HTMLElement {
-  return renderNotice("warning", "No verdict", ...explanation, renderFields(input));
+export function renderNoVerdict(explanation: Content[]): HTMLElement {
+  return renderNotice("warning", "No verdict", ...explanation);
 }
 
-export function renderResult(result: TaskResult, task: Task): HTMLElement {
+/** `standing` is that of a bid whose cascade was verified online. */
+export function renderResult(result: TaskResult, task: Task, standing?: Standing): HTMLElement {
+  const report = renderConclusion(result, task, standing);
+  // Following a link must not end the verdict, and a page knows only the network that served it.
+  const hasPages = isServedNetwork(task.genesis);
+  for (const link of report.querySelectorAll("a")) {
+    if (hasPages) link.target = "_blank";
+    else link.removeAttribute("href");
+  }
+  return report;
+}
+
+function renderConclusion(result: TaskResult, task: Task, standing?: Standing): HTMLElement {
   const input = describeInput(task, result);
   switch (result.kind) {
     case "invalid": {
@@ -167,45 +257,62 @@ export function renderResult(result: TaskResult, task: Task): HTMLElement {
         task.kind === "file"
           ? explainInvalidFile(result.reason)
           : "The network's data fails a check, or contradicts the replay.";
-      return renderNotice(
+      return renderReport(
         "failure",
         "Verification failed",
-        ...renderDetails(explanation, result.reason),
-        renderFields(input),
+        renderDetails(explanation, result.reason),
+        input,
       );
     }
     case "unreadable":
-      return renderNoVerdict(["The file cannot be read, or has changed. Choose it again."], input);
-    case "inconclusive":
-      return renderNoVerdict(
-        renderDetails("Data or this browser's resources were unavailable.", result.reason),
+      return renderReport(
+        "warning",
+        "No verdict",
+        ["The file cannot be read, or has changed. Choose it again."],
         input,
       );
-    case "cascade":
-    case "bundle": {
-      const parts = result.kind === "bundle" ? renderBundle(result) : renderCascade(result);
+    case "inconclusive": {
+      const explanation = "Data or this browser's resources were unavailable.";
       return renderReport(
-        `Verified at trust level: ${result.level}`,
-        LEVEL_DESCRIPTIONS[result.level],
+        "warning",
+        "No verdict",
+        renderDetails(explanation, result.reason),
         input,
-        parts,
       );
     }
+    case "cascade":
+    case "bundle":
+      return renderReport(
+        "success",
+        `Verified at trust level: ${result.level}`,
+        [LEVEL_DESCRIPTIONS[result.level]],
+        input,
+        result.kind === "bundle"
+          ? renderBundle(result, task)
+          : renderCascade(result, task, standing),
+      );
     case "assignment": {
       const parts = result.entries.map((entry) =>
-        renderPart(`Slot ${formatCount(entry.slot)}`, renderFields(describeEntry(entry, ""))),
+        renderPart(
+          `Slot ${formatCount(entry.slot)}`,
+          renderFields(describeEntry(entry, UNKNOWN_CODE)),
+        ),
       );
       return renderReport(
+        "success",
         "Valid assignment",
-        "A majority of storage nodes certified these slots. Nothing was replayed, so the outcome is not proved.",
+        [
+          "A majority of storage nodes certified these slots. Nothing was replayed, so the outcome is not proved.",
+        ],
         input,
         parts,
       );
     }
     case "fraud_proof":
       return renderReport(
+        "success",
         `Valid fraud proof: ${result.fraud.replaceAll("_", " ")}`,
-        "The signatures in this file contradict each other or a replay.",
+        ["The signatures in this file contradict each other or a replay."],
         input,
         [renderFields(describeFraud(result, result.nodeNames))],
       );

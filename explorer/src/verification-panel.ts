@@ -1,6 +1,7 @@
 /** Starts verifications in a worker, and shows their progress and result. */
 
 import type { Client, Level } from "@veract/sdk";
+import { fetchStanding, isBid, type Standing } from "./bid.js";
 import {
   createElement,
   renderButton,
@@ -12,7 +13,13 @@ import {
 import { type Download, renderDownload } from "./download.js";
 import { renderError } from "./errors.js";
 import { formatCount } from "./format.js";
-import { connectExportClient, getEmbeddedGenesis, getGatewayUrl } from "./network.js";
+import {
+  connectExportClient,
+  getClient,
+  getEmbeddedGenesis,
+  getGatewayUrl,
+  getModuleName,
+} from "./network.js";
 import { renderNoVerdict, renderResult } from "./verdict.js";
 import type { OnlineTarget, Task, TaskResult, WorkerMessage } from "./worker.js";
 
@@ -35,6 +42,8 @@ export class VerificationPanel {
   readonly element = createElement("div", { role: "status" });
   #controller = new AbortController();
 
+  constructor(private readonly survivesNavigation = false) {}
+
   /** Stops any running verification, and shows `content`. */
   showContent(...content: Node[]): void {
     this.#controller.abort();
@@ -50,15 +59,17 @@ export class VerificationPanel {
     this.showContent(createElement("div", { class: "controls" }, bar, label, cancelButton));
     this.element.ariaBusy = "true";
     const { signal } = (this.#controller = new AbortController());
-    addEventListener("hashchange", () => this.showContent(), { signal });
+    if (!this.survivesNavigation)
+      addEventListener("hashchange", () => this.showContent(), { signal });
     try {
       const task = await loadTask();
       const result = await runWorker(task, signal, ({ phase, completed, total }) => {
         bar.value = completed / total;
         label.textContent = `${PHASE_LABELS[phase]}: ${formatCount(completed)} of ${formatCount(total)}`;
       });
+      const standing = task.kind === "file" ? undefined : await loadStanding(result);
       signal.throwIfAborted();
-      this.showContent(renderResult(result, task));
+      this.showContent(renderResult(result, task, standing));
       this.element.querySelector("strong")?.scrollIntoView({ block: "nearest" });
       return result;
     } catch (error) {
@@ -66,6 +77,14 @@ export class VerificationPanel {
       return undefined;
     }
   }
+}
+
+/** Returns undefined unless `result` is about a bid whose auction answers. */
+async function loadStanding(result: TaskResult): Promise<Standing | undefined> {
+  const first = result.kind === "cascade" ? result.messages[0] : undefined;
+  if (!first || !isBid(first.entry.message, { name: getModuleName(first.module) }))
+    return undefined;
+  return fetchStanding(await getClient(), first.entry).catch(() => undefined);
 }
 
 function runWorker(

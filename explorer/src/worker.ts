@@ -7,6 +7,7 @@ import {
   encodeHex,
   type Genesis,
   type Hex,
+  type JsonValue,
   type Level,
   type Progress,
   readEvidence,
@@ -17,6 +18,7 @@ import {
   verifyProcess,
   verifyProofFile,
 } from "@veract/sdk";
+import { parseDescription } from "./code.js";
 
 const PROGRESS_INTERVAL_MS = 50;
 
@@ -27,8 +29,12 @@ export type Task = { genesis: Genesis } & (
   { kind: "file"; file: File } | (OnlineTarget & { gatewayUrl: string; level: Level })
 );
 type Conclusion = Verdict | { kind: "invalid" | "inconclusive" | "unreadable"; reason: string };
-/** `fileHash` is the SHA-256 of the bytes that were checked. */
-export type TaskResult = Conclusion & { fileHash?: Hex };
+export type TaskResult = Conclusion & {
+  /** The SHA-256 of the bytes that were checked. */
+  fileHash?: Hex;
+  /** Each module that was loaded, with its interface description if it has one. */
+  descriptions?: Map<Hex, JsonValue | undefined>;
+};
 export type WorkerMessage = TaskResult | ({ kind: "progress" } & Progress);
 
 function convertError(error: unknown): Conclusion {
@@ -52,19 +58,26 @@ async function runTask(task: Task, options: ReplayOptions): Promise<TaskResult> 
   const { genesis } = task;
   if (task.kind === "file") return verifyFile(genesis, task.file, options);
   const client = await Client.connect({ genesis, gatewayUrls: [task.gatewayUrl] });
-  const describeSlot = async (slot: bigint) => ({
-    evidence: await readEvidence(client, task.process, slot),
+  const describeSlot = async (process: Hex, slot: bigint, module: Hex | null) => ({
+    evidence: await readEvidence(client, process, slot, module),
     nodeNames: client.registry.nodes.map(({ name }) => name),
   });
   if (task.kind === "process") {
     const state = await verifyProcess(client, task.process, { ...task, ...options });
-    return { kind: "bundle", ...state, ...(await describeSlot(state.slot)) };
+    return {
+      kind: "bundle",
+      ...state,
+      ...(await describeSlot(state.process, state.slot, state.module)),
+    };
   }
   const cascade = await verifyCascade(client, task.messageId, { ...task, ...options });
+  const [first] = cascade.messages;
+  if (!first) throw new Error("the cascade has no message");
+  const { entry, module } = first;
   return {
     kind: "cascade",
     ...cascade,
-    ...(await describeSlot(cascade.messages[0]?.entry.slot ?? 0n)),
+    ...(await describeSlot(entry.process, entry.slot, module)),
   };
 }
 
@@ -80,6 +93,11 @@ export function serveVerification(): void {
     sendToPage({ kind: "progress", ...progress });
   };
   self.addEventListener("message", ({ data }: MessageEvent<Task>) => {
-    void runTask(data, { onProgress }).catch(convertError).then(sendToPage);
+    const descriptions: TaskResult["descriptions"] = new Map();
+    const onModule = (hash: Hex, bytes: Uint8Array) =>
+      descriptions.set(hash, parseDescription(bytes)?.description);
+    void runTask(data, { onProgress, onModule })
+      .catch(convertError)
+      .then((result) => sendToPage({ ...result, descriptions }));
   });
 }

@@ -107,7 +107,7 @@ test("a message appears when it is sent, and settles when the compute units retu
   try {
     await client.submitSigned(message);
     await page.getByText(/slot 2; scheduler-\d signed the slot/).waitFor();
-    await page.getByText("in progress").waitFor();
+    await page.getByText("outcome unknown").waitFor();
     await page.getByText(/Messages cannot settle: .* compute units/).waitFor();
     await saveScreenshot(page, "pending");
   } finally {

@@ -2,14 +2,22 @@
 
 import assert from "node:assert/strict";
 import { createHash } from "node:crypto";
-import { writeFile } from "node:fs/promises";
+import { readFile, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { after, test, type TestContext } from "node:test";
+import { pathToFileURL } from "node:url";
 import { SecretKey } from "@veract/sdk";
 import type { Page } from "playwright-core";
 import { TestCluster } from "../../sdk/typescript/test/support/cluster.js";
 import { readModule } from "../../sdk/typescript/test/support/fixtures.js";
-import { chooseFile, dropFiles, launchBrowser, openPage, saveScreenshot } from "./browser.js";
+import {
+  chooseFile,
+  dropFiles,
+  launchBrowser,
+  openPage,
+  saveDownload,
+  saveScreenshot,
+} from "./browser.js";
 
 const browser = await launchBrowser();
 after(() => browser.close());
@@ -87,4 +95,48 @@ test("a change of the level or the query ends its answer", async (context) => {
   await output.waitFor();
   await page.getByRole("textbox", { name: "Query" }).fill("another query");
   await output.waitFor({ state: "detached" });
+});
+
+test("a link and the navigation keep a verdict, its file and the network id", async (context) => {
+  const page = await openFilePage(context);
+  await dropFiles(page, { "good.bundle": bundle });
+  const [popup] = await Promise.all([
+    page.waitForEvent("popup"),
+    page.getByRole("status").getByRole("link").first().click(),
+  ]);
+  await popup.getByRole("heading", { name: "Process: counter" }).waitFor();
+  await popup.close();
+  await page.getByRole("link", { name: "Fraud proofs" }).click();
+  await page.getByRole("heading", { name: "Fraud proofs" }).waitFor();
+  await page.goBack();
+  await page.getByText(VERIFIED).waitFor();
+  await page.getByText("good.bundle").waitFor();
+  assert.equal(await page.getByLabel("Network id").inputValue(), client.registry.networkId);
+});
+
+test("a dropped genesis file goes to its own step, but replaces no other", async (context) => {
+  const page = await openPage(context, browser, `${url}#/file`);
+  const genesis = await readFile(cluster.networkFile);
+  await dropFiles(page, { "good.bundle": bundle });
+  await dropFiles(page, { "network.toml": genesis });
+  await page.getByText("It is now the network that you trust").waitFor();
+  await page.getByText(VERIFIED).waitFor();
+  await saveScreenshot(page, "dropped-genesis");
+  await dropFiles(page, { "other.toml": genesis, "bad.bundle": truncatedBundle });
+  await page.getByText("It was ignored").waitFor();
+  await page.getByText("Verification failed").waitFor();
+  assert.equal(await page.getByRole("status").count(), 1);
+  await page.getByText("network.toml", { exact: true }).waitFor();
+});
+
+test("a failed verdict can be saved, with its cause and the file's hash", async (context) => {
+  const page = await openFilePage(context);
+  await dropFiles(page, { "bad.bundle": truncatedBundle });
+  const path = join(cluster.directory, "failure.html");
+  await saveDownload(page, "Save report", path);
+  const text = await (await openPage(context, browser, pathToFileURL(path).href)).innerText("body");
+  assert.match(text, /Verification failed[^]*proves nothing\.\s+\w[^]*bad\.bundle/);
+  assert(text.includes(createHash("sha256").update(truncatedBundle).digest("hex")), text);
+  await page.getByText("Technical details").click();
+  assert(text.includes(await page.locator(".collapsed > p").innerText()), text);
 });

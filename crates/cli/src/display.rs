@@ -3,7 +3,7 @@
 use veract_client::{Cascade, CascadeMessage};
 use veract_gateway::view::decode_text;
 use veract_protocol::{FiredTimer, Outcome, ProcessEvent, Status};
-use veract_verifier::{CodeHistory, SlotEffects};
+use veract_verifier::{CodeHistory, Excerpt, SlotEffects};
 
 use crate::output::escape_text;
 
@@ -18,9 +18,17 @@ pub fn format_bytes(bytes: &[u8]) -> String {
 
 /// Returns the start of `bytes` on one line.
 pub fn format_excerpt(bytes: &[u8]) -> String {
-    let text = format_bytes(bytes);
+    shorten_text(format_bytes(bytes), bytes.len())
+}
+
+/// Like [`format_excerpt`], for bytes of which only the start is known.
+pub fn format_partial_bytes(excerpt: &Excerpt) -> String {
+    shorten_text(format_bytes(&excerpt.bytes), excerpt.size)
+}
+
+fn shorten_text(text: String, byte_count: usize) -> String {
     match text.char_indices().nth(MAX_EXCERPT_CHARACTERS) {
-        Some((end, _)) => format!("{}... ({} bytes)", escape_text(&text[..end]), bytes.len()),
+        Some((end, _)) => format!("{}... ({byte_count} bytes)", escape_text(&text[..end])),
         None => escape_text(&text),
     }
 }
@@ -51,8 +59,9 @@ pub fn format_replayed_effects(effects: &SlotEffects) -> String {
     let timers = effects.timers.iter().map(|timer| {
         format!("\ntimer       {}: {}", format_status(timer.status), escape_text(&timer.output))
     });
-    let events = (effects.events.iter())
-        .map(|event| format!("\nevent       {}: {}", event.tag, escape_text(&event.data)));
+    let events = (effects.events.iter()).map(|event| {
+        format!("\nevent       {}: {}", escape_text(&event.tag), escape_text(&event.data))
+    });
     timers.chain(events).collect()
 }
 

@@ -7,12 +7,14 @@ use std::{
 
 use serde::Serialize;
 use veract_protocol::{
-    self as protocol, HashedEntry, Message, MessageId, ProcessId, SentMessages, Slot, Status,
-    Timestamp, ensure, limits::check_limit,
+    self as protocol, ExecutionResult, HashedEntry, Message, MessageId, ProcessId, SentMessages,
+    Slot, Status, Timestamp, ensure, limits::check_limit,
 };
 use veract_vm::Process;
 
-use crate::{Error, Level, LogDetail, Result, SlotEffects, Verifier, parallel::map_parallel};
+use crate::{
+    Error, Excerpt, Level, LogDetail, Result, SlotEffects, Verifier, parallel::map_parallel,
+};
 
 /// The largest cascade that is verified. A process may send messages without end.
 pub const MAX_CASCADE_MESSAGES: usize = 100_000;
@@ -32,8 +34,11 @@ pub struct VerifiedMessage {
     pub slot: Slot,
     pub timestamp: Timestamp,
     pub status: Status,
-    /// The guest's output, with invalid UTF-8 replaced, cut to [`VerifiedMessage::MAX_OUTPUT_BYTES`].
+    /// The text of `raw_output`.
     pub output: String,
+    /// The guest's output, cut to [`VerifiedMessage::MAX_OUTPUT_BYTES`].
+    #[serde(skip)]
+    pub raw_output: Excerpt,
     #[serde(flatten)]
     pub effects: SlotEffects,
     pub state_root: protocol::Hash,
@@ -41,6 +46,24 @@ pub struct VerifiedMessage {
 
 impl VerifiedMessage {
     pub const MAX_OUTPUT_BYTES: usize = 1_024;
+
+    /// Describes the replay of `entry`, which led to `state`. The parent and depth are not set.
+    pub(crate) fn new(entry: &HashedEntry, result: &ExecutionResult, state: &Process) -> Self {
+        let raw_output = Excerpt::new(&result.outcome.output, Self::MAX_OUTPUT_BYTES);
+        Self {
+            message_id: result.message_id,
+            parent: None,
+            depth: 0,
+            process: result.process,
+            slot: result.slot,
+            timestamp: entry.timestamp,
+            status: result.outcome.status,
+            output: raw_output.to_string(),
+            raw_output,
+            effects: SlotEffects::new(result, Self::MAX_OUTPUT_BYTES),
+            state_root: state.get_state_root(),
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -205,20 +228,8 @@ impl Verifier<'_> {
                     );
                     let sent_count = result.outbox.len();
                     check_cascade_size(message_count.fetch_add(sent_count, Relaxed) + sent_count)?;
-                    let output = &result.outcome.output;
-                    let output = &output[..output.len().min(VerifiedMessage::MAX_OUTPUT_BYTES)];
-                    let message = VerifiedMessage {
-                        message_id,
-                        parent,
-                        depth,
-                        process,
-                        slot,
-                        timestamp: entry.timestamp,
-                        status: result.outcome.status,
-                        output: String::from_utf8_lossy(output).into_owned(),
-                        effects: SlotEffects::new(&result, VerifiedMessage::MAX_OUTPUT_BYTES),
-                        state_root: state.get_state_root(),
-                    };
+                    let message = VerifiedMessage::new(entry, &result, state);
+                    let message = VerifiedMessage { parent, depth, ..message };
                     messages.push((message, result.outbox.clone()));
                 }
                 Ok(())

@@ -10,14 +10,14 @@ use crate::{
     execution::{create_empty_state, get_checkpoint_state},
 };
 
-const MAX_PAYLOAD_EXCERPT_BYTES: usize = 256;
-
 #[derive(Clone, Debug, Serialize)]
 pub struct Investigation {
     #[serde(flatten)]
     pub report: ProcessReport,
     /// The units whose signed answer for the disputed slot equals replay.
     pub agreeing_units: Vec<NodeId>,
+    /// The units that gave no valid answer, so that nothing is known about their states.
+    pub unchecked_units: Vec<NodeId>,
     /// The first false checkpoint, then each unit whose answer for the disputed slot is wrong.
     pub divergences: Vec<Divergence>,
 }
@@ -41,7 +41,7 @@ pub struct MessageSummary {
     pub message_id: MessageId,
     pub timestamp: Timestamp,
     pub sender: String,
-    /// The first 256 bytes, with all but printable ASCII escaped.
+    /// With all but printable ASCII escaped.
     pub payload: String,
 }
 
@@ -52,9 +52,7 @@ impl From<&HashedEntry> for MessageSummary {
             Message::Delivery(delivery) => format!("process {}", delivery.source),
             Message::Timer(_) => "timer".to_owned(),
         };
-        let payload = entry.message.payload();
-        let payload =
-            payload[..payload.len().min(MAX_PAYLOAD_EXCERPT_BYTES)].escape_ascii().to_string();
+        let payload = entry.message.payload().escape_ascii().to_string();
         Self { message_id: entry.message_id(), timestamp: entry.timestamp, sender, payload }
     }
 }
@@ -68,7 +66,7 @@ struct Bisection {
 
 impl Verifier<'_> {
     /// Replays `process`, and compares the result with its checkpoints and with the answers of
-    /// `units`, or of its committee if `units` is empty. A unit that does not answer is skipped.
+    /// `units`, or of its committee if `units` is empty.
     pub fn investigate_state(
         &self,
         process: ProcessId,
@@ -76,7 +74,8 @@ impl Verifier<'_> {
         units: &[NodeId],
     ) -> Result<Investigation> {
         let (mut report, state) = self.replay_process(process, options)?;
-        let (mut agreeing_units, mut divergences) = (Vec::new(), Vec::new());
+        let (mut agreeing_units, mut unchecked_units, mut divergences) =
+            (Vec::new(), Vec::new(), Vec::new());
         if let Some(false_checkpoint) = report.false_checkpoints.first() {
             divergences.push(self.investigate_checkpoint(&report, false_checkpoint)?);
         }
@@ -89,11 +88,11 @@ impl Verifier<'_> {
                         self.bisect_answers(&report, *unit, state.slot(), answer.into())?;
                     divergences.push(self.describe_divergence(bisection)?);
                 }
-                Err(_) => {}
+                Err(_) => unchecked_units.push(*unit),
             }
         }
         report.valid = divergences.is_empty();
-        Ok(Investigation { report, agreeing_units, divergences })
+        Ok(Investigation { report, agreeing_units, unchecked_units, divergences })
     }
 
     fn investigate_checkpoint(

@@ -1,7 +1,42 @@
 //! What a report says about the timers and events of a replayed slot.
 
+use std::fmt;
+
 use serde::Serialize;
-use veract_protocol::{ExecutionResult, FiredTimer, Status, Timestamp};
+use veract_protocol::{Bytes, ExecutionResult, FiredTimer, Status, Timestamp};
+
+/// The start of some bytes. Its text replaces invalid UTF-8, and says if it is only the start.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Excerpt {
+    pub bytes: Bytes,
+    /// The length of the whole.
+    pub size: usize,
+}
+
+impl Excerpt {
+    pub(crate) fn new(bytes: &[u8], max_bytes: usize) -> Self {
+        Self {
+            bytes: Bytes::copy_from_slice(&bytes[..bytes.len().min(max_bytes)]),
+            size: bytes.len(),
+        }
+    }
+
+    /// Returns the bytes if none were left out.
+    pub fn get_whole(&self) -> Option<&[u8]> {
+        (self.bytes.len() == self.size).then_some(&self.bytes)
+    }
+
+    /// Returns the suffix for a text of the bytes, which is empty if none were left out.
+    pub fn format_omission(&self) -> String {
+        self.get_whole().map_or_else(|| format!("... ({} bytes)", self.size), |_| String::new())
+    }
+}
+
+impl fmt::Display for Excerpt {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}{}", String::from_utf8_lossy(&self.bytes), self.format_omission())
+    }
+}
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct TimerReport {
@@ -31,9 +66,7 @@ pub struct SlotEffects {
 impl SlotEffects {
     /// Describes `result`, with each output and event cut to `max_bytes`.
     pub(crate) fn new(result: &ExecutionResult, max_bytes: usize) -> Self {
-        let format_bytes = |bytes: &[u8]| {
-            String::from_utf8_lossy(&bytes[..bytes.len().min(max_bytes)]).into_owned()
-        };
+        let format_bytes = |bytes: &[u8]| Excerpt::new(bytes, max_bytes).to_string();
         let report_timer = |FiredTimer { wake_time, outcome, .. }: &FiredTimer| TimerReport {
             wake_time: *wake_time,
             status: outcome.status,

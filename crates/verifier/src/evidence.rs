@@ -1,15 +1,24 @@
 //! Who sent a message, when, and between which other messages.
 
-use std::ops::RangeInclusive;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::{Deref, RangeInclusive};
 
-use veract_protocol::{Hash, HashedEntry, LogPage, Message, NodeId, ProcessId, Slot};
+use foldhash::HashMap;
+use veract_protocol::{
+    Bytes, ExecutionResult, Hash, HashedEntry, LogPage, Message, NodeId, ProcessId, Slot, Status,
+    ensure,
+};
+use veract_vm::Process;
 
-use crate::{LogDetail, Result, Verifier, error::build_invalid_proof};
+use crate::{Excerpt, LogDetail, Result, Verifier, error::build_invalid_proof};
 
 /// Rivals on each side of a message.
 const MAX_RIVAL_COUNT: usize = 3;
-/// Slots on each side of a message that are read from the network in search of its rivals.
+/// Slots on each side of a message that are read from the network in search of its rivals, and the
+/// signed messages on each side that are examined in a file.
 const SEARCHED_SLOT_COUNT: Slot = 32;
+/// Every slot of a replay keeps this much of its output.
+const MAX_ANSWER_BYTES: usize = 100;
 
 /// What a verified log says about one of its entries.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -17,12 +26,50 @@ pub struct Evidence {
     pub entry: HashedEntry,
     /// The scheduler that signed the entry's slot and timestamp.
     pub scheduler: NodeId,
-    /// The process's module at that slot, if it is known.
+    /// The process's module at that slot, unless it was not spawned.
     pub module: Option<Hash>,
-    /// The nearest client messages before and after the entry, in slot order.
-    pub rivals: Vec<HashedEntry>,
+    /// The other client messages in `searched_slots`, in slot order.
+    pub neighbors: Vec<Neighbor>,
+    /// The nearest of `neighbors` before and after the entry that did not fail.
+    pub rivals: Vec<Neighbor>,
     /// The slots in which rivals were sought.
     pub searched_slots: RangeInclusive<Slot>,
+    /// The slots whose outcomes were replayed. Earlier ones are trusted, and later ones unknown.
+    pub replayed_slots: RangeInclusive<Slot>,
+    /// The bytes of the modules of the entry and its neighbors, which may describe their payloads.
+    pub modules: BTreeMap<Hash, Bytes>,
+}
+
+/// A client message near the one that the evidence is about.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Neighbor {
+    pub entry: HashedEntry,
+    pub module: Option<Hash>,
+    pub status: Status,
+    /// The first replayed slot of this process in the message's cascade that has an output.
+    pub answer: Option<(Slot, Excerpt)>,
+}
+
+impl Deref for Neighbor {
+    type Target = HashedEntry;
+
+    fn deref(&self) -> &HashedEntry {
+        &self.entry
+    }
+}
+
+/// What evidence needs of one replayed slot.
+pub(crate) struct SlotSummary {
+    status: Status,
+    output: Excerpt,
+    module: Option<Hash>,
+}
+
+impl SlotSummary {
+    pub fn new(result: &ExecutionResult, state: &Process) -> Self {
+        let output = Excerpt::new(&result.outcome.output, MAX_ANSWER_BYTES);
+        Self { status: result.outcome.status, output, module: state.module() }
+    }
 }
 
 /// Returns the scheduler of each entry of `page`. It is proved once the page's provenance is.
@@ -32,27 +79,73 @@ pub(crate) fn list_schedulers(page: &LogPage) -> Vec<NodeId> {
 }
 
 impl Evidence {
-    /// `entries` are consecutive, and `scheduler` is that of the one at `index`.
+    /// `entries` are consecutive, with one summary each. `scheduler` is that of the one at `index`.
     pub(crate) fn new(
         entries: &[HashedEntry],
+        summaries: &[SlotSummary],
         index: usize,
         scheduler: NodeId,
-        module: Option<Hash>,
+        get_module: impl Fn(Hash) -> Option<Bytes>,
     ) -> Self {
-        let is_rival = |entry: &&HashedEntry| {
-            matches!(entry.message, Message::Client(_)) && entry.message.spawn().is_none()
+        let is_signed = |index: &usize| {
+            let message = &entries[*index].message;
+            matches!(message, Message::Client(_)) && message.spawn().is_none()
         };
-        let earlier = entries[..index].iter().rev().filter(is_rival).take(MAX_RIVAL_COUNT);
-        let later = entries[index + 1..].iter().filter(is_rival).take(MAX_RIVAL_COUNT);
-        let mut rivals = Vec::from_iter(earlier.chain(later).cloned());
-        rivals.sort_by_key(|rival| rival.slot);
-        let searched_slots = entries[0].slot..=entries[entries.len() - 1].slot;
-        Self { entry: entries[index].clone(), scheduler, module, rivals, searched_slots }
+        let limit = SEARCHED_SLOT_COUNT as usize;
+        let first_index =
+            (0..index).rev().filter(is_signed).nth(limit).map_or(0, |index| index + 1);
+        let end_index =
+            (index + 1..entries.len()).filter(is_signed).nth(limit).unwrap_or(entries.len());
+        let get_cascade = |entry: &HashedEntry| entry.message.get_cascade(entry.message_id());
+        let mut answers = HashMap::default();
+        for (entry, summary) in entries.iter().zip(summaries).skip(first_index) {
+            let is_answer =
+                summary.status == Status::Success || matches!(entry.message, Message::Client(_));
+            if is_answer && summary.output.size > 0 {
+                answers.entry(get_cascade(entry)).or_insert((entry.slot, &summary.output));
+            }
+        }
+        let build_neighbor = |index: usize| Neighbor {
+            entry: entries[index].clone(),
+            module: summaries[index].module,
+            status: summaries[index].status,
+            answer: (answers.get(&get_cascade(&entries[index])))
+                .map(|(slot, output)| (*slot, Excerpt::clone(output))),
+        };
+        let indexes = (first_index..end_index).filter(is_signed).filter(|other| *other != index);
+        let (neighbors, module) =
+            (Vec::from_iter(indexes.map(build_neighbor)), summaries[index].module);
+        let hashes =
+            BTreeSet::from_iter(neighbors.iter().flat_map(|other| other.module).chain(module));
+        let mut evidence = Self {
+            entry: entries[index].clone(),
+            scheduler,
+            module,
+            neighbors,
+            rivals: Vec::new(),
+            searched_slots: entries[first_index].slot..=entries[end_index - 1].slot,
+            replayed_slots: entries[0].slot..=entries[entries.len() - 1].slot,
+            modules: hashes
+                .into_iter()
+                .filter_map(|hash| Some((hash, get_module(hash)?)))
+                .collect(),
+        };
+        evidence.rivals = evidence.select_rivals(|neighbor| neighbor.status == Status::Success);
+        evidence
+    }
+
+    /// Returns the nearest neighbors on each side that `is_counted` accepts, in slot order. A
+    /// module may also reject a message through its output, which only its callers know.
+    pub fn select_rivals(&self, is_counted: impl Fn(&Neighbor) -> bool) -> Vec<Neighbor> {
+        let counted = Vec::from_iter(self.neighbors.iter().filter(|other| is_counted(other)));
+        let index = counted.partition_point(|other| other.slot < self.entry.slot);
+        let nearest = counted.into_iter().take(index + MAX_RIVAL_COUNT);
+        nearest.skip(index.saturating_sub(MAX_RIVAL_COUNT)).cloned().collect()
     }
 }
 
 impl Verifier<'_> {
-    /// Reads and checks the log around `slot`. The module is known if the process cannot be upgraded.
+    /// Checks the log around `slot`, and replays it from the previous checkpoint.
     pub fn collect_evidence(&self, process: ProcessId, slot: Slot) -> Result<Evidence> {
         let slot = self.resolve_slot(process, Some(slot))?;
         let scheduler = self.with_registry(|registry| {
@@ -65,19 +158,23 @@ impl Verifier<'_> {
         let first_slot = slot.saturating_sub(SEARCHED_SLOT_COUNT).max(1);
         let last_slot =
             self.get_last_slot(process)?.clamp(slot, slot.saturating_add(SEARCHED_SLOT_COUNT));
-        let mut entries = Vec::new();
-        while let next_slot = first_slot + entries.len() as Slot
-            && next_slot <= last_slot
-        {
-            let page = self.read_entries(process, next_slot..last_slot + 1, LogDetail::Entries)?;
-            if page.is_empty() {
-                return Err(build_invalid_proof(format!("the log has no slot {next_slot}")));
+        let checkpoints = self.list_checkpoints(process, 1..first_slot)?;
+        let (mut state, _) = self.restore_latest(process, &checkpoints)?;
+        let replayed_slots = state.slot() + 1..=last_slot;
+        self.advance_state(&mut state, first_slot - 1)?;
+        let (mut entries, mut summaries) = (Vec::new(), Vec::new());
+        self.read_until(&mut state, last_slot, LogDetail::Entries, 1, |state, page| {
+            for entry in page {
+                let result = self.apply_entry(state, entry)?.result;
+                summaries.push(SlotSummary::new(&result, state));
+                entries.push(entry.clone());
             }
-            entries.extend(page);
-        }
-        let first_entry = self.read_entries(process, 1..2, LogDetail::Entries)?.into_iter().next();
-        let spawn = first_entry.as_ref().and_then(|entry| entry.message.spawn());
-        let module = spawn.filter(|spawn| spawn.controller.is_none()).map(|spawn| spawn.module);
-        Ok(Evidence::new(&entries, (slot - first_slot) as usize, scheduler, module))
+            Ok(())
+        })?;
+        let index = (slot - first_slot) as usize;
+        ensure!(index < entries.len(), InvalidProof, "the log has no slot {slot}");
+        let get_module = |hash| self.fetch_blob(hash).ok();
+        let evidence = Evidence::new(&entries, &summaries, index, scheduler, get_module);
+        Ok(Evidence { replayed_slots, ..evidence })
     }
 }

@@ -14,7 +14,7 @@ import {
   renderSection,
 } from "../dom.js";
 import { escapeText } from "../format.js";
-import { getEmbeddedGenesis, getGatewayUrl, isSavedCopy } from "../network.js";
+import { findEmbeddedGenesis, getGatewayUrl, isSavedCopy } from "../network.js";
 import { renderNoVerdict } from "../verdict.js";
 import { VerificationPanel } from "../verification-panel.js";
 
@@ -48,13 +48,12 @@ async function selectGenesis(file: File | undefined, networkId: string): Promise
   return genesis;
 }
 
-/** The page in the repository has no genesis. */
-function findEmbeddedGenesis(): Genesis | undefined {
-  try {
-    return getEmbeddedGenesis();
-  } catch {
-    return undefined;
-  }
+/** Returns whether `file` parses as a genesis file. */
+function isGenesisFile(file: File): Promise<boolean> {
+  return readGenesis(file).then(
+    () => true,
+    () => false,
+  );
 }
 
 /** Renders an input that is empty after each choice, so that choosing a file again is a change. */
@@ -85,7 +84,7 @@ class VerdictList {
   /** Verifies `files` one at a time. Several files also get a summary, above their verdicts. */
   async verifyFiles(files: File[], loadGenesis: () => Promise<Genesis>): Promise<void> {
     this.clearVerdicts();
-    const tasks = files.map((file) => ({ file, panel: new VerificationPanel() }));
+    const tasks = files.map((file) => ({ file, panel: new VerificationPanel(true) }));
     const panels = (this.#panels = tasks.map(({ panel }) => panel));
     const genesis = await loadGenesis().catch(describeError);
     if (this.#panels !== panels) return;
@@ -112,6 +111,16 @@ function renderSummary(fileCount: number, unverifiedNames: string[]): HTMLElemen
   return renderNotice("failure", title, unverifiedNames.join(", "));
 }
 
+function renderGenesisNotice(file: File, isAdopted: boolean): HTMLElement {
+  return renderNotice(
+    "warning",
+    `${escapeText(file.name)} is a genesis file, and no proof`,
+    isAdopted
+      ? "It is now the network that you trust, in step 1. Remove it if it came from the sender of the proof, who could have invented that network."
+      : "It was ignored, because step 1 already has one. Remove that one to use this one instead.",
+  );
+}
+
 export function renderFilePage(): Content[] {
   const verdicts = new VerdictList();
   let genesisFile: File | undefined;
@@ -130,9 +139,11 @@ export function renderFilePage(): Content[] {
   };
   idInput.addEventListener("input", verifyFiles);
 
+  const genesisNotice = createElement("div", {});
   const genesisChoice = createElement("span", { class: "controls" });
   const chooseGenesis = ([file]: File[]) => {
     genesisFile = file;
+    genesisNotice.replaceChildren();
     const removeGenesis = () => {
       chooseGenesis([]);
       genesisInput.focus();
@@ -143,13 +154,24 @@ export function renderFilePage(): Content[] {
     verifyFiles();
   };
   const genesisInput = renderFileInput({}, chooseGenesis);
-  const chooseProofs = (files: File[]) => {
-    proofFiles = files;
-    verifyFiles();
+  let latestChoice: File[] | undefined;
+  /** A genesis file goes to step 1, but never replaces the one that the user has chosen there. */
+  const chooseFiles = async (files: File[]) => {
+    latestChoice = files;
+    verdicts.clearVerdicts();
+    const flags = await Promise.all(files.map(isGenesisFile));
+    if (latestChoice !== files) return;
+    const [genesis] = files.filter((_, index) => flags[index]);
+    const proofs = files.filter((_, index) => !flags[index]);
+    if (!genesis || proofs.length > 0) proofFiles = proofs;
+    const isAdopted = genesis && !genesisFile;
+    if (isAdopted) chooseGenesis([genesis]);
+    else verifyFiles();
+    genesisNotice.replaceChildren(genesis ? renderGenesisNotice(genesis, isAdopted ?? false) : "");
   };
   const dropTarget = renderLabel(
     "Drop a bundle, assignment or fraud proof here",
-    renderFileInput({ multiple: "" }, chooseProofs),
+    renderFileInput({ multiple: "" }, (files) => void chooseFiles(files)),
   );
   dropTarget.className = "drop-target";
 
@@ -176,19 +198,14 @@ export function renderFilePage(): Content[] {
         renderLabel("Network id", idInput),
       ),
     ),
-    renderSection("2. The proof file", dropTarget, verdicts.element),
+    renderSection("2. The proof file", dropTarget, genesisNotice, verdicts.element),
   );
   // A drop that misses the target must not leave the verdict on an earlier file in place.
-  const controller = new AbortController();
-  const { signal } = controller;
-  addEventListener("hashchange", () => controller.abort(), { signal });
-  signal.addEventListener("abort", () => verdicts.clearVerdicts());
-  addEventListener("dragover", (event) => event.preventDefault(), { signal });
-  const acceptDrop = (event: DragEvent) => {
-    if (event.target === genesisInput || event.target === idInput) return;
+  addEventListener("dragover", (event) => page.isConnected && event.preventDefault());
+  addEventListener("drop", (event) => {
+    if (!page.isConnected || event.target === genesisInput || event.target === idInput) return;
     event.preventDefault();
-    chooseProofs([...(event.dataTransfer?.files ?? [])]);
-  };
-  addEventListener("drop", acceptDrop, { signal });
+    void chooseFiles([...(event.dataTransfer?.files ?? [])]);
+  });
   return [page];
 }

@@ -3,20 +3,17 @@
 import {
   type CascadeMessage,
   type Client,
-  decodeText,
+  findFirstEntry,
   type HashedEntry,
   type Hex,
   readEvidence,
 } from "@veract/sdk";
 import { describeEntry, describeEvidence, renderRivals } from "../account.js";
-import {
-  findBidderEscrow,
-  findBidOutcome,
-  renderOutcome,
-  renderTimeline,
-  type Step,
-} from "../cascade.js";
+import { fetchStanding, LEADING, renderStanding } from "../bid.js";
+import { findBidOutcome, renderOutcome, renderTimeline, type Step } from "../cascade.js";
+import { type Code, selectOutputCode, UNKNOWN_CODE } from "../code.js";
 import { describeMessage } from "../content.js";
+import { describeDelay, type Delay, UNKNOWN_OUTCOME } from "../delay.js";
 import {
   type Content,
   createElement,
@@ -25,13 +22,13 @@ import {
   renderFields,
   renderHeading,
   renderNote,
+  renderNotice,
   renderSection,
 } from "../dom.js";
 import { describeEffects } from "../effects.js";
-import { formatCount, renderBytes } from "../format.js";
+import { formatCount, renderMessageLink, renderOutput } from "../format.js";
 import { LiveContent } from "../live.js";
-import { decodeMarketMessage } from "../market.js";
-import { getProcessInfo } from "../network.js";
+import { findFixedModule, getModuleCode } from "../network.js";
 import { listNodeNames } from "../registry.js";
 import { VerifySection } from "../verification-panel.js";
 
@@ -48,10 +45,10 @@ class CascadeView {
   constructor(
     private readonly client: Client,
     readonly entry: HashedEntry,
-    moduleName: string,
+    code: Code,
   ) {
     const { messageId, process } = entry;
-    this.steps = [{ messageId, process, parent: null, depth: 1, result: null, entry, moduleName }];
+    this.steps = [{ messageId, process, parent: null, depth: 1, result: null, entry, code }];
   }
 
   get isSettled(): boolean {
@@ -66,7 +63,7 @@ class CascadeView {
       const step = known.get(message.messageId);
       return {
         entry: undefined,
-        moduleName: "",
+        code: UNKNOWN_CODE,
         ...step,
         ...message,
         result: message.result ?? step?.result ?? null,
@@ -82,7 +79,7 @@ class CascadeView {
   async loadEntries(steps: Step[]): Promise<void> {
     const loadStep = async (step: Step) => {
       const { messageId, process } = step;
-      step.moduleName ||= (await getProcessInfo(this.client, process))?.moduleName ?? "";
+      step.code = await getModuleCode(this.client, await findFixedModule(this.client, process));
       if (step.result) step.entry ??= await this.client.findMessage(messageId, { process });
     };
     await Promise.all(steps.map(loadStep));
@@ -116,22 +113,18 @@ function createTimeline(view: CascadeView): LiveContent {
   return timeline;
 }
 
-/** Says whether a bid that took the lead still has it, by the auction's attested status. */
-async function renderStanding(client: Client, { steps, entry }: CascadeView): Promise<Content[]> {
-  if (findBidOutcome(steps) !== "leading") return [];
-  const { outcome, slot } = await client.runQuery(entry.process, "status");
-  // A price can exceed the integers that JSON.parse keeps exact.
-  const [, phase, price = "0", leader] =
-    /"phase":"(\w+)","price":(\d+),"leader":"?(\w+)/.exec(decodeText(outcome.output) ?? "") ?? [];
-  const amount = decodeMarketMessage(entry.message, "auction")?.fields.get("amount");
-  const escrow = findBidderEscrow(steps);
-  if (!phase || !escrow) return [];
-  const [isLeading, isClosed] = [leader === escrow && BigInt(price) === amount, phase === "Closed"];
-  const badge = isLeading
-    ? renderBadge("success", isClosed ? "won" : "still leading")
-    : renderBadge("warning", isClosed ? "lost" : "outbid since");
-  const state = `the auction is ${phase.toLowerCase()} at a price of ${formatCount(BigInt(price))}.`;
-  return [createElement("p", {}, badge, ` At its latest slot, ${formatCount(slot)}, ${state}`)];
+/** Links a message that another process sent to the start of its cascade. */
+async function renderOrigin(client: Client, entry: HashedEntry): Promise<Content[]> {
+  if (entry.message.kind !== "delivery") return [];
+  const first = await findFirstEntry(client, entry);
+  const code = await getModuleCode(client, await findFixedModule(client, first.process));
+  return [
+    renderNote(
+      "This message is part of the cascade of ",
+      renderMessageLink(first, describeMessage(first.message, code)),
+      ". This page shows only what followed it. Verify and the bundle start at that message.",
+    ),
+  ];
 }
 
 export async function renderMessagePage(
@@ -141,28 +134,35 @@ export async function renderMessagePage(
 ): Promise<Content[]> {
   const entry = await client.findMessage(messageId, { process: targetHint });
   const { process, slot, message } = entry;
-  const moduleName = (await getProcessInfo(client, process))?.moduleName ?? "";
-  const name = describeMessage(message, moduleName);
-  const view = new CascadeView(client, entry, moduleName);
+  const module = await findFixedModule(client, process);
+  const code = await getModuleCode(client, module);
+  const name = describeMessage(message, code);
+  const view = new CascadeView(client, entry, code);
   const timeline = createTimeline(view);
-  const standing = new LiveContent(() => renderStanding(client, view), {
+  const origin = new LiveContent(() => renderOrigin(client, entry), {
     placeholder: [],
-    isVolatile: true,
+    getKey: () => "",
   });
+  const loadStanding = async () =>
+    findBidOutcome(view.steps) === LEADING
+      ? [renderStanding(await fetchStanding(client, entry))]
+      : [];
+  const standing = new LiveContent(loadStanding, { placeholder: [], isVolatile: true });
 
-  const renderSummary = () => {
+  const renderSummary = (delay: Delay | undefined) => {
     const result = view.steps[0]?.result;
     const badge = view.isSettled
       ? renderBadge("neutral", "settled")
-      : renderBadge("warning", "in progress");
+      : renderBadge("warning", delay?.badge ?? "in progress");
     const hasOutput = result && result.outcome.output.length > 0 && !findBidOutcome(view.steps);
     const fields = {
-      ...(hasOutput && { Output: renderBytes(result.outcome.output) }),
-      ...(result && describeEffects(result)),
+      ...(hasOutput && { Output: renderOutput(result.outcome, selectOutputCode(message, code)) }),
+      ...(result && describeEffects(result, code)),
     };
     return [
       renderHeading(name ? `Message: ${name}` : "Message", badge),
-      renderOutcome(view.steps),
+      delay ? renderNotice("warning", delay.title, ...delay.explanations) : "",
+      result || !delay ? renderOutcome(view.steps) : "",
       renderFields(fields),
     ];
   };
@@ -170,26 +170,28 @@ export async function renderMessagePage(
     if (!view.isSettled) await view.reloadSteps();
     timeline.reload();
     standing.reload();
-    return renderSummary();
+    return renderSummary(view.isSettled ? undefined : await describeDelay(client, view.steps));
   };
   // The slot needs no compute unit, so it is shown while the results are unavailable.
   const summary = new LiveContent(reloadSummary, {
-    placeholder: renderSummary(),
+    placeholder: renderSummary(UNKNOWN_OUTCOME),
     keepsPlaceholder: true,
     getKey: () => (view.isSettled ? "settled" : undefined),
   });
 
+  let hasAllOutcomes = false;
   const renderAccount = async () => {
-    const evidence = await readEvidence(client, process, slot);
+    const evidence = await readEvidence(client, process, slot, module);
+    hasAllOutcomes = evidence.neighbors.every(({ status }) => status);
     return [
-      renderFields(describeEvidence(evidence, moduleName, listNodeNames(client.registry))),
-      ...renderRivals(evidence, moduleName),
+      renderFields(describeEvidence(evidence, code, listNodeNames(client.registry))),
+      ...renderRivals(evidence, code, (other) => (other ? code : UNKNOWN_CODE)),
     ];
   };
   const account = new LiveContent(renderAccount, {
-    placeholder: [renderFields(describeEntry(entry, moduleName)), renderNote("Loading…")],
+    placeholder: [renderFields(describeEntry(entry, code)), renderNote("Loading…")],
     keepsPlaceholder: true,
-    getKey: () => String(view.isSettled),
+    getKey: () => (hasAllOutcomes ? String(view.isSettled) : undefined),
   });
   const verification = new VerifySection(
     () => ({ kind: "cascade", messageId, process }),
@@ -200,6 +202,7 @@ export async function renderMessagePage(
   );
   return [
     summary.element,
+    origin.element,
     standing.element,
     verification.element,
     renderSection("Sender and position", account.element),

@@ -14,7 +14,7 @@ import {
 } from "../dom.js";
 import { formatCount, formatNodes, formatTime, renderProcessLink } from "../format.js";
 import { renderHealthBadge, renderNodeCondition, renderProblem } from "../health.js";
-import { LiveContent, updateChildren } from "../live.js";
+import { LiveContent, markVolatile, updateChildren } from "../live.js";
 import { getProcessInfo } from "../network.js";
 import {
   fetchNetworkReport,
@@ -111,11 +111,19 @@ function dropDeadHolders({ lanes, nodes }: NetworkReport, { problems }: Health):
 }
 
 async function loadOverview(client: Client): Promise<Record<"summary" | "topology", Content[]>> {
-  const [report, health] = await Promise.all([fetchNetworkReport(), client.readHealth()]);
+  const report = await fetchNetworkReport();
   const { registry, nodes, notice } = await loadRegistry(report);
+  // In an outage those take seconds, which would make an earlier assessment out of date.
+  const health = await client.readHealth();
   const { networkId, version, parameters } = registry;
   const summary = [
-    renderHeading("Network", renderHealthBadge(health)),
+    renderHeading(
+      "Network",
+      renderHealthBadge(
+        health,
+        report.lanes.every(({ leader }) => leader !== null),
+      ),
+    ),
     createElement("div", {}, ...health.problems.map(renderProblem), notice ?? ""),
     renderFields({
       "Network id": renderCode(networkId),
@@ -141,6 +149,7 @@ export function renderNetworkPage(client: Client): Content[] {
   // The processes need every lane, so they load apart from the health that explains their failure.
   const processes = new LiveContent(() => renderRecentProcesses(client));
   const topology = createElement("div", {});
+  markVolatile(topology);
   const reloadOverview = async () => {
     const overview = await loadOverview(client).catch((error: unknown) => {
       topology.replaceChildren();

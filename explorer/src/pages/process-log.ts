@@ -7,6 +7,7 @@ import {
   type Hex,
   readEntries,
 } from "@veract/sdk";
+import { type Code, selectOutputCode } from "../code.js";
 import { describeMessage, renderPayload, renderSender } from "../content.js";
 import { type Content, createElement, renderBadge, renderTable } from "../dom.js";
 import { renderSlotResult } from "../effects.js";
@@ -40,7 +41,7 @@ export class ProcessLog {
   constructor(
     private readonly client: Client,
     private readonly process: Hex,
-    private readonly moduleName: string,
+    private readonly code: Code,
     private readonly getPosition: () => LogPosition,
   ) {
     const getKey = () => {
@@ -50,6 +51,11 @@ export class ProcessLog {
         : undefined;
     };
     this.content = new LiveContent(() => this.#renderPage(), { getKey });
+  }
+
+  /** The latest of the entries that are shown. */
+  get lastEntry(): HashedEntry | undefined {
+    return this.#entries[0];
   }
 
   async #fetchResults(entries: HashedEntry[]): Promise<void> {
@@ -79,14 +85,17 @@ export class ProcessLog {
       new Promise((resolve) => setTimeout(resolve, RESULT_WAIT_MS)),
     ]);
     const rows = entries.map((entry) => {
-      const result = this.#results.get(entry.slot);
+      const attested = this.#results.get(entry.slot);
+      const result = attested?.logHash === entry.logHash ? attested : undefined;
       return {
         Slot: renderSlotLink(process, entry.slot),
-        Message: renderMessageLink(entry, describeMessage(entry.message, this.moduleName)),
-        Result: result ? renderSlotResult(result) : renderBadge("warning", "pending"),
+        Message: renderMessageLink(entry, describeMessage(entry.message, this.code)),
+        Result: result
+          ? renderSlotResult(result, selectOutputCode(entry.message, this.code))
+          : renderBadge("warning", "no result"),
         From: renderSender(entry.message),
         Time: formatTime(entry.timestamp),
-        Payload: renderPayload(entry.message),
+        Payload: renderPayload(entry.message, this.code),
       };
     });
     // Both links always exist, so that the keyboard's focus stays on them.

@@ -1,10 +1,18 @@
 /** A process's state at a slot, and its log up to that slot. Without a slot, it follows the log. */
 
-import { type Client, getShard, type Hex, isPaused } from "@veract/sdk";
+import {
+  type Client,
+  type Cursor,
+  getShard,
+  type Hex,
+  HistoryChangedError,
+  isPaused,
+} from "@veract/sdk";
 import {
   type Content,
   createElement,
   renderBadge,
+  renderButton,
   renderCode,
   renderFields,
   renderForm,
@@ -15,13 +23,19 @@ import {
 } from "../dom.js";
 import { formatCount, formatNodes, getProcessUrl } from "../format.js";
 import { LiveContent } from "../live.js";
-import { getProcessInfo, type ProcessInfo } from "../network.js";
+import { findFixedModule, getModuleCode, getProcessInfo, type ProcessInfo } from "../network.js";
 import { listNodeNames } from "../registry.js";
 import { VerifySection } from "../verification-panel.js";
 import { ProcessLog } from "./process-log.js";
 import { ProcessQuery } from "./process-query.js";
 
+const HISTORY_CHECK_INTERVAL_MS = 3000;
+
 export class ProcessPage {
+  readonly #element = createElement("div", {});
+  /** The highest entry that was shown before the last check of the history. */
+  #cursor: Cursor | undefined;
+  #historyCheckTime = -Infinity;
   #requestedSlot: bigint | undefined;
   #lastSlot = 0n;
   readonly #slotInput = createElement("input", {
@@ -60,6 +74,27 @@ export class ProcessPage {
     const from = this.#lastSlot + 1n;
     const { lastSlot } = await client.readLog(this.process, { from, to: from });
     if (lastSlot > this.#lastSlot) this.#lastSlot = lastSlot;
+  }
+
+  /** Replaces the page if the log no longer contains what it has shown. */
+  async #checkHistory(client: Client, shownEntry: Cursor | undefined): Promise<void> {
+    if (!shownEntry) return;
+    const cursor = (this.#cursor ??= shownEntry);
+    if (performance.now() - this.#historyCheckTime < HISTORY_CHECK_INTERVAL_MS) return;
+    try {
+      await client.checkCursor(this.process, cursor);
+    } catch (error) {
+      if (!(error instanceof HistoryChangedError)) throw error;
+      const notice = renderNotice(
+        "failure",
+        "The history of this process has changed",
+        `The network was restored from a backup, and no longer has slot ${formatCount(cursor.slot)} as this page showed it.`,
+        renderButton("Show the current history", () => location.reload()),
+      );
+      this.#element.replaceChildren(renderHeading("Process"), notice);
+    }
+    this.#historyCheckTime = performance.now();
+    if (shownEntry.slot > cursor.slot) this.#cursor = shownEntry;
   }
 
   #renderSummary({ registry }: Client, info: ProcessInfo | undefined): Content[] {
@@ -104,17 +139,18 @@ export class ProcessPage {
     const { process } = this;
     await this.#refreshLastSlot(client);
     const info = await getProcessInfo(client, process);
-    const moduleName = info?.moduleName ?? "";
+    const code = await getModuleCode(client, await findFixedModule(client, process));
     const state = new LiveContent(() => this.#renderState(client), {
       getKey: () => String(this.#getSlot()),
     });
     // Every example module answers a text query with JSON.
-    const query = new ProcessQuery(client, process, this.#getSlot, moduleName !== "");
-    const log = new ProcessLog(client, process, moduleName, () => ({
+    const query = new ProcessQuery(client, process, this.#getSlot, code.name !== "");
+    const log = new ProcessLog(client, process, code, () => ({
       slot: this.#getSlot(),
       lastSlot: this.#lastSlot,
     }));
     const reloadSummary = async () => {
+      await this.#checkHistory(client, log.lastEntry);
       await this.#refreshLastSlot(client);
       return this.#renderSummary(client, info);
     };
@@ -142,11 +178,12 @@ export class ProcessPage {
       renderLabel("Slot", this.#slotInput),
       createElement("button", {}, "Show"),
     );
-    return [
+    this.#element.replaceChildren(
       summary.element,
       this.#verification.element,
       renderSection("State", slotForm, state.element, query.element),
       renderSection("Log", log.content.element),
-    ];
+    );
+    return [this.#element];
   }
 }

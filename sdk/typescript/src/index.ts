@@ -5,7 +5,7 @@ export type { AttestedResult, Cascade, CascadeMessage } from "./client/cascade.j
 export { Client, type ReadOptions } from "./client/client.js";
 export type { ConnectOptions } from "./client/connection.js";
 export { type Cursor, formatCursor, HistoryChangedError, type Start } from "./client/cursor.js";
-export { readEntries, readEvidence } from "./client/evidence.js";
+export { findFirstEntry, readEntries, readEvidence } from "./client/evidence.js";
 export type { Health, Problem } from "./client/health.js";
 export { readInterface } from "./client/interface.js";
 export type { LogEntries, LogRange, SubscribeOptions } from "./client/log.js";
@@ -79,7 +79,13 @@ export {
 } from "./protocol/statements.js";
 export type { Level, VerifiedState } from "./verifier/bundle.js";
 export type { ReplayedCascade, ReplayedMessage } from "./verifier/cascade-bundle.js";
-export type { Evidence } from "./verifier/evidence.js";
+export {
+  type Evidence,
+  hasFailed,
+  type Neighbor,
+  type OutputExcerpt,
+  selectRivals,
+} from "./verifier/evidence.js";
 export type { VerifiedFraud } from "./verifier/fraud.js";
 export { type Verdict, verifyProofFile } from "./verifier/proof-file.js";
 export type { Progress, ReplayedSlot, ReplayOptions } from "./verifier/replay.js";

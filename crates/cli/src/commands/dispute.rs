@@ -135,7 +135,10 @@ async fn export_bundle(
                 (Proof::Bundle(bundle.into()), Verdict::Bundle(verdict))
             }
         };
-        let account = Account::from_verdict(&verifier.get_registry(), &verdict);
+        let mut account = Account::from_verdict(&verifier.get_registry(), &verdict);
+        if let (Some(account), Verdict::Cascade(cascade)) = (&mut account, &verdict) {
+            account.add_standing(verifier, &cascade.evidence);
+        }
         Ok((verifier.encode_proof(proof)?, verdict, account))
     });
     let (file, verdict, account) = export.await?;
@@ -226,15 +229,19 @@ async fn check_state(
         verifier.investigate_state(process, &options, &units)
     });
     let investigation = investigation.await?;
-    let Investigation { report, agreeing_units, divergences } = &investigation;
+    let Investigation { report, agreeing_units, unchecked_units, divergences } = &investigation;
     output.print_result(&investigation, || {
-        let summary = format!(
+        let mut summary = format!(
             "replay at level {} gives state root {} at slot {}\nagreeing units: [{}]",
             report.level,
             report.state_root,
             report.slot,
             format_nodes(&registry, agreeing_units)
         );
+        if !unchecked_units.is_empty() {
+            let names = format_nodes(&registry, unchecked_units);
+            summary += &format!("\nnot checked, for lack of a valid answer: [{names}]");
+        }
         divergences.iter().fold(summary, |text, divergence| {
             text + "\n\n" + &format_divergence(&registry, divergence)
         })

@@ -4,14 +4,17 @@ use std::path::{Path, PathBuf};
 
 use anyhow::anyhow;
 use serde_json::json;
-use veract_protocol::{Hash, MessageId, ProcessId, Registry, Slot};
+use veract_protocol::{Hash, Message, MessageId, ProcessId, Registry, Slot};
 use veract_verifier::{
     CascadeReport, DEFAULT_MAX_FUEL, Error, Level, ProcessReport, ReplayOptions, Verdict, Vm,
 };
 
 use super::block_on;
 use crate::connection::connect_client;
-use crate::display::{format_code_history, format_replayed_effects, format_status};
+use crate::display::{
+    format_bytes, format_code_history, format_excerpt, format_partial_bytes,
+    format_replayed_effects, format_status,
+};
 use crate::evidence::{Account, WithEvidence};
 use crate::failure::{Classify, CommandResult, Failure, FailureKind};
 use crate::options::GlobalOptions;
@@ -164,6 +167,8 @@ async fn verify_process(
             report.state_root,
             &format_trust(report.start_slot),
         ) + &format_code_history(&report.code)
+            + "\nnot covered later slots, and whether other processes really sent the messages in this \
+               log: their committees signed those, and `verify --message` replays them"
     });
     Ok(failure)
 }
@@ -200,7 +205,8 @@ async fn verify_cascade(
         let report = verifier.verify_cascade(message_id, level)?;
         let first = &report.messages[0];
         let evidence = verifier.collect_evidence(first.process, first.slot)?;
-        let account = Account::from_cascade(&verifier.get_registry(), &report, &evidence, &[]);
+        let mut account = Account::from_cascade(&verifier.get_registry(), &report, &evidence, &[]);
+        account.add_standing(verifier, &evidence);
         Ok((report, account))
     });
     let (report, account) = verification.await?;
@@ -222,9 +228,13 @@ fn format_cascade(report: &CascadeReport) -> String {
             message.process.to_string(),
             message.slot.to_string(),
             format!("{:?}", message.status),
-            message.output.chars().take(60).collect(),
+            format_partial_bytes(&message.raw_output),
             message.effects.timer.as_ref().map_or_else(String::new, |timer| {
-                format!("{}: {:.60}", format_status(timer.status), timer.output)
+                format!(
+                    "{}: {}",
+                    format_status(timer.status),
+                    format_excerpt(timer.output.as_bytes())
+                )
             }),
         ]
     });
@@ -278,7 +288,7 @@ fn format_verdict(registry: &Registry, verdict: &Verdict) -> String {
                     "\nmessage {} has slot {} of process {}",
                     entry.message_id, entry.slot, entry.process
                 )
-            })
+            }) + "\nnot covered the outcome, because nothing was replayed"
         }
         Verdict::Bundle(bundle) => format!(
             "{}\nmessage     {}\nstatus      {:?}\noutput      {}{}",
@@ -291,10 +301,16 @@ fn format_verdict(registry: &Registry, verdict: &Verdict) -> String {
             ),
             bundle.message_id,
             bundle.status,
-            escape_text(&bundle.output),
+            escape_text(&format_bytes(&bundle.raw_output)),
             format_replayed_effects(&bundle.effects) + &format_code_history(&bundle.code)
         ),
-        Verdict::Cascade(cascade) => format_cascade(&cascade.report),
+        Verdict::Cascade(cascade) => match cascade.evidence.entry.message {
+            Message::Delivery(_) => {
+                format_cascade(&cascade.report)
+                    + "\npartial: the file lacks the start of this cascade"
+            }
+            _ => format_cascade(&cascade.report),
+        },
         Verdict::FraudProof(fraud) => {
             format!("valid fraud proof\n{}", format_fraud(registry, fraud))
         }

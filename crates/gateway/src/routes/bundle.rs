@@ -6,9 +6,9 @@ use axum::extract::{Path, Query, State};
 use serde::Deserialize;
 use tokio::sync::Semaphore;
 use utoipa::{IntoParams, ToSchema};
-use veract_client::Client;
-use veract_protocol::ProcessId;
+use veract_client::{AssignedMessage, Client};
 use veract_protocol::limits::check_limit;
+use veract_protocol::{Delivery, Message, MessageId, ProcessId, Slot};
 use veract_verifier::{Level, Proof, Verifier};
 
 use super::messages::MessagePath;
@@ -20,6 +20,8 @@ use crate::error::{ApiError, ApiResult};
 static EXPORT_PERMITS: Semaphore = Semaphore::const_new(1);
 const QUEUE_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_CASCADE_MESSAGES: usize = 1_000;
+
+type Position = (MessageId, ProcessId, Slot);
 
 #[derive(Clone, Copy, Default, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
@@ -76,7 +78,7 @@ pub(super) struct CascadeBundleParameters {
     level: LevelParameter,
 }
 
-/// Download the file that verifies a message and all its descendants offline, once they are settled
+/// Download the file that verifies the whole cascade of a message offline, once it is settled
 #[utoipa::path(get, path = "/v1/messages/{message_id}/bundle", tag = "messages", params(MessagePath, CascadeBundleParameters),
     responses((status = OK, body = Binary, content_type = "application/octet-stream"), ApiError))]
 pub(super) async fn get_cascade_bundle(
@@ -85,16 +87,48 @@ pub(super) async fn get_cascade_bundle(
     Query(CascadeBundleParameters { process, level }): Query<CascadeBundleParameters>,
 ) -> ApiResult<Binary> {
     let assigned = client.find_message(path.message_id, process).await?;
-    let cascade = client.wait_for_settlement(&assigned).await?;
-    let results = cascade.messages().iter().filter_map(|message| message.result());
-    let messages =
-        Vec::from_iter(results.map(|result| (result.message_id, result.process, result.slot)));
-    check_limit("cascade message count", messages.len(), MAX_CASCADE_MESSAGES)
-        .map_err(convert_export_error)?;
+    let first = find_first_message(&client, &assigned).await?;
+    let mut messages = list_descendants(&client, first.as_ref().unwrap_or(&assigned)).await;
+    let is_included =
+        |messages: &Vec<Position>| messages.iter().any(|(id, ..)| *id == path.message_id);
+    if first.is_some() && !messages.as_ref().is_ok_and(is_included) {
+        // A part of a cascade that is too large or unsettled still verifies, and is reported as a part.
+        messages = list_descendants(&client, &assigned).await;
+    }
+    let messages = messages?;
     export_proof(&client, move |verifier| {
         Ok(Proof::Cascade(verifier.export_cascade(&messages, level.into())?.0.into()))
     })
     .await
+}
+
+/// Returns the start of the cascade of a delivery, unless the chain is longer than an export.
+async fn find_first_message(
+    client: &Client,
+    assigned: &AssignedMessage,
+) -> ApiResult<Option<AssignedMessage>> {
+    let mut entry = assigned.entry().clone();
+    for depth in 0..MAX_CASCADE_MESSAGES {
+        let Message::Delivery(Delivery { source, source_slot, .. }) = entry.message else {
+            if depth == 0 {
+                break;
+            }
+            return Ok(Some(client.find_message(entry.message_id(), Some(entry.process())).await?));
+        };
+        let page = client.read_log(source, source_slot..=source_slot, false).await?;
+        let Some(parent) = page.entries.into_iter().next() else { break };
+        entry = parent;
+    }
+    Ok(None)
+}
+
+/// Returns `assigned` and all its descendants, once they are settled.
+async fn list_descendants(client: &Client, assigned: &AssignedMessage) -> ApiResult<Vec<Position>> {
+    let cascade = client.wait_for_settlement(assigned).await?;
+    check_limit("cascade message count", cascade.messages().len(), MAX_CASCADE_MESSAGES)
+        .map_err(convert_export_error)?;
+    let results = cascade.messages().iter().filter_map(|message| message.result());
+    Ok(results.map(|result| (result.message_id, result.process, result.slot)).collect())
 }
 
 async fn export_proof(

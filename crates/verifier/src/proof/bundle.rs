@@ -4,8 +4,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashSet;
 use serde::Serialize;
 use veract_protocol::{
-    self as protocol, ExecutionResult, Hash, HashedEntry, MessageId, Parent, ProcessId, Slot,
-    Status, ensure,
+    self as protocol, Bytes, ExecutionResult, Hash, HashedEntry, MessageId, Parent, ProcessId,
+    Slot, Status, ensure,
 };
 use veract_vm::Process;
 
@@ -14,7 +14,8 @@ use super::{
 };
 use crate::{
     CodeHistory, Error, Evidence, Level, LogDetail, Result, SlotEffects, VerifiedMessage, Verifier,
-    error::build_invalid_proof, evidence::list_schedulers,
+    error::build_invalid_proof,
+    evidence::{SlotSummary, list_schedulers},
 };
 
 /// At the level `segment`, a larger log is left out in favour of a start that the committee attests.
@@ -45,6 +46,11 @@ pub struct BundleVerdict {
     pub status: Status,
     /// The guest's output, with invalid UTF-8 replaced.
     pub output: String,
+    #[serde(skip)]
+    pub raw_output: Bytes,
+    /// The number of messages that the slot sent. The bundle says nothing else about them.
+    #[serde(skip)]
+    pub sent_count: usize,
     #[serde(flatten)]
     pub effects: SlotEffects,
     #[serde(flatten)]
@@ -87,20 +93,7 @@ impl Default for ExportLimits {
 
 impl ReplayedMessage {
     fn new(entry: &HashedEntry, result: &ExecutionResult, state: &Process) -> Self {
-        let output = &result.outcome.output;
-        let output = &output[..output.len().min(VerifiedMessage::MAX_OUTPUT_BYTES)];
-        let summary = VerifiedMessage {
-            message_id: result.message_id,
-            parent: None,
-            depth: 0,
-            process: result.process,
-            slot: result.slot,
-            timestamp: entry.timestamp,
-            status: result.outcome.status,
-            output: String::from_utf8_lossy(output).into_owned(),
-            effects: SlotEffects::new(result, VerifiedMessage::MAX_OUTPUT_BYTES),
-            state_root: state.get_state_root(),
-        };
+        let summary = VerifiedMessage::new(entry, result, state);
         Self { summary, children: result.outbox.iter().map(|(_, child)| *child).collect() }
     }
 }
@@ -139,11 +132,9 @@ impl Bundle {
             .map(|state| Parent { slot: state.slot, state_root: state.state_root });
         let segment = self.segment.expand(context.max_expanded_bytes)?;
         let schedulers = list_schedulers(&segment.log);
-        let (mut messages, mut first_module) = (Vec::new(), None);
+        let (mut messages, mut summaries) = (Vec::new(), Vec::new());
         let observe = |entry: &HashedEntry, result: &ExecutionResult, state: &Process| {
-            if Some(result.message_id) == first_id {
-                first_module = state.module();
-            }
+            summaries.push(SlotSummary::new(result, state));
             if message_ids.contains(&result.message_id) {
                 messages.push(ReplayedMessage::new(entry, result, state));
             }
@@ -152,11 +143,13 @@ impl Bundle {
         let end = segment.replay_with_observer(context, bounds, LogDetail::Provenance, observe)?;
         let result =
             end.last_result.ok_or_else(|| build_invalid_proof("the bundle has no entries"))?;
-        let build_evidence =
-            |index, module| Evidence::new(&end.entries, index, schedulers[index], module);
+        let build_evidence = |index| {
+            let get_module = |hash| end.objects.get(&hash).cloned();
+            Evidence::new(&end.entries, &summaries, index, schedulers[index], get_module)
+        };
         let first_index = end.entries.iter().position(|entry| Some(entry.message_id()) == first_id);
         let effects = SlotEffects::new(&result, usize::MAX);
-        let ExecutionResult { log_hash, message_id, outcome, .. } = result;
+        let ExecutionResult { log_hash, message_id, outcome, outbox, .. } = result;
         let start_slot = start.map_or(0, |start| start.slot);
         let verdict = BundleVerdict {
             level: Level::from_start_slot(start_slot),
@@ -168,12 +161,14 @@ impl Bundle {
             message_id,
             status: outcome.status,
             output: String::from_utf8_lossy(&outcome.output).into_owned(),
+            raw_output: outcome.output,
+            sent_count: outbox.len(),
             effects,
             code: (&end.state).into(),
             trusted_state,
-            evidence: build_evidence(end.entries.len() - 1, end.state.module()).into(),
+            evidence: build_evidence(end.entries.len() - 1).into(),
         };
-        let evidence = first_index.map(|index| build_evidence(index, first_module));
+        let evidence = first_index.map(build_evidence);
         Ok(BundleReplay { verdict, fuel_used: end.fuel_used, messages, evidence })
     }
 }

@@ -37,6 +37,7 @@ pub(crate) struct SegmentEnd {
     pub last_result: Option<ExecutionResult>,
     pub entries: Vec<HashedEntry>,
     pub fuel_used: u64,
+    pub objects: HashMap<Hash, Bytes>,
 }
 
 /// The slots that a proof needs from its segment.
@@ -115,7 +116,7 @@ impl Segment {
             observe(entry, &applied.result, &state);
             last_result = Some(applied.result);
         }
-        Ok(SegmentEnd { state, last_result, entries, fuel_used })
+        Ok(SegmentEnd { state, last_result, entries, fuel_used, objects })
     }
 }
 

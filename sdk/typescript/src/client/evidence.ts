@@ -1,12 +1,19 @@
 /** Reads the part of a log that says who sent a message, when, and between which others. */
 
+import { ensureAtMost, UnavailableError } from "../errors.js";
+import { getModule } from "../protocol/body.js";
 import type { Hex } from "../protocol/bytes.js";
 import type { HashedEntry } from "../protocol/message.js";
-import { buildEvidence, type Evidence } from "../verifier/evidence.js";
+import { MAX_MESSAGE_COUNT } from "../verifier/cascade-bundle.js";
+import { buildEvidence, type Evidence, summarizeSlot } from "../verifier/evidence.js";
+import type { AttestedResult } from "./cascade.js";
 import type { Client } from "./client.js";
+import { raceWithTimeout } from "./gateway-pool.js";
 
 /** Slots on each side of a message that are searched for its rivals. */
 const SEARCHED_SLOT_COUNT = 32n;
+/** A position needs no compute unit, so results that take longer are reported as unknown. */
+const RESULT_TIMEOUT_MS = 3000;
 
 /** Returns the entries from `from` to `to` or to the end of the log, from as many pages as it takes. */
 export async function readEntries(
@@ -25,12 +32,59 @@ export async function readEntries(
   return entries;
 }
 
-/** Returns the verified entry at `slot`, with its signers checked, and the client messages near it. */
-export async function readEvidence(client: Client, process: Hex, slot: bigint): Promise<Evidence> {
+/** Follows the senders of `entry` back to the client message or timer that started its cascade. */
+export async function findFirstEntry(client: Client, entry: HashedEntry): Promise<HashedEntry> {
+  for (let depth = 1; entry.message.kind === "delivery"; depth++) {
+    ensureAtMost("cascade depth", depth, MAX_MESSAGE_COUNT);
+    const { source, sourceSlot } = entry.message;
+    const [parent] = await readEntries(client, source, sourceSlot, sourceSlot);
+    if (!parent) throw new UnavailableError(`the gateway lacks slot ${sourceSlot} of ${source}`);
+    entry = parent;
+  }
+  return entry;
+}
+
+/** Returns the attested results of as long a prefix of `entries` as arrives in time. */
+async function readTimelyResults(
+  client: Client,
+  entries: HashedEntry[],
+): Promise<AttestedResult[]> {
+  const results: AttestedResult[] = [];
+  const readPages = async () => {
+    for (let next = entries[0]; next; next = entries[results.length]) {
+      const range = { from: next.slot, to: entries.at(-1)?.slot };
+      const page = await client.readResults(next.process, range);
+      if (page[0]?.logHash !== next.logHash) return;
+      results.push(...page);
+    }
+  };
+  await raceWithTimeout([readPages().catch(() => undefined)], RESULT_TIMEOUT_MS);
+  return results;
+}
+
+/**
+ * Returns the verified entry at `slot`, with its signers checked, and the client messages near it
+ * with their attested outcomes. `module` is that of `slot`, if the caller knows it.
+ */
+export async function readEvidence(
+  client: Client,
+  process: Hex,
+  slot: bigint,
+  module: Hex | null = null,
+): Promise<Evidence> {
   const from = slot > SEARCHED_SLOT_COUNT ? slot - SEARCHED_SLOT_COUNT : 1n;
   const [{ schedulers }, entries] = await Promise.all([
     client.readLog(process, { from: slot, to: slot, provenance: true }),
     readEntries(client, process, from, slot + SEARCHED_SLOT_COUNT),
   ]);
-  return buildEvidence(entries, Number(slot - from), schedulers[0]);
+  const results = await readTimelyResults(client, entries);
+  const codeSlots = entries.flatMap(({ message, slot }) =>
+    message.kind !== "timer" && getModule(message.body) ? slot : [],
+  );
+  const hasSameModule = (other: bigint) =>
+    codeSlots.every((codeSlot) => codeSlot > other === codeSlot > slot);
+  const summaries = entries.map(({ slot }, index) =>
+    summarizeSlot(slot, results[index]?.outcome, hasSameModule(slot) ? module : null),
+  );
+  return buildEvidence(entries, summaries, Number(slot - from), schedulers[0]);
 }

@@ -15,6 +15,7 @@ import {
 } from "../verifier/replay.js";
 import { Process } from "../vm/process.js";
 import type { Client } from "./client.js";
+import { findFirstEntry } from "./evidence.js";
 
 export interface VerifyOptions extends ReplayOptions {
   /** Default: `full` for a process, and `segment` for a cascade. */
@@ -45,7 +46,11 @@ async function replayFromStart(
   options: ReplayOptions,
 ): Promise<VerifiedState> {
   const process = new Process(
-    createEnvironment(await client.refreshRegistry(), (hash) => client.downloadModule(hash)),
+    createEnvironment(
+      await client.refreshRegistry(),
+      (hash) => client.downloadModule(hash),
+      options,
+    ),
     id,
   );
   const lastSequences = new Map<Hex, bigint>();
@@ -116,16 +121,21 @@ export async function verifyProcess(
   return state;
 }
 
-/** Waits for a message to settle, and checks every result of its cascade by replay. */
+/** Waits for the whole cascade to which a message belongs, and checks every result by replay. */
 export async function verifyCascade(
   client: Client,
   messageId: Hex,
   options: VerifyOptions & { process?: Hex } = {},
 ): Promise<VerifiedCascade> {
-  const { messages } = await client.readCascade(messageId, {
-    process: options.process,
+  const first = await findFirstEntry(client, await client.findMessage(messageId, options));
+  const { messages } = await client.readCascade(first.messageId, {
+    process: first.process,
     wait: true,
   });
+  ensure(
+    messages.some((message) => message.messageId === messageId),
+    `message ${messageId} is in the log, but the results of its senders do not send it`,
+  );
   const results = messages.flatMap(({ result }) => result ?? []);
   const unverified = new Map(
     results.map((result) => [result.messageId, hashExecutionResult(result)]),
@@ -157,7 +167,7 @@ export async function verifyCascade(
   }
   return {
     level: states.every(({ level }) => level === "full") ? "full" : "segment",
-    messages: linkMessages(messageId, slots),
+    messages: linkMessages(first.messageId, slots),
     trustedStates: states.flatMap(({ trustedState }) => trustedState ?? []),
     messageCount: messages.length,
     processCount: new Set(states.map(({ process }) => process)).size,

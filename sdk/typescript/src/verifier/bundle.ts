@@ -77,6 +77,9 @@ export async function verifyBundle(
   options: ReplayOptions,
 ): Promise<VerifiedState & { evidence: Evidence }> {
   const { state, segment } = await replayBundle(registry, bundle, options);
-  const { entries, schedulers } = segment;
-  return { ...state, evidence: buildEvidence(entries, entries.length - 1, schedulers.at(-1)) };
+  const { entries, summaries, schedulers } = segment;
+  return {
+    ...state,
+    evidence: buildEvidence(entries, summaries, entries.length - 1, schedulers.at(-1)),
+  };
 }

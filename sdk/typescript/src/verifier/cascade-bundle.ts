@@ -11,7 +11,7 @@ import { DEFAULT_MAX_FUEL, type ReplayedSlot, type ReplayOptions } from "./repla
 import { MAX_EXPANDED_BYTES } from "./segment.js";
 import type { TrustedState } from "./start.js";
 
-const MAX_MESSAGE_COUNT = 100_000;
+export const MAX_MESSAGE_COUNT = 100_000;
 const MAX_BUNDLE_COUNT = 4096;
 
 export const cascadeBundleCodec = defineStruct({
@@ -82,7 +82,13 @@ export async function verifyCascadeBundle(
     maxFuel -= segment.process.spentFuel;
     if (state.trustedState) trustedStates.push(state.trustedState);
     const index = segment.entries.findIndex(({ messageId }) => messageId === firstId);
-    if (index >= 0) evidence ??= buildEvidence(segment.entries, index, segment.schedulers[index]);
+    if (index >= 0)
+      evidence ??= buildEvidence(
+        segment.entries,
+        segment.summaries,
+        index,
+        segment.schedulers[index],
+      );
   }
   const messages = linkMessages(firstId, slots);
   ensureEqual("message count of the cascade", messages.length, ids.length);

@@ -32,12 +32,15 @@ export interface ReplayOptions {
   onResult?: (result: ExecutionResult) => void;
   /** Like `onResult`, with the slot's entry and module. */
   onSlot?: (slot: ReplayedSlot) => void;
+  /** Receives the bytes of each module that a replay loads, after the check of their hash. */
+  onModule?: (hash: Hex, bytes: Uint8Array) => void;
 }
 
 /** Returns an environment that checks, rewrites and compiles the modules from `getModule`. */
 export function createEnvironment(
   registry: Registry,
   getModule: (hash: Hex) => Uint8Array | Promise<Uint8Array>,
+  { onModule }: ReplayOptions = {},
 ): Environment {
   const modules = new Map<Hex, CompiledModule>();
   const loadModule = async (hash: Hex) => {
@@ -48,6 +51,7 @@ export function createEnvironment(
       ensureEqual("module hash", hashObject(bytes), hash);
       module = await compileModule(bytes);
       modules.set(hash, module);
+      onModule?.(hash, bytes);
     }
     return module;
   };

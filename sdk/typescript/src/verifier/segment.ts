@@ -16,6 +16,7 @@ import type { Registry } from "../protocol/registry.js";
 import { type CheckContext, runChecks } from "../protocol/signatures.js";
 import type { ExecutionResult, Parent } from "../protocol/statements.js";
 import { Process } from "../vm/process.js";
+import { type SlotSummary, summarizeSlot } from "./evidence.js";
 import { createEnvironment, replayEntries, type ReplayOptions } from "./replay.js";
 
 export const MAX_EXPANDED_BYTES = 1_900_000_000;
@@ -43,6 +44,7 @@ export interface ReplayedSegment {
   /** Undefined if the segment has no entries. */
   lastResult: ExecutionResult | undefined;
   entries: HashedEntry[];
+  summaries: SlotSummary[];
   /** With provenance, the node that signed each entry's slot. Otherwise it is empty. */
   schedulers: number[];
 }
@@ -79,6 +81,7 @@ async function restoreStart(
   registry: Registry,
   objects: Uint8Array[],
   { process: id, start }: SegmentRange,
+  options: ReplayOptions,
 ): Promise<Process> {
   const objectsByHash = new Map(objects.map((object) => [hashObject(object), object]));
   const getObject = (hash: Hex) => {
@@ -86,7 +89,7 @@ async function restoreStart(
     ensure(object, `object ${hash} is missing from the segment`);
     return object;
   };
-  const environment = createEnvironment(registry, getObject);
+  const environment = createEnvironment(registry, getObject, options);
   if (!start) return new Process(environment, id);
   const process = await Process.restoreState(environment, start.stateRoot, getObject);
   ensureEqual("process of the start state", process.id, id);
@@ -112,12 +115,18 @@ export async function replaySegment(
   const entries = await runChecks(registry, checkLog, (completed, total) =>
     options.onProgress?.({ phase: "signatures", completed, total }),
   );
-  const process = await restoreStart(registry, objects, range);
-  const lastResult = await replayEntries(process, entries, options);
+  const process = await restoreStart(registry, objects, range, options);
+  const summaries: SlotSummary[] = [];
+  const onSlot: ReplayOptions["onSlot"] = (slot) => {
+    summaries.push(summarizeSlot(slot.entry.slot, slot.result.outcome, slot.module));
+    options.onSlot?.(slot);
+  };
+  const lastResult = await replayEntries(process, entries, { ...options, onSlot });
   return {
     process,
     lastResult,
     entries,
+    summaries,
     schedulers: range.requiresProvenance ? listSchedulers(log) : [],
   };
 }

@@ -124,6 +124,7 @@ export async function createMarket(client: Client, deadline?: bigint) {
   const escrow = await market.spawnEscrow(bidder.publicKey, 1_000_000_000_000n);
   const priceBot = await market.spawnPriceBot(await market.spawnPriceBot());
   return {
+    operator,
     bidder,
     escrow,
     seller,

@@ -1,0 +1,110 @@
+//! What the example auction's messages and outputs mean for a bid.
+
+use veract_examples::messages::auction::{AuctionMessage, AuctionStatus, Phase};
+use veract_examples::messages::{STATUS_QUERY, decode_payload};
+use veract_examples::{AUCTION, find_module_by_hash};
+use veract_protocol::{Action, Hash, Message, Status};
+use veract_verifier::{
+    CascadeReport, Evidence, Level, Neighbor, ReplayOptions, Result, VerifiedMessage, Verifier,
+};
+
+/// A bid's `Reserve` is the fourth message on its chain.
+const RESERVE_DEPTH: usize = 4;
+
+fn decode_message(message: &Message, module: Option<Hash>) -> Option<AuctionMessage> {
+    find_module_by_hash(module?).filter(|module| module.name == AUCTION.name)?;
+    let body = message.body().filter(|body| *body.action() == Action::Message)?;
+    decode_payload(&body.payload).ok()
+}
+
+pub fn is_bid(message: &Message, module: Option<Hash>) -> bool {
+    matches!(message, Message::Client(_))
+        && matches!(decode_message(message, module), Some(AuctionMessage::Bid { .. }))
+}
+
+pub fn describe_auction_message(message: &Message, module: Option<Hash>) -> Option<String> {
+    Some(match decode_message(message, module)? {
+        AuctionMessage::Bid { amount, .. } => format!("a bid of {amount}"),
+        reply => format!("{reply:?}"),
+    })
+}
+
+fn get_bid_answer(neighbor: &Neighbor) -> Option<&[u8]> {
+    let (_, output) = neighbor.answer.as_ref()?;
+    output.get_whole().filter(|_| is_bid(&neighbor.message, neighbor.module))
+}
+
+/// Whether the auction executed this bid, and declared it late or unfunded.
+pub fn is_rejected_bid(neighbor: &Neighbor) -> bool {
+    matches!(get_bid_answer(neighbor), Some(b"closed" | b"unfunded"))
+}
+
+/// Says what the cascade of a bid, and the slots around it, show about that bid.
+pub fn explain_bid(report: &CascadeReport, evidence: &Evidence) -> Option<String> {
+    let Evidence { entry, module, neighbors, .. } = evidence;
+    if !is_bid(&entry.message, *module) {
+        return None;
+    }
+    let explain_message = |message: &VerifiedMessage| {
+        let output = Some(&*message.output).filter(|_| message.process == entry.process());
+        let cause = match (message.status, output) {
+            (Status::Success, Some("leading")) => {
+                let successor = neighbors.iter().find(|other| {
+                    get_bid_answer(other) == Some(b"leading")
+                        && other.answer.as_ref().is_some_and(|(slot, _)| *slot > message.slot)
+                });
+                let end = successor.map_or("which does not mean that it won".to_owned(), |other| {
+                    format!("and lost it to the bid in slot {}", other.slot)
+                });
+                return Some(format!("the bid took the lead in slot {}, {end}", message.slot));
+            }
+            (Status::Success, Some("outbid")) => {
+                return Some("the bid lost: a better one led, or the auction had ended".to_owned());
+            }
+            (Status::Success, Some("unfunded")) => "its escrow account lacked the funds",
+            (Status::Success, Some("closed")) => "the auction had closed",
+            (Status::Success, _) => return None,
+            _ if message.depth == 1 => "the auction rejected it",
+            (Status::NotSpawned, _) if message.depth == RESERVE_DEPTH => {
+                "its escrow account does not exist"
+            }
+            _ if message.depth <= RESERVE_DEPTH => "its funds were never reserved",
+            _ => return None,
+        };
+        Some(format!("the bid did not count: {cause}"))
+    };
+    report.messages.iter().find_map(explain_message)
+}
+
+/// For a bid, replays its auction to the last slot, and says whether the bid leads or has won.
+pub fn read_standing(verifier: &Verifier, evidence: &Evidence) -> Result<Option<String>> {
+    let Evidence { entry, module, .. } = evidence;
+    if !is_bid(&entry.message, *module) {
+        return Ok(None);
+    }
+    let options = ReplayOptions { level: Level::Segment, ..ReplayOptions::default() };
+    let (report, state) = verifier.replay_process(entry.process(), &options)?;
+    let answer = verifier.run_query(&state, STATUS_QUERY)?;
+    let status = decode_payload(&answer.output).ok().filter(|_| state.module() == *module);
+    let Some(AuctionStatus { phase, leader, .. }) = status else { return Ok(None) };
+    let is_closed = phase == Phase::Closed;
+    let verdict = match (leader.is_some_and(|leader| leader.slot == entry.slot), is_closed) {
+        (true, true) => "the bid won",
+        (true, false) => "the bid leads, and has not won yet",
+        (false, true) => "the bid lost",
+        (false, false) => "the bid does not lead",
+    };
+    let leader = leader.map_or("no bid".to_owned(), |leader| {
+        format!("the bid of {} in slot {}", leader.amount, leader.slot)
+    });
+    let phase = match phase {
+        Phase::Open => "open, and is led by",
+        Phase::Closing => "closing, and is led by",
+        Phase::Closed => "closed, and was won by",
+    };
+    Ok(Some(format!(
+        "{verdict}: at its last slot, {}, the auction is {phase} {leader} (replayed from slot {})",
+        report.slot,
+        report.start_slot + 1
+    )))
+}

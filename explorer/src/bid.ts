@@ -1,0 +1,111 @@
+/** What the example auction's outputs and state mean for a bid. */
+
+import {
+  type Client,
+  decodeText,
+  type HashedEntry,
+  type Message,
+  type Neighbor,
+} from "@veract/sdk";
+import type { Code } from "./code.js";
+import { createElement, renderBadge, type Tone } from "./dom.js";
+import { formatCount } from "./format.js";
+import {
+  type AuctionStatus,
+  decodeAuctionStatus,
+  decodeMarketMessage,
+  STATUS_QUERY,
+} from "./market.js";
+
+export interface BidOutcome {
+  tone: Tone;
+  title: string;
+  meaning: string;
+}
+
+function defineRejection(title: string, cause: string): BidOutcome {
+  return { tone: "failure", title, meaning: `${cause}, so the bid did not count.` };
+}
+
+/** Its tone is neutral, because the winner and every bid that was overtaken have this outcome. */
+export const LEADING: BidOutcome = {
+  tone: "neutral",
+  title: "Took the lead",
+  meaning:
+    "Its funds were reserved, and no funded bid was better at that moment. That does not mean that it won.",
+};
+export const OVERTAKEN: BidOutcome = {
+  tone: "warning",
+  title: "Lost the lead",
+  meaning: "Its funds were reserved and it led for a time, but it is no longer the leading bid.",
+};
+export const REJECTED = defineRejection("Rejected", "The auction refused it");
+export const NO_ESCROW = defineRejection(
+  "No escrow account",
+  "The escrow account that it names does not exist",
+);
+export const UNRESERVED = defineRejection(
+  "Not reserved",
+  "A message failed before its funds were reserved",
+);
+
+const OUTPUT_OUTCOMES = new Map<string | undefined, BidOutcome>([
+  ["leading", LEADING],
+  [
+    "outbid",
+    {
+      tone: "warning",
+      title: "Outbid",
+      meaning:
+        "Another funded bid was higher, or equal and earlier, or the auction had ended. Its funds were released.",
+    },
+  ],
+  ["unfunded", defineRejection("Unfunded", "The bidder's escrow agent lacked the funds")],
+  ["closed", defineRejection("Too late", "The auction had closed")],
+]);
+
+export function isBid(message: Message | undefined, code: Code): boolean {
+  return message?.kind === "client" && decodeMarketMessage(message, code.name)?.name === "Bid";
+}
+
+export function convertBidOutput(output: Uint8Array): BidOutcome | undefined {
+  return OUTPUT_OUTCOMES.get(decodeText(output));
+}
+
+export function findNeighborOutcome(neighbor: Neighbor, code: Code): BidOutcome | undefined {
+  const { message, status, answer } = neighbor;
+  return answer && status === "success" && isBid(message, code)
+    ? convertBidOutput(answer.bytes)
+    : undefined;
+}
+
+/** A bid's rank in the auction's latest attested state. */
+export interface Standing extends AuctionStatus {
+  slot: bigint;
+  isLeading: boolean;
+}
+
+export async function fetchStanding(client: Client, bid: HashedEntry): Promise<Standing> {
+  const { outcome, slot } = await client.runQuery(bid.process, STATUS_QUERY);
+  if (outcome.status !== "success")
+    throw new Error(`the auction's status query ended with ${outcome.status}`);
+  const status = decodeAuctionStatus(outcome.output);
+  return { ...status, slot, isLeading: status.leader?.slot === bid.slot };
+}
+
+export function renderStanding({ phase, isLeading, leader, slot }: Standing): HTMLElement {
+  const isClosed = phase === "closed";
+  const badge = isLeading
+    ? renderBadge(isClosed ? "success" : "neutral", isClosed ? "won" : "still leading")
+    : renderBadge("warning", isClosed ? "lost" : "outbid since");
+  const bid = leader
+    ? `the bid of ${formatCount(leader.amount)} in slot ${formatCount(leader.slot)}`
+    : "no bid";
+  const state = `${phase}, and ${bid} ${isClosed ? "has won" : "leads"}`;
+  return createElement(
+    "p",
+    {},
+    badge,
+    ` At its latest slot, ${formatCount(slot)}, the auction is ${state}.`,
+  );
+}

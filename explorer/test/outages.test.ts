@@ -1,0 +1,98 @@
+/** What pages say while messages are held, nodes fail or the network is restored. The tests run in order. */
+
+import assert from "node:assert/strict";
+import { after, test } from "node:test";
+import { encodeBid } from "@veract/sdk/market";
+import { SecretKey } from "@veract/sdk";
+import { createMarket, TestCluster } from "../../sdk/typescript/test/support/cluster.js";
+import { readModule } from "../../sdk/typescript/test/support/fixtures.js";
+import { launchBrowser, openPage, saveScreenshot } from "./browser.js";
+
+const browser = await launchBrowser();
+after(() => browser.close());
+const cluster = await TestCluster.start();
+after(() => cluster.stop());
+const client = await cluster.connectClient();
+const url = `${cluster.getNode("scheduler-0").http_url}/`;
+const { operator, bidder, escrow, auction } = await createMarket(client);
+const settledBid = (await client.settleMessage(bidder, auction, encodeBid(escrow, 100n))).entry;
+
+function signalNodes(prefix: string, signal: NodeJS.Signals): void {
+  for (const { name, pid } of cluster.nodes) if (name.startsWith(prefix)) process.kill(pid, signal);
+}
+
+test("a bid that a pause holds names the paused process", async (context) => {
+  const scope = { kind: "process", process: escrow.process } as const;
+  await client.pause(operator, scope);
+  // Every node applies a pause within this time.
+  await new Promise((resolve) => setTimeout(resolve, 2000));
+  const { messageId } = await client.sendMessage(bidder, auction, encodeBid(escrow, 200n));
+  const page = await openPage(context, browser, `${url}#/message/${messageId}`);
+  await page.getByRole("heading", { name: "held" }).waitFor();
+  await page.getByText(/Process escrow .* is paused/).waitFor();
+  await saveScreenshot(page, "held");
+  await client.resume(operator, scope);
+  await page.getByText("still leading").waitFor();
+  assert.equal(await page.getByText("is paused").count(), 0);
+});
+
+test("a settled bid is not in progress while its results are unavailable", async (context) => {
+  signalNodes("compute", "SIGSTOP");
+  context.after(() => signalNodes("compute", "SIGCONT"));
+  const page = await openPage(context, browser, `${url}#/message/${settledBid.messageId}`);
+  await page.getByText(/Messages cannot settle/).waitFor();
+  await page.getByText(/signed the slot/).waitFor();
+  await page.getByText("may have settled already").waitFor();
+  assert.doesNotMatch(
+    await page.innerText("body"),
+    /in progress|No outcome yet|pending|not answer/,
+  );
+  await saveScreenshot(page, "unknown-outcome");
+  signalNodes("compute", "SIGCONT");
+  await page.getByRole("heading", { name: "settled" }).waitFor();
+});
+
+test("a frozen node's page stops being healthy within 5 s, and links to the others", async (context) => {
+  const page = await openPage(context, browser, url, { viewport: { width: 360, height: 700 } });
+  const healthy = page.getByRole("heading", { name: "healthy" });
+  await healthy.waitFor();
+  signalNodes("scheduler-0", "SIGSTOP");
+  context.after(() => signalNodes("scheduler-0", "SIGCONT"));
+  await healthy.waitFor({ state: "hidden", timeout: 5000 });
+  const notice = page.getByRole("alert");
+  assert.match(await notice.innerText(), /This node does not answer/);
+  assert.equal(await notice.getByRole("link").count(), cluster.nodes.length - 1);
+  const link = notice.getByRole("link", { name: "storage-1" });
+  assert.equal(await link.getAttribute("href"), `${cluster.getNode("storage-1").http_url}/`);
+  assert.doesNotMatch(await page.innerText("body"), /working/);
+  if (process.env.SCREENSHOT_DIRECTORY)
+    await page.screenshot({ path: `${process.env.SCREENSHOT_DIRECTORY}/narrow-frozen.png` });
+  signalNodes("scheduler-0", "SIGCONT");
+  await healthy.waitFor();
+  assert.equal(await notice.innerText(), "");
+});
+
+test("a page is not healthy beside a lane without a leader", async (context) => {
+  const page = await openPage(context, browser, url);
+  await page.getByRole("heading", { name: "healthy" }).waitFor();
+  // The assessment lags behind the lanes for a few seconds. This keeps it there.
+  const json: unknown = await (await fetch(`${url}v1/health`)).json();
+  await page.route("**/v1/health", (route) => route.fulfill({ json }));
+  for (const name of ["storage-0", "storage-1"]) signalNodes(name, "SIGSTOP");
+  context.after(() => signalNodes("storage", "SIGCONT"));
+  await page.getByText("The storage tier has no quorum").waitFor();
+  assert.doesNotMatch(await page.getByRole("heading", { level: 1 }).innerText(), /healthy/);
+});
+
+test("a process's page says that a restore has changed its history", async (context) => {
+  const key = SecretKey.generate();
+  const { process } = await client.spawnProcess(key, await readModule("counter"));
+  const restoreNetwork = await cluster.backUp();
+  await client.settleMessage(key, process, "");
+  const page = await openPage(context, browser, `${url}#/process/${process}`);
+  await page.getByText("Slots 1 to 2 of 2").waitFor();
+  await restoreNetwork();
+  await page.getByText("The history of this process has changed").waitFor();
+  await page.getByRole("button", { name: "Show the current history" }).click();
+  await page.getByText("Slots 1 to 1 of 1").waitFor();
+});
