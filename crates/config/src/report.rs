@@ -51,7 +51,12 @@ impl LaneReport {
     }
 }
 
-/// Returns the lane's number, or `control`.
+/// Returns the lane's number, `control`, or the name of a storage node's request machine.
 pub fn format_lane(lane: LaneId) -> String {
-    if lane == LaneId::CONTROL { "control".to_owned() } else { lane.to_string() }
+    match lane {
+        LaneId::CONTROL => "control".to_owned(),
+        LaneId::NODE_REQUESTS => "node-requests".to_owned(),
+        LaneId::CLIENT_REQUESTS => "client-requests".to_owned(),
+        _ => lane.to_string(),
+    }
 }

@@ -68,6 +68,9 @@ pub enum Effect<C> {
     Send(Address, Packet),
     /// Sends one packet to the source lane's machine on each node, encoding it once.
     Broadcast(Vec<NodeId>, Packet),
+    /// Passes a value to `Machine::handle_completion` of another machine of this node, in order
+    /// and without loss.
+    SendLocal(LaneId, C),
     /// Makes this lane the source of the round's later packets, in a machine with several lanes.
     SelectLane(LaneId),
     /// Runs a task and passes its result to `Machine::handle_completion`.
@@ -102,6 +105,10 @@ impl<C> Context<C> {
 
     pub fn broadcast(&mut self, nodes: Vec<NodeId>, packet: Packet) {
         self.effects.push(Effect::Broadcast(nodes, packet));
+    }
+
+    pub fn send_local(&mut self, machine: LaneId, message: C) {
+        self.effects.push(Effect::SendLocal(machine, message));
     }
 
     pub fn select_lane(&mut self, lane: LaneId) {

@@ -31,13 +31,21 @@ pub trait Role: Send + Sync + 'static {
     type Machine: Machine;
 
     /// Returns the lanes whose machines must run under `registry`. The host calls it at start and
-    /// after each registry change. It also creates a machine when a packet arrives for another
-    /// existing lane. Machines run until the node stops.
+    /// after each registry change. It also creates any other machine when its first event
+    /// arrives. Machines run until the node stops.
     fn list_lanes(&self, registry: &Registry) -> Vec<LaneId>;
 
-    /// Returns the lane whose machine also handles the packets for `lane`.
-    fn get_machine_lane(&self, _registry: &Registry, lane: LaneId) -> LaneId {
-        lane
+    /// Returns the machine that handles `packet`, which `peer` has addressed to `lane`; `None` if
+    /// the network has no such lane. A role may give a job a machine of its own, under an id that
+    /// is no lane of the network.
+    fn route_packet(
+        &self,
+        registry: &Registry,
+        _peer: Peer,
+        lane: LaneId,
+        _packet: &Packet,
+    ) -> Option<LaneId> {
+        (lane == LaneId::CONTROL || lane.0 < registry.parameters().lane_count).then_some(lane)
     }
 
     /// Creates the machine for `lane`; it may block on the disk. `seed` differs on every start.
@@ -58,7 +66,7 @@ pub trait Role: Send + Sync + 'static {
 pub trait Machine: Send + 'static {
     /// A packet after [`Machine::prepare`].
     type Input: Send + 'static;
-    /// The result of a task given to [`Context::spawn`].
+    /// The result of a task given to [`Context::spawn`], or a message from [`Context::send_local`].
     type Completion: Send + 'static;
 
     /// Does the work on a packet for `lane` that needs no machine state, such as signature checks.
@@ -96,7 +104,8 @@ pub trait Machine: Send + 'static {
 
     fn get_status(&self) -> MachineStatus;
 
-    /// Returns the status of each other lane that this machine handles.
+    /// Returns the status of each other lane that this machine commits. The host adds it to that
+    /// of the lane's own machine, if one runs.
     fn list_lane_statuses(&self) -> Vec<(LaneId, MachineStatus)> {
         Vec::new()
     }

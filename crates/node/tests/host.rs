@@ -27,7 +27,8 @@ impl CommandRole {
 
 struct CommandMachine {
     role: CommandRole,
-    timer: Option<(Instant, Address)>,
+    /// The flag selects the reply: "fired", or else `ignored_count`.
+    timer: Option<(Instant, Address, bool)>,
     ignored_count: usize,
 }
 
@@ -65,8 +66,15 @@ impl Machine for CommandMachine {
         let role = self.role.clone();
         match &*command {
             b"count" => context.send(from, build_packet(&self.ignored_count.to_string())),
-            b"timer" => self.timer = Some((context.now + 2 * MILLISECOND, from)),
+            b"timer" | b"count after timer" => {
+                self.timer = Some((context.now + 2 * MILLISECOND, from, command == "timer"))
+            }
             b"block" => role.wait_for_release(),
+            b"slow" => {
+                std::thread::sleep(Duration::from_millis(2));
+                self.ignored_count += 1;
+            }
+            b"forward" => context.send_local(LaneId(1), from),
             b"sync" => context.spawn(TaskKind::Sync, move || from),
             b"blocked read" => context.spawn(TaskKind::Read, move || {
                 role.wait_for_release();
@@ -87,13 +95,16 @@ impl Machine for CommandMachine {
     fn handle_disconnect(&mut self, _: &mut Context<Address>, _: Peer) {}
 
     fn flush(&mut self, context: &mut Context<Address>) {
-        if let Some((_, requester)) = self.timer.take_if(|(deadline, _)| *deadline <= context.now) {
-            context.send(requester, build_packet("fired"));
+        if let Some((_, requester, is_plain)) =
+            self.timer.take_if(|(deadline, ..)| *deadline <= context.now)
+        {
+            let reply = if is_plain { "fired".to_owned() } else { self.ignored_count.to_string() };
+            context.send(requester, build_packet(&reply));
         }
     }
 
     fn get_deadline(&self) -> Option<Instant> {
-        self.timer.map(|(deadline, _)| deadline)
+        self.timer.map(|(deadline, ..)| deadline)
     }
 
     fn get_status(&self) -> MachineStatus {
@@ -236,6 +247,45 @@ async fn flooding_client_is_slowed_and_does_not_delay_nodes_or_other_lanes() {
     let overtaking_count: usize = node.receive_reply(TEST_TIMEOUT).await.unwrap().parse().unwrap();
     assert!(overtaking_count <= 1, "the node waited for {overtaking_count} client packets");
     assert_eq!(client.run_command(0, "count").await, sent_count.to_string());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn short_packets_that_cost_much_time_do_not_share_a_round() {
+    let fixture = Fixture::start();
+    let (mut client, mut node) = (fixture.connect(None).await, fixture.connect(Some(1)).await);
+    node.send_command(0, "block");
+    assert_eq!(node.run_command(1, "timer").await, "fired");
+    (0..200).for_each(|_| client.send_command(0, "slow"));
+    assert_eq!(client.run_command(1, "count").await, "0");
+    node.send_command(0, "count after timer");
+    assert_eq!(node.run_command(1, "count").await, "0");
+    fixture.release_blocked_work();
+    let handled_count: usize = node.receive_reply(TEST_TIMEOUT).await.unwrap().parse().unwrap();
+    assert!(handled_count <= 2, "a timer of 2 ms waited for {handled_count} packets of 2 ms each");
+    assert_eq!(client.run_command(0, "count").await, "200");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn local_message_starts_and_reaches_another_machine() {
+    let fixture = Fixture::start();
+    let mut connection = fixture.connect(None).await;
+    connection.send_command(0, "forward");
+    let frame = connection.receiver.receive().await.unwrap();
+    assert_eq!(decode::<Envelope>(&frame).unwrap().source_lane, LaneId(1));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn counters_of_an_unresponsive_machine_do_not_fall() {
+    let fixture = Fixture::start();
+    let mut connection = fixture.connect(None).await;
+    assert_eq!(connection.run_command(0, "count").await, "0");
+    let get_report = || fixture.host.list_lane_reports().swap_remove(0);
+    let before = get_report();
+    assert!(before.counters["stage_inbox_wait_sum_microseconds"] > 0);
+    connection.send_command(0, "block");
+    let blocked = std::iter::repeat_with(get_report).find(|report| report.unready_reason.is_some());
+    let counters = blocked.unwrap().counters;
+    assert!(before.counters.iter().all(|(name, value)| counters.get(name) >= Some(value)));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

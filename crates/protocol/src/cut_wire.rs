@@ -61,9 +61,8 @@ pub struct LeaderInstruction {
     pub generation: u64,
     /// Whether to build no more blocks, so that the next generation voids none.
     pub is_stop_requested: bool,
-    /// The replicas that keep up with the cuts. The first `relay_count` are fit to relay.
-    pub followers: Vec<NodeId>,
-    pub relay_count: u16,
+    /// The replicas that get its pushes. The first of each group passes them on to the others.
+    pub relay_groups: Vec<Vec<NodeId>>,
     /// The compute units that have attested a premise which does not exist.
     pub distrusted_units: Vec<NodeId>,
 }

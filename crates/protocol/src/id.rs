@@ -56,6 +56,9 @@ impl LaneId {
     pub const CONTROL: Self = Self(u16::MAX);
     /// The lane whose blocks are cuts.
     pub const CUTS: Self = Self(u16::MAX - 1);
+    /// The machines of a storage node that serve requests for all lanes. No packet names them.
+    pub const NODE_REQUESTS: Self = Self(u16::MAX - 2);
+    pub const CLIENT_REQUESTS: Self = Self(u16::MAX - 3);
 }
 
 define_byte_array!(

@@ -74,7 +74,13 @@ pub struct Round {
 
 pub trait AnyRole {
     fn list_lanes(&self, registry: &Registry) -> Vec<LaneId>;
-    fn get_machine_lane(&self, registry: &Registry, lane: LaneId) -> LaneId;
+    fn route_packet(
+        &self,
+        registry: &Registry,
+        peer: Peer,
+        lane: LaneId,
+        packet: &Packet,
+    ) -> Option<LaneId>;
     fn create_machine(
         &self,
         lane: LaneId,
@@ -102,8 +108,14 @@ impl<R: Role> AnyRole for R {
         Role::list_lanes(self, registry)
     }
 
-    fn get_machine_lane(&self, registry: &Registry, lane: LaneId) -> LaneId {
-        Role::get_machine_lane(self, registry, lane)
+    fn route_packet(
+        &self,
+        registry: &Registry,
+        peer: Peer,
+        lane: LaneId,
+        packet: &Packet,
+    ) -> Option<LaneId> {
+        Role::route_packet(self, registry, peer, lane, packet)
     }
 
     fn create_machine(
@@ -162,6 +174,7 @@ fn erase_effect<C: Send + 'static>(effect: Effect<C>) -> Effect<Completion> {
         Effect::Broadcast(nodes, packet) => Effect::Broadcast(nodes, packet),
         Effect::Spawn(kind, task) => Effect::Spawn(kind, Box::new(|| Box::new(task()))),
         Effect::PublishRegistry(registry) => Effect::PublishRegistry(registry),
+        Effect::SendLocal(machine, message) => Effect::SendLocal(machine, Box::new(message)),
         Effect::SelectLane(lane) => Effect::SelectLane(lane),
         Effect::Count(name, amount) => Effect::Count(name, amount),
         Effect::Halt(reason) => Effect::Halt(reason),

@@ -1,16 +1,17 @@
 //! Requests that wait for a certificate, within a memory limit.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use veract_machine::Peer;
-use veract_protocol::{BlockMetadata, Result, ensure, get_encoded_size};
+use veract_protocol::{BlockMetadata, Height, Result, ensure, get_encoded_size};
 
 use crate::{
     jobs::{Caller, Step},
-    reader::Reader,
+    ledger::Ledger,
 };
 
-/// Request and response bytes that may wait for certification. Clients may use half.
+/// Request and response bytes that may wait for certification. A peer may use as many as are
+/// free, so `n` flooding peers leave `1 / (n + 1)` to the others.
 const MAX_DEFERRED_BYTES: usize = 32 << 20;
 /// The size charged for a deferred request besides its own bytes.
 const OVERHEAD_BYTES: usize = 1 << 10;
@@ -23,27 +24,30 @@ pub struct DeferredStep {
     pub step: Step,
 }
 
-impl DeferredStep {
-    /// Whether another leader has replaced `block`, so that it is never certified.
-    pub fn is_replaced(&self, reader: &Reader) -> bool {
-        reader.log.get_term(self.block.height) != Some(self.block.term)
-    }
-}
-
-#[derive(Default)]
-pub struct DeferredSteps {
+/// Each step has a value of `T`.
+pub struct DeferredSteps<T> {
     /// In order of arrival, each with the size charged for it.
-    steps: VecDeque<(DeferredStep, usize)>,
+    steps: VecDeque<(DeferredStep, T, usize)>,
     byte_count: usize,
+    /// No count is zero.
+    peer_byte_counts: BTreeMap<Peer, usize>,
 }
 
-impl DeferredSteps {
+impl<T> DeferredSteps<T> {
+    pub fn new() -> Self {
+        Self { steps: VecDeque::new(), byte_count: 0, peer_byte_counts: BTreeMap::new() }
+    }
+
+    /// The value of the oldest step.
+    pub fn front(&self) -> Option<&T> {
+        self.steps.front().map(|(_, value, _)| value)
+    }
+
     /// Refuses a further request from `peer` with `Overloaded` once its limit is reached.
     pub fn check_capacity(&self, peer: Peer) -> Result<()> {
-        let is_client = matches!(peer, Peer::Client(_));
-        let limit = if is_client { MAX_DEFERRED_BYTES / 2 } else { MAX_DEFERRED_BYTES };
+        let peer_bytes = self.peer_byte_counts.get(&peer).copied().unwrap_or(0);
         ensure!(
-            self.byte_count < limit,
+            self.byte_count + peer_bytes < MAX_DEFERRED_BYTES,
             Overloaded,
             "{} requests wait for a certificate",
             self.steps.len()
@@ -51,23 +55,38 @@ impl DeferredSteps {
         Ok(())
     }
 
-    pub fn push(&mut self, deferred: DeferredStep) {
-        // A short request can have a long response, which is what stays in memory.
-        let size = OVERHEAD_BYTES
-            + match &deferred.step {
-                Step::Respond(response) => get_encoded_size(response),
-                _ => deferred.request_size,
-            };
+    pub fn push(&mut self, deferred: DeferredStep, value: T) {
+        // A short request can have a long response.
+        let response_size = match &deferred.step {
+            Step::Respond(response) => get_encoded_size(response),
+            _ => 0,
+        };
+        let size = OVERHEAD_BYTES + deferred.request_size + response_size;
         self.byte_count += size;
-        self.steps.push_back((deferred, size));
+        *self.peer_byte_counts.entry(deferred.caller.address.peer).or_default() += size;
+        self.steps.push_back((deferred, value, size));
     }
 
-    /// Takes the oldest step if its block is certified or replaced.
-    pub fn pop_decided(&mut self, reader: &Reader) -> Option<DeferredStep> {
-        let (deferred, size) = self.steps.pop_front_if(|(deferred, _)| {
-            deferred.block.height <= reader.height() || deferred.is_replaced(reader)
-        })?;
+    pub fn pop(&mut self) -> Option<(DeferredStep, T)> {
+        let (deferred, value, size) = self.steps.pop_front()?;
         self.byte_count -= size;
-        Some(deferred)
+        let peer = deferred.caller.address.peer;
+        let peer_bytes = self.peer_byte_counts.remove(&peer).unwrap_or(size) - size;
+        self.peer_byte_counts.extend((peer_bytes > 0).then_some((peer, peer_bytes)));
+        Some((deferred, value))
+    }
+
+    /// Takes the oldest step if its block is at most `certified_height`, or another leader has
+    /// replaced it in `ledger`. The flag is set in the latter case.
+    pub fn pop_decided(
+        &mut self,
+        ledger: &Ledger,
+        certified_height: Height,
+    ) -> Option<(DeferredStep, bool)> {
+        let block = self.steps.front()?.0.block;
+        let is_replaced = !ledger.has_block(&block);
+        let (deferred, _) =
+            (is_replaced || block.height <= certified_height).then(|| self.pop())??;
+        Some((deferred, is_replaced))
     }
 }

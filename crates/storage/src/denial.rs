@@ -2,23 +2,22 @@
 
 use std::sync::Arc;
 
-use veract_protocol::{
-    Identity, OriginClaim, OriginDenial, Result, Signed, ensure, wire::Response,
-};
+use veract_protocol::{OriginClaim, OriginDenial, Result, Signed, ensure, wire::Response};
 
-use crate::{jobs::Step, ledger::Ledger, reader::MAX_LISTED_CHECKPOINTS, requests::defer_step};
+use crate::{
+    jobs::Step, reader::MAX_LISTED_CHECKPOINTS, shared_lane::SharedNode, state_reader::StateReader,
+};
 
 /// Searches the whole log once it is certified. A revoked checkpoint is a valid origin too.
 pub fn plan_denial(
     claim: OriginClaim,
-    identity: Arc<Identity>,
-    ledger: &Ledger,
-    membership: u32,
+    node: Arc<SharedNode>,
+    state: &mut StateReader,
 ) -> Result<Step> {
     let OriginClaim { process, origin, .. } = claim;
-    ledger.state.get_shard(process.shard())?;
-    let denial = OriginDenial { claim, membership };
-    Ok(defer_step(Step::Read(Box::new(move |reader| {
+    state.read(1, |ledger| ledger.state.get_shard(process.shard()).map(drop))?;
+    let denial = OriginDenial { claim, membership: state.lane.get_replica_state().membership };
+    state.defer_step(Step::Read(Box::new(move |reader| {
         let recorded = reader.list_checkpoints(process, origin.slot..=origin.slot)?;
         ensure!(
             recorded.len() < MAX_LISTED_CHECKPOINTS
@@ -30,6 +29,6 @@ pub fn plan_denial(
             origin.slot,
             origin.state_root
         );
-        Ok(Response::Denial(Box::new(Signed::new(&identity, denial))).into())
-    }))))
+        Ok(Response::Denial(Box::new(Signed::new(&node.identity, denial))).into())
+    })))
 }

@@ -17,7 +17,7 @@ use veract_replication::{MAX_NARROW_REPLICAS, Prepared, Replica};
 
 use crate::{
     cuts::{CheckedBlocks, check_packet, has_only_blocks},
-    leader::MAX_ESCALATIONS_PER_PEER,
+    leader::{Append, MAX_ESCALATIONS_PER_PEER},
 };
 
 /// A packet whose sender's role and signatures are verified.
@@ -25,14 +25,21 @@ pub enum Input {
     Replication(NodeId, Prepared),
     Cuts(NodeId, CutPacket),
     Blocks(CheckedBlocks),
-    Lane(LaneId, LaneInput),
+    Request {
+        lane: LaneId,
+        id: u64,
+        request: Result<Box<Request>>,
+    },
+    Lane(LaneInput),
     /// The registry that results from a verified update, if the peer had one.
     Registry(Option<Arc<Registry>>),
     AcceptDataLoss,
 }
 
+#[allow(clippy::large_enum_variant, reason = "most inputs are proposals")]
 pub enum LaneInput {
-    Request(u64, Result<Box<Request>>),
+    /// With the id of its request.
+    Append(u64, Box<Append>),
     Leader(LeaderInput),
     Penalties(Vec<Penalty>),
 }
@@ -59,7 +66,6 @@ impl Input {
         from: Address,
         packet: Packet,
     ) -> Result<Self> {
-        let for_lane = |input| Self::Lane(lane, input);
         Ok(match packet {
             Packet::Replication(bytes) | Packet::UnorderedReplication(bytes) => {
                 let replica = from.peer.require_role(registry, NodeRole::Storage)?;
@@ -85,8 +91,15 @@ impl Input {
             }
             Packet::Request { id, request } => {
                 ensure!(lane != LaneId::CUTS, Malformed, "the lane of cuts serves no requests");
-                let request = check_request(registry, lane, from.peer, &request).map(|()| request);
-                for_lane(LaneInput::Request(id, request))
+                match (check_request(registry, lane, from.peer, &request), *request) {
+                    (check, Request::AppendCursor(cursor)) => Self::Lane(LaneInput::Append(
+                        id,
+                        check.map(|()| Append::Cursor(cursor).into())?,
+                    )),
+                    (check, request) => {
+                        Self::Request { lane, id, request: check.map(|()| request.into()) }
+                    }
+                }
             }
             Packet::Response { response, .. } => {
                 from.peer.require_role(registry, NodeRole::Storage)?;
@@ -99,10 +112,10 @@ impl Input {
             }
             Packet::Penalties(penalties) => {
                 from.peer.require_role(registry, NodeRole::Storage)?;
-                for_lane(LaneInput::Penalties(penalties))
+                Self::Lane(LaneInput::Penalties(penalties))
             }
             Packet::AcceptDataLoss if from.peer == Peer::Operator => Self::AcceptDataLoss,
-            packet => for_lane(LaneInput::Leader(LeaderInput::from_packet(
+            packet => Self::Lane(LaneInput::Leader(LeaderInput::from_packet(
                 registry, lane, from.peer, packet,
             )?)),
         })

@@ -1,18 +1,18 @@
 //! Runs the slow part of requests on workers, with bounded concurrency and fairness between peers.
 
 use veract_machine::{Address, FairQueue, Instant, Peer, TaskKind};
-use veract_protocol::{Error, LaneId, Result, wire::Response};
+use veract_protocol::{BlockMetadata, Error, LaneId, Result, wire::Response};
 
 use crate::{Completion, Context, leader::Append};
 
 /// The queue size charged for a request besides its own bytes.
-const JOB_OVERHEAD_BYTES: usize = 1 << 10;
-const MAX_QUEUED_BYTES_PER_PEER: usize = 8 << 20;
+pub const JOB_OVERHEAD_BYTES: usize = 1 << 10;
+pub const MAX_QUEUED_BYTES_PER_PEER: usize = 8 << 20;
 const READ_WORKER_COUNT: usize = 16;
 const VALIDATION_WORKER_COUNT: usize = 2;
 /// Callers ask another replica after a second. Without this limit, a full queue would serve only
 /// reads for which nobody waits any more.
-const MAX_READ_QUEUE_DELAY: u64 = 500 * veract_protocol::MILLISECOND;
+pub const MAX_READ_QUEUE_DELAY: u64 = 500 * veract_protocol::MILLISECOND;
 
 /// Where the response to a request goes.
 #[derive(Clone, Copy, Debug)]
@@ -21,9 +21,24 @@ pub struct Caller {
     pub request_id: u64,
 }
 
+/// Returns the machine that serves the requests of `peer`.
+pub fn get_request_machine(peer: Peer) -> LaneId {
+    match peer {
+        Peer::Client(_) => LaneId::CLIENT_REQUESTS,
+        Peer::Node(_) | Peer::Operator => LaneId::NODE_REQUESTS,
+    }
+}
+
 impl Caller {
     pub fn send_response(self, context: &mut Context, response: Result<Response>) {
         context.send_response(self.address, self.request_id, response);
+    }
+
+    /// Refuses a request that has waited in a queue for too long.
+    pub fn report_expiry(self, context: &mut Context) {
+        context.count("storage_expired_reads", 1);
+        let reason = "no worker was free before the request's deadline".to_owned();
+        self.send_response(context, Err(Error::Overloaded(reason)));
     }
 
     /// Responds if `result` is an error. After success, a later step responds.
@@ -39,8 +54,8 @@ pub type Job = Box<dyn FnOnce() -> Result<Step> + Send>;
 /// What remains to be done for a request.
 pub enum Step {
     Respond(Box<Response>),
-    /// Continue once every block that is now in the log is certified. The step was derived from them.
-    AfterCertification(Box<Step>),
+    /// Continue once the log is certified up to this block, from which the step was derived.
+    AfterCertification(BlockMetadata, Box<Step>),
     /// Run with the latest certificate.
     Read(Box<dyn FnOnce(crate::reader::Reader) -> Result<Step> + Send>),
     /// Run a check whose cost an anonymous caller controls.
@@ -61,17 +76,14 @@ impl From<Append> for Step {
 }
 
 pub struct JobQueues {
-    /// Separate, so that clients cannot delay the feeds, cursors and checkpoints of compute units.
-    node_reads: JobQueue,
-    client_reads: JobQueue,
+    reads: JobQueue,
     validations: JobQueue,
 }
 
 impl JobQueues {
-    pub fn new(lane: LaneId) -> Self {
+    pub fn new(lane: LaneId, read_kind: TaskKind) -> Self {
         Self {
-            node_reads: JobQueue::new(lane, TaskKind::Read, READ_WORKER_COUNT),
-            client_reads: JobQueue::new(lane, TaskKind::ExpensiveRead, READ_WORKER_COUNT),
+            reads: JobQueue::new(lane, read_kind, READ_WORKER_COUNT),
             validations: JobQueue::new(lane, TaskKind::Compute, VALIDATION_WORKER_COUNT),
         }
     }
@@ -83,11 +95,7 @@ impl JobQueues {
         now: Instant,
         job: Job,
     ) -> Result<()> {
-        let queue = match caller.address.peer {
-            Peer::Client(_) => &mut self.client_reads,
-            _ => &mut self.node_reads,
-        };
-        queue.push(caller, request_size, now + MAX_READ_QUEUE_DELAY, job)
+        self.reads.push(caller, request_size, now + MAX_READ_QUEUE_DELAY, job)
     }
 
     pub fn push_validation(&mut self, caller: Caller, request_size: usize, job: Job) -> Result<()> {
@@ -106,11 +114,11 @@ impl JobQueues {
 
     /// Drops the reads of `client` that have not started.
     pub fn remove_client_reads(&mut self, client: Peer) {
-        self.client_reads.queue.remove_peer(client);
+        self.reads.queue.remove_peer(client);
     }
 
     fn iter_mut(&mut self) -> impl Iterator<Item = &mut JobQueue> {
-        [&mut self.node_reads, &mut self.client_reads, &mut self.validations].into_iter()
+        [&mut self.reads, &mut self.validations].into_iter()
     }
 }
 
@@ -151,9 +159,7 @@ impl JobQueue {
             && let Some((caller, deadline, job)) = self.queue.pop()
         {
             if context.now > deadline {
-                context.count("storage_expired_reads", 1);
-                let reason = "no worker was free before the request's deadline".to_owned();
-                caller.send_response(context, Err(Error::Overloaded(reason)));
+                caller.report_expiry(context);
                 continue;
             }
             self.free_worker_count -= 1;

@@ -8,15 +8,13 @@ use std::{
 use borsh::{BorshDeserialize, BorshSerialize};
 use rayon::prelude::*;
 use veract_protocol::{
-    BlockId, BlockMetadata, Hash, HashedBlock, Height, LaneId, Message, NodeId, ProcessId,
-    Registry, Result, ShardId,
+    BlockMetadata, Hash, HashedBlock, Height, LaneId, NodeId, Registry, Result,
     admission::{BlockUndo, LaneCopy, LaneSnapshot, LaneState, ShardState},
     decode,
 };
 use veract_store::LaneLog;
 
 use crate::{
-    cuts::HEAVY_BLOCK_BYTES,
     reader::convert_store_error,
     registry_log::{LocatedRecord, RegistryLog},
 };
@@ -64,7 +62,6 @@ pub struct ProposalLocation {
 struct TailBlock {
     block: Arc<HashedBlock>,
     undo: BlockUndo,
-    premises: Vec<BlockId>,
 }
 
 pub struct Ledger {
@@ -72,13 +69,12 @@ pub struct Ledger {
     /// Includes the tail.
     pub state: LaneState,
     pub registry_log: RegistryLog,
+    /// Under cuts, the generation in which this node's lane leader may append. The machine of the
+    /// cuts clears it before any change of its own, which fences that leader.
+    pub leader_generation: Option<u64>,
     committed: BlockMetadata,
     tail: VecDeque<TailBlock>,
     tail_bytes: usize,
-    /// The heavy blocks in `tail`, in ascending order.
-    heavy_heights: VecDeque<Height>,
-    /// The highest term of a block that this process has held, even if it was undone.
-    highest_term: u64,
     /// The latest committed proposals of each active grant, so that any leader can repeat a receipt.
     /// It lacks those before the snapshot that this replica started from.
     recent_proposals: BTreeMap<Hash, VecDeque<ProposalLocation>>,
@@ -113,8 +109,7 @@ impl Ledger {
             state,
             tail: VecDeque::new(),
             tail_bytes: 0,
-            heavy_heights: VecDeque::new(),
-            highest_term: 0,
+            leader_generation: None,
             recent_proposals: BTreeMap::new(),
             is_current: false,
             bytes_since_snapshot: 0,
@@ -165,50 +160,27 @@ impl Ledger {
         self.state.metadata().height
     }
 
-    pub fn highest_term(&self) -> u64 {
-        self.highest_term
+    /// Whether `block`, which the ledger once had as its last, has not been undone.
+    pub fn has_block(&self, block: &BlockMetadata) -> bool {
+        let term = match block.height > self.committed.height {
+            true => self.get_tail_block(block.height).map(|(held, _)| held.metadata.term),
+            false => self.log.get_term(block.height),
+        };
+        term == Some(block.term)
     }
 
-    pub fn tail(&self) -> impl ExactSizeIterator<Item = &Arc<HashedBlock>> {
+    pub fn tail(&self) -> impl ExactSizeIterator<Item = &Arc<HashedBlock>> + DoubleEndedIterator {
         self.tail.iter().map(|item| &item.block)
+    }
+
+    /// Returns the uncommitted block at `height`, with what undoes it.
+    pub fn get_tail_block(&self, height: Height) -> Option<(&HashedBlock, &BlockUndo)> {
+        let item = self.tail.get(height.checked_sub(self.committed.height + 1)? as usize)?;
+        Some((&item.block, &item.undo))
     }
 
     pub fn tail_bytes(&self) -> usize {
         self.tail_bytes
-    }
-
-    pub fn heavy_heights(&self) -> impl Iterator<Item = Height> {
-        self.heavy_heights.iter().copied()
-    }
-
-    /// Returns the premises that the block at `height` still has to check, or `None` above the last.
-    pub fn get_premises(&self, height: Height) -> Option<&[BlockId]> {
-        match height.checked_sub(self.committed.height + 1) {
-            Some(index) => Some(&self.tail.get(index as usize)?.premises),
-            None => Some(&[]),
-        }
-    }
-
-    /// Returns the last sequence number of each channel in the committed blocks.
-    pub fn list_committed_sequences(&self, channels: &[(ProcessId, ShardId)]) -> Result<Vec<u64>> {
-        let mut sequences =
-            foldhash::HashMap::with_capacity_and_hasher(channels.len(), Default::default());
-        for (source, shard) in channels {
-            self.state.get_shard(*shard)?.prefetch_channel(*source);
-        }
-        for channel @ (source, shard) in channels {
-            sequences.insert(*channel, self.state.get_shard(*shard)?.get_sequence(*source));
-        }
-        for entry in self.tail().filter(|_| !channels.is_empty()).flat_map(|block| block.entries())
-        {
-            if let Message::Delivery(delivery) = &entry.message
-                && let Some(sequence) =
-                    sequences.get_mut(&(delivery.source, delivery.target.shard()))
-            {
-                *sequence = (delivery.sequence - 1).min(*sequence);
-            }
-        }
-        Ok(channels.iter().map(|channel| sequences[channel]).collect())
     }
 
     /// Records a block that is already applied to `state`.
@@ -216,9 +188,7 @@ impl Ledger {
         let byte_count = block.bytes().len();
         self.bytes_since_snapshot += byte_count;
         self.tail_bytes += byte_count;
-        self.heavy_heights.extend((byte_count >= HEAVY_BLOCK_BYTES).then_some(block.height()));
-        self.highest_term = self.highest_term.max(block.metadata.term);
-        self.tail.push_back(TailBlock { premises: block.list_premises(), block, undo });
+        self.tail.push_back(TailBlock { block, undo });
     }
 
     /// Checks and applies the next `block`, which the caller appends to the log.
@@ -233,13 +203,12 @@ impl Ledger {
 
     /// Undoes the blocks above `height`, which the caller removes from the log.
     pub fn revert_after(&mut self, height: Height) {
-        while let Some(TailBlock { block, undo, .. }) =
+        while let Some(TailBlock { block, undo }) =
             self.tail.pop_back_if(|last| last.block.height() > height)
         {
             self.tail_bytes -= block.bytes().len();
             self.state.revert_block(&block, undo);
         }
-        self.heavy_heights.retain(|heavy| *heavy <= height);
         if self
             .pending_snapshot
             .as_ref()
@@ -256,12 +225,6 @@ impl Ledger {
         Ok(())
     }
 
-    /// Removes the blocks above `height` from a lane under cuts.
-    pub fn truncate_after(&mut self, height: Height) {
-        self.log.truncate_after(height);
-        self.revert_after(height);
-    }
-
     /// Makes the blocks up to `height` irreversible, and returns those that were not.
     pub fn commit_blocks(&mut self, height: Height) -> Result<Vec<Arc<HashedBlock>>> {
         let mut blocks = Vec::new();
@@ -269,7 +232,6 @@ impl Ledger {
             self.tail.pop_front_if(|first| first.block.height() <= height)
         {
             self.tail_bytes -= block.bytes().len();
-            self.heavy_heights.pop_front_if(|heavy| *heavy == block.height());
             self.registry_log.apply_block(&block)?;
             for (record_index, proposal) in block.proposals() {
                 let locations = self.recent_proposals.entry(proposal.header.grant).or_default();
@@ -303,6 +265,10 @@ impl Ledger {
         proposals.any(|(_, proposal)| {
             (proposal.header.grant, proposal.header.sequence) == (grant, sequence)
         })
+    }
+
+    pub fn has_pending_snapshot(&self) -> bool {
+        self.pending_snapshot.is_some()
     }
 
     /// Returns the task that writes a snapshot, when one is due.

@@ -3,6 +3,7 @@
 //! `veract-replication` orders and certifies a lane's blocks, and `veract-store` keeps them on disk.
 
 mod clock;
+mod commits;
 mod conviction_checker;
 mod cuts;
 mod deferred_steps;
@@ -10,6 +11,7 @@ mod denial;
 mod input;
 mod jobs;
 mod lane;
+mod lane_requests;
 mod leader;
 mod ledger;
 mod machine;
@@ -21,7 +23,9 @@ mod registry_log;
 mod report;
 mod requests;
 mod role;
+mod shared_lane;
 mod slot_waiters;
+mod state_reader;
 
 pub use input::{Input, verify_scheduler_signatures};
 pub use ledger::Ledger;

@@ -1,15 +1,14 @@
-//! Selects the processes with the latest entries or of one owner, in a bounded share of the lane's thread.
+//! Selects the processes with the latest entries or of one owner, in a bounded share of a thread.
 
 use std::cmp::Reverse;
 
 use veract_machine::Instant;
 use veract_protocol::{
-    ProcessId, PublicKey, Result,
-    admission::{Head, ShardState},
-    ensure,
-    limits::MAX_BATCH_ITEMS,
+    ProcessId, PublicKey, Registry, Result, admission::Head, ensure, limits::MAX_BATCH_ITEMS,
     wire::PROCESS_PAGE_SIZE,
 };
+
+use crate::state_reader::StateReader;
 
 /// Microseconds for which a ranking is reused, for each head that its scan visited.
 const REUSE_TIME_PER_HEAD: u64 = 5;
@@ -18,8 +17,8 @@ const SEARCHED_HEADS_PER_MICROSECOND: u64 = 4;
 
 #[derive(Default)]
 pub struct ProcessRanking {
-    /// Each process with the index of its shard, latest first.
-    processes: Vec<(ProcessId, usize)>,
+    /// Latest first.
+    processes: Vec<ProcessId>,
     expires_at: Instant,
     next_search_at: Instant,
 }
@@ -28,30 +27,34 @@ impl ProcessRanking {
     /// Returns the current heads of the `count` highest-ranked processes, latest first.
     pub fn list_processes(
         &mut self,
-        shards: &[ShardState],
+        state: &mut StateReader,
         now: Instant,
         count: usize,
-    ) -> Vec<(ProcessId, Head)> {
+    ) -> Result<Vec<(ProcessId, Head)>> {
         if now >= self.expires_at {
-            *self = Self { next_search_at: self.next_search_at, ..Self::from_shards(shards, now) };
+            self.rank_processes(state, now)?;
         }
-        let mut heads: Vec<_> = (self.processes.iter().take(count))
-            .map(|&(process, shard_index)| (process, shards[shard_index].get_head(process)))
-            .filter(|(_, head)| head.slot > 0)
-            .collect();
+        let mut heads = read_processes(state, &self.processes[..count.min(self.processes.len())])?;
         heads.sort_unstable_by_key(|(process, head)| (Reverse(head.timestamp), *process));
-        heads
+        heads.dedup();
+        Ok(heads)
     }
 
-    /// Returns the lowest page of the spawned processes of `shard` from `first` on, with `owner` if given.
+    /// Returns the lowest page of the spawned processes of the shard of `first` from `first` on,
+    /// with `owner` if given.
     pub fn find_processes(
         &mut self,
-        shard: &ShardState,
+        state: &mut StateReader,
+        registry: &Registry,
         now: Instant,
         first: ProcessId,
         owner: Option<PublicKey>,
     ) -> Result<Vec<(ProcessId, Head)>> {
-        if owner.is_some_and(|owner| shard.get_process_count(&owner) == 0) {
+        let (head_count, owned_count) = state.read(1, |ledger| {
+            let shard = ledger.state.get_shard(first.shard())?;
+            Ok((shard.process_count(), owner.map(|owner| shard.get_process_count(&owner))))
+        })?;
+        if owned_count == Some(0) {
             return Ok(Vec::new());
         }
         ensure!(
@@ -59,65 +62,59 @@ impl ProcessRanking {
             Overloaded,
             "the last search of processes was too recent"
         );
-        self.next_search_at = now + shard.process_count() as u64 / SEARCHED_HEADS_PER_MICROSECOND;
-        let mut matches: Vec<_> = (shard.heads())
-            .filter(|(id, head)| {
-                **id >= first && head.is_spawned && (owner.is_none() || head.owner == owner)
-            })
-            .collect();
-        if matches.len() > PROCESS_PAGE_SIZE {
-            matches.select_nth_unstable_by_key(PROCESS_PAGE_SIZE, |(id, _)| *id);
-            matches.truncate(PROCESS_PAGE_SIZE);
-        }
-        matches.sort_unstable_by_key(|(id, _)| *id);
-        Ok(matches.into_iter().map(|(id, head)| (*id, *head)).collect())
+        self.next_search_at = now + head_count as u64 / SEARCHED_HEADS_PER_MICROSECOND;
+        let mut matches = Vec::new();
+        state.scan_heads(
+            registry.parameters().get_shard_index(first.shard()),
+            |process, head| {
+                if process >= first && head.is_spawned && (owner.is_none() || head.owner == owner) {
+                    matches.push(process);
+                }
+            },
+        )?;
+        read_processes(state, &select_lowest(matches, PROCESS_PAGE_SIZE))
     }
 
-    fn from_shards(shards: &[ShardState], now: Instant) -> Self {
+    fn rank_processes(&mut self, state: &mut StateReader, now: Instant) -> Result<()> {
         let mut ranks = Vec::new();
-        for (shard_index, shard) in shards.iter().enumerate() {
-            ranks.extend(
-                shard.heads().map(|(id, head)| (Reverse(head.timestamp), (*id, shard_index))),
-            );
+        for shard_index in 0..state.read(0, |ledger| Ok(ledger.state.shards().len()))? {
+            state.scan_heads(shard_index, |id, head| ranks.push((Reverse(head.timestamp), id)))?;
         }
-        let expires_at = now + ranks.len() as u64 * REUSE_TIME_PER_HEAD;
-        if ranks.len() > MAX_BATCH_ITEMS {
-            ranks.select_nth_unstable(MAX_BATCH_ITEMS);
-            ranks.truncate(MAX_BATCH_ITEMS);
-        }
-        ranks.sort_unstable();
-        Self {
-            processes: ranks.iter().map(|(_, process)| *process).collect(),
-            expires_at,
-            next_search_at: 0,
-        }
+        self.expires_at = now + ranks.len() as u64 * REUSE_TIME_PER_HEAD;
+        self.processes = select_lowest(ranks, MAX_BATCH_ITEMS).iter().map(|(_, id)| *id).collect();
+        Ok(())
     }
+}
+
+/// Returns those of `processes` that have entries, with their heads.
+fn read_processes(
+    state: &mut StateReader,
+    processes: &[ProcessId],
+) -> Result<Vec<(ProcessId, Head)>> {
+    let heads = processes.iter().copied().zip(state.read_heads(processes)?);
+    Ok(heads.filter(|(_, head)| head.slot > 0).collect())
+}
+
+/// Returns the `count` lowest distinct `items` in ascending order.
+fn select_lowest<T: Ord + Copy>(mut items: Vec<T>, count: usize) -> Vec<T> {
+    let mut lowest = Vec::new();
+    while lowest.len() < count && !items.is_empty() {
+        let missing_count = (count - lowest.len()).min(items.len());
+        items.select_nth_unstable(missing_count - 1);
+        items[..missing_count].sort_unstable();
+        lowest.extend(items.drain(..missing_count));
+        lowest.dedup();
+    }
+    lowest
 }
 
 #[cfg(test)]
 mod tests {
-    use veract_protocol::{NetworkId, admission::ShardSnapshot};
-
     use super::*;
 
-    fn add_process(shard: &mut ShardState, timestamp: u64) {
-        let mut process = ProcessId([0; 24]);
-        process.0[16..].copy_from_slice(&timestamp.to_le_bytes());
-        let head = Head { slot: 1, timestamp, ..shard.get_head(process) };
-        shard.import_snapshot(ShardSnapshot::Heads(vec![(process, head)]));
-    }
-
     #[test]
-    fn scan_repeats_only_after_a_time_proportional_to_the_head_count() {
-        let mut shards = [ShardState::new(NetworkId([0; 32]))];
-        (1..=10_000).for_each(|timestamp| add_process(&mut shards[0], timestamp));
-        let mut ranking = ProcessRanking::default();
-        let mut list_timestamps = |shards: &[ShardState], now| -> Vec<_> {
-            ranking.list_processes(shards, now, 2).iter().map(|(_, head)| head.timestamp).collect()
-        };
-        assert_eq!(list_timestamps(&shards, 0), [10_000, 9_999]);
-        add_process(&mut shards[0], 10_001);
-        assert_eq!(list_timestamps(&shards, 49_999), [10_000, 9_999]);
-        assert_eq!(list_timestamps(&shards, 50_000), [10_001, 10_000]);
+    fn items_that_a_scan_visited_twice_do_not_shorten_a_page() {
+        assert_eq!(select_lowest(vec![9, 2, 1, 2, 7, 1, 5, 5], 4), [1, 2, 5, 7]);
+        assert_eq!(select_lowest(vec![3, 3], 4), [3]);
     }
 }

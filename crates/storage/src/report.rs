@@ -3,18 +3,18 @@
 use std::sync::Arc;
 
 use veract_protocol::{
-    Identity, LaneReport, Record, Registry, ReportQuery, Result, Signed, ensure,
+    LaneReport, Record, Registry, ReportQuery, Result, Signed, ensure,
     wire::{LaneStatus, Response},
 };
 
-use crate::{jobs::Step, ledger::Ledger, requests::defer_step};
+use crate::{jobs::Step, ledger::Ledger, shared_lane::SharedNode};
 
 /// Describes the whole log, and answers once all of it is certified. A report that omitted a block
 /// for which this replica has voted would let a client refuse a stored message.
 pub fn plan_report(
     query: ReportQuery,
     registry: &Registry,
-    identity: Arc<Identity>,
+    node: Arc<SharedNode>,
     ledger: &Ledger,
     membership: u32,
     status: LaneStatus,
@@ -42,14 +42,15 @@ pub fn plan_report(
         is_spawned: head.is_some_and(|head| head.is_spawned),
         message_slot: None,
     };
-    Ok(defer_step(Step::Read(Box::new(move |reader| {
+    let sign_report = Step::Read(Box::new(move |reader| {
         let message_slot = match query.process.zip(query.message_id) {
             Some(message) => reader.find_slots(&[message])?.pop().flatten(),
             None => None,
         };
-        let report = Signed::new(&identity, LaneReport { message_slot, ..report });
+        let report = Signed::new(&node.identity, LaneReport { message_slot, ..report });
         Ok(Response::Report(Box::new(report)).into())
-    }))))
+    }));
+    Ok(Step::AfterCertification(*block, Box::new(sign_report)))
 }
 
 fn count_registry_records(ledger: &Ledger) -> u64 {

@@ -2,62 +2,85 @@
 
 use std::sync::Arc;
 
+use veract_machine::Instant;
 use veract_protocol::{
-    Bytes, Checkpoint, Error, Hash, LaneId, Parent, ProcessId, Registry, RegistryChange, Result,
-    Signed, ensure, hash_object,
+    Bytes, Checkpoint, Error, Hash, LaneId, Message, Parent, ProcessId, Registry, RegistryChange,
+    Result, ShardId, Signed, ensure, hash_object,
     limits::TARGET_BATCH_BYTES,
     policy::UploadSignature,
-    wire::{LaneStatus, Request, Response},
+    wire::{Request, Response},
 };
 use veract_store::Store;
 
 use crate::{
+    denial::plan_denial,
     jobs::Step,
     leader::Append,
     ledger::Ledger,
     reader::{Reader, convert_store_error},
+    report::plan_report,
+    shared_lane::SharedNode,
+    state_reader::StateReader,
 };
 
 fn read_response(read: impl FnOnce(Reader) -> Result<Response> + Send + 'static) -> Step {
     Step::Read(Box::new(|reader| read(reader).map(Step::from)))
 }
 
-pub fn defer_step(step: impl Into<Step>) -> Step {
-    Step::AfterCertification(Box::new(step.into()))
+/// Whether `request` may have its answer from the committed blocks, if later ones get no certificate.
+/// A report, a denial and a checkpoint's count must reflect every block for which the node has voted.
+pub fn accepts_committed_state(request: &Request) -> bool {
+    matches!(
+        request,
+        Request::GetHeads(_)
+            | Request::CountProcesses(_)
+            | Request::WaitForSlot { .. }
+            | Request::ListProcesses { .. }
+            | Request::FindProcesses { .. }
+            | Request::ReadLog { .. }
+            | Request::FindMessage { .. }
+            | Request::GetBlob(_)
+    )
 }
 
 pub fn plan_request(
     request: Request,
     registry: Arc<Registry>,
-    store: Arc<Store>,
-    ledger: &Ledger,
-    get_status: impl FnOnce() -> LaneStatus,
+    now: Instant,
+    node: &Arc<SharedNode>,
+    state: &mut StateReader,
 ) -> Result<Step> {
-    let state = &ledger.state;
-    let get_head = |process: ProcessId| Ok(state.get_shard(process.shard())?.get_head(process));
+    let lane = state.lane;
+    let build_status = |ledger: &Ledger| lane.build_status(ledger, &registry, now);
     Ok(match request {
-        Request::GetStatus => Response::Status(get_status()).into(),
+        Request::GetStatus => {
+            Response::Status(state.read(1, |ledger| Ok(build_status(ledger)))?).into()
+        }
         Request::GetHeads(processes) => {
-            defer_step(Response::Heads(processes.into_iter().map(get_head).collect::<Result<_>>()?))
+            let heads = state.read_heads(&processes)?;
+            state.defer_step(Response::Heads(heads))?
         }
         Request::CountProcesses(owners) => {
-            let count = |(owner, shard)| Ok(state.get_shard(shard)?.get_process_count(&owner));
-            defer_step(Response::ProcessCounts(
-                owners.into_iter().map(count).collect::<Result<_>>()?,
-            ))
+            let counts = state.count_processes(&owners)?;
+            state.defer_step(Response::ProcessCounts(counts))?
         }
         Request::GetChannels(channels) => {
-            let sequences = ledger.list_committed_sequences(&channels)?;
-            Response::Channels { sequences, status: get_status() }.into()
+            let (sequences, status) = read_committed_sequences(state, &channels, build_status)?;
+            Response::Channels { sequences, status }.into()
         }
+        Request::GetReport(query) => state.read(1, |ledger| {
+            let membership = lane.get_replica_state().membership;
+            plan_report(query, &registry, node.clone(), ledger, membership, build_status(ledger))
+        })?,
+        Request::DenyOrigin(claim) => plan_denial(claim, node.clone(), state)?,
         Request::ReadLog { process, first_slot, last_slot, with_provenance } => {
-            let head_slot = get_head(process)?.slot;
+            let head_slot = state.read_head(process)?.slot;
             let slots = first_slot.max(1)..=last_slot.min(head_slot);
-            defer_step(read_response(move |reader| {
+            state.defer_step(read_response(move |reader| {
                 Ok(Response::Log(
                     reader.read_log(process, slots, head_slot, with_provenance)?.into(),
                 ))
-            }))
+            }))?
         }
         Request::ReadEntries(ranges) => {
             read_response(move |reader| reader.read_ranges(&ranges).map(Response::Entries))
@@ -68,9 +91,11 @@ pub fn plan_request(
         Request::ReadBlocks { first_height, last_height } => read_response(move |reader| {
             reader.read_blocks(first_height..=last_height).map(Response::Blocks)
         }),
-        Request::FindMessage { message_id, process } => defer_step(read_response(move |reader| {
-            Ok(Response::Assignment(reader.find_assignment(message_id, process)?.into()))
-        })),
+        Request::FindMessage { message_id, process } => {
+            state.defer_step(read_response(move |reader| {
+                Ok(Response::Assignment(reader.find_assignment(message_id, process)?.into()))
+            }))?
+        }
         Request::FindSlots(messages) => {
             read_response(move |reader| reader.find_slots(&messages).map(Response::Slots))
         }
@@ -90,21 +115,51 @@ pub fn plan_request(
         Request::GetCursors { unit, after_height } => read_response(move |reader| {
             reader.read_cursors(unit, after_height).map(Response::Cursors)
         }),
-        Request::AppendCursor(cursor) => Append::Cursor(cursor).into(),
-        Request::SubmitCheckpoint(signed) => defer_step(Step::Read(Box::new(move |reader| {
-            plan_checkpoint(&reader, &registry, signed)
-        }))),
-        request => return plan_control_request(request, registry, store, ledger),
+        Request::SubmitCheckpoint(signed) => {
+            state.defer_step(Step::Read(Box::new(move |reader| {
+                plan_checkpoint(&reader, &registry, signed)
+            })))?
+        }
+        request => return plan_control_request(request, registry, node.store.clone(), state),
     })
+}
+
+/// Returns the last sequence number of each channel in the committed blocks, and the result of
+/// `read_status` for the same blocks. The search of the uncommitted ones needs no lock.
+fn read_committed_sequences<T>(
+    state: &mut StateReader,
+    channels: &[(ProcessId, ShardId)],
+    read_status: impl FnOnce(&Ledger) -> T,
+) -> Result<(Vec<u64>, T)> {
+    let (latest, tail, status) = state.read(channels.len(), |ledger| {
+        for (source, shard) in channels {
+            ledger.state.get_shard(*shard)?.prefetch_channel(*source);
+        }
+        let get_sequence =
+            |(source, shard): &(_, _)| Ok(ledger.state.get_shard(*shard)?.get_sequence(*source));
+        let latest = channels.iter().map(get_sequence).collect::<Result<Vec<_>>>()?;
+        let tail = Vec::from_iter(ledger.tail().filter(|_| !channels.is_empty()).cloned());
+        Ok((latest, tail, read_status(ledger)))
+    })?;
+    let mut sequences = foldhash::HashMap::from_iter(channels.iter().copied().zip(latest));
+    for entry in tail.iter().flat_map(|block| block.entries()) {
+        state.item_count += 1;
+        if let Message::Delivery(delivery) = &entry.message
+            && let Some(sequence) = sequences.get_mut(&(delivery.source, delivery.target.shard()))
+        {
+            *sequence = (delivery.sequence - 1).min(*sequence);
+        }
+    }
+    Ok((channels.iter().map(|channel| sequences[channel]).collect(), status))
 }
 
 fn plan_control_request(
     request: Request,
     registry: Arc<Registry>,
     store: Arc<Store>,
-    ledger: &Ledger,
+    state: &mut StateReader,
 ) -> Result<Step> {
-    let lane = ledger.committed().lane;
+    let lane = state.lane.id;
     ensure!(
         lane == LaneId::CONTROL,
         Malformed,
@@ -112,14 +167,13 @@ fn plan_control_request(
     );
     Ok(match request {
         Request::GetRegistry { after_version } => {
-            let registry_log = ledger.registry_log.clone();
+            let registry_log = state.read(1, |ledger| Ok(ledger.registry_log.clone()))?;
             read_response(move |reader| {
                 reader.read_registry_update(&registry_log, after_version).map(Response::Registry)
             })
         }
-        Request::GetBlob(hash) => {
-            defer_step(read_response(move |reader| reader.read_blob(hash).map(Response::Blob)))
-        }
+        Request::GetBlob(hash) => state
+            .defer_step(read_response(move |reader| reader.read_blob(hash).map(Response::Blob)))?,
         Request::GetObjects(hashes) => {
             read_response(move |_| read_objects(&store, &hashes).map(Response::Objects))
         }

@@ -1,22 +1,24 @@
-//! The state that a storage node's lanes share.
+//! Creates the machines of a storage node, and selects the one for each packet.
 
 use std::sync::Arc;
 
-use veract_machine::Role;
-use veract_protocol::{Identity, LaneId, Registry, Result};
+use veract_machine::{Peer, Role};
+use veract_protocol::{
+    Identity, LaneId, Registry, Result,
+    wire::{Packet, Request},
+};
 use veract_store::Store;
 
-use crate::StorageMachine;
+use crate::{StorageMachine, jobs::get_request_machine, shared_lane::SharedNode};
 
 pub struct StorageRole {
-    identity: Identity,
-    store: Arc<Store>,
+    node: Arc<SharedNode>,
     is_speculative: bool,
 }
 
 impl StorageRole {
     pub fn new(identity: Identity, store: Arc<Store>) -> Self {
-        Self { identity, store, is_speculative: true }
+        Self { node: Arc::new(SharedNode::new(identity, store)), is_speculative: true }
     }
 
     /// Sets whether this node, as a lane's leader, sends blocks to compute units before they are
@@ -29,18 +31,36 @@ impl StorageRole {
 impl Role for StorageRole {
     type Machine = StorageMachine;
 
+    /// Returns the Raft logs. The other machines start with their first event.
     fn list_lanes(&self, registry: &Registry) -> Vec<LaneId> {
-        let lanes = [LaneId::CONTROL].into_iter().chain(registry.parameters().lanes());
-        let lanes =
-            lanes.filter(|lane| registry.get_replicas(*lane).contains(&self.identity.node_id));
-        let mut machine_lanes =
-            Vec::from_iter(lanes.map(|lane| self.get_machine_lane(registry, lane)));
-        machine_lanes.dedup();
-        machine_lanes
+        let (parameters, node_id) = (registry.parameters(), self.node.identity.node_id);
+        let lanes = [LaneId::CONTROL].into_iter().chain(parameters.lanes());
+        let lanes = lanes.filter(|lane| registry.get_replicas(*lane).contains(&node_id));
+        let mut logs = Vec::from_iter(lanes.map(|lane| parameters.get_committing_lane(lane)));
+        logs.dedup();
+        logs
     }
 
-    fn get_machine_lane(&self, registry: &Registry, lane: LaneId) -> LaneId {
-        registry.parameters().get_committing_lane(lane)
+    fn route_packet(
+        &self,
+        registry: &Registry,
+        peer: Peer,
+        lane: LaneId,
+        packet: &Packet,
+    ) -> Option<LaneId> {
+        let parameters = registry.parameters();
+        let exists = lane == LaneId::CONTROL
+            || lane.0 < parameters.lane_count
+            || (lane == LaneId::CUTS && parameters.has_cuts());
+        exists.then(|| match packet {
+            // A cursor needs no work but the leader's, in whose inbox its bytes count.
+            Packet::Request { request, .. } if matches!(**request, Request::AppendCursor(_)) => {
+                lane
+            }
+            Packet::Request { .. } => get_request_machine(peer),
+            Packet::AcceptDataLoss => parameters.get_committing_lane(lane),
+            _ => lane,
+        })
     }
 
     fn create_machine(
@@ -49,13 +69,6 @@ impl Role for StorageRole {
         registry: &Registry,
         seed: u64,
     ) -> Result<StorageMachine> {
-        StorageMachine::new(
-            self.identity.clone(),
-            self.store.clone(),
-            registry,
-            lane,
-            seed,
-            self.is_speculative,
-        )
+        StorageMachine::new(self.node.clone(), registry, lane, seed, self.is_speculative)
     }
 }

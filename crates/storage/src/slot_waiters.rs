@@ -46,6 +46,14 @@ impl SlotWaiters {
         Ok(())
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.callers.is_empty()
+    }
+
+    pub fn get_deadline(&self) -> Option<Instant> {
+        self.deadlines.front().filter(|_| !self.is_empty()).map(|(deadline, _)| *deadline)
+    }
+
     /// Answers the waiters whose slots are in the newly committed `blocks`, or whose time is up.
     pub fn answer_waiters(&mut self, context: &mut Context, blocks: &[Arc<HashedBlock>]) {
         let mut entries = blocks.iter().flat_map(|block| block.entries());

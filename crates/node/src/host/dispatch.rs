@@ -46,7 +46,7 @@ impl<R: Role> Handler for Dispatcher<R> {
         for (node, frame) in frames {
             let peer = Peer::Node(node);
             if let Ok(envelope) = decode_envelope(peer, &frame)
-                && let Some(lane) = self.0.get_or_start_lane(envelope.target_lane)
+                && let Some(lane) = self.0.find_receiver(peer, &envelope)
                 && let Some(permit) = lane.capacity.try_reserve(peer, frame.len())
             {
                 lane.accept_envelope(peer, envelope, Some(permit));
@@ -96,7 +96,7 @@ impl<R: Role> Dispatcher<R> {
                 dispatch_time = self.0.read_clock() + MAX_DISPATCH_DELAY;
             }
             let envelope @ Envelope { target_lane, .. } = decode_envelope(peer, &frame)?;
-            let lane = self.0.get_or_start_lane(target_lane).ok_or_else(|| {
+            let lane = self.0.find_receiver(peer, &envelope).ok_or_else(|| {
                 TransportError::MalformedFrame(format!("lane {target_lane} does not exist"))
             })?;
             let mut permit = lane.capacity.try_reserve(peer, frame.len());

@@ -45,6 +45,11 @@ impl<R: Role> Lane<R> {
                     let envelope = Envelope { source_lane, target_lane: source_lane, packet };
                     self.route_envelope(nodes.into_iter().map(Peer::Node), envelope, &mut frames);
                 }
+                Effect::SendLocal(machine, message) => {
+                    let lane = self.host.get_or_start_lane(machine);
+                    lane.push_event(Event::Completion(message));
+                    lane.wake_thread();
+                }
                 Effect::SelectLane(lane) => source_lane = lane,
                 Effect::Spawn(kind, task) => self.spawn_task(kind, task),
                 Effect::PublishRegistry(registry) => self.host.publish_registry(registry),
@@ -75,7 +80,7 @@ impl<R: Role> Lane<R> {
             }
             if peer != Peer::Node(self.host.node_id) {
                 frames.push((peer, frame.clone()));
-            } else if let Some(lane) = self.host.get_or_start_lane(envelope.target_lane) {
+            } else if let Some(lane) = self.host.find_receiver(peer, &envelope) {
                 lane.accept_envelope(peer, envelope.clone(), None);
                 lane.wake_thread();
             }

@@ -1,19 +1,20 @@
 //! The events that wait for one machine.
 //!
-//! Nodes and clients have separate queues and byte limits, and every round takes from both, so
-//! neither can starve the other.
+//! Nodes and clients have separate queues and limits, and every round takes from both, so neither
+//! can starve the other.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use veract_machine::{Address, Machine, Peer};
+use veract_machine::{Address, Instant, Machine, Peer};
+use veract_protocol::MILLISECOND;
 
 const NODE_CAPACITY_BYTES: usize = 64 << 20;
 const CLIENT_CAPACITY_BYTES: usize = 8 << 20;
-/// A round ends at these sizes, so that `flush` and timers run during a flood.
-const NODE_ROUND_BYTES: usize = 4 << 20;
-const CLIENT_ROUND_BYTES: usize = 512 << 10;
+/// The bytes and the microseconds after which a round takes no more events of nodes and of clients,
+/// so that `flush` and timers run during a flood. A short packet can cost much time.
+const ROUND_LIMITS: [(usize, u64); 2] = [(4 << 20, 5 * MILLISECOND), (512 << 10, MILLISECOND)];
 /// What a queued packet costs beyond its encoding.
 const PACKET_OVERHEAD_BYTES: usize = 512;
 
@@ -40,41 +41,51 @@ impl<M: Machine> Event<M> {
 }
 
 pub(super) struct Inbox<M: Machine> {
-    node_events: VecDeque<Event<M>>,
-    client_events: VecDeque<Event<M>>,
+    /// The events of nodes, and those of clients, each with its time of arrival.
+    queues: [VecDeque<(Instant, Event<M>)>; 2],
 }
 
 impl<M: Machine> Inbox<M> {
     pub fn new() -> Self {
-        Self { node_events: VecDeque::new(), client_events: VecDeque::new() }
+        Self { queues: Default::default() }
     }
 
     pub fn is_empty(&self) -> bool {
-        self.node_events.is_empty() && self.client_events.is_empty()
+        self.queues.iter().all(VecDeque::is_empty)
     }
 
     /// A disconnect shares the queue of its peer's packets, and so keeps its position among them.
-    pub fn push(&mut self, event: Event<M>) {
-        match event {
+    pub fn push(&mut self, now: Instant, event: Event<M>) {
+        let is_from_client = matches!(
+            event,
             Event::Input { from: Address { peer: Peer::Client(_), .. }, .. }
-            | Event::Disconnect(Peer::Client(_)) => self.client_events.push_back(event),
-            _ => self.node_events.push_back(event),
-        }
+                | Event::Disconnect(Peer::Client(_))
+        );
+        self.queues[usize::from(is_from_client)].push_back((now, event));
     }
 
-    /// Moves the next round's events to `events`, those of nodes first.
-    pub fn take_round(&mut self, events: &mut Vec<Event<M>>) {
-        let queues = [
-            (&mut self.node_events, NODE_ROUND_BYTES),
-            (&mut self.client_events, CLIENT_ROUND_BYTES),
-        ];
-        for (queue, max_bytes) in queues {
-            let mut byte_count = 0;
+    /// Moves all events of `later` behind those of this inbox.
+    pub fn append(&mut self, later: &mut Self) {
+        self.queues.iter_mut().zip(&mut later.queues).for_each(|(own, later)| own.append(later));
+    }
+
+    /// Passes one round's events to `handle_event`, those of nodes first, each with the
+    /// microseconds that it has waited.
+    pub fn drain_round(
+        &mut self,
+        read_clock: impl Fn() -> Instant,
+        mut handle_event: impl FnMut(Event<M>, u64),
+    ) {
+        let mut now = read_clock();
+        for (queue, (max_bytes, max_time)) in self.queues.iter_mut().zip(ROUND_LIMITS) {
+            let (mut byte_count, deadline) = (0, now + max_time);
             while byte_count < max_bytes
-                && let Some(event) = queue.pop_front()
+                && now < deadline
+                && let Some((arrival, event)) = queue.pop_front()
             {
                 byte_count += event.get_size();
-                events.push(event);
+                handle_event(event, now.saturating_sub(arrival));
+                now = read_clock();
             }
         }
     }

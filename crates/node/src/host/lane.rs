@@ -31,6 +31,8 @@ pub(super) struct Lane<R: Role> {
     wakeup: Condvar,
     /// `None` until the machine is created.
     runner: Mutex<Option<Runner<R::Machine>>>,
+    /// The last reports. Those of an unresponsive machine repeat their counters, which must not fall.
+    reports: Mutex<Vec<LaneReport>>,
 }
 
 struct Schedule<M: Machine> {
@@ -48,7 +50,8 @@ struct Schedule<M: Machine> {
 /// What only the thread that runs a round uses.
 struct Runner<M: Machine> {
     machine: M,
-    events: Vec<Event<M>>,
+    /// The events that have left the schedule's inbox. While any remain, the deadline is 0.
+    events: Inbox<M>,
     counters: BTreeMap<&'static str, u64>,
     statistics: RoundStatistics,
 }
@@ -65,9 +68,9 @@ impl<R: Role> Lane<R> {
             wake_time: 0,
             average_round_time: 0,
         });
-        let (wakeup, runner) = Default::default();
-        let lane =
-            Arc::new(Self { id, host, capacity: InboxCapacity::new(), schedule, wakeup, runner });
+        let (capacity, (wakeup, runner)) = (InboxCapacity::new(), Default::default());
+        let reports = Mutex::new(vec![build_report(id, MachineStatus::default(), BTreeMap::new())]);
+        let lane = Arc::new(Self { id, host, capacity, schedule, wakeup, runner, reports });
         let thread_lane = lane.clone();
         spawn_thread(format!("lane-{id}"), move || match thread_lane.create_machine() {
             Ok(()) => thread_lane.run_lane_thread(),
@@ -78,7 +81,8 @@ impl<R: Role> Lane<R> {
 
     /// Queues `event`. The caller follows with [`Self::wake_thread`] or [`Self::run_or_wake`].
     pub fn push_event(&self, event: Event<R::Machine>) {
-        self.schedule.lock().inbox.push(event);
+        let now = self.host.read_clock();
+        self.schedule.lock().inbox.push(now, event);
     }
 
     /// Leaves the queued events to the lane's thread, or to the thread that is running a round.
@@ -103,44 +107,30 @@ impl<R: Role> Lane<R> {
         }
     }
 
-    /// Returns a report for each lane of the machine. That of its own lane has the counters.
+    /// Returns a report for each lane of the machine. The first is for its own, and has the counters.
     pub fn build_reports(&self) -> Vec<LaneReport> {
-        let describe = |reason: &str| {
-            let unready_reason = Some(reason.to_owned());
-            (
-                MachineStatus { unready_reason, ..MachineStatus::default() },
-                Vec::new(),
-                BTreeMap::new(),
-            )
-        };
-        let (mut status, other_statuses, counters) =
-            match self.runner.try_lock_for(STATUS_TIMEOUT).as_deref() {
-                Some(Some(runner @ Runner { machine, .. })) => {
-                    (machine.get_status(), machine.list_lane_statuses(), runner.list_counters())
-                }
-                Some(None) => describe("starting"),
-                None => describe("the machine is unresponsive"),
-            };
-        status.gauges.push(("inbox_bytes", self.capacity.get_used_bytes() as u64));
-        let others =
-            other_statuses.into_iter().map(|(lane, status)| (lane, status, BTreeMap::new()));
-        let build_report = |(lane, status, counters): (LaneId, MachineStatus, _)| LaneReport {
-            lane,
-            unready_reason: status.unready_reason,
-            gauges: status
-                .gauges
-                .into_iter()
-                .map(|(name, value)| (name.to_owned(), value))
-                .collect(),
-            counters,
-        };
-        others.chain([(self.id, status, counters)]).map(build_report).collect()
+        let runner = self.runner.try_lock_for(STATUS_TIMEOUT);
+        let mut reports = self.reports.lock();
+        if let Some(Some(runner @ Runner { machine, .. })) = runner.as_deref() {
+            let others = machine.list_lane_statuses().into_iter();
+            *reports = vec![build_report(self.id, machine.get_status(), runner.list_counters())];
+            reports
+                .extend(others.map(|(lane, status)| build_report(lane, status, BTreeMap::new())));
+        } else {
+            let reason = if runner.is_some() { "starting" } else { "the machine is unresponsive" };
+            for report in reports.iter_mut() {
+                (report.unready_reason, report.gauges) = (Some(reason.to_owned()), BTreeMap::new());
+            }
+        }
+        drop(runner);
+        reports[0].gauges.insert("inbox_bytes".to_owned(), self.capacity.get_used_bytes() as u64);
+        reports.clone()
     }
 
     fn create_machine(&self) -> veract_protocol::Result<()> {
         let registry = self.host.get_registry();
         let machine = self.host.role.create_machine(self.id, &registry, rand::random())?;
-        let (events, counters, statistics) = Default::default();
+        let (events, (counters, statistics)) = (Inbox::new(), Default::default());
         *self.runner.lock() = Some(Runner { machine, events, counters, statistics });
         Ok(())
     }
@@ -172,17 +162,17 @@ impl<R: Role> Lane<R> {
         let (deadline, round_time) = MutexGuard::unlocked(schedule, || {
             let mut runner = self.runner.lock();
             let runner = runner.as_mut().expect("is_running is set until the machine exists");
-            self.schedule.lock().inbox.take_round(&mut runner.events);
+            runner.events.append(&mut self.schedule.lock().inbox);
             // Read after the events, so that it is at least as new as the one that prepared them.
             let registry = self.host.get_registry();
             runner.statistics.begin_round();
             let start_time = self.host.read_clock();
             let mut context = Context::new(start_time, read_wall_clock(), registry);
-            runner.handle_events(&mut context);
+            runner.handle_events(&mut context, || self.host.read_clock());
             self.perform_effects(context.effects, &mut runner.counters);
             let round_time = self.host.read_clock() - start_time;
             runner.statistics.end_round(self.id, round_time);
-            (runner.machine.get_deadline(), round_time)
+            (runner.get_deadline(), round_time)
         });
         schedule.is_running = false;
         schedule.deadline = deadline.unwrap_or(Instant::MAX);
@@ -190,17 +180,35 @@ impl<R: Role> Lane<R> {
     }
 }
 
+fn build_report(
+    lane: LaneId,
+    status: MachineStatus,
+    counters: BTreeMap<String, u64>,
+) -> LaneReport {
+    let gauges = status.gauges.into_iter().map(|(name, value)| (name.to_owned(), value)).collect();
+    LaneReport { lane, unready_reason: status.unready_reason, gauges, counters }
+}
+
 impl<M: Machine> Runner<M> {
-    fn handle_events(&mut self, context: &mut Context<M::Completion>) {
-        for event in self.events.drain(..) {
+    fn handle_events(
+        &mut self,
+        context: &mut Context<M::Completion>,
+        read_clock: impl Fn() -> Instant,
+    ) {
+        self.events.drain_round(read_clock, |event, wait_time| {
+            self.statistics.record_wait(wait_time);
             match event {
                 Event::Input { from, input, .. } => self.machine.handle_input(context, from, input),
                 Event::Completion(result) => self.machine.handle_completion(context, result),
                 Event::Disconnect(peer) => self.machine.handle_disconnect(context, peer),
                 Event::Flush => {}
             }
-        }
+        });
         self.machine.flush(context);
+    }
+
+    fn get_deadline(&self) -> Option<Instant> {
+        if self.events.is_empty() { self.machine.get_deadline() } else { Some(0) }
     }
 
     fn list_counters(&self) -> BTreeMap<String, u64> {

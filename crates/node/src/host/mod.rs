@@ -17,8 +17,9 @@ use std::time::{SystemTime, UNIX_EPOCH};
 use parking_lot::{Mutex, RwLock};
 use tokio::runtime::Handle;
 use tokio::sync::{SetOnce, watch};
-use veract_config::NodeReport;
-use veract_machine::{Instant, Role};
+use veract_config::{LaneReport, NodeReport};
+use veract_machine::{Instant, Peer, Role};
+use veract_protocol::wire::Envelope;
 use veract_protocol::{Identity, LaneId, MILLISECOND, NodeId, Registry, Timestamp};
 use veract_transport::{Endpoint, EndpointOptions, EndpointStatistics, Limits};
 
@@ -46,7 +47,6 @@ pub struct Host<R: Role> {
     node_id: NodeId,
     /// Its version never decreases.
     registry: watch::Sender<Arc<Registry>>,
-    /// Several lanes may share a machine.
     lanes: RwLock<BTreeMap<LaneId, Arc<Lane<R>>>>,
     pools: Pools,
     /// Set by `new`. The endpoint's handler refers back to the host.
@@ -126,11 +126,15 @@ impl<R: Role> Host<R> {
     }
 
     /// Collects every machine's status. It blocks while a machine is inside a round.
+    pub fn list_lane_reports(&self) -> Vec<LaneReport> {
+        merge_reports(self.list_machines().iter().flat_map(|machine| machine.build_reports()))
+    }
+
+    /// It blocks like [`Self::list_lane_reports`].
     pub(crate) fn take_snapshot(&self) -> Snapshot {
         let registry = self.get_registry();
         let node = registry.get_node(self.node_id).expect("the registry contains this node");
-        let machines = self.list_machines();
-        let lanes: Vec<_> = machines.iter().flat_map(|machine| machine.build_reports()).collect();
+        let lanes = self.list_lane_reports();
         let report = NodeReport {
             name: node.name.clone(),
             role: node.role,
@@ -160,28 +164,22 @@ impl<R: Role> Host<R> {
         self.start_time.elapsed().as_micros() as Instant
     }
 
-    /// Returns the machine that handles `id`, or `None` if the network has no such lane.
-    fn get_or_start_lane(self: &Arc<Self>, id: LaneId) -> Option<Arc<Lane<R>>> {
-        if let Some(lane) = self.lanes.read().get(&id) {
-            return Some(lane.clone());
-        }
-        let registry = self.get_registry();
-        let machine_id = self.role.get_machine_lane(&registry, id);
-        let exists = id == LaneId::CONTROL
-            || id.0 < registry.parameters().lane_count
-            || id == self.role.get_machine_lane(&registry, LaneId(0));
-        exists.then(|| {
-            let mut lanes = self.lanes.write();
-            let start_lane = || Lane::start(self.clone(), machine_id);
-            let lane = lanes.entry(machine_id).or_insert_with(start_lane).clone();
-            lanes.entry(id).or_insert(lane).clone()
-        })
+    /// Returns the machine that handles `envelope`, or `None` if the network has no such lane.
+    fn find_receiver(self: &Arc<Self>, peer: Peer, envelope: &Envelope) -> Option<Arc<Lane<R>>> {
+        let Envelope { target_lane, packet, .. } = envelope;
+        let id = self.role.route_packet(&self.registry.borrow(), peer, *target_lane, packet)?;
+        Some(self.get_or_start_lane(id))
     }
 
-    /// Returns each machine once.
+    fn get_or_start_lane(self: &Arc<Self>, id: LaneId) -> Arc<Lane<R>> {
+        if let Some(lane) = self.lanes.read().get(&id) {
+            return lane.clone();
+        }
+        self.lanes.write().entry(id).or_insert_with(|| Lane::start(self.clone(), id)).clone()
+    }
+
     fn list_machines(&self) -> Vec<Arc<Lane<R>>> {
-        let lanes = self.lanes.read();
-        lanes.iter().filter(|(id, lane)| **id == lane.id).map(|(_, lane)| lane.clone()).collect()
+        self.lanes.read().values().cloned().collect()
     }
 
     fn notify_lanes(&self, create_event: impl Fn() -> Event<R::Machine>) {
@@ -203,6 +201,20 @@ impl<R: Role> Host<R> {
             self.notify_lanes(|| Event::Flush);
         }
     }
+}
+
+/// Returns one report per lane. Its own machine and the one that commits it may each give a part.
+fn merge_reports(parts: impl Iterator<Item = LaneReport>) -> Vec<LaneReport> {
+    let mut reports = BTreeMap::<LaneId, LaneReport>::new();
+    for mut part in parts {
+        if let Some(other) = reports.remove(&part.lane) {
+            part.unready_reason = part.unready_reason.or(other.unready_reason);
+            part.gauges.extend(other.gauges);
+            part.counters.extend(other.counters);
+        }
+        reports.insert(part.lane, part);
+    }
+    reports.into_values().collect()
 }
 
 fn read_wall_clock() -> Timestamp {

@@ -40,6 +40,16 @@ pub struct BlockUndo {
     records: Vec<RecordUndo>,
 }
 
+impl BlockUndo {
+    /// Returns the head that each entry of the block replaced, in the order of the entries.
+    pub fn replaced_heads(&self) -> impl Iterator<Item = &Head> {
+        self.records.iter().flat_map(|record| match record {
+            RecordUndo::Heads(heads) => heads.as_slice(),
+            _ => &[],
+        })
+    }
+}
+
 /// A [`LaneState`] in storable form.
 #[derive(Debug, BorshSerialize, BorshDeserialize)]
 pub struct LaneSnapshot {

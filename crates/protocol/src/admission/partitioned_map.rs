@@ -62,6 +62,12 @@ impl<K: Copy + Eq + Hash, V: Copy> PartitionedMap<K, V> {
         self.partitions.iter().flat_map(ProbingTable::iter).map(|(key, value)| (key, value))
     }
 
+    /// Returns the items of one partition; `None` after the last. A write moves items only to a new
+    /// last partition, so an ascending scan misses none, but may visit one twice.
+    pub fn get_partition(&self, index: usize) -> Option<impl Iterator<Item = &(K, V)>> {
+        self.partitions.get(index).map(ProbingTable::iter)
+    }
+
     /// Returns the number of chunks of `partition_count` partitions; none if the map is empty.
     pub fn count_chunks(&self, partition_count: usize) -> usize {
         if self.is_empty() { 0 } else { self.partitions.len().div_ceil(partition_count) }

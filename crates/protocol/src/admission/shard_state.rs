@@ -95,7 +95,7 @@ impl ShardCopy {
 }
 
 /// Returns the owner of the process that `entry` spawns, if it does so after `head`.
-fn find_new_owner(entry: &HashedEntry, head: &Head) -> Option<PublicKey> {
+pub fn find_new_owner(entry: &HashedEntry, head: &Head) -> Option<PublicKey> {
     let spawn = entry.message.spawn().filter(|_| !head.is_spawned && !entry.is_module_missing)?;
     Some(spawn.owner)
 }
@@ -145,9 +145,13 @@ impl ShardState {
         })
     }
 
-    /// The processes with entries, in unspecified order.
-    pub fn heads(&self) -> impl Iterator<Item = (&ProcessId, &Head)> {
-        self.heads.iter()
+    /// Returns a few hundred of the processes with entries; `None` after the last `index`. An
+    /// ascending scan misses none even if entries are appended meanwhile, but may visit one twice.
+    pub fn get_head_partition(
+        &self,
+        index: usize,
+    ) -> Option<impl Iterator<Item = &(ProcessId, Head)>> {
+        self.heads.get_partition(index)
     }
 
     /// The number of processes with entries.

@@ -52,7 +52,7 @@ pub(crate) struct Process {
 
 pub(crate) struct Lane {
     pub machine: Box<dyn AnyMachine>,
-    /// On a storage node.
+    /// The Raft log of a storage machine that has one.
     log: Option<LaneLog>,
     /// The committed height of `log` that the oracle has seen.
     observed_height: Height,
@@ -81,9 +81,10 @@ impl Process {
 impl World {
     /// Returns the value of a gauge of one machine; `None` if the machine does not run.
     pub fn get_gauge(&self, node: NodeId, lane: LaneId, name: &str) -> Option<u64> {
-        let (_, status) =
-            self.nodes[&node].process.as_ref()?.list_statuses().find(|(id, _)| *id == lane)?;
-        status.gauges.iter().find(|(gauge, _)| *gauge == name).map(|(_, value)| *value)
+        let statuses = self.nodes[&node].process.as_ref()?.list_statuses();
+        let mut gauges =
+            statuses.filter(|(id, _)| *id == lane).flat_map(|(_, status)| status.gauges);
+        gauges.find(|(gauge, _)| *gauge == name).map(|(_, value)| value)
     }
 
     pub fn get_registry_version(&self, node: NodeId) -> Option<u64> {
@@ -198,13 +199,14 @@ impl World {
         let Some(process) = self.nodes.get_mut(&id).and_then(|node| node.process.as_mut()) else {
             return;
         };
-        let lane = process.role.get_machine_lane(&process.registry, lane);
+        let is_raft_log = process.registry.parameters().get_committing_lane(lane) == lane
+            && !matches!(lane, LaneId::NODE_REQUESTS | LaneId::CLIENT_REQUESTS);
         let state = process.lanes.entry(lane).or_insert_with(|| Lane {
             machine: (process.role.create_machine(lane, &process.registry, self.random.random()))
                 .unwrap_or_else(|error| {
                     panic!("progress: node {id} cannot start lane {lane}: {error}")
                 }),
-            log: process.store.as_ref().map(|store| store.open_lane(lane)),
+            log: process.store.as_ref().filter(|_| is_raft_log).map(|store| store.open_lane(lane)),
             observed_height: 0,
             inputs: Vec::new(),
             next_round: None,
@@ -386,6 +388,9 @@ impl World {
                             packet.clone(),
                         );
                     }
+                }
+                Effect::SendLocal(machine, message) => {
+                    self.push_input(id, machine, Some(Input::Completion(message)))
                 }
                 Effect::Spawn(kind, task) => {
                     let base_delay = match kind {

@@ -15,10 +15,11 @@ use veract_replication::{Replica, is_restart_quorum};
 use veract_store::Store;
 
 use super::{
+    FollowedLane,
     fetcher::Target,
     log::{LedgerGraph, has_head},
 };
-use crate::{Context, lane::Lane};
+use crate::Context;
 
 const REQUEST_INTERVAL: u64 = 100 * MILLISECOND;
 /// The answers expire if the chosen logs cannot be fetched in this time, as when their holder fails.
@@ -51,9 +52,9 @@ pub fn seed_cut_log(store: &Store) {
 }
 
 /// Returns the end of each lane's blocks from before any generation; `None` while one is damaged.
-pub fn read_tails(lanes: &[Lane]) -> Option<Vec<LaneTail>> {
-    let read_tail = |Lane { ledger, .. }: &Lane| {
-        let log = &ledger.log;
+pub fn read_tails(lanes: &[FollowedLane]) -> Option<Vec<LaneTail>> {
+    let read_tail = |lane: &FollowedLane| {
+        let log = &lane.log;
         let height = log.find_height_before_term(Generation::MIN_NUMBER);
         let last_membership = match height {
             0 => 0,
@@ -61,7 +62,7 @@ pub fn read_tails(lanes: &[Lane]) -> Option<Vec<LaneTail>> {
         };
         Some(LaneTail {
             term: log.get_term(height)?,
-            head: LaneHead { lane: ledger.lane(), height, root: log.get_root(height).ok()? },
+            head: LaneHead { lane: lane.id(), height, root: log.get_root(height).ok()? },
             committed_height: log.get_committed_height().min(height),
             certified_membership: log
                 .get_certificate()
@@ -96,9 +97,9 @@ impl Adoption {
         &mut self,
         context: &mut Context,
         replica: &Replica,
-        lanes: &[Lane],
+        lanes: &[FollowedLane],
     ) -> Option<Vec<Height>> {
-        let total_height = lanes.iter().map(|lane| lane.ledger.last_height()).sum();
+        let total_height = lanes.iter().map(|lane| lane.last_height()).sum();
         if self.targets.is_empty() || total_height != self.progress.0 {
             self.progress = (total_height, context.now);
         } else if context.now >= self.progress.1 + FETCH_TIMEOUT {
@@ -107,13 +108,13 @@ impl Adoption {
         if self.targets.is_empty() {
             self.targets = self.choose_targets(context, replica, lanes)?;
         }
-        let is_held = |(lane, target): (&Lane, &Target)| has_head(&lane.ledger.log, &target.head);
+        let is_held = |(lane, target): (&FollowedLane, &Target)| has_head(&lane.log, &target.head);
         if !lanes.iter().zip(&self.targets).all(is_held) {
             return None;
         }
         // No voter may have checked the premises of an uncertified block.
-        let get_committed = |(lane, target): (&Lane, &Target)| {
-            target.committed_height.max(lane.ledger.log.get_committed_height())
+        let get_committed = |(lane, target): (&FollowedLane, &Target)| {
+            target.committed_height.max(lane.log.get_committed_height())
         };
         let mut heights = Vec::from_iter(lanes.iter().zip(&self.targets).map(get_committed));
         let limits = Vec::from_iter(self.targets.iter().map(|target| target.head.height));
@@ -125,7 +126,7 @@ impl Adoption {
         &mut self,
         context: &mut Context,
         replica: &Replica,
-        lanes: &[Lane],
+        lanes: &[FollowedLane],
     ) -> Option<Vec<Target>> {
         let (node, registry) = (replica.get_appointment().node, context.registry.clone());
         self.answers.insert(node, read_tails(lanes)?);

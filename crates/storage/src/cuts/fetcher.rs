@@ -7,8 +7,8 @@ use veract_protocol::{
 use veract_replication::{Replica, read_batch};
 use veract_store::LaneLog;
 
-use super::{BlockChecker, CutLog, input::FetchedBlocks, log::has_head, send_packet};
-use crate::{Completion, Context, lane::Lane, ledger::Ledger};
+use super::{BlockChecker, CutLog, FollowedLane, input::FetchedBlocks, log::has_head, send_packet};
+use crate::{Completion, Context};
 
 /// A replica with fewer deferred cuts asks a leader. One that is further behind spares the leaders.
 pub const MAX_RECENT_CUTS: Height = 32;
@@ -105,12 +105,11 @@ impl Fetcher {
         replica: &Replica,
         log: &CutLog,
         block_checker: &BlockChecker,
-        lanes: &[Lane],
+        lanes: &[FollowedLane],
         targets: Vec<Target>,
     ) {
         let now = context.now;
-        let is_missing =
-            |head: &LaneHead| !has_head(&lanes[usize::from(head.lane.0)].ledger.log, head);
+        let is_missing = |head: &LaneHead| !has_head(&lanes[usize::from(head.lane.0)].log, head);
         for target in targets {
             let lane = target.head.lane;
             let slot = &mut self.fetches[usize::from(lane.0)];
@@ -133,7 +132,7 @@ impl Fetcher {
                 None => {}
             }
         }
-        for (slot, Lane { ledger, .. }) in self.fetches.iter_mut().zip(lanes) {
+        for (slot, lane) in self.fetches.iter_mut().zip(lanes) {
             let Some(fetch) = slot.as_mut().filter(|fetch| fetch.request_at <= now) else {
                 continue;
             };
@@ -141,19 +140,19 @@ impl Fetcher {
                 *slot = None;
                 continue;
             }
-            let pushed_count = log.get_pushed_count(ledger.lane());
-            let has_enough = ledger.tail_bytes() >= MAX_PREFETCHED_BYTES
-                && ledger.last_height() > fetch.target.required_height
-                && ledger.last_height() < fetch.target.head.height;
+            let pushed_count = log.get_pushed_count(lane.id());
+            let has_enough = lane.tail_bytes() >= MAX_PREFETCHED_BYTES
+                && lane.last_height() > fetch.target.required_height
+                && lane.last_height() < fetch.target.head.height;
             if std::mem::replace(&mut fetch.pushed_count, pushed_count) != pushed_count
                 || has_enough
                 || block_checker.has_backlog()
-                || !ledger.is_current()
+                || !lane.is_current()
                 || !replica.can_write_blocks(true)
             {
                 fetch.request_at = now + PUSH_TIMEOUT;
             } else {
-                fetch.send_request(context, replica, ledger, &self.lane_leaders);
+                fetch.send_request(context, replica, lane, &self.lane_leaders);
             }
         }
     }
@@ -163,24 +162,24 @@ impl Fetcher {
         &mut self,
         context: &mut Context,
         log: &CutLog,
-        lanes: &mut [Lane],
+        lanes: &mut [FollowedLane],
         fetched: FetchedBlocks,
     ) {
         let index = usize::from(fetched.head.lane.0);
         let fetch = self.fetches[index].as_mut();
         let Some(fetch) = fetch.filter(|fetch| fetch.target.head == fetched.head) else { return };
         let lane = &mut lanes[index];
-        let (floor, first_height) = (log.get_floor(&lane.ledger), fetched.first_height);
+        let (floor, first_height) = (log.get_floor(lane), fetched.first_height);
         let Some(last_height) = fetched.blocks.last().map(|block| block.height()) else {
             return fetch.record_failure(context.now);
         };
-        if lane.ledger.log.get_root(first_height - 1) != Ok(fetched.prefix_root) {
+        if lane.log.get_root(first_height - 1) != Ok(fetched.prefix_root) {
             context.count("storage_conflicting_tails", 1);
             fetch.next_height = Some(floor + 1);
             return fetch.record_failure(context.now);
         }
         self.fetched_bytes += fetched.blocks.iter().map(|block| block.bytes().len()).sum::<usize>();
-        if let Err(error) = store_blocks(&mut lane.ledger, floor, fetched) {
+        if let Err(error) = store_blocks(lane, floor, fetched) {
             tracing::error!(lane = %lane.id(), %error, "refused a fetched block");
             return fetch.record_failure(context.now);
         }
@@ -223,12 +222,12 @@ impl Fetcher {
     }
 }
 
-fn store_blocks(ledger: &mut Ledger, floor: Height, fetched: FetchedBlocks) -> Result<()> {
+fn store_blocks(lane: &mut FollowedLane, floor: Height, fetched: FetchedBlocks) -> Result<()> {
     for (height, block) in (fetched.first_height..).zip(fetched.blocks) {
-        if ledger.log.read_block_hash(height) != Ok(block.hash()) {
+        if lane.log.read_block_hash(height) != Ok(block.hash()) {
             ensure!(height > floor, Inadmissible, "block {height} contradicts a cut in the log");
-            ledger.truncate_after(height - 1);
-            ledger.append_block(block)?;
+            lane.truncate_after(height - 1)?;
+            lane.append_block(block)?;
         }
     }
     Ok(())
@@ -245,7 +244,7 @@ impl Fetch {
         &mut self,
         context: &mut Context,
         replica: &Replica,
-        ledger: &Ledger,
+        lane: &FollowedLane,
         lane_leaders: &[Appointment],
     ) {
         self.failure_count += u32::from(self.source.is_some());
@@ -254,7 +253,7 @@ impl Fetch {
         self.request_at = context.now + timeout.min(MAX_REQUEST_TIMEOUT);
         let head = self.target.head;
         let first_height =
-            self.next_height.unwrap_or(Height::MAX).min(ledger.last_height() + 1).min(head.height);
+            self.next_height.unwrap_or(Height::MAX).min(lane.last_height() + 1).min(head.height);
         if let Some(source) = self.source {
             context.count("storage_block_fetches", 1);
             send_packet(context, source, CutPacket::Fetch { head, first_height });

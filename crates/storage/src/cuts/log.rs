@@ -5,18 +5,20 @@
 
 use std::{collections::BTreeMap, mem, sync::Arc};
 
+use veract_machine::Address;
 use veract_protocol::{
     BlockGraph, BlockId, Certificate, Cut, CutPath, HashedBlock, Height, LaneCertificate, LaneHead,
-    LaneId, Result, Timestamp, ensure, extend_closed_heights, wire::CutPacket,
+    LaneId, Result, Timestamp, ensure, extend_closed_heights,
+    wire::{CutPacket, Packet},
 };
 use veract_replication::{Admission, Replica};
 use veract_store::{LaneLog, Store};
 
 use super::{
+    FollowedLane,
     pusher::{HEAVY_BLOCK_BYTES, MAX_UNCERTIFIED_BYTES},
-    send_packet,
 };
-use crate::{Context, lane::Lane, ledger::Ledger, reader::convert_store_error};
+use crate::{Context, reader::convert_store_error};
 
 /// The pushed blocks of all lanes that may wait for a predecessor.
 const MAX_BUFFERED_BYTES: usize = 128 << 20;
@@ -61,16 +63,16 @@ pub struct CutLog {
 }
 
 /// The ledgers as [`extend_closed_heights`] reads them.
-pub struct LedgerGraph<'a>(pub &'a [Lane]);
+pub struct LedgerGraph<'a>(pub &'a [FollowedLane]);
 
 impl BlockGraph for LedgerGraph<'_> {
     fn get_premises(&self, lane: LaneId, height: Height) -> Option<&[BlockId]> {
-        self.0[usize::from(lane.0)].ledger.get_premises(height)
+        self.0[usize::from(lane.0)].get_premises(height)
     }
 
     fn has_block(&self, id: &BlockId) -> bool {
         let lane = self.0.get(usize::from(id.lane.0));
-        lane.is_some_and(|lane| lane.ledger.log.read_block_hash(id.height) == Ok(id.hash))
+        lane.is_some_and(|lane| lane.log.read_block_hash(id.height) == Ok(id.hash))
     }
 }
 
@@ -146,11 +148,11 @@ impl CutLog {
         self.pushed_counts[usize::from(lane.0)]
     }
 
-    /// Returns the height up to which the blocks of `ledger` are never replaced while the log stands.
-    pub fn get_floor(&self, ledger: &Ledger) -> Height {
+    /// Returns the height up to which the blocks of `lane` are never replaced while the log stands.
+    pub fn get_floor(&self, lane: &FollowedLane) -> Height {
         let cut = self.last.as_ref().filter(|_| self.is_complete);
-        let cut_height = cut.map_or(0, |cut| cut.heads[usize::from(ledger.lane().0)].height);
-        cut_height.max(ledger.log.get_committed_height())
+        let cut_height = cut.map_or(0, |cut| cut.heads[usize::from(lane.id().0)].height);
+        cut_height.max(lane.log.get_committed_height())
     }
 
     /// Returns what the cut leader should learn about heavy blocks that have arrived.
@@ -158,17 +160,17 @@ impl CutLog {
         mem::take(&mut self.holdings)
     }
 
-    /// Appends the pushed `blocks` to `ledger`, or keeps them until they follow it.
-    pub fn add_blocks(&mut self, ledger: &mut Ledger, blocks: Vec<Arc<HashedBlock>>) {
+    /// Appends the pushed `blocks` to `lane`, or keeps them until they follow it.
+    pub fn add_blocks(&mut self, lane: &mut FollowedLane, blocks: Vec<Arc<HashedBlock>>) {
         let max_bytes = (MAX_BUFFERED_BYTES / self.buffers.len()).max(HEAVY_BLOCK_BYTES);
-        let index = usize::from(ledger.lane().0);
+        let index = usize::from(lane.id().0);
         let buffer = &mut self.buffers[index];
         for block in blocks {
             buffer.byte_count += block.bytes().len();
             let replaced = buffer.blocks.insert((block.metadata.term, block.height()), block);
             buffer.byte_count -= replaced.map_or(0, |block| block.bytes().len());
         }
-        self.append_buffered_blocks(ledger);
+        self.append_buffered_blocks(lane);
         // A replica that catches up needs the latest blocks when it arrives.
         while self.buffers[index].byte_count > max_bytes {
             self.buffers[index].pop_first_if(|_| true);
@@ -176,51 +178,54 @@ impl CutLog {
     }
 
     /// Appends the buffered blocks that continue the generation of the last cut.
-    pub fn append_buffered_blocks(&mut self, ledger: &mut Ledger) {
+    pub fn append_buffered_blocks(&mut self, lane: &mut FollowedLane) {
         let Some(cut) = self.last.as_ref().filter(|_| self.is_complete) else { return };
-        let (generation, lane) = (cut.generation.number, ledger.lane());
-        let buffer = &mut self.buffers[usize::from(lane.0)];
-        while buffer.pop_first_if(|key| key <= (generation, ledger.last_height())).is_some() {}
+        let (generation, id) = (cut.generation.number, lane.id());
+        let buffer = &mut self.buffers[usize::from(id.0)];
+        while buffer.pop_first_if(|key| key <= (generation, lane.log.get_last_height())).is_some() {
+        }
         while self.can_write
-            && ledger.state.metadata().term == generation
-            && ledger.tail_bytes() < 2 * MAX_UNCERTIFIED_BYTES
+            && lane.metadata().term == generation
+            && lane.tail_bytes() < 2 * MAX_UNCERTIFIED_BYTES
             && let Some(block) =
-                buffer.pop_first_if(|key| key == (generation, ledger.last_height() + 1))
+                buffer.pop_first_if(|key| key == (generation, lane.last_height() + 1))
         {
             let (height, byte_count) = (block.height(), block.bytes().len());
-            if let Err(error) = ledger.append_block(block) {
-                return tracing::error!(%lane, height, %error, "refused a pushed block");
+            if let Err(error) = lane.append_block(block) {
+                return tracing::error!(lane = %id, height, %error, "refused a pushed block");
             }
             self.unaccounted_bytes += byte_count;
-            self.pushed_counts[usize::from(lane.0)] += 1;
+            self.pushed_counts[usize::from(id.0)] += 1;
             if byte_count >= HEAVY_BLOCK_BYTES {
-                self.holdings.push(CutPacket::Holding { lane, generation, height });
+                self.holdings.push(CutPacket::Holding { lane: id, generation, height });
             }
         }
     }
 
-    /// Stores a block that this node's leader has applied to `ledger`.
-    pub fn append_built_block(&mut self, ledger: &Ledger, block: Arc<HashedBlock>) {
-        self.unaccounted_bytes += block.bytes().len();
-        ledger.log.append(block);
+    /// Notes the `blocks` that this node's leader has stored and pushed.
+    pub fn add_own_blocks(&mut self, lane: &mut FollowedLane, blocks: Vec<Arc<HashedBlock>>) {
+        self.unaccounted_bytes += blocks.iter().map(|block| block.bytes().len()).sum::<usize>();
+        lane.add_own_blocks(blocks);
     }
 
-    /// Replaces the blocks of `ledger` above `base_height` by the first block of `generation`.
+    /// Replaces the blocks of `lane` above `base_height` by the first block of `generation`.
     pub fn start_generation(
         &mut self,
-        ledger: &mut Ledger,
+        lane: &mut FollowedLane,
         base_height: Height,
         generation: u64,
         time: Timestamp,
     ) -> Result<()> {
-        self.voided_count += ledger.last_height() - base_height;
-        ledger.truncate_after(base_height);
-        let block = ledger.state.build_start_block(generation, time);
-        ledger.append_block(Arc::new(HashedBlock::new(block)))
+        self.voided_count += lane.start_generation(base_height, generation, time)?;
+        Ok(())
     }
 
     /// Checks the next `block` of the log of cuts against `lanes`.
-    pub fn apply_block(&mut self, lanes: &mut [Lane], block: &HashedBlock) -> Result<Admission> {
+    pub fn apply_block(
+        &mut self,
+        lanes: &mut [FollowedLane],
+        block: &HashedBlock,
+    ) -> Result<Admission> {
         if !self.is_complete {
             return Ok(Admission::Deferred);
         }
@@ -228,23 +233,23 @@ impl CutLog {
         let is_start = self.check_succession(&cut)?;
         let generation = cut.generation.number;
         let mut has_every_head = true;
-        for (Lane { ledger, .. }, head) in lanes.iter_mut().zip(&cut.heads) {
+        for (lane, head) in lanes.iter_mut().zip(&cut.heads) {
             let base_height = head.height - 1;
             if is_start
-                && (self.get_floor(ledger)..=ledger.last_height()).contains(&base_height)
-                && ledger.log.get_term(head.height) != Some(generation)
+                && (self.get_floor(lane)..=lane.last_height()).contains(&base_height)
+                && lane.log.get_term(head.height) != Some(generation)
             {
-                self.start_generation(ledger, base_height, generation, block.metadata.time)?;
+                self.start_generation(lane, base_height, generation, block.metadata.time)?;
             }
-            self.append_buffered_blocks(ledger);
-            has_every_head &= head.height <= ledger.last_height();
+            self.append_buffered_blocks(lane);
+            has_every_head &= head.height <= lane.last_height();
         }
-        let is_held = |(lane, head): (&Lane, &LaneHead)| has_head(&lane.ledger.log, head);
+        let is_held = |(lane, head): (&FollowedLane, &LaneHead)| has_head(&lane.log, head);
         if !has_every_head || !lanes.iter().zip(&cut.heads).all(is_held) {
             return Ok(Admission::Deferred);
         }
-        let is_own = |(lane, head): (&Lane, &LaneHead)| {
-            lane.ledger.log.get_term(head.height) == Some(generation)
+        let is_own = |(lane, head): (&FollowedLane, &LaneHead)| {
+            lane.log.get_term(head.height) == Some(generation)
         };
         ensure!(
             lanes.iter().zip(&cut.heads).all(is_own),
@@ -268,14 +273,14 @@ impl CutLog {
     }
 
     /// Reads the last cut again, after the log was opened, truncated or repaired.
-    pub fn reload(&mut self, lanes: &[Lane]) {
+    pub fn reload(&mut self, lanes: &[FollowedLane]) {
         let last = read_last_cut(&self.log, self.log.get_last_height(), lanes.len());
         let is_readable = last.is_ok();
         self.last = last.ok().flatten().map(|(_, cut)| cut);
         let mut heads = self.last.iter().flat_map(|cut| &cut.heads).zip(lanes);
         self.is_complete = is_readable
-            && lanes.iter().all(|lane| lane.ledger.is_current())
-            && heads.all(|(head, lane)| has_head(&lane.ledger.log, head));
+            && lanes.iter().all(|lane| lane.is_current())
+            && heads.all(|(head, lane)| has_head(&lane.log, head));
     }
 
     /// Commits the blocks of the committed cuts, and gives each lane its part of the certificate.
@@ -283,7 +288,7 @@ impl CutLog {
         &mut self,
         context: &mut Context,
         replica: &mut Replica,
-        lanes: &mut [Lane],
+        lanes: &mut [FollowedLane],
     ) {
         if self.unaccounted_bytes >= WRITE_ACCOUNTING_BYTES {
             replica.record_write(mem::take(&mut self.unaccounted_bytes));
@@ -319,7 +324,7 @@ impl CutLog {
         context: &mut Context,
         replica: &Replica,
         certificate: &Arc<Certificate>,
-        lanes: &mut [Lane],
+        lanes: &mut [FollowedLane],
     ) -> Result<()> {
         let height = certificate.vote.height;
         if let Some((block, cut)) = read_last_cut(&self.log, height, lanes.len())? {
@@ -333,12 +338,13 @@ impl CutLog {
                 let cut = Some(CutPath { head, location, path: path.clone() });
                 let certificate = LaneCertificate { certificate: certificate.clone(), cut };
                 if is_announcing
-                    && head.height > lane.certified_height()
+                    && head.height > lane.shared.get_certified_height()
                     && leader != replica.get_appointment()
                 {
-                    send_packet(context, leader.node, CutPacket::Certified(certificate.clone()));
+                    let packet = Packet::Cuts(CutPacket::Certified(certificate.clone()));
+                    context.send(Address::for_node(leader.node, head.lane), packet);
                 }
-                lane.set_certificate(certificate);
+                lane.set_certificate(context, certificate);
             }
             self.certified_generation = cut.generation.number;
         }

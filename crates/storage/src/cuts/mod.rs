@@ -6,6 +6,7 @@
 mod adoption;
 mod block_checker;
 mod fetcher;
+mod followed_lane;
 mod input;
 mod log;
 mod proposer;
@@ -16,11 +17,11 @@ use std::{collections::BTreeSet, sync::Arc};
 pub use adoption::seed_cut_log;
 use block_checker::BlockChecker;
 use fetcher::{Fetcher, Target};
+pub use followed_lane::{FollowedLane, LeaderCommand};
 pub use input::{CheckedBlocks, check_packet, has_only_blocks};
-pub use log::CutLog;
+pub use log::{CutLog, has_head};
 use proposer::Proposer;
-pub use pusher::HEAVY_BLOCK_BYTES;
-use pusher::Pusher;
+pub use pusher::{HEAVY_BLOCK_BYTES, Pusher};
 use veract_machine::{Address, Instant};
 use veract_protocol::{
     Bytes, Cut, HashedBlock, Height, LaneId, MILLISECOND, NodeId,
@@ -28,7 +29,7 @@ use veract_protocol::{
 };
 use veract_replication::Replica;
 
-use crate::{Context, lane::Lane};
+use crate::Context;
 
 /// A lane leader that knows no cut leader for this long resigns, so that its schedulers and units
 /// look for a successor. With the election timeout, it outlasts an election across continents.
@@ -40,8 +41,6 @@ pub struct Cuts {
     pub block_checker: BlockChecker,
     /// Present while this node leads the lane of cuts.
     proposer: Option<Proposer>,
-    /// Indexed by lane; present while this node leads that lane in a certified generation.
-    pushers: Vec<Option<Pusher>>,
     /// The last generation whose certification this node has acted on. It leads in each at most once.
     started_generation: u64,
     leaderless_since: Option<Instant>,
@@ -60,7 +59,6 @@ impl Cuts {
             fetcher: Fetcher::new(lane_count),
             block_checker: BlockChecker::default(),
             proposer: None,
-            pushers: (0..lane_count).map(|_| None).collect(),
             started_generation: 0,
             leaderless_since: None,
             disconnected: BTreeSet::new(),
@@ -71,7 +69,7 @@ impl Cuts {
         &mut self,
         context: &mut Context,
         replica: &Replica,
-        lanes: &mut [Lane],
+        lanes: &mut [FollowedLane],
         from: NodeId,
         packet: CutPacket,
     ) {
@@ -85,34 +83,14 @@ impl Cuts {
                     forward_to: Vec::new(),
                 });
             }
-            // A follower trusts its leader's certificates too. Every reader verifies them.
-            CutPacket::Certified(certificate) => {
-                let head = certificate.head();
-                let (lane, pusher) =
-                    (&mut lanes[usize::from(head.lane.0)], &self.pushers[usize::from(head.lane.0)]);
-                if pusher.is_some()
-                    && replica.get_leader() == Some(from)
-                    && log::has_head(&lane.ledger.log, &head)
-                {
-                    lane.commit_blocks(head.height);
-                    lane.set_certificate(certificate);
-                }
-            }
             CutPacket::Fetched { .. } => self.block_checker.add_packet(packet),
             CutPacket::Fetch { head, first_height } => {
-                let log = lanes[usize::from(head.lane.0)].ledger.log.clone();
+                let log = lanes[usize::from(head.lane.0)].log.clone();
                 self.fetcher.serve_request(context, from, log, head, first_height);
             }
             CutPacket::RequestTails => {
                 if let Some(tails) = adoption::read_tails(lanes) {
                     send_packet(context, from, CutPacket::Tails(tails));
-                }
-            }
-            CutPacket::Instruction(instruction) => {
-                let index = usize::from(instruction.lane.0);
-                if let Some(pusher) = &mut self.pushers[index] {
-                    pusher.follow_instruction(context.now, replica, &instruction);
-                    lanes[index].distrust_units(&instruction.distrusted_units);
                 }
             }
             packet => {
@@ -126,13 +104,13 @@ impl Cuts {
     pub fn add_checked_blocks(
         &mut self,
         context: &mut Context,
-        lanes: &mut [Lane],
+        lanes: &mut [FollowedLane],
         batches: Vec<CheckedBlocks>,
     ) {
         for batch in batches {
             match batch {
                 CheckedBlocks::Pushed(lane, blocks) => {
-                    self.log.add_blocks(&mut lanes[usize::from(lane.0)].ledger, blocks)
+                    self.log.add_blocks(&mut lanes[usize::from(lane.0)], blocks)
                 }
                 CheckedBlocks::Fetched(fetched) => {
                     self.fetcher.add_blocks(context, &self.log, lanes, fetched)
@@ -144,7 +122,6 @@ impl Cuts {
     pub fn handle_disconnect(&mut self, now: Instant, node: NodeId) {
         self.disconnected.insert(node);
         self.fetcher.handle_disconnect(now, node);
-        self.pushers.iter_mut().flatten().for_each(|pusher| pusher.handle_disconnect(node));
         if let Some(proposer) = &mut self.proposer {
             proposer.handle_disconnect(node);
         }
@@ -155,7 +132,7 @@ impl Cuts {
         &mut self,
         context: &mut Context,
         replica: &mut Replica,
-        lanes: &mut [Lane],
+        lanes: &mut [FollowedLane],
     ) {
         let since = self.leaderless_since.unwrap_or(context.now);
         self.leaderless_since = replica.get_leader().is_none().then_some(since);
@@ -170,47 +147,18 @@ impl Cuts {
             self.started_generation = number;
             replica.set_priority_peers(generation.leaders.iter().map(|leader| leader.node));
         }
-        for (index, (lane, pusher)) in lanes.iter_mut().zip(&mut self.pushers).enumerate() {
+        for (index, lane) in lanes.iter_mut().enumerate() {
             let appointment = generation.map(|generation| generation.leaders[index]);
             // A block of a later generation may have replaced this leader's own.
             let is_appointed = can_lead
                 && appointment == Some(replica.get_appointment())
-                && lane.ledger.highest_term() == number;
-            pusher.take_if(|pusher| !is_appointed || pusher.generation() != number);
+                && lane.highest_term() == number;
+            let is_waiting = number > self.started_generation;
             lane.set_leader_hint(appointment.map(|leader| leader.node));
             if is_appointed && is_starting {
-                *pusher = Some(Pusher::new(&lane.ledger));
-                lane.begin_generation(context, number, &bases);
-            } else if pusher.is_none() {
-                lane.suspend_leader(context, is_appointed && number > self.started_generation);
-            }
-        }
-    }
-
-    /// Builds and pushes the blocks of the lanes that this node leads.
-    pub fn run_lane_leaders(
-        &mut self,
-        context: &mut Context,
-        replica: &Replica,
-        lanes: &mut [Lane],
-    ) {
-        for (lane, pusher) in lanes.iter_mut().zip(&mut self.pushers) {
-            let Some(pusher) = pusher else { continue };
-            context.select_lane(lane.id());
-            lane.run_leader(context);
-            while lane.has_queued_records()
-                && let Some(block) = pusher.begin_block(context, replica, &lane.ledger)
-                && let Some(block) = lane.build_block(context, block)
-            {
-                pusher.record_block(context, replica);
-                self.log.append_built_block(&lane.ledger, block);
-            }
-            lane.announce_status(context);
-            context.select_lane(LaneId::CUTS);
-            if let Some(report) = pusher.push_blocks(context, replica, lane)
-                && let Some(proposer) = &mut self.proposer
-            {
-                proposer.handle_packet(context, replica, replica.get_appointment().node, report);
+                lane.start_leader(context, number, bases.clone());
+            } else if !(is_appointed && (lane.has_active_leader() || is_waiting)) {
+                lane.stop_leader(context);
             }
         }
     }
@@ -220,7 +168,7 @@ impl Cuts {
         &mut self,
         context: &mut Context,
         replica: &mut Replica,
-        lanes: &mut [Lane],
+        lanes: &mut [FollowedLane],
     ) {
         let term = replica.get_leading_term().filter(|_| replica.is_ready());
         if self.proposer.as_ref().map(Proposer::term) != term {
@@ -229,18 +177,17 @@ impl Cuts {
             self.proposer = term.map(create_proposer);
         }
         if let Some(proposer) = &mut self.proposer {
-            let get_limit = |lane: &Lane, pusher: &Option<Pusher>| {
-                pusher.as_ref().map_or(lane.ledger.last_height(), Pusher::pushed_height)
-            };
-            let limits = Vec::from_iter(
-                lanes.iter().zip(&self.pushers).map(|(lane, pusher)| get_limit(lane, pusher)),
-            );
-            proposer.propose_cut(context, replica, &mut self.log, lanes, limits);
+            proposer.propose_cut(context, replica, &mut self.log, lanes);
         }
     }
 
     /// Requests the blocks that pushes have not supplied, and reports the large ones that they have.
-    pub fn exchange_blocks(&mut self, context: &mut Context, replica: &Replica, lanes: &[Lane]) {
+    pub fn exchange_blocks(
+        &mut self,
+        context: &mut Context,
+        replica: &Replica,
+        lanes: &[FollowedLane],
+    ) {
         self.block_checker.start_tasks(context);
         for packet in self.log.take_holdings() {
             if let Some(leader) = replica.get_leader().filter(|_| self.proposer.is_none()) {
@@ -264,14 +211,13 @@ impl Cuts {
     }
 
     pub fn get_deadline(&self) -> Option<Instant> {
-        let pushers = self.pushers.iter().flatten().map(Pusher::get_deadline);
         let proposer = self.proposer.as_ref().map(Proposer::get_deadline);
-        pushers.chain(proposer).chain(self.fetcher.get_deadline()).min()
+        proposer.into_iter().chain(self.fetcher.get_deadline()).min()
     }
 
     /// Returns the heads that the log already has, if a damaged disk lacks their blocks, and
     /// otherwise those of the deferred cuts.
-    fn list_follower_targets(&mut self, replica: &Replica, lanes: &[Lane]) -> Vec<Target> {
+    fn list_follower_targets(&mut self, replica: &Replica, lanes: &[FollowedLane]) -> Vec<Target> {
         let parse_cut = |block: &Arc<HashedBlock>| {
             Some((block.height(), Cut::from_block(block, lanes.len()).ok()??))
         };
@@ -319,10 +265,10 @@ fn forward_blocks(context: &mut Context, lane: LaneId, blocks: &[Bytes], nodes: 
 }
 
 /// Returns the block before the first of `generation` in each lane.
-fn list_bases(lanes: &[Lane], generation: u64) -> Vec<LaneBase> {
-    let find_base = |lane: &Lane| {
-        let height: Height = lane.ledger.log.find_height_before_term(generation);
-        LaneBase { generation: lane.ledger.log.get_term(height).unwrap_or(0), height }
+fn list_bases(lanes: &[FollowedLane], generation: u64) -> Vec<LaneBase> {
+    let find_base = |lane: &FollowedLane| {
+        let height: Height = lane.log.find_height_before_term(generation);
+        LaneBase { generation: lane.log.get_term(height).unwrap_or(0), height }
     };
     lanes.iter().map(find_base).collect()
 }

@@ -1,17 +1,17 @@
 //! A lane leader's side of the cuts: paces its blocks, sends them to the replicas in batches, and
 //! reports to the cut leader.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 
-use veract_machine::{Instant, Pacer};
+use veract_machine::{Instant, LatencyHistogram, Pacer, define_histogram};
 use veract_protocol::{
     Block, BlockMetadata, Bytes, Height, LaneHead, LaneId, MILLISECOND, NodeId, SECOND,
     wire::{CutPacket, InstructionId, LeaderInstruction, LeaderReport, Packet},
 };
-use veract_replication::{Replica, read_batch};
+use veract_replication::read_batch;
 
 use super::send_packet;
-use crate::{Context, lane::Lane, ledger::Ledger};
+use crate::{Completion, Context, lane::Lane, ledger::Ledger, shared_lane::SharedLane};
 
 /// A block of this size takes long to reach the replicas. No other block may depend on it, and no cut
 /// covers it before a majority holds it, so it delays only its own lane.
@@ -19,13 +19,18 @@ pub const HEAVY_BLOCK_BYTES: usize = 512 << 10;
 /// A leader builds no block while its uncertified blocks have this size, or the first is this old.
 pub const MAX_UNCERTIFIED_BYTES: usize = 32 << 20;
 const MAX_UNCERTIFIED_TIME: u64 = 2 * SECOND;
-/// The least average time between blocks. Each costs a packet to every unit with an entry in it.
-const BLOCK_INTERVAL: u64 = MILLISECOND / 2;
-const WIDE_BLOCK_INTERVAL: u64 = 7 * MILLISECOND / 2;
-/// The least average time between pushes, for each replica. Packets, not bytes, limit a wide tier.
+/// The least average time between blocks, for each replica. A block costs a packet to every unit with
+/// an entry in it, and a larger network has more of those.
+const BLOCK_INTERVAL_PER_REPLICA: u64 = 35;
+const MIN_BLOCK_INTERVAL: u64 = MILLISECOND / 2;
+/// The least average time between pushes, for each replica. Packets, not bytes, limit a large tier.
 const PUSH_INTERVAL_PER_REPLICA: u64 = 200;
 const MIN_PUSH_INTERVAL: u64 = 3 * MILLISECOND;
 pub const REPORT_INTERVAL: u64 = 50 * MILLISECOND;
+
+/// From the building of a block until its push, and until its leader has its certificate.
+const PUSH_WAIT: LatencyHistogram = define_histogram!("stage_block_to_push");
+const BLOCK_COMMIT: LatencyHistogram = define_histogram!("stage_block_to_certificate");
 
 pub struct Pusher {
     lane: LaneId,
@@ -38,7 +43,8 @@ pub struct Pusher {
     pushed_height: Height,
     push_pacer: Pacer,
     has_unpushed_blocks: bool,
-    /// On a wide tier, the replicas that keep up, in groups whose first member relays to the others.
+    /// The receivers of pushes, in groups whose first member relays to the others. Until the first
+    /// instruction it is empty, and every replica gets them directly.
     groups: Vec<Vec<NodeId>>,
     next_report: Instant,
     /// The receiver of the last report.
@@ -73,31 +79,32 @@ impl Pusher {
         self.generation
     }
 
-    pub fn pushed_height(&self) -> Height {
-        self.pushed_height
-    }
-
     pub fn get_deadline(&self) -> Instant {
         let push = self.has_unpushed_blocks.then_some(self.push_pacer.next_batch_at());
         self.next_block_at.into_iter().chain(push).fold(self.next_report, Instant::min)
+    }
+
+    /// Forgets the blocks that `ledger` has committed.
+    pub fn record_commits(&mut self, context: &mut Context, ledger: &Ledger) {
+        let committed_count = self.build_times.len().saturating_sub(ledger.tail().len());
+        context.observe_latencies(&BLOCK_COMMIT, self.build_times.drain(..committed_count));
     }
 
     /// Returns the next block without records, or `None` if the leader must wait.
     pub fn begin_block(
         &mut self,
         context: &Context,
-        replica: &Replica,
+        lane: &SharedLane,
         ledger: &Ledger,
     ) -> Option<Block> {
         let now = context.now;
-        self.build_times.drain(..self.build_times.len().saturating_sub(ledger.tail().len()));
         if self.is_stopped
             || ledger.tail_bytes() >= MAX_UNCERTIFIED_BYTES
             || self
                 .build_times
                 .front()
                 .is_some_and(|built_at| now >= built_at + MAX_UNCERTIFIED_TIME)
-            || !replica.can_write_blocks(true)
+            || !lane.get_replica_state().can_write_blocks
         {
             return None;
         }
@@ -106,25 +113,20 @@ impl Pusher {
             return None;
         }
         let previous = *ledger.state.metadata();
-        let time = replica.get_block_time(context).max(previous.time);
+        let time = lane.get_block_time(ledger, now);
         let metadata = BlockMetadata { height: previous.height + 1, time, ..previous };
         Some(Block { metadata, records: Vec::new() })
     }
 
-    pub fn record_block(&mut self, context: &Context, replica: &Replica) {
-        let interval = if replica.is_wide() { WIDE_BLOCK_INTERVAL } else { BLOCK_INTERVAL };
+    pub fn record_block(&mut self, context: &Context) {
+        let interval = scale_interval(context, BLOCK_INTERVAL_PER_REPLICA, MIN_BLOCK_INTERVAL);
         self.block_pacer.record_batch(context.now, interval);
         self.build_times.push_back(context.now);
         self.has_unpushed_blocks = true;
     }
 
     /// Ignores an `instruction` that is older than the last one. A stop is confirmed at once.
-    pub fn follow_instruction(
-        &mut self,
-        now: Instant,
-        replica: &Replica,
-        instruction: &LeaderInstruction,
-    ) {
+    pub fn follow_instruction(&mut self, now: Instant, instruction: LeaderInstruction) {
         if instruction.generation != self.generation
             || self.instruction.is_some_and(|(id, _)| instruction.id <= id)
         {
@@ -135,24 +137,7 @@ impl Pusher {
         }
         self.instruction = Some((instruction.id, now));
         self.is_stopped = instruction.is_stop_requested;
-        self.set_followers(replica, &instruction.followers, instruction.relay_count.into());
-    }
-
-    /// Divides `nodes`, of which the first `relay_count` are fit to relay, into groups.
-    fn set_followers(&mut self, replica: &Replica, nodes: &[NodeId], relay_count: usize) {
-        let mut groups = BTreeMap::<_, (Vec<NodeId>, usize)>::new();
-        for (index, node) in nodes.iter().enumerate() {
-            let (members, fit_count) = groups.entry(replica.get_relay_group(*node)).or_default();
-            members.push(*node);
-            *fit_count += usize::from(index < relay_count);
-        }
-        // Consecutive lanes choose consecutive members, which spreads the relays evenly.
-        let move_relay_first = |(mut members, fit_count): (Vec<NodeId>, usize)| {
-            let candidate_count = if fit_count == 0 { members.len() } else { fit_count };
-            members.swap(0, usize::from(self.lane.0) % candidate_count);
-            members
-        };
-        self.groups = groups.into_values().map(move_relay_first).collect();
+        self.groups = instruction.relay_groups;
     }
 
     pub fn handle_disconnect(&mut self, node: NodeId) {
@@ -162,92 +147,101 @@ impl Pusher {
         }
     }
 
-    /// Sends the blocks and the report that are due. Returns a report whose receiver is this node.
-    pub fn push_blocks(
-        &mut self,
-        context: &mut Context,
-        replica: &Replica,
-        lane: &Lane,
-    ) -> Option<CutPacket> {
-        let ledger = &lane.ledger;
+    /// Sends the blocks and the report that are due.
+    pub fn push_blocks(&mut self, context: &mut Context, lane: &Lane, ledger: &Ledger) {
         let now = context.now;
         self.next_block_at.take_if(|deadline| now >= *deadline);
-        let mut batches = Vec::new();
-        if self.has_unpushed_blocks && now >= self.push_pacer.next_batch_at() {
-            self.has_unpushed_blocks = false;
-            let interval = replica.replicas().len() as u64 * PUSH_INTERVAL_PER_REPLICA;
-            self.push_pacer.record_batch(now, interval.max(MIN_PUSH_INTERVAL));
-            let mut height = self.pushed_height;
-            while let batch = read_batch(&ledger.log, height + 1..=ledger.last_height())
-                && !batch.is_empty()
-            {
-                height += batch.len() as Height;
-                batches.push(batch);
-            }
-        }
-        let byte_count: usize = batches.iter().flatten().map(Bytes::len).sum();
+        let is_due = self.has_unpushed_blocks && now >= self.push_pacer.next_batch_at();
+        let unpushed_count = if is_due { ledger.last_height() - self.pushed_height } else { 0 };
+        let mut blocks = Vec::from_iter(ledger.tail().rev().take(unpushed_count as usize).cloned());
+        blocks.reverse();
+        let byte_count: usize = blocks.iter().map(|block| block.bytes().len()).sum();
         let push_bytes = if byte_count >= HEAVY_BLOCK_BYTES { byte_count } else { 0 };
-        let report = self.send_report(context, replica, lane, push_bytes);
-        batches.into_iter().for_each(|batch| self.send_batch(context, replica, batch));
-        if byte_count > 0 {
-            self.pushed_height = ledger.last_height();
+        self.send_report(context, lane, ledger, push_bytes);
+        if !is_due {
+            return;
         }
-        report
+        self.has_unpushed_blocks = false;
+        let interval = scale_interval(context, PUSH_INTERVAL_PER_REPLICA, MIN_PUSH_INTERVAL);
+        self.push_pacer.record_batch(now, interval);
+        context.observe_latencies(
+            &PUSH_WAIT,
+            self.build_times.iter().rev().take(blocks.len()).copied(),
+        );
+        context.send_local(LaneId::CUTS, Completion::BlocksPushed(self.lane, blocks));
+        context.select_lane(LaneId::CUTS);
+        while let batch = read_batch(&ledger.log, self.pushed_height + 1..=ledger.last_height())
+            && !batch.is_empty()
+        {
+            self.pushed_height += batch.len() as Height;
+            self.send_batch(context, lane.node_id(), batch);
+        }
+        context.select_lane(self.lane);
     }
 
     /// A report precedes a heavy push of `push_bytes`, which may delay the next report.
     fn send_report(
         &mut self,
         context: &mut Context,
-        replica: &Replica,
         lane: &Lane,
+        ledger: &Ledger,
         push_bytes: usize,
-    ) -> Option<CutPacket> {
+    ) {
+        let replica = lane.shared.get_replica_state();
         let is_leader_new =
-            std::mem::replace(&mut self.cut_leader, replica.get_leader()) != self.cut_leader;
+            std::mem::replace(&mut self.cut_leader, replica.leader) != replica.leader;
         if context.now < self.next_report && !is_leader_new && push_bytes == 0 {
-            return None;
+            return;
         }
         self.next_report = context.now + REPORT_INTERVAL;
         // A leader that cannot build blocks falls silent, and is replaced.
-        let cut_leader = self.cut_leader.filter(|_| replica.can_write_blocks(true))?;
-        let root = lane.ledger.log.get_root(self.pushed_height).ok()?;
-        let leader = lane.leader()?;
-        let report = CutPacket::Report(LeaderReport {
+        let (Some(cut_leader), Some(leader), Ok(root)) = (
+            self.cut_leader.filter(|_| replica.can_write_blocks),
+            lane.leader(),
+            ledger.log.get_root(self.pushed_height),
+        ) else {
+            return;
+        };
+        let report = LeaderReport {
             generation: self.generation,
             head: LaneHead { lane: self.lane, height: self.pushed_height, root },
-            built_height: lane.ledger.last_height(),
+            built_height: ledger.last_height(),
             echo: self.instruction.map(|(id, received_at)| (id, context.now - received_at)),
             push_bytes: push_bytes.try_into().unwrap_or(u32::MAX),
-            unserved_shard_count: leader.count_unserved_shards(context, &lane.ledger),
+            unserved_shard_count: leader.count_unserved_shards(context, ledger),
             distrusted_units: leader.list_distrusted_units(),
-        });
-        if cut_leader == replica.get_appointment().node {
-            return Some(report);
-        }
-        send_packet(context, cut_leader, report);
-        None
+        };
+        send_packet(context, cut_leader, CutPacket::Report(report));
     }
 
-    fn send_batch(&self, context: &mut Context, replica: &Replica, blocks: Vec<Bytes>) {
-        let (lane, node) = (self.lane, replica.get_appointment().node);
-        let build_push = |forward_to| CutPacket::Push { lane, blocks: blocks.clone(), forward_to };
-        if self.groups.is_empty() || !replica.is_wide() {
-            let others = replica.replicas().filter(|other| *other != node).collect();
-            return context.broadcast(others, Packet::Cuts(build_push(Vec::new())));
+    /// The cut leader gets its copy first, and without a relay. `node` is this node.
+    fn send_batch(&self, context: &mut Context, node: NodeId, blocks: Vec<Bytes>) {
+        let build_push =
+            |forward_to| CutPacket::Push { lane: self.lane, blocks: blocks.clone(), forward_to };
+        let is_follower = |other: &NodeId| *other != node && Some(*other) != self.cut_leader;
+        let mut direct = Vec::from_iter(self.cut_leader.filter(|leader| *leader != node));
+        if self.groups.is_empty() {
+            direct.extend(
+                context.registry.get_replicas(LaneId::CUTS).iter().copied().filter(is_follower),
+            );
         }
-        let cut_leader = self.cut_leader.filter(|leader| *leader != node);
-        cut_leader
-            .into_iter()
-            .for_each(|leader| send_packet(context, leader, build_push(Vec::new())));
+        let mut relayed = Vec::new();
         for group in &self.groups {
-            let mut members = group
-                .iter()
-                .copied()
-                .filter(|member| *member != node && Some(*member) != cut_leader);
-            if let Some(relay) = members.next() {
-                send_packet(context, relay, build_push(members.collect()));
+            match &Vec::from_iter(group.iter().copied().filter(is_follower))[..] {
+                [relay, others @ ..] if !others.is_empty() => {
+                    relayed.push((*relay, others.to_vec()))
+                }
+                members => direct.extend(members),
             }
         }
+        context.broadcast(direct, Packet::Cuts(build_push(Vec::new())));
+        relayed
+            .into_iter()
+            .for_each(|(relay, others)| send_packet(context, relay, build_push(others)));
     }
+}
+
+/// Returns `per_replica` microseconds for each replica of the cuts, and at least `minimum`.
+fn scale_interval(context: &Context, per_replica: u64, minimum: u64) -> u64 {
+    (context.registry.get_replicas(LaneId::CUTS).len() as u64 * per_replica).max(minimum)
 }

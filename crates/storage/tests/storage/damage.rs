@@ -25,7 +25,7 @@ fn damaged_segment_of_a_data_lane_raises_that_lanes_gauge() {
     store.run_maintenance().unwrap();
     let identity = build_identity(registry, registry.get_replicas(LANE)[0]);
     let role = StorageRole::new(identity, store.clone());
-    let machine = role.create_machine(role.get_machine_lane(registry, LANE), registry, 0).unwrap();
+    let machine = role.create_machine(veract_protocol::LaneId::CUTS, registry, 0).unwrap();
     let list_gauge_values = || {
         let statuses = machine.list_lane_statuses().into_iter().filter(|(lane, _)| *lane == LANE);
         let gauges = statuses.flat_map(|(_, status)| status.gauges);

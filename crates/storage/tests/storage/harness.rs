@@ -1,15 +1,20 @@
-//! Hosts the machine that commits one lane on the only storage node of a network.
+//! Runs the only storage node of a network.
 
-use std::{mem, sync::Arc};
+use std::{
+    ops::{Deref, DerefMut},
+    rc::Rc,
+    sync::Arc,
+};
 
-use veract_machine::{Address, Context, Effect, Instant, Machine, Peer, Role};
+use veract_machine::{Address, Instant, Machine, Peer};
 use veract_protocol::{
     testing::{TestNetwork, build_genesis, derive_key},
     wire::{Packet, Request, Response},
     *,
 };
-use veract_storage::{Completion, StorageMachine, StorageRole};
 use veract_store::{MemoryDisk, Store, StoreOptions};
+
+use crate::node::Node;
 
 pub const LANE: LaneId = LaneId(0);
 pub const CLIENT: Peer = Peer::Client(0);
@@ -49,13 +54,25 @@ pub fn build_store(network: &TestNetwork) -> Arc<Store> {
 
 pub struct Harness {
     pub store: Arc<Store>,
-    pub context: Context<Completion>,
-    /// Every packet that the machine has sent.
+    /// Every packet that the node has sent to one other peer.
     pub sent_packets: Vec<Packet>,
     /// The lane to which packets go.
     pub lane: LaneId,
-    machine: StorageMachine,
-    tasks: Vec<Box<dyn FnOnce() -> Completion + Send>>,
+    node: Node,
+}
+
+impl Deref for Harness {
+    type Target = Node;
+
+    fn deref(&self) -> &Node {
+        &self.node
+    }
+}
+
+impl DerefMut for Harness {
+    fn deref_mut(&mut self) -> &mut Node {
+        &mut self.node
+    }
 }
 
 impl Harness {
@@ -78,25 +95,19 @@ impl Harness {
 
     /// Starts the machine, and returns once it leads and has certified its log.
     pub fn start_leader(store: Arc<Store>, registry: &Registry, lane: LaneId) -> Self {
-        let identity = testing::build_identity(registry, registry.get_replicas(lane)[0]);
-        let role = StorageRole::new(identity, store.clone());
-        let machine =
-            role.create_machine(role.get_machine_lane(registry, lane), registry, 0).unwrap();
-        let context = Context::new(0, testing::START_TIME, Arc::new(registry.clone()));
-        let mut harness =
-            Self { store, context, sent_packets: Vec::new(), lane, machine, tasks: Vec::new() };
+        let node = Node::start(store.clone(), registry, registry.get_replicas(lane)[0], lane, 0);
+        let mut harness = Self { store, sent_packets: Vec::new(), lane, node };
         harness.run_for(300 * MILLISECOND);
-        assert_eq!(harness.machine.get_status().unready_reason, None);
+        for machine in harness.machines.values() {
+            assert_eq!(machine.get_status().unready_reason, None);
+        }
         harness.sent_packets.clear();
         harness
     }
 
-    /// Handles `packet` without a flush. An error is a failed check of its sender or signatures.
+    /// Queues `packet` for the next round. An error is a failed check of its sender or signatures.
     pub fn send_packet(&mut self, peer: Peer, packet: Packet) -> Result<()> {
-        let from = Address { peer, lane: self.lane };
-        let input = StorageMachine::prepare(&self.context.registry, self.lane, from, packet)?;
-        self.machine.handle_input(&mut self.context, from, input);
-        Ok(())
+        self.node.receive_packet(Address { peer, lane: self.lane }, self.lane, packet)
     }
 
     pub fn send_request(&mut self, peer: Peer, request: Request) {
@@ -116,23 +127,11 @@ impl Harness {
         self.sent_packets.drain(..).filter_map(select_response).collect()
     }
 
-    /// Flushes the machine but runs none of its tasks, so new blocks stay uncertified.
+    /// Runs the machines but none of their tasks, so new blocks stay uncertified.
     pub fn flush_machine(&mut self) {
-        self.machine.flush(&mut self.context);
-        for effect in mem::take(&mut self.context.effects) {
-            match effect {
-                // The node is its own cut leader.
-                Effect::Send(to, packet @ Packet::Cuts(_)) => {
-                    let input =
-                        StorageMachine::prepare(&self.context.registry, to.lane, to, packet);
-                    self.machine.handle_input(&mut self.context, to, input.unwrap());
-                }
-                Effect::Send(_, packet) => self.sent_packets.push(packet),
-                Effect::Spawn(_, task) => self.tasks.push(task),
-                Effect::Halt(reason) => panic!("the node halted: {reason}"),
-                _ => {}
-            }
-        }
+        self.node.run_rounds();
+        let sent = self.node.outbox.drain(..).filter(|sent| !sent.is_broadcast);
+        self.sent_packets.extend(sent.map(|sent| Rc::unwrap_or_clone(sent.packet)));
     }
 
     /// Advances the monotonic clock by `duration`. Tasks take no time, and the wall clock stands still.
@@ -140,11 +139,8 @@ impl Harness {
         let end: Instant = self.context.now + duration;
         while self.context.now < end {
             self.flush_machine();
-            if self.tasks.is_empty() {
+            if !self.node.run_tasks() {
                 self.context.now += MILLISECOND;
-            }
-            for task in mem::take(&mut self.tasks) {
-                self.machine.handle_completion(&mut self.context, task());
             }
         }
     }

@@ -7,5 +7,7 @@ mod denial;
 mod harness;
 mod limits;
 mod lying_replica;
+mod machines;
+mod node;
 mod premises;
 mod replicas;

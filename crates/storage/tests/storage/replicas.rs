@@ -1,11 +1,12 @@
 //! Runs the replicas of one Raft log on a network without delay or loss.
 
-use std::{mem, sync::Arc};
+use std::{mem, rc::Rc, sync::Arc};
 
-use veract_machine::{Address, Context, Effect, Machine, Peer, Role};
-use veract_protocol::{LaneId, MILLISECOND, NodeId, Registry, testing};
-use veract_storage::{StorageMachine, StorageRole};
+use veract_machine::Peer;
+use veract_protocol::{LaneId, MILLISECOND, NodeId, Registry, SECOND};
 use veract_store::Store;
+
+use crate::node::{Node, SentPacket};
 
 /// Runs the machines that commit `lane` for two seconds, each on its replica's entry in `stores`.
 pub fn run_replicas(registry: &Registry, lane: LaneId, stores: &[Arc<Store>]) {
@@ -14,38 +15,30 @@ pub fn run_replicas(registry: &Registry, lane: LaneId, stores: &[Arc<Store>]) {
 
 /// Runs them on `node_ids`, which need not be in the latest replica set.
 pub fn run_nodes(registry: &Registry, lane: LaneId, node_ids: &[NodeId], stores: &[Arc<Store>]) {
-    let registry = Arc::new(registry.clone());
-    let machine_lane = registry.parameters().get_committing_lane(lane);
-    let mut replicas = Vec::new();
-    for (seed, (node_id, store)) in (0..).zip(node_ids.iter().zip(stores)) {
-        let role = StorageRole::new(testing::build_identity(&registry, *node_id), store.clone());
-        let machine = role.create_machine(machine_lane, &registry, seed).unwrap();
-        replicas.push((machine, Context::new(0, testing::START_TIME, registry.clone())));
-    }
-    for index in (0..stores.len()).cycle().take(2_000 * stores.len()) {
-        let (machine, context) = &mut replicas[index];
-        context.now += MILLISECOND;
-        machine.flush(context);
-        let mut packets = Vec::new();
-        for effect in mem::take(&mut context.effects) {
-            match effect {
-                Effect::Spawn(_, task) => machine.handle_completion(context, task()),
-                Effect::Broadcast(recipients, packet) => packets.push((recipients, packet)),
-                Effect::Send(Address { peer: Peer::Node(node), .. }, packet) => {
-                    packets.push((vec![node], packet))
-                }
-                _ => {}
-            }
-        }
-        let from = Address::for_node(node_ids[index], machine_lane);
-        for ((machine, context), node_id) in replicas.iter_mut().zip(node_ids) {
-            for (_, packet) in packets.iter().filter(|(recipients, _)| recipients.contains(node_id))
+    let start_node = |(seed, (id, store)): (u64, (&NodeId, &Arc<Store>))| {
+        Node::start(store.clone(), registry, *id, lane, seed)
+    };
+    let mut nodes = Vec::from_iter((0..).zip(node_ids.iter().zip(stores)).map(start_node));
+    run_network(&mut nodes, 2 * SECOND, |_| {});
+}
+
+/// Runs each of `nodes` once per millisecond of `duration`, and shows every packet to `observe_packet`.
+pub fn run_network(nodes: &mut [Node], duration: u64, mut observe_packet: impl FnMut(&SentPacket)) {
+    for index in (0..nodes.len()).cycle().take((duration / MILLISECOND) as usize * nodes.len()) {
+        let node = &mut nodes[index];
+        node.context.now += MILLISECOND;
+        node.run_rounds();
+        node.run_tasks();
+        for sent in mem::take(&mut node.outbox) {
+            observe_packet(&sent);
+            if let Some(receiver) =
+                nodes.iter_mut().find(|node| Peer::Node(node.id) == sent.to.peer)
             {
-                if let Ok(input) =
-                    StorageMachine::prepare(&registry, machine_lane, from, packet.clone())
-                {
-                    machine.handle_input(context, from, input);
-                }
+                _ = receiver.receive_packet(
+                    sent.from,
+                    sent.to.lane,
+                    Rc::unwrap_or_clone(sent.packet),
+                );
             }
         }
     }

@@ -6,7 +6,7 @@ use veract_machine::Instant;
 use veract_protocol::{BlockId, Height, NodeId};
 
 use super::leader_monitor::LeaderMonitor;
-use crate::lane::Lane;
+use crate::cuts::FollowedLane;
 
 /// Returns the signers of the false premises of the block at `height` of `lane`, which has been on
 /// this node since `received_at`.
@@ -15,25 +15,25 @@ use crate::lane::Lane;
 /// height of a generation has one block. So a premise is false if its height has another block, or
 /// if that leader had not built it by a report that it sent after `received_at`.
 pub fn find_false_signers(
-    lanes: &[Lane],
+    lanes: &[FollowedLane],
     monitors: &[LeaderMonitor],
-    (lane, height): (&Lane, Height),
+    (lane, height): (&FollowedLane, Height),
     received_at: Instant,
 ) -> BTreeSet<NodeId> {
     let is_false = |id: &BlockId| {
         let index = usize::from(id.lane.0);
-        let Some(Lane { ledger, .. }) = lanes.get(index) else { return true };
-        match id.height <= ledger.last_height() {
-            true => ledger.log.read_block_hash(id.height) != Ok(id.hash),
+        let Some(lane) = lanes.get(index) else { return true };
+        match id.height <= lane.last_height() {
+            true => lane.log.read_block_hash(id.height) != Ok(id.hash),
             false => {
                 monitors[index].has_reported_since(received_at)
                     && monitors[index].built_height < id.height
             }
         }
     };
-    let premises = lane.ledger.get_premises(height).unwrap_or_default();
+    let premises = lane.get_premises(height).unwrap_or_default();
     let false_ids = Vec::from_iter(premises.iter().filter(|id| is_false(id)));
-    let block = (!false_ids.is_empty()).then(|| lane.ledger.log.read_block(height).ok()).flatten();
+    let block = (!false_ids.is_empty()).then(|| lane.log.read_block(height).ok()).flatten();
     let proposals = block.iter().flat_map(|block| block.proposals());
     proposals
         .flat_map(|(_, proposal)| &proposal.evidence)

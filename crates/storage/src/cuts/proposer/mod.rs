@@ -25,8 +25,8 @@ use self::{
     leader_monitor::LeaderMonitor,
     supervisor::{NextGeneration, Supervisor},
 };
-use super::{CutLog, adoption::Adoption, fetcher::Target, log::LedgerGraph};
-use crate::{Context, lane::Lane, reader::convert_store_error};
+use super::{CutLog, FollowedLane, adoption::Adoption, fetcher::Target, log::LedgerGraph};
+use crate::{Context, reader::convert_store_error};
 
 /// A heavy block is cut after this long even if no majority has reported it.
 const HOLDING_TIMEOUT: u64 = SECOND;
@@ -117,16 +117,15 @@ impl Proposer {
         reported.chain(self.adoption.targets().iter().copied()).collect()
     }
 
-    /// Proposes a cut if pacing allows one. It covers no block above `limits`.
+    /// Proposes a cut if pacing allows one.
     pub fn propose_cut(
         &mut self,
         context: &mut Context,
         replica: &mut Replica,
         log: &mut CutLog,
-        lanes: &mut [Lane],
-        limits: Vec<Height>,
+        lanes: &mut [FollowedLane],
     ) {
-        self.extend_closed_cut(context.now, replica, lanes, limits);
+        self.extend_closed_cut(context.now, replica, lanes);
         if context.now >= self.supervisor.get_next_tick() {
             let is_certified = log.certified_generation() == self.supervisor.generation;
             self.supervisor.run_tick(context, replica, is_certified);
@@ -169,7 +168,7 @@ impl Proposer {
         &mut self,
         context: &mut Context,
         log: &mut CutLog,
-        lanes: &mut [Lane],
+        lanes: &mut [FollowedLane],
         block: &mut Block,
         base_heights: &[Height],
         NextGeneration { leaders, is_rollback }: NextGeneration,
@@ -177,7 +176,7 @@ impl Proposer {
         let number = Generation::compute_next_number(self.supervisor.generation, self.term);
         let nodes = Vec::from_iter(leaders.iter().map(|leader| leader.node.0));
         let has_uncut_blocks =
-            |(lane, height): (&Lane, &Height)| lane.ledger.last_height() > *height;
+            |(lane, height): (&FollowedLane, &Height)| lane.last_height() > *height;
         if is_rollback || lanes.iter().zip(base_heights).any(has_uncut_blocks) {
             tracing::info!(generation = number, leaders = ?nodes, "starting a generation");
             context.count("storage_generations", 1);
@@ -185,10 +184,10 @@ impl Proposer {
             tracing::info!(generation = number, leaders = ?nodes, "appointing lane leaders");
             context.count("storage_planned_generations", 1);
         }
-        let times = lanes.iter().map(|lane| lane.ledger.committed().time);
+        let times = lanes.iter().map(|lane| lane.committed().time);
         block.metadata.time = times.fold(block.metadata.time, u64::max);
-        for (Lane { ledger, .. }, height) in lanes.iter_mut().zip(base_heights) {
-            log.start_generation(ledger, *height, number, block.metadata.time)?;
+        for (lane, height) in lanes.iter_mut().zip(base_heights) {
+            log.start_generation(lane, *height, number, block.metadata.time)?;
         }
         self.closed_heights = base_heights.iter().map(|height| height + 1).collect();
         self.backlogs = vec![LaneBacklog::default(); lanes.len()];
@@ -198,15 +197,10 @@ impl Proposer {
         Ok(cut)
     }
 
-    fn extend_closed_cut(
-        &mut self,
-        now: Instant,
-        replica: &Replica,
-        lanes: &[Lane],
-        mut limits: Vec<Height>,
-    ) {
+    fn extend_closed_cut(&mut self, now: Instant, replica: &Replica, lanes: &[FollowedLane]) {
+        let mut limits = Vec::from_iter(lanes.iter().map(FollowedLane::last_height));
         for (index, backlog) in self.backlogs.iter().enumerate() {
-            let (ledger, closed_height) = (&lanes[index].ledger, self.closed_heights[index]);
+            let (lane, closed_height) = (&lanes[index], self.closed_heights[index]);
             let is_held = |height: Height| {
                 // The lane's leader and this node hold it too.
                 let holder_count =
@@ -214,10 +208,10 @@ impl Proposer {
                 2 * (holder_count + 2) > replica.replicas().len()
                     || backlog.blocked_since.is_some_and(|since| now >= since + HOLDING_TIMEOUT)
             };
-            if ledger.state.metadata().term != self.supervisor.generation {
+            if lane.metadata().term != self.supervisor.generation {
                 limits[index] = closed_height;
             } else if let Some(height) =
-                ledger.heavy_heights().find(|height| *height > closed_height && !is_held(*height))
+                lane.heavy_heights().find(|height| *height > closed_height && !is_held(*height))
             {
                 limits[index] = limits[index].min(height - 1);
             }
@@ -226,7 +220,7 @@ impl Proposer {
         extend_closed_heights(&LedgerGraph(lanes), &mut self.closed_heights, &limits);
         for (index, backlog) in self.backlogs.iter_mut().enumerate() {
             let (closed_height, last_height) =
-                (self.closed_heights[index], lanes[index].ledger.last_height());
+                (self.closed_heights[index], lanes[index].last_height());
             let since = backlog.blocked_since.filter(|_| closed_height == previous_heights[index]);
             backlog.blocked_since = (closed_height < last_height).then_some(since.unwrap_or(now));
             self.supervisor.set_received_height(index, last_height);
@@ -234,7 +228,7 @@ impl Proposer {
     }
 
     /// Ends the generation if the next block of a lane has a false premise, and so can never be cut.
-    fn check_premises(&mut self, context: &mut Context, replica: &Replica, lanes: &[Lane]) {
+    fn check_premises(&mut self, context: &mut Context, replica: &Replica, lanes: &[FollowedLane]) {
         let find_signers = |(index, backlog): (usize, &LaneBacklog)| {
             let block = (&lanes[index], self.closed_heights[index] + 1);
             Some(find_false_signers(
@@ -249,9 +243,9 @@ impl Proposer {
     }
 }
 
-fn build_cut(lanes: &[Lane], heights: &[Height], generation: Generation) -> Result<Cut> {
-    let read_head = |(lane, &height): (&Lane, &Height)| {
-        let root = lane.ledger.log.get_root(height).map_err(convert_store_error)?;
+fn build_cut(lanes: &[FollowedLane], heights: &[Height], generation: Generation) -> Result<Cut> {
+    let read_head = |(lane, &height): (&FollowedLane, &Height)| {
+        let root = lane.log.get_root(height).map_err(convert_store_error)?;
         Ok(LaneHead { lane: lane.id(), height, root })
     };
     Ok(Cut { heads: lanes.iter().zip(heights).map(read_head).collect::<Result<_>>()?, generation })

@@ -3,7 +3,7 @@
 //! Silence ends a generation at once, with a rollback. Every other change is planned: the leaders
 //! stop, all their blocks are cut, and the next generation voids nothing.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use veract_machine::{Address, Instant};
 use veract_protocol::{
@@ -270,17 +270,36 @@ impl Supervisor {
 
     fn send_instruction(&mut self, context: &mut Context, replica: &Replica, index: usize) {
         let (monitor, lane) = (&mut self.monitors[index], LaneId(index as u16));
-        let (followers, relay_count) = replica.list_healthy_followers();
         let instruction = LeaderInstruction {
             id: InstructionId { term: self.term, sent_at: monitor.record_instruction(context.now) },
             lane,
             generation: self.generation,
             is_stop_requested: monitor.is_stop_requested(),
-            followers,
-            relay_count: relay_count as u16,
+            relay_groups: build_relay_groups(replica, lane),
             distrusted_units: self.distrusted_units.iter().copied().collect(),
         };
         let leader = Address::for_node(monitor.leader.node, lane);
         context.send(leader, Packet::Cuts(CutPacket::Instruction(instruction)));
     }
+}
+
+/// Divides the replicas that get the pushes of `lane` into groups, whose first members relay.
+fn build_relay_groups(replica: &Replica, lane: LaneId) -> Vec<Vec<NodeId>> {
+    if !replica.is_wide() {
+        return replica.replicas().map(|node| vec![node]).collect();
+    }
+    let (nodes, relay_count) = replica.list_healthy_followers();
+    let mut groups = BTreeMap::<_, (Vec<NodeId>, usize)>::new();
+    for (index, node) in nodes.iter().enumerate() {
+        let (members, fit_count) = groups.entry(replica.get_relay_group(*node)).or_default();
+        members.push(*node);
+        *fit_count += usize::from(index < relay_count);
+    }
+    // Consecutive lanes choose consecutive members, which spreads the relays evenly.
+    let move_relay_first = |(mut members, fit_count): (Vec<NodeId>, usize)| {
+        let candidate_count = if fit_count == 0 { members.len() } else { fit_count };
+        members.swap(0, usize::from(lane.0) % candidate_count);
+        members
+    };
+    groups.into_values().map(move_relay_first).collect()
 }

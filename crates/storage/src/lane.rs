@@ -1,0 +1,271 @@
+//! The side of a lane that faces schedulers and compute units: starts and ends its leader, passes it
+//! packets, and takes its blocks.
+
+use std::sync::Arc;
+
+use parking_lot::RwLockUpgradableReadGuard;
+use veract_machine::{Address, Instant, LatencyHistogram, Peer, define_histogram};
+use veract_protocol::{
+    Block, BlockId, Error, HashedBlock, LaneId, NodeId, Result, ensure,
+    limits::MAX_BATCH_ITEMS,
+    wire::{LaneBase, Packet},
+};
+
+use crate::{
+    Completion, Context,
+    commits::{commit_ledger, notify_waiting_machines},
+    cuts::HEAVY_BLOCK_BYTES,
+    deferred_steps::DeferredStep,
+    input::{LaneInput, LeaderInput},
+    jobs::{Caller, get_request_machine},
+    leader::{Append, Leader},
+    ledger::Ledger,
+    penalties::Penalties,
+    shared_lane::{SharedLane, SharedNode},
+};
+
+/// From the round that receives a proposal until the one that sends the next block.
+const BLOCK_WAIT: LatencyHistogram = define_histogram!("stage_proposal_to_block");
+
+/// Excludes other writers for a whole round, and readers only while blocks are built or committed.
+pub type LedgerGuard<'a> = RwLockUpgradableReadGuard<'a, Ledger>;
+
+pub struct Lane {
+    pub shared: Arc<SharedLane>,
+    node: Arc<SharedNode>,
+    leader: Option<Leader>,
+    is_speculative: bool,
+    penalties: Penalties,
+    /// When the proposals since the last block arrived, up to one block's worth.
+    proposal_times: Vec<Instant>,
+}
+
+impl Lane {
+    pub fn new(node: Arc<SharedNode>, shared: Arc<SharedLane>, is_speculative: bool) -> Self {
+        let (penalties, proposal_times) = Default::default();
+        Self { shared, node, leader: None, is_speculative, penalties, proposal_times }
+    }
+
+    pub fn node_id(&self) -> NodeId {
+        self.node.identity.node_id
+    }
+
+    pub fn leader(&self) -> Option<&Leader> {
+        self.leader.as_ref()
+    }
+
+    pub fn get_deadline(&self) -> Option<Instant> {
+        self.leader.as_ref()?.get_deadline()
+    }
+
+    pub fn handle_input(
+        &mut self,
+        context: &mut Context,
+        ledger: &Ledger,
+        from: Address,
+        input: LaneInput,
+    ) {
+        match input {
+            LaneInput::Leader(input) => self.handle_leader_input(context, ledger, from, input),
+            LaneInput::Append(request_id, append) => {
+                self.queue_append(context, Caller { address: from, request_id }, *append)
+            }
+            // The transit time would extend a leader's own penalties with each announcement.
+            LaneInput::Penalties(_) if from.peer == Peer::Node(self.node_id()) => {}
+            LaneInput::Penalties(penalties) => {
+                self.penalties.merge_penalties(context.now, penalties)
+            }
+        }
+    }
+
+    pub fn queue_append(&mut self, context: &mut Context, caller: Caller, append: Append) {
+        let queue_append = || -> Result<()> {
+            ensure!(
+                !self.node.store.is_full(),
+                Unavailable,
+                "the disk of the lane's leader is full"
+            );
+            let not_leader = || Error::NotLeader { leader: self.shared.get_leader_id() };
+            self.leader.as_mut().ok_or_else(not_leader)?.queue_append(context, caller, append)
+        };
+        let result = queue_append();
+        caller.report_error(context, result);
+    }
+
+    pub fn handle_disconnect(&mut self, node: NodeId) {
+        if let Some(leader) = &mut self.leader {
+            leader.handle_disconnect(&self.shared.ledger.read(), node);
+        }
+    }
+
+    pub fn distrust_units(&mut self, units: &[NodeId]) {
+        self.leader.iter_mut().for_each(|leader| leader.distrust_units(units));
+    }
+
+    /// Follows the lane's own Raft log, which this node leads in `term`.
+    pub fn follow_election(&mut self, context: &mut Context, ledger: &Ledger, term: Option<u64>) {
+        let term = term.filter(|_| self.shared.get_reader(ledger).is_ok());
+        if self.leader.as_ref().map(Leader::term) != term {
+            self.end_leader(context);
+            self.leader = term.map(|term| Leader::new(self.shared.id, term, context.now));
+            self.publish_backlog();
+        }
+    }
+
+    /// Leads in the certified `generation`, whose first block is the lane's last.
+    pub fn begin_generation(
+        &mut self,
+        context: &mut Context,
+        ledger: &mut LedgerGuard,
+        generation: u64,
+        bases: &[LaneBase],
+    ) {
+        let Ok(reader) = self.shared.get_reader(ledger) else { return };
+        let id = self.shared.id;
+        let leader = self.leader.get_or_insert_with(|| Leader::new(id, generation, context.now));
+        leader.begin_generation(context, generation, ledger.last_height());
+        self.publish_backlog();
+        // The receipts of the blocks that the generation keeps precede the successors of their grants.
+        self.announce_commits(context, ledger);
+        if let Some(leader) = &mut self.leader
+            && let Err(error) = leader.renew_grants(context, ledger, &reader, bases)
+        {
+            tracing::warn!(lane = %id, %error, "the successors of the grants cannot be sent");
+        }
+    }
+
+    /// Stops the leader, whose generation has ended. It keeps its peers until it ends.
+    pub fn suspend_leader(&mut self) {
+        self.leader.iter_mut().for_each(Leader::suspend);
+    }
+
+    pub fn end_leader(&mut self, context: &mut Context) {
+        if let Some(mut leader) = self.leader.take() {
+            leader.refuse_queued(context);
+            self.publish_backlog();
+        }
+    }
+
+    /// Acts on newly committed blocks, and sends the feeds that are due.
+    pub fn announce_commits(&mut self, context: &mut Context, ledger: &mut LedgerGuard) {
+        let reader = self.leader.as_ref().and_then(|_| self.shared.get_reader(ledger).ok());
+        // A leader announces each block as it commits it, for which it needs the certificate.
+        let height = match &reader {
+            Some(reader) => reader.height(),
+            None => self.shared.log.get_committed_height(),
+        };
+        let mut blocks = Vec::new();
+        if height > ledger.committed().height || ledger.has_pending_snapshot() {
+            blocks = ledger.with_upgraded(|ledger| commit_ledger(context, ledger, height));
+        }
+        match (&mut self.leader, &reader) {
+            (Some(leader), Some(reader)) if blocks.is_empty() => {
+                leader.send_due_feeds(context, reader)
+            }
+            (Some(leader), Some(reader)) => {
+                leader.announce_blocks(context, ledger, reader, &blocks)
+            }
+            _ => {}
+        }
+        if !blocks.is_empty() {
+            notify_waiting_machines(context, &self.shared, &blocks);
+        }
+    }
+
+    pub fn run_leader(&mut self, context: &mut Context, ledger: &Ledger) {
+        if let Some(leader) = &mut self.leader {
+            let block_time = self.shared.get_block_time(ledger, context.now);
+            leader.run_timers(context, ledger, &mut self.penalties, block_time);
+        }
+    }
+
+    pub fn has_queued_records(&self, ledger: &Ledger) -> bool {
+        self.leader.as_ref().is_some_and(|leader| leader.has_queued_records(ledger))
+    }
+
+    /// Fills the empty `block` and applies it to `ledger`; `None` if nothing is admissible. The
+    /// caller appends it to the log.
+    pub fn build_block(
+        &mut self,
+        context: &mut Context,
+        ledger: &mut LedgerGuard,
+        block: Block,
+    ) -> Option<Arc<HashedBlock>> {
+        let leader = self.leader.as_mut()?;
+        let (block, responses) =
+            ledger.with_upgraded(|ledger| leader.build_block(context, ledger, block))?;
+        context.observe_latencies(&BLOCK_WAIT, self.proposal_times.drain(..));
+        let has_heavy_block = ledger.tail_bytes() >= HEAVY_BLOCK_BYTES
+            && ledger.tail().any(|block| block.bytes().len() >= HEAVY_BLOCK_BYTES);
+        let is_tentative = self.is_speculative && !has_heavy_block;
+        leader.send_tentative_block(context, is_tentative.then_some(&block));
+        for (caller, response) in responses {
+            let (block, step) = (block.metadata, response.into());
+            let deferred = DeferredStep { block, caller, request_size: 0, step };
+            let machine = get_request_machine(caller.address.peer);
+            context.send_local(machine, Completion::Appended(deferred.into()));
+        }
+        Some(block)
+    }
+
+    /// Pushes the lane's status to the leader's peers, if it has changed.
+    pub fn announce_status(&mut self, context: &mut Context, ledger: &Ledger) {
+        let Some(leader) = &mut self.leader else { return };
+        let listeners = leader.take_status_listeners(&context.registry);
+        self.publish_backlog();
+        if !listeners.is_empty() {
+            context.broadcast(listeners, self.build_status(context, ledger));
+        }
+    }
+
+    fn handle_leader_input(
+        &mut self,
+        context: &mut Context,
+        ledger: &Ledger,
+        from: Address,
+        input: LeaderInput,
+    ) {
+        // Every replica answers, because the sender's registry may not list the leader.
+        if let LeaderInput::Heartbeat { registry_version, .. } = input
+            && !ledger.registry_log.get_records_after(registry_version).is_empty()
+        {
+            let request = Completion::OutdatedRegistry(from, registry_version);
+            context.send_local(LaneId::NODE_REQUESTS, request);
+        }
+        let expects_status =
+            matches!(input, LeaderInput::Heartbeat { .. } | LeaderInput::Subscribe { .. });
+        match (&mut self.leader, self.shared.get_reader(ledger)) {
+            (Some(leader), Ok(reader)) => {
+                let (lane_count, store) =
+                    (context.registry.parameters().lane_count, &self.node.store);
+                let has_block = |id: &BlockId| {
+                    id.lane.0 < lane_count
+                        && store.open_lane(id.lane).read_block_hash(id.height) == Ok(id.hash)
+                };
+                let (is_proposal, queued_bytes) =
+                    (matches!(input, LeaderInput::Propose(_)), leader.queued_bytes());
+                leader.handle_input(context, ledger, &reader, has_block, from, input);
+                if is_proposal
+                    && leader.queued_bytes() > queued_bytes
+                    && self.proposal_times.len() < MAX_BATCH_ITEMS
+                {
+                    self.proposal_times.push(context.now);
+                }
+            }
+            // A client that escalates expects no reply.
+            _ if matches!(from.peer, Peer::Client(_)) => return,
+            _ => {}
+        }
+        if expects_status || self.leader.is_none() {
+            context.send(from, self.build_status(context, ledger));
+        }
+    }
+
+    fn build_status(&self, context: &Context, ledger: &Ledger) -> Packet {
+        Packet::Status(self.shared.build_status(ledger, &context.registry, context.now))
+    }
+
+    fn publish_backlog(&self) {
+        self.shared.view.lock().backlog_bytes = self.leader.as_ref().map(Leader::queued_bytes);
+    }
+}

@@ -1,0 +1,234 @@
+//! Runs the steps of one lane's requests until each has a response.
+
+use std::{iter, mem, sync::Arc};
+
+use veract_machine::{Instant, Peer, TaskKind};
+use veract_protocol::{
+    Error, HashedBlock, LaneId, Result,
+    wire::{Request, Response},
+};
+
+use crate::{
+    Completion, Context,
+    deferred_steps::{DeferredStep, DeferredSteps},
+    jobs::{Caller, JobQueues, MAX_READ_QUEUE_DELAY, Step},
+    process_ranking::ProcessRanking,
+    requests::{accepts_committed_state, plan_request},
+    shared_lane::{SharedLane, SharedNode},
+    slot_waiters::SlotWaiters,
+    state_reader::{StateReader, TailChanges},
+};
+
+pub struct LaneRequests {
+    pub shared: Arc<SharedLane>,
+    machine_id: LaneId,
+    node: Arc<SharedNode>,
+    jobs: JobQueues,
+    process_ranking: ProcessRanking,
+    slot_waiters: SlotWaiters,
+    /// Each has a deadline, at which its request starts again and reads the committed state.
+    deferred_reads: DeferredSteps<(Instant, Box<Request>)>,
+    /// These wait for as long as it takes.
+    deferred_steps: DeferredSteps<()>,
+    /// Present from such a deadline until the lane commits again. No read waits meanwhile.
+    tail_changes: Option<TailChanges>,
+    /// Whether the lane's writer tells this machine of each commit.
+    is_waiting: bool,
+}
+
+impl LaneRequests {
+    pub fn new(machine_id: LaneId, node: Arc<SharedNode>, shared: Arc<SharedLane>) -> Self {
+        // Clients must not delay the feeds, cursors and checkpoints of compute units.
+        let is_for_nodes = machine_id == LaneId::NODE_REQUESTS;
+        let read_kind = if is_for_nodes { TaskKind::Read } else { TaskKind::ExpensiveRead };
+        Self {
+            machine_id,
+            node,
+            jobs: JobQueues::new(shared.id, read_kind),
+            shared,
+            process_ranking: ProcessRanking::default(),
+            slot_waiters: SlotWaiters::default(),
+            deferred_reads: DeferredSteps::new(),
+            deferred_steps: DeferredSteps::new(),
+            tail_changes: None,
+            is_waiting: false,
+        }
+    }
+
+    pub fn is_waiting(&self) -> bool {
+        self.is_waiting
+    }
+
+    pub fn get_deadline(&self) -> Option<Instant> {
+        let read_deadline = self.deferred_reads.front().map(|(deadline, _)| *deadline);
+        self.slot_waiters.get_deadline().into_iter().chain(read_deadline).min()
+    }
+
+    /// Returns the number of items of the lane's state that `request` has visited.
+    pub fn start_request(
+        &mut self,
+        context: &mut Context,
+        caller: Caller,
+        request: Request,
+        request_size: usize,
+    ) -> usize {
+        let shared = self.shared.clone();
+        let copy = accepts_committed_state(&request).then(|| Box::new(request.clone()));
+        let mut changes =
+            self.tail_changes.take().filter(|held| held.is_current(&shared.ledger.read()));
+        let mut state = StateReader::new(&shared, changes.as_mut().filter(|_| copy.is_some()));
+        let step = self.plan_first_step(context, &mut state, caller, request);
+        let item_count = state.item_count;
+        self.tail_changes = changes;
+        let result = step.and_then(|step| match (step, copy) {
+            (Some(Step::AfterCertification(block, step)), Some(request)) => {
+                self.deferred_reads.check_capacity(caller.address.peer)?;
+                self.set_waiting(true);
+                let deferred = DeferredStep { block, caller, request_size, step: *step };
+                self.deferred_reads.push(deferred, (context.now + MAX_READ_QUEUE_DELAY, request));
+                Ok(())
+            }
+            (Some(step), _) => self.run_step(context, caller, request_size, step),
+            (None, _) => Ok(()),
+        });
+        caller.report_error(context, result);
+        item_count
+    }
+
+    pub fn finish_job(
+        &mut self,
+        context: &mut Context,
+        kind: TaskKind,
+        caller: Caller,
+        step: Result<Step>,
+    ) {
+        self.jobs.release_worker(kind);
+        let result = step.and_then(|step| self.run_step(context, caller, 0, step));
+        caller.report_error(context, result);
+    }
+
+    pub fn defer_step(&mut self, deferred: DeferredStep) {
+        self.set_waiting(true);
+        self.deferred_steps.push(deferred, ());
+    }
+
+    pub fn answer_slot_waiters(&mut self, context: &mut Context, blocks: &[Arc<HashedBlock>]) {
+        self.slot_waiters.answer_waiters(context, blocks);
+    }
+
+    pub fn remove_client_reads(&mut self, client: Peer) {
+        self.jobs.remove_client_reads(client);
+    }
+
+    /// Continues the steps that are due, and returns the requests that must start again.
+    pub fn flush(&mut self, context: &mut Context) -> Vec<(Caller, Box<Request>)> {
+        self.answer_slot_waiters(context, &[]);
+        while let Some((deferred, is_replaced)) = self.pop_decided_step() {
+            let DeferredStep { caller, request_size, step, .. } = deferred;
+            let result = match is_replaced {
+                true => Err(Error::NotLeader { leader: self.shared.get_leader_id() }),
+                false => self.run_step(context, caller, request_size, step),
+            };
+            caller.report_error(context, result);
+        }
+        self.jobs.start_jobs(context);
+        let mut repeated = Vec::new();
+        if self.deferred_reads.front().is_some_and(|(deadline, _)| *deadline <= context.now) {
+            self.tail_changes = Some(TailChanges::new(&self.shared.ledger.read()));
+            let reads = iter::from_fn(|| self.deferred_reads.pop());
+            repeated.extend(reads.map(|(deferred, (_, request))| (deferred.caller, request)));
+        }
+        self.set_waiting(!self.slot_waiters.is_empty() || self.has_deferred_steps());
+        repeated
+    }
+
+    /// Returns `None` for a request that waits for a slot.
+    fn plan_first_step(
+        &mut self,
+        context: &Context,
+        state: &mut StateReader,
+        caller: Caller,
+        request: Request,
+    ) -> Result<Option<Step>> {
+        let (registry, now) = (context.registry.clone(), context.now);
+        if let (Request::GetRegistry { after_version }, Peer::Node(_)) =
+            (&request, caller.address.peer)
+        {
+            let update = self.shared.read_registry_update(*after_version)?;
+            state.item_count += update.as_ref().map_or(0, |update| update.records.len());
+            return Ok(Some(Response::Registry(update).into()));
+        }
+        state.read(0, |ledger| self.shared.get_reader(ledger))?;
+        let step = match request {
+            Request::ListProcesses { count } => {
+                let processes = self.process_ranking.list_processes(state, now, count.into())?;
+                state.defer_step(Response::Processes(processes))
+            }
+            Request::FindProcesses { first, owner } => {
+                let processes =
+                    self.process_ranking.find_processes(state, &registry, now, first, owner)?;
+                state.defer_step(Response::Processes(processes))
+            }
+            Request::WaitForSlot { process, slot } => {
+                // The slot's commit must not fall between the read and the subscription.
+                self.set_waiting(true);
+                if slot > state.read_head(process)?.slot {
+                    return self.slot_waiters.add_waiter(now, caller, process, slot).map(|()| None);
+                }
+                state.defer_step(Response::Done)
+            }
+            request => plan_request(request, registry, now, &self.node, state),
+        };
+        step.map(Some)
+    }
+
+    fn run_step(
+        &mut self,
+        context: &mut Context,
+        caller: Caller,
+        request_size: usize,
+        step: Step,
+    ) -> Result<()> {
+        match step {
+            Step::Respond(response) => caller.send_response(context, Ok(*response)),
+            Step::AfterCertification(block, step) => {
+                self.deferred_steps.check_capacity(caller.address.peer)?;
+                self.defer_step(DeferredStep { block, caller, request_size, step: *step });
+            }
+            Step::Read(read) => {
+                let reader = self.shared.get_reader(&self.shared.ledger.read())?;
+                self.jobs.push_read(
+                    caller,
+                    request_size,
+                    context.now,
+                    Box::new(|| read(reader)),
+                )?;
+            }
+            Step::Validate(job) => self.jobs.push_validation(caller, request_size, job)?,
+            Step::Append(append) => {
+                context.send_local(self.shared.id, Completion::Append(caller, append))
+            }
+        }
+        Ok(())
+    }
+
+    fn has_deferred_steps(&self) -> bool {
+        self.deferred_reads.front().is_some() || self.deferred_steps.front().is_some()
+    }
+
+    /// A step waits for the ledger too, because a later request may read the committed registry.
+    fn pop_decided_step(&mut self) -> Option<(DeferredStep, bool)> {
+        let ledger = self.has_deferred_steps().then(|| self.shared.ledger.read())?;
+        let height = self.shared.get_reader(&ledger).ok()?.height().min(ledger.committed().height);
+        let read = self.deferred_reads.pop_decided(&ledger, height);
+        read.or_else(|| self.deferred_steps.pop_decided(&ledger, height))
+    }
+
+    fn set_waiting(&mut self, is_waiting: bool) {
+        if mem::replace(&mut self.is_waiting, is_waiting) != is_waiting {
+            let machines = &mut self.shared.view.lock().waiting_machines;
+            machines.retain(|id| *id != self.machine_id);
+            machines.extend(is_waiting.then_some(self.machine_id));
+        }
+    }
+}

@@ -1,0 +1,177 @@
+//! The replica of the log of cuts, which follows all data lanes and appoints their leaders.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use rayon::prelude::*;
+use veract_machine::{Address, Instant, MachineStatus, Peer};
+use veract_protocol::{HashedBlock, Height, LaneId, Registry, Result};
+use veract_replication::{Admission, Application, Replica};
+
+use super::{StorageJob, maintenance::Maintenance};
+use crate::{
+    Completion, Context, Input,
+    cuts::{CutLog, Cuts, FollowedLane, seed_cut_log},
+    shared_lane::{ReplicaState, SharedNode},
+};
+
+/// What the replica's log commits.
+struct Lanes {
+    /// Indexed by lane.
+    lanes: Vec<FollowedLane>,
+    cuts: Cuts,
+}
+
+impl Application for Lanes {
+    fn apply_block(&mut self, block: &Arc<HashedBlock>) -> Result<Admission> {
+        self.cuts.log.apply_block(&mut self.lanes, block)
+    }
+
+    fn revert_after(&mut self, _: Height) {
+        self.cuts.log.reload(&self.lanes);
+    }
+}
+
+pub struct CutMachine {
+    replica: Replica,
+    replica_state: Arc<Mutex<ReplicaState>>,
+    committed: Lanes,
+    maintenance: Maintenance,
+}
+
+impl CutMachine {
+    /// Replays all data lanes. Blocking.
+    pub fn open(node: &SharedNode, registry: &Registry, seed: u64) -> Result<Self> {
+        let (store, replica_state) = (node.store.clone(), Arc::default());
+        seed_cut_log(&store);
+        let ids = Vec::from_iter(registry.parameters().lanes());
+        let mut log = CutLog::open(&store, ids.len());
+        let open_lane =
+            |id| node.open_lane(registry, id, Arc::clone(&replica_state)).map(FollowedLane::new);
+        let lanes = ids.into_par_iter().map(open_lane).collect::<Result<Vec<_>>>()?;
+        log.reload(&lanes);
+        Ok(Self {
+            replica: Replica::new(
+                LaneId::CUTS,
+                node.identity.clone(),
+                store.clone(),
+                registry,
+                seed,
+            ),
+            replica_state,
+            committed: Lanes { cuts: Cuts::new(log, lanes.len()), lanes },
+            maintenance: Maintenance::new(store, false),
+        })
+    }
+
+    /// Retries the replay of repaired logs, and lets every lane advance its snapshot.
+    fn poll_lanes(&mut self, context: &mut Context) {
+        let Lanes { lanes, cuts } = &mut self.committed;
+        for lane in lanes.iter_mut() {
+            lane.needs_flush = true;
+            if lane.retry_replay() {
+                context.count("storage_replays_after_repair", 1);
+            }
+        }
+        if !cuts.log.is_complete() {
+            cuts.log.reload(lanes);
+        }
+    }
+
+    /// Passes the replica's state on to the lanes, and starts or stops their leaders.
+    fn follow_replica(&mut self, context: &mut Context) {
+        let (replica, Lanes { lanes, cuts }) = (&mut self.replica, &mut self.committed);
+        cuts.log.follow_replica(context, replica, lanes);
+        *self.replica_state.lock() = ReplicaState::new(context, replica);
+        cuts.follow_appointments(context, replica, lanes);
+        lanes.iter_mut().for_each(|lane| lane.flush(context));
+    }
+}
+
+impl StorageJob for CutMachine {
+    fn handle_input(&mut self, context: &mut Context, _: Address, input: Input) {
+        let Lanes { lanes, cuts } = &mut self.committed;
+        match input {
+            Input::Replication(node, message) => {
+                self.replica.handle_message(context, &mut self.committed, node, message)
+            }
+            Input::Cuts(node, packet) => {
+                cuts.handle_packet(context, &self.replica, lanes, node, packet)
+            }
+            Input::Blocks(blocks) => cuts.add_checked_blocks(context, lanes, vec![blocks]),
+            Input::AcceptDataLoss => self.replica.accept_data_loss(),
+            _ => {}
+        }
+    }
+
+    fn handle_completion(&mut self, context: &mut Context, completion: Completion) {
+        let Lanes { lanes, cuts } = &mut self.committed;
+        match completion {
+            Completion::Replication(completion) => {
+                self.replica.handle_completion(context, &mut self.committed, completion)
+            }
+            Completion::BlocksRead(requester, answer) => {
+                cuts.fetcher.finish_read(context, requester, answer)
+            }
+            Completion::BlocksChecked(batches) => {
+                cuts.block_checker.finish_task();
+                cuts.add_checked_blocks(context, lanes, batches);
+            }
+            Completion::BlocksPushed(lane, blocks) => {
+                cuts.log.add_own_blocks(&mut lanes[usize::from(lane.0)], blocks)
+            }
+            Completion::Maintenance(result) => self.maintenance.finish_task(context, result),
+            _ => {}
+        }
+    }
+
+    fn handle_disconnect(&mut self, context: &mut Context, peer: Peer) {
+        if let Peer::Node(node) = peer {
+            self.replica.handle_disconnect(context, &mut self.committed, node);
+            self.committed.cuts.handle_disconnect(context.now, node);
+        }
+    }
+
+    fn flush(&mut self, context: &mut Context) {
+        if self.maintenance.poll_store(context) {
+            self.poll_lanes(context);
+        }
+        self.follow_replica(context);
+        let Lanes { lanes, cuts } = &mut self.committed;
+        cuts.run_proposer(context, &mut self.replica, lanes);
+        self.replica.flush(context, &mut self.committed);
+        self.follow_replica(context);
+        let Lanes { lanes, cuts } = &mut self.committed;
+        self.replica.record_write(cuts.fetcher.take_fetched_bytes());
+        cuts.exchange_blocks(context, &self.replica, lanes);
+    }
+
+    fn get_deadline(&self) -> Option<Instant> {
+        let Lanes { lanes, cuts } = &self.committed;
+        let needs_poll = !cuts.log.is_complete() && lanes.iter().any(|lane| !lane.is_current());
+        let poll_deadline = needs_poll.then_some(self.maintenance.next_poll());
+        [self.replica.get_deadline(), cuts.get_deadline(), poll_deadline]
+            .into_iter()
+            .flatten()
+            .min()
+    }
+
+    fn get_status(&self) -> MachineStatus {
+        let mut status = MachineStatus::from(self.replica.get_status());
+        if !self.committed.cuts.log.is_complete() && self.replica.is_member() {
+            status.unready_reason = Some("fetching the blocks that the disk has lost".to_owned());
+        }
+        status
+    }
+
+    fn list_lane_statuses(&self) -> Vec<(LaneId, MachineStatus)> {
+        let common = self.get_status();
+        let build_status = |lane: &FollowedLane| {
+            let (mut status, own_gauges) = (common.clone(), lane.list_gauges());
+            status.gauges.retain(|(name, _)| own_gauges.iter().all(|(own, _)| own != name));
+            status.gauges.extend(own_gauges);
+            (lane.id(), lane.shared.extend_status(status))
+        };
+        self.committed.lanes.iter().map(build_status).collect()
+    }
+}

@@ -1,0 +1,176 @@
+//! A lane whose blocks are a Raft log: the control lane, and every lane under a `replication_factor`.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use veract_machine::{Address, Instant, MachineStatus, Peer};
+use veract_protocol::{HashedBlock, Height, LaneId, NodeId, Registry, Result};
+use veract_replication::{Admission, Application, Prepared, Replica};
+
+use super::{StorageJob, maintenance::Maintenance};
+use crate::{
+    Completion, Context, Input,
+    commits::notify_waiting_machines,
+    conviction_checker::ConvictionChecker,
+    lane::Lane,
+    registry_fetcher::RegistryFetcher,
+    shared_lane::{ReplicaState, SharedNode},
+};
+
+impl Application for Lane {
+    fn apply_block(&mut self, block: &Arc<HashedBlock>) -> Result<Admission> {
+        self.shared.ledger.write().apply_block(block).map(|()| Admission::Applied)
+    }
+
+    fn revert_after(&mut self, height: Height) {
+        self.shared.ledger.write().revert_after(height);
+    }
+}
+
+pub struct RaftLaneMachine {
+    replica: Replica,
+    replica_state: Arc<Mutex<ReplicaState>>,
+    lane: Lane,
+    registry_fetcher: RegistryFetcher,
+    conviction_checker: ConvictionChecker,
+    maintenance: Maintenance,
+}
+
+impl RaftLaneMachine {
+    /// Replays the lane. Blocking.
+    pub fn open(node: Arc<SharedNode>, registry: &Registry, id: LaneId, seed: u64) -> Result<Self> {
+        let replica_state = Arc::default();
+        let shared = node.open_lane(registry, id, Arc::clone(&replica_state))?;
+        Ok(Self {
+            replica: Replica::new(id, node.identity.clone(), node.store.clone(), registry, seed),
+            replica_state,
+            registry_fetcher: RegistryFetcher::new(node.identity.node_id),
+            conviction_checker: ConvictionChecker::default(),
+            maintenance: Maintenance::new(node.store.clone(), id == LaneId::CONTROL),
+            lane: Lane::new(node, shared, false),
+        })
+    }
+
+    fn is_control_lane(&self) -> bool {
+        self.lane.shared.id == LaneId::CONTROL
+    }
+
+    fn is_current(&self) -> bool {
+        self.lane.shared.ledger.read().is_current()
+    }
+
+    fn handle_replication(&mut self, context: &mut Context, node: NodeId, message: Prepared) {
+        let message = match self.is_control_lane() {
+            true => self.conviction_checker.filter_message(context, node, message),
+            false => Some(message),
+        };
+        if let Some(message) = message {
+            self.replica.handle_message(context, &mut self.lane, node, message);
+        }
+    }
+
+    /// Retries the replay of a repaired log, and fetches the registry while the log cannot supply it.
+    fn poll_lane(&mut self, context: &mut Context) {
+        if !self.is_current() && self.lane.shared.ledger.write().replay_log().is_ok() {
+            context.count("storage_replays_after_repair", 1);
+        }
+        notify_waiting_machines(context, &self.lane.shared, &[]);
+        let is_following =
+            self.replica.is_ready() && self.replica.get_leader().is_some() && self.is_current();
+        if self.is_control_lane() && !is_following {
+            self.registry_fetcher.request_update(context);
+        }
+    }
+
+    /// Passes the replica's state on to the lane, which starts or ends its leader's duties and acts
+    /// on newly certified blocks.
+    fn follow_replica(&mut self, context: &mut Context) {
+        let (replica, shared) = (&self.replica, self.lane.shared.clone());
+        *self.replica_state.lock() = ReplicaState::new(context, replica);
+        shared.log.set_committed_height(replica.get_committed_height());
+        if let Some(certificate) = replica.get_certificate()
+            && certificate.vote.height != shared.get_certified_height()
+            && shared.set_certificate(certificate.clone().into())
+        {
+            notify_waiting_machines(context, &shared, &[]);
+        }
+        shared.view.lock().leader_hint = replica.get_leader();
+        let mut ledger = shared.ledger.upgradable_read();
+        self.lane.follow_election(context, &ledger, replica.get_leading_term());
+        self.lane.announce_commits(context, &mut ledger);
+    }
+
+    fn run_leader(&mut self, context: &mut Context) {
+        let shared = self.lane.shared.clone();
+        let mut ledger = shared.ledger.upgradable_read();
+        self.lane.run_leader(context, &ledger);
+        while self.lane.has_queued_records(&ledger)
+            && let Some(block) = self.replica.begin_block(context)
+            && let Some(block) = self.lane.build_block(context, &mut ledger, block)
+        {
+            self.replica.propose(block);
+        }
+        self.lane.announce_status(context, &ledger);
+    }
+}
+
+impl StorageJob for RaftLaneMachine {
+    fn handle_input(&mut self, context: &mut Context, from: Address, input: Input) {
+        match input {
+            Input::Replication(node, message) => self.handle_replication(context, node, message),
+            Input::Lane(input) => {
+                let shared = self.lane.shared.clone();
+                self.lane.handle_input(context, &shared.ledger.read(), from, input)
+            }
+            Input::Registry(Some(registry)) => context.publish_registry(registry),
+            Input::AcceptDataLoss => self.replica.accept_data_loss(),
+            _ => {}
+        }
+    }
+
+    fn handle_completion(&mut self, context: &mut Context, completion: Completion) {
+        match completion {
+            Completion::Replication(completion) => {
+                self.replica.handle_completion(context, &mut self.lane, completion)
+            }
+            Completion::Append(caller, append) => self.lane.queue_append(context, caller, *append),
+            Completion::ConvictionChecked(conviction, result) => {
+                if let Some((node, message)) =
+                    self.conviction_checker.finish_check(conviction, result)
+                {
+                    self.handle_replication(context, node, message);
+                }
+            }
+            Completion::Maintenance(result) => self.maintenance.finish_task(context, result),
+            _ => {}
+        }
+    }
+
+    fn handle_disconnect(&mut self, context: &mut Context, peer: Peer) {
+        if let Peer::Node(node) = peer {
+            self.lane.handle_disconnect(node);
+            self.replica.handle_disconnect(context, &mut self.lane, node);
+        }
+    }
+
+    fn flush(&mut self, context: &mut Context) {
+        if self.maintenance.poll_store(context) {
+            self.poll_lane(context);
+        }
+        self.follow_replica(context);
+        self.run_leader(context);
+        self.replica.flush(context, &mut self.lane);
+        self.follow_replica(context);
+    }
+
+    fn get_deadline(&self) -> Option<Instant> {
+        let needs_poll = self.is_control_lane() || !self.is_current();
+        let poll_deadline = needs_poll.then_some(self.maintenance.next_poll());
+        let deadlines = [self.replica.get_deadline(), self.lane.get_deadline(), poll_deadline];
+        deadlines.into_iter().flatten().min()
+    }
+
+    fn get_status(&self) -> MachineStatus {
+        self.lane.shared.extend_status(self.replica.get_status().into())
+    }
+}

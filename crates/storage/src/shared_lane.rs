@@ -1,0 +1,192 @@
+//! What the machines of one storage node share about a lane.
+//!
+//! One machine at a time writes a ledger: the lane's leader, or else the machine of the Raft log that
+//! commits it. The request machines only read it, in short steps. Lock `ledger` before the others.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use parking_lot::{Mutex, RwLock};
+use veract_machine::{Context, Instant, MachineStatus};
+use veract_protocol::{
+    Error, Height, Identity, LaneCertificate, LaneId, NodeId, Registry, RegistryUpdate,
+    RegistryVersion, Result, Timestamp,
+    wire::{Holder, LaneStatus},
+};
+use veract_replication::Replica;
+use veract_store::{LaneLog, Store};
+
+use crate::{ledger::Ledger, reader::Reader};
+
+/// What all machines of a storage node share.
+pub struct SharedNode {
+    pub identity: Identity,
+    pub store: Arc<Store>,
+    /// The lanes whose logs have been replayed.
+    lanes: RwLock<BTreeMap<LaneId, Arc<SharedLane>>>,
+}
+
+impl SharedNode {
+    pub fn new(identity: Identity, store: Arc<Store>) -> Self {
+        Self { identity, store, lanes: RwLock::default() }
+    }
+
+    /// Replays the stored blocks of lane `id`, whose Raft log publishes `replica`. Blocking.
+    pub fn open_lane(
+        &self,
+        registry: &Registry,
+        id: LaneId,
+        replica: Arc<Mutex<ReplicaState>>,
+    ) -> Result<Arc<SharedLane>> {
+        let (log, node_id) = (self.store.open_lane(id), self.identity.node_id);
+        let mut ledger = Ledger::open(log.clone(), registry, id, node_id)?;
+        if let Err(error) = ledger.replay_log() {
+            tracing::warn!(lane = %id, %error, "the log cannot be replayed until it is repaired");
+        }
+        let (ledger, view) = (RwLock::new(ledger), Mutex::default());
+        let lane = Arc::new(SharedLane { id, log, ledger, view, replica, node_id });
+        self.lanes.write().insert(id, lane.clone());
+        Ok(lane)
+    }
+
+    pub fn get_lane(&self, id: LaneId) -> Result<Arc<SharedLane>> {
+        self.lanes.read().get(&id).cloned().ok_or_else(|| describe_unavailable_lane(id))
+    }
+}
+
+/// The replica that commits a lane, as of its last round.
+#[derive(Clone, Copy, Default)]
+pub struct ReplicaState {
+    /// Whether it may answer clients.
+    pub is_ready: bool,
+    /// Whether its disk takes blocks with records.
+    pub can_write_blocks: bool,
+    /// The leader of its Raft log.
+    pub leader: Option<NodeId>,
+    /// The replica set of its last block.
+    pub membership: u32,
+    /// The time that a block would have got at that instant.
+    pub block_time: (Timestamp, Instant),
+}
+
+impl ReplicaState {
+    pub fn new<C>(context: &Context<C>, replica: &Replica) -> Self {
+        Self {
+            is_ready: replica.is_ready(),
+            can_write_blocks: replica.can_write_blocks(true),
+            leader: replica.get_leader(),
+            membership: replica.get_last_membership(),
+            block_time: (replica.get_block_time(context), context.now),
+        }
+    }
+}
+
+/// The state of a lane that does not follow from its blocks.
+#[derive(Default)]
+pub struct LaneView {
+    pub certificate: Option<Arc<LaneCertificate>>,
+    pub leader_hint: Option<NodeId>,
+    /// The bytes of the records that wait for a block; `None` unless this node leads the lane.
+    pub backlog_bytes: Option<usize>,
+    /// The request machines that hold requests until the lane's next commits.
+    pub waiting_machines: Vec<LaneId>,
+}
+
+pub struct SharedLane {
+    pub id: LaneId,
+    pub log: LaneLog,
+    pub ledger: RwLock<Ledger>,
+    pub view: Mutex<LaneView>,
+    replica: Arc<Mutex<ReplicaState>>,
+    node_id: NodeId,
+}
+
+impl SharedLane {
+    pub fn get_replica_state(&self) -> ReplicaState {
+        *self.replica.lock()
+    }
+
+    /// The height of the last certificate.
+    pub fn get_certified_height(&self) -> Height {
+        self.view.lock().certificate.as_ref().map_or(0, |certificate| certificate.head().height)
+    }
+
+    /// Ignores a `certificate` below the last one. Returns whether it covers further blocks.
+    pub fn set_certificate(&self, certificate: LaneCertificate) -> bool {
+        let get_heights =
+            |held: &LaneCertificate| (held.certificate.vote.height, held.head().height);
+        let (heights, mut view) = (get_heights(&certificate), self.view.lock());
+        let last_heights = view.certificate.as_deref().map(get_heights);
+        if last_heights <= Some(heights) {
+            view.certificate = Some(Arc::new(certificate));
+        }
+        last_heights.is_none_or(|(_, height)| height < heights.1)
+    }
+
+    /// Returns the view of the certified log, unless this replica must not answer yet.
+    pub fn get_reader(&self, ledger: &Ledger) -> Result<Reader> {
+        let is_ready = ledger.is_current() && self.get_replica_state().is_ready;
+        let reader = self.get_ungated_reader().filter(|_| is_ready);
+        reader.ok_or_else(|| describe_unavailable_lane(self.id))
+    }
+
+    /// Returns the certified registry records after `version`. Unlike other reads it ignores the
+    /// restart gate: an update proves itself, and its receiver may need it to form a quorum.
+    pub fn read_registry_update(&self, version: RegistryVersion) -> Result<Option<RegistryUpdate>> {
+        let Some(reader) = self.get_ungated_reader() else { return Ok(None) };
+        let registry_log = self.ledger.read().registry_log.clone();
+        reader.read_registry_update(&registry_log, version)
+    }
+
+    pub fn get_leader_id(&self) -> Option<NodeId> {
+        let view = self.view.lock();
+        view.leader_hint.filter(|leader| *leader != self.node_id || view.backlog_bytes.is_some())
+    }
+
+    pub fn get_block_time(&self, ledger: &Ledger, now: Instant) -> Timestamp {
+        let (time, instant) = self.get_replica_state().block_time;
+        time.saturating_add(now.saturating_sub(instant)).max(ledger.state.metadata().time)
+    }
+
+    pub fn build_status(&self, ledger: &Ledger, registry: &Registry, now: Instant) -> LaneStatus {
+        let mut holders = vec![None; ledger.state.shards().len()];
+        for grant in ledger.state.grants().values().map(|active| &active.grant) {
+            for shard in &grant.shards {
+                holders[registry.parameters().get_shard_index(*shard)] =
+                    Some(Holder { scheduler: grant.scheduler, epoch: grant.epoch });
+            }
+        }
+        LaneStatus {
+            leader: self.get_leader_id(),
+            height: ledger.committed().height,
+            certified_time: ledger.committed().time,
+            time: self.get_block_time(ledger, now),
+            registry_version: registry.version(),
+            holders,
+        }
+    }
+
+    /// Adds this lane's state to the `status` of the replica that commits it.
+    pub fn extend_status(&self, mut status: MachineStatus) -> MachineStatus {
+        let ledger = self.ledger.read();
+        if !ledger.is_current() {
+            status.unready_reason = Some("waiting for the repair of damaged blocks".to_owned());
+        } else if self.get_replica_state().is_ready && self.get_ungated_reader().is_none() {
+            status.unready_reason = Some("waiting for the first cut".to_owned());
+        }
+        let process_count = ledger.state.shards().iter().map(|shard| shard.process_count() as u64);
+        status.gauges.extend([
+            ("storage_processes", process_count.sum()),
+            ("storage_backlog_bytes", self.view.lock().backlog_bytes.unwrap_or(0) as u64),
+        ]);
+        status
+    }
+
+    fn get_ungated_reader(&self) -> Option<Reader> {
+        let certificate = self.view.lock().certificate.clone()?;
+        Some(Reader { log: self.log.clone(), certificate })
+    }
+}
+
+fn describe_unavailable_lane(id: LaneId) -> Error {
+    Error::Unavailable(format!("replica of lane {id} has not caught up"))
+}

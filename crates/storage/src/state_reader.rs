@@ -1,0 +1,163 @@
+//! Reads a lane's admission state for one request, in steps that are short enough for its writer.
+
+use foldhash::HashMap;
+use veract_protocol::{
+    BlockMetadata, Error, ProcessId, PublicKey, Result, ShardId,
+    admission::{Head, find_new_owner},
+};
+
+use crate::{jobs::Step, ledger::Ledger, shared_lane::SharedLane};
+
+/// Lookups under one lock. They take about 30 microseconds if each misses the CPU cache.
+const ITEMS_PER_STEP: usize = 128;
+
+/// What the blocks after `committed` have changed. It turns the latest state into the committed one.
+pub struct TailChanges {
+    committed: BlockMetadata,
+    /// The last block that the maps reflect.
+    scanned: BlockMetadata,
+    committed_heads: HashMap<ProcessId, Head>,
+    spawn_counts: HashMap<(PublicKey, ShardId), u64>,
+}
+
+impl TailChanges {
+    pub fn new(ledger: &Ledger) -> Self {
+        let (committed, (committed_heads, spawn_counts)) =
+            (*ledger.committed(), Default::default());
+        Self { committed, scanned: committed, committed_heads, spawn_counts }
+    }
+
+    /// Whether no block has been committed or undone since its creation.
+    pub fn is_current(&self, ledger: &Ledger) -> bool {
+        self.committed.height == ledger.committed().height && ledger.has_block(&self.scanned)
+    }
+
+    /// Adds the next block of `ledger`, and returns its number of entries; `None` after the last.
+    fn scan_block(&mut self, ledger: &Ledger) -> Option<usize> {
+        let (block, undo) = ledger.get_tail_block(self.scanned.height + 1)?;
+        self.scanned = block.metadata;
+        for (entry, head) in block.entries().zip(undo.replaced_heads()) {
+            self.committed_heads.entry(entry.process()).or_insert(*head);
+            if let Some(owner) = find_new_owner(entry, head) {
+                *self.spawn_counts.entry((owner, entry.process().shard())).or_default() += 1;
+            }
+        }
+        Some(block.entries().count())
+    }
+}
+
+/// Blocks may be added between its steps, but none that an earlier step saw is undone.
+pub struct StateReader<'a> {
+    pub lane: &'a SharedLane,
+    /// If present, heads and process counts are those of the committed blocks, and not the latest.
+    tail_changes: Option<&'a mut TailChanges>,
+    /// The ledger's last block at the latest step.
+    block: Option<BlockMetadata>,
+    /// The items that the steps have visited.
+    pub item_count: usize,
+}
+
+impl<'a> StateReader<'a> {
+    pub fn new(lane: &'a SharedLane, tail_changes: Option<&'a mut TailChanges>) -> Self {
+        Self { lane, tail_changes, block: None, item_count: 0 }
+    }
+
+    /// Runs one step, which visits about `item_count` items of the latest state.
+    pub fn read<T>(
+        &mut self,
+        item_count: usize,
+        read: impl FnOnce(&Ledger) -> Result<T>,
+    ) -> Result<T> {
+        self.read_with_changes(item_count, |ledger, _| read(ledger))
+    }
+
+    pub fn read_heads(&mut self, processes: &[ProcessId]) -> Result<Vec<Head>> {
+        self.read_items(processes, |ledger, changes, process| {
+            let shard = ledger.state.get_shard(process.shard())?;
+            let committed = changes.and_then(|changes| changes.committed_heads.get(process));
+            Ok(committed.copied().unwrap_or_else(|| shard.get_head(*process)))
+        })
+    }
+
+    pub fn read_head(&mut self, process: ProcessId) -> Result<Head> {
+        Ok(self.read_heads(&[process])?[0])
+    }
+
+    /// Returns the number of spawned processes of each owner in each shard.
+    pub fn count_processes(&mut self, owners: &[(PublicKey, ShardId)]) -> Result<Vec<u64>> {
+        self.read_items(owners, |ledger, changes, key @ (owner, shard)| {
+            let uncommitted_count = changes.and_then(|changes| changes.spawn_counts.get(key));
+            Ok(ledger.state.get_shard(*shard)?.get_process_count(owner)
+                - uncommitted_count.unwrap_or(&0))
+        })
+    }
+
+    /// Visits each process of the shard with `shard_index` that had entries at the start, some twice.
+    pub fn scan_heads(
+        &mut self,
+        shard_index: usize,
+        mut visit: impl FnMut(ProcessId, &Head),
+    ) -> Result<()> {
+        for partition_index in 0.. {
+            let visited_count = self.read_with_changes(0, |ledger, changes| {
+                let visit_item = |(process, head): &(ProcessId, Head)| {
+                    let committed =
+                        changes.and_then(|changes| changes.committed_heads.get(process));
+                    visit(*process, committed.unwrap_or(head))
+                };
+                let heads = ledger.state.shards()[shard_index].get_head_partition(partition_index);
+                Ok(heads.map(|heads| heads.map(visit_item).count()))
+            })?;
+            let Some(visited_count) = visited_count else { break };
+            self.item_count += visited_count;
+        }
+        Ok(())
+    }
+
+    /// Makes `step` wait for the certificate of the blocks whose state this reader shows.
+    pub fn defer_step(&mut self, step: impl Into<Step>) -> Result<Step> {
+        let block = self.read_with_changes(0, |ledger, changes| {
+            Ok(changes.map_or(*ledger.state.metadata(), |changes| changes.committed))
+        })?;
+        Ok(Step::AfterCertification(block, Box::new(step.into())))
+    }
+
+    fn read_items<K, T>(
+        &mut self,
+        keys: &[K],
+        look_up: impl Fn(&Ledger, Option<&TailChanges>, &K) -> Result<T>,
+    ) -> Result<Vec<T>> {
+        let mut items = Vec::with_capacity(keys.len());
+        for keys in keys.chunks(ITEMS_PER_STEP) {
+            self.read_with_changes(keys.len(), |ledger, changes| {
+                let add_item = |key| look_up(ledger, changes, key).map(|item| items.push(item));
+                keys.iter().try_for_each(add_item)
+            })?;
+        }
+        Ok(items)
+    }
+
+    /// First brings `tail_changes` up to date, with one step per block.
+    fn read_with_changes<T>(
+        &mut self,
+        item_count: usize,
+        read: impl FnOnce(&Ledger, Option<&TailChanges>) -> Result<T>,
+    ) -> Result<T> {
+        loop {
+            let ledger = self.lane.ledger.read();
+            let last_block = self.block.replace(*ledger.state.metadata());
+            if last_block.is_some_and(|block| !ledger.has_block(&block))
+                || self.tail_changes.as_ref().is_some_and(|changes| !changes.is_current(&ledger))
+            {
+                return Err(Error::NotLeader { leader: self.lane.get_leader_id() });
+            }
+            match self.tail_changes.as_mut().and_then(|changes| changes.scan_block(&ledger)) {
+                Some(entry_count) => self.item_count += entry_count,
+                None => {
+                    self.item_count += item_count;
+                    return read(&ledger, self.tail_changes.as_deref());
+                }
+            }
+        }
+    }
+}

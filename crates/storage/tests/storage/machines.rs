@@ -1,0 +1,233 @@
+//! A led lane, the log of cuts and requests have machines of their own, and none waits for another.
+
+use std::sync::Arc;
+
+use veract_machine::{Address, Peer};
+use veract_protocol::{
+    testing::{TestNetwork, build_genesis, derive_key},
+    wire::{CutPacket, Packet, Request, Response},
+    *,
+};
+
+use crate::{
+    harness::{CLIENT, Harness, LANE, SCHEDULER, build_network, build_proposal, build_store},
+    node::Node,
+    replicas::run_network,
+};
+
+fn spawn_processes(network: &mut TestNetwork, count: usize) -> Packet {
+    let (key, module) = (derive_key("client"), hash_object(b"module"));
+    let spawns =
+        Vec::from_iter((0..count).map(|_| network.sign_spawn(&key, ShardId(0), module, b"")));
+    build_proposal(network, spawns)
+}
+
+fn list_reads(process: ProcessId) -> Vec<Request> {
+    let (owner, shard) = (derive_key("client").public_key(), process.shard());
+    let (first_slot, last_slot, first_height, last_height) = (1, 1, 1, 2);
+    vec![
+        Request::GetStatus,
+        Request::GetHeads(vec![process]),
+        Request::CountProcesses(vec![(owner, shard)]),
+        Request::WaitForSlot { process, slot: 1 },
+        Request::ListProcesses { count: 4_096 },
+        Request::FindProcesses { first: process, owner: Some(owner) },
+        Request::GetChannels(vec![(process, shard)]),
+        Request::ReadLog { process, first_slot, last_slot, with_provenance: true },
+        Request::ReadEntries(Vec::new()),
+        Request::ReadFeed { shards: vec![shard], first_height, last_height },
+        Request::ReadBlocks { first_height, last_height },
+        Request::FindSlots(Vec::new()),
+        Request::ListCheckpoints { process, first_slot, last_slot },
+        Request::FindCheckpoint { process, slot: 1 },
+        Request::GetCursors { unit: NodeId(1), after_height: 0 },
+    ]
+}
+
+#[test]
+fn reads_need_no_round_of_a_machine_that_commits_or_leads() {
+    for (peer, other_machine) in
+        [(CLIENT, LaneId::NODE_REQUESTS), (SCHEDULER, LaneId::CLIENT_REQUESTS)]
+    {
+        let (mut network, process) = build_network();
+        let mut harness = Harness::new(&mut network, LANE);
+        harness.paused_machines.extend([LaneId::CUTS, LANE, other_machine]);
+        for request in list_reads(process) {
+            let response = harness.fetch_response(peer, request.clone());
+            assert!(response.is_ok(), "{request:?} from {peer:?} got {response:?}");
+        }
+    }
+}
+
+#[test]
+fn proposal_is_certified_while_the_request_machines_are_busy() {
+    let (mut network, process) = build_network();
+    let mut harness = Harness::new(&mut network, LANE);
+    harness.paused_machines.extend([LaneId::CLIENT_REQUESTS, LaneId::NODE_REQUESTS]);
+    list_reads(process).into_iter().for_each(|request| harness.send_request(CLIENT, request));
+    harness.send_packet(SCHEDULER, spawn_processes(&mut network, 1)).unwrap();
+    harness.run_for(5 * MILLISECOND);
+    assert!(matches!(harness.sent_packets[..], [Packet::Receipt { .. }]));
+}
+
+#[test]
+fn flood_of_listings_has_short_rounds_and_takes_turns_with_other_clients() {
+    let (mut network, _) = build_network();
+    let mut harness = Harness::new(&mut network, LANE);
+    harness.send_packet(SCHEDULER, spawn_processes(&mut network, 1_000)).unwrap();
+    harness.run_for(5 * MILLISECOND);
+    (0..1_000).for_each(|_| harness.send_request(CLIENT, Request::ListProcesses { count: 4_096 }));
+    harness.send_request(Peer::Client(1), Request::GetStatus);
+    harness.run_round(LaneId::CLIENT_REQUESTS, usize::MAX);
+    let count_responses = |peer| harness.outbox.iter().filter(|sent| sent.to.peer == peer).count();
+    assert_eq!(count_responses(Peer::Client(1)), 1);
+    assert!((1..=5).contains(&count_responses(CLIENT)), "{} responses", count_responses(CLIENT));
+}
+
+#[test]
+fn ranking_is_rebuilt_only_after_a_time_proportional_to_the_head_count() {
+    let (mut network, _) = build_network();
+    let mut harness = Harness::new(&mut network, LANE);
+    let mut spawn_and_list = |spawn_count, wait_time| {
+        if spawn_count > 0 {
+            harness.send_packet(SCHEDULER, spawn_processes(&mut network, spawn_count)).unwrap();
+        }
+        harness.run_for(wait_time);
+        match harness.fetch_response(CLIENT, Request::ListProcesses { count: 4_096 }) {
+            Ok(Response::Processes(processes)) => processes.len(),
+            response => panic!("unexpected response {response:?}"),
+        }
+    };
+    // 4,000 heads are reused for 20 ms, and each listing takes 5 ms.
+    assert_eq!(spawn_and_list(3_999, 5 * MILLISECOND), 4_000);
+    assert_eq!(spawn_and_list(1, 10 * MILLISECOND), 4_000);
+    assert_eq!(spawn_and_list(0, 0), 4_001);
+}
+
+#[test]
+fn reads_show_the_certified_state_while_a_block_gets_no_certificate() {
+    let (mut network, process) = build_network();
+    let mut harness = Harness::new(&mut network, LANE);
+    let (owner, shard) = (derive_key("client").public_key(), process.shard());
+    let requests = [
+        Request::GetHeads(vec![process]),
+        Request::CountProcesses(vec![(owner, shard)]),
+        Request::ListProcesses { count: 10 },
+        Request::FindProcesses { first: ProcessId([0; _]), owner: None },
+        Request::ReadLog { process, first_slot: 1, last_slot: 9, with_provenance: false },
+    ];
+    let fetch_all = |harness: &mut Harness, duration| {
+        requests.iter().for_each(|request| harness.send_request(CLIENT, request.clone()));
+        harness.run_for(duration);
+        Vec::from_iter(
+            harness.take_responses().iter().map(|response| encode(response.as_ref().unwrap())),
+        )
+    };
+    let expected = fetch_all(&mut harness, 5 * MILLISECOND);
+    assert_eq!(expected.len(), requests.len());
+
+    harness.paused_machines.insert(LaneId::CUTS);
+    let (key, module) = (derive_key("client"), hash_object(b"module"));
+    let messages = [
+        network.sign_message(&key, process, b"first"),
+        network.sign_spawn(&key, shard, module, b""),
+    ];
+    harness.send_packet(SCHEDULER, build_proposal(&mut network, messages)).unwrap();
+    harness.run_for(5 * MILLISECOND);
+    let query = ReportQuery { process: Some(process), message_id: None, nonce: 0 };
+    harness.send_request(CLIENT, Request::GetReport(query));
+    assert_eq!(fetch_all(&mut harness, 505 * MILLISECOND), expected);
+    assert_eq!(fetch_all(&mut harness, 5 * MILLISECOND), expected, "later reads do not wait");
+
+    harness.paused_machines.clear();
+    harness.run_for(5 * MILLISECOND);
+    let responses = harness.take_responses();
+    let [Ok(Response::Report(report))] = &responses[..] else { panic!("got {responses:?}") };
+    assert_eq!(report.statement.last_slot, 2, "a report covers the whole log");
+    assert_ne!(fetch_all(&mut harness, 5 * MILLISECOND)[0], expected[0]);
+}
+
+/// Five storage nodes, of which `nodes[leader_index]` leads the only lane but not the cuts.
+struct Cluster {
+    network: TestNetwork,
+    nodes: Vec<Node>,
+    leader_index: usize,
+    log: veract_store::LaneLog,
+}
+
+impl Cluster {
+    fn start() -> Self {
+        let parameters = Parameters { lane_count: 1, shard_count: 1, ..Parameters::default() };
+        let mut network = TestNetwork::from_genesis(build_genesis(parameters, 1, 3, 5));
+        let module = network.upload_module(b"module");
+        let spawn = network.sign_spawn(&derive_key("client"), ShardId(0), module, b"");
+        network.append_messages(vec![spawn.into()]);
+        let (registry, stores) = (&network.registry, [(); 5].map(|()| build_store(&network)));
+        let start_node = |(id, store): (&NodeId, &Arc<_>)| {
+            Node::start(Arc::clone(store), registry, *id, LANE, id.0.into())
+        };
+        let mut nodes =
+            Vec::from_iter(registry.get_replicas(LANE).iter().zip(&stores).map(start_node));
+        run_network(&mut nodes, SECOND, |_| {});
+        let leader_index = nodes.iter().position(|node| node.machines.contains_key(&LANE)).unwrap();
+        let log = stores[leader_index].open_lane(LANE);
+        for height in network.get_height(LANE) + 1..=log.get_last_height() {
+            network.adopt_block(log.read_block(height).unwrap());
+        }
+        Self { network, nodes, leader_index, log }
+    }
+
+    fn send_proposal(&mut self) {
+        let (from, packet) =
+            (Address { peer: SCHEDULER, lane: LANE }, spawn_processes(&mut self.network, 1));
+        self.nodes[self.leader_index].receive_packet(from, LANE, packet).unwrap();
+    }
+
+    /// Returns the packets that were sent meanwhile.
+    fn run_for(&mut self, duration: u64) -> Vec<Packet> {
+        let mut packets = Vec::new();
+        run_network(&mut self.nodes, duration, |sent| packets.push(Packet::clone(&sent.packet)));
+        packets
+    }
+}
+
+#[test]
+fn lane_leader_gets_each_certificate_once_and_reports_while_its_node_follows_no_cut() {
+    let mut cluster = Cluster::start();
+    cluster.nodes[cluster.leader_index].paused_machines.insert(LaneId::CUTS);
+    cluster.send_proposal();
+    let packets = cluster.run_for(SECOND);
+    let count_packets =
+        |is_match: fn(&Packet) -> bool| packets.iter().filter(|packet| is_match(packet)).count();
+    assert_eq!(count_packets(|packet| matches!(packet, Packet::Receipt { proof: Some(_), .. })), 1);
+    assert_eq!(count_packets(|packet| matches!(packet, Packet::Cuts(CutPacket::Certified(_)))), 1);
+    assert!(count_packets(|packet| matches!(packet, Packet::Cuts(CutPacket::Report(_)))) >= 19);
+    assert_eq!(
+        count_packets(|packet| matches!(packet, Packet::Renewed { .. })),
+        0,
+        "a generation started"
+    );
+}
+
+#[test]
+fn lane_leader_appends_nothing_after_its_node_has_started_the_next_generation() {
+    let mut cluster = Cluster::start();
+    let generation = cluster.log.get_term(cluster.log.get_last_height());
+    cluster.nodes[cluster.leader_index].paused_machines.insert(LANE);
+    cluster.send_proposal();
+    // The leader misses its reports, so a generation starts.
+    let (index, log) = (cluster.leader_index, cluster.log.clone());
+    for _ in 0..2_000 {
+        cluster.run_for(MILLISECOND);
+        if log.get_term(log.get_last_height()) != generation {
+            break;
+        }
+    }
+    let start_height = log.get_last_height();
+    assert!(log.get_term(start_height) > generation);
+    cluster.nodes[index].paused_machines.clear();
+    // The round ends before the command to stop, which is behind the proposal in the inbox.
+    cluster.nodes[index].run_round(LANE, 1);
+    assert_eq!(log.get_last_height(), start_height);
+    assert!(cluster.nodes[index].outbox.is_empty());
+}
