@@ -14,6 +14,7 @@ mod reads;
 mod replay;
 mod replay_gate;
 mod role;
+mod spare_seats;
 mod standby;
 mod storage;
 mod subscription;

@@ -23,6 +23,11 @@ const MAX_PAGE_SLOTS: u64 = 8_192;
 /// The replicas from which one unit loads processes.
 const LOAD_REPLICA_COUNT: usize = 5;
 
+/// A replica that is this many blocks behind its lane is catching up.
+const MAX_REPLICA_LAG: Height = 64;
+/// Lane leaders are spared if they are at most one in this many replicas.
+const MIN_REPLICAS_PER_LEADER: usize = 3;
+
 /// Evaluates to `Ok($value)` if `$response` matches `$pattern`, and otherwise to an error.
 macro_rules! unpack_response {
     ($response:expr, $pattern:pat => $value:expr) => {
@@ -44,12 +49,17 @@ pub struct ReplicaSelector {
     unit: NodeId,
     /// The last known leader of the machine's own lane.
     pub leader: Option<NodeId>,
+    /// The last reported leader of each lane that the machine polls.
+    pub lane_leaders: BTreeMap<LaneId, NodeId>,
+    /// The certified height in the last status of the machine's lane leader.
+    pub leader_height: Height,
     avoided_until: BTreeMap<(LaneId, NodeId), Instant>,
 }
 
 impl ReplicaSelector {
     pub fn new(unit: NodeId) -> Self {
-        Self { unit, leader: None, avoided_until: BTreeMap::new() }
+        let (lane_leaders, avoided_until) = Default::default();
+        Self { unit, leader: None, lane_leaders, leader_height: 0, avoided_until }
     }
 
     /// Returns the remaining time for which `node` is avoided in `lane`.
@@ -58,14 +68,17 @@ impl ReplicaSelector {
     }
 
     /// Iterates over `nodes` in this unit's order of preference, without regard to failures.
-    pub fn rotate_nodes<'a>(&self, nodes: &'a [NodeId]) -> impl Iterator<Item = NodeId> + use<'a> {
+    pub fn rotate_nodes<'a>(
+        &self,
+        nodes: &'a [NodeId],
+    ) -> impl Iterator<Item = NodeId> + Clone + use<'a> {
         let (front, back) = nodes.split_at(usize::from(self.unit.0) % nodes.len().max(1));
         back.iter().chain(front).copied()
     }
 }
 
-/// Returns the preferred replica of `lane`, if possible in this unit's site; if all have failed, the
-/// one that failed first.
+/// Returns the preferred replica of `lane`, if possible in this unit's site and no lane's leader; if all
+/// have failed, the one that failed first.
 pub fn select_replica(io: &Io, lane: LaneId) -> Result<NodeId> {
     select_replica_from(io, lane, 0)
 }
@@ -77,8 +90,12 @@ fn select_replica_from(io: &Io, lane: LaneId, offset: usize) -> Result<NodeId> {
     let list_replicas = || selector.rotate_nodes(registry.get_replicas(lane));
     let replicas = list_replicas().skip(offset).chain(list_replicas().take(offset));
     let is_remote = |node| registry.get_site(node) != registry.get_site(selector.unit);
-    let replica =
-        replicas.min_by_key(|node| (selector.get_penalty(lane, *node, now), is_remote(*node)));
+    let spares_leaders =
+        registry.get_replicas(lane).len() >= MIN_REPLICAS_PER_LEADER * selector.lane_leaders.len();
+    let is_leader = |node| spares_leaders && selector.lane_leaders.values().any(|id| *id == node);
+    let get_rank = |node| (selector.get_penalty(lane, node, now), is_remote(node), is_leader(node));
+    let replica = (replicas.clone().find(|node| get_rank(*node) == (0, false, false)))
+        .or_else(|| replicas.min_by_key(|node| get_rank(*node)));
     replica.ok_or_else(|| Error::Malformed(format!("lane {lane} does not exist")))
 }
 
@@ -110,15 +127,16 @@ pub async fn request_from_node(
 
 /// Sends `request` to replicas of `lane` until one answers or the attempts are used up.
 pub async fn request_from_replicas(io: &Io, lane: LaneId, request: Request) -> Result<Response> {
-    request_from_replicas_at(io, lane, 0, request).await
+    request_from_replicas_at(io, lane, 0, request).await.map(|(_, response)| response)
 }
 
+/// Also returns the replica that has answered.
 async fn request_from_replicas_at(
     io: &Io,
     lane: LaneId,
     offset: usize,
     request: Request,
-) -> Result<Response> {
+) -> Result<(NodeId, Response)> {
     let mut attempt = 0;
     loop {
         let replica = select_replica_from(io, lane, offset)?;
@@ -126,7 +144,7 @@ async fn request_from_replicas_at(
             request_from_node(io, lane, replica, request.clone(), REQUEST_TIMEOUT << attempt).await;
         attempt += 1;
         if response.is_ok() || attempt == MAX_ATTEMPT_COUNT {
-            return response;
+            return response.map(|response| (replica, response));
         }
     }
 }
@@ -141,19 +159,37 @@ pub async fn request_from_leader(io: &Io, request: Request) -> Result<Response> 
     response
 }
 
-pub async fn fetch_status(io: &Io, replica: NodeId) -> Result<LaneStatus> {
+async fn fetch_status(io: &Io, replica: NodeId) -> Result<LaneStatus> {
     let response =
         request_from_node(io, io.lane, replica, Request::GetStatus, REQUEST_TIMEOUT).await?;
     unpack_response!(response, Response::Status(status) => status)
 }
 
-/// Returns the replica that names itself as the leader of the machine's lane.
+/// Returns the certified height of `replica` in the machine's lane. It must have reached
+/// `required_height` and be close to the leader's, or it is avoided.
+pub async fn fetch_height(io: &Io, replica: NodeId, required_height: Height) -> Result<Height> {
+    let leader_height = io.replicas.lock().leader_height;
+    let required_height = required_height.max(leader_height.saturating_sub(MAX_REPLICA_LAG));
+    let height = fetch_status(io, replica).await?.height;
+    if height < required_height {
+        io.count("compute_lagging_replicas", 1);
+        avoid_replica(io, io.lane, replica);
+    }
+    ensure!(
+        height >= required_height,
+        Unavailable,
+        "replica {replica} is at height {height}, below {required_height}"
+    );
+    Ok(height)
+}
+
 /// Returns the control lane's leader, if the replica that answers knows one.
 pub async fn find_control_leader(io: &Io) -> Result<Option<NodeId>> {
     let response = request_from_replicas(io, LaneId::CONTROL, Request::GetStatus).await?;
     unpack_response!(response, Response::Status(status) => status.leader)
 }
 
+/// Returns the replica that names itself as the leader of the machine's lane.
 async fn find_leader(io: &Io) -> Result<NodeId> {
     for _ in 0..MAX_ATTEMPT_COUNT {
         let replica = select_leader(io)?;
@@ -232,9 +268,20 @@ pub async fn read_ranges(
 ) -> Result<Vec<Vec<HashedEntry>>> {
     let offset =
         ranges.first().map_or(0, |range| usize::from(range.process.0[2]) % LOAD_REPLICA_COUNT);
-    let response =
-        request_from_replicas_at(io, io.lane, offset, Request::ReadEntries(ranges.clone())).await?;
-    let answers = unpack_response!(response, Response::Entries(answers) => answers)?;
+    let mut attempt = 0;
+    let answers = loop {
+        let request = Request::ReadEntries(ranges.clone());
+        let (replica, response) = request_from_replicas_at(io, io.lane, offset, request).await?;
+        let answers = unpack_response!(response, Response::Entries(answers) => answers)?;
+        attempt += 1;
+        // Each range that a lagging replica lacks would cost a proof from the lane's leader.
+        if !answers.iter().any(Vec::is_empty)
+            || attempt == MAX_ATTEMPT_COUNT
+            || fetch_height(io, replica, 0).await.is_ok()
+        {
+            break answers;
+        }
+    };
     let registry = io.registry();
     let verify_range = move |(range, entries): (EntryRange, _)| {
         verify_entries(&registry, range.process, range.first_slot, entries, range.log_hash)

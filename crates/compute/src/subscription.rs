@@ -160,7 +160,8 @@ impl Subscription {
 
     pub fn handle_status(&mut self, context: &mut Context, replica: NodeId, status: &LaneStatus) {
         if status.leader == Some(replica) {
-            self.io.replicas.lock().leader = status.leader;
+            let mut selector = self.io.replicas.lock();
+            (selector.leader, selector.leader_height) = (status.leader, status.height);
             self.reported_height = status.height;
             self.reported_time = Some((status.time, context.now));
         }

@@ -15,7 +15,7 @@ use super::{
     merge::CursorMerge,
 };
 use crate::{
-    storage::{self, REQUEST_TIMEOUT, RETRY_DELAY, unpack_response},
+    storage::{self, REQUEST_TIMEOUT, RETRY_DELAY, fetch_height, unpack_response},
     tasks::Io,
 };
 
@@ -39,14 +39,18 @@ pub struct Recovery {
 
 /// Recovers the ascending `shards`, retrying until storage answers.
 pub async fn recover_shards(io: &Io, shards: &[ShardId]) -> Recovery {
-    let (mut merges, own_cursors) = retry_until_success(io, || fetch_merges(io, shards)).await;
-    let start_heights = merges.values().map(CursorMerge::get_start_height);
-    let (mut scanned_height, required_height) =
-        (start_heights.clone().min().unwrap_or(0), start_heights.max().unwrap_or(0));
-    let listed: BTreeSet<_> = merges.values().flat_map(CursorMerge::processes).collect();
-    let listed = Vec::from_iter(listed);
-    let (mut head_slots, height) =
-        retry_until_success(io, || fetch_head_slots(io, &listed, required_height)).await;
+    // A replica that turns out to lag has also served old cursors, so both steps are repeated.
+    let fetch_start = || async {
+        let (merges, own_cursors) = fetch_merges(io, shards).await?;
+        let required_height = merges.values().map(CursorMerge::get_start_height).max();
+        let listed: BTreeSet<_> = merges.values().flat_map(CursorMerge::processes).collect();
+        let heads =
+            fetch_head_slots(io, &Vec::from_iter(listed), required_height.unwrap_or(0)).await?;
+        Ok((merges, own_cursors, heads))
+    };
+    let (mut merges, own_cursors, (mut head_slots, height)) =
+        retry_until_success(io, fetch_start).await;
+    let mut scanned_height = merges.values().map(CursorMerge::get_start_height).min().unwrap_or(0);
     io.count("compute_recovery_scanned_blocks", height - scanned_height);
     while scanned_height < height {
         let read_feed = || async move {
@@ -217,18 +221,4 @@ async fn fetch_head_slots(
             .extend(chunk.iter().zip(heads).map(|(process, head)| (*process, (head.slot, None))));
     }
     Ok((head_slots, fetch_height(io, replica, required_height).await?))
-}
-
-/// Returns the certified height of `replica`, which must have reached `required_height`.
-async fn fetch_height(io: &Io, replica: NodeId, required_height: Height) -> Result<Height> {
-    let height = storage::fetch_status(io, replica).await?.height;
-    if height < required_height {
-        storage::avoid_replica(io, io.lane, replica);
-    }
-    ensure!(
-        height >= required_height,
-        Unavailable,
-        "replica {replica} is at height {height}, below {required_height}"
-    );
-    Ok(height)
 }

@@ -189,6 +189,7 @@ impl Outbox {
     pub fn handle_status(&mut self, context: &mut Context, lane: LaneId, status: &LaneStatus) {
         let route = &mut self.targets[usize::from(lane.0)].route;
         let (was_known, changed) = (route.is_known(), route.update_holders(context.now, status));
+        self.io.replicas.lock().lane_leaders.extend(status.leader.map(|leader| (lane, leader)));
         if !changed.is_empty() {
             context.count("compute_route_changes", was_known.into());
             self.resend_to_shards(lane, Some(Backoff::new(context.now)), &changed);

@@ -64,9 +64,9 @@ impl Harness {
 fn requester_pays_for_failure_replies() {
     let mut harness = Harness::new();
     let [flooder, target] = harness.spawn_pair([0, 1], 256 << 10);
-    // The requests alone are below the limit, and the replies alone are above it.
+    // The requests alone are below the limit, and with the replies they are above it.
     let request = format!("send {target} trap {}; request-reply;", "x".repeat(200));
-    harness.send_command(flooder, &request.repeat(550));
+    harness.send_command(flooder, &request.repeat(500));
     harness.run_with_metering(SECOND);
     assert_eq!(harness.list_throttled_owners(), ["flooder"]);
     harness.check_pass_through(target, 10 * MILLISECOND);

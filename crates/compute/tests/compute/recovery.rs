@@ -157,3 +157,21 @@ fn short_logs_of_many_processes_are_read_with_few_requests() {
     assert!(request_count.get() <= 60, "three units sent {} requests", request_count.get());
     harness.check_exactly_once();
 }
+
+#[test]
+fn loads_move_from_lagging_replicas_without_asking_for_proofs() {
+    let mut harness = Harness::new();
+    let processes: Vec<_> = (0..100).map(|_| harness.spawn_process("owner", 0)).collect();
+    harness.run_for(3 * SECOND);
+    harness.restart_all_units();
+    harness.run_for(SECOND);
+    harness.lagging_replicas = harness.registry().get_replicas(LaneId(0))[..3].to_vec();
+    harness.is_lost = Box::new(
+        |_, _, packet| matches!(packet, Packet::Request { request, .. } if matches!(**request, Request::ReadLog { .. })),
+    );
+    processes.iter().for_each(|process| harness.send_command(*process, "relay 1"));
+    harness.run_until(100 * MILLISECOND, |harness| {
+        processes.iter().all(|process| harness.get_head_slot(*process) == 3)
+    });
+    assert!(harness.get_counter("compute_lagging_replicas") > 0);
+}

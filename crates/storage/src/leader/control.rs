@@ -11,7 +11,9 @@ use veract_protocol::{
 
 use crate::{Context, clock::Uptime, ledger::Ledger, reader::Reader};
 
-use super::seats::{Handover, LivenessChange, find_urgent_change, list_stalled_shards};
+use super::seats::{
+    Handover, LivenessChange, find_urgent_change, list_stalled_shards, select_return_group,
+};
 
 /// Time without a heartbeat after which a node is pinged, since it may not know this leader.
 const PING_DELAY: u64 = CONTROL_HEARTBEAT_INTERVAL + 50 * MILLISECOND;
@@ -278,7 +280,7 @@ impl ControlLeader {
             |id: &NodeId| self.nodes[id].working_at >= self.nodes[id].live_since + RESUMPTION_DELAY;
         let returned = self.list_returned_units(registry, now);
         if returned.iter().any(is_stable) {
-            change.resumed = returned;
+            change.resumed = select_return_group(registry, returned);
         }
         if !list_failed(SUSPENSION_TIMEOUT).is_empty() {
             change.suspended = list_failed(MAX_HEARTBEAT_GAP);

@@ -7,7 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use veract_machine::Address;
 use veract_protocol::{
-    LaneId, NodeId, Registry, RegistryChange, RegistryVersion, SECOND, ShardId, wire::Packet,
+    LaneId, NodeId, NodeRole, Registry, RegistryChange, RegistryVersion, SECOND, ShardId,
+    wire::Packet,
 };
 
 use crate::Context;
@@ -17,6 +18,8 @@ use crate::clock::Uptime;
 const PREPARATION_TIMEOUT: u64 = 30 * SECOND;
 /// Several intervals between requests.
 const READINESS_VALIDITY: u64 = SECOND;
+/// About one in this many compute units loads states for its return at a time.
+const RETURN_GROUP_COUNT: usize = 50;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct LivenessChange {
@@ -70,6 +73,26 @@ pub fn find_urgent_change(
         }
         next = change.preview_registry(registry)?;
     }
+}
+
+/// Returns those of the `returned` units whose return is prepared next.
+///
+/// A unit that returns before the others of its lane would become their substitute. So would one of a
+/// lost site, for all lanes of that site.
+pub fn select_return_group(registry: &Registry, returned: BTreeSet<NodeId>) -> BTreeSet<NodeId> {
+    let has_moved_lane = |unit: &NodeId| {
+        let sites = registry.get_node_lanes(*unit).iter().map(|lane| registry.get_lane_site(*lane));
+        sites.flatten().any(|site| Some(site) != registry.get_site(*unit))
+    };
+    let unit_count = registry.nodes().iter().filter(|node| node.role == NodeRole::Compute).count();
+    let mut group = BTreeSet::new();
+    for lane in registry.parameters().lanes() {
+        if group.len() < unit_count.div_ceil(RETURN_GROUP_COUNT) {
+            group
+                .extend(returned.iter().filter(|id| registry.get_node_lanes(**id).contains(&lane)));
+        }
+    }
+    if group.is_empty() || returned.iter().any(has_moved_lane) { returned } else { group }
 }
 
 /// A change that waits for its units.

@@ -33,6 +33,8 @@ pub struct Harness {
     pub now: Instant,
     pub is_lost: PacketFilter,
     pub is_feed_pushed: bool,
+    /// These replicas answer as if their logs were empty.
+    pub lagging_replicas: Vec<NodeId>,
     pub task_kinds: Vec<veract_machine::TaskKind>,
     /// The results, escalations and peer reports that units sent.
     pub recorded: Vec<(NodeId, Packet)>,
@@ -58,6 +60,7 @@ impl Harness {
             now: 0,
             is_lost: Box::new(|_, _, _| false),
             is_feed_pushed: true,
+            lagging_replicas: Vec::new(),
             task_kinds: Vec::new(),
             recorded: Vec::new(),
             options,
@@ -297,7 +300,13 @@ impl Harness {
         }
         match packet {
             Packet::Request { id, request } => {
-                let response = Box::new(Ok(self.backend.answer_request(to.lane, *request)));
+                let mut response = Box::new(Ok(self.backend.answer_request(to.lane, *request)));
+                let is_lagging = self.lagging_replicas.iter().any(|id| to.peer == Peer::Node(*id));
+                match response.as_mut().as_mut().ok().filter(|_| is_lagging) {
+                    Some(Response::Status(status)) => status.height = 0,
+                    Some(Response::Entries(logs)) => logs.iter_mut().for_each(Vec::clear),
+                    _ => {}
+                }
                 self.push_input(from, Input::Packet(to, Packet::Response { id, response }));
             }
             Packet::Response { id, response } => _ = self.client_responses.insert(id, *response),
