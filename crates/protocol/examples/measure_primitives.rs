@@ -26,17 +26,25 @@ fn main() {
     measure_operation("hash of 160 bytes, in a batch", 256, || hash_values(inputs()));
     measure_operation("Merkle node of 256 leaves", 255, || merkle::compute_root(&digests));
 
-    let (network_id, key) = (NetworkId([1; 32]), SecretKey::generate());
-    let sign_digests =
-        || digests[..48].iter().map(|digest| (*digest, key.sign(network_id, *digest))).collect();
-    let signed: Vec<_> = sign_digests();
-    measure_operation("signature", signed.len(), sign_digests);
-    for batch_size in [1, 3, 16] {
-        measure_operation(&format!("check in a batch of {batch_size}"), signed.len(), || {
+    let network_id = NetworkId([1; 32]);
+    let keys = Vec::from_iter((0..240).map(|_| SecretKey::generate()));
+    let sign_digests = |key_count| {
+        let pairs = keys[..key_count].iter().cycle().zip(&digests[..keys.len()]);
+        Vec::from_iter(
+            pairs.map(|(key, digest)| (key.public_key(), *digest, key.sign(network_id, *digest))),
+        )
+    };
+    measure_operation("signature", keys.len(), || sign_digests(1));
+    for (key_count, batch_size) in
+        [(4, 1), (4, 3), (4, 20), (240, 1), (240, 2), (240, 3), (240, 20), (240, 60)]
+    {
+        let signed = sign_digests(key_count);
+        let name = format!("check under one of {key_count} keys, in a batch of {batch_size}");
+        measure_operation(&name, signed.len(), || {
             for chunk in signed.chunks(batch_size) {
                 let mut batch = SignatureBatch::new(network_id);
-                for (digest, signature) in chunk {
-                    batch.push(key.public_key(), *digest, *signature);
+                for &(key, digest, signature) in chunk {
+                    batch.push(key, digest, signature);
                 }
                 batch.verify().expect("the signatures are valid");
             }

@@ -5,23 +5,20 @@ use std::sync::{Arc, LazyLock};
 use aws_lc_rs::encoding::AsBigEndian;
 use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
 use curve25519_dalek::constants::EIGHT_TORSION;
-use ed25519_zebra::batch;
 use rayon::prelude::*;
 
 use crate::{
     Error, Hash, NetworkId, NodeId, PROTOCOL_VERSION, Result,
     encoding::define_byte_array,
     ensure,
-    key_tables::verify_with_table,
     work::{Operation, record_work},
+    zip215::Equation,
 };
 
 /// Signatures per thread in a large batch. Larger chunks barely lower the cost per signature.
 const MIN_CHUNK_SIZE: usize = 32;
 const MAX_CHUNK_SIZE: usize = 256;
 const TARGET_CHUNK_COUNT: usize = 8;
-/// In a larger batch, one more signature costs no more than a check with a precomputed table.
-const MAX_TABLE_CHECK_COUNT: usize = 8;
 
 define_byte_array!(
     /// An Ed25519 public key.
@@ -161,32 +158,18 @@ impl SignatureBatch {
 
     fn verify_chunk(&self, items: &[(PublicKey, Hash, Signature)]) -> Result<()> {
         items.iter().try_for_each(|(key, ..)| key.validate())?;
-        let needs_check = |(key, digest, signature): &&(PublicKey, Hash, Signature)| {
-            items.len() > MAX_TABLE_CHECK_COUNT
-                || !verify_with_table(
-                    *key,
-                    &build_signed_bytes(self.network_id, *digest),
-                    signature,
-                )
+        let describe_failure = |key: &PublicKey| {
+            let network_id = self.network_id;
+            Error::InvalidSignature(format!(
+                "key {key} did not sign this content for network {network_id}"
+            ))
         };
-        let items: Vec<_> = items.iter().filter(needs_check).collect();
-        let build_item = |(key, digest, signature): &(PublicKey, Hash, Signature)| {
+        let decode_item = |(key, digest, signature): &(PublicKey, Hash, Signature)| {
             let signed_bytes = build_signed_bytes(self.network_id, *digest);
-            batch::Item::from((key.0.into(), signature.0.into(), &signed_bytes))
+            Equation::decode(*key, &signed_bytes, signature).ok_or_else(|| describe_failure(key))
         };
-        if items.len() > 1 {
-            let mut verifier = batch::Verifier::new();
-            items.iter().for_each(|item| verifier.queue(build_item(item)));
-            if verifier.verify(rand::rng()).is_ok() {
-                return Ok(());
-            }
-        }
-        match items.iter().find(|item| build_item(item).verify_single().is_err()) {
-            None => Ok(()),
-            Some((key, ..)) => Err(Error::InvalidSignature(format!(
-                "key {key} did not sign this content for network {}",
-                self.network_id
-            ))),
-        }
+        let equations = items.iter().map(decode_item).collect::<Result<Vec<_>>>()?;
+        Equation::find_unsatisfied(&equations)
+            .map_or(Ok(()), |index| Err(describe_failure(&items[index].0)))
     }
 }

@@ -22,7 +22,6 @@ mod genesis;
 mod hash;
 mod id;
 mod key;
-mod key_tables;
 pub mod limits;
 mod log_page;
 pub mod merkle;
@@ -45,6 +44,7 @@ mod spawn;
 pub mod testing;
 pub mod wire;
 pub mod work;
+mod zip215;
 
 pub use assignment::*;
 pub use attestation::*;

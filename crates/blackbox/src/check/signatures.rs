@@ -1,5 +1,5 @@
 //! Verifies signatures as `docs/spec/protocol.md` defines them, one at a time and without the
-//! protocol crate's batches and precomputed tables.
+//! protocol crate's verifier.
 
 use foldhash::HashSet;
 use rayon::prelude::*;
