@@ -105,10 +105,11 @@ impl SubmissionArguments {
             body,
         );
         let receipt = if self.wait {
-            client
-                .settle(message)
-                .await
-                .map(|(assigned, cascade)| Receipt { assigned, cascade: Some(cascade) })
+            let settled = match message.body.is_control() {
+                true => client.settle_control(message).await,
+                false => client.settle(message).await,
+            };
+            settled.map(|(assigned, cascade)| Receipt { assigned, cascade: Some(cascade) })
         } else {
             client.submit(message).await.map(|assigned| Receipt { assigned, cascade: None })
         };

@@ -10,7 +10,7 @@ use veract_protocol::{
 };
 
 use crate::request::interface::parse_interface;
-use crate::{Client, ClientError, Result};
+use crate::{AssignedMessage, Cascade, Client, ClientError, Result};
 
 impl Client {
     /// Signs a message with any `action`, a random nonce and the default validity period.
@@ -106,6 +106,29 @@ impl Client {
         self.apply_action(key, process, Action::Retire, Bytes::new()).await
     }
 
+    /// Like [`Self::settle`]. If the target's outbox is held, as in a pause, it waits only for the
+    /// result of `message` itself.
+    pub async fn settle_control(
+        &self,
+        message: ClientMessage,
+    ) -> Result<(AssignedMessage, Cascade)> {
+        if !matches!(self.describe_hold(message.target).await, Ok(Some(_))) {
+            return self.settle(message).await;
+        }
+        let assigned = self.submit(message).await?;
+        let (message_id, slot) = (assigned.entry().message_id(), assigned.slot());
+        let read_cascade = async {
+            self.open_results(assigned.entry().process(), slot..=slot)?.wait_for_page().await?;
+            self.trace(&assigned).await
+        };
+        let cause = match read_cascade.await {
+            Ok(cascade) if cascade.root().result().is_some() => return Ok((assigned, cascade)),
+            Ok(cascade) => cascade.describe_pending(self.timeout()),
+            Err(error) => error.to_string(),
+        };
+        Err(ClientError::Unsettled { message_id, slot, cause })
+    }
+
     async fn apply_action(
         &self,
         key: &SecretKey,
@@ -114,7 +137,8 @@ impl Client {
         payload: Bytes,
     ) -> Result<ExecutionResult> {
         self.prepare_submission(process.shard()).await;
-        let (_, cascade) = self.settle(self.sign_action(key, process, action, payload)).await?;
-        Ok(cascade.root().result().expect("a settled cascade has every result").clone())
+        let (_, cascade) =
+            self.settle_control(self.sign_action(key, process, action, payload)).await?;
+        Ok(cascade.root().result().expect("the root has its result").clone())
     }
 }

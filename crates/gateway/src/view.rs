@@ -36,6 +36,10 @@ pub struct BodyView {
     /// Present in a reply, and in a message that requests one.
     #[serde(skip_serializing_if = "Option::is_none")]
     attachment_base64: Option<Base64>,
+    /// In the copy of a message that a pause deferred, the key or process that sent the original.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    deferred_from: Option<Controller>,
 }
 
 impl From<&Body> for BodyView {
@@ -56,6 +60,7 @@ impl From<&Body> for BodyView {
             controller,
             reply_status,
             attachment_base64: body.attachment().cloned().map(Base64),
+            deferred_from: body.deferral().map(|deferral| deferral.sender),
         }
     }
 }

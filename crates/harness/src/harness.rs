@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use veract_protocol::{
-    Action, Body, Bytes, ClientMessage, Creator, Entry, ExecutionResult, Hash, HashedEntry,
-    Message, NetworkId, Outcome, Parameters, ProcessId, PublicKey, SECOND, SecretKey, ShardId,
-    Signature, Spawn, Timestamp, hash_object,
+    Action, Body, Bytes, ClientMessage, Creator, Entry, EntryFlags, ExecutionResult, Hash,
+    HashedEntry, Message, NetworkId, Outcome, Parameters, ProcessId, PublicKey, SECOND, SecretKey,
+    ShardId, Signature, Spawn, Timestamp, hash_object,
 };
 use veract_vm::{HostError, LoadError, Process, Trace, Vm};
 
@@ -280,11 +280,12 @@ impl Harness {
             .processes
             .entry(id)
             .or_insert_with(|| Process::new(NETWORK_ID, self.shard_count, id));
+        let is_module_missing = message.module().is_some_and(|module| !self.vm.has_module(module));
         let entry = HashedEntry::new(Entry {
             previous: process.log_hash(),
             slot: process.slot() + 1,
             timestamp: self.time,
-            is_module_missing: message.module().is_some_and(|module| !self.vm.has_module(module)),
+            flags: EntryFlags::new(&message, is_module_missing, false),
             message,
         });
         let previous_timer = process.timer();

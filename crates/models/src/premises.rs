@@ -173,7 +173,7 @@ fn build_proposal(premises: &[Option<BlockName>]) -> Proposal {
             previous: Hash::ZERO,
             slot: 2,
             timestamp: 0,
-            is_module_missing: false,
+            flags: Default::default(),
             message,
         })
     });

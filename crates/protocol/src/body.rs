@@ -15,6 +15,8 @@ use crate::{
 
 /// The first byte of a body that has a [`ReplyRequest`]. No [`Action`] has this tag.
 const REPLY_REQUEST_TAG: u8 = 0x80;
+/// The first byte of a body that has a [`Deferral`], which precedes any request.
+const DEFERRAL_TAG: u8 = 0x81;
 
 /// What a message asks of its target.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -43,8 +45,18 @@ pub struct ReplyRequest {
     pub attachment: Bytes,
 }
 
+/// Marks the copy of a message that the VM of a paused process sends to that process, to handle it later.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Deferral {
+    /// The sender of the original, whom the guest sees and a reply reaches.
+    pub sender: Controller,
+    /// The message's position in its sender's queue of deferred messages.
+    pub sequence: u64,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 struct Header {
+    deferral: Option<Deferral>,
     reply_request: Option<ReplyRequest>,
     action: Action,
 }
@@ -52,7 +64,7 @@ struct Header {
 /// The content of a message.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Body {
-    /// `None` exactly for [`Action::Message`] without a reply request, which needs no allocation.
+    /// `None` exactly for [`Action::Message`] without a reply request or deferral, which needs no allocation.
     header: Option<Box<Header>>,
     pub payload: Payload,
 }
@@ -60,7 +72,7 @@ pub struct Body {
 impl Body {
     pub fn new(action: Action, payload: impl Into<Payload>) -> Self {
         let is_plain = matches!(action, Action::Message);
-        let header = (!is_plain).then(|| Box::new(Header { reply_request: None, action }));
+        let header = (!is_plain).then(|| Header::new(action));
         Self { header, payload: payload.into() }
     }
 
@@ -74,8 +86,36 @@ impl Body {
     }
 
     pub fn set_reply_request(&mut self, request: ReplyRequest) {
-        let create_header = || Box::new(Header { reply_request: None, action: Action::Message });
-        self.header.get_or_insert_with(create_header).reply_request = Some(request);
+        self.get_or_create_header().reply_request = Some(request);
+    }
+
+    pub fn set_deferral(&mut self, deferral: Deferral) {
+        self.get_or_create_header().deferral = Some(deferral);
+    }
+
+    fn get_or_create_header(&mut self) -> &mut Header {
+        self.header.get_or_insert_with(|| Header::new(Action::Message))
+    }
+
+    #[inline]
+    pub fn deferral(&self) -> Option<Deferral> {
+        self.header.as_ref()?.deferral
+    }
+
+    /// Whether it is only a payload.
+    #[inline]
+    pub fn is_plain(&self) -> bool {
+        self.header.is_none()
+    }
+
+    /// Whether only the target's controller may send it.
+    pub fn is_control(&self) -> bool {
+        matches!(self.action(), Action::Upgrade(_) | Action::SetController(_) | Action::Retire)
+    }
+
+    #[inline]
+    pub fn is_upgrade(&self) -> bool {
+        matches!(self.action(), Action::Upgrade(_))
     }
 
     #[inline]
@@ -119,6 +159,14 @@ impl Body {
 
     pub(crate) fn validate(&self, target: ProcessId, creator: Creator) -> Result<()> {
         check_limit("payload size in bytes", self.payload.len(), MAX_PAYLOAD_BYTES)?;
+        if self.deferral().is_some() {
+            ensure!(
+                matches!(creator, Creator::Process { process, .. } if process == target)
+                    && matches!(self.action(), Action::Message | Action::Reply { .. }),
+                Malformed,
+                "only a message or reply from a process to itself can be deferred"
+            );
+        }
         if let Some(attachment) = self.attachment() {
             check_limit("attachment size in bytes", attachment.len(), MAX_ATTACHMENT_BYTES)?;
             ensure!(
@@ -167,8 +215,15 @@ impl BorshDeserialize for Body {
 }
 
 impl Header {
+    fn new(action: Action) -> Box<Self> {
+        Box::new(Self { deferral: None, reply_request: None, action })
+    }
+
     #[cold]
     fn write_to(&self, writer: &mut impl io::Write) -> io::Result<()> {
+        if let Some(deferral) = &self.deferral {
+            (DEFERRAL_TAG, deferral).serialize(writer)?;
+        }
         if let Some(request) = &self.reply_request {
             (REPLY_REQUEST_TAG, request).serialize(writer)?;
         }
@@ -178,12 +233,18 @@ impl Header {
     /// Reads the header whose first byte was `tag`.
     #[cold]
     fn read_from(reader: &mut impl io::Read, tag: u8) -> io::Result<Box<Self>> {
+        let (deferral, tag) = match tag {
+            DEFERRAL_TAG => {
+                (Some(Deferral::deserialize_reader(reader)?), u8::deserialize_reader(reader)?)
+            }
+            _ => (None, tag),
+        };
         let (reply_request, action) = if tag == REPLY_REQUEST_TAG {
             (Some(ReplyRequest::deserialize_reader(reader)?), Action::deserialize_reader(reader)?)
         } else {
             (None, Action::deserialize_variant(reader, tag)?)
         };
-        Ok(Box::new(Self { reply_request, action }))
+        Ok(Box::new(Self { deferral, reply_request, action }))
     }
 }
 
@@ -198,6 +259,11 @@ mod tests {
     fn add_request(mut body: Body, attachment_bytes: usize) -> Body {
         let attachment = vec![7; attachment_bytes].into();
         body.set_reply_request(ReplyRequest { is_failure_only: true, attachment });
+        body
+    }
+
+    fn add_deferral(mut body: Body) -> Body {
+        body.set_deferral(Deferral { sender: Controller::Key(KEY), sequence: 3 });
         body
     }
 
@@ -220,7 +286,9 @@ mod tests {
         ] {
             let body = Body::new(action, "payload");
             for body in [add_request(body.clone(), 3), body] {
-                assert_eq!(decode(&encode(&body)), Ok(body));
+                for body in [add_deferral(body.clone()), body] {
+                    assert_eq!(decode(&encode(&body)), Ok(body));
+                }
             }
         }
     }
@@ -229,6 +297,8 @@ mod tests {
     fn only_processes_send_replies_and_requests() {
         let client = Creator::Key { key: KEY, nonce: 0 };
         let process = Creator::Process { process: PROCESS, slot: 1, outbox_index: 0 };
+        let other_process =
+            Creator::Process { process: ProcessId([1; 24]), slot: 1, outbox_index: 0 };
         let build_request = |size| add_request(Body::from_payload(""), size);
         for (body, creator, is_valid) in [
             (build_reply(), process, true),
@@ -237,6 +307,10 @@ mod tests {
             (build_request(MAX_ATTACHMENT_BYTES), process, true),
             (build_request(MAX_ATTACHMENT_BYTES + 1), process, false),
             (build_request(0), client, false),
+            (add_deferral(build_reply()), process, true),
+            (add_deferral(Body::from_payload("")), client, false),
+            (add_deferral(Body::from_payload("")), other_process, false),
+            (add_deferral(Body::new(Action::Retire, "")), process, false),
         ] {
             assert_eq!(body.validate(PROCESS, creator).is_ok(), is_valid, "{body:?} {creator:?}");
         }

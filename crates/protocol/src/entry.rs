@@ -5,13 +5,53 @@ use std::{borrow::BorrowMut, io, ops::Deref};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    Domain, Hash, Message, MessageId, NetworkId, ProcessId, Slot, Timestamp,
+    Body, Domain, Hash, Message, MessageId, NetworkId, ProcessId, Slot, Timestamp,
     encoding::deserialize_batch_with, hash_value, hash_values,
 };
 
 /// Returns the log hash of `process` at slot 0.
 pub fn compute_initial_log_hash(network_id: NetworkId, process: ProcessId) -> Hash {
     hash_value(Domain::LogStart, &(network_id, process))
+}
+
+/// What an entry's result depends on besides its message and time. A replay reads it from the log.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize)]
+pub struct EntryFlags(u8);
+
+impl EntryFlags {
+    /// A guest's spawn or upgrade whose module the proposal's registry version lacks. It fails on
+    /// every replay, even after the module is uploaded.
+    pub const MODULE_MISSING: Self = Self(1);
+    /// The process was paused. The slot fires no timer, and defers a message instead of handling it.
+    pub const PAUSED: Self = Self(2);
+    /// An upgrade whose limits grow with the state. Every upgrade has it, except in older logs.
+    pub const SCALED_LIMITS: Self = Self(4);
+
+    pub fn new(message: &Message, is_module_missing: bool, is_paused: bool) -> Self {
+        let select = |flag: Self, is_set| flag.0 * u8::from(is_set);
+        Self(
+            select(Self::MODULE_MISSING, is_module_missing)
+                | select(Self::PAUSED, is_paused)
+                | select(Self::SCALED_LIMITS, message.body().is_some_and(Body::is_upgrade)),
+        )
+    }
+
+    pub fn contains(self, flag: Self) -> bool {
+        self.0 & flag.0 != 0
+    }
+
+    pub fn is_module_missing(self) -> bool {
+        self.contains(Self::MODULE_MISSING)
+    }
+}
+
+impl BorshDeserialize for EntryFlags {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        match u8::deserialize_reader(reader)? {
+            bits @ 0..8 => Ok(Self(bits)),
+            _ => Err(io::Error::new(io::ErrorKind::InvalidData, "an entry has an unknown flag")),
+        }
+    }
 }
 
 /// A message bound to a slot of its target.
@@ -21,9 +61,7 @@ pub struct Entry {
     pub previous: Hash,
     pub slot: Slot,
     pub timestamp: Timestamp,
-    /// Set on a guest's spawn or upgrade whose module the proposal's registry version lacks. It
-    /// fails on every replay, even after the module is uploaded.
-    pub is_module_missing: bool,
+    pub flags: EntryFlags,
     pub message: Message,
 }
 
@@ -34,7 +72,7 @@ impl Entry {
 
     /// Returns what the log hash covers. `message_id` is that of the entry's message.
     fn get_link(&self, message_id: MessageId) -> impl BorshSerialize {
-        (&self.previous, self.slot, self.timestamp, self.is_module_missing, message_id)
+        (&self.previous, self.slot, self.timestamp, self.flags, message_id)
     }
 }
 

@@ -34,6 +34,14 @@ pub enum Status {
     /// The old module exported no state, or the new one did not import it.
     NotUpgradable,
     Retired,
+    /// The process was paused. The slot's last message is a copy, which has the real outcome.
+    Deferred,
+}
+
+impl Status {
+    pub fn is_failure(self) -> bool {
+        !matches!(self, Self::Success | Self::Deferred)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -98,7 +106,7 @@ impl ExecutionResult {
 
     /// Whether the message or a timer failed.
     pub fn has_failure(&self) -> bool {
-        self.outcomes().any(|outcome| outcome.status != Status::Success)
+        self.outcomes().any(|outcome| outcome.status.is_failure())
     }
 
     /// Estimates the memory of the outputs, timers and events.

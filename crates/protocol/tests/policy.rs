@@ -303,3 +303,31 @@ fn command_totals_start_a_rate_limit_and_block_no_key() {
     let pause = Pause(Scope::Owner(keys[1].public_key()));
     assert_error(lane.apply_action(&keys[1], pause), "signs no others");
 }
+
+#[test]
+fn pause_admits_only_the_operations_of_a_controller() {
+    let mut fixture = Fixture::new();
+    fixture.network.change_policy("owner", Pause(Scope::Process(fixture.process))).unwrap();
+    assert!(fixture.send_bytes("owner", 0).is_err());
+    for action in [Action::Upgrade(fixture.module), Action::SetController(None), Action::Retire] {
+        assert_eq!(fixture.send_action("controller", action), Ok(()));
+    }
+}
+
+#[test]
+fn scheduler_can_neither_invent_a_pause_nor_withhold_the_limits_of_an_upgrade() {
+    let Fixture { mut network, process, module, .. } = Fixture::new();
+    let check_entry = |network: &mut TestNetwork, action, flags| {
+        let message = network.sign_message(&derive_key("owner"), process, b"");
+        let entry =
+            network.build_entry(ClientMessage { body: Body::new(action, ""), ..message }.into());
+        let entry = HashedEntry::new(Entry { flags, ..entry.into_entry() });
+        let proposal = network.build_proposal(vec![entry]);
+        admission::check_flags(&network.registry, &proposal, |_| Some(get_key("owner"))).is_ok()
+    };
+    assert!(check_entry(&mut network, Action::Upgrade(module), EntryFlags::SCALED_LIMITS));
+    assert!(!check_entry(&mut network, Action::Upgrade(module), EntryFlags::default()));
+    assert!(!check_entry(&mut network, Action::Message, EntryFlags::PAUSED));
+    network.change_policy("owner", Pause(Scope::Process(process))).unwrap();
+    assert!(check_entry(&mut network, Action::Message, EntryFlags::PAUSED));
+}

@@ -7,7 +7,7 @@ mod timers;
 use std::ops::Range;
 
 use bytes::Bytes;
-pub use state_transfer::StateTransfer;
+pub use state_transfer::{StateTransfer, TransferLimits};
 use veract_protocol::limits::{MAX_EVENTS_PER_CALL, MAX_OUTPUT_BYTES};
 use veract_protocol::{
     Body, Payload, ProcessEvent, ProcessId, PublicKey, Slot, Spawn, Status, Timestamp,
@@ -56,6 +56,15 @@ pub struct Call {
     pub payload: Payload,
     /// Present in both calls of an upgrade.
     pub transfer: Option<Box<StateTransfer>>,
+}
+
+impl From<veract_protocol::Controller> for Sender {
+    fn from(sender: veract_protocol::Controller) -> Self {
+        match sender {
+            veract_protocol::Controller::Key(key) => Self::Key(key),
+            veract_protocol::Controller::Process(process) => Self::Process(process),
+        }
+    }
 }
 
 impl Call {

@@ -5,6 +5,7 @@
 //! threads. This crate performs no I/O and reads no clock.
 
 mod checkpoint_rule;
+mod deferred;
 mod engine;
 mod error;
 mod host;

@@ -10,6 +10,7 @@ use veract_protocol::{
     Upgrade, compute_initial_log_hash, prefetch_value,
 };
 
+use crate::deferred::DeferredQueues;
 use crate::engine::{MAX_SMALL_CHUNK_COUNT, Residence};
 use crate::limits::PAGE_BYTES;
 use crate::memory::CHUNK_BYTES;
@@ -59,7 +60,9 @@ pub(crate) struct GuestState {
     pub timers: Timers,
     /// The latest upgrades, oldest first.
     pub upgrades: Option<Arc<[Upgrade]>>,
-    /// A retired process has no memory, globals, timers or controller.
+    /// `None` unless a message is deferred.
+    pub deferred: Option<Box<DeferredQueues>>,
+    /// A retired process has no memory, globals, timers, deferred messages or controller.
     pub is_retired: bool,
     /// Holds no chunk beyond `page_count`.
     pub memory: ProcessMemory,
@@ -70,8 +73,18 @@ pub(crate) struct GuestState {
 impl GuestState {
     /// Returns a state whose memory equals the module's image.
     pub fn new(spawn: Spawn, page_count: u32, globals: Globals) -> Self {
-        let (timers, upgrades, is_retired, memory, residence) = Default::default();
-        Self { spawn, page_count, globals, timers, upgrades, is_retired, memory, residence }
+        let (timers, upgrades, deferred, is_retired, memory, residence) = Default::default();
+        Self {
+            spawn,
+            page_count,
+            globals,
+            timers,
+            upgrades,
+            deferred,
+            is_retired,
+            memory,
+            residence,
+        }
     }
 
     /// Makes a process that is no longer small eligible for an instance of its own.
@@ -164,7 +177,8 @@ impl Process {
             module: self.spawn().map(|spawn| spawn.module),
             controller: self.controller(),
             is_retired: self.is_retired(),
-            deferred_count: 0,
+            deferred_count: (self.guest.as_ref().and_then(|guest| guest.deferred.as_deref()))
+                .map_or(0, DeferredQueues::count_messages),
         }
     }
 

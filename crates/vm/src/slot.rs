@@ -1,13 +1,14 @@
 //! The rules of one slot: which transactions run, and what each does to the state.
 
 mod control;
+mod deferral;
 mod timers;
 
-use veract_protocol::limits::{MAX_FUEL_PER_MESSAGE, MAX_PAYLOAD_BYTES};
+use veract_protocol::limits::MAX_PAYLOAD_BYTES;
 use veract_protocol::{
-    Action, Body, CascadeId, Delivery, Domain, ExecutionResult, FiredTimer, HashedEntry, Message,
-    MessageId, Outcome, Parameters, Payload, ProcessEvent, ProcessId, PublicKey, Spawn, Status,
-    Timestamp, encode, hash_value,
+    Action, Body, CascadeId, Controller, Delivery, Domain, EntryFlags, ExecutionResult, FiredTimer,
+    HashedEntry, Message, MessageId, Outcome, Parameters, Payload, ProcessEvent, ProcessId,
+    PublicKey, Spawn, Status, Timestamp, encode, hash_value,
 };
 
 use crate::checkpoint_rule::is_early_checkpoint;
@@ -52,10 +53,10 @@ pub(crate) fn apply_entry(
 ) -> Result<(Applied, u64), HostError> {
     check_continuity(&process.record, entry)?;
     let mut executor = Executor::new(vm, &process.record, entry.slot, entry.timestamp, fuel_budget);
-    executor.is_module_missing = entry.is_module_missing;
+    executor.flags = entry.flags;
     let input = match &entry.message {
-        Message::Client(message) => Some((Sender::Key(message.sender), &message.body)),
-        Message::Delivery(delivery) => Some((Sender::Process(delivery.source), &delivery.body)),
+        Message::Client(message) => Some((Controller::Key(message.sender), &message.body)),
+        Message::Delivery(delivery) => Some((Controller::Process(delivery.source), &delivery.body)),
         Message::Timer(_) => None,
     };
     let outcome = executor.run_slot(&mut process.guest, input)?;
@@ -104,7 +105,7 @@ pub(crate) fn run_dry_run(
 ) -> Result<DryRun, HostError> {
     let slot = process.slot().saturating_add(1);
     let mut executor = Executor::new(vm, &process.record, slot, process.timestamp(), u64::MAX);
-    let input = (Sender::Key(sender), &Body::from_payload(payload));
+    let input = (Controller::Key(sender), &Body::from_payload(payload));
     let outcome = executor.run_slot(&mut process.guest.clone(), Some(input))?;
     Ok(DryRun {
         outcome,
@@ -170,8 +171,8 @@ struct Executor<'a> {
     vm: &'a Vm,
     context: SlotContext,
     fuel_budget: u64,
-    /// The flag of the slot's entry.
-    is_module_missing: bool,
+    /// Those of the slot's entry.
+    flags: EntryFlags,
     outbox: Vec<(ProcessId, Body)>,
     timers: Vec<FiredTimer>,
     events: Vec<ProcessEvent>,
@@ -199,7 +200,7 @@ impl<'a> Executor<'a> {
             vm,
             context,
             fuel_budget,
-            is_module_missing: false,
+            flags: EntryFlags::default(),
             outbox: Vec::new(),
             timers: Vec::new(),
             events: Vec::new(),
@@ -213,8 +214,15 @@ impl<'a> Executor<'a> {
     fn run_slot(
         &mut self,
         state: &mut Option<GuestState>,
-        input: Option<(Sender, &Body)>,
+        input: Option<(Controller, &Body)>,
     ) -> Result<Outcome, HostError> {
+        if self.flags.contains(EntryFlags::PAUSED) {
+            // The log admits each wake-up once, so one that fired nothing needs a successor.
+            if let (Some(guest), None) = (state.as_mut(), input) {
+                guest.timers.update_wakeup(&self.context);
+            }
+            return self.handle_input(state, input);
+        }
         let timestamp = self.context.timestamp;
         let Some(guest) = state.as_ref().filter(|guest| guest.timers.has_due_timer(timestamp))
         else {
@@ -232,7 +240,7 @@ impl<'a> Executor<'a> {
     fn handle_input(
         &mut self,
         state: &mut Option<GuestState>,
-        input: Option<(Sender, &Body)>,
+        input: Option<(Controller, &Body)>,
     ) -> Result<Outcome, HostError> {
         let Some((sender, body)) = input else {
             let outcome =
@@ -240,8 +248,16 @@ impl<'a> Executor<'a> {
             return Ok(outcome.unwrap_or_else(|| build_outcome(Status::Success.into(), 0)));
         };
         check_payload(&body.payload)?;
-        let outcome = self.handle_message(state, sender, body)?;
-        if let (Some(request), Sender::Process(source)) = (body.reply_request(), sender)
+        let deferral = body.deferral();
+        let sender = deferral.map_or(sender, |deferral| deferral.sender);
+        if state.as_mut().is_some_and(|guest| self.defer_message(guest, sender, body)) {
+            return Ok(build_outcome(Status::Deferred.into(), 0));
+        }
+        let outcome = self.handle_message(state, sender.into(), body)?;
+        if let (Some(guest), Some(_)) = (state.as_mut(), deferral) {
+            deferral::finish_deferral(guest, sender);
+        }
+        if let (Some(request), Controller::Process(source)) = (body.reply_request(), sender)
             && !(request.is_failure_only && outcome.status == Status::Success)
         {
             let reply =
@@ -272,7 +288,7 @@ impl<'a> Executor<'a> {
             (Some(guest), Action::Upgrade(_) | Action::SetController(_) | Action::Retire) => {
                 return self.handle_control_message(guest, sender, body);
             }
-            (None, Action::Spawn(_)) if self.is_module_missing => Status::ModuleMissing,
+            (None, Action::Spawn(_)) if self.flags.is_module_missing() => Status::ModuleMissing,
             (None, Action::Spawn(spawn)) => {
                 return self.spawn_guest(state, spawn, build_call(CallKind::Init));
             }
@@ -339,10 +355,9 @@ impl<'a> Executor<'a> {
         guest: &GuestState,
         call: Call,
     ) -> Result<(Outcome, Option<Uncommitted>), HostError> {
-        // A state may outgrow the fuel of one message, and must remain upgradable.
-        let fuel_limit = match call.kind {
-            CallKind::Export | CallKind::Migrate => MAX_FUEL_PER_MESSAGE,
-            _ => guest.spawn.limits.fuel_per_message,
+        let fuel_limit = match &call.transfer {
+            Some(transfer) => transfer.limits.fuel,
+            None => guest.spawn.limits.fuel_per_message,
         };
         let divisor = if guest.page_count > LARGE_MEMORY_PAGE_COUNT {
             LARGE_MEMORY_BUDGET_DIVISOR

@@ -41,7 +41,7 @@ pub fn compute_start_hash(network_id: NetworkId, process: ProcessId) -> Hash {
 /// Returns the slot, message id and log hash of `entry`.
 pub fn hash_entry(entry: &Entry) -> ObservedEntry {
     let message_id = compute_message_id(&entry.message);
-    let link = (entry.previous, entry.slot, entry.timestamp, entry.is_module_missing, message_id);
+    let link = (entry.previous, entry.slot, entry.timestamp, entry.flags, message_id);
     ObservedEntry { slot: entry.slot, message_id, log_hash: Hash(hash_tagged(LOG_LINK_TAG, &link)) }
 }
 

@@ -93,7 +93,10 @@ fn print_page(output: Output, page: &LogEntries, values: Vec<Option<Value>>) {
 fn format_entry(entry: &HashedEntry, last_slot: Slot, value: Option<&Value>) -> String {
     let sender = match &entry.message {
         Message::Client(message) => format!("key {:.8}", message.sender),
-        Message::Delivery(delivery) => format!("process {:.12}", delivery.source),
+        Message::Delivery(delivery) => match delivery.body.deferral() {
+            Some(deferral) => format!("{:.12}, deferred", deferral.sender),
+            None => format!("process {:.12}", delivery.source),
+        },
         Message::Timer(_) => "timer".to_owned(),
     };
     let action = match entry.message.body().map_or(&Action::Message, Body::action) {

@@ -8,6 +8,7 @@ mod failover;
 mod gateway;
 mod interfaces;
 mod invalid_input;
+mod pauses;
 mod refusals;
 mod results;
 mod scale;

@@ -30,7 +30,7 @@ impl Requester {
             if let Some(first) = page.entries.first()
                 && let Some(spawn) = first.message.spawn()
             {
-                return Ok((!first.is_module_missing).then_some(spawn.module));
+                return Ok((!first.flags.is_module_missing()).then_some(spawn.module));
             }
         }
         Ok(self.read_code(process, slot).await?.value.module)

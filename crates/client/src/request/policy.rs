@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
+use futures::future::join_all;
 use veract_protocol::policy::{PolicyAction, PolicyCommand, Scope};
-use veract_protocol::wire::Request;
+use veract_protocol::wire::{Request, Response};
 use veract_protocol::{
-    ClientMessage, Error, ProcessId, PublicKey, Registry, RegistryChange, RegistryVersion,
-    SecretKey,
+    ClientMessage, Error, LaneId, ProcessId, PublicKey, Registry, RegistryChange, RegistryVersion,
+    SecretKey, ShardId,
 };
 
 use super::Requester;
@@ -14,6 +15,8 @@ use crate::{ClientError, Result};
 
 /// The longest time by which an error is delayed to name its cause.
 const EXPLANATION_TIMEOUT: Duration = Duration::from_millis(500);
+const EFFECT_TIMEOUT: Duration = Duration::from_millis(1_500);
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 impl Requester {
     /// Holds the outboxes and timers of `scope`, and makes it refuse client messages. `key` is the
@@ -48,7 +51,51 @@ impl Requester {
     }
 
     /// Applies `command`, and returns a registry version that includes it. Repeating the call is safe.
+    ///
+    /// A pause returns once the schedulers defer messages, and a process's resumption once it has
+    /// handled those. Neither waits longer than 1.5 s for that.
     pub async fn submit_policy_command(&self, command: PolicyCommand) -> Result<RegistryVersion> {
+        let action = command.action;
+        let version = self.record_policy_command(command).await?;
+        let wait_for_effect = async {
+            match action {
+                PolicyAction::Pause(_) => self.wait_for_schedulers(version).await,
+                PolicyAction::Resume(Scope::Process(process)) => {
+                    self.wait_for_deferred_messages(process).await
+                }
+                _ => {}
+            }
+        };
+        _ = tokio::time::timeout(EFFECT_TIMEOUT, wait_for_effect).await;
+        Ok(version)
+    }
+
+    /// Waits until every scheduler that answers has the registry of `version`.
+    async fn wait_for_schedulers(&self, version: RegistryVersion) {
+        let read_version = async |node| {
+            let response = self.request_node(node, LaneId::CONTROL, Request::GetObservation).await;
+            let Ok(Response::Json(json)) = response else { return None };
+            serde_json::from_slice::<serde_json::Value>(&json).ok()?["report"]["registry_version"]
+                .as_u64()
+        };
+        let schedulers = self.registry().rank_schedulers(ShardId(0)).into_iter();
+        join_all(schedulers.map(|node| async move {
+            while read_version(node).await.is_some_and(|adopted| adopted < version) {
+                tokio::time::sleep(POLL_INTERVAL).await;
+            }
+        }))
+        .await;
+    }
+
+    async fn wait_for_deferred_messages(&self, process: ProcessId) {
+        while matches!(self.describe_hold(process).await, Ok(None))
+            && self.read_code(process, None).await.is_ok_and(|code| code.value.deferred_count > 0)
+        {
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    async fn record_policy_command(&self, command: PolicyCommand) -> Result<RegistryVersion> {
         self.check_process_owner(&command).await?;
         let claim = match self.change_registry(Request::ChangePolicy(command.clone())).await {
             Err(ClientError::Rejected(claim)) => claim,

@@ -35,7 +35,7 @@ pub struct ResultPage {
 pub struct ResultLink {
     pub previous: Hash,
     pub timestamp: Timestamp,
-    pub is_module_missing: bool,
+    pub flags: veract_protocol::EntryFlags,
 }
 
 impl ResultPage {
@@ -114,11 +114,8 @@ impl ResultReader {
             ))));
         }
         self.position.seek_after(Cursor::from(&*page.results[page.results.len() - 1]));
-        let link = ResultLink {
-            previous: entry.previous,
-            timestamp: entry.timestamp,
-            is_module_missing: entry.is_module_missing,
-        };
+        let link =
+            ResultLink { previous: entry.previous, timestamp: entry.timestamp, flags: entry.flags };
         Ok(Some(ResultPage { last_slot: self.head_slot, link: Some(link), ..page }))
     }
 

@@ -111,11 +111,14 @@ impl SliceUsage {
         };
         let entry_bytes = match &entry.message {
             Message::Client(_) => 0,
+            Message::Delivery(delivery) if delivery.body.deferral().is_some() => 0,
             Message::Delivery(delivery) => get_requested_bytes(delivery),
             Message::Timer(_) => entry.message.estimate_size(),
         };
         usage.add_message(entry.message_id(), entry_bytes);
-        for (message_id, delivery) in &applied.deliveries {
+        // The copy of a deferred message is not the process's doing, and its sender has paid once.
+        let sent = applied.deliveries.iter().filter(|(_, sent)| sent.body.deferral().is_none());
+        for (message_id, delivery) in sent {
             let size = estimate_delivery_size(delivery) - get_requested_bytes(delivery);
             usage.add_message(*message_id, size);
             usage.spawn_count += u64::from(delivery.body.spawn().is_some());

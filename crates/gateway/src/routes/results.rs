@@ -52,7 +52,7 @@ pub(super) struct ResultsResponse {
     results: Vec<SlotResultView>,
     /// `Vec<Attested<ExecutionResult>>`, for every slot of the page.
     results_proof: Base64,
-    /// The previous log hash, timestamp and `is_module_missing` of the first slot's entry, which
+    /// The previous log hash, timestamp and `flags` of the first slot's entry, which
     /// complete the preimage of its log hash. Null in an empty page.
     link_proof: Option<Base64>,
 }
@@ -69,9 +69,8 @@ impl ResultsResponse {
             cursor,
             results: results.map(|result| (&**result).into()).collect(),
             results_proof: Base64::encode(&page.build_proofs()),
-            link_proof: (page.link).map(|link| {
-                Base64::encode(&(link.previous, link.timestamp, link.is_module_missing))
-            }),
+            link_proof: (page.link)
+                .map(|link| Base64::encode(&(link.previous, link.timestamp, link.flags))),
         }
     }
 }

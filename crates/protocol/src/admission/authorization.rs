@@ -65,7 +65,7 @@ pub fn check_authorization(
         let message_id = entry.message_id();
         entry.message.validate(registry.parameters().shard_count)?;
         ensure!(
-            entry.is_module_missing == check_module(registry, version, &entry.message)?,
+            entry.flags.is_module_missing() == check_module(registry, version, &entry.message)?,
             Inadmissible,
             "is_module_missing of message {message_id} contradicts registry version {version}"
         );

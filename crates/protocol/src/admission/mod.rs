@@ -4,6 +4,7 @@
 //! need the log.
 
 mod authorization;
+mod flags;
 mod lane_state;
 mod partitioned_map;
 mod premises;
@@ -13,6 +14,7 @@ mod shard_state;
 mod submission;
 
 pub use authorization::*;
+pub use flags::check_flags;
 pub use lane_state::*;
 pub use partitioned_map::PartitionedMap;
 pub use premises::check_premises;

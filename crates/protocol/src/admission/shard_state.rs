@@ -96,7 +96,8 @@ impl ShardCopy {
 
 /// Returns the owner of the process that `entry` spawns, if it does so after `head`.
 pub fn find_new_owner(entry: &HashedEntry, head: &Head) -> Option<PublicKey> {
-    let spawn = entry.message.spawn().filter(|_| !head.is_spawned && !entry.is_module_missing)?;
+    let spawn =
+        entry.message.spawn().filter(|_| !head.is_spawned && !entry.flags.is_module_missing())?;
     Some(spawn.owner)
 }
 

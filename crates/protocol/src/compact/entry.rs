@@ -5,7 +5,7 @@ use std::io::{self, Read};
 use borsh::BorshDeserialize;
 
 use super::primitives::{create_data_error, read_number, write_number, write_value};
-use crate::{Action, Body, ClientMessage, Delivery, Entry, Message, Payload, Timer};
+use crate::{Body, ClientMessage, Delivery, Entry, Message, Payload, Timer};
 
 /// The flags, `previous`, the slot, the timestamp, and a timer's three fields.
 pub const MIN_ENTRY_BYTES: usize = 1 + 32 + 1 + 8 + 24 + 1 + 8;
@@ -15,7 +15,7 @@ const KIND_MASK: u8 = 0b11;
 const CLIENT_KIND: u8 = 0;
 const DELIVERY_KIND: u8 = 1;
 const TIMER_KIND: u8 = 2;
-/// The canonical byte of `is_module_missing` follows. Otherwise it is 0.
+/// The canonical byte of `Entry::flags` follows. Otherwise it is 0.
 const MARK_FLAG: u8 = 1 << 2;
 /// The body is canonical. Otherwise it is a plain message: a length and the payload.
 const FULL_BODY_FLAG: u8 = 1 << 3;
@@ -32,24 +32,20 @@ impl BorshDeserialize for CompactEntry {
     }
 }
 
-fn is_plain(body: &Body) -> bool {
-    matches!(body.action(), Action::Message) && body.reply_request().is_none()
-}
-
 pub fn write_entry(output: &mut Vec<u8>, entry: &Entry) {
-    let Entry { previous, slot, timestamp, is_module_missing, message } = entry;
+    let Entry { previous, slot, timestamp, flags: entry_flags, message } = entry;
     let mut flags = match message {
         Message::Client(_) => CLIENT_KIND,
         Message::Delivery(Delivery { outbox_index: 0, .. }) => DELIVERY_KIND,
         Message::Delivery(_) => DELIVERY_KIND | OUTBOX_INDEX_FLAG,
         Message::Timer(_) => TIMER_KIND,
     };
-    if message.body().is_some_and(|body| !is_plain(body)) {
+    if message.body().is_some_and(|body| !body.is_plain()) {
         flags |= FULL_BODY_FLAG;
     }
-    match *is_module_missing == bool::default() {
+    match *entry_flags == crate::EntryFlags::default() {
         true => output.push(flags),
-        false => write_value(output, &(flags | MARK_FLAG, is_module_missing)),
+        false => write_value(output, &(flags | MARK_FLAG, entry_flags)),
     }
     write_value(output, previous);
     write_number(output, *slot);
@@ -74,7 +70,7 @@ pub fn write_entry(output: &mut Vec<u8>, entry: &Entry) {
         }
     }
     match message.body() {
-        Some(body) if is_plain(body) => {
+        Some(body) if body.is_plain() => {
             write_number(output, body.payload.len() as u64);
             output.extend_from_slice(&body.payload);
         }
@@ -90,8 +86,7 @@ pub fn read_entry<R: Read>(
     read_payload: impl FnOnce(&mut R, u32) -> io::Result<Payload>,
 ) -> io::Result<Entry> {
     let flags = u8::deserialize_reader(input)?;
-    let is_module_missing =
-        if flags & MARK_FLAG == 0 { Default::default() } else { read_value(input)? };
+    let entry_flags = if flags & MARK_FLAG == 0 { Default::default() } else { read_value(input)? };
     let (previous, slot) = (read_value(input)?, read_number(input)?);
     let (timestamp, target) = (read_value(input)?, read_value(input)?);
     let read_body = |input: &mut R| match flags & FULL_BODY_FLAG {
@@ -126,7 +121,7 @@ pub fn read_entry<R: Read>(
         }),
         _ => return Err(create_data_error(format!("entry has the unknown flags {flags:#04x}"))),
     };
-    Ok(Entry { previous, slot, timestamp, is_module_missing, message })
+    Ok(Entry { previous, slot, timestamp, flags: entry_flags, message })
 }
 
 #[inline]

@@ -207,6 +207,12 @@ impl Policy {
         }
     }
 
+    /// Like [`Self::find_pause`], and quick in a network without rules.
+    #[inline]
+    pub fn is_paused(&self, process: ProcessId, owner: Option<PublicKey>) -> bool {
+        self.has_restrictions() && self.find_pause(process, owner).is_some()
+    }
+
     /// Returns a pause of `process`, the administrator's first. `owner` is `None` if it is not known.
     pub fn find_pause(&self, process: ProcessId, owner: Option<PublicKey>) -> Option<Pause> {
         let find_process_pause = |signer, is_by_administrator| {
@@ -325,7 +331,8 @@ impl Policy {
                 )
             })
         };
-        let refusal = match self.find_pause(*target, Some(owner)) {
+        // A pause is the time to fix the code.
+        let refusal = match self.find_pause(*target, Some(owner)).filter(|_| !body.is_control()) {
             Some(pause) => Some(pause.to_string()),
             None if body.spawn().is_some() => find_spawn_refusal(),
             None if self.can_replace_code(body) && !may_replace_code() => {

@@ -170,7 +170,7 @@ impl TestNetwork {
             previous: head.log_hash,
             slot: head.slot + 1,
             timestamp: self.time,
-            is_module_missing,
+            flags: crate::EntryFlags::new(&message, is_module_missing, false),
             message,
         });
         self.heads.append_entry(&entry, head);

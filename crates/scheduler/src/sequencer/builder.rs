@@ -174,9 +174,13 @@ impl Sequencer {
         let (message, message_id) = (quorum[0].message(), quorum[0].message_id());
         if message.minimum_timestamp() > view.time {
             self.early_timers.insert(position);
-        } else if let Ok(entry_index) =
-            self.append_message(registry, view, draft, message.clone(), message_id)
-        {
+            return;
+        }
+        let appended = self.append_message(registry, view, draft, message.clone(), message_id);
+        if let Err(Error::StaleRegistry(_)) = appended {
+            // Like an early timer, it is admissible once the lane has caught up.
+            self.early_timers.insert(position);
+        } else if let Ok(entry_index) = appended {
             let times = quorum.iter().map(Attestation::received_at);
             draft.quorum_times.extend(times.clone().min().zip(times.max()));
             draft.evidence.add_entry(entry_index, quorum);
@@ -209,6 +213,13 @@ impl Sequencer {
                 error => error,
             },
         )?;
+        let is_paused = registry.policy().is_paused(message.target(), head.owner);
+        if is_paused && view.registry_version < registry.version() {
+            return Err(Error::StaleRegistry(
+                "the lane's leader may not have the pause yet".into(),
+            ));
+        }
+        let flags = veract_protocol::EntryFlags::new(&message, is_module_missing, is_paused);
         self.limiter.record_message(registry.policy(), draft.signed_at, &head, &message);
         let (owner, byte_count) = (select_owner(head.owner, &message), message.estimate_size());
         let is_client = message.source().is_none();
@@ -218,7 +229,7 @@ impl Sequencer {
         let (previous, slot, timestamp) =
             (head.log_hash, head.slot + 1, view.time.max(head.timestamp));
         let entry = HashedEntry::with_message_id(
-            Entry { previous, slot, timestamp, is_module_missing, message },
+            Entry { previous, slot, timestamp, flags, message },
             message_id,
         );
         state.append_entry(&entry, head);

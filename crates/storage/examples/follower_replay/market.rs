@@ -296,7 +296,7 @@ impl Market {
                 previous: head.log_hash,
                 slot: head.slot + 1,
                 timestamp: timestamp.max(head.timestamp),
-                is_module_missing: false,
+                flags: Default::default(),
                 message: message.clone(),
             });
             self.heads.append_entry(&entry, head);

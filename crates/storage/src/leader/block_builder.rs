@@ -4,9 +4,9 @@ use std::{collections::VecDeque, sync::Arc};
 
 use veract_machine::{Address, FairQueue, Instant, Peer};
 use veract_protocol::{
-    Block, Bytes, Conviction, Error, Grant, HashedBlock, NodeId, NodeStatus, ProposalHeader,
-    Record, Registry, RegistryChange, RegistryVersion, Result, SECOND, ShardId,
-    admission::{BlockUndo, LaneState},
+    Block, Bytes, Conviction, Error, Grant, HashedBlock, NodeId, NodeStatus, Proposal,
+    ProposalHeader, Record, Registry, RegistryChange, RegistryVersion, Result, SECOND, ShardId,
+    admission::{BlockUndo, LaneState, check_flags},
     get_encoded_size,
     limits::{MAX_BATCH_ITEMS, MAX_PROPOSAL_BYTES, TARGET_BATCH_BYTES},
     policy::RecordLimiter,
@@ -192,7 +192,7 @@ impl Draft<'_> {
                     .grants()
                     .get(&header.grant)
                     .is_none_or(|active| active.next_sequence == header.sequence)
-                    && let Err(error) = self.add_record(Record::Proposal(proposal))
+                    && let Err(error) = self.add_proposal(&context.registry, proposal)
                 {
                     context.count("storage_proposals_refused", 1);
                     handle_refusal(header);
@@ -226,6 +226,13 @@ impl Draft<'_> {
                 }
             }
         }
+    }
+
+    fn add_proposal(&mut self, registry: &Registry, proposal: Proposal) -> Result<()> {
+        check_flags(registry, &proposal, |process| {
+            self.state.get_shard(process.shard()).ok()?.get_head(process).owner
+        })?;
+        self.add_record(Record::Proposal(proposal))
     }
 
     fn add_record(&mut self, record: Record) -> Result<()> {

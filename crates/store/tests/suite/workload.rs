@@ -92,7 +92,7 @@ impl Workload {
             previous,
             slot,
             timestamp: time,
-            is_module_missing: false,
+            flags: Default::default(),
             message,
         })
     }

@@ -125,7 +125,7 @@ impl Segment {
 fn list_modules<'a>(start: &Process, entries: impl Iterator<Item = &'a Entry>) -> BTreeSet<Hash> {
     let (mut modules, mut controllers) =
         (BTreeSet::from_iter(start.module()), BTreeSet::from_iter(start.controller()));
-    for entry in entries.filter(|entry| !entry.is_module_missing) {
+    for entry in entries.filter(|entry| !entry.flags.is_module_missing()) {
         let (sender, body) = match &entry.message {
             Message::Client(message) => (Controller::Key(message.sender), &message.body),
             Message::Delivery(delivery) => (Controller::Process(delivery.source), &delivery.body),

@@ -48,7 +48,7 @@ fn build_message(sender: PublicKey, target: ProcessId, body: Body) -> Message {
 
 fn build_entry(process: &Process, message: Message) -> HashedEntry {
     let (previous, slot) = (process.log_hash(), process.slot() + 1);
-    HashedEntry::new(Entry { previous, slot, timestamp: slot, is_module_missing: false, message })
+    HashedEntry::new(Entry { previous, slot, timestamp: slot, flags: Default::default(), message })
 }
 
 fn measure_time<T>(function: impl FnOnce() -> T) -> (T, Duration) {

@@ -5,8 +5,7 @@ use veract_protocol::limits::{
     MAX_ATTACHMENT_BYTES, MAX_OUTBOX_BYTES, MAX_PAYLOAD_BYTES, MAX_SENDS_PER_MESSAGE,
 };
 use veract_protocol::{
-    Action, Body, Controller, Creator, Hash, Payload, ProcessId, ReplyRequest, ShardId, Spawn,
-    decode,
+    Body, Controller, Creator, Hash, Payload, ProcessId, ReplyRequest, ShardId, Spawn, decode,
 };
 
 use super::{
@@ -40,11 +39,7 @@ impl Transaction {
     ) -> HostCallResult {
         let (target, bytes) = self.read_message(memory, target_pointer, pointer, length)?;
         let is_control = |body: &Body| {
-            body.reply_request().is_none()
-                && matches!(
-                    body.action(),
-                    Action::Upgrade(_) | Action::SetController(_) | Action::Retire
-                )
+            body.is_control() && body.reply_request().is_none() && body.deferral().is_none()
         };
         let body = decode(bytes).ok().filter(is_control);
         self.push_message(

@@ -4,9 +4,16 @@ use super::{
     CallKind, Failure, HostCallResult, NOTHING_WRITTEN, Transaction, check_limit, read_bytes,
     write_bytes,
 };
-use crate::limits::PAGE_BYTES;
+
+/// The limits of each call of an upgrade.
+#[derive(Clone, Copy)]
+pub struct TransferLimits {
+    pub fuel: u64,
+    pub state_bytes: usize,
+}
 
 pub struct StateTransfer {
+    pub limits: TransferLimits,
     bytes: Vec<u8>,
     /// The guest's count of `bytes`. It is larger only in a call that this host cannot finish.
     size: usize,
@@ -17,8 +24,8 @@ pub struct StateTransfer {
 }
 
 impl StateTransfer {
-    pub fn new(host_limit: usize) -> Self {
-        Self { bytes: Vec::new(), size: 0, host_limit, is_used: false }
+    pub fn new(limits: TransferLimits, host_limit: usize) -> Self {
+        Self { limits, bytes: Vec::new(), size: 0, host_limit, is_used: false }
     }
 
     pub fn is_complete(&self) -> bool {
@@ -28,10 +35,12 @@ impl StateTransfer {
 
 impl Transaction {
     pub fn write_state(&mut self, memory: &[u8], pointer: u32, length: u32) -> HostCallResult {
-        let (length, limit) =
-            (length as usize, self.spawn.limits.memory_pages as usize * PAGE_BYTES);
+        let length = length as usize;
         let transfer = self.use_transfer(CallKind::Export)?;
-        check_limit(transfer.size + length <= limit, "exported state too large")?;
+        check_limit(
+            transfer.size + length <= transfer.limits.state_bytes,
+            "exported state too large",
+        )?;
         let bytes = read_bytes(memory, pointer, length)?;
         transfer.size += length;
         if transfer.size <= transfer.host_limit {

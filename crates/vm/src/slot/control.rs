@@ -1,12 +1,33 @@
 //! The messages that only a process's controller may send.
 
-use veract_protocol::{Action, Body, Controller, Hash, Outcome, Payload, Spawn, Status, Upgrade};
+use veract_protocol::limits::MAX_FUEL_PER_MESSAGE;
+use veract_protocol::{
+    Action, Body, Controller, EntryFlags, Hash, Outcome, Payload, Spawn, Status, Upgrade,
+};
 
 use super::{Executor, build_outcome};
 use crate::HostError;
-use crate::host::{Call, CallKind, Failure, Sender, StateTransfer};
-use crate::limits::MAX_LISTED_UPGRADE_COUNT;
+use crate::host::{Call, CallKind, Failure, Sender, StateTransfer, TransferLimits};
+use crate::limits::{MAX_LISTED_UPGRADE_COUNT, PAGE_BYTES};
 use crate::process::{Globals, GuestState};
+
+/// The fuel that each call of an upgrade gets for each byte of the old memory.
+const TRANSFER_FUEL_PER_BYTE: u64 = 1_024;
+/// An exported state repeats the names of fields, so it may be this many times the memory limit.
+const MAX_EXPORT_EXPANSION: usize = 16;
+
+/// A state may outgrow the limits of one message, and must remain upgradable.
+fn compute_transfer_limits(guest: &GuestState, flags: EntryFlags) -> TransferLimits {
+    let memory_limit = guest.spawn.limits.memory_pages as usize * PAGE_BYTES;
+    if !flags.contains(EntryFlags::SCALED_LIMITS) {
+        return TransferLimits { fuel: MAX_FUEL_PER_MESSAGE, state_bytes: memory_limit };
+    }
+    let memory_bytes = u64::from(guest.page_count) * PAGE_BYTES as u64;
+    TransferLimits {
+        fuel: MAX_FUEL_PER_MESSAGE + TRANSFER_FUEL_PER_BYTE * memory_bytes,
+        state_bytes: (MAX_EXPORT_EXPANSION * memory_limit).min(u32::MAX as usize),
+    }
+}
 
 /// Fails a call of an upgrade that ignored the transfer: its module would lose the state.
 pub(super) fn check_transfer(call: &Call) -> Option<Failure> {
@@ -72,11 +93,15 @@ impl Executor<'_> {
         sender: Sender,
         payload: &Payload,
     ) -> Result<Outcome, HostError> {
-        if self.is_module_missing {
+        if self.flags.is_module_missing() {
             return Ok(build_outcome(Status::ModuleMissing.into(), 0));
         }
         let mut upgraded = match self.create_guest(Spawn { module, ..guest.spawn })? {
-            Ok(upgraded) => GuestState { timers: guest.timers.clone(), ..upgraded },
+            Ok(upgraded) => GuestState {
+                timers: guest.timers.clone(),
+                deferred: guest.deferred.clone(),
+                ..upgraded
+            },
             Err(failure) => return Ok(build_outcome(failure, 0)),
         };
         let build_call = |kind, transfer| Call {
@@ -86,9 +111,10 @@ impl Executor<'_> {
         // Each byte costs one fuel, so a copy above the budget would be wasted.
         let host_limit =
             self.vm.max_memory_bytes().min(self.fuel_budget.try_into().unwrap_or(usize::MAX));
+        let limits = compute_transfer_limits(guest, self.flags);
         let (export, transfer) = self.run_and_discard(
             guest,
-            build_call(CallKind::Export, StateTransfer::new(host_limit).into()),
+            build_call(CallKind::Export, StateTransfer::new(limits, host_limit).into()),
         )?;
         let Some(mut transfer) = transfer else { return Ok(add_prefix("export: ", export)) };
         if !transfer.is_complete() {

@@ -8,6 +8,7 @@ use veract_protocol::{Hash, Spawn, Timer, Timestamp, Upgrade, decode, encode};
 
 use super::objects::{ROOT_TAG, get_group_hashes};
 use crate::Process;
+use crate::deferred::DeferredQueues;
 use crate::limits::{MAX_GLOBAL_COUNT, MAX_LISTED_UPGRADE_COUNT, MAX_PAGE_COUNT};
 use crate::memory::{CHUNKS_PER_GROUP, CHUNKS_PER_PAGE, SparseMemory};
 use crate::process::{Channels, GuestState, HostRecord};
@@ -17,6 +18,8 @@ pub struct RootObject {
     record: HostRecord,
     guest: Option<GuestRecord>,
     extension: Extension,
+    /// What version 3 adds. A root has that version exactly if this is not empty.
+    deferred: DeferredQueues,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -52,7 +55,7 @@ impl RootObject {
         let (record, channels) = (process.record, process.channels.clone());
         let Some(guest) = &process.guest else {
             let extension = Extension { unspawned_channels: channels, ..Extension::default() };
-            return Self { record, guest: None, extension };
+            return Self { record, guest: None, extension, deferred: DeferredQueues::default() };
         };
         let extension = Extension {
             unspawned_channels: Channels::default(),
@@ -64,6 +67,7 @@ impl RootObject {
                 pages: queue.pages().iter().map(|page| page.get_hash()).collect(),
             }),
         };
+        let deferred = guest.deferred.as_deref().cloned().unwrap_or_default();
         let tree = guest.memory.to_tree();
         let groups = tree.iterate_groups();
         let guest = GuestRecord {
@@ -76,7 +80,7 @@ impl RootObject {
                 .map(|(index, group)| (index as u16, get_group_hashes(group).hash))
                 .collect(),
         };
-        Self { record, guest: Some(guest), extension }
+        Self { record, guest: Some(guest), extension, deferred }
     }
 
     /// Returns the process, given the children of this root; `None` if its timers are invalid.
@@ -85,7 +89,7 @@ impl RootObject {
         memory: SparseMemory,
         timer_pages: Vec<Arc<TimerPage>>,
     ) -> Option<Process> {
-        let Self { record, guest, extension } = self;
+        let Self { record, guest, extension, deferred } = self;
         let Some(GuestRecord { spawn, page_count, globals, timer: wakeup, channels, .. }) = guest
         else {
             return Some(Process { record, guest: None, channels: extension.unspawned_channels });
@@ -101,6 +105,7 @@ impl RootObject {
         let mut guest = GuestState {
             timers,
             upgrades: (!extension.upgrades.is_empty()).then(|| extension.upgrades.into()),
+            deferred: (!deferred.is_empty()).then(|| deferred.into()),
             is_retired: extension.is_retired,
             memory: memory.into(),
             ..GuestState::new(spawn, page_count, globals.into())
@@ -127,8 +132,10 @@ impl RootObject {
     }
 
     pub fn to_bytes(&self) -> Vec<u8> {
-        let Self { record, guest, extension } = self;
-        if *extension == Extension::default() {
+        let Self { record, guest, extension, deferred } = self;
+        if !deferred.is_empty() {
+            encode(&(ROOT_TAG, 3_u8, record, guest, extension, deferred))
+        } else if *extension == Extension::default() {
             encode(&(ROOT_TAG, 1_u8, record, guest))
         } else {
             encode(&(ROOT_TAG, 2_u8, record, guest, extension))
@@ -138,17 +145,20 @@ impl RootObject {
     /// Decodes an untrusted object. The error describes the first violated rule.
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, String> {
         let fields = match bytes {
-            [ROOT_TAG, 1, body @ ..] => decode(body).map(|(record, guest)| (record, guest, None)),
+            [ROOT_TAG, 1, body @ ..] => decode(body).map(|common| (common, Default::default())),
             [ROOT_TAG, 2, body @ ..] => {
-                decode(body).map(|(record, guest, extension)| (record, guest, Some(extension)))
+                decode(body).map(|(common, extension)| (common, (extension, Default::default())))
             }
-            _ => return Err("expected a root object of VM version 1 or 2".to_owned()),
+            [ROOT_TAG, 3, body @ ..] => decode(body),
+            _ => return Err("expected a root object of VM version 1, 2 or 3".to_owned()),
         };
-        let (record, guest, extension) = fields.map_err(|error| error.to_string())?;
-        if extension == Some(Extension::default()) {
-            return Err("root object of version 2 has an empty extension".to_owned());
+        let ((record, guest), (extension, deferred)) = fields.map_err(|error| error.to_string())?;
+        let root = Self { record, guest, extension, deferred };
+        if (bytes[1] == 2 && root.extension == Extension::default())
+            || (bytes[1] == 3 && root.deferred.is_empty())
+        {
+            return Err(format!("root object of version {} has an empty extension", bytes[1]));
         }
-        let root = Self { record, guest, extension: extension.unwrap_or_default() };
         match root.find_invalid_field() {
             Some(field) => Err(format!("root object has an invalid {field} field")),
             None => Ok(root),
@@ -172,19 +182,22 @@ impl RootObject {
             let is_valid = are_channels_valid(unspawned_channels)
                 && !is_retired
                 && upgrades.is_empty()
-                && timers.is_none();
+                && timers.is_none()
+                && self.deferred.is_empty();
             return (!is_valid).then_some("extension");
         };
         let is_empty = *page_count == 0
             && globals.is_empty()
             && timer.is_none()
             && timers.is_none()
+            && self.deferred.is_empty()
             && spawn.controller.is_none();
         let group_bound = self.get_chunk_bound().div_ceil(CHUNKS_PER_GROUP);
         let checks = [
             ("unspawned_channels", unspawned_channels.0.is_empty()),
             ("is_retired", !is_retired || is_empty),
             ("upgrades", upgrades.len() <= MAX_LISTED_UPGRADE_COUNT),
+            ("deferred", self.deferred.is_valid()),
             ("fuel_per_message", spawn.limits.fuel_per_message <= MAX_FUEL_PER_MESSAGE),
             ("memory_pages", spawn.limits.memory_pages <= MAX_PAGE_COUNT),
             ("page_count", *page_count <= spawn.limits.memory_pages),

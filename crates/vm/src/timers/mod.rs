@@ -86,7 +86,7 @@ impl Timers {
         started.map(|id| id.wake_time).into_iter().chain(self.default_wake_time).min()
     }
 
-    fn update_wakeup(&mut self, &SlotContext { process, slot: source_slot, .. }: &SlotContext) {
+    pub fn update_wakeup(&mut self, &SlotContext { process, slot: source_slot, .. }: &SlotContext) {
         self.wakeup = self.find_earliest_wake_time().map(|wake_time| Timer {
             process,
             source_slot,

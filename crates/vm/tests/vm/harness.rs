@@ -90,7 +90,7 @@ impl TestProcess {
             previous,
             slot,
             timestamp: self.timestamp,
-            is_module_missing: false,
+            flags: Default::default(),
             message,
         })
     }

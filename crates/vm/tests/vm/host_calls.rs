@@ -18,7 +18,10 @@ fn process_exists_only_after_a_successful_init() {
     assert_eq!(process.run_script(&[]).status, Status::NotSpawned);
     assert_eq!(process.run_query(&[]).status, Status::NotSpawned);
     let entry = process.build_entry(process.build_spawn_message(&[])).into_entry();
-    let applied = process.apply_entry(HashedEntry::new(Entry { is_module_missing: true, ..entry }));
+    let applied = process.apply_entry(HashedEntry::new(Entry {
+        flags: veract_protocol::EntryFlags::MODULE_MISSING,
+        ..entry
+    }));
     assert_eq!(applied.result.outcome.status, Status::ModuleMissing);
     assert_eq!(
         process.send_spawn(&encode_script(&[SEND_TO_SELF, Trap])).result.outcome.status,

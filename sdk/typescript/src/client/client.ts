@@ -23,7 +23,7 @@ import { encodeMessage, fetchBatchAnswer } from "./batch.js";
 import { type AttestedResult, buildCascade, type Cascade, checkResults } from "./cascade.js";
 import { Connection, type ConnectOptions, type RefusalRule } from "./connection.js";
 import { checkCursor, type Cursor, HistoryChangedError, parseCursor } from "./cursor.js";
-import { checkController, checkUpgrade } from "./control.js";
+import { checkController, checkUpgrade, settleControl } from "./control.js";
 import { decodeField, type GatewayRequest } from "./gateway.js";
 import { fetchHealth, type Health } from "./health.js";
 import {
@@ -151,7 +151,8 @@ export class Client {
   ): Promise<Cascade & { outcome: Outcome }> {
     if (!options?.allowIncompatible) await checkUpgrade(this, process, module);
     const hash = typeof module === "string" ? module : await this.uploadModule(module, key);
-    return this.settleSigned(
+    return settleControl(
+      this,
       await signControl(
         this.registry,
         key,
@@ -173,7 +174,8 @@ export class Client {
     { allowMissing = false } = {},
   ): Promise<Cascade & { outcome: Outcome }> {
     if (!allowMissing) await checkController(this, controller);
-    return this.settleSigned(
+    return settleControl(
+      this,
       await signControl(
         this.registry,
         key,
@@ -186,7 +188,8 @@ export class Client {
 
   /** Discards the memory and timers of `process`. Every later message fails. */
   async retireProcess(key: SecretKey, process: Hex): Promise<Cascade & { outcome: Outcome }> {
-    return this.settleSigned(
+    return settleControl(
+      this,
       await signControl(
         this.registry,
         key,

@@ -2,9 +2,9 @@
 
 import { ensure, ensureEqual, StaleAnswerError } from "../errors.js";
 import type { Hex } from "../protocol/bytes.js";
-import { bool, defineStruct, u64 } from "../protocol/codec.js";
+import { defineStruct, u64 } from "../protocol/codec.js";
 import { hashCodec } from "../protocol/hash.js";
-import { hashLogLink } from "../protocol/message.js";
+import { entryFlagsCodec, hashLogLink } from "../protocol/message.js";
 import type { CheckContext } from "../protocol/signatures.js";
 import { hasFailure } from "../protocol/statements.js";
 import { type AttestedResult, checkBatches, resultsCodec } from "./cascade.js";
@@ -22,7 +22,7 @@ import { getProcessPath } from "./paths.js";
 import { defineReadRule } from "./refusals.js";
 
 /** With the slot and message id of a result, the preimage of its log hash. */
-const linkCodec = defineStruct({ previous: hashCodec, timestamp: u64, isModuleMissing: bool });
+const linkCodec = defineStruct({ previous: hashCodec, timestamp: u64, flags: entryFlagsCodec });
 
 export type ResultRange = Omit<LogRange, "provenance">;
 

@@ -10,6 +10,7 @@ import {
   defineOption,
   defineStruct,
   defineUnion,
+  type Reader,
   u32,
   u64,
   u8,
@@ -20,7 +21,9 @@ import { hashCodec, processIdCodec, publicKeyCodec } from "./hash.js";
 export const MAX_ATTACHMENT_BYTES = 1 << 10;
 /** The first byte of a body that has a reply request. No action has this tag. */
 const REPLY_REQUEST_TAG = 0x80;
-const PUBLIC_KEY_DIGITS = 64;
+/** The first byte of a body that has a deferral, which precedes any request. */
+const DEFERRAL_TAG = 0x81;
+export const PUBLIC_KEY_DIGITS = 64;
 
 export const statusCodec = defineEnum([
   "success",
@@ -35,7 +38,13 @@ export const statusCodec = defineEnum([
   "unauthorized",
   "not_upgradable",
   "retired",
+  "deferred",
 ]);
+
+/** A deferred message has its outcome in a later slot. */
+export function isFailure(status: Decoded<typeof statusCodec>): boolean {
+  return status !== "success" && status !== "deferred";
+}
 
 /** A public key or a process id, which differ in length. */
 export const controllerCodec: Codec<Hex> = {
@@ -87,7 +96,9 @@ const actionCodec = defineUnion({
   reply: defineStruct({ status: statusCodec, attachment: bytes }),
 });
 const replyRequestCodec = defineStruct({ isFailureOnly: bool, attachment: bytes });
+const deferralCodec = defineStruct({ sender: controllerCodec, sequence: u64 });
 
+export type Deferral = Decoded<typeof deferralCodec>;
 export type Action = Exclude<Decoded<typeof actionCodec>, { kind: "message" | "spawn" }>;
 /** What only a process's controller may send. */
 export type ControlAction = Exclude<Action, { kind: "reply" }>;
@@ -98,14 +109,22 @@ export interface Body {
   action?: Action;
   /** Makes the target's VM send the outcome of the message back. */
   replyRequest?: Decoded<typeof replyRequestCodec>;
+  /** Marks the copy of a message of `sender` that a paused process sent itself, to handle it later. */
+  deferral?: Deferral;
   payload: Uint8Array;
+}
+
+/** Reads `codec` if the next byte is `tag`. */
+function readTagged<T>(reader: Reader, tag: number, codec: Codec<T>): T | undefined {
+  if (reader.bytes[reader.offset] !== tag) return undefined;
+  reader.skipBytes(1);
+  return codec.read(reader);
 }
 
 export const bodyCodec: Codec<Body> = {
   read(reader) {
-    const hasRequest = reader.bytes[reader.offset] === REPLY_REQUEST_TAG;
-    if (hasRequest) reader.skipBytes(1);
-    const replyRequest = hasRequest && replyRequestCodec.read(reader);
+    const deferral = readTagged(reader, DEFERRAL_TAG, deferralCodec);
+    const replyRequest = readTagged(reader, REPLY_REQUEST_TAG, replyRequestCodec);
     const action = actionCodec.read(reader);
     const body: Body = {
       spawn: action.kind === "spawn" ? action.spawn : null,
@@ -113,9 +132,14 @@ export const bodyCodec: Codec<Body> = {
     };
     if (action.kind !== "message" && action.kind !== "spawn") body.action = action;
     if (replyRequest) body.replyRequest = replyRequest;
+    if (deferral) body.deferral = deferral;
     return body;
   },
-  write(writer, { spawn, action, replyRequest, payload }) {
+  write(writer, { spawn, action, replyRequest, deferral, payload }) {
+    if (deferral) {
+      u8.write(writer, DEFERRAL_TAG);
+      deferralCodec.write(writer, deferral);
+    }
     if (replyRequest) {
       u8.write(writer, REPLY_REQUEST_TAG);
       replyRequestCodec.write(writer, replyRequest);

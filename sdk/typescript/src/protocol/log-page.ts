@@ -23,6 +23,7 @@ import { definePruned } from "./merkle.js";
 import {
   checkWellFormed,
   entryCodec,
+  EntryFlag,
   getShard,
   getSource,
   type HashedEntry,
@@ -143,17 +144,15 @@ function checkAuthorization(
   for (const entry of run) {
     const { message, slot } = entry;
     checkWellFormed(message, shardCount);
+    const isModuleMissing = (entry.flags & EntryFlag.moduleMissing) !== 0;
     const module = message.kind === "timer" ? undefined : getModule(message.body);
     ensureEqual(
       "module-missing flag",
-      entry.isModuleMissing,
+      isModuleMissing,
       module !== undefined && !registry.hasModule(module, version),
     );
     if (message.kind === "client") {
-      ensure(
-        !entry.isModuleMissing,
-        () => `the client message at slot ${slot} names a missing module`,
-      );
+      ensure(!isModuleMissing, () => `the client message at slot ${slot} names a missing module`);
       context.requireSignature(message.sender, entry.messageId, message.signature);
     } else {
       const count = signersByEntry.get(entry)?.length ?? 0;

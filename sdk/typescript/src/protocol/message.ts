@@ -10,7 +10,16 @@ import {
   spawnCodec,
 } from "./body.js";
 import type { Hex } from "./bytes.js";
-import { bool, bytes, type Decoded, defineStruct, defineUnion, u16, u64 } from "./codec.js";
+import {
+  bytes,
+  type Codec,
+  type Decoded,
+  defineStruct,
+  defineUnion,
+  u16,
+  u64,
+  u8,
+} from "./codec.js";
 import {
   cascadeIdCodec,
   defineHash,
@@ -53,7 +62,17 @@ const creatorCodec = defineUnion({
   client: defineStruct({ sender: publicKeyCodec, nonce: u64 }),
   delivery: defineStruct(originFields),
 });
-const linkFields = { previous: hashCodec, slot: u64, timestamp: u64, isModuleMissing: bool };
+/** The bits of an entry's `flags`. */
+export const EntryFlag = { moduleMissing: 1, paused: 2, scaledLimits: 4 } as const;
+export const entryFlagsCodec: Codec<number> = {
+  read(reader) {
+    const flags = u8.read(reader);
+    ensureAtMost("flags of an entry", flags, 7);
+    return flags;
+  },
+  write: (writer, flags) => u8.write(writer, flags),
+};
+const linkFields = { previous: hashCodec, slot: u64, timestamp: u64, flags: entryFlagsCodec };
 export const entryCodec = defineStruct({ ...linkFields, message: messageCodec });
 
 export { type Body, bodyCodec, type Spawn, spawnCodec };
@@ -94,14 +113,14 @@ export function hashMessage(message: Message): Hex {
 }
 
 export function hashEntry(entry: Entry): HashedEntry {
-  const { previous, slot, timestamp, isModuleMissing, message } = entry;
+  const { previous, slot, timestamp, flags, message } = entry;
   const messageId = hashMessage(message);
   const logHash = hashLogLink({ entry, messageId });
   return {
     previous,
     slot,
     timestamp,
-    isModuleMissing,
+    flags,
     message,
     process: message.target,
     messageId,
@@ -156,7 +175,12 @@ export function checkWellFormed(message: Message, shardCount: number): void {
   if (message.kind === "timer") return;
   if (message.kind === "delivery")
     ensureAtMost("source shard", getShard(message.source), shardCount - 1);
-  const { spawn, payload, action, replyRequest } = message.body;
+  const { spawn, payload, action, replyRequest, deferral } = message.body;
+  ensure(
+    !deferral ||
+      (getSource(message) === message.target && !spawn && (!action || action.kind === "reply")),
+    "only a message or reply from a process to itself can be deferred",
+  );
   ensureAtMost("payload size in bytes", payload.length, MAX_PAYLOAD_BYTES);
   const attachment = getAttachment(message.body);
   if (attachment) {

@@ -1,7 +1,7 @@
 /** What compute units sign. */
 
 import { ensure } from "../errors.js";
-import { controllerCodec, statusCodec } from "./body.js";
+import { controllerCodec, isFailure, statusCodec } from "./body.js";
 import type { Hex } from "./bytes.js";
 import {
   bool,
@@ -144,7 +144,7 @@ export function findPrincipalTimer(timers: FiredTimer[]): FiredTimer | undefined
 
 /** Whether the message or a timer of a slot failed. */
 export function hasFailure({ outcome, timers }: ExecutionResult): boolean {
-  return [{ outcome }, ...timers].some((part) => part.outcome.status !== "success");
+  return [{ outcome }, ...timers].some((part) => isFailure(part.outcome.status));
 }
 
 export const hashExecutionResultV1 = defineHash(HashTag.executionResultV1, executionResultV1Codec);

@@ -61,6 +61,8 @@ export interface Transaction {
   /** The number of messages that the slot's earlier transactions sent. */
   firstOutboxIndex: number;
   fuelLimit: bigint;
+  /** The limit of an exported state. */
+  maxStateBytes: number;
   timers: TimerView;
   /** Empty except in a migration. */
   exportedState: Uint8Array;
@@ -239,10 +241,7 @@ export class HostCall {
   writeState(pointer: number, length: number): void {
     this.#useTransfer(TransactionKind.export);
     this.#stateBytes += length;
-    checkLimit(
-      this.#stateBytes <= this.transaction.spawn.memoryPages * PAGE_BYTES,
-      "exported state too large",
-    );
+    checkLimit(this.#stateBytes <= this.transaction.maxStateBytes, "exported state too large");
     const part = this.#getRange(pointer, length);
     if (length > 0) this.stateParts.push(part.slice());
     this.#chargeFuel(length);

@@ -113,7 +113,7 @@ export class Process {
       : Object.assign(new Timers(), { defaultWakeTime: wakeTime });
     ensure(timers.findEarliestWakeTime() === wakeTime, "the state's timer is not its earliest one");
     const guest = root.isRetired ? null : await restoreGuest(environment, root.spawned, getObject);
-    process.#spawned = { spawn, guest, timers, upgrades: root.upgrades };
+    process.#spawned = { spawn, guest, timers, upgrades: root.upgrades, deferred: root.deferred };
     process.timer = timer;
     return process;
   }
@@ -130,7 +130,9 @@ export class Process {
 
   describeCode(): ProcessCode {
     const { controller, isRetired } = this.getCodeHistory();
-    return { module: this.module, controller, isRetired, deferredCount: 0n };
+    const queues = this.#spawned?.deferred ?? [];
+    const deferredCount = queues.reduce((count, { start, end }) => count + end - start, 0n);
+    return { module: this.module, controller, isRetired, deferredCount };
   }
 
   async computeStateRoot(): Promise<Hex> {
@@ -153,6 +155,7 @@ export class Process {
         : null,
       unspawnedChannels: spawned ? [] : channels,
       timers: spawned?.timers.toRecord() ?? null,
+      deferred: spawned?.deferred ?? [],
       ...this.getCodeHistory(),
     });
   }

@@ -3,13 +3,14 @@
 import {
   type Body,
   type ControlAction,
+  PUBLIC_KEY_DIGITS,
   type Spawn,
   statusCodec,
   withController,
 } from "../protocol/body.js";
 import { concatenateBytes, EMPTY_BYTES, encodePayload, type Hex } from "../protocol/bytes.js";
 import { bytes, defineStruct, encode } from "../protocol/codec.js";
-import { type HashedEntry, MAX_FUEL_PER_MESSAGE } from "../protocol/message.js";
+import { EntryFlag, type HashedEntry, MAX_FUEL_PER_MESSAGE } from "../protocol/message.js";
 import {
   findPrincipalTimer,
   type FiredTimer,
@@ -17,17 +18,29 @@ import {
   type Outcome,
   type ProcessEvent,
 } from "../protocol/statements.js";
+import { deferMessage, type DeferredQueues, finishDeferral } from "./deferred.js";
 import { Guest } from "./guest.js";
-import { MAX_OUTBOX_MESSAGES, SenderKind, type Transaction, TransactionKind } from "./host.js";
+import {
+  MAX_OUTBOX_MESSAGES,
+  PAGE_BYTES,
+  SenderKind,
+  type Transaction,
+  TransactionKind,
+} from "./host.js";
 import type { CompiledModule, TransactionResult } from "./instance.js";
 import { MAX_LISTED_UPGRADE_COUNT, type Upgrade } from "./state.js";
 import { Timers, TimerView } from "./timers.js";
 
 /** A slot fires no further timer once its outputs, events and payloads have this many bytes. */
 const MAX_TIMER_BATCH_BYTES = 1 << 20;
+const TRANSFER_FUEL_PER_BYTE = 1024n;
+const MAX_EXPORT_EXPANSION = 16;
 const replyPrefixCodec = defineStruct({ status: statusCodec, attachment: bytes });
 
-type Input = Pick<Transaction, "senderKind" | "sender" | "payload">;
+type Input = Pick<Transaction, "senderKind" | "sender" | "payload"> & {
+  /** Present in both calls of an upgrade. */
+  limits?: Pick<Transaction, "fuelLimit" | "maxStateBytes">;
+};
 const NO_SENDER = { senderKind: SenderKind.none, sender: "" };
 
 /** The part of the state that exists once a spawn has succeeded. */
@@ -38,6 +51,7 @@ export interface SpawnedState {
   guest: Guest | null;
   timers: Timers;
   upgrades: Upgrade[];
+  deferred: DeferredQueues;
 }
 
 type RunningState = SpawnedState & { guest: Guest };
@@ -55,6 +69,18 @@ export interface SlotContext extends Pick<
 
 function createOutcome(status: Outcome["status"], text = ""): Outcome {
   return { status, fuelUsed: 0n, output: encodePayload(text) };
+}
+
+/** A state may outgrow the limits of one message, and must remain upgradable. */
+async function computeTransferLimits({ spawn, guest }: RunningState, flags: number) {
+  const memoryLimit = spawn.memoryPages * PAGE_BYTES;
+  if (!(flags & EntryFlag.scaledLimits))
+    return { fuelLimit: MAX_FUEL_PER_MESSAGE, maxStateBytes: memoryLimit };
+  const { memory } = await guest.getState();
+  return {
+    fuelLimit: MAX_FUEL_PER_MESSAGE + TRANSFER_FUEL_PER_BYTE * BigInt(memory.length),
+    maxStateBytes: Math.min(MAX_EXPORT_EXPANSION * memoryLimit, 2 ** 32 - 1),
+  };
 }
 
 /** Names the call of an upgrade that failed. */
@@ -78,25 +104,36 @@ export class Executor {
   ) {}
 
   /** Fires the due timers, then handles the message of `entry`. */
-  async runSlot({ message, isModuleMissing }: HashedEntry): Promise<Outcome> {
+  async runSlot({ message, flags }: HashedEntry): Promise<Outcome> {
+    const isPaused = (flags & EntryFlag.paused) !== 0;
     const wakeTime = this.state?.timers.findEarliestWakeTime() ?? null;
-    if (wakeTime !== null && wakeTime <= this.context.timestamp) await this.#fireTimers();
-    if (message.kind === "timer")
+    if (!isPaused && wakeTime !== null && wakeTime <= this.context.timestamp)
+      await this.#fireTimers();
+    if (message.kind === "timer") {
+      // The log admits each wake-up once, so one that fired nothing needs a successor.
+      this.haveTimersChanged ||= isPaused;
       return findPrincipalTimer(this.timers)?.outcome ?? createOutcome("success");
-    const { payload, replyRequest } = message.body;
-    const input =
-      message.kind === "client"
-        ? { senderKind: SenderKind.key, sender: message.sender, payload }
-        : { senderKind: SenderKind.process, sender: message.source, payload };
-    const outcome = await this.#handleMessage(message.body, input, isModuleMissing);
+    }
+    const { payload, replyRequest, deferral } = message.body;
+    const sender =
+      deferral?.sender ?? (message.kind === "client" ? message.sender : message.source);
+    const copy =
+      this.state?.guest && deferMessage(this.state.deferred, sender, message.body, isPaused);
+    if (copy) {
+      this.outbox.push({ target: this.context.process, body: copy });
+      return createOutcome("deferred");
+    }
+    const senderKind = sender.length === PUBLIC_KEY_DIGITS ? SenderKind.key : SenderKind.process;
+    const outcome = await this.#handleMessage(message.body, { senderKind, sender, payload }, flags);
+    if (deferral && this.state) finishDeferral(this.state.deferred, sender);
     const { status, output } = outcome;
     if (
-      message.kind === "delivery" &&
+      senderKind === SenderKind.process &&
       replyRequest &&
       !(replyRequest.isFailureOnly && status === "success")
     ) {
       const action = { kind: "reply", status, attachment: replyRequest.attachment } as const;
-      this.outbox.push({ target: message.source, body: { spawn: null, action, payload: output } });
+      this.outbox.push({ target: sender, body: { spawn: null, action, payload: output } });
     }
     return outcome;
   }
@@ -139,23 +176,19 @@ export class Executor {
     }
   }
 
-  async #handleMessage(
-    { spawn, action }: Body,
-    input: Input,
-    isModuleMissing: boolean,
-  ): Promise<Outcome> {
+  async #handleMessage({ spawn, action }: Body, input: Input, flags: number): Promise<Outcome> {
     const { state } = this;
     if (!state) {
       if (!spawn) return createOutcome("not_spawned");
-      if (isModuleMissing) return createOutcome("module_missing");
-      return this.#startGuest({ spawn, timers: new Timers(), upgrades: [] }, (next) =>
+      if (flags & EntryFlag.moduleMissing) return createOutcome("module_missing");
+      return this.#startGuest({ spawn, timers: new Timers(), upgrades: [], deferred: [] }, (next) =>
         this.#runAndCommit(next, TransactionKind.init, input),
       );
     }
     if (!isRunning(state)) return createOutcome("retired");
     if (spawn) return createOutcome("already_spawned");
     if (!action) return this.#runAndCommit(state, TransactionKind.message, input);
-    if (action.kind !== "reply") return this.#handleControl(state, action, input, isModuleMissing);
+    if (action.kind !== "reply") return this.#handleControl(state, action, input, flags);
     const payload = concatenateBytes([encode(replyPrefixCodec, action), input.payload]);
     return this.#runAndCommit(state, TransactionKind.reply, { ...input, payload });
   }
@@ -164,16 +197,19 @@ export class Executor {
     state: RunningState,
     action: ControlAction,
     input: Input,
-    isModuleMissing: boolean,
+    flags: number,
   ): Promise<Outcome> {
     const { spawn, upgrades } = state;
     if (!spawn.controller) return createOutcome("unauthorized", "the process is immutable");
     if (spawn.controller !== input.sender)
       return createOutcome("unauthorized", "the sender is not the controller");
     if (action.kind === "upgrade")
-      return isModuleMissing
+      return flags & EntryFlag.moduleMissing
         ? createOutcome("module_missing")
-        : this.#upgradeGuest(state, action.module, input);
+        : this.#upgradeGuest(state, action.module, {
+            ...input,
+            limits: await computeTransferLimits(state, flags),
+          });
     if (action.kind === "setController") {
       state.spawn = withController(spawn, action.controller);
     } else {
@@ -182,6 +218,7 @@ export class Executor {
         guest: null,
         timers: new Timers(),
         upgrades,
+        deferred: [],
       };
       this.haveTimersChanged = true;
     }
@@ -247,11 +284,10 @@ export class Executor {
   async #runCall(
     { spawn, guest, timers }: RunningState,
     kind: number,
-    { senderKind, sender, payload }: Input,
+    { senderKind, sender, payload, limits }: Input,
     exportedState = EMPTY_BYTES,
   ): Promise<TransactionResult> {
     const { process, shardCount, slot, timestamp } = this.context;
-    const isUpgrade = kind === TransactionKind.export || kind === TransactionKind.migrate;
     const result = await guest.runTransaction({
       kind,
       senderKind,
@@ -263,7 +299,7 @@ export class Executor {
       slot,
       timestamp,
       firstOutboxIndex: this.outbox.length,
-      fuelLimit: isUpgrade ? MAX_FUEL_PER_MESSAGE : spawn.fuelPerMessage,
+      ...(limits ?? { fuelLimit: spawn.fuelPerMessage, maxStateBytes: 0 }),
       timers: new TimerView(timers),
       exportedState,
     });

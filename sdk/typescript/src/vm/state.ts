@@ -23,6 +23,7 @@ import {
 import { hashCodec, hashObject, processIdCodec } from "../protocol/hash.js";
 import { isStrictlyAscending } from "../protocol/merkle.js";
 import { checkSpawnLimits, spawnCodec, timerCodec } from "../protocol/message.js";
+import { areQueuesValid, type DeferredQueues, deferredQueuesCodec } from "./deferred.js";
 import { timersRecordCodec } from "./timers.js";
 
 const CHUNK_BYTES = 1024;
@@ -83,7 +84,7 @@ const rootCodec = defineStruct({
 });
 
 type Extension = Decoded<typeof extensionCodec>;
-export type RootObject = Decoded<typeof rootCodec> & Extension;
+export type RootObject = Decoded<typeof rootCodec> & Extension & { deferred: DeferredQueues };
 /** A successful replacement of a process's code. */
 export type Upgrade = Decoded<typeof upgradeCodec>;
 type Groups = Decoded<typeof groupsCodec>;
@@ -94,28 +95,33 @@ function describesGuest({ isRetired, upgrades, timers }: Extension): boolean {
   return isRetired || upgrades.length > 0 || timers !== null;
 }
 
-function getVersion(extension: Extension): number {
-  return describesGuest(extension) || extension.unspawnedChannels.length > 0 ? 2 : 1;
+function getVersion(root: RootObject): number {
+  if (root.deferred.length > 0) return 3;
+  return describesGuest(root) || root.unspawnedChannels.length > 0 ? 2 : 1;
 }
 
 export function hashRootObject(root: RootObject): Hex {
   const version = getVersion(root);
-  const extension = version === 2 ? encode(extensionCodec, root) : [];
-  return hashObject(concatenateBytes([[ROOT_TAG, version], encode(rootCodec, root), extension]));
+  const extension = version >= 2 ? encode(extensionCodec, root) : [];
+  const deferred = version === 3 ? encode(deferredQueuesCodec, root.deferred) : [];
+  return hashObject(
+    concatenateBytes([[ROOT_TAG, version], encode(rootCodec, root), extension, deferred]),
+  );
 }
 
 export function decodeRootObject(object: Uint8Array): RootObject {
   const [tag, version] = object;
   ensure(
-    tag === ROOT_TAG && (version === 1 || version === 2),
-    "the state root is not a root object of version 1 or 2",
+    tag === ROOT_TAG && (version === 1 || version === 2 || version === 3),
+    "the state root is not a root object of version 1, 2 or 3",
   );
   const reader = new Reader(object.subarray(2));
   const root = {
     ...rootCodec.read(reader),
-    ...(version === 2
+    ...(version >= 2
       ? extensionCodec.read(reader)
       : { unspawnedChannels: [], isRetired: false, upgrades: [], timers: null }),
+    deferred: version === 3 ? deferredQueuesCodec.read(reader) : [],
   };
   ensureEqual("trailing byte count", reader.remainingLength, 0);
   ensureEqual("version of the root object", version, getVersion(root));
@@ -137,6 +143,10 @@ function checkRootObject(root: RootObject) {
   ensure(
     spawned ? unspawnedChannels.length === 0 : !describesGuest(root),
     "the extension of the state contradicts its spawn",
+  );
+  ensure(
+    spawned && !root.isRetired ? areQueuesValid(root.deferred) : root.deferred.length === 0,
+    "the state has invalid queues of deferred messages",
   );
   if (!spawned) return;
   const { spawn, pageCount, globals, timer, groups } = spawned;

@@ -79,3 +79,20 @@ test("an incompatible upgrade and a missing controller are refused before signin
   const { slot, module, controller } = await client.readCode(process);
   assert.deepEqual([slot, module, controller], [2n, hashObject(signed), key.publicKey]);
 });
+
+test("a message that arrives in a pause is handled after the upgrade, and replay agrees", async () => {
+  const [counter, stress] = [await readModule("counter"), await readModule("stress")];
+  const { process } = await client.spawnProcess(key, counter, { controller: key.publicKey });
+  const sender = await client.spawnProcess(key, stress);
+  await client.pause(key, { kind: "process", process });
+  const { messageId } = await client.sendMessage(key, sender.process, `send ${process} one`);
+  for await (const { outcome } of client.subscribeResults(process, { from: 2n, to: 2n }))
+    assert.equal(outcome.status, "deferred");
+  assert.equal((await client.upgradeProcess(key, process, counter)).outcome.status, "success");
+  assert.equal((await client.readCode(process)).deferredCount, 1n);
+  assert.equal(decodeText((await client.runQuery(process, "")).outcome.output), "0");
+  await verifyProcess(client, process);
+  await client.resume(key, { kind: "process", process });
+  assert.equal((await verifyCascade(client, messageId)).messageCount, 3);
+  assert.equal(decodeText((await client.runQuery(process, "")).outcome.output), "1");
+});

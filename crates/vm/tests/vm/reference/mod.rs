@@ -131,7 +131,9 @@ impl ReferenceProcess {
             (Some(guest), None) => self.run_transaction(guest, 1, sender, payload),
             (Some(_), Some(_)) => build_outcome(Status::AlreadySpawned, ""),
             (None, None) => build_outcome(Status::NotSpawned, ""),
-            (None, Some(_)) if entry.is_module_missing => build_outcome(Status::ModuleMissing, ""),
+            (None, Some(_)) if entry.flags.is_module_missing() => {
+                build_outcome(Status::ModuleMissing, "")
+            }
             (None, Some(spawn)) => {
                 let state = self.module.initial_state.clone();
                 if state.memory.len() >> 16 > spawn.limits.memory_pages as usize {

@@ -71,7 +71,10 @@ fn upgrade_keeps_state_channels_and_timers_or_changes_nothing() {
     }
     let missing =
         process.build_entry(process.build_message(Body::new(Action::Upgrade(Hash::ZERO), "")));
-    let missing = HashedEntry::new(Entry { is_module_missing: true, ..missing.into_entry() });
+    let missing = HashedEntry::new(Entry {
+        flags: veract_protocol::EntryFlags::MODULE_MISSING,
+        ..missing.into_entry()
+    });
     assert_eq!(process.apply_entry(missing).result.outcome.status, Status::ModuleMissing);
 
     // It needs more than the fuel of one message.

@@ -1,0 +1,193 @@
+//! Entries of a paused process, and the limits of an upgrade.
+
+use rand::prelude::*;
+use veract_protocol::{
+    Action, Body, CascadeId, Delivery, Entry, EntryFlags, HashedEntry, Message, ProcessId,
+    ReplyRequest, Status,
+};
+use veract_vm::Applied;
+
+use super::script::{EXPORT_ONLY, MIGRATE_ONLY, Operation::*, SCRATCH, Script};
+use super::{PEER, assert_outcome, load_module, spawn_controlled};
+use crate::harness::TestProcess;
+
+impl TestProcess {
+    /// Applies `message` with the flags that a scheduler sets.
+    fn schedule_message(&mut self, message: impl Into<Message>, is_paused: bool) -> Applied {
+        let entry = self.build_entry(message.into()).into_entry();
+        let flags = EntryFlags::new(&entry.message, false, is_paused);
+        self.apply_entry(HashedEntry::new(Entry { flags, ..entry }))
+    }
+
+    fn build_delivery(&self, source: ProcessId, body: Body) -> Message {
+        let (target, sequence, cascade) =
+            (self.process.id(), self.process.slot(), CascadeId([1; 16]));
+        Message::Delivery(Delivery {
+            source,
+            source_slot: 1,
+            outbox_index: 0,
+            target,
+            sequence,
+            cascade,
+            body,
+        })
+    }
+
+    fn build_upgrade(&self, export: Script) -> Message {
+        let script = export
+            .restrict_kinds(EXPORT_ONLY)
+            .add_call(ReadStateSize, &[SCRATCH])
+            .restrict_kinds(MIGRATE_ONLY);
+        self.build_message(Body::new(Action::Upgrade(load_module(1)), script.encode()))
+    }
+}
+
+fn build_echo(number: u32) -> Body {
+    let script = Script::with_data(number.to_le_bytes()).add_call(Output, &[Script::DATA, 4]);
+    Body::from_payload(script.encode())
+}
+
+/// Returns the copy of a message that `applied` deferred.
+#[track_caller]
+fn take_copy(mut applied: Applied) -> Message {
+    assert_outcome(&applied.result.outcome, Status::Deferred, "");
+    assert_eq!((applied.total_fuel, applied.deliveries.len()), (0, 1));
+    let (_, copy) = applied.deliveries.remove(0);
+    assert_eq!((copy.target, copy.cascade), (copy.source, applied.result.cascade));
+    Message::Delivery(copy)
+}
+
+#[test]
+fn paused_slots_run_no_code_until_after_the_upgrade() {
+    let mut process = spawn_controlled();
+    process.run_calls(&Script::default().add_call(Output, &[0, 0]).defer_until(1_002, SCRATCH));
+    let mut request = build_echo(1);
+    request.set_reply_request(ReplyRequest { is_failure_only: false, attachment: "a".into() });
+    let first = take_copy(process.schedule_message(process.build_delivery(PEER, request), true));
+    let from_client =
+        take_copy(process.schedule_message(process.build_message(build_echo(2)), true));
+    let wakeup = process.process.timer().unwrap();
+    assert!(process.schedule_message(Message::Timer(wakeup), true).result.timers.is_empty());
+    assert!(process.process.timer().unwrap().source_slot > wakeup.source_slot);
+    let upgrade = process.build_upgrade(Script::default().add_call(WriteState, &[0, 1]));
+    let upgrade = process.schedule_message(upgrade, true).result;
+    assert_eq!((upgrade.outcome.status, upgrade.timers.len()), (Status::Success, 0));
+    assert_eq!(process.process.describe_code().deferred_count, 2);
+
+    // After the pause, a client's message does not wait, and the peer's waits behind its first.
+    let result = process.schedule_message(process.build_message(build_echo(3)), false).result;
+    assert_eq!((result.outcome.status, result.timers.len()), (Status::Success, 1));
+    let second =
+        take_copy(process.schedule_message(process.build_delivery(PEER, build_echo(4)), false));
+    let applied = process.schedule_message(first, false);
+    assert_outcome(&applied.result.outcome, Status::Success, 1_u32.to_le_bytes());
+    let (_, reply) = &applied.deliveries[0];
+    let expected = Action::Reply { status: Status::Success, attachment: "a".into() };
+    assert_eq!((reply.target, reply.body.action()), (PEER, &expected));
+    let outcome = process.schedule_message(from_client, false).result.outcome;
+    assert_outcome(&outcome, Status::Success, 2_u32.to_le_bytes());
+
+    // A second pause defers the copy again, and a retirement makes it fail.
+    let second = take_copy(process.schedule_message(second, true));
+    process.schedule_message(process.build_message(Body::new(Action::Retire, "")), true);
+    assert_outcome(&process.schedule_message(second, false).result.outcome, Status::Retired, "");
+    process.check_golden_log_v2("pause", 6);
+}
+
+#[test]
+fn each_sender_is_handled_once_and_in_order_through_any_pauses() {
+    for seed in 0..20 {
+        let (mut random, mut process) = (StdRng::seed_from_u64(seed), spawn_controlled());
+        // Two of the senders share a queue.
+        let senders = [PEER, ProcessId([PEER.0[23]; 24]), ProcessId([0; 24])];
+        let (mut copies, mut handled) = (std::collections::VecDeque::new(), Vec::new());
+        let (mut sent_count, mut is_paused) = (0, false);
+        while sent_count < 300 || !copies.is_empty() {
+            is_paused = sent_count < 300 && is_paused ^ random.random_bool(0.05);
+            let message = match copies.pop_front_if(|_| sent_count == 300 || random.random()) {
+                Some(copy) => copy,
+                None => {
+                    sent_count += 1;
+                    process.build_delivery(senders[sent_count as usize % 3], build_echo(sent_count))
+                }
+            };
+            let applied = process.schedule_message(message, is_paused);
+            match applied.result.outcome.output[..].try_into() {
+                Ok(number) if !is_paused => handled.push(u32::from_le_bytes(number)),
+                _ => copies.push_back(take_copy(applied)),
+            }
+        }
+        for sender in 0..3 {
+            let is_of_sender = |number: &u32| number % 3 == sender;
+            assert!(
+                handled.iter().copied().filter(is_of_sender).eq((1..=300).filter(is_of_sender))
+            );
+        }
+        assert_eq!(process.process.describe_code().deferred_count, 0);
+    }
+}
+
+#[test]
+fn guest_cannot_forge_a_deferral() {
+    let mut body = Body::new(Action::Retire, "");
+    body.set_deferral(veract_protocol::Deferral {
+        sender: veract_protocol::Controller::Process(PEER),
+        sequence: 0,
+    });
+    let body = veract_protocol::encode(&body);
+    let script = Script::with_data([&PEER.0[..], &body].concat())
+        .add_call(Control, &[Script::DATA, Script::DATA + 24, body.len() as u32]);
+    let outcome = spawn_controlled().run_calls(&script).outcome;
+    assert_outcome(&outcome, Status::LimitExceeded, "invalid control message");
+}
+
+#[test]
+fn flagged_upgrade_may_export_more_than_the_memory_limit() {
+    let mut process = spawn_controlled();
+    let build_export = |page_count| {
+        Script::default().add_call(WriteState, &[0, 65_536]).repeat_call(page_count, 0)
+    };
+    let too_large = "export: exported state too large";
+    let unflagged = process.apply_message(process.build_upgrade(build_export(5))).result;
+    assert_outcome(&unflagged.outcome, Status::LimitExceeded, too_large);
+    for (page_count, status, text) in
+        [(65, Status::LimitExceeded, too_large), (64, Status::Success, "")]
+    {
+        let applied =
+            process.schedule_message(process.build_upgrade(build_export(page_count)), false);
+        assert_outcome(&applied.result.outcome, status, text);
+    }
+    process.check_golden_log_v2("scaled-limits", 1);
+}
+
+#[test]
+fn flagged_upgrade_has_fuel_in_proportion_to_the_memory() {
+    // Unused locals cost fuel and no time. Each call spends about 2.05 × 10^10.
+    let module = wat::parse_str(
+        r#"(module
+          (import "veract" "write_state" (func $write (param i32 i32)))
+          (import "veract" "read_state_size" (func $read (param i32)))
+          (memory (export "memory") 16)
+          (func $spend (local $round i32)
+            (loop (call $frame)
+              (br_if 0 (i32.ne (local.tee $round (i32.add (local.get $round) (i32.const 1))) (i32.const 2270000)))))
+          (func $frame (local LOCALS))
+          (func (export "veract_handle") (param i32 i32)
+            (if (i32.eq (local.get 0) (i32.const 4)) (then (call $spend) (call $write (i32.const 0) (i32.const 0))))
+            (if (i32.eq (local.get 0) (i32.const 5)) (then (call $spend) (call $read (i32.const 0))))))"#
+            .replace("LOCALS", &"i32 ".repeat(9_000)),
+    );
+    let module = crate::harness::SHARED_VM.load_module(&module.unwrap()).unwrap();
+    let mut process =
+        super::create_process(0, Some(veract_protocol::Controller::Key(crate::harness::OWNER)));
+    (process.spawn.module, process.spawn.limits.memory_pages) = (module, 16);
+    process.send_spawn(&[]);
+    let upgrade = process.build_message(Body::new(Action::Upgrade(module), ""));
+    assert_outcome(
+        &process.apply_message(upgrade.clone()).result.outcome,
+        Status::OutOfFuel,
+        "export: ",
+    );
+    let outcome = process.schedule_message(upgrade, false).result.outcome;
+    assert_eq!((outcome.status, outcome.fuel_used > 40_000_000_000), (Status::Success, true));
+}
