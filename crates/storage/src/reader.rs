@@ -81,10 +81,18 @@ impl Reader {
         Ok(page)
     }
 
-    /// Reads a prefix of `ranges`. A range yields no entries unless they fit one page and end at its log hash.
-    pub fn read_ranges(&self, ranges: &[EntryRange]) -> Result<Vec<Vec<Entry>>> {
-        let (mut answers, mut byte_count) = (Vec::new(), 0);
+    /// Reads a prefix of `ranges`. A range yields no entries unless they are certified, fit one page and
+    /// end at its log hash. Also returns whether one of them ends in an uncertified block.
+    pub fn read_ranges(&self, ranges: &[EntryRange]) -> Result<(Vec<Vec<Entry>>, bool)> {
+        let (mut answers, mut byte_count, mut has_uncertified) = (Vec::new(), 0, false);
         for &EntryRange { process, first_slot, last_slot, log_hash } in ranges {
+            let heights = self.log.find_heights(process, last_slot, last_slot, 1);
+            let last_height = heights.map_err(convert_store_error)?.pop();
+            if last_height.is_none_or(|height| height > self.height()) {
+                has_uncertified |= last_height.is_some();
+                answers.push(Vec::new());
+                continue;
+            }
             let entries = self.log.read_entries(process, first_slot, last_slot, TARGET_BATCH_BYTES);
             let entries = entries.map_err(convert_store_error)?;
             let last_hash = entries.last().map(|entry| HashedEntry::new(entry.clone()).log_hash());
@@ -94,7 +102,7 @@ impl Reader {
                 break;
             }
         }
-        Ok(answers)
+        Ok((answers, has_uncertified))
     }
 
     pub fn read_feed(

@@ -83,7 +83,16 @@ pub fn plan_request(
             }))?
         }
         Request::ReadEntries(ranges) => {
-            read_response(move |reader| reader.read_ranges(&ranges).map(Response::Entries))
+            // A unit may learn of a certificate before this replica does.
+            let ranges = Arc::new(ranges);
+            let later_ranges = ranges.clone();
+            let second_read = state.defer_step(read_response(move |reader| {
+                Ok(Response::Entries(reader.read_ranges(&later_ranges)?.0))
+            }))?;
+            Step::Read(Box::new(move |reader| {
+                let (answers, has_uncertified) = reader.read_ranges(&ranges)?;
+                Ok(if has_uncertified { second_read } else { Response::Entries(answers).into() })
+            }))
         }
         Request::ReadFeed { shards, first_height, last_height } => read_response(move |reader| {
             reader.read_feed(shards, first_height..=last_height).map(Response::Feed)

@@ -50,8 +50,6 @@ pub struct Oracle {
     signed_bindings: BTreeMap<(Hash, ProcessId, Slot), Hash>,
     /// The attestations whose premise is not certified.
     conditional_attestations: BTreeMap<BlockId, Vec<Attested<Message>>>,
-    /// The log hashes that the entries of tentative blocks continue.
-    tentative_heads: BTreeSet<Hash>,
     forgery: Option<Forgery>,
     /// The result batches that a test has injected in their signers' names.
     injected_results: Vec<Attested<ExecutionResult>>,
@@ -81,7 +79,6 @@ impl Oracle {
             unscheduled,
             signed_bindings,
             conditional_attestations: BTreeMap::new(),
-            tentative_heads: BTreeSet::new(),
             forgery: None,
             injected_results: Vec::new(),
         }

@@ -2,9 +2,9 @@
 //! fraud proof could use.
 
 use veract_protocol::{
-    Assignment, Attestable, Attested, Checkpoint, DryRunAnswer, Entry, ExecutionResult, Feed,
-    FeedBlock, Hash, HashedBlock, HashedEntry, Height, LaneId, LogPage, NodeId, ProcessId,
-    Proposal, RegistryVersion, Slot, StateAnswer, StateValue,
+    Assignment, Attestable, Attested, Checkpoint, DryRunAnswer, ExecutionResult, Feed, FeedBlock,
+    Hash, HashedBlock, HashedEntry, Height, LaneId, LogPage, NodeId, ProcessId, Proposal,
+    RegistryVersion, Slot, StateAnswer, StateValue,
     wire::{Packet, Request, Response},
 };
 use veract_vm::Process;
@@ -44,10 +44,6 @@ impl Oracle {
             Packet::Propose(proposal) => self.check_proposal(proposal),
             Packet::Assigned(assignment) => self.check_assignment(assignment),
             Packet::Feed(feed) => self.check_feed(lane, feed),
-            Packet::TentativeBlock { block, .. } => {
-                self.tentative_heads.extend(block.entries.iter().map(|entry| entry.previous));
-                Ok(())
-            }
             Packet::Results(results) => self.check_results(results),
             Packet::Deliver(messages) => {
                 self.check_message_origins(messages).and_then(|()| self.check_deliveries(messages))
@@ -140,19 +136,6 @@ impl Oracle {
         )
     }
 
-    /// Requires that `range` is certified, or is the log before an entry of a tentative block, for which
-    /// a unit asks by its hash.
-    fn check_range(&self, range: &[Entry]) -> Verdict {
-        let entries = Vec::from_iter(range.iter().cloned().map(HashedEntry::new));
-        if entries.last().is_some_and(|last| self.tentative_heads.contains(&last.log_hash())) {
-            let is_chain = entries.windows(2).all(|pair| pair[0].log_hash() == pair[1].previous);
-            return require!(is_chain, "P2: the entries {range:?} are no hash chain");
-        }
-        entries.iter().try_for_each(|entry| {
-            self.check_log_hash("P2", entry.process(), entry.slot, entry.log_hash())
-        })
-    }
-
     /// A relayed attestation was checked when its signer sent it. A valid signature shows that it
     /// is that statement, and that the relay has not altered it.
     fn check_relayed<T: Attestable>(&self, attested: &Attested<T>) -> Verdict {
@@ -182,9 +165,10 @@ impl Oracle {
             Response::Assignment(assignment) => self.check_assignment(assignment),
             Response::Feed(Some(feed)) => self.check_feed(lane, feed),
             Response::Log(page) => self.check_page(page),
-            Response::Entries(ranges) => {
-                ranges.iter().try_for_each(|range| self.check_range(range))
-            }
+            Response::Entries(ranges) => ranges.iter().flatten().try_for_each(|entry| {
+                let entry = HashedEntry::new(entry.clone());
+                self.check_log_hash("P2", entry.process(), entry.slot, entry.log_hash())
+            }),
             Response::Processes(heads) => heads.iter().try_for_each(|(process, head)| {
                 self.check_log_hash("P5", *process, head.slot, head.log_hash)
             }),

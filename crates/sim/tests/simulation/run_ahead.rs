@@ -1,7 +1,11 @@
 //! Slow handlers, spawns and processes that no unit has loaded run ahead of their certificates too.
 
 use veract_examples::{PlannedSpawn, STRESS};
-use veract_protocol::{MILLISECOND, NodeRole, ProcessId, SECOND, ShardId, testing::derive_key};
+use veract_protocol::{
+    MILLISECOND, NodeRole, ProcessId, SECOND, ShardId,
+    testing::derive_key,
+    wire::{EntryRange, Packet, Request, Response},
+};
 use veract_sim::{Fault, Layout};
 
 use crate::support::Simulation;
@@ -137,7 +141,7 @@ fn member_that_executes_after_the_certificate_completes_a_quorum_without_a_retry
     let world = &mut routes.simulation.world;
     let packets = world.recorded_packets.take().unwrap();
     let proposals = packets.iter().filter_map(|(.., packet)| match packet {
-        veract_protocol::wire::Packet::Propose(proposal) => Some(proposal),
+        Packet::Propose(proposal) => Some(proposal),
         _ => None,
     });
     let evidence = Vec::from_iter(proposals.flat_map(|proposal| &proposal.evidence));
@@ -145,4 +149,36 @@ fn member_that_executes_after_the_certificate_completes_a_quorum_without_a_retry
     assert!(evidence.len() >= 2 * (HOP_COUNT - 1) * CASCADE_COUNT);
     assert!(10 * first_count >= 9 * evidence.len(), "{first_count} of {}", evidence.len());
     routes.simulation.heal_and_verify();
+}
+
+/// A unit that has missed a tentative block asks for a log that ends in it.
+#[test]
+fn storage_serves_entries_only_once_they_are_certified() {
+    let mut simulation = Simulation::new(5);
+    simulation.world.wait_until_settled();
+    let (leader, lane) = (simulation.get_leader(), simulation.lane);
+    simulation.world.extra_sync_delay = 4 * EXTRA_SYNC_DELAY;
+    simulation.world.recorded_packets = Some(Vec::new());
+    simulation.send_command("");
+    let world = &mut simulation.world;
+    world.run_for(10 * MILLISECOND);
+    let find_entry = |(.., packet): &(_, _, Packet)| match packet {
+        Packet::TentativeBlock { block, .. } => block.entries.first().cloned(),
+        _ => None,
+    };
+    let entry = world.recorded_packets.iter().flatten().find_map(find_entry).unwrap();
+    let (process, last_slot, log_hash) = (entry.process(), entry.slot, entry.log_hash());
+    assert!(world.oracle.get_entry(process, last_slot).is_none());
+    let unit = world.list_nodes(NodeRole::Compute)[0];
+    let request =
+        Request::ReadEntries(vec![EntryRange { process, first_slot: 1, last_slot, log_hash }]);
+    let [from, to] = [unit, leader].map(|node| veract_machine::Address::for_node(node, lane));
+    world.send_packet(from, to, Packet::Request { id: 0, request: request.into() });
+    // The oracle refuses a response with an uncertified entry.
+    world.wait_until("the entries", SECOND, |world| {
+        world.recorded_packets.iter().flatten().any(|(.., packet)| {
+            matches!(packet, Packet::Response { id: 0, response }
+                if matches!(&**response, Ok(Response::Entries(logs)) if logs[0].len() as u64 == last_slot))
+        })
+    });
 }

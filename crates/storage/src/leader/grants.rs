@@ -328,12 +328,8 @@ impl GrantManager {
             return None;
         }
         let ranking = registry.rank_schedulers(shard);
-        // An offer to each silent home of a lost site would cost a timeout.
-        let shards = registry.parameters().get_shards(registry.get_lane(shard));
-        let homes: BTreeSet<_> = shards.filter_map(|shard| registry.get_home(shard)).collect();
         let is_suspected = |scheduler: &NodeId| {
             self.schedulers.get(scheduler).is_some_and(|health| now < health.suspected_until)
-                || (homes.contains(scheduler) && !self.is_live_for(now, *scheduler, 0))
         };
         let substitute = ranking
             .iter()
