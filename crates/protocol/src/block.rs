@@ -1,13 +1,13 @@
 //! Blocks: the unit of replication in a lane.
 
-use std::ops::Deref;
+use std::{ops::Deref, sync::OnceLock};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
 use crate::{
-    Assignment, Domain, Error, Hash, HashedEntry, Height, LaneId, LaneProof, Proposal, Record,
-    RecordProof, RegistryVersion, Result, ShardId, Timestamp,
+    Assignment, BlockId, Domain, Error, Hash, HashedEntry, Height, LaneId, LaneProof, Proposal,
+    Record, RecordProof, RegistryVersion, Result, ShardId, Timestamp,
     block_hashing::{build_headers, hash_entries},
     compact::{self, Encoding},
     decode, ensure, get_encoded_size, hash_value,
@@ -83,12 +83,23 @@ impl BlockHeader {
 /// A block with its compact encoding, header and hash.
 #[derive(Debug)]
 pub struct HashedBlock {
+    /// Equal to that of the block, but reading it never restores the evidence.
+    pub metadata: BlockMetadata,
+    /// Its proposals have no evidence if `released` is set.
     block: Block,
+    released: Option<ReleasedEvidence>,
     encoding: Encoding,
     canonical_size: usize,
     header: BlockHeader,
     hash: Hash,
     record_tree: Tree,
+}
+
+#[derive(Debug)]
+struct ReleasedEvidence {
+    premises: Vec<BlockId>,
+    /// The whole block, once something has needed it again.
+    restored: OnceLock<Box<Block>>,
 }
 
 impl HashedBlock {
@@ -124,12 +135,41 @@ impl HashedBlock {
         let assemble = |((block, encoding), (header, record_tree)): (_, (BlockHeader, _))| Self {
             canonical_size: get_encoded_size::<Block>(&block),
             hash: header.compute_hash(),
+            metadata: block.metadata,
             block,
+            released: None,
             encoding,
             header,
             record_tree,
         };
         blocks.into_iter().zip(headers).map(assemble).collect()
+    }
+
+    /// Frees the decoded evidence, which is half of a block's allocations and of which a follower
+    /// needs only the premises. The next dereference decodes the block again.
+    pub fn release_evidence(&mut self) {
+        let premises = self.list_premises();
+        self.released = Some(ReleasedEvidence { premises, restored: OnceLock::new() });
+        for record in &mut self.block.records {
+            if let Record::Proposal(proposal) = record {
+                proposal.evidence = Vec::new();
+            }
+        }
+    }
+
+    /// The block without decoding anything, so its proposals may lack their evidence.
+    pub fn without_evidence(&self) -> &Block {
+        &self.block
+    }
+
+    pub fn entries(&self) -> impl Iterator<Item = &HashedEntry> {
+        self.block.entries()
+    }
+
+    /// See [`Block::list_premises`].
+    pub fn list_premises(&self) -> Vec<BlockId> {
+        let released = self.released.as_ref();
+        released.map_or_else(|| self.block.list_premises(), |released| released.premises.clone())
     }
 
     /// The compact encoding. Equal blocks may have different ones.
@@ -229,6 +269,11 @@ impl Deref for HashedBlock {
     type Target = Block;
 
     fn deref(&self) -> &Block {
-        &self.block
+        let Some(released) = &self.released else { return &self.block };
+        released.restored.get_or_init(|| {
+            Box::new(
+                Self::decode(self.bytes().clone()).expect("these bytes were decoded before").block,
+            )
+        })
     }
 }

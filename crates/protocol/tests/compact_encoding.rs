@@ -171,6 +171,27 @@ fn both_encodings_decode_to_the_block_with_its_hashes() {
 }
 
 #[test]
+fn released_evidence_is_decoded_again_only_for_a_reader_of_the_whole_block() {
+    let mut generator = Generator(StdRng::seed_from_u64(4));
+    for _ in 0..50 {
+        let expected = generator.draw_block(8);
+        let mut block = HashedBlock::new(expected.clone());
+        block.release_evidence();
+        work::take_work();
+        assert_eq!(
+            (block.metadata, block.list_premises()),
+            (expected.metadata, expected.list_premises())
+        );
+        assert!(block.entries().eq(expected.entries()));
+        assert!(
+            block.without_evidence().proposals().all(|(_, proposal)| proposal.evidence.is_empty())
+        );
+        assert_eq!(work::take_work(), [0; work::OPERATION_COUNT]);
+        assert_eq!(*block, expected);
+    }
+}
+
+#[test]
 fn truncated_or_extended_blocks_are_refused_and_changed_ones_survive_encoding() {
     let mut generator = Generator(StdRng::seed_from_u64(2));
     for _ in 0..20 {

@@ -39,7 +39,7 @@ impl RegistryLog {
     }
 
     pub fn apply_block(&mut self, block: &HashedBlock) -> Result<()> {
-        for (record_index, record) in (0..=u16::MAX).zip(&block.records) {
+        for (record_index, record) in (0..=u16::MAX).zip(&block.without_evidence().records) {
             if let Record::Registry(record) = record {
                 self.registry = Arc::new(self.registry.apply_record(record)?);
                 let located = LocatedRecord {

@@ -130,9 +130,13 @@ impl Follower {
     fn replay_round(&mut self, round: &Round) {
         let Self { registry, store, ledgers, round_heights, times } = self;
         for (ledger, packet) in ledgers.iter_mut().zip(&round.packets) {
-            let blocks = times.measure(Stage::Decoding, || decode_push(packet));
+            let mut blocks = times.measure(Stage::Decoding, || decode_push(packet));
             times.measure(Stage::Signatures, || {
-                verify_scheduler_signatures(registry, blocks.iter().map(Arc::as_ref)).unwrap();
+                verify_scheduler_signatures(registry, blocks.iter()).unwrap();
+            });
+            let blocks = times.measure(Stage::Decoding, || {
+                blocks.iter_mut().for_each(HashedBlock::release_evidence);
+                Vec::from_iter(blocks.into_iter().map(Arc::new))
             });
             times.measure(Stage::Ledger, || {
                 blocks.into_iter().for_each(|block| ledger.append_block(block).unwrap());
@@ -167,9 +171,9 @@ fn open_ledger(store: &Store, registry: &Registry, lane: LaneId, node: NodeId) -
     ledger
 }
 
-fn decode_push(packet: &[u8]) -> Vec<Arc<HashedBlock>> {
+fn decode_push(packet: &[u8]) -> Vec<HashedBlock> {
     let Ok(CutPacket::Push { blocks, .. }) = decode(packet) else { panic!("expected a push") };
-    HashedBlock::decode_all(blocks).unwrap().into_iter().map(Arc::new).collect()
+    HashedBlock::decode_all(blocks).unwrap()
 }
 
 fn generate_rounds(registry: &Registry, arguments: &Arguments) -> Vec<Round> {

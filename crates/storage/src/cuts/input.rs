@@ -84,7 +84,7 @@ fn decode_blocks(
     encodings: Vec<Bytes>,
 ) -> Result<Vec<Arc<HashedBlock>>> {
     check_limit("block count", encodings.len(), MAX_BATCH_ITEMS)?;
-    let blocks = Vec::from_iter(HashedBlock::decode_all(encodings)?.into_iter().map(Arc::new));
+    let mut blocks = HashedBlock::decode_all(encodings)?;
     for block in &blocks {
         ensure!(
             block.metadata.lane == lane
@@ -94,6 +94,7 @@ fn decode_blocks(
             block.height()
         );
     }
-    verify_scheduler_signatures(registry, blocks.iter().map(Arc::as_ref))?;
-    Ok(blocks)
+    verify_scheduler_signatures(registry, blocks.iter())?;
+    blocks.iter_mut().for_each(HashedBlock::release_evidence);
+    Ok(blocks.into_iter().map(Arc::new).collect())
 }

@@ -46,7 +46,12 @@ impl IndexedBlock {
             bytes: block.bytes().clone(),
             canonical_size: block.canonical_size() as u32,
             entries,
-            record_keys: block.records.iter().filter_map(|record| record.get_key(height)).collect(),
+            record_keys: block
+                .without_evidence()
+                .records
+                .iter()
+                .filter_map(|record| record.get_key(height))
+                .collect(),
         }
     }
 
