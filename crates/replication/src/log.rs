@@ -47,7 +47,7 @@ pub(crate) struct Log {
 /// Returns the longest prefix of `heights` that `get_bytes` supplies and that fits in one message.
 fn collect_batch(
     heights: RangeInclusive<Height>,
-    get_bytes: impl Fn(Height) -> Option<Bytes>,
+    get_bytes: impl FnMut(Height) -> Option<Bytes>,
 ) -> Vec<Bytes> {
     let mut byte_count = 0;
     let blocks = heights.take(MAX_BATCH_BLOCKS).map_while(get_bytes).take_while(|bytes| {
@@ -59,7 +59,16 @@ fn collect_batch(
 
 /// Reads one message's worth of `heights`, up to the first damaged block. Blocking.
 pub fn read_batch(lane_log: &LaneLog, heights: RangeInclusive<Height>) -> Vec<Bytes> {
-    collect_batch(heights, |height| lane_log.read_block_bytes(height).ok())
+    let (last_height, mut run) = (*heights.end(), Vec::new().into_iter());
+    collect_batch(heights, |height| {
+        if run.len() == 0 {
+            run = lane_log
+                .read_block_run(height..=last_height, MAX_BATCH_BYTES / 8)
+                .ok()?
+                .into_iter();
+        }
+        run.next()
+    })
 }
 
 impl Log {

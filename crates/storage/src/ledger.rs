@@ -21,9 +21,12 @@ use crate::{
 
 /// Version of [`Snapshot`]. A snapshot of another version is ignored and rebuilt from the blocks.
 const SNAPSHOT_VERSION: u8 = 2;
-/// A snapshot is due after this many block bytes, plus [`SNAPSHOT_BYTES_PER_ITEM`] per state item.
-/// So a restart replays in proportion to the state, and snapshots add under a tenth to the writes.
-const SNAPSHOT_INTERVAL_BYTES: usize = 32 << 20;
+/// A snapshot is due after the lane's share of this many canonical block bytes, plus
+/// [`SNAPSHOT_BYTES_PER_ITEM`] per state item. So a restart replays in proportion to the state, and
+/// snapshots add about a tenth to the writes.
+const SNAPSHOT_INTERVAL_BYTES: usize = 128 << 20;
+/// A lane's share is at most that of one among this many.
+const MIN_SHARING_LANE_COUNT: u16 = 4;
 /// Selected by node id, so that the replicas of a lane write their snapshots at different times.
 const SNAPSHOT_BYTES_PER_ITEM: [usize; 5] = [380, 410, 440, 470, 500];
 /// One flush copies this many items for a snapshot, in tens of microseconds.
@@ -32,7 +35,9 @@ const MIN_COPIED_ITEM_COUNT: usize = 400;
 const BLOCK_BYTES_PER_COPIED_ITEM: usize = 32;
 /// Per grant. The receipt of an older proposal is repeated without a proof.
 const MAX_RECENT_PROPOSALS: usize = 512;
-const REPLAY_BATCH_BYTES: usize = 4 << 20;
+const REPLAY_BATCH_BYTES: usize = 1 << 20;
+/// A replay decodes and hashes this many blocks together.
+const REPLAY_CHUNK_LENGTH: usize = 4;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Snapshot {
@@ -78,9 +83,13 @@ pub struct Ledger {
     /// The latest committed proposals of each active grant, so that any leader can repeat a receipt.
     /// It lacks those before the snapshot that this replica started from.
     recent_proposals: BTreeMap<Hash, VecDeque<ProposalLocation>>,
+    /// The last block that [`Ledger::append_block`] added. A later leader's generation has other
+    /// grants, so the proposals up to it need no receipts.
+    followed_height: Height,
     /// False while a damaged block keeps `state` behind the log.
     is_current: bool,
     bytes_since_snapshot: usize,
+    snapshot_interval_bytes: usize,
     snapshot_bytes_per_item: usize,
     pending_snapshot: Option<PendingSnapshot>,
 }
@@ -111,8 +120,11 @@ impl Ledger {
             tail_bytes: 0,
             leader_generation: None,
             recent_proposals: BTreeMap::new(),
+            followed_height: 0,
             is_current: false,
             bytes_since_snapshot: 0,
+            snapshot_interval_bytes: SNAPSHOT_INTERVAL_BYTES
+                / usize::from(registry.parameters().lane_count.max(MIN_SHARING_LANE_COUNT)),
             snapshot_bytes_per_item: SNAPSHOT_BYTES_PER_ITEM
                 [usize::from(node.0) % SNAPSHOT_BYTES_PER_ITEM.len()],
             pending_snapshot: None,
@@ -128,7 +140,7 @@ impl Ledger {
         while let Some(last_height) = blocks.last().map(|block| block.height()) {
             let apply_blocks = || {
                 blocks.into_iter().try_for_each(|block| {
-                    let undo = self.state.apply_block(&block)?;
+                    let undo = self.state.apply_block(block.without_evidence())?;
                     self.push_block(block, undo);
                     self.commit_blocks(committed_height).map(drop)
                 })
@@ -185,9 +197,8 @@ impl Ledger {
 
     /// Records a block that is already applied to `state`.
     pub fn push_block(&mut self, block: Arc<HashedBlock>, undo: BlockUndo) {
-        let byte_count = block.bytes().len();
-        self.bytes_since_snapshot += byte_count;
-        self.tail_bytes += byte_count;
+        self.bytes_since_snapshot += block.canonical_size();
+        self.tail_bytes += block.bytes().len();
         self.tail.push_back(TailBlock { block, undo });
     }
 
@@ -195,7 +206,7 @@ impl Ledger {
     pub fn apply_block(&mut self, block: &Arc<HashedBlock>) -> Result<()> {
         // Otherwise `replay_log` checks the block after the repair, before this replica serves it.
         if self.is_current {
-            let undo = self.state.apply_block(block)?;
+            let undo = self.state.apply_block(block.without_evidence())?;
             self.push_block(block.clone(), undo);
         }
         Ok(())
@@ -207,7 +218,7 @@ impl Ledger {
             self.tail.pop_back_if(|last| last.block.height() > height)
         {
             self.tail_bytes -= block.bytes().len();
-            self.state.revert_block(&block, undo);
+            self.state.revert_block(block.without_evidence(), undo);
         }
         if self
             .pending_snapshot
@@ -221,7 +232,8 @@ impl Ledger {
     /// Checks the next `block` of a lane under cuts, and appends it to the log.
     pub fn append_block(&mut self, block: Arc<HashedBlock>) -> Result<()> {
         self.apply_block(&block)?;
-        self.log.append(block);
+        self.followed_height = block.height();
+        self.log.append_as_follower(block);
         Ok(())
     }
 
@@ -232,8 +244,12 @@ impl Ledger {
             self.tail.pop_front_if(|first| first.block.height() <= height)
         {
             self.tail_bytes -= block.bytes().len();
-            self.registry_log.apply_block(&block)?;
-            for (record_index, proposal) in block.proposals() {
+            if block.metadata.lane == LaneId::CONTROL {
+                self.registry_log.apply_block(&block)?;
+            }
+            let may_need_receipts = block.height() > self.followed_height;
+            let proposals = may_need_receipts.then(|| block.without_evidence().proposals());
+            for (record_index, proposal) in proposals.into_iter().flatten() {
                 let locations = self.recent_proposals.entry(proposal.header.grant).or_default();
                 locations.push_front(ProposalLocation {
                     sequence: proposal.header.sequence,
@@ -261,7 +277,7 @@ impl Ledger {
     }
 
     pub fn is_proposal_in_tail(&self, grant: Hash, sequence: u64) -> bool {
-        let mut proposals = self.tail().flat_map(|block| block.proposals());
+        let mut proposals = self.tail().flat_map(|block| block.without_evidence().proposals());
         proposals.any(|(_, proposal)| {
             (proposal.header.grant, proposal.header.sequence) == (grant, sequence)
         })
@@ -276,7 +292,7 @@ impl Ledger {
         &mut self,
     ) -> Option<impl FnOnce() -> veract_store::Result<()> + use<>> {
         let item_count = || self.state.shards().iter().map(ShardState::item_count).sum::<usize>();
-        let excess_bytes = self.bytes_since_snapshot.checked_sub(SNAPSHOT_INTERVAL_BYTES);
+        let excess_bytes = self.bytes_since_snapshot.checked_sub(self.snapshot_interval_bytes);
         if excess_bytes.is_some_and(|bytes| bytes > self.snapshot_bytes_per_item * item_count()) {
             self.begin_snapshot();
         }
@@ -313,19 +329,23 @@ impl Ledger {
     }
 }
 
-/// Returns about [`REPLAY_BATCH_BYTES`] of the blocks above `height`, decoded on several threads.
+/// Returns up to about [`REPLAY_BATCH_BYTES`] of the blocks above `height`, decoded on several threads.
 /// An unreadable block is an error only if it is the first.
 fn read_blocks_after(log: &LaneLog, height: Height) -> Result<Vec<Arc<HashedBlock>>> {
-    let (mut encodings, mut byte_count) = (Vec::new(), 0);
-    for height in height + 1..=log.get_last_height() {
-        match log.read_block_bytes(height) {
-            Ok(bytes) if byte_count < REPLAY_BATCH_BYTES => {
-                byte_count += bytes.len();
-                encodings.push(bytes);
-            }
-            Err(error) if encodings.is_empty() => return Err(convert_store_error(error)),
-            _ => break,
-        }
+    if height >= log.get_last_height() {
+        return Ok(Vec::new());
     }
-    encodings.into_par_iter().map(|bytes| HashedBlock::decode(bytes).map(Arc::new)).collect()
+    let encodings = log
+        .read_block_run(height + 1..=Height::MAX, REPLAY_BATCH_BYTES)
+        .map_err(convert_store_error)?;
+    let decode_chunk = |chunk: &[_]| {
+        let mut blocks = HashedBlock::decode_all(chunk.to_vec())?;
+        blocks.iter_mut().for_each(HashedBlock::release_evidence);
+        Ok(Vec::from_iter(blocks.into_iter().map(Arc::new)))
+    };
+    Ok(encodings
+        .par_chunks(REPLAY_CHUNK_LENGTH)
+        .map(decode_chunk)
+        .collect::<Result<Vec<_>>>()?
+        .concat())
 }

@@ -54,7 +54,7 @@ pub fn plan_report(
 }
 
 fn count_registry_records(ledger: &Ledger) -> u64 {
-    let uncommitted = ledger.tail().flat_map(|block| &block.records);
+    let uncommitted = ledger.tail().flat_map(|block| &block.without_evidence().records);
     let uncommitted = uncommitted.filter(|record| matches!(record, Record::Registry(_)));
     ledger.registry_log.registry().version() + uncommitted.count() as u64
 }

@@ -8,13 +8,14 @@ use super::{
     Head, ShardSnapshot, ShardState, partitioned_map::PARTITION_ITEM_COUNT, shard_state::ShardCopy,
 };
 use crate::{
-    Block, BlockMetadata, Error, Grant, Hash, LaneId, Parameters, Proposal, Record, Registry,
-    Result, ShardId, Timestamp, ensure,
+    Block, BlockMetadata, Error, Grant, Hash, HashedEntry, LaneId, Parameters, Proposal, Record,
+    Registry, Result, ShardId, Timestamp, ensure,
     work::{Operation, record_work},
 };
 
 /// Entries whose state is prefetched together. More would evict each other.
 const PREFETCHED_ENTRY_COUNT: usize = 32;
+const PREFETCHED_RECORD_COUNT: usize = 16;
 
 /// A grant that no later grant overlaps.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -88,6 +89,20 @@ pub struct LaneState {
     shards: Vec<ShardState>,
 }
 
+/// Starts loading into the CPU cache what the admission of the first `count` of `entries` reads.
+fn prefetch_entries(
+    parameters: &Parameters,
+    shards: &[ShardState],
+    entries: &[HashedEntry],
+    count: usize,
+) {
+    for entry in entries.iter().take(count) {
+        if let Some(state) = shards.get(parameters.get_shard_index(entry.process().shard())) {
+            state.prefetch_message(&entry.message, entry.message_id());
+        }
+    }
+}
+
 impl LaneState {
     pub fn new(registry: &Registry, lane: LaneId) -> Self {
         let parameters = *registry.parameters();
@@ -134,7 +149,22 @@ impl LaneState {
     /// Checks and applies the next block. An error leaves the state unchanged.
     pub fn apply_block(&mut self, block: &Block) -> Result<BlockUndo> {
         let mut undo = self.begin_block(block.metadata)?;
-        match block.records.iter().try_for_each(|record| self.admit_record(record, &mut undo)) {
+        undo.records.reserve_exact(block.records.len());
+        let admit_records = |records: &[Record]| {
+            // A wide tier's proposals have one or two entries, too few to overlap their cache misses.
+            for record in records {
+                if let Record::Proposal(Proposal { entries, .. }) = record {
+                    prefetch_entries(
+                        &self.parameters,
+                        &self.shards,
+                        entries,
+                        PREFETCHED_ENTRY_COUNT / PREFETCHED_RECORD_COUNT,
+                    );
+                }
+            }
+            records.iter().try_for_each(|record| self.admit_record(record, &mut undo))
+        };
+        match block.records.chunks(PREFETCHED_RECORD_COUNT).try_for_each(admit_records) {
             Ok(()) => Ok(undo),
             Err(error) => {
                 self.revert_block(block, undo);
@@ -264,13 +294,12 @@ impl LaneState {
         let mut heads = Vec::with_capacity(proposal.entries.len());
         let admission = proposal.entries.iter().try_for_each(|entry| {
             if heads.len().is_multiple_of(PREFETCHED_ENTRY_COUNT) {
-                for entry in proposal.entries[heads.len()..].iter().take(PREFETCHED_ENTRY_COUNT) {
-                    if let Some(state) =
-                        self.shards.get(self.parameters.get_shard_index(entry.process().shard()))
-                    {
-                        state.prefetch_message(&entry.message, entry.message_id());
-                    }
-                }
+                prefetch_entries(
+                    &self.parameters,
+                    &self.shards,
+                    &proposal.entries[heads.len()..],
+                    PREFETCHED_ENTRY_COUNT,
+                );
             }
             let shard = entry.process().shard();
             ensure!(

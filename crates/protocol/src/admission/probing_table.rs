@@ -11,7 +11,7 @@ use crate::prefetch_value;
 
 const MIN_BUCKET_COUNT: usize = 4;
 /// Most searches end within this many buckets.
-const PREFETCHED_BUCKET_COUNT: usize = 4;
+const PREFETCHED_BUCKET_COUNT: usize = 2;
 
 /// Invariants: some bucket is empty, and none between an item's home bucket and the item is.
 #[derive(Clone, Debug)]

@@ -201,6 +201,7 @@ fn main() {
     let directory = tempfile::tempdir_in(&arguments.directory).unwrap();
     let mut follower = Follower::open(&registry, &directory);
     warm_up.iter().for_each(|round| follower.replay_round(round));
+    eprintln!("process {} starts the measurement", std::process::id());
     follower.times = StageTimes::default();
     let before = follower.store.get_statistics();
     rounds.iter().for_each(|round| follower.replay_round(round));

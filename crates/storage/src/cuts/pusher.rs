@@ -5,7 +5,8 @@ use std::collections::VecDeque;
 
 use veract_machine::{Instant, LatencyHistogram, Pacer, define_histogram};
 use veract_protocol::{
-    Block, BlockMetadata, Bytes, Height, LaneHead, LaneId, MILLISECOND, NodeId, SECOND,
+    Block, BlockMetadata, Bytes, HashedBlock, Height, LaneHead, LaneId, MILLISECOND, NodeId,
+    SECOND,
     wire::{CutPacket, InstructionId, LeaderInstruction, LeaderReport, Packet},
 };
 use veract_replication::read_batch;
@@ -31,6 +32,9 @@ pub const REPORT_INTERVAL: u64 = 50 * MILLISECOND;
 /// From the building of a block until its push, and until its leader has its certificate.
 const PUSH_WAIT: LatencyHistogram = define_histogram!("stage_block_to_push");
 const BLOCK_COMMIT: LatencyHistogram = define_histogram!("stage_block_to_certificate");
+/// The rate of a lane whose sealing is behind. It is not 0, so that a leader whose disk never seals
+/// fills its store and is replaced.
+const BACKLOGGED_BYTES_PER_SECOND: u64 = 4 << 20;
 
 pub struct Pusher {
     lane: LaneId,
@@ -118,8 +122,12 @@ impl Pusher {
         Some(Block { metadata, records: Vec::new() })
     }
 
-    pub fn record_block(&mut self, context: &Context) {
-        let interval = scale_interval(context, BLOCK_INTERVAL_PER_REPLICA, MIN_BLOCK_INTERVAL);
+    pub fn record_block(&mut self, context: &Context, ledger: &Ledger, block: &HashedBlock) {
+        let mut interval = scale_interval(context, BLOCK_INTERVAL_PER_REPLICA, MIN_BLOCK_INTERVAL);
+        if ledger.log.is_sealing_behind() {
+            interval =
+                interval.max(block.bytes().len() as u64 * SECOND / BACKLOGGED_BYTES_PER_SECOND);
+        }
         self.block_pacer.record_batch(context.now, interval);
         self.build_times.push_back(context.now);
         self.has_unpushed_blocks = true;

@@ -132,7 +132,7 @@ impl StorageJob for AppointedLaneMachine {
             && let Some(block) = pusher.begin_block(context, &shared, &ledger)
             && let Some(block) = lane.build_block(context, &mut ledger, block)
         {
-            pusher.record_block(context);
+            pusher.record_block(context, &ledger, &block);
             shared.log.append(block);
         }
         lane.announce_status(context, &ledger);

@@ -1,6 +1,7 @@
 //! Reading blocks by height, and access to sealed segments.
 
 use std::io;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
@@ -17,14 +18,41 @@ use crate::segment::Segment;
 impl LaneLog {
     /// Returns the encoded block at `height`. Blocking.
     pub fn read_block_bytes(&self, height: Height) -> Result<Bytes> {
+        Ok(self.read_block_run(height..=height, 0)?.remove(0))
+    }
+
+    /// Returns the encoded blocks at `heights`, until they have `max_bytes`, or their segment or the
+    /// log ends. An unreadable block is an error only if it is the first. Blocking.
+    pub fn read_block_run(
+        &self,
+        heights: RangeInclusive<Height>,
+        max_bytes: usize,
+    ) -> Result<Vec<Bytes>> {
+        let (first_height, last_height) = heights.into_inner();
+        let (mut blocks, mut byte_count) = (Vec::new(), 0);
+        let mut add_block = |bytes: Bytes| {
+            byte_count += bytes.len();
+            blocks.push(bytes);
+            byte_count < max_bytes && first_height + (blocks.len() as Height) <= last_height
+        };
         let state = self.0.state.read();
-        state.check_height(height)?;
-        if let Some(index) = height.checked_sub(state.manifest.get_last_height() + 1) {
-            return Ok(state.tail.get_block(index as usize).bytes.clone());
+        state.check_height(first_height)?;
+        if let Some(index) = first_height.checked_sub(state.manifest.get_last_height() + 1) {
+            let mut indexes = index as usize..state.tail.get_block_count();
+            indexes.all(|index| add_block(state.tail.get_block(index).bytes.clone()));
+            return Ok(blocks);
         }
-        let segment_number = state.manifest.find_segment(height);
+        let segment_number = state.manifest.find_segment(first_height);
+        let mut heights = first_height..=*state.manifest.get_heights(segment_number).end();
         drop(state);
-        self.read_segment(segment_number, |segment| segment.create_cursor().read_block(height))
+        let result = self.read_segment(segment_number, |segment| {
+            let mut cursor = segment.create_cursor();
+            while let Some(height) = heights.next()
+                && add_block(cursor.read_block(height)?)
+            {}
+            Ok(())
+        });
+        if blocks.is_empty() { result.map(|()| blocks) } else { Ok(blocks) }
     }
 
     /// Returns the block at `height`. Blocking.

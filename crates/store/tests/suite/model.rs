@@ -124,6 +124,11 @@ impl LaneModel {
             let height = block.height();
             assert_eq!(log.get_term(height), Some(block.metadata.term));
             errors.compare(log.read_block_bytes(height), block.bytes().clone());
+            let run = log.read_block_run(height..=last_height, block.bytes().len() + 1);
+            let expected = self.blocks[height as usize - 1..]
+                .iter()
+                .take(run.as_ref().map_or(0, Vec::len).min(2));
+            errors.compare(run, expected.map(|block| block.bytes().clone()).collect());
             errors.compare(log.read_block(height).map(|block| block.hash()), block.hash());
             errors.compare(log.get_root(height), tree.get_range_root(0..height).unwrap());
             let first_height = height - height % 3 / 2;
