@@ -4,8 +4,8 @@ use std::fmt;
 use std::ops::Range;
 
 use veract_protocol::{
-    Certificate, Entry, ExecutionResult, Genesis, Hash, MessageId, NodeId, ProcessId, Slot,
-    Timestamp,
+    Certificate, Entry, ExecutionResult, Genesis, Hash, MessageId, NodeId, ProcessId,
+    ProposalSlice, Slot, Timestamp,
 };
 
 use crate::check::hashes::compute_result_digest;
@@ -33,6 +33,8 @@ pub struct History {
     pub refusals: Vec<Refusal>,
     /// A sample of the certificates in assignments.
     pub certificates: Vec<Certificate>,
+    /// The signed parts of the same assignments.
+    pub slices: Vec<ProposalSlice>,
     /// Intervals in which storage had no valid majority, so that it had to refuse new messages.
     pub outages: Vec<Range<Timestamp>>,
     pub dishonest_nodes: Vec<NodeId>,

@@ -1,19 +1,23 @@
-//! Message ids and log hashes, computed from `docs/spec/protocol.md` without the protocol crate's
+//! Message ids, log hashes and signed digests, computed from `docs/spec/protocol.md` without the protocol crate's
 //! hash functions.
+
+use std::ops::Range;
 
 use borsh::BorshSerialize;
 use sha2::{Digest, Sha256};
 use veract_protocol::{
-    Entry, ExecutionResult, Hash, Message, MessageId, NetworkId, ProcessId, Vote,
+    Entry, ExecutionResult, Hash, Message, MessageId, NetworkId, ProcessId, ProposalSlice, Vote,
 };
 
 use crate::history::ObservedEntry;
 
+const MERKLE_NODE_TAG: u8 = 1;
 const CLIENT_MESSAGE_TAG: u8 = 4;
 const DELIVERY_TAG: u8 = 5;
 const TIMER_TAG: u8 = 6;
 const LOG_START_TAG: u8 = 7;
 const LOG_LINK_TAG: u8 = 8;
+const PROPOSAL_TAG: u8 = 9;
 const VOTE_TAG: u8 = 15;
 const EXECUTION_RESULT_TAG: u8 = 32;
 
@@ -51,4 +55,32 @@ pub fn compute_result_digest(result: &ExecutionResult) -> Hash {
 
 pub fn compute_vote_digest(vote: &Vote) -> Hash {
     Hash(hash_tagged(VOTE_TAG, vote))
+}
+
+/// Returns `None` if the slice's proof is too short.
+pub fn compute_proposal_digest(slice: &ProposalSlice) -> Option<[u8; 32]> {
+    let (header, leaf_count) = (&slice.header, u32::from(slice.entries.leaf_count));
+    let root = fold_proof(slice, 0..leaf_count, &mut slice.entries.proof.iter())?;
+    let fields = (header.scheduler, header.grant, header.sequence, header.registry_version);
+    Some(match header.previous {
+        None => hash_tagged(PROPOSAL_TAG, &(fields, leaf_count, root)),
+        Some(link) => hash_tagged(PROPOSAL_TAG, &(u16::MAX, link, fields, leaf_count, root)),
+    })
+}
+
+fn fold_proof(
+    slice: &ProposalSlice,
+    range: Range<u32>,
+    proof: &mut std::slice::Iter<Hash>,
+) -> Option<Hash> {
+    match slice.entries.items.iter().find(|(index, _)| range.contains(&u32::from(*index))) {
+        None => proof.next().copied(),
+        Some((_, entry)) if range.len() == 1 => Some(hash_entry(entry).log_hash),
+        Some(_) => {
+            let split = range.start + (range.end - range.start).next_power_of_two() / 2;
+            let left = fold_proof(slice, range.start..split, proof)?;
+            let right = fold_proof(slice, split..range.end, proof)?;
+            Some(Hash(hash_tagged(MERKLE_NODE_TAG, &(left, right))))
+        }
+    }
 }

@@ -91,6 +91,7 @@ pub fn check_history(history: &History) -> Result<Verdict> {
     refusals::check_refusals(history, &replays, &violations);
     nodes::check_certificates(history, &violations);
     signatures::check_vote_signatures(history, &violations);
+    signatures::check_scheduler_signatures(history, &violations);
     signatures::check_client_signatures(history, &violations);
     nodes::check_convictions(history, &violations);
     for error in &history.unexpected_errors {

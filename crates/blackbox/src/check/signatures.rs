@@ -5,7 +5,7 @@ use foldhash::HashSet;
 use rayon::prelude::*;
 use veract_protocol::{Message, NetworkId, PublicKey, Signature};
 
-use super::hashes::{compute_message_id, compute_vote_digest};
+use super::hashes::{compute_message_id, compute_proposal_digest, compute_vote_digest};
 use super::{Violations, require};
 use crate::History;
 
@@ -27,6 +27,28 @@ pub(super) fn check_vote_signatures(history: &History, violations: &Violations) 
             P1,
             node.is_some_and(|node| is_signed(network_id, node.public_key, digest.0, signature)),
             "a certificate has an invalid signature of node {signer} for vote {digest}"
+        );
+    });
+}
+
+/// Every recorded assignment has a valid signature of its own, although replicas verify only the
+/// last one in a chain of proposals.
+pub(super) fn check_scheduler_signatures(history: &History, violations: &Violations) {
+    let network_id = history.genesis.compute_network_id();
+    history.slices.par_iter().for_each(|slice| {
+        let node = history.genesis.nodes.get(usize::from(slice.header.scheduler.0));
+        let signed = node.zip(compute_proposal_digest(slice));
+        require!(
+            violations,
+            P1,
+            signed.is_some_and(|(node, digest)| is_signed(
+                network_id,
+                node.public_key,
+                digest,
+                slice.signature
+            )),
+            "an assignment has an invalid signature for proposal {:?}",
+            slice.header
         );
     });
 }

@@ -203,6 +203,7 @@ fn create_history(registry: &Registry, processes: Vec<ProcessLog>) -> History {
         observations: Vec::new(),
         refusals: Vec::new(),
         certificates: Vec::new(),
+        slices: Vec::new(),
         outages: Vec::new(),
         dishonest_nodes: Vec::new(),
         expected_convictions: Vec::new(),

@@ -123,12 +123,13 @@ async fn record_events(recorder: Arc<Recorder>, mut events: EventReceiver) {
         match event.kind {
             EventKind::Assigned(assigned) => {
                 let (slot, log_hash) = (assigned.slot(), assigned.entry().log_hash());
-                let certificate = (event.tag % SAMPLE_INTERVAL == 0).then(|| {
-                    let certificate = assigned.to_assignment().proof.lane_proof.certificate;
-                    Certificate::clone(&certificate.certificate)
-                });
+                let sample = (event.tag % SAMPLE_INTERVAL == 0).then(|| assigned.to_assignment());
                 let mut history = recorder.history.lock();
-                history.certificates.extend(certificate);
+                if let Some(assignment) = sample {
+                    let certificate = &assignment.proof.lane_proof.certificate.certificate;
+                    history.certificates.push(Certificate::clone(certificate));
+                    history.slices.push(assignment.slice);
+                }
                 history.submissions[index].assignment =
                     Some(ObservedAssignment { received_at, slot, log_hash });
             }

@@ -127,6 +127,16 @@ fn minority_or_conflicting_certificate_is_rejected() {
 }
 
 #[test]
+fn assignment_with_an_altered_or_removed_link_is_rejected() {
+    for link in [None, Some(veract_protocol::ProposalLink([0; 16]))] {
+        assert_rejected(Promise::P1, "invalid signature for proposal", |history| {
+            let linked = history.slices.iter_mut().find(|slice| slice.header.previous.is_some());
+            linked.unwrap().header.previous = link;
+        });
+    }
+}
+
+#[test]
 fn invalid_vote_or_client_signature_is_rejected() {
     assert_rejected(Promise::P1, "invalid signature", |history| {
         history.certificates[0].signatures[1].1.0[40] ^= 1;
