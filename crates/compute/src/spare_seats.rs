@@ -22,17 +22,19 @@ pub struct SpareSeats {
 }
 
 /// Returns the members that the last change of the committee of `shard` has added, and how many of
-/// them its threshold needs. `None` unless that change is after `version`.
+/// them its threshold needs, if only those count that are `is_counted`. `None` unless that change is
+/// after `version`.
 fn list_new_members(
     registry: &Registry,
     shard: ShardId,
     version: RegistryVersion,
+    is_counted: impl Fn(&NodeId) -> bool,
 ) -> Option<(Vec<NodeId>, usize)> {
     let [.., previous, current] = registry.get_committees(shard) else { return None };
     let members = (current.version > version).then_some(&current.members)?;
-    let new_members = members.iter().copied().filter(|member| !previous.members.contains(member));
-    let new_members = Vec::from_iter(new_members);
-    let needed_count = registry.threshold().saturating_sub(members.len() - new_members.len());
+    let (kept, new_members): (Vec<_>, Vec<_>) =
+        members.iter().copied().filter(is_counted).partition(|id| previous.members.contains(id));
+    let needed_count = registry.threshold().saturating_sub(kept.len());
     Some((new_members, needed_count))
 }
 
@@ -52,12 +54,14 @@ impl SpareSeats {
         self.shards.retain(|(shard, version, _)| get_version(*shard) == Some(*version));
         let has_stalled_committee = !new_shards.is_empty()
             && (0..registry.parameters().shard_count).any(|shard| {
-                list_new_members(registry, ShardId(shard), previous_version)
+                list_new_members(registry, ShardId(shard), previous_version, |_| true)
                     .is_some_and(|(_, needed_count)| needed_count > 0)
             });
+        // A threshold that needs a member in another site would lengthen every hop.
+        let is_local = |member: &NodeId| registry.get_site(*member) == registry.get_site(unit);
         for &shard in new_shards.iter().filter(|shard| !waited.contains(shard)) {
             if let Some((members, needed_count)) =
-                list_new_members(registry, shard, previous_version)
+                list_new_members(registry, shard, previous_version, is_local)
                 && has_stalled_committee
                 && members.iter().skip(needed_count).any(|member| *member == unit)
             {
