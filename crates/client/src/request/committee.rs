@@ -119,6 +119,7 @@ impl Requester {
     }
 
     /// Runs the guest's query handler on the state after `slot`, by default the last certified slot.
+    /// Concurrent equal queries share a request that starts after each of them.
     pub async fn query(
         &self,
         process: ProcessId,
@@ -130,13 +131,16 @@ impl Requester {
             StateValue::Query { query, outcome } if *query == payload_hash => Some(outcome.clone()),
             _ => None,
         };
-        self.read_at_slot(
-            process,
-            slot,
-            |slot| Request::ReadState { process, slot, query: Some(payload) },
-            get_outcome,
-        )
-        .await
+        let build_request = |slot| Request::ReadState { process, slot, query: Some(payload) };
+        // Most calls of a burst only wait, so the state of the request stays out of theirs.
+        let send_request = |timeout| {
+            let requester = self.with_timeout(timeout);
+            Box::pin(async move {
+                requester.read_at_slot(process, slot, build_request, get_outcome).await
+            })
+        };
+        let key = (process, slot, payload_hash);
+        self.shared.queries.share_request(key, self.timeout, send_request).await
     }
 
     /// Returns what a message from `sender` would do directly after `slot`. It leaves no trace.

@@ -17,6 +17,7 @@ mod position;
 mod replicas;
 mod results;
 mod search;
+mod shared_calls;
 mod source;
 mod trace;
 
@@ -35,12 +36,13 @@ pub use results::{ResultFilter, ResultLink, ResultPage, ResultReader};
 pub use search::{ProcessFilter, ProcessPage};
 pub use source::NetworkSource;
 use veract_protocol::wire::{Request, Response};
-use veract_protocol::{Error, LaneId, NodeId, Registry};
+use veract_protocol::{Error, Hash, LaneId, NodeId, Outcome, ProcessId, Registry, Slot};
 
 use self::conflict::ConflictReports;
 use self::connection::{ConnectionPool, Dial, TrafficClass};
 use self::control::RegistryCache;
 use self::peer::Peers;
+use self::shared_calls::SharedCalls;
 use crate::attestation::ResultVerifier;
 use crate::budget::{ClientLimits, MemoryBudget};
 use crate::progress::SavedProgress;
@@ -84,6 +86,8 @@ struct Shared {
     pull_budget: MemoryBudget,
     limits: ClientLimits,
     conflict_reports: ConflictReports,
+    /// By process, slot and payload hash.
+    queries: SharedCalls<(ProcessId, Option<Slot>, Hash), Answer<Outcome>>,
 }
 
 impl Requester {
@@ -104,6 +108,7 @@ impl Requester {
             pull_budget,
             limits,
             conflict_reports: ConflictReports::default(),
+            queries: SharedCalls::default(),
         };
         Self { shared: Arc::new(shared), timeout: DEFAULT_TIMEOUT }
     }

@@ -2,6 +2,7 @@
 
 mod active;
 mod answer;
+mod answers;
 mod plan;
 mod recent;
 mod replayed;
@@ -11,6 +12,7 @@ use std::collections::VecDeque;
 
 use active::{ActiveReads, ReplaySpan};
 use answer::{ReadOutcome, ReadOutput, execute_plan};
+use answers::AnswerCache;
 use plan::{Question, ReadPlan, ReadRequest, ReadSources};
 use recent::RecentSlots;
 use replayed::ReplayedResults;
@@ -20,7 +22,7 @@ use snapshots::{Origin, SnapshotCache};
 use veract_machine::{Address, FairQueue, Instant, Peer, TaskKind};
 use veract_protocol::{
     Error, ExecutionResult, HashedEntry, MILLISECOND, Message, Parent, ProcessId, SECOND,
-    wire::{ChannelRange, Request},
+    wire::{ChannelRange, Request, Response},
 };
 
 use crate::{
@@ -102,6 +104,7 @@ pub struct Reads {
     /// Reads that wait for the execution of their slot, with their deadlines in ascending order.
     postponed: VecDeque<(Instant, Read)>,
     active: ActiveReads,
+    answers: AnswerCache,
     recent: RecentSlots,
     replayed: ReplayedResults,
     snapshots: SnapshotCache,
@@ -113,12 +116,13 @@ impl Reads {
     pub fn new(io: Io) -> Self {
         let create_queue =
             |_| ReadQueue { waiting: FairQueue::new(MAX_WAITING_BYTES_PER_PEER), active_count: 0 };
-        let (active, recent, replayed, snapshots) = Default::default();
+        let (active, answers, recent, replayed, snapshots) = Default::default();
         Self {
             io,
             queues: std::array::from_fn(create_queue),
             postponed: VecDeque::new(),
             active,
+            answers,
             recent,
             replayed,
             snapshots,
@@ -154,6 +158,7 @@ impl Reads {
 
     /// Forgets everything about `process`, of which a checkpoint was revoked.
     pub fn discard_process(&mut self, process: ProcessId) {
+        self.answers.remove_process(process);
         self.recent.remove_process(process);
         self.replayed.remove_process(process);
         self.snapshots.remove_process(process);
@@ -170,7 +175,9 @@ impl Reads {
         match ReadRequest::from_request(&context.registry, self.io.lane, request) {
             Ok(request) => {
                 let read = Read { from, id, request, received_at: context.now };
-                self.enqueue_read(context, read.get_initial_class(), read)
+                if !self.send_cached_answer(context, &read) {
+                    self.enqueue_read(context, read.get_initial_class(), read)
+                }
             }
             Err(error) => refuse_read(context, from, id, error),
         }
@@ -212,6 +219,9 @@ impl Reads {
         for class in [ReadClass::Cheap, ReadClass::Expensive] {
             for _ in self.queues[class as usize].active_count..MAX_ACTIVE_READS {
                 let Some(read) = self.queues[class as usize].waiting.pop() else { break };
+                if self.send_cached_answer(context, &read) {
+                    continue;
+                }
                 if class == ReadClass::Cheap
                     && self.can_postpone(&read)
                     && read.is_ahead_of_execution(executor)
@@ -265,7 +275,12 @@ impl Reads {
             return self.enqueue_read(context, ReadClass::Expensive, read);
         }
         match output.outcome {
-            ReadOutcome::Answered(response) => context.send_response(read.from, read.id, *response),
+            ReadOutcome::Answered(response) => {
+                if let Ok(Response::State(signed)) = &*response {
+                    self.answers.insert_answer(signed);
+                }
+                context.send_response(read.from, read.id, *response)
+            }
             ReadOutcome::BudgetExceeded => self.enqueue_read(context, ReadClass::Expensive, read),
             ReadOutcome::Deliveries(deliveries, origin) => {
                 context.count("compute_assisted_deliveries", deliveries.len() as u64);
@@ -277,6 +292,14 @@ impl Reads {
                 }
             }
         }
+    }
+
+    /// Answers `read` if an equal one has been answered, and returns whether it did.
+    fn send_cached_answer(&self, context: &mut Context, read: &Read) -> bool {
+        let Some(signed) = self.answers.find_answer(&read.request) else { return false };
+        context.count("compute_cached_answers", 1);
+        context.send_response(read.from, read.id, Ok(Response::State(signed.clone())));
+        true
     }
 
     fn can_postpone(&self, read: &Read) -> bool {

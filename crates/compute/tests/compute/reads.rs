@@ -190,3 +190,30 @@ fn queued_read_is_refused_after_its_deadline() {
     harness.run_until(20 * SECOND, |harness| harness.get_counter("compute_refused_reads") == 16);
     assert_eq!(harness.get_counter("compute_expensive_reads"), 8);
 }
+
+#[test]
+fn equal_queries_of_one_slot_share_their_execution() {
+    let mut harness = Harness::new();
+    let process = harness.spawn_process("owner", 0);
+    harness.send_command(process, "echo");
+    harness.run_for(20 * MILLISECOND);
+    let (unit, lane) = (harness.list_members(process)[0], LaneId(0));
+    let cases = [(1, "a"), (2, "a"), (2, "b")];
+    let requests = (0..300).map(|index| cases[index % 3]).map(|(slot, query)| Request::ReadState {
+        process,
+        slot,
+        query: Some(query.into()),
+    });
+    for (index, response) in
+        harness.send_requests(unit, lane, requests.collect()).iter().enumerate()
+    {
+        let Ok(Response::State(signed)) = response else { panic!("response is {response:?}") };
+        signed.verify(harness.registry()).unwrap();
+        let (slot, query) = cases[index % 3];
+        let outcome = harness.vm.query(&harness.replay_log(process, slot).0, query.as_bytes());
+        let expected =
+            StateValue::Query { query: hash_object(query.as_bytes()), outcome: outcome.unwrap() };
+        assert_eq!((signed.statement.slot, &signed.statement.value), (slot, &expected));
+    }
+    assert!(harness.get_counter("compute_cached_answers") >= 280);
+}
