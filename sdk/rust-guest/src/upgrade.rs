@@ -143,6 +143,18 @@ impl StateReader {
         (self.start, self.offset) = (BUFFER_BYTES, self.size);
     }
 
+    pub(crate) fn get_offset(&self) -> usize {
+        self.size - self.remaining_bytes()
+    }
+
+    /// Continues at `offset`, which is at most the size.
+    pub(crate) fn seek(&mut self, offset: usize) {
+        match offset.checked_sub(self.get_offset()).filter(|_| offset <= self.offset) {
+            Some(distance) => self.start += distance,
+            None => (self.start, self.offset) = (BUFFER_BYTES, offset),
+        }
+    }
+
     /// Returns the next `length` bytes, if they exist and fit in the buffer.
     #[inline(always)]
     pub(crate) fn peek_bytes(&mut self, length: usize) -> Option<&[u8]> {

@@ -82,3 +82,21 @@ fn upgrades_keep_balances_locks_and_transfers_in_flight() {
     assert_eq!(harness.query_process(source, "").unwrap().output, format_totals(993, 0));
     assert_eq!(harness.query_process(target, "a").unwrap().output, "1007");
 }
+
+#[test]
+fn ledger_that_has_reached_its_memory_limit_can_be_upgraded() {
+    let (mut harness, operator) = (create_harness(&[&LEDGER]), derive_public_key("operator"));
+    let mut spawn = Spawn::new(LEDGER.hash(), operator);
+    (spawn.controller, spawn.limits.memory_pages) = (Some(Controller::Key(operator)), 8);
+    let ledger = harness.spawn_with_parameters(spawn, "").unwrap().process;
+    // Accounts in random order fill the nodes of a B-tree better than a migration's ascending order.
+    let mint_account = |index: &u32| {
+        let command = format!("mint {:08x} 1", index.wrapping_mul(0x9e37_79b9).swap_bytes());
+        !harness.send_message(operator, ledger, command).unwrap().has_failure()
+    };
+    let account_count = (0..100_000).take_while(mint_account).count() as u64;
+    assert!((5_000..100_000).contains(&account_count), "{account_count}");
+    let result = harness.send_action(operator, ledger, Action::Upgrade(LEDGER.hash()), "").unwrap();
+    assert!(!result.has_failure(), "{result:?}");
+    assert_eq!(harness.query_process(ledger, "").unwrap().output, format_totals(account_count, 0));
+}

@@ -5,8 +5,9 @@ use std::marker::PhantomData;
 use std::mem::{ManuallyDrop, transmute_copy};
 
 use serde::de::value::StrDeserializer;
-use serde::de::{self, DeserializeOwned, DeserializeSeed, IntoDeserializer, Visitor};
+use serde::de::{self, DeserializeOwned, DeserializeSeed, Visitor};
 
+use super::items::{Items, check_remainder};
 use super::*;
 use crate::StateReader;
 
@@ -36,8 +37,8 @@ enum Header {
     Map(usize),
 }
 
-struct Decoder<'a> {
-    reader: &'a mut StateReader,
+pub(super) struct Decoder<'a> {
+    pub reader: &'a mut StateReader,
 }
 
 #[cold]
@@ -47,7 +48,7 @@ fn build_truncation_error() -> StateError {
 
 impl Decoder<'_> {
     #[inline(always)]
-    fn read_value<'de, S: DeserializeSeed<'de>>(&mut self, seed: S) -> Result<S::Value> {
+    pub fn read_value<'de, S: DeserializeSeed<'de>>(&mut self, seed: S) -> Result<S::Value> {
         if typeid::of::<S>() != TypeId::of::<PhantomData<Vec<u8>>>() {
             return seed.deserialize(self);
         }
@@ -56,7 +57,6 @@ impl Decoder<'_> {
         Ok(unsafe { transmute_copy::<Vec<u8>, S::Value>(&bytes) })
     }
 
-    /// Allocates the exact length. Serde would double a large vector's capacity as it grows.
     fn read_byte_vector(&mut self) -> Result<Vec<u8>> {
         match self.read_header()? {
             Header::String(length) | Header::Binary(length) | Header::ByteVector(length) => {
@@ -74,7 +74,7 @@ impl Decoder<'_> {
     }
 
     #[inline(always)]
-    fn read_array<const LENGTH: usize>(&mut self) -> Result<[u8; LENGTH]> {
+    pub fn read_array<const LENGTH: usize>(&mut self) -> Result<[u8; LENGTH]> {
         self.reader.take_array().ok_or_else(build_truncation_error)
     }
 
@@ -158,9 +158,9 @@ impl Decoder<'_> {
             Header::ByteVector(length) => self.visit_items::<true, _>(length, visitor),
             Header::Array(length) => self.visit_items::<false, _>(length, visitor),
             Header::Map(length) => {
-                let mut items = Items::<false> { decoder: self, remaining_count: length };
+                let mut items = Items::<false, _>::new::<V>(self, length, 2);
                 let value = visitor.visit_map(&mut items)?;
-                check_remainder(items.remaining_count, length).map(|()| value)
+                items.finish(value)
             }
         }
     }
@@ -171,9 +171,31 @@ impl Decoder<'_> {
         length: usize,
         visitor: V,
     ) -> Result<V::Value> {
-        let mut items = Items::<IS_BINARY> { decoder: self, remaining_count: length };
+        let mut items = Items::<IS_BINARY, _>::new::<V>(self, length, 1);
         let value = visitor.visit_seq(&mut items)?;
-        check_remainder(items.remaining_count, length).map(|()| value)
+        items.finish(value)
+    }
+
+    pub fn skip_values(&mut self, mut count: usize) -> Result {
+        while count > 0 {
+            let (byte_count, child_count) = match self.read_header()? {
+                Header::Some => (0, 1),
+                Header::Extension(_) => (16, 0),
+                Header::String(length) | Header::Binary(length) | Header::ByteVector(length) => {
+                    (length, 0)
+                }
+                Header::Array(length) => (0, length),
+                Header::Map(length) => (0, length.saturating_mul(2)),
+                _ => (0, 0),
+            };
+            count = (count - 1).saturating_add(child_count);
+            if byte_count > self.reader.remaining_bytes() {
+                return Err(build_truncation_error());
+            } else if byte_count > 0 {
+                self.reader.seek(self.reader.get_offset() + byte_count);
+            }
+        }
+        Ok(())
     }
 
     /// Reads the name of a field or variant, and returns its index in `names`. The search starts at
@@ -213,14 +235,6 @@ impl Decoder<'_> {
     }
 }
 
-#[inline]
-fn check_remainder(remaining_count: usize, length: usize) -> Result {
-    if remaining_count == 0 {
-        return Ok(());
-    }
-    Err(StateError::new(format_args!("the new type drops {remaining_count} of {length} items")))
-}
-
 macro_rules! decode_integers {
     ($($method:ident),*) => {$(
         #[inline]
@@ -243,7 +257,7 @@ macro_rules! decode_integers {
 impl<'de> de::Deserializer<'de> for &mut Decoder<'_> {
     type Error = StateError;
 
-    serde::forward_to_deserialize_any!(bool char str string unit map identifier ignored_any);
+    serde::forward_to_deserialize_any!(bool char str string unit map identifier);
     decode_integers!(deserialize_u16, deserialize_u32, deserialize_u64, deserialize_u128);
     decode_integers!(deserialize_i8, deserialize_i16, deserialize_i32, deserialize_i64);
 
@@ -254,6 +268,11 @@ impl<'de> de::Deserializer<'de> for &mut Decoder<'_> {
     fn deserialize_any<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value> {
         let header = self.read_header()?;
         self.visit_value(header, visitor)
+    }
+
+    fn deserialize_ignored_any<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value> {
+        self.skip_values(1)?;
+        visitor.visit_unit()
     }
 
     /// Ids and keys are arrays of bytes, so this is most of many states.
@@ -371,51 +390,6 @@ impl<'de> de::Deserializer<'de> for &mut Decoder<'_> {
             false => visitor.visit_enum(StrDeserializer::new(name)),
         };
         result.map_err(|error| error.add_parent(name))
-    }
-}
-
-/// The items of an array, a map or, if `IS_BINARY`, a byte string.
-struct Items<'b, 'a, const IS_BINARY: bool> {
-    decoder: &'b mut Decoder<'a>,
-    remaining_count: usize,
-}
-
-impl<'de, const IS_BINARY: bool> de::SeqAccess<'de> for Items<'_, '_, IS_BINARY> {
-    type Error = StateError;
-
-    #[inline(always)]
-    fn next_element_seed<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Result<Option<S::Value>> {
-        if self.remaining_count == 0 {
-            return Ok(None);
-        }
-        self.remaining_count -= 1;
-        if IS_BINARY {
-            let [byte] = self.decoder.read_array()?;
-            return seed.deserialize(byte.into_deserializer()).map(Some);
-        }
-        self.decoder.read_value(seed).map(Some)
-    }
-
-    fn size_hint(&self) -> Option<usize> {
-        Some(self.remaining_count)
-    }
-}
-
-impl<'de> de::MapAccess<'de> for Items<'_, '_, false> {
-    type Error = StateError;
-
-    #[inline]
-    fn next_key_seed<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Result<Option<S::Value>> {
-        de::SeqAccess::next_element_seed(self, seed)
-    }
-
-    #[inline]
-    fn next_value_seed<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Result<S::Value> {
-        self.decoder.read_value(seed)
-    }
-
-    fn size_hint(&self) -> Option<usize> {
-        Some(self.remaining_count)
     }
 }
 

@@ -11,6 +11,7 @@
 
 mod decode;
 mod encode;
+mod items;
 #[cfg(test)]
 pub(crate) mod tests;
 

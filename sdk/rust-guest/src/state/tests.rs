@@ -186,8 +186,33 @@ fn conversion_that_would_lose_a_value_fails_with_its_path() {
     assert_refused::<u128>(-1_i64, "expected u128");
     assert_refused::<u64>(1_u128 << 64, "expected u64");
     assert_refused::<Option<u8>>(Some(None::<u8>), "expected u8");
+    assert_refused::<BTreeSet<u8>>([1, 2, 1], "drops 1 of 3 items");
+    assert_refused::<std::collections::HashSet<u8>>([7; 20], "drops 19 of 20 items");
     assert_refused::<(u8, u8)>((1, 2, 3), "drops 1 of 3 items");
     assert_refused::<[u8; 16]>(vec![0_u8; 17], "drops 1 of 17 items");
+}
+
+#[test]
+fn trees_of_every_length_are_kept() {
+    for length in (0..60).chain([1_000]) {
+        let build_value = |key: u128| {
+            (Some(None::<u8>), !key, vec![1_u8; key as usize], (0..key).collect::<BTreeSet<_>>())
+        };
+        let map: BTreeMap<_, _> =
+            (0..length).map(|key| (key.to_string(), build_value(key))).collect();
+        assert_round_trip((map, "end".to_owned()));
+    }
+}
+
+#[test]
+fn large_vectors_have_no_spare_capacity() {
+    let value =
+        (vec![7_u64; 200_001], Some(vec![200_u8; 1_100_001]), vec![Wrapper(vec![(); 3]); 99_999]);
+    let (numbers, bytes, wrappers): (Vec<u64>, Option<Vec<u8>>, Vec<_>) =
+        convert_value(&value).unwrap();
+    let capacities = [numbers.capacity(), bytes.as_ref().unwrap().capacity(), wrappers.capacity()];
+    assert_eq!(capacities, [200_001, 1_100_001, 99_999]);
+    assert!((numbers, bytes, wrappers) == value);
 }
 
 #[test]
