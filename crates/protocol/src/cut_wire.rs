@@ -16,7 +16,8 @@ pub enum CutPacket {
     /// Replica to cut leader: it holds the large blocks of `lane` up to `height`.
     Holding { lane: LaneId, generation: u64, height: Height },
     /// Asks any replica for the blocks under `head` from `first_height` on. The reply is `Fetched`.
-    Fetch { head: LaneHead, first_height: Height },
+    /// The request `is_urgent` if a cut that has no certificate yet waits for them.
+    Fetch { head: LaneHead, first_height: Height, is_urgent: bool },
     /// A prefix of the requested blocks, and their proof. There are none if the sender lacks `head`.
     Fetched { head: LaneHead, first_height: Height, blocks: Vec<Bytes>, path: Vec<Hash> },
     /// From a cut leader whose log has no cut yet. The reply is `Tails`.

@@ -13,6 +13,7 @@ mod membership;
 mod replica;
 mod status;
 mod sync_queue;
+mod transfer_rate;
 mod wire;
 
 use std::sync::Arc;
@@ -20,10 +21,11 @@ use std::sync::Arc;
 use borsh::BorshSerialize;
 pub use gate::is_restart_quorum;
 pub use log::read_batch;
-pub use replica::{Completion, MAX_NARROW_REPLICAS, Replica, compute_transmission_time};
+pub use replica::{Completion, DEFAULT_MAX_FAN_OUT, Replica};
 pub use status::{GateStatus, Status};
+pub use transfer_rate::TransferRate;
 use veract_protocol::{HashedBlock, Height, Result, encode, hash_object};
-pub use wire::Prepared;
+pub use wire::{OtherRoles, Prepared};
 
 /// What became of a valid block.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

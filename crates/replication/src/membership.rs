@@ -24,16 +24,19 @@ pub(crate) fn get_active_range(
 /// Replicas of one site, of which one passes packets on to the others.
 pub type RelayGroup = (Option<SiteId>, usize);
 
-/// Divides `replicas` into groups whose size is about the square root of their number. A group does
-/// not depend on which nodes respond, since a change of path can reorder packets.
+/// Divides `replicas` into groups whose size is about the square root of their number, or into groups
+/// of one if they are at most `max_fan_out`. A group does not depend on which nodes respond, since a
+/// change of path can reorder packets.
 fn assign_relay_groups(
     registry: &Registry,
     replicas: &BTreeSet<NodeId>,
+    max_fan_out: usize,
 ) -> BTreeMap<NodeId, RelayGroup> {
+    let group_size = if replicas.len() <= max_fan_out { 1 } else { replicas.len().isqrt() };
     let mut sites = BTreeMap::<_, Vec<NodeId>>::new();
     replicas.iter().for_each(|node| sites.entry(registry.get_site(*node)).or_default().push(*node));
     let assign_site = |(site, nodes): (_, Vec<NodeId>)| {
-        let group_count = (nodes.len() / replicas.len().isqrt()).max(1);
+        let group_count = (nodes.len() / group_size).max(1);
         nodes.into_iter().enumerate().map(move |(index, node)| (node, (site, index % group_count)))
     };
     sites.into_iter().flat_map(assign_site).collect()
@@ -57,8 +60,6 @@ pub(crate) struct Membership {
     /// The nodes of the latest set that are no log's preferred leader, in ascending order.
     pub relay_candidates: Vec<NodeId>,
     pub relay_groups: BTreeMap<NodeId, RelayGroup>,
-    /// The preferred leader of the control lane, which gets every node's heartbeats.
-    pub control_leader: Option<NodeId>,
     /// Whether the log serves all lanes, as those of the cuts and of the control lane do.
     pub is_shared_log: bool,
 }
@@ -70,13 +71,15 @@ impl Membership {
         lane: LaneId,
         active: RangeInclusive<usize>,
         announced: u32,
+        max_fan_out: usize,
     ) -> Self {
         let sets = registry.get_replica_sets(lane);
         let active_sets = sets.get(active.clone()).unwrap_or_default().to_vec();
         let next_set = sets.get(active.end() + 1).cloned();
         let first_known =
             sets.len().saturating_sub(1).min((announced as usize).max(*active.start()));
-        let leaders = select_preferred_leaders(registry);
+        let is_shared_log = lane.0 >= registry.parameters().lane_count;
+        let leaders = select_preferred_leaders(registry, is_shared_log);
         let mut ranking = registry.get_replicas(lane).to_vec();
         let is_candidate = |node: &NodeId| leaders.values().all(|leader| leader != node);
         let relay_candidates = ranking.iter().copied().filter(is_candidate).collect();
@@ -92,9 +95,8 @@ impl Membership {
         let replicas = active_sets.iter().chain(&next_set).flatten().copied().collect();
         Self {
             source: Some((active, announced, registry.version())),
-            relay_groups: assign_relay_groups(registry, &replicas),
-            control_leader: leaders.get(&LaneId::CONTROL).copied(),
-            is_shared_log: lane.0 >= registry.parameters().lane_count,
+            relay_groups: assign_relay_groups(registry, &replicas, max_fan_out),
+            is_shared_log,
             replicas,
             members: sets[first_known..].iter().flatten().copied().collect(),
             ranking,
@@ -137,8 +139,8 @@ pub(crate) fn has_majority(set: &[NodeId], is_counted: impl Fn(NodeId) -> bool) 
     set.iter().filter(|node| is_counted(**node)).count() >= raft::majority(set.len())
 }
 
-/// Gives each lane in turn to its replica with the fewest lanes so far.
-fn select_preferred_leaders(registry: &Registry) -> BTreeMap<LaneId, NodeId> {
+/// Gives each Raft log in turn to its replica with the fewest logs so far.
+fn select_preferred_leaders(registry: &Registry, is_shared_log: bool) -> BTreeMap<LaneId, NodeId> {
     let mut lane_counts = BTreeMap::<NodeId, usize>::new();
     let select_leader = |lane| {
         let replicas = registry.get_replicas(lane).iter().copied();
@@ -146,6 +148,7 @@ fn select_preferred_leaders(registry: &Registry) -> BTreeMap<LaneId, NodeId> {
         *lane_counts.entry(leader).or_default() += 1;
         Some((lane, leader))
     };
-    let lanes = registry.parameters().lanes().chain([LaneId::CONTROL, LaneId::CUTS]);
-    lanes.filter_map(select_leader).collect()
+    let parameters = registry.parameters();
+    let data_lanes = parameters.lanes().filter(|_| !is_shared_log || !parameters.has_cuts());
+    data_lanes.chain([LaneId::CUTS, LaneId::CONTROL]).filter_map(select_leader).collect()
 }

@@ -36,6 +36,31 @@ pub(crate) struct Header {
     pub sync_latency: u32,
     /// Microseconds in which the sender reacts and hears from a majority, as its probes measure them.
     pub delay: u32,
+    pub other_roles: OtherRoles,
+}
+
+impl Header {
+    /// Returns the measure by which the sender compares with other replicas, in microseconds.
+    pub fn get_latency(&self) -> u64 {
+        u64::from(self.sync_latency) + u64::from(self.delay)
+    }
+}
+
+/// What a replica's node leads besides the replica's own log.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct OtherRoles {
+    /// Whether it leads a lane under cuts.
+    pub leads_lane: bool,
+    /// Whether it leads the other one of the log of cuts and the control lane.
+    pub leads_shared_log: bool,
+    /// Whether it has lost a lane for poor service, and so should get no other role for now.
+    pub is_excluded: bool,
+}
+
+impl OtherRoles {
+    pub(crate) fn is_empty(self) -> bool {
+        self == Self::default()
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -82,6 +107,10 @@ pub(crate) enum RaftBody {
         candidate: Incarnation,
     },
     TimeoutNow,
+    /// The receiver counts as excluded for the next `duration` microseconds, also in later terms.
+    Exclusion {
+        duration: u64,
+    },
 }
 
 #[derive(Debug, BorshSerialize, BorshDeserialize)]

@@ -22,6 +22,8 @@ pub struct Layout {
     pub compute_memory_bytes: usize,
     /// Whether leaders send blocks to compute units before they are certified.
     pub is_speculative: bool,
+    /// A Raft log with more replicas has relays.
+    pub max_fan_out: usize,
     /// Upper bounds, in microseconds, of a one-way trip, a worker task and the wait for a round.
     pub network_delay: u64,
     pub task_delay: u64,
@@ -49,6 +51,7 @@ impl Default for Layout {
             },
             compute_memory_bytes: 64 << 20,
             is_speculative: true,
+            max_fan_out: veract_storage::DEFAULT_MAX_FAN_OUT,
             network_delay: 300,
             task_delay: MILLISECOND,
             round_delay: 200,
@@ -89,6 +92,7 @@ impl Layout {
             task_delay: choose_value(random, &[MILLISECOND, 4 * MILLISECOND, 15 * MILLISECOND]),
             round_delay: choose_value(random, &[500, 2 * MILLISECOND, 5 * MILLISECOND]),
             is_speculative: random.random_bool(0.85),
+            max_fan_out: choose_value(random, &[2, veract_storage::DEFAULT_MAX_FAN_OUT]),
             ..Self::default()
         }
     }

@@ -13,7 +13,7 @@ use veract_protocol::{
     policy::MeterReading,
     wire::{CutPacket, Packet, Penalty, Request, Response},
 };
-use veract_replication::{MAX_NARROW_REPLICAS, Prepared, Replica};
+use veract_replication::{DEFAULT_MAX_FAN_OUT, Prepared, Replica};
 
 use crate::{
     cuts::{CheckedBlocks, check_packet, has_only_blocks},
@@ -80,7 +80,7 @@ impl Input {
             }
             Packet::Cuts(packet) => {
                 let replica = from.peer.require_role(registry, NodeRole::Storage)?;
-                let is_wide = registry.get_replicas(LaneId::CUTS).len() > MAX_NARROW_REPLICAS;
+                let is_wide = registry.get_replicas(LaneId::CUTS).len() > DEFAULT_MAX_FAN_OUT;
                 match check_packet(registry, packet)? {
                     // Every cut would otherwise wait for a worker of the cut leader.
                     packet if !is_wide && has_only_blocks(&packet) => {

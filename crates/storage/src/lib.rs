@@ -15,6 +15,7 @@ mod lane_requests;
 mod leader;
 mod ledger;
 mod machine;
+mod node_roles;
 mod penalties;
 mod process_ranking;
 mod reader;
@@ -31,5 +32,6 @@ pub use input::{Input, verify_scheduler_signatures};
 pub use ledger::Ledger;
 pub use machine::{Completion, StorageMachine};
 pub use role::StorageRole;
+pub use veract_replication::DEFAULT_MAX_FAN_OUT;
 
 type Context = veract_machine::Context<Completion>;

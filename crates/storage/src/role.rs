@@ -26,6 +26,14 @@ impl StorageRole {
     pub fn with_speculation(self, is_speculative: bool) -> Self {
         Self { is_speculative, ..self }
     }
+
+    /// Uses relays for more than `max_fan_out` replicas. Tests lower it, so that a few nodes run
+    /// the code of a hundred.
+    pub fn with_max_fan_out(self, max_fan_out: usize) -> Self {
+        let mut node = SharedNode::new(self.node.identity.clone(), self.node.store.clone());
+        node.max_fan_out = max_fan_out;
+        Self { node: Arc::new(node), ..self }
+    }
 }
 
 impl Role for StorageRole {

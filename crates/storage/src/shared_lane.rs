@@ -12,22 +12,32 @@ use veract_protocol::{
     RegistryVersion, Result, Timestamp,
     wire::{Holder, LaneStatus},
 };
-use veract_replication::Replica;
+use veract_replication::{DEFAULT_MAX_FAN_OUT, Replica};
 use veract_store::{LaneLog, Store};
 
-use crate::{ledger::Ledger, reader::Reader};
+use crate::{ledger::Ledger, node_roles::NodeRoles, reader::Reader};
 
 /// What all machines of a storage node share.
 pub struct SharedNode {
     pub identity: Identity,
     pub store: Arc<Store>,
+    pub roles: NodeRoles,
+    /// A Raft log with more replicas has relays.
+    pub max_fan_out: usize,
     /// The lanes whose logs have been replayed.
     lanes: RwLock<BTreeMap<LaneId, Arc<SharedLane>>>,
 }
 
 impl SharedNode {
     pub fn new(identity: Identity, store: Arc<Store>) -> Self {
-        Self { identity, store, lanes: RwLock::default() }
+        let (roles, max_fan_out) = (NodeRoles::default(), DEFAULT_MAX_FAN_OUT);
+        Self { identity, store, roles, max_fan_out, lanes: RwLock::default() }
+    }
+
+    /// Opens the Raft log of `lane`. Blocking.
+    pub fn open_replica(&self, registry: &Registry, lane: LaneId, seed: u64) -> Replica {
+        Replica::new(lane, self.identity.clone(), self.store.clone(), registry, seed)
+            .with_max_fan_out(registry, self.max_fan_out)
     }
 
     /// Replays the stored blocks of lane `id`, whose Raft log publishes `replica`. Blocking.

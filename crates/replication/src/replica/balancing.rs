@@ -1,23 +1,23 @@
-//! Moves leadership to the lane's preferred replica, and off slow, full or draining nodes.
+//! Moves leadership off slow, full or draining nodes, and spreads the leaders over the nodes.
+//!
+//! The voters' measurements decide what is slow: a leader compares itself with their median.
 
 use veract_machine::Context;
-use veract_protocol::{MILLISECOND, NodeId, SECOND};
+use veract_protocol::{LaneId, MILLISECOND, NodeId, SECOND};
 
 use super::Replica;
 use crate::{clock::Uptime, wire::RaftBody};
 
-/// How long a better-ranked replica must be eligible, and a term must last, before a transfer.
+/// How long a leader must be slow, or a better replica eligible, and a term must last, before a transfer.
 const STABILITY_PERIOD: u64 = 3 * SECOND;
-/// The longest pause that a failed transfer causes.
+/// The longest pause that each step of a failed transfer causes, apart from round trips.
 const TRANSFER_TIMEOUT: u64 = 200 * MILLISECOND;
 const TRANSFER_RETRY_INTERVAL: u64 = 5 * SECOND;
-/// A node is slow when its sync latency exceeds `SLOW_FACTOR * reference + SLOW_MARGIN`.
+/// A node is slow when its latency exceeds `SLOW_FACTOR * reference + SLOW_MARGIN`.
 const SLOW_FACTOR: u64 = 3;
-const SLOW_MARGIN: u64 = 5 * MILLISECOND;
-/// How long a leader must be slow before it resigns.
-const SLOW_PERIOD: u64 = 2 * SECOND;
-/// A wide lane's leader works much harder than its followers, so a burst alone makes it seem slow.
-const WIDE_SLOW_PERIOD: u64 = 8 * SECOND;
+const SLOW_MARGIN: u64 = 10 * MILLISECOND;
+/// With longer commits, an election costs more than another role on the leader's node does.
+const MAX_ESCAPE_COMMIT_LATENCY: u64 = 50 * MILLISECOND;
 /// How long a leader that resigned for slowness refuses transfers.
 const DEMOTION_PERIOD: u64 = 120 * SECOND;
 
@@ -30,17 +30,19 @@ pub(super) struct Transfer {
 
 #[derive(Default)]
 pub(super) struct Balancer {
-    /// The last sync latency of the previous leader. If this replica is no worse as leader, the
-    /// cause is the load and not the machine, and another transfer would gain nothing.
-    pub predecessor_latency: u32,
-    /// The last time at which this replica led without being slow.
+    /// The last latency of the previous leader. If this replica is no worse as leader, the cause is
+    /// the load and not the machine, and another transfer would gain nothing.
+    pub predecessor_latency: u64,
+    /// The last times at which this replica led without being slow, and slower than its peers.
     last_fast_at: Uptime,
+    last_slow_at: Uptime,
     demoted_until: Uptime,
+    excluded_until: Uptime,
     transfer_retry_at: Uptime,
 }
 
-fn is_slow(latency: u32, reference: u32) -> bool {
-    u64::from(latency) > SLOW_FACTOR * u64::from(reference) + SLOW_MARGIN
+fn is_slow(latency: u64, reference: u64) -> bool {
+    latency > reference.saturating_mul(SLOW_FACTOR).saturating_add(SLOW_MARGIN)
 }
 
 impl Replica {
@@ -52,12 +54,34 @@ impl Replica {
             && self.clock.uptime >= self.balancer.demoted_until
     }
 
-    fn get_median_peer_latency(&self) -> u32 {
+    /// Makes `node` count as excluded for `duration`. It remembers that for the next leaders.
+    pub fn exclude_node<C>(&mut self, context: &mut Context<C>, node: NodeId, duration: u64) {
+        match node == self.identity.node_id {
+            true => self.set_exclusion(duration),
+            false => self.send_raft_message(context, vec![node], RaftBody::Exclusion { duration }),
+        }
+    }
+
+    pub(super) fn set_exclusion(&mut self, duration: u64) {
+        self.balancer.excluded_until = self.clock.uptime.saturating_add(duration);
+    }
+
+    /// Returns whether `node` counts as excluded. Only a leader knows that of other nodes.
+    pub fn is_excluded(&self, node: NodeId) -> bool {
+        match self.peers.get(&node) {
+            Some(peer) => peer.header.other_roles.is_excluded,
+            None => {
+                node == self.identity.node_id && self.clock.uptime < self.balancer.excluded_until
+            }
+        }
+    }
+
+    fn get_median_peer_latency(&self) -> u64 {
         let peers =
             self.membership.get_voters().iter().filter_map(|node| self.get_responsive_peer(*node));
-        let mut latencies: Vec<_> = peers.map(|peer| peer.header.sync_latency).collect();
+        let mut latencies: Vec<_> = peers.map(|peer| peer.header.get_latency()).collect();
         latencies.sort_unstable();
-        latencies.get(latencies.len() / 2).copied().unwrap_or(u32::MAX)
+        latencies.get(latencies.len() / 2).copied().unwrap_or(u64::MAX)
     }
 
     pub(super) fn balance_leadership<C>(&mut self, context: &mut Context<C>) {
@@ -67,13 +91,16 @@ impl Replica {
         };
         let now = self.clock.uptime;
         let median_latency = self.get_median_peer_latency();
-        let slow_period = if self.is_wide() { WIDE_SLOW_PERIOD } else { SLOW_PERIOD };
-        if !is_slow(
-            self.sync_queue.get_latency(now),
-            median_latency.max(self.balancer.predecessor_latency / 2),
-        ) {
+        let latency = self.get_sync_latency() + u64::from(self.prober.get_delay());
+        if is_slow(latency, median_latency) {
+            self.balancer.last_slow_at = now;
+        } else if now - self.balancer.last_slow_at.max(started_at) >= STABILITY_PERIOD {
+            self.balancer.predecessor_latency = 0;
+        }
+        if !is_slow(latency, median_latency.max(self.balancer.predecessor_latency / 2)) {
             self.balancer.last_fast_at = now;
-        } else if now - self.balancer.last_fast_at.max(started_at) >= slow_period && self.can_lead()
+        } else if now - self.balancer.last_fast_at.max(started_at) >= STABILITY_PERIOD
+            && self.can_lead()
         {
             context.count("replication_slow_leader_demotions", 1);
             self.balancer.demoted_until = now + DEMOTION_PERIOD;
@@ -84,15 +111,16 @@ impl Replica {
             && let Some(leadership) = &mut self.leadership
         {
             tracing::info!(lane = %self.lane, successor = %target, "transferring leadership");
-            let deadline = now + TRANSFER_TIMEOUT + 4 * u64::from(median_latency).min(SECOND);
+            let deadline = now + TRANSFER_TIMEOUT + 4 * median_latency.min(SECOND);
             self.balancer.transfer_retry_at = now + TRANSFER_RETRY_INTERVAL;
             leadership.transfer = Some(Transfer { target, deadline, is_requested: false });
         }
     }
 
-    /// Returns the best-ranked eligible replica, from the faster half if possible. A leader that can
-    /// stay yields only to the preferred one, since the order of the others is arbitrary.
-    fn select_successor(&self, started_at: Uptime, median_latency: u32) -> Option<NodeId> {
+    /// Returns the best-ranked eligible replica, if possible one without other roles from the faster
+    /// half. A leader that can stay yields only to its lane's preferred leader, or in a shared log
+    /// to escape another role of its node.
+    fn select_successor(&self, started_at: Uptime, median_latency: u64) -> Option<NodeId> {
         let node_id = self.identity.node_id;
         let is_retained = |node: NodeId| {
             self.membership.get_voters().contains(&node)
@@ -100,38 +128,51 @@ impl Replica {
         };
         let can_stay =
             self.can_lead() && is_retained(node_id) && self.membership.ranking.contains(&node_id);
+        let has_preferred_leader = !self.membership.is_shared_log;
         let period = if can_stay { STABILITY_PERIOD } else { 0 };
         let is_eligible = |node: &NodeId| {
             self.get_responsive_peer(*node).is_some_and(|peer| {
                 peer.header.can_lead
-                    && !is_slow(peer.header.sync_latency, median_latency)
+                    && !is_slow(peer.header.get_latency(), median_latency)
+                    && (!can_stay || peer.header.other_roles.is_empty())
                     && self.clock.get_elapsed(peer.eligible_since.max(started_at)) >= period
             }) && self.is_caught_up(*node)
                 && is_retained(*node)
         };
-        let candidate_count = if can_stay { 1 } else { usize::MAX };
-        let is_above_median = |node: &NodeId| {
-            self.peers.get(node).is_some_and(|peer| peer.header.sync_latency > median_latency)
+        // If one node leads both shared logs, only the log of cuts moves.
+        let is_crowded = self.other_roles.leads_lane
+            || self.other_roles.leads_shared_log && self.lane == LaneId::CUTS;
+        let is_escaping = is_crowded && self.get_commit_latency() < MAX_ESCAPE_COMMIT_LATENCY;
+        let candidate_count =
+            if !can_stay || is_escaping { usize::MAX } else { has_preferred_leader.into() };
+        let compute_cost = |node: &NodeId| {
+            let header = &self.peers[node].header;
+            let roles = header.other_roles;
+            (roles.is_excluded, !roles.is_empty(), header.get_latency() > median_latency)
         };
         let candidates = self.membership.ranking.iter().copied().take(candidate_count);
-        candidates.filter(is_eligible).min_by_key(is_above_median)
+        candidates.filter(is_eligible).min_by_key(compute_cost)
     }
 
-    /// Asks the target to campaign once it holds every block and all are certified.
+    /// Asks the target to campaign once it holds every block and all are certified. A leader that is
+    /// too slow to learn that in time asks at the deadline, behind its last append.
     pub(super) fn advance_transfer<C>(&mut self, context: &mut Context<C>) {
         let Some(mut transfer) =
             self.leadership.as_mut().and_then(|leadership| leadership.transfer.take())
         else {
             return;
         };
-        if self.clock.uptime >= transfer.deadline {
+        let now = self.clock.uptime;
+        let is_overdue = now >= transfer.deadline;
+        if is_overdue && (transfer.is_requested || now >= self.balancer.demoted_until) {
             return;
         }
-        if !transfer.is_requested
-            && self.get_uncertified_count() == 0
-            && self.get_peer_lag(transfer.target) == 0
-        {
+        let is_ready = self.get_uncertified_count() == 0 && self.get_peer_lag(transfer.target) == 0;
+        if !transfer.is_requested && (is_ready || is_overdue) {
             transfer.is_requested = true;
+            // A further block would put this log ahead of the target's, which would lose the election.
+            let round_trip = self.get_round_trip(transfer.target).unwrap_or(0);
+            transfer.deadline = now + TRANSFER_TIMEOUT + round_trip.min(SECOND);
             context.count("replication_leader_transfers", 1);
             self.announce_certificate(context);
             self.send_raft_message(context, vec![transfer.target], RaftBody::TimeoutNow);

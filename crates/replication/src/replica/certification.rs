@@ -84,8 +84,8 @@ impl Replica {
         } else {
             let body = RaftBody::Acknowledgement { height: last_height, votes };
             let message = self.encode_for(context, &[leader], &Body::Raft { term, body }, &[]);
-            // In a narrow lane the reply shares the append's connection, and its TCP acknowledgement.
-            let packet = match self.is_wide() {
+            // Without relays the reply shares the append's connection, and its TCP acknowledgement.
+            let packet = match self.membership.replicas.len() > self.max_fan_out {
                 true => Packet::UnorderedReplication(message),
                 false => Packet::Replication(message),
             };
@@ -159,6 +159,9 @@ impl Replica {
             self.adopt_certificate(&certificate);
             if let Some(leadership) = &mut self.leadership {
                 leadership.record_commit(context, self.clock.uptime, certificate.vote.height);
+            }
+            if self.get_uncertified_count() == 0 {
+                self.end_lease_extension();
             }
             if self.membership.is_changing() {
                 // The last message to a removed replica tells it that its removal is committed.

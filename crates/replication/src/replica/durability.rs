@@ -53,6 +53,11 @@ impl Replica {
         self.sync_queue.has_capacity() && !(has_records && self.store.is_full())
     }
 
+    /// Returns the recent microseconds from a write until this replica handles its fsync.
+    pub fn get_sync_latency(&self) -> u64 {
+        self.sync_queue.get_latency(self.clock.uptime).into()
+    }
+
     /// Counts bytes that the owner has written to the store, so that a slow disk limits them too.
     pub fn record_write(&mut self, byte_count: usize) {
         self.sync_queue.record_write(byte_count);

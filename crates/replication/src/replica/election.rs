@@ -23,7 +23,7 @@ const MAX_LEASE_EXTENSION: u64 = 30 * SECOND;
 /// Lets the other replicas see the same disconnect, or finish the same poll, before a campaign.
 const SUSPICION_DELAY: u64 = 20 * MILLISECOND;
 const RETRY_TIMEOUT: u64 = 150 * MILLISECOND;
-/// Successors campaign this far apart in ranking order, which avoids split elections.
+/// Successors campaign this far apart in ranking order, plus a round trip, which avoids split elections.
 const RANK_DELAY: u64 = 30 * MILLISECOND;
 /// Later ranks share one random window, so that a failure of many nodes adds a bounded delay.
 const ORDERED_RANK_COUNT: u64 = 6;
@@ -59,7 +59,8 @@ impl Replica {
             .count();
         let window = if rank as u64 == ORDERED_RANK_COUNT { RANDOM_WINDOW } else { RANK_DELAY / 4 };
         let jitter = compute_short_hash(&(self.seed, self.clock.uptime)) % window;
-        self.election.deadline = self.clock.uptime + timeout + rank as u64 * RANK_DELAY + jitter;
+        let rank_delay = RANK_DELAY + self.prober.median_round_trip.min(RETRY_TIMEOUT);
+        self.election.deadline = self.clock.uptime + timeout + rank as u64 * rank_delay + jitter;
         self.election.is_postponed = false;
     }
 
@@ -86,6 +87,11 @@ impl Replica {
             self.election.extended_until = self.election.extended_until.max(end);
             self.renew_lease();
         }
+    }
+
+    /// Ends a lease extension, because the large appends have arrived.
+    pub(super) fn end_lease_extension(&mut self) {
+        self.election.extended_until = self.election.extended_until.min(self.clock.uptime);
     }
 
     /// Returns the time since a message at `received_at`, not counting a lease extension.

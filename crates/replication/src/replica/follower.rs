@@ -176,7 +176,7 @@ impl Replica {
         }
         self.renew_lease();
         if let Some(peer) = self.peers.get(&from) {
-            self.balancer.predecessor_latency = peer.header.sync_latency;
+            self.balancer.predecessor_latency = peer.header.get_latency();
             self.block_clock.follow_leader(context.now, peer.header.block_time);
         }
         let Some(certificate) = certificate else { return };

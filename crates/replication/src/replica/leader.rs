@@ -13,9 +13,11 @@ use veract_protocol::{
 
 use super::{
     Completion, Replica, balancing::Transfer, certification::Tally, messaging::Peer,
-    relay::RelayPlan,
+    progress::MIN_LARGE_APPEND_BYTES, relay::RelayPlan,
 };
-use crate::{Admission, Application, clock::Uptime, sync_queue::WriteOffset, wire::RaftBody};
+use crate::{
+    Admission, Application, TransferRate, clock::Uptime, sync_queue::WriteOffset, wire::RaftBody,
+};
 
 pub(super) const HEARTBEAT_INTERVAL: u64 = 50 * MILLISECOND;
 /// A leader that hears no quorum for this long steps down.
@@ -59,8 +61,9 @@ pub(super) struct Leadership {
     pub refill_reads: BTreeSet<Height>,
     pub refill_retry_at: Uptime,
     last_block_at: Uptime,
-    /// When each uncertified block was proposed.
-    proposal_times: VecDeque<(Height, Uptime)>,
+    /// When each uncertified block was proposed, and its size if it is large; otherwise 0.
+    proposal_times: VecDeque<(Height, Uptime, usize)>,
+    pub transfer_rate: TransferRate,
     /// The moving average of the time from a block's proposal to its certificate.
     commit_latency: u64,
     base_commit_latency: BaseLatency,
@@ -81,10 +84,13 @@ impl Leadership {
         now: Uptime,
         certified_height: Height,
     ) {
-        while let Some((_, proposed_at)) =
-            self.proposal_times.pop_front_if(|(height, _)| *height <= certified_height)
+        while let Some((_, proposed_at, byte_count)) =
+            self.proposal_times.pop_front_if(|(height, ..)| *height <= certified_height)
         {
             let latency = now - proposed_at;
+            if byte_count > 0 {
+                self.transfer_rate.record_transfer(byte_count, latency);
+            }
             self.base_commit_latency.add_sample(now, latency);
             self.commit_latency = (7 * self.commit_latency + latency.min(MAX_LATENCY_SAMPLE)) / 8;
             context.count("replication_committed_blocks", 1);
@@ -132,7 +138,8 @@ impl Replica {
     ///
     /// If the block is not the next one of this replica's leading term.
     pub fn propose(&mut self, block: Arc<HashedBlock>) {
-        let height = block.height();
+        let (height, byte_count) = (block.height(), block.bytes().len());
+        let is_large = byte_count * self.membership.replicas.len() >= MIN_LARGE_APPEND_BYTES;
         assert_eq!(
             (Some(block.metadata.term), height),
             (self.get_leading_term(), self.log().get_last().height + 1)
@@ -142,7 +149,11 @@ impl Replica {
         self.acknowledge_after_sync(self.identity.node_id, height, height);
         if let Some(leadership) = &mut self.leadership {
             leadership.last_block_at = self.clock.uptime;
-            leadership.proposal_times.push_back((height, self.clock.uptime));
+            leadership.proposal_times.push_back((
+                height,
+                self.clock.uptime,
+                if is_large { byte_count } else { 0 },
+            ));
             leadership.has_unsent_blocks = true;
         }
     }

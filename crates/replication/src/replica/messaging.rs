@@ -19,7 +19,7 @@ use crate::{
 };
 
 /// A peer that is silent for this long is neither promoted nor given leadership.
-const RESPONSE_TIMEOUT: u64 = 300 * MILLISECOND;
+pub(super) const RESPONSE_TIMEOUT: u64 = 300 * MILLISECOND;
 
 /// What the current incarnation of another replica last reported.
 #[derive(Default)]
@@ -28,7 +28,7 @@ pub(super) struct Peer {
     pub received_at: Uptime,
     /// The peer's wall clock minus the local monotonic clock. Network delay only lowers it.
     pub clock_offset: i128,
-    /// Since when the peer has been responsive and able to lead without interruption.
+    /// Since when the peer has been responsive and able to lead, with the same other roles.
     pub eligible_since: Uptime,
 }
 
@@ -54,7 +54,9 @@ impl Replica {
             return false;
         }
         let received_at = self.clock.uptime;
-        let eligible = self.get_responsive_peer(from).filter(|peer| peer.header.can_lead);
+        let eligible = self
+            .get_responsive_peer(from)
+            .filter(|peer| peer.header.can_lead && peer.header.other_roles == header.other_roles);
         let eligible_since = eligible.map_or(received_at, |peer| peer.eligible_since);
         let clock_offset = i128::from(header.wall_time) - i128::from(context.now);
         self.peers.insert(from, Peer { header, received_at, clock_offset, eligible_since });
@@ -133,6 +135,7 @@ impl Replica {
             can_lead: self.can_lead(),
             sync_latency: self.sync_queue.get_latency(self.clock.uptime),
             delay: self.prober.get_delay(),
+            other_roles: self.other_roles,
         };
         encode_message(&header, body, blocks)
     }
@@ -164,6 +167,7 @@ impl Replica {
             }
             RaftBody::Heartbeat { certificate, needs_response } => {
                 self.step_raft(self.build_raft_message(MessageType::MsgHeartbeat, from, term));
+                self.end_lease_extension();
                 if !needs_response {
                     self.raft.msgs.clear();
                 }
@@ -185,6 +189,7 @@ impl Replica {
             RaftBody::LeaseExtension { duration } => {
                 self.handle_lease_extension(from, term, duration)
             }
+            RaftBody::Exclusion { duration } => self.set_exclusion(duration),
             RaftBody::TimeoutNow => self.handle_timeout_now(from, term),
         }
         self.assume_leadership(context, application);

@@ -27,8 +27,7 @@ use veract_machine::{Context, Instant};
 use veract_protocol::{Certificate, Height, Identity, LaneId, NodeId, NodeRole, Registry, Result};
 use veract_store::{Store, StoreError};
 
-pub use self::progress::compute_transmission_time;
-pub use self::relay::MAX_NARROW_REPLICAS;
+pub use self::relay::DEFAULT_MAX_FAN_OUT;
 use self::{
     balancing::Balancer,
     durability::{Metadata, Output},
@@ -41,7 +40,7 @@ use self::{
     repair::Repair,
 };
 use crate::{
-    Application, Prepared, Status,
+    Application, OtherRoles, Prepared, Status,
     block_clock::BlockClock,
     clock::{Clock, Uptime},
     gate::{Gate, Poll},
@@ -86,6 +85,8 @@ pub struct Replica {
     incarnations: Incarnations,
     peers: BTreeMap<NodeId, Peer>,
     priority_peers: BTreeSet<NodeId>,
+    other_roles: OtherRoles,
+    max_fan_out: usize,
 
     is_started: bool,
     gate: Gate,
@@ -162,6 +163,8 @@ impl Replica {
             incarnations: Incarnations::new(metadata.incarnations),
             peers: BTreeMap::new(),
             priority_peers: BTreeSet::new(),
+            other_roles: OtherRoles::default(),
+            max_fan_out: DEFAULT_MAX_FAN_OUT,
             is_started: false,
             gate: Gate::Polling,
             poll: None,
@@ -183,6 +186,14 @@ impl Replica {
         };
         replica.refresh_membership(registry);
         replica
+    }
+
+    /// Uses relays for more than `max_fan_out` replicas, instead of [`DEFAULT_MAX_FAN_OUT`]. Tests
+    /// lower it, so that a few nodes run the code of a hundred.
+    pub fn with_max_fan_out(mut self, registry: &Registry, max_fan_out: usize) -> Self {
+        (self.max_fan_out, self.membership) = (max_fan_out, Membership::default());
+        self.refresh_membership(registry);
+        self
     }
 
     /// Decodes a replication packet and hashes its blocks. It needs no replica state.
@@ -229,7 +240,7 @@ impl Replica {
             }
             // A later time is that of an earlier process.
             Body::ProbeAnswer { sent_at } if sent_at <= context.now => {
-                self.prober.add_round_trip(from, context.now - sent_at)
+                self.prober.add_answer(context.now, from, sent_at)
             }
             Body::ProbeAnswer { .. } | Body::Superseded => {}
             Body::Removed { membership } => {
@@ -359,12 +370,12 @@ impl Replica {
         self.log().get_committed_height()
     }
 
-    /// Returns a snapshot for health checks and metrics.
     /// Returns the index of the replica set that the last block names.
     pub fn get_last_membership(&self) -> u32 {
         self.log().get_last_membership()
     }
 
+    /// Returns a snapshot for health checks and metrics.
     pub fn get_status(&self) -> Status {
         let last_height = self.log().get_last().height;
         let followers = self.list_other_replicas().filter(|_| self.leadership.is_some());

@@ -3,6 +3,7 @@
 use veract_protocol::{Appointment, Height, NodeId};
 
 use super::{Replica, leader::HEARTBEAT_INTERVAL};
+use crate::OtherRoles;
 
 impl Replica {
     /// Identifies this process. It changes if another process with the same key supersedes it.
@@ -10,8 +11,8 @@ impl Replica {
         self.build_appointment(self.identity.node_id)
     }
 
-    /// On the leader, returns the processes of the latest replica set that could lead. On a wide
-    /// lane the fastest come first, and the control lane's preferred leader last.
+    /// On the leader, returns the processes of the latest replica set that could lead. The fastest
+    /// come first, and the leader of the other shared log last.
     pub fn list_candidates(&self) -> Vec<Appointment> {
         let can_lead = |node: &NodeId| match *node == self.identity.node_id {
             true => self.can_lead(),
@@ -20,8 +21,9 @@ impl Replica {
         let mut nodes = Vec::from_iter(self.membership.ranking.iter().copied().filter(can_lead));
         let plan = self.leadership.as_ref().map(|leadership| &leadership.relay_plan);
         nodes.sort_by_cached_key(|node| {
-            let latency = plan.filter(|_| self.is_wide()).map(|plan| plan.get_latency(*node));
-            (latency.is_some() && Some(*node) == self.membership.control_leader, latency, *node)
+            let roles =
+                self.peers.get(node).map(|peer| peer.header.other_roles).unwrap_or_default();
+            (roles.leads_shared_log, plan.map(|plan| plan.get_latency(*node)), *node)
         });
         nodes.into_iter().map(|node| self.build_appointment(node)).collect()
     }
@@ -59,6 +61,11 @@ impl Replica {
     /// Names the peers for which others wait. They get each certificate at once, and never relay.
     pub fn set_priority_peers(&mut self, nodes: impl IntoIterator<Item = NodeId>) {
         self.priority_peers = nodes.into_iter().collect();
+    }
+
+    /// Sets what else this node leads. The leaders of shared logs avoid nodes with other roles.
+    pub fn set_other_roles(&mut self, roles: OtherRoles) {
+        self.other_roles = roles;
     }
 
     /// Sets whether the owner holds everything that the log refers to. Until it does, this replica

@@ -13,6 +13,7 @@ use crate::wire::{Body, Header, encode_message};
 
 /// The number of round trips in the median.
 const SAMPLE_COUNT: usize = 15;
+const PROBE_TIMEOUT: u64 = 1_000 * MILLISECOND;
 /// Limits the effect of one pause on the average stall.
 const MAX_STALL_SAMPLE: u64 = 500 * MILLISECOND;
 
@@ -24,21 +25,32 @@ pub(super) struct Prober {
     probe_count: usize,
     /// The last round trip to each peer.
     round_trips: BTreeMap<NodeId, u64>,
-    recent_round_trips: VecDeque<u64>,
-    median_round_trip: u64,
+    /// When the probes were sent that may still be answered in time.
+    unanswered: VecDeque<Instant>,
+    /// `None` stands for a lost probe: a majority then needs more distant peers.
+    recent_round_trips: VecDeque<Option<u64>>,
+    pub median_round_trip: u64,
     /// The moving average of the time by which the probes were late. A node that is starved of CPU
     /// time measures short round trips whenever it runs.
     average_stall: u64,
 }
 
 impl Prober {
-    pub fn add_round_trip(&mut self, peer: NodeId, round_trip: u64) {
-        self.round_trips.insert(peer, round_trip);
+    /// Records the answer of `peer` to the probe of `sent_at`.
+    pub fn add_answer(&mut self, now: Instant, peer: NodeId, sent_at: Instant) {
+        self.unanswered.retain(|time| *time != sent_at);
+        self.round_trips.insert(peer, now - sent_at);
+        self.add_sample(Some(now - sent_at));
+    }
+
+    fn add_sample(&mut self, round_trip: Option<u64>) {
         self.recent_round_trips.push_front(round_trip);
         self.recent_round_trips.truncate(SAMPLE_COUNT);
-        let mut samples = Vec::from(self.recent_round_trips.clone());
-        let median_index = (samples.len() - 1) / 2;
-        self.median_round_trip = *samples.select_nth_unstable(median_index).1;
+        let mut answered = Vec::from_iter(self.recent_round_trips.iter().flatten().copied());
+        answered.sort_unstable();
+        // This replica counts itself, so a majority takes somewhat fewer than half of its peers.
+        let median = answered.get(self.recent_round_trips.len() * 2 / 5).or(answered.last());
+        self.median_round_trip = median.copied().unwrap_or(self.median_round_trip);
     }
 
     /// Returns the microseconds in which this replica reacts and hears from a majority.
@@ -68,6 +80,9 @@ impl Replica {
         self.prober.due_at = is_probing.then_some(now + HEARTBEAT_INTERVAL);
         let prober = &mut self.prober;
         prober.average_stall = (7 * prober.average_stall + stall.min(MAX_STALL_SAMPLE)) / 8;
+        while prober.unanswered.pop_front_if(|sent_at| now >= *sent_at + PROBE_TIMEOUT).is_some() {
+            prober.add_sample(None);
+        }
         // The ranking is in hash order, so consecutive peers are a fair sample of the sites.
         let ranking = &self.membership.ranking;
         let offset = usize::from(node_id.0) + prober.probe_count;
@@ -77,6 +92,7 @@ impl Replica {
                 peers.enumerate().find(|(_, peer)| **peer != node_id)
         {
             prober.probe_count += 1 + skipped_count;
+            prober.unanswered.push_back(now);
             send_probe_message(context, *peer, Body::Probe { sent_at: now });
         }
     }

@@ -9,15 +9,8 @@ use crate::{log::Position, wire::RaftBody};
 
 /// Unacknowledged appends count as lost after this long.
 const APPEND_TIMEOUT: u64 = 500 * MILLISECOND;
-/// The lowest outgoing bandwidth that a leader is assumed to have: 400 Mbit/s.
-const MIN_BYTES_PER_MICROSECOND: usize = 50;
-/// A shorter transmission fits in the election timeout.
-const MIN_LEASE_EXTENSION: u64 = 250 * MILLISECOND;
-
-/// Returns the microseconds that a node may take to send `byte_count` bytes.
-pub fn compute_transmission_time(byte_count: usize) -> u32 {
-    (byte_count / MIN_BYTES_PER_MICROSECOND).try_into().unwrap_or(u32::MAX)
-}
+/// An append whose copies have fewer bytes in all fits in the election timeout.
+pub(super) const MIN_LARGE_APPEND_BYTES: usize = 2 << 20;
 
 impl Replica {
     /// Discards what the leader knows about the log of `node`, and probes it from the end.
@@ -107,8 +100,11 @@ impl Replica {
         recipients: &[NodeId],
         byte_count: usize,
     ) {
-        let duration = compute_transmission_time(byte_count * recipients.len());
-        if u64::from(duration) >= MIN_LEASE_EXTENSION {
+        if byte_count * recipients.len() >= MIN_LARGE_APPEND_BYTES
+            && let Some(leadership) = &mut self.leadership
+        {
+            let duration = leadership.transfer_rate.get_timeout(byte_count);
+            let duration = duration.try_into().unwrap_or(u32::MAX);
             self.handle_lease_extension(self.identity.node_id, self.raft.term, duration);
             self.send_raft_message(
                 context,

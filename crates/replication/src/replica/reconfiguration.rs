@@ -27,7 +27,13 @@ impl Replica {
         if self.membership.is_current(registry, active.clone(), self.announced_membership) {
             return;
         }
-        self.membership = Membership::new(registry, self.lane, active, self.announced_membership);
+        self.membership = Membership::new(
+            registry,
+            self.lane,
+            active,
+            self.announced_membership,
+            self.max_fan_out,
+        );
         let voters = self.membership.get_voters().to_vec();
         if voters.is_empty() {
             return;

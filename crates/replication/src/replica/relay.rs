@@ -1,4 +1,4 @@
-//! A two-level relay tree for the appends of a wide lane (journal/relay-tree.md).
+//! A two-level relay tree for the appends of a lane with many replicas (journal/relay-tree.md).
 //!
 //! With `n` followers, the leader sends each block `sqrt(n)` times instead of `n`. Relays pass it on
 //! at once to somewhat more followers than a quorum needs, and in batches to the others, which are
@@ -10,9 +10,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use raft::ProgressState;
 use veract_machine::Context;
-use veract_protocol::{MILLISECOND, NodeId, wire::Packet};
+use veract_protocol::{LaneId, MILLISECOND, NodeId, wire::Packet};
 
-use super::{Completion, Replica, to_raft_id};
+use super::{Completion, Replica, leader::Leadership, messaging::RESPONSE_TIMEOUT, to_raft_id};
 use crate::{
     Application, Prepared,
     clock::Uptime,
@@ -20,10 +20,8 @@ use crate::{
     wire::{Body, Header, RelayBody, encode_message},
 };
 
-/// An append to fewer followers is sent directly.
-const MIN_RELAYED_RECIPIENTS: usize = 32;
-/// A lane with more replicas is wide.
-pub const MAX_NARROW_REPLICAS: usize = MIN_RELAYED_RECIPIENTS;
+/// A lane with more replicas has relays.
+pub const DEFAULT_MAX_FAN_OUT: usize = 32;
 /// A follower with more unacknowledged blocks may be cut off from its relay.
 const MAX_RELAYED_LAG: u64 = 24;
 /// The followers that are not deferred, as a percentage of a quorum.
@@ -32,10 +30,13 @@ const IMMEDIATE_QUORUM_PERCENT: usize = 135;
 const MAX_DEFERRAL: u64 = 45 * MILLISECOND;
 const MAX_DEFERRED_APPENDS: usize = 8;
 const MAX_DEFERRED_BYTES: usize = 256 << 10;
-/// A follower whose sync latency exceeds this multiple of the median is avoided as a relay.
+/// A follower whose latency exceeds this multiple of the median is avoided as a relay.
 const SLOW_RELAY_FACTOR: u64 = 2;
-/// The weight of the previous average in a follower's sync latency, per heartbeat interval.
+/// The weight of the previous average in a follower's latency, per heartbeat interval.
 const LATENCY_AVERAGE_WEIGHT: u64 = 15;
+/// The average of a follower that has just caught up. For some seconds it is thus no relay, is
+/// deferred, and comes last as a leader.
+const INITIAL_LATENCY: u64 = 1_000 * MILLISECOND;
 
 /// The leader's classification of its followers.
 #[derive(Default)]
@@ -46,7 +47,7 @@ pub(super) struct RelayPlan {
 }
 
 impl RelayPlan {
-    /// Returns the average sync latency of `node`; the maximum unless it keeps up.
+    /// Returns the average latency of `node`; the maximum unless it keeps up.
     pub fn get_latency(&self, node: NodeId) -> u64 {
         self.average_latencies.get(&node).copied().unwrap_or(u64::MAX)
     }
@@ -71,40 +72,48 @@ fn send_enclosed<C>(
 }
 
 impl Replica {
-    /// Whether the lane has enough followers for relays.
-    pub fn is_wide(&self) -> bool {
-        self.membership.replicas.len() > MAX_NARROW_REPLICAS
-    }
-
-    pub fn get_relay_group(&self, node: NodeId) -> Option<RelayGroup> {
-        self.membership.relay_groups.get(&node).copied()
-    }
-
-    /// On the leader, returns the followers that keep up, those that are fit to relay first, and the
-    /// number of those.
-    pub fn list_healthy_followers(&self) -> (Vec<NodeId>, usize) {
-        let Some(leadership) = &self.leadership else { return Default::default() };
-        let followers = self.list_other_replicas().filter(|node| self.is_relay_eligible(*node));
-        let (mut nodes, others): (Vec<_>, Vec<_>) = followers.partition(|node| {
-            !leadership.relay_plan.slow.contains(node) && !self.priority_peers.contains(node)
-        });
-        let relay_count = nodes.len();
-        nodes.extend(others);
-        (nodes, relay_count)
+    /// On the leader, divides the replicas that keep up into groups, whose first members relay the
+    /// pushes of `lane` to the others.
+    pub fn list_relay_groups(&self, lane: LaneId) -> Vec<Vec<NodeId>> {
+        let Some(Leadership { relay_plan: plan, .. }) = &self.leadership else {
+            return Vec::new();
+        };
+        // Otherwise all replicas would fetch from the lanes' leaders until they have answered.
+        let is_term_new = self.is_term_new();
+        let mut groups = BTreeMap::<RelayGroup, Vec<NodeId>>::new();
+        for (node, group) in &self.membership.relay_groups {
+            if is_term_new || self.is_relay_eligible(*node) {
+                groups.entry(*group).or_default().push(*node);
+            }
+        }
+        // Consecutive lanes choose consecutive members, which spreads the relays evenly.
+        let move_relay_first = |mut members: Vec<NodeId>| {
+            let compute_cost = |node: &NodeId| {
+                let is_fit = plan.average_latencies.contains_key(node) && !plan.slow.contains(node);
+                let is_leader = self.priority_peers.contains(node);
+                (!self.is_relay_eligible(*node), !is_fit, is_leader)
+            };
+            members.sort_by_cached_key(compute_cost);
+            let lowest_cost = compute_cost(&members[0]);
+            let candidate_count = members.partition_point(|node| compute_cost(node) == lowest_cost);
+            members.swap(0, usize::from(lane.0) % candidate_count);
+            members
+        };
+        groups.into_values().map(move_relay_first).collect()
     }
 
     /// Defers first the other logs' leaders, whose cores limit the network, and then the slowest.
     /// Priority peers are never deferred.
     pub(super) fn update_relay_plan(&mut self) {
-        if !self.is_wide() {
-            return;
-        }
         let Some(plan) = self.leadership.as_ref().map(|leadership| &leadership.relay_plan) else {
             return;
         };
+        // At the start of a term, all followers are new.
+        let initial_latency = if self.is_term_new() { 0 } else { INITIAL_LATENCY };
         let compute_average = |node: NodeId| {
-            let sample = self.peers.get(&node).map_or(0, |peer| peer.header.sync_latency.into());
-            let previous = plan.average_latencies.get(&node).copied().unwrap_or(sample);
+            let sample = self.peers.get(&node).map_or(0, |peer| peer.header.get_latency());
+            let previous =
+                plan.average_latencies.get(&node).copied().unwrap_or(initial_latency.max(sample));
             (node, (previous * LATENCY_AVERAGE_WEIGHT + sample) / (LATENCY_AVERAGE_WEIGHT + 1))
         };
         let eligible = self.list_other_replicas().filter(|node| self.is_relay_eligible(*node));
@@ -130,41 +139,43 @@ impl Replica {
         }
     }
 
-    /// Sends the encoded `append`, through relays if it has enough healthy `recipients`.
+    /// Sends the encoded `append`, through a relay to each group with several healthy `recipients`.
     pub(super) fn distribute_append<C>(
         &self,
         context: &mut Context<C>,
         mut recipients: Vec<NodeId>,
         append: Bytes,
     ) {
-        let healthy_count = recipients.iter().filter(|node| self.is_relay_eligible(**node)).count();
-        if healthy_count >= MIN_RELAYED_RECIPIENTS
-            && let Some(plan) = self.leadership.as_ref().map(|leadership| &leadership.relay_plan)
-        {
-            let mut groups = BTreeMap::<RelayGroup, Vec<NodeId>>::new();
-            for (node, group) in &self.membership.relay_groups {
-                if let Ok(position) = recipients.binary_search(node)
-                    && self.is_relay_eligible(*node)
-                {
-                    groups.entry(*group).or_default().push(recipients.remove(position));
-                }
-            }
-            let group_count = groups.len();
-            for group in groups.into_values() {
-                let relay = self.select_relay(plan, &group, group_count);
-                let others = group.into_iter().filter(|node| *node != relay);
-                let (deferred, immediate): (Vec<_>, _) =
-                    others.partition(|node| plan.deferred.contains(node));
-                context.count("replication_deferred_appends", deferred.len() as u64);
-                let body = RelayBody::Forward { immediate, deferred };
-                send_enclosed(context, vec![relay], body, std::slice::from_ref(&append));
-            }
-            context.count("replication_relayed_appends", healthy_count as u64);
+        let mut groups = BTreeMap::<RelayGroup, Vec<NodeId>>::new();
+        for node in recipients.extract_if(.., |node| self.is_relay_eligible(*node)) {
+            groups.entry(self.membership.relay_groups[&node]).or_default().push(node);
+        }
+        let (group_count, leadership) = (groups.len(), self.leadership.as_ref());
+        for group in groups.into_values() {
+            let Some(Leadership { relay_plan: plan, .. }) = leadership.filter(|_| group.len() > 1)
+            else {
+                recipients.extend(group);
+                continue;
+            };
+            context.count("replication_relayed_appends", group.len() as u64);
+            let relay = self.select_relay(plan, &group, group_count);
+            let others = group.into_iter().filter(|node| *node != relay);
+            let (deferred, immediate): (Vec<_>, _) =
+                others.partition(|node| plan.deferred.contains(node));
+            context.count("replication_deferred_appends", deferred.len() as u64);
+            let body = RelayBody::Forward { immediate, deferred };
+            send_enclosed(context, vec![relay], body, std::slice::from_ref(&append));
         }
         if !recipients.is_empty() {
             context.count("replication_direct_appends", recipients.len() as u64);
             context.broadcast(recipients, Packet::Replication(append));
         }
+    }
+
+    /// Returns whether the followers have not had the time to answer this leader.
+    fn is_term_new(&self) -> bool {
+        let started_at = self.leadership.as_ref().map_or(0, |leadership| leadership.started_at);
+        self.clock.get_elapsed(started_at) < RESPONSE_TIMEOUT
     }
 
     /// Returns whether `node` responds and needs only the newest blocks.
@@ -173,6 +184,7 @@ impl Replica {
         progress.is_some_and(|progress| progress.state == ProgressState::Replicate)
             && self.get_peer_lag(node) <= MAX_RELAYED_LAG
             && self.get_responsive_peer(node).is_some()
+            && self.membership.relay_groups.contains_key(&node)
     }
 
     /// Avoids slow nodes and other lanes' leaders. Consecutive lanes choose consecutive members

@@ -1,6 +1,6 @@
 //! Placement of leaders.
 
-use veract_protocol::{LaneId, MILLISECOND, SECOND};
+use veract_protocol::{LaneId, MILLISECOND, Parameters, Registry, SECOND, testing::build_genesis};
 
 use crate::cluster::Cluster;
 
@@ -20,6 +20,9 @@ fn run_steady_load(cluster: &mut Cluster, duration: u64) -> u64 {
 fn lanes_prefer_different_leaders() {
     let leaders = [LaneId(0), LaneId(1), LaneId(2), LaneId(3), LaneId::CONTROL].map(|lane| {
         let mut cluster = Cluster::new(5, lane, 1);
+        // Under cuts, no data lane has a Raft log.
+        let parameters = Parameters { replication_factor: Some(5), ..Parameters::default() };
+        cluster.registry = Registry::new(build_genesis(parameters, 4, 5, 5)).unwrap().into();
         (0..5).for_each(|index| cluster.start_node(index));
         cluster.wait_until_converged(SECOND);
         cluster.find_leader().unwrap()

@@ -120,6 +120,17 @@ fn large_block_on_a_slow_link_causes_no_election() {
 }
 
 #[test]
+fn large_blocks_on_200_megabits_cause_no_election_and_a_later_pause_still_does() {
+    let mut cluster = Cluster::start(7);
+    (cluster.bandwidth, cluster.block_bytes) = (Some(25), 4 << 20);
+    cluster.commit_blocks(2);
+    cluster.run_for(5 * SECOND);
+    assert_eq!(cluster.get_replica(0).get_leading_term(), Some(1));
+    cluster.nodes[0].paused_until = cluster.now + 2 * SECOND;
+    wait_for_successor(&mut cluster, 700 * MILLISECOND);
+}
+
+#[test]
 fn clock_jump_of_a_minority_does_not_move_block_time() {
     for offset in [YEAR, -YEAR] {
         let mut cluster = Cluster::start(5);

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use veract_protocol::{
     BlockMetadata, HashedBlock, Height, LaneId, NodeId, Registry, Result, testing::build_identity,
 };
-use veract_replication::{Admission, Application, Replica};
+use veract_replication::{Admission, Application, DEFAULT_MAX_FAN_OUT, Replica};
 use veract_store::{LaneLog, MemoryDisk, Store, StoreOptions};
 
 /// Asserts that the replica reports each block once, in order.
@@ -41,7 +41,8 @@ impl Process {
                 .unwrap();
         let log = store.open_lane(lane);
         let replica =
-            Replica::new(lane, build_identity(registry, node.id), store.clone(), registry, seed);
+            Replica::new(lane, build_identity(registry, node.id), store.clone(), registry, seed)
+                .with_max_fan_out(registry, node.max_fan_out);
         Self {
             replica,
             store,
@@ -66,6 +67,7 @@ pub struct Node {
     pub transmitting_until: u64,
     pub wall_clock_offset: i64,
     pub sync_latency: u64,
+    pub max_fan_out: usize,
 }
 
 impl Node {
@@ -80,6 +82,7 @@ impl Node {
             transmitting_until: 0,
             wall_clock_offset: 0,
             sync_latency: 300,
+            max_fan_out: DEFAULT_MAX_FAN_OUT,
         }
     }
 }

@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use rand::RngExt;
 use veract_protocol::{LaneId, MILLISECOND, SECOND};
+use veract_replication::DEFAULT_MAX_FAN_OUT;
 use veract_store::DiskSnapshot;
 
 use crate::{
@@ -99,7 +100,7 @@ impl FaultInjector {
     }
 }
 
-fn run_seed(seed: u64) -> BTreeMap<&'static str, u64> {
+fn run_seed(seed: u64, max_fan_out: usize) -> BTreeMap<&'static str, u64> {
     let (node_count, rollback_tolerance) =
         [(3, 1), (4, 1), (5, 2), (5, 2), (7, 2), (11, 2)][seed as usize % 6];
     let mut cluster = Cluster::new(node_count, LaneId(0), seed);
@@ -108,6 +109,7 @@ fn run_seed(seed: u64) -> BTreeMap<&'static str, u64> {
         .nodes
         .iter_mut()
         .for_each(|node| node.sync_latency = cluster.random.random_range(100..10 * MILLISECOND));
+    cluster.nodes.iter_mut().for_each(|node| node.max_fan_out = max_fan_out);
     let mut injector = FaultInjector {
         cluster,
         rollback_tolerance,
@@ -140,11 +142,21 @@ fn run_seed(seed: u64) -> BTreeMap<&'static str, u64> {
 
 #[test]
 fn certified_blocks_survive_random_faults() {
+    run_seeds(DEFAULT_MAX_FAN_OUT);
+}
+
+#[test]
+fn certified_blocks_survive_random_faults_with_relays() {
+    assert!(run_seeds(2).contains_key("replication_relayed_appends"));
+}
+
+/// Returns the sums of the counters.
+fn run_seeds(max_fan_out: usize) -> BTreeMap<&'static str, u64> {
     let seeds = std::env::var("REPLICATION_SEEDS").unwrap_or_else(|_| "0..36".to_owned());
     let (first, end) = seeds.split_once("..").expect("REPLICATION_SEEDS has the form FIRST..END");
     let mut totals = BTreeMap::<_, u64>::new();
     for seed in first.parse().unwrap()..end.parse().unwrap() {
-        let counters = std::panic::catch_unwind(|| run_seed(seed))
+        let counters = std::panic::catch_unwind(|| run_seed(seed, max_fan_out))
             .unwrap_or_else(|_| panic!("seed {seed} failed"));
         counters.into_iter().for_each(|(name, count)| *totals.entry(name).or_default() += count);
     }
@@ -162,4 +174,5 @@ fn certified_blocks_survive_random_faults() {
             "no seed reached {name}"
         );
     }
+    totals
 }

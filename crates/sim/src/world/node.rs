@@ -153,7 +153,10 @@ impl World {
                 match Store::open(Arc::new(node.disk.clone()), identity.network_id, options) {
                     Ok(opened) => {
                         let role = StorageRole::new(identity, store.insert(opened).clone());
-                        Box::new(role.with_speculation(self.layout.is_speculative))
+                        Box::new(
+                            role.with_speculation(self.layout.is_speculative)
+                                .with_max_fan_out(self.layout.max_fan_out),
+                        )
                     }
                     Err(error) => return self.halt_node(id, &error.to_string()),
                 }

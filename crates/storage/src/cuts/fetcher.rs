@@ -1,27 +1,26 @@
-//! Fetches from any replica the blocks that no push has supplied, and serves such requests.
+//! Fetches from any replica the blocks that no push has supplied.
 
-use veract_machine::{Instant, TaskKind};
+use std::sync::Arc;
+
+use veract_machine::Instant;
 use veract_protocol::{
-    Appointment, Height, LaneHead, MILLISECOND, NodeId, Result, SECOND, ensure, wire::CutPacket,
+    Appointment, Cut, HashedBlock, Height, LaneHead, MILLISECOND, NodeId, Result, SECOND, ensure,
+    wire::CutPacket,
 };
-use veract_replication::{Replica, read_batch};
-use veract_store::LaneLog;
+use veract_replication::Replica;
 
 use super::{BlockChecker, CutLog, FollowedLane, input::FetchedBlocks, log::has_head, send_packet};
-use crate::{Completion, Context};
+use crate::Context;
 
-/// A replica with fewer deferred cuts asks a leader. One that is further behind spares the leaders.
-pub const MAX_RECENT_CUTS: Height = 32;
 /// Time without a pushed block after which missing blocks no longer count as in flight.
 const PUSH_TIMEOUT: u64 = 30 * MILLISECOND;
-/// Doubles with each unanswered request.
+/// The timeout is twice the time of the last answer, and doubles with every second failure.
 const MIN_REQUEST_TIMEOUT: u64 = 250 * MILLISECOND;
 const MAX_REQUEST_TIMEOUT: u64 = 2 * SECOND;
-/// The delay after a useless answer, for each earlier one.
+/// The delay after a second useless answer in a row. It doubles with each further one.
 const RETRY_DELAY: u64 = 5 * MILLISECOND;
 /// No blocks are fetched for later cuts while a lane holds this many uncommitted bytes.
 const MAX_PREFETCHED_BYTES: usize = 4 << 20;
-const MAX_CONCURRENT_READS: usize = 16;
 
 /// Blocks that a lane needs.
 #[derive(Clone, Copy)]
@@ -31,7 +30,7 @@ pub struct Target {
     pub required_height: Height,
     /// The blocks up to it are known to be committed.
     pub committed_height: Height,
-    /// The replica to ask first.
+    /// The replica to ask first, if a vote waits for the blocks. Otherwise no leader is asked.
     pub source: Option<NodeId>,
 }
 
@@ -53,7 +52,13 @@ struct Fetch {
     next_height: Option<Height>,
     /// The receiver of the unanswered request.
     source: Option<NodeId>,
+    /// The failures since the last useful answer.
     failure_count: u32,
+    /// Selects among the replicas. It advances with each failure, so a good source is kept.
+    source_index: usize,
+    /// When the last request was sent, and the time until the last useful answer.
+    sent_at: Instant,
+    answer_time: u64,
     request_at: Instant,
     /// [`CutLog::get_pushed_count`] when `request_at` was last postponed for it.
     pushed_count: u64,
@@ -65,15 +70,14 @@ pub struct Fetcher {
     /// The Raft term and the generation, within which a target stays valid.
     epoch: (u64, u64),
     /// Those of the latest cut that this node has seen.
-    pub lane_leaders: Vec<Appointment>,
-    read_count: usize,
+    lane_leaders: Vec<Appointment>,
     fetched_bytes: usize,
 }
 
 impl Fetcher {
     pub fn new(lane_count: usize) -> Self {
         let fetches = (0..lane_count).map(|_| None).collect();
-        Self { fetches, epoch: (0, 0), lane_leaders: Vec::new(), read_count: 0, fetched_bytes: 0 }
+        Self { fetches, epoch: (0, 0), lane_leaders: Vec::new(), fetched_bytes: 0 }
     }
 
     pub fn set_epoch(&mut self, epoch: (u64, u64)) {
@@ -98,6 +102,47 @@ impl Fetcher {
             .for_each(|fetch| fetch.record_failure(now));
     }
 
+    /// Returns what a follower needs: the heads that its log already has, if a damaged disk lacks their
+    /// blocks, and otherwise those of the deferred cuts.
+    pub fn list_follower_targets(&mut self, replica: &Replica, log: &CutLog) -> Vec<Target> {
+        let parse_cut = |block: &Arc<HashedBlock>| {
+            Some((block.height(), Cut::from_block(block, self.fetches.len()).ok()??))
+        };
+        let commit_all = |cut: &Cut| Vec::from_iter(cut.heads.iter().map(Target::for_committed));
+        if !log.is_complete() {
+            return log.last().map(commit_all).unwrap_or_default();
+        }
+        let Some((first_height, first)) = replica.deferred_blocks().find_map(parse_cut) else {
+            return Vec::new();
+        };
+        // A majority holds the blocks of a certified cut, and nobody waits for this replica's vote.
+        let is_certified = first_height <= replica.get_announced_height();
+        // The first cut covers a whole earlier history, which does not fit in memory uncommitted.
+        if log.last().is_none() && is_certified {
+            return commit_all(&first);
+        }
+        let max_height = if is_certified { replica.get_announced_height() } else { Height::MAX };
+        let mut blocks =
+            replica.deferred_blocks().rev().filter(|block| block.height() <= max_height);
+        let (_, last) = blocks.find_map(parse_cut).expect("the first is a cut");
+        // The newest cut names the present leaders.
+        let newest = replica.deferred_blocks().rev().find_map(parse_cut).filter(|_| is_certified);
+        let generation = newest.as_ref().map_or(&last.generation, |(_, cut)| &cut.generation);
+        self.lane_leaders.clone_from(&generation.leaders);
+        let is_same_generation = log.last().is_some_and(|cut| cut.generation == last.generation);
+        let build_target = |(index, head): (usize, &_)| Target {
+            head: *head,
+            required_height: first.heads[index].height,
+            committed_height: 0,
+            source: match is_same_generation {
+                true => Some(last.generation.leaders[index].node),
+                false => replica.get_leader(),
+            }
+            .filter(|_| !is_certified),
+        };
+        last.heads.iter().enumerate().map(build_target).collect()
+    }
+
     /// Sends the requests that are due. A lane adopts one of `targets` when it has reached its last.
     pub fn request_blocks(
         &mut self,
@@ -117,14 +162,20 @@ impl Fetcher {
             let is_catching_up = |fetch: &Fetch| fetch.request_at == 0;
             let previous = slot.take_if(|fetch| !is_missing(&fetch.target.head));
             match slot {
-                Some(fetch) => fetch.target.required_height = target.required_height,
+                Some(fetch) => {
+                    fetch.target.required_height = target.required_height;
+                    fetch.target.source = target.source;
+                }
                 None if is_missing(&target.head) => {
                     let previous = previous.filter(is_catching_up);
                     *slot = Some(Fetch {
                         target,
                         next_height: None,
                         source: None,
-                        failure_count: previous.as_ref().map_or(0, |fetch| fetch.failure_count),
+                        failure_count: 0,
+                        source_index: previous.as_ref().map_or(0, |fetch| fetch.source_index),
+                        sent_at: now,
+                        answer_time: previous.as_ref().map_or(0, |fetch| fetch.answer_time),
                         request_at: previous.map_or(now + PUSH_TIMEOUT, |_| 0),
                         pushed_count: log.get_pushed_count(lane),
                     });
@@ -185,40 +236,8 @@ impl Fetcher {
         }
         lane.commit_blocks(last_height.min(fetch.target.committed_height));
         fetch.next_height = fetch.next_height.map(|_| last_height + 1);
-        (fetch.source, fetch.request_at) = (None, 0);
-    }
-
-    /// Answers a request from a worker, because old blocks are on disk.
-    pub fn serve_request(
-        &mut self,
-        context: &mut Context,
-        requester: NodeId,
-        log: LaneLog,
-        head: LaneHead,
-        first_height: Height,
-    ) {
-        let build_answer =
-            move |blocks, path| CutPacket::Fetched { head, first_height, blocks, path };
-        if self.read_count >= MAX_CONCURRENT_READS {
-            return send_packet(context, requester, build_answer(Vec::new(), Vec::new()));
-        }
-        self.read_count += 1;
-        context.spawn(TaskKind::Read, move || {
-            let read_blocks = || {
-                let blocks =
-                    has_head(&log, &head).then(|| read_batch(&log, first_height..=head.height))?;
-                let last_height =
-                    first_height.checked_add(blocks.len() as Height)?.checked_sub(1)?;
-                Some((blocks, log.prove_blocks(first_height..=last_height, head.height).ok()?))
-            };
-            let (blocks, path) = read_blocks().unwrap_or_default();
-            Completion::BlocksRead(requester, build_answer(blocks, path))
-        });
-    }
-
-    pub fn finish_read(&mut self, context: &mut Context, requester: NodeId, answer: CutPacket) {
-        self.read_count -= 1;
-        send_packet(context, requester, answer);
+        (fetch.source, fetch.request_at, fetch.failure_count) = (None, 0, 0);
+        fetch.answer_time = context.now - fetch.sent_at;
     }
 }
 
@@ -235,9 +254,10 @@ fn store_blocks(lane: &mut FollowedLane, floor: Height, fetched: FetchedBlocks) 
 
 impl Fetch {
     fn record_failure(&mut self, now: Instant) {
-        let delay = (RETRY_DELAY * u64::from(self.failure_count)).min(MIN_REQUEST_TIMEOUT);
-        (self.source, self.request_at) = (None, now + delay);
+        let delay = RETRY_DELAY * ((1 << self.failure_count.min(8)) / 2);
+        (self.source, self.request_at) = (None, now + delay.min(MIN_REQUEST_TIMEOUT));
         self.failure_count += 1;
+        self.source_index += 1;
     }
 
     fn send_request(
@@ -247,50 +267,45 @@ impl Fetch {
         lane: &FollowedLane,
         lane_leaders: &[Appointment],
     ) {
-        self.failure_count += u32::from(self.source.is_some());
+        if self.source.is_some() {
+            self.record_failure(context.now);
+        }
         self.source = self.select_source(replica, lane_leaders);
-        let timeout = MIN_REQUEST_TIMEOUT << (self.failure_count / 2).min(8);
+        let timeout =
+            MIN_REQUEST_TIMEOUT.max(2 * self.answer_time) << (self.failure_count / 2).min(8);
+        self.sent_at = context.now;
         self.request_at = context.now + timeout.min(MAX_REQUEST_TIMEOUT);
         let head = self.target.head;
         let first_height =
             self.next_height.unwrap_or(Height::MAX).min(lane.last_height() + 1).min(head.height);
         if let Some(source) = self.source {
             context.count("storage_block_fetches", 1);
-            send_packet(context, source, CutPacket::Fetch { head, first_height });
+            let is_urgent = self.target.source.is_some();
+            send_packet(context, source, CutPacket::Fetch { head, first_height, is_urgent });
         }
     }
 
-    /// Alternates between the cut leader and the others, which differ by node and by lane. A replica
-    /// that is far behind on a wide tier asks no leader, because each hop waits for their links.
+    /// For a vote, asks the target's source and then alternates between the cut leader and the others.
+    /// Otherwise asks no leader, because each hop waits for their links, unless half of all lead.
     fn select_source(&self, replica: &Replica, lane_leaders: &[Appointment]) -> Option<NodeId> {
-        let node = replica.get_appointment().node;
-        let spares_leaders = replica.is_wide() && self.target.source.is_none();
-        let preferred = match self.failure_count {
-            _ if spares_leaders => None,
-            0 => self.target.source,
-            count if count % 2 == 1 => replica.get_leader(),
-            _ => None,
-        };
-        preferred.filter(|source| *source != node).or_else(|| {
-            let is_leader = |other: NodeId| {
-                replica.get_leader() == Some(other)
-                    || lane_leaders.iter().any(|leader| leader.node == other)
-            };
-            let mut others = Vec::from_iter(replica.members().filter(|other| *other != node));
-            if spares_leaders && 2 * lane_leaders.len() + 2 < others.len() {
-                others.retain(|other| !is_leader(*other));
+        let (node, cut_leader) = (replica.get_appointment().node, replica.get_leader());
+        let mut others = Vec::from_iter(replica.members().filter(|other| *other != node));
+        let mut index = self.source_index;
+        if let Some(source) = self.target.source {
+            let alternate = cut_leader.filter(|leader| *leader != node);
+            match self.failure_count {
+                0 if source != node => return Some(source),
+                count if count % 2 == 1 && alternate.is_some() => return alternate,
+                count => index = count as usize / if alternate.is_some() { 2 } else { 1 },
             }
-            let offset = usize::from(node.0) + usize::from(self.target.head.lane.0);
-            // A cut leader has no leader to alternate with, so it counts every failure.
-            let divisor =
-                if !spares_leaders && replica.get_leader().is_some_and(|leader| leader != node) {
-                    2
-                } else {
-                    1
-                };
-            let index =
-                (offset + self.failure_count as usize / divisor).checked_rem(others.len())?;
-            Some(others[index])
-        })
+        } else if 2 * lane_leaders.len() + 2 < others.len() {
+            others.retain(|other| {
+                cut_leader != Some(*other)
+                    && lane_leaders.iter().all(|leader| leader.node != *other)
+            });
+        }
+        // The first choice differs by node and by lane.
+        let offset = usize::from(node.0) + usize::from(self.target.head.lane.0);
+        Some(others[(offset + index).checked_rem(others.len())?])
     }
 }

@@ -5,6 +5,7 @@
 
 mod adoption;
 mod block_checker;
+mod block_server;
 mod fetcher;
 mod followed_lane;
 mod input;
@@ -12,11 +13,12 @@ mod log;
 mod proposer;
 mod pusher;
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::collections::BTreeSet;
 
 pub use adoption::seed_cut_log;
 use block_checker::BlockChecker;
-use fetcher::{Fetcher, Target};
+use block_server::{BlockRequest, BlockServer};
+use fetcher::Fetcher;
 pub use followed_lane::{FollowedLane, LeaderCommand};
 pub use input::{CheckedBlocks, check_packet, has_only_blocks};
 pub use log::{CutLog, has_head};
@@ -24,7 +26,7 @@ use proposer::Proposer;
 pub use pusher::{HEAVY_BLOCK_BYTES, Pusher};
 use veract_machine::{Address, Instant};
 use veract_protocol::{
-    Bytes, Cut, HashedBlock, Height, LaneId, MILLISECOND, NodeId,
+    Bytes, Height, LaneId, MILLISECOND, NodeId,
     wire::{CutPacket, LaneBase, Packet},
 };
 use veract_replication::Replica;
@@ -38,6 +40,7 @@ const LEADERLESS_TIMEOUT: u64 = 600 * MILLISECOND;
 pub struct Cuts {
     pub log: CutLog,
     pub fetcher: Fetcher,
+    pub block_server: BlockServer,
     pub block_checker: BlockChecker,
     /// Present while this node leads the lane of cuts.
     proposer: Option<Proposer>,
@@ -57,6 +60,7 @@ impl Cuts {
         Self {
             log,
             fetcher: Fetcher::new(lane_count),
+            block_server: BlockServer::default(),
             block_checker: BlockChecker::default(),
             proposer: None,
             started_generation: 0,
@@ -84,9 +88,13 @@ impl Cuts {
                 });
             }
             CutPacket::Fetched { .. } => self.block_checker.add_packet(packet),
-            CutPacket::Fetch { head, first_height } => {
+            CutPacket::Fetch { head, first_height, is_urgent } => {
                 let log = lanes[usize::from(head.lane.0)].log.clone();
-                self.fetcher.serve_request(context, from, log, head, first_height);
+                let request = BlockRequest { requester: from, log, head, first_height };
+                match is_urgent {
+                    true => self.block_server.serve_urgently(context, request),
+                    false => self.block_server.queue_request(context, replica, request),
+                }
             }
             CutPacket::RequestTails => {
                 if let Some(tails) = adoption::read_tails(lanes) {
@@ -189,6 +197,7 @@ impl Cuts {
         lanes: &[FollowedLane],
     ) {
         self.block_checker.start_tasks(context);
+        self.block_server.start_due_reads(context);
         for packet in self.log.take_holdings() {
             if let Some(leader) = replica.get_leader().filter(|_| self.proposer.is_none()) {
                 send_packet(context, leader, packet);
@@ -198,7 +207,7 @@ impl Cuts {
         self.fetcher.set_epoch((replica.get_term(), generation));
         let targets = match &self.proposer {
             Some(proposer) => proposer.list_targets(),
-            None => self.list_follower_targets(replica, lanes),
+            None => self.fetcher.list_follower_targets(replica, &self.log),
         };
         self.fetcher.request_blocks(
             context,
@@ -212,44 +221,10 @@ impl Cuts {
 
     pub fn get_deadline(&self) -> Option<Instant> {
         let proposer = self.proposer.as_ref().map(Proposer::get_deadline);
-        proposer.into_iter().chain(self.fetcher.get_deadline()).min()
-    }
-
-    /// Returns the heads that the log already has, if a damaged disk lacks their blocks, and
-    /// otherwise those of the deferred cuts.
-    fn list_follower_targets(&mut self, replica: &Replica, lanes: &[FollowedLane]) -> Vec<Target> {
-        let parse_cut = |block: &Arc<HashedBlock>| {
-            Some((block.height(), Cut::from_block(block, lanes.len()).ok()??))
-        };
-        let commit_all = |cut: &Cut| Vec::from_iter(cut.heads.iter().map(Target::for_committed));
-        if !self.log.is_complete() {
-            return self.log.last().map(commit_all).unwrap_or_default();
-        }
-        let Some((first_height, first)) = replica.deferred_blocks().find_map(parse_cut) else {
-            return Vec::new();
-        };
-        // The first cut covers a whole earlier history, which does not fit in memory uncommitted.
-        if self.log.last().is_none() && first_height <= replica.get_announced_height() {
-            return commit_all(&first);
-        }
-        let (last_height, last) =
-            replica.deferred_blocks().rev().find_map(parse_cut).expect("the first is a cut");
-        self.fetcher.lane_leaders.clone_from(&last.generation.leaders);
-        let latest_height = last_height.max(replica.get_announced_height());
-        let is_recent = latest_height - first_height < fetcher::MAX_RECENT_CUTS;
-        let is_same_generation =
-            self.log.last().is_some_and(|cut| cut.generation == last.generation);
-        let build_target = |(index, head): (usize, &_)| Target {
-            head: *head,
-            required_height: first.heads[index].height,
-            committed_height: 0,
-            source: match replica.is_wide() && is_same_generation {
-                true => Some(last.generation.leaders[index].node),
-                false => replica.get_leader(),
-            }
-            .filter(|_| is_recent),
-        };
-        last.heads.iter().enumerate().map(build_target).collect()
+        [proposer, self.fetcher.get_deadline(), self.block_server.get_deadline()]
+            .into_iter()
+            .flatten()
+            .min()
     }
 }
 

@@ -33,6 +33,7 @@ impl Application for Lanes {
 }
 
 pub struct CutMachine {
+    node: Arc<SharedNode>,
     replica: Replica,
     replica_state: Arc<Mutex<ReplicaState>>,
     committed: Lanes,
@@ -41,7 +42,7 @@ pub struct CutMachine {
 
 impl CutMachine {
     /// Replays all data lanes. Blocking.
-    pub fn open(node: &SharedNode, registry: &Registry, seed: u64) -> Result<Self> {
+    pub fn open(node: &Arc<SharedNode>, registry: &Registry, seed: u64) -> Result<Self> {
         let (store, replica_state) = (node.store.clone(), Arc::default());
         seed_cut_log(&store);
         let ids = Vec::from_iter(registry.parameters().lanes());
@@ -51,13 +52,8 @@ impl CutMachine {
         let lanes = ids.into_par_iter().map(open_lane).collect::<Result<Vec<_>>>()?;
         log.reload(&lanes);
         Ok(Self {
-            replica: Replica::new(
-                LaneId::CUTS,
-                node.identity.clone(),
-                store.clone(),
-                registry,
-                seed,
-            ),
+            replica: node.open_replica(registry, LaneId::CUTS, seed),
+            node: node.clone(),
             replica_state,
             committed: Lanes { cuts: Cuts::new(log, lanes.len()), lanes },
             maintenance: Maintenance::new(store, false),
@@ -111,7 +107,7 @@ impl StorageJob for CutMachine {
                 self.replica.handle_completion(context, &mut self.committed, completion)
             }
             Completion::BlocksRead(requester, answer) => {
-                cuts.fetcher.finish_read(context, requester, answer)
+                cuts.block_server.finish_read(context, requester, answer)
             }
             Completion::BlocksChecked(batches) => {
                 cuts.block_checker.finish_task();
@@ -138,6 +134,8 @@ impl StorageJob for CutMachine {
         }
         self.follow_replica(context);
         let Lanes { lanes, cuts } = &mut self.committed;
+        let leads_lane = lanes.iter().any(FollowedLane::has_active_leader);
+        self.node.roles.exchange_for_cuts(&mut self.replica, leads_lane);
         cuts.run_proposer(context, &mut self.replica, lanes);
         self.replica.flush(context, &mut self.committed);
         self.follow_replica(context);

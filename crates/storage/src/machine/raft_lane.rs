@@ -28,6 +28,7 @@ impl Application for Lane {
 }
 
 pub struct RaftLaneMachine {
+    node: Arc<SharedNode>,
     replica: Replica,
     replica_state: Arc<Mutex<ReplicaState>>,
     lane: Lane,
@@ -42,12 +43,13 @@ impl RaftLaneMachine {
         let replica_state = Arc::default();
         let shared = node.open_lane(registry, id, Arc::clone(&replica_state))?;
         Ok(Self {
-            replica: Replica::new(id, node.identity.clone(), node.store.clone(), registry, seed),
+            replica: node.open_replica(registry, id, seed),
             replica_state,
             registry_fetcher: RegistryFetcher::new(node.identity.node_id),
             conviction_checker: ConvictionChecker::default(),
             maintenance: Maintenance::new(node.store.clone(), id == LaneId::CONTROL),
-            lane: Lane::new(node, shared, false),
+            lane: Lane::new(node.clone(), shared, false),
+            node,
         })
     }
 
@@ -158,6 +160,9 @@ impl StorageJob for RaftLaneMachine {
             self.poll_lane(context);
         }
         self.follow_replica(context);
+        if self.is_control_lane() {
+            self.node.roles.exchange_for_control(&mut self.replica);
+        }
         self.run_leader(context);
         self.replica.flush(context, &mut self.lane);
         self.follow_replica(context);

@@ -5,17 +5,14 @@ use veract_protocol::{
     Appointment, Height, LaneHead, MILLISECOND, SECOND,
     wire::{InstructionId, LeaderReport},
 };
+use veract_replication::TransferRate;
 
 use crate::{clock::Uptime, cuts::pusher::REPORT_INTERVAL};
 
 /// A leader has this long to connect again.
 const RECONNECTION_TIMEOUT: u64 = 20 * MILLISECOND;
-/// A leader has this long to start, or to supply the next of the blocks that it has reported.
-const PROGRESS_TIMEOUT: u64 = 3 * SECOND;
-/// The time that a heavy push may take for each MiB, until one has been measured.
-const INITIAL_TIME_PER_MEBIBYTE: u64 = SECOND;
-/// A heavy push may take this many times as long as the last one did for its size.
-const PUSH_TIME_FACTOR: u64 = 4;
+/// A leader whose node answers has this long to start.
+const START_TIMEOUT: u64 = 3 * SECOND;
 /// The weight of the previous average in the delay, per tick.
 const DELAY_AVERAGE_WEIGHT: u64 = 24;
 
@@ -27,7 +24,7 @@ pub struct LeaderMonitor {
     deadline: Uptime,
     /// Whether its connection has closed since its last report.
     is_disconnected: bool,
-    /// When it last supplied a block, or had none to supply.
+    /// When it was appointed, last supplied a block, or had none to supply.
     progressed_at: Uptime,
     pub received_height: Height,
     /// The highest of all reports.
@@ -43,8 +40,8 @@ pub struct LeaderMonitor {
     known_at: Instant,
     average_age: u64,
     /// The announcement of a heavy push that has not been followed by a report, and its size.
-    heavy_push: Option<(Instant, u64)>,
-    time_per_mebibyte: u64,
+    heavy_push: Option<(Instant, usize)>,
+    transfer_rate: TransferRate,
 }
 
 impl LeaderMonitor {
@@ -65,7 +62,7 @@ impl LeaderMonitor {
             known_at: 0,
             average_age: 0,
             heavy_push: None,
-            time_per_mebibyte: INITIAL_TIME_PER_MEBIBYTE,
+            transfer_rate: TransferRate::default(),
         }
     }
 
@@ -90,6 +87,9 @@ impl LeaderMonitor {
     pub fn add_report(&mut self, now: Instant, uptime: Uptime, term: u64, report: &LeaderReport) {
         self.is_disconnected = false;
         self.record_answer(uptime);
+        if self.reported_head.is_none() {
+            self.progressed_at = uptime;
+        }
         if self.reported_head.is_none_or(|head| head.height < report.head.height) {
             self.reported_head = Some(report.head);
         }
@@ -103,11 +103,11 @@ impl LeaderMonitor {
             None => self.known_at = now,
         }
         if let Some((announced_at, byte_count)) = self.heavy_push.take() {
-            self.time_per_mebibyte = PUSH_TIME_FACTOR * ((now - announced_at) << 20) / byte_count;
+            self.transfer_rate.record_transfer(byte_count, now - announced_at);
         }
-        if let byte_count @ 1.. = u64::from(report.push_bytes) {
+        if let byte_count @ 1.. = report.push_bytes as usize {
             self.heavy_push = Some((now, byte_count));
-            let allowance = byte_count.saturating_mul(self.time_per_mebibyte) >> 20;
+            let allowance = self.transfer_rate.get_timeout(byte_count);
             self.record_answer(uptime + allowance);
             self.progressed_at = self.progressed_at.max(uptime + allowance);
         }
@@ -122,9 +122,12 @@ impl LeaderMonitor {
         }
     }
 
-    /// Whether the leader is silent, or answers but makes no progress. It may need `round_trip` more.
-    pub fn has_failed(&self, uptime: Uptime, round_trip: u64) -> bool {
-        uptime >= self.deadline.min(self.progressed_at + PROGRESS_TIMEOUT) + round_trip
+    /// Whether the leader is silent, does not start, or supplies none of the blocks that it has
+    /// reported. It may need `round_trip` more, and this node `own_delay` to store a block.
+    pub fn has_failed(&self, uptime: Uptime, round_trip: u64, own_delay: u64) -> bool {
+        let timeout = if self.reported_head.is_some() { self.timeout } else { START_TIMEOUT };
+        let progress_deadline = (self.progressed_at + timeout).saturating_add(own_delay);
+        uptime >= self.deadline.min(progress_deadline) + round_trip
     }
 
     /// Adds the age of the latest report to its average. Call it in every tick.

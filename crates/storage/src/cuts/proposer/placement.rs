@@ -9,7 +9,7 @@ use veract_protocol::{Appointment, LaneId, MILLISECOND, NodeId, Registry, SECOND
 use veract_replication::Replica;
 
 use super::{appointments::appoint_leaders, backoff::Backoff, leader_monitor::LeaderMonitor};
-use crate::{clock::Uptime, cuts::pusher::REPORT_INTERVAL};
+use crate::{Context, clock::Uptime, cuts::pusher::REPORT_INTERVAL};
 
 /// The silence after which a leader has failed. It doubles, up to `MAX_DOUBLING_COUNT` times, with
 /// each further leader of its lane that fails within `TRIAL_PERIOD`: the cause is then the lane's load.
@@ -22,6 +22,10 @@ const SLOW_MARGIN: u64 = 50 * MILLISECOND;
 const POOR_SERVICE_PERIOD: u64 = 2 * SECOND;
 /// A successor that is no better within this time shows that its predecessor was not the cause.
 const TRIAL_PERIOD: u64 = 2 * POOR_SERVICE_PERIOD;
+/// The first exclusion of a leader that has failed, and the first wait after a move that did not help.
+const MIN_BACKOFF: u64 = 5 * SECOND;
+/// The first exclusion of a leader that has served poorly. Unlike a restart, that tends to last.
+const MIN_POOR_SERVICE_EXCLUSION: u64 = 60 * SECOND;
 /// The first appointments of a term wait this long for the replicas that are passing their gate.
 const CANDIDATE_DELAY: u64 = 200 * MILLISECOND;
 /// A node gets a lane once it has kept up for this long. Working leaders move once the same lanes
@@ -55,6 +59,8 @@ pub struct Placement {
     /// Indexed by lane.
     histories: Vec<LaneHistory>,
     exclusions: BTreeMap<NodeId, Backoff>,
+    /// The nodes that remember an exclusion, which may be of an earlier term.
+    remembered_exclusions: BTreeSet<NodeId>,
     /// The processes that could lead, fastest first, and since when each has kept up.
     candidates: Vec<Appointment>,
     candidate_times: BTreeMap<NodeId, Uptime>,
@@ -119,7 +125,7 @@ impl Placement {
             history.quick_failure_count =
                 if is_quick { history.quick_failure_count + 1 } else { 0 };
         }
-        self.exclusions.entry(leader).or_default().add_fault(now);
+        self.exclusions.entry(leader).or_default().add_fault(now, MIN_BACKOFF);
     }
 
     /// Starts the trial of the new leader of the lane with `index`.
@@ -128,25 +134,26 @@ impl Placement {
     }
 
     pub fn record_abandoned_move(&mut self, now: Uptime) {
-        self.abandoned_moves.add_fault(now);
+        self.abandoned_moves.add_fault(now, MIN_BACKOFF);
     }
 
     pub fn update_candidates(&mut self, now: Uptime, replica: &Replica) {
         self.candidates = replica.list_candidates();
+        self.remembered_exclusions =
+            replica.replicas().filter(|node| replica.is_excluded(*node)).collect();
         let get_time = |node| (node, self.candidate_times.get(&node).copied().unwrap_or(now));
         self.candidate_times = self.candidates.iter().map(|item| get_time(item.node)).collect();
     }
 
-    /// Excludes the leaders whose service has been poor for a period. Returns their number.
+    /// Excludes the leaders whose service has been poor for a period.
     pub fn judge_service(
         &mut self,
+        context: &mut Context,
         now: Uptime,
-        registry: &Registry,
-        replica: &Replica,
+        replica: &mut Replica,
         monitors: &[LeaderMonitor],
-    ) -> u64 {
-        let mut excluded_count = 0;
-        let poor_lanes = find_poor_lanes(registry, replica, monitors);
+    ) {
+        let poor_lanes = find_poor_lanes(&context.registry, replica, monitors);
         for ((history, monitor), is_poor) in self.histories.iter_mut().zip(monitors).zip(poor_lanes)
         {
             let leader = monitor.leader.node;
@@ -161,15 +168,20 @@ impl Placement {
             }
             if let Some(predecessor) = history.displaced_leader.take_if(|node| *node != leader) {
                 self.exclusions.remove(&predecessor);
-                history.futile_moves.add_fault(now);
+                replica.exclude_node(context, predecessor, 0);
+                history.futile_moves.add_fault(now, MIN_BACKOFF);
             } else {
                 tracing::info!(%leader, delay = monitor.get_delay(), unserved_shard_count = monitor.unserved_shard_count, "a lane leader serves poorly");
                 history.displaced_leader = Some(leader);
-                self.exclusions.entry(leader).or_default().add_fault(now);
-                excluded_count += 1;
+                let exclusion = self.exclusions.entry(leader).or_default();
+                replica.exclude_node(
+                    context,
+                    leader,
+                    exclusion.add_fault(now, MIN_POOR_SERVICE_EXCLUSION),
+                );
+                context.count("storage_poor_lane_leaders", 1);
             }
         }
-        excluded_count
     }
 
     /// Returns why the lanes should move from `current` to the proposed `leaders`, if they should.
@@ -249,6 +261,7 @@ impl Placement {
     }
 
     fn is_excluded(&self, now: Uptime, node: NodeId) -> bool {
-        self.exclusions.get(&node).is_some_and(|backoff| backoff.is_active(now))
+        self.remembered_exclusions.contains(&node)
+            || self.exclusions.get(&node).is_some_and(|backoff| backoff.is_active(now))
     }
 }

@@ -3,7 +3,7 @@
 //! Silence ends a generation at once, with a rollback. Every other change is planned: the leaders
 //! stop, all their blocks are cut, and the next generation voids nothing.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use veract_machine::{Address, Instant};
 use veract_protocol::{
@@ -140,7 +140,7 @@ impl Supervisor {
     }
 
     /// Judges the leaders. Call it at [`Self::get_next_tick`].
-    pub fn run_tick(&mut self, context: &mut Context, replica: &Replica, is_certified: bool) {
+    pub fn run_tick(&mut self, context: &mut Context, replica: &mut Replica, is_certified: bool) {
         let now = context.now;
         // A pause of this node counts as two ticks.
         let elapsed = (now - std::mem::replace(&mut self.last_tick, now)).min(2 * TICK_INTERVAL);
@@ -156,11 +156,8 @@ impl Supervisor {
         if self.is_rollback_due || self.monitors.is_empty() {
             return;
         }
-        let (uptime, registry) = (self.uptime, context.registry.clone());
-        let poor_count = self.placement.judge_service(uptime, &registry, replica, &self.monitors);
-        if poor_count > 0 {
-            context.count("storage_poor_lane_leaders", poor_count);
-        }
+        let uptime = self.uptime;
+        self.placement.judge_service(context, uptime, replica, &self.monitors);
         match &self.planned_move {
             None => self.begin_move(context, replica),
             Some(planned) if uptime < planned.deadline => {}
@@ -220,6 +217,8 @@ impl Supervisor {
 
     fn detect_failures(&mut self, now: Instant, replica: &Replica) {
         let round_trips = 2 * replica.get_commit_latency();
+        let own_delay =
+            if replica.can_write_blocks(true) { 2 * replica.get_sync_latency() } else { u64::MAX };
         for (index, monitor) in self.monitors.iter_mut().enumerate() {
             monitor.sample_age(now);
             // A leader reports once its node has caught up with its appointment, and with the term.
@@ -227,7 +226,7 @@ impl Supervisor {
             if replica.is_catching_up(monitor.leader, height) {
                 monitor.record_answer(self.uptime);
             }
-            if monitor.has_failed(self.uptime, round_trips) {
+            if monitor.has_failed(self.uptime, round_trips, own_delay) {
                 self.is_rollback_due = true;
                 // One that has resigned during the election, for lack of a cut leader, is not at fault.
                 let has_resigned = self.start_height == 0
@@ -275,31 +274,10 @@ impl Supervisor {
             lane,
             generation: self.generation,
             is_stop_requested: monitor.is_stop_requested(),
-            relay_groups: build_relay_groups(replica, lane),
+            relay_groups: replica.list_relay_groups(lane),
             distrusted_units: self.distrusted_units.iter().copied().collect(),
         };
         let leader = Address::for_node(monitor.leader.node, lane);
         context.send(leader, Packet::Cuts(CutPacket::Instruction(instruction)));
     }
-}
-
-/// Divides the replicas that get the pushes of `lane` into groups, whose first members relay.
-fn build_relay_groups(replica: &Replica, lane: LaneId) -> Vec<Vec<NodeId>> {
-    if !replica.is_wide() {
-        return replica.replicas().map(|node| vec![node]).collect();
-    }
-    let (nodes, relay_count) = replica.list_healthy_followers();
-    let mut groups = BTreeMap::<_, (Vec<NodeId>, usize)>::new();
-    for (index, node) in nodes.iter().enumerate() {
-        let (members, fit_count) = groups.entry(replica.get_relay_group(*node)).or_default();
-        members.push(*node);
-        *fit_count += usize::from(index < relay_count);
-    }
-    // Consecutive lanes choose consecutive members, which spreads the relays evenly.
-    let move_relay_first = |(mut members, fit_count): (Vec<NodeId>, usize)| {
-        let candidate_count = if fit_count == 0 { members.len() } else { fit_count };
-        members.swap(0, usize::from(lane.0) % candidate_count);
-        members
-    };
-    groups.into_values().map(move_relay_first).collect()
 }

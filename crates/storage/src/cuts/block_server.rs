@@ -1,0 +1,98 @@
+//! Answers the requests of replicas that lack blocks.
+//!
+//! A request for which a vote waits is read at once. All others get only spare capacity: they take
+//! turns, and the busier this node is, the longer it rests between them.
+
+use std::collections::VecDeque;
+
+use veract_machine::{Instant, TaskKind};
+use veract_protocol::{Bytes, Hash, Height, LaneHead, MILLISECOND, NodeId, wire::CutPacket};
+use veract_replication::{Replica, read_batch};
+use veract_store::LaneLog;
+
+use super::{log::has_head, send_packet};
+use crate::{Completion, Context};
+
+const MAX_CONCURRENT_READS: usize = 16;
+/// The rest after a paced read, as a multiple of this node's sync latency, which includes its queues.
+const REST_FACTOR: u64 = 4;
+/// A request that would wait longer is refused, so that its sender asks another replica in time.
+const MAX_WAIT: u64 = 100 * MILLISECOND;
+
+pub struct BlockRequest {
+    pub requester: NodeId,
+    pub log: LaneLog,
+    pub head: LaneHead,
+    pub first_height: Height,
+}
+
+impl BlockRequest {
+    fn refuse(self, context: &mut Context) {
+        send_packet(context, self.requester, self.build_answer(None));
+    }
+
+    /// Blocking.
+    fn read_blocks(&self) -> Option<(Vec<Bytes>, Vec<Hash>)> {
+        let Self { log, head, first_height, .. } = self;
+        let blocks = has_head(log, head).then(|| read_batch(log, *first_height..=head.height))?;
+        let last_height = first_height.checked_add(blocks.len() as Height)?.checked_sub(1)?;
+        Some((blocks, log.prove_blocks(*first_height..=last_height, head.height).ok()?))
+    }
+
+    fn build_answer(&self, proven_blocks: Option<(Vec<Bytes>, Vec<Hash>)>) -> CutPacket {
+        let (blocks, path) = proven_blocks.unwrap_or_default();
+        CutPacket::Fetched { head: self.head, first_height: self.first_height, blocks, path }
+    }
+}
+
+#[derive(Default)]
+pub struct BlockServer {
+    read_count: usize,
+    /// The paced requests, each with the time of its read.
+    queue: VecDeque<(Instant, BlockRequest)>,
+    /// The end of the rest after the last of them.
+    rested_at: Instant,
+}
+
+impl BlockServer {
+    pub fn get_deadline(&self) -> Option<Instant> {
+        self.queue.front().map(|(read_at, _)| *read_at)
+    }
+
+    /// Reads on a worker, because old blocks are on disk.
+    pub fn serve_urgently(&mut self, context: &mut Context, request: BlockRequest) {
+        if self.read_count >= MAX_CONCURRENT_READS {
+            return request.refuse(context);
+        }
+        self.read_count += 1;
+        context.spawn(TaskKind::Read, move || {
+            Completion::BlocksRead(request.requester, request.build_answer(request.read_blocks()))
+        });
+    }
+
+    pub fn queue_request(
+        &mut self,
+        context: &mut Context,
+        replica: &Replica,
+        request: BlockRequest,
+    ) {
+        let read_at = self.rested_at.max(context.now);
+        if read_at > context.now + MAX_WAIT || request.log.get_last_height() < request.head.height {
+            context.count("storage_refused_fetches", 1);
+            return request.refuse(context);
+        }
+        self.rested_at = read_at + (REST_FACTOR * replica.get_sync_latency()).min(MAX_WAIT);
+        self.queue.push_back((read_at, request));
+    }
+
+    pub fn start_due_reads(&mut self, context: &mut Context) {
+        while let Some((_, request)) = self.queue.pop_front_if(|(time, _)| *time <= context.now) {
+            self.serve_urgently(context, request);
+        }
+    }
+
+    pub fn finish_read(&mut self, context: &mut Context, requester: NodeId, answer: CutPacket) {
+        self.read_count -= 1;
+        send_packet(context, requester, answer);
+    }
+}
