@@ -37,11 +37,17 @@ pub fn format_status(status: Status) -> String {
     serde_json::json!(status).as_str().unwrap_or_default().to_owned()
 }
 
-/// Returns the status and the start of the output on one line.
+/// Returns the status and the start of the output, or all of a failure's text, on one line.
 pub fn format_outcome(outcome: &Outcome) -> String {
     match &outcome.output[..] {
         [] => format_status(outcome.status),
-        output => format!("{}: {}", format_status(outcome.status), format_excerpt(output)),
+        output if outcome.status == Status::Success => {
+            format!("{}: {}", format_status(outcome.status), format_excerpt(output))
+        }
+        // The reason of a panic follows its location.
+        output => {
+            format!("{}: {}", format_status(outcome.status), escape_text(&format_bytes(output)))
+        }
     }
 }
 

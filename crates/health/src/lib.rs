@@ -6,6 +6,7 @@
 
 mod assessment;
 mod assessor;
+mod latency_rules;
 mod node_rules;
 mod observation;
 mod policy_rules;
@@ -15,5 +16,5 @@ mod survey;
 pub use assessment::{Assessment, Problem, ProblemKind, Severity};
 pub use assessor::{Assessor, fetch_assessment};
 pub use node_rules::list_local_problems;
-pub use observation::{Disks, Observation, Volume};
-pub use survey::{Answer, Survey, fetch_answer};
+pub use observation::{Disks, LaneLatencies, Latency, Observation, Volume};
+pub use survey::{Answer, Survey, fetch_answer, is_version_mismatch};

@@ -1,14 +1,16 @@
 //! The problems of single nodes.
 
-use std::collections::BTreeMap;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
 
 use veract_config::format_lane;
 use veract_protocol::limits::MAX_TIMESTAMP_SKEW;
 use veract_protocol::{Node, NodeId, NodeRole, NodeStatus, SECOND};
 
 use crate::ProblemKind::*;
-use crate::Severity::{Degraded, Notice};
+use crate::Severity::{Degraded, Notice, Outage};
 use crate::assessment::{format_list, sanitize_text};
+use crate::survey::is_version_mismatch;
 use crate::{Disks, Observation, Problem, ProblemKind, Severity, Survey};
 
 const MIB: u64 = 1 << 20;
@@ -17,7 +19,15 @@ const LOW_DISK_BYTES: u64 = 1_024 * MIB;
 const LOW_DISK_SECONDS: u64 = 6 * 3_600;
 /// A dial that failed this soon after its target started says nothing about the network.
 const STARTUP_MILLISECONDS: u64 = 2_000;
+/// A node that loses this share of its time delays most of the cascades that pass it.
+const MAX_STALLED_PERCENT: u8 = 30;
 
+pub(crate) const STALL_REMEDY: &str =
+    "Check that disk and its host's kernel log. The node resumes by itself when the disk does.";
+pub(crate) const VERSION_REMEDY: &str =
+    "Run the same release on all nodes and clients. docs/operations.md describes an upgrade.";
+pub(crate) const FEED_REMEDY: &str =
+    "Check the network between those compute units and that storage node, and the units' load.";
 pub(crate) const DISK_REMEDY: &str =
     "Free space on that disk or enlarge it. Writes resume without a restart.";
 pub(crate) const REPAIR_REMEDY: &str = "Make its volumes writable. It recovers without a restart.";
@@ -44,6 +54,8 @@ pub fn list_local_problems(node: &Node, observation: &Observation) -> Vec<Proble
         observation.is_duplicate.then(|| describe_duplicate(node)),
         describe_full_disk(node, &observation.disks),
         describe_failed_disk(node, &observation.disks),
+        describe_stalled_disk(node, &observation.disks),
+        describe_slow_host(node, observation),
         observation.report.get_lane_unready_reason().map(|reason| {
             let predicate = format!("is not ready: {}", sanitize_text(&reason));
             build_problem(Degraded, NodeUnready, node, predicate, "If this lasts, read its log.")
@@ -95,6 +107,28 @@ fn describe_failed_disk(node: &Node, disks: &Disks) -> Option<Problem> {
     Some(build_problem(Degraded, DiskFailed, node, predicate, REPAIR_REMEDY))
 }
 
+fn describe_stalled_disk(node: &Node, disks: &Disks) -> Option<Problem> {
+    let (index, volume) =
+        disks.volumes.iter().enumerate().find(|(_, volume)| volume.is_stalled())?;
+    let seconds = volume.pending_write_ms / 1_000;
+    let predicate = format!(
+        "has a stalled disk: a write or fsync on volume {index} has taken {seconds} s so far"
+    );
+    Some(build_problem(Degraded, DiskStalled, node, predicate, STALL_REMEDY))
+}
+
+fn describe_slow_host(
+    node: &Node,
+    Observation { stalled_percent, .. }: &Observation,
+) -> Option<Problem> {
+    (*stalled_percent > MAX_STALLED_PERCENT).then(|| {
+        let predicate =
+            format!("is slow: its host did not run it for {stalled_percent}% of the last seconds");
+        let remedy = "Check that host for CPU limits, other load, steal time and swapping.";
+        build_problem(Degraded, NodeSlow, node, predicate, remedy)
+    })
+}
+
 /// Sealed segments go to the emptiest volume, so a full added volume matters only with the first.
 fn describe_low_disk(node: &Node, disks: &Disks) -> Option<Problem> {
     let disk = disks.volumes.first().filter(|_| !disks.is_full())?;
@@ -121,11 +155,21 @@ pub(crate) fn list_problems(survey: &Survey) -> Vec<Problem> {
             Some(Ok(answer)) => {
                 let mut local_problems = list_local_problems(node, &answer.observation);
                 local_problems.extend(describe_suspension(node));
-                local_problems.extend(describe_partition(survey, node, &answer.observation));
+                local_problems.extend(describe_feed_lag(survey, node));
                 problems.extend(local_problems.into_iter().map(|problem| Problem {
                     severity: problem.severity.min(severity),
                     ..problem
                 }));
+            }
+            Some(Err(reason)) if is_version_mismatch(reason) => {
+                let predicate = format!("runs another release: {reason}");
+                problems.push(build_problem(
+                    severity,
+                    VersionMismatch,
+                    node,
+                    predicate,
+                    VERSION_REMEDY,
+                ));
             }
             Some(Err(reason)) => {
                 let predicate = format!("is down or unreachable: {reason}");
@@ -139,9 +183,45 @@ pub(crate) fn list_problems(survey: &Survey) -> Vec<Problem> {
             None => {}
         }
     }
+    problems.extend(list_partitions(survey));
     problems.extend(list_duplicates(survey));
     problems.extend(list_clock_problems(survey));
     problems
+}
+
+/// If every node that runs has another release, this program knows nothing else about the network.
+pub(crate) fn describe_foreign_release(survey: &Survey) -> Option<Problem> {
+    let failures =
+        survey.answers.iter().filter_map(|(node, answer)| Some((*node, answer.as_ref().err()?)));
+    let mismatches = Vec::from_iter(failures.filter(|(_, reason)| is_version_mismatch(reason)));
+    let (_, reason) = mismatches.first().filter(|_| survey.list_answers().next().is_none())?;
+    let nodes = Vec::from_iter(mismatches.iter().map(|(node, _)| survey.get_name(*node)));
+    let cause = format!(
+        "this program cannot use the network, because {} run another release: {reason}",
+        format_list(&nodes)
+    );
+    Some(Problem {
+        severity: Outage,
+        kind: VersionMismatch,
+        nodes,
+        cause,
+        remedy: VERSION_REMEDY.to_owned(),
+    })
+}
+
+fn describe_feed_lag(survey: &Survey, node: &Node) -> Option<Problem> {
+    // A unit that is starting or suspended has a problem of its own.
+    let report = &survey
+        .find_answer(node.id)
+        .filter(|_| node.status == NodeStatus::Active)?
+        .observation
+        .report;
+    let mut lanes = report.lanes.iter().filter(|report| report.unready_reason.is_none());
+    let (lane, leader) = lanes
+        .find_map(|report| Some((report.lane, survey.find_feed_lag(node.id, report.lane)?)))?;
+    let predicate =
+        format!("is seconds behind lane {lane}, whose leader is {}", survey.get_name(leader));
+    Some(build_problem(Degraded, FeedLagging, node, predicate, FEED_REMEDY))
 }
 
 fn describe_suspension(node: &Node) -> Option<Problem> {
@@ -166,19 +246,53 @@ fn is_role_replenished(survey: &Survey, role: NodeRole) -> bool {
         && nodes().filter(|node| node.status < NodeStatus::Draining).count() >= minimum_count
 }
 
-/// Names the peers that answer the survey and that `node` cannot connect to.
-fn describe_partition(survey: &Survey, node: &Node, observation: &Observation) -> Option<Problem> {
-    let find_running_peer = |&(peer, age_ms): &(NodeId, u64)| {
-        let uptime_ms = survey.find_answer(peer)?.observation.report.uptime_ms;
-        let peer = survey.registry.get_node(peer).ok()?;
-        (uptime_ms > age_ms.saturating_add(STARTUP_MILLISECONDS)).then_some(&peer.name)
+/// Names the nodes that answer the survey and cannot connect to each other. The node with the most
+/// broken links comes first, whichever side dialed, and accounts for all of its links.
+fn list_partitions(survey: &Survey) -> Vec<Problem> {
+    let mut peers = BTreeMap::<NodeId, BTreeSet<NodeId>>::new();
+    for (node, answer) in survey.list_answers() {
+        for &(peer, age_ms) in &answer.observation.unreachable_peers {
+            let uptime_ms =
+                survey.find_answer(peer).map_or(0, |peer| peer.observation.report.uptime_ms);
+            if uptime_ms > age_ms.saturating_add(STARTUP_MILLISECONDS) {
+                peers.entry(node.id).or_default().insert(peer);
+                peers.entry(peer).or_default().insert(node.id);
+            }
+        }
+    }
+    let has_failed_dials = |node| {
+        survey
+            .find_answer(node)
+            .is_some_and(|answer| !answer.observation.unreachable_peers.is_empty())
     };
-    let peers = Vec::from_iter(observation.unreachable_peers.iter().filter_map(find_running_peer));
-    (!peers.is_empty()).then(|| {
-        let predicate = format!("cannot connect to running nodes: {}", format_list(peers));
-        let remedy = "Check the routes, firewalls and DNS between those hosts.";
-        build_problem(Degraded, Partition, node, predicate, remedy)
-    })
+    let mut nodes = Vec::from_iter(peers.keys().copied());
+    nodes.sort_by_key(|node| Reverse((peers[node].len(), has_failed_dials(*node))));
+    let is_drained =
+        |node| survey.registry.get_node(node).is_ok_and(|node| node.status == NodeStatus::Draining);
+    let describe_node = |node: NodeId| {
+        let mut others = peers.remove(&node)?;
+        others.retain(|other| peers.contains_key(other));
+        let (name, others) = (
+            survey.get_name(node),
+            Vec::from_iter(others.into_iter().map(|other| survey.get_name(other))),
+        );
+        let predicate = match has_failed_dials(node) {
+            true => "cannot connect to running nodes:",
+            false => "runs, but these nodes cannot connect to it:",
+        };
+        (!others.is_empty()).then(|| Problem {
+            severity: if is_drained(node) { Notice } else { Degraded },
+            kind: Partition,
+            cause: format!("{name} {predicate} {}", format_list(&others)),
+            remedy: format!("Check the routes, firewalls and DNS between {name} and those hosts."),
+            // Other nodes' word alone must not make a node unready, so they are named with it.
+            nodes: [name]
+                .into_iter()
+                .chain(others.into_iter().filter(|_| !has_failed_dials(node)))
+                .collect(),
+        })
+    };
+    nodes.into_iter().filter_map(describe_node).collect()
 }
 
 /// Every node connects to storage nodes, which are trusted not to accuse a peer falsely.

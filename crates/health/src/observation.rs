@@ -2,7 +2,10 @@
 
 use serde::{Deserialize, Serialize};
 use veract_config::NodeReport;
-use veract_protocol::{LaneId, NodeId};
+use veract_protocol::{Height, LaneId, NodeId};
+
+/// A healthy disk under any load completes a write or fsync sooner.
+const MAX_PENDING_WRITE_MS: u64 = 3_000;
 
 /// The JSON in a node's answer to `Request::GetObservation`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -21,6 +24,29 @@ pub struct Observation {
     pub unreachable_peers: Vec<(NodeId, u64)>,
     /// Lanes in which this scheduler's proposals have waited for seconds without any receipt.
     pub stalled_lanes: Vec<LaneId>,
+    /// The lanes in which this scheduler has had commits throughout the last seconds.
+    pub latencies: Vec<LaneLatencies>,
+    /// This storage node's certified heights about four seconds ago.
+    pub earlier_heights: Vec<(LaneId, Height)>,
+    /// The share of the last seconds in which the operating system did not run this process.
+    pub stalled_percent: u8,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct LaneLatencies {
+    pub lane: LaneId,
+    pub commit: Latency,
+    /// Like `settlement`, it needs messages from clients.
+    pub assignment: Option<Latency>,
+    pub settlement: Option<Latency>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Latency {
+    /// The mean in the fastest of the last three seconds with traffic.
+    pub recent_ms: u64,
+    /// The same over about the last hour.
+    pub usual_ms: u64,
 }
 
 /// Empty except on a storage node.
@@ -43,6 +69,16 @@ pub struct Volume {
     pub seconds_until_full: Option<u64>,
     /// Why the volume takes no writes.
     pub error: Option<String>,
+    /// The age of the oldest write or fsync that has not returned.
+    pub pending_write_ms: u64,
+    /// The mean of the last few fsyncs.
+    pub sync_ms: u64,
+}
+
+impl Volume {
+    pub fn is_stalled(&self) -> bool {
+        self.pending_write_ms > MAX_PENDING_WRITE_MS
+    }
 }
 
 impl Disks {
@@ -56,6 +92,7 @@ impl Observation {
     /// Returns the observation of a node that has nothing to add to `report`.
     pub fn from_report(report: NodeReport, instance_id: u64, time: u64) -> Self {
         let (disks, duplicated_peers, unreachable_peers, stalled_lanes) = Default::default();
+        let (latencies, earlier_heights, stalled_percent) = Default::default();
         Self {
             report,
             instance_id,
@@ -65,6 +102,9 @@ impl Observation {
             duplicated_peers,
             unreachable_peers,
             stalled_lanes,
+            latencies,
+            earlier_heights,
+            stalled_percent,
         }
     }
 }

@@ -32,7 +32,7 @@ pub(crate) fn list_problems(registry: &Registry) -> Vec<Problem> {
     }
     // Only the administrator's pause of a process is known to apply: the registry holds no owners.
     for (process, signer, rules) in policy.processes() {
-        if rules.is_paused && signer == registry.genesis().administrator {
+        if rules.is_paused && signer == registry.administrator() {
             let causes = policy.find_pause(process, None).map(|pause| pause.to_string());
             problems.extend(
                 causes.map(|cause| build_notice(ProblemKind::Paused, cause, RESUME_REMEDY)),

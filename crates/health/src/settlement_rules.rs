@@ -8,23 +8,36 @@ use veract_protocol::{LaneId, NodeId, NodeRole, NodeStatus, ShardId};
 
 use crate::ProblemKind::*;
 use crate::assessment::{format_list, sanitize_text};
-use crate::node_rules::{DISK_REMEDY, REPAIR_REMEDY};
-use crate::{Problem, ProblemKind, Severity, Survey};
+use crate::latency_rules::find_cut_leader;
+use crate::node_rules::{DISK_REMEDY, FEED_REMEDY, REPAIR_REMEDY, STALL_REMEDY, VERSION_REMEDY};
+use crate::survey::is_version_mismatch;
+use crate::{Problem, ProblemKind, Severity, Survey, Volume};
 
 /// Why a node does no work in a lane.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Inability {
     FullDisk,
     FailedDisk,
+    StalledDisk,
     Down,
+    OtherRelease,
     Convicted,
     Unready(String),
+    /// Behind the lane leader with this name.
+    Lagging(String),
 }
 
 type Inabilities = BTreeMap<NodeId, Inability>;
 
 fn find_inability(survey: &Survey, node: NodeId, lane: LaneId) -> Option<Inability> {
     let Some(answer) = survey.find_answer(node) else {
+        if survey
+            .answers
+            .get(&node)
+            .is_some_and(|answer| answer.as_ref().is_err_and(|reason| is_version_mismatch(reason)))
+        {
+            return Some(Inability::OtherRelease);
+        }
         let status = survey.registry.get_node(node).ok()?.status;
         let is_convicted = status == NodeStatus::Convicted;
         return Some(if is_convicted { Inability::Convicted } else { Inability::Down });
@@ -35,6 +48,10 @@ fn find_inability(survey: &Survey, node: NodeId, lane: LaneId) -> Option<Inabili
     if answer.observation.disks.is_sealing_stalled {
         return Some(Inability::FailedDisk);
     }
+    // The write-ahead log is in the data directory, so only that volume stops the node's votes.
+    if answer.observation.disks.volumes.first().is_some_and(Volume::is_stalled) {
+        return Some(Inability::StalledDisk);
+    }
     // A machine that belongs to no single lane works for all data lanes.
     let is_shared = |id: LaneId| {
         ![id, lane].contains(&LaneId::CONTROL) && id.0 >= survey.registry.parameters().lane_count
@@ -43,6 +60,7 @@ fn find_inability(survey: &Survey, node: NodeId, lane: LaneId) -> Option<Inabili
     let mut reports = reports.filter(|report| report.lane == lane || is_shared(report.lane));
     reports
         .find_map(|report| Some(Inability::Unready(sanitize_text(report.unready_reason.as_ref()?))))
+        .or_else(|| Some(Inability::Lagging(survey.get_name(survey.find_feed_lag(node, lane)?))))
 }
 
 fn list_inabilities(survey: &Survey, nodes: &[NodeId], lane: LaneId) -> Inabilities {
@@ -70,7 +88,7 @@ impl Findings<'_> {
     fn check_lanes(&mut self) -> Vec<LaneId> {
         let (survey, registry) = (self.survey, &self.survey.registry);
         let mut failures = BTreeMap::<(ProblemKind, String, Inabilities), Vec<LaneId>>::new();
-        let mut working_lanes = Vec::new();
+        let (mut working_lanes, mut stalled_lanes) = (Vec::new(), Vec::new());
         for lane in registry.parameters().lanes().chain([LaneId::CONTROL]) {
             let replicas = registry.get_replicas(lane);
             let inabilities = list_inabilities(survey, replicas, lane);
@@ -84,7 +102,8 @@ impl Findings<'_> {
             } else if !survey.lanes.contains_key(&lane) {
                 (NoLeader, "no leader".to_owned())
             } else if self.is_stalled(lane) {
-                (LaneStalled, "no new certified blocks, although messages wait".to_owned())
+                stalled_lanes.push(lane);
+                continue;
             } else {
                 working_lanes.extend((lane != LaneId::CONTROL).then_some(lane));
                 continue;
@@ -103,14 +122,65 @@ impl Findings<'_> {
             let remedy = "Check the storage nodes' logs, their disks and the network between them.";
             self.add_problem(kind, format!("{subject} {condition}"), &inabilities, remedy, shards);
         }
+        let is_total = working_lanes.is_empty() && stalled_lanes.len() > 1;
+        stalled_lanes.into_iter().for_each(|lane| self.add_stall(lane, is_total));
         working_lanes
     }
 
     /// Whether a scheduler that holds a shard of `lane` gets no receipts.
     fn is_stalled(&self, lane: LaneId) -> bool {
-        let holders = self.survey.lanes[&lane].holders.iter().flatten();
-        let mut answers = holders.filter_map(|holder| self.survey.find_answer(holder.scheduler));
-        answers.any(|answer| answer.observation.stalled_lanes.contains(&lane))
+        self.survey.list_holders(lane).values().any(|holder| holder.stalled_lanes.contains(&lane))
+    }
+
+    /// Blames the stalled schedulers if others get receipts, and else the lane's leader. If no lane
+    /// works, the stall `is_total`, and the leader of the cuts is the likelier cause.
+    fn add_stall(&mut self, lane: LaneId, is_total: bool) {
+        let (survey, registry) = (self.survey, &self.survey.registry);
+        let (stalled, others): (BTreeMap<_, _>, BTreeMap<_, _>) = survey
+            .list_holders(lane)
+            .into_iter()
+            .partition(|(_, holder)| holder.stalled_lanes.contains(&lane));
+        let has_commits =
+            others.values().any(|holder| holder.latencies.iter().any(|other| other.lane == lane));
+        let is_blocked = |shard: &ShardId| {
+            let holder =
+                survey.lanes[&lane].holders.get(registry.parameters().get_shard_index(*shard));
+            !has_commits
+                || holder
+                    .copied()
+                    .flatten()
+                    .is_some_and(|holder| stalled.contains_key(&holder.scheduler))
+        };
+        let shards = registry.parameters().get_shards(lane).filter(is_blocked).collect();
+        let schedulers = Vec::from_iter(stalled.keys().map(|node| survey.get_name(*node)));
+        let names = format_list(&schedulers);
+        let leader =
+            survey.lanes[&lane].leader.map(|node| survey.get_name(node)).unwrap_or_default();
+        let cause = format!(
+            "the proposals of {names} get no receipts in lane {lane}, whose leader is {leader}"
+        );
+        let (suspects, remedy) = match find_cut_leader(survey).filter(|_| is_total) {
+            _ if has_commits => (
+                schedulers,
+                format!(
+                    "Other schedulers get receipts. Check the network between {names} and {leader}."
+                ),
+            ),
+            Some(name) => (
+                vec![name.clone()],
+                format!(
+                    "No lane makes progress. Check the log, load and links of {name}, which leads the cuts."
+                ),
+            ),
+            None => (
+                vec![leader.clone()],
+                format!(
+                    "Check the log and load of {leader}, and its links to the schedulers and the other storage nodes."
+                ),
+            ),
+        };
+        self.add_problem(LaneStalled, cause, &Inabilities::new(), &remedy, shards);
+        self.problems.last_mut().expect("it was just added").nodes = suspects;
     }
 
     fn check_schedulers(&mut self, lanes: &[LaneId]) {
@@ -194,6 +264,11 @@ impl Findings<'_> {
             let (state, remedy) = match inability {
                 Inability::FullDisk => ("full disk".to_owned(), DISK_REMEDY),
                 Inability::FailedDisk => ("failed disk".to_owned(), REPAIR_REMEDY),
+                Inability::StalledDisk => ("stalled disk".to_owned(), STALL_REMEDY),
+                Inability::OtherRelease => ("another release".to_owned(), VERSION_REMEDY),
+                Inability::Lagging(leader) => {
+                    (format!("seconds behind the lane leader {leader}"), FEED_REMEDY)
+                }
                 Inability::Down => (
                     "down".to_owned(),
                     "Start the nodes that are down, or restore their connectivity.",

@@ -3,16 +3,17 @@
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::future::join_all;
 use serde::de::DeserializeOwned;
 use veract_client::{Client, get_wall_time};
 use veract_protocol::wire::{LaneStatus, Request, Response};
 use veract_protocol::{Error, LaneId, Node, NodeId, Registry};
+use veract_transport::{Connector, TransportError};
 
 use crate::assessment::sanitize_text;
-use crate::{Assessment, Observation, node_rules, policy_rules, settlement_rules};
+use crate::{Assessment, Observation, latency_rules, node_rules, policy_rules, settlement_rules};
 
 /// It covers a handshake and a request across continents. Killed nodes fail at once.
 pub(crate) const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
@@ -58,7 +59,16 @@ impl Survey {
 
     async fn collect_once(client: &Client) -> Self {
         let registry = client.registry();
-        let ask_node = async |node: &Node| (node.id, fetch_answer(client, node.id).await);
+        let ask_node = async |node: &Node| {
+            let deadline = Instant::now() + ANSWER_TIMEOUT;
+            let answer = match fetch_answer(client, node.id).await {
+                Err(reason) => {
+                    Err(find_version_mismatch(&registry, node, deadline).await.unwrap_or(reason))
+                }
+                answer => answer,
+            };
+            (node.id, answer)
+        };
         let ask_lane = async |lane| Some((lane, client.get_lane_status(lane).await.ok()?));
         let (answers, lanes) = tokio::join!(
             join_all(registry.nodes().iter().filter(|node| node.can_connect()).map(ask_node)),
@@ -76,10 +86,14 @@ impl Survey {
     }
 
     pub fn assess(&self) -> Assessment {
+        let shard_count = self.registry.parameters().shard_count.into();
+        if let Some(problem) = node_rules::describe_foreign_release(self) {
+            return Assessment::new(vec![problem], shard_count, shard_count, 0);
+        }
         let (mut problems, blocked_shard_count) = settlement_rules::list_problems(self);
         problems.extend(node_rules::list_problems(self));
+        problems.extend(latency_rules::list_problems(self));
         problems.extend(policy_rules::list_problems(&self.registry));
-        let shard_count = self.registry.parameters().shard_count.into();
         Assessment::new(problems, shard_count, blocked_shard_count, self.list_answers().count())
     }
 
@@ -88,8 +102,52 @@ impl Survey {
         self.registry.nodes().iter().filter_map(|node| Some((node, self.find_answer(node.id)?)))
     }
 
+    pub(crate) fn get_name(&self, node: NodeId) -> String {
+        self.registry
+            .get_node(node)
+            .map_or_else(|_| format!("node {node}"), |node| node.name.clone())
+    }
+
+    /// Returns the schedulers that hold a shard of `lane` and answered, each once.
+    pub(crate) fn list_holders(&self, lane: LaneId) -> BTreeMap<NodeId, &Observation> {
+        let holders =
+            self.lanes.get(&lane).into_iter().flat_map(|status| status.holders.iter().flatten());
+        let find_observation = |node| Some((node, &self.find_answer(node)?.observation));
+        holders.filter_map(|holder| find_observation(holder.scheduler)).collect()
+    }
+
+    /// Returns the leader of `lane` if the compute unit `unit` lacks blocks that it certified seconds ago.
+    pub(crate) fn find_feed_lag(&self, unit: NodeId, lane: LaneId) -> Option<NodeId> {
+        let leader = self.lanes.get(&lane)?.leader?;
+        let heights = &self.find_answer(leader)?.observation.earlier_heights;
+        let (_, earlier_height) = heights.iter().find(|(other, _)| *other == lane)?;
+        let reports = &self.find_answer(unit)?.observation.report.lanes;
+        let report = reports.iter().find(|report| report.lane == lane)?;
+        (report.gauges.get("compute_feed_height")? < earlier_height).then_some(leader)
+    }
+
     pub(crate) fn find_answer(&self, node: NodeId) -> Option<&Answer> {
         self.answers.get(&node)?.as_ref().ok()
+    }
+}
+
+/// Whether `reason`, the failure of an answer, is that of a node with another wire version.
+pub fn is_version_mismatch(reason: &str) -> bool {
+    reason.starts_with("the peer uses wire version")
+}
+
+/// A request follows its hello at once, so a node that refuses the hello can also break the pipe.
+/// This handshake waits for the node's own hello.
+async fn find_version_mismatch(
+    registry: &Registry,
+    node: &Node,
+    deadline: Instant,
+) -> Option<String> {
+    let connector = Connector::anonymous(registry.network_id());
+    let connection = connector.connect(&node.address, node.public_key);
+    match tokio::time::timeout_at(deadline.into(), connection).await {
+        Ok(Err(error @ TransportError::VersionMismatch { .. })) => Some(error.to_string()),
+        _ => None,
     }
 }
 

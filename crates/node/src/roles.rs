@@ -39,8 +39,9 @@ pub fn run_node(config_file: &Path) -> Result<(), NodeError> {
             let is_replicated =
                 |lane: &LaneId| node.registry.get_replicas(*lane).contains(&identity.node_id);
             let lane_count = node.registry.parameters().lanes().filter(is_replicated).count();
+            let disk = node.sources.disk.insert(Arc::new(disk));
             let store = Store::open(
-                Arc::new(disk),
+                disk.clone(),
                 identity.network_id,
                 StoreOptions {
                     reserve_bytes: get_disk_reserve_bytes(&config.settings),

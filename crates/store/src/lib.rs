@@ -26,6 +26,7 @@ pub use backup::{CopySummary, RESTORE_MARKER_NAME, copy_store};
 pub use compression::Compression;
 pub use disk::{
     DirectoryDisk, Disk, DiskFile, DiskSnapshot, MemoryDisk, Placement, ReadOnlyDisk, VolumeStatus,
+    WriteTimes,
 };
 pub use error::{Result, StoreError};
 pub use health::StoreHealth;

@@ -256,8 +256,13 @@ fn format_cascade(report: &CascadeReport) -> String {
 }
 
 fn verify_file(path: &Path, max_fuel: u64, options: &GlobalOptions) -> CommandResult<Printed> {
-    let registry =
-        veract_config::read_genesis_registry(&options.find_network_file()?).or_invalid_input()?;
+    let genesis_file = options.find_network_file().map_err(|_| {
+        Failure::invalid_input(anyhow!(
+            "a proof file is verified against the genesis file of its network: get that network.toml \
+             from a source that you trust, other than the proof's sender, and pass --network FILE"
+        ))
+    })?;
+    let registry = veract_config::read_genesis_registry(&genesis_file).or_invalid_input()?;
     let vm = Vm::new(registry.parameters()).map_err(Error::from)?;
     let file = read_proof_file(path)?;
     let verification =

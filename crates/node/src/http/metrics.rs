@@ -85,6 +85,12 @@ impl Families {
                 u8::from(volume.available_bytes < disks.reserve_bytes),
             );
             self.add_gauge("disk_has_failed", &labels, u8::from(volume.error.is_some()));
+            self.add_gauge(
+                "disk_pending_write_seconds",
+                &labels,
+                volume.pending_write_ms as f64 / 1e3,
+            );
+            self.add_gauge("disk_sync_seconds", &labels, volume.sync_ms as f64 / 1e3);
             let seconds =
                 volume.seconds_until_full.map_or("+Inf".to_owned(), |time| time.to_string());
             self.add_gauge("disk_until_full_seconds", &labels, seconds);
@@ -130,6 +136,7 @@ pub(super) fn format_metrics(
     );
     families.add_gauge("node_info", &identity, 1);
     families.add_assessment(state, assessment);
+    families.add_gauge("stalled_ratio", "", f64::from(state.observation.stalled_percent) / 100.0);
     families.add_disks(&state.observation.disks);
     families.add_slot_rates("process", &busiest.processes);
     families.add_slot_rates("owner", &busiest.owners);

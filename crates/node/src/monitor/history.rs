@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use veract_protocol::{LaneId, NodeId};
+use veract_protocol::{Height, LaneId, NodeId};
 use veract_transport::LinkHistory;
 
 use crate::host::Snapshot;
@@ -17,6 +17,7 @@ struct Sample {
     replacement_counts: BTreeMap<NodeId, u64>,
     /// For each lane with proposals in flight, the count of messages that have receipts.
     assigned_counts: BTreeMap<LaneId, u64>,
+    certified_heights: Vec<(LaneId, Height)>,
 }
 
 #[derive(Default)]
@@ -34,6 +35,11 @@ impl History {
                 .map(|(peer, link)| (*peer, link.replacement_count))
                 .collect(),
             assigned_counts: list_assigned_counts(snapshot).collect(),
+            certified_heights: (snapshot.report.lanes.iter())
+                .filter_map(|lane| {
+                    Some((lane.lane, *lane.gauges.get("replication_certified_height")?))
+                })
+                .collect(),
         });
     }
 
@@ -50,6 +56,12 @@ impl History {
             **count - first.replacement_counts.get(peer).unwrap_or(&0) >= MIN_DUPLICATE_REPLACEMENTS
         });
         peers.map(|(peer, _)| *peer).collect()
+    }
+
+    /// Returns this storage node's certified heights at the first sample of a full window.
+    pub fn list_earlier_heights(&self) -> Vec<(LaneId, Height)> {
+        let first = self.0.front().filter(|_| self.0.len() == SAMPLE_COUNT);
+        first.map(|sample| sample.certified_heights.clone()).unwrap_or_default()
     }
 
     /// Returns the lanes with proposals in flight and no receipt from the first sample to `snapshot`.

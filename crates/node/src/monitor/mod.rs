@@ -2,6 +2,8 @@
 
 mod disks;
 mod history;
+mod latency;
+mod stalls;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -18,11 +20,13 @@ use veract_health::{
 use veract_machine::Role;
 use veract_protocol::wire::{Request, Response};
 use veract_protocol::{Error, NodeId, Result};
-use veract_store::Store;
+use veract_store::{DirectoryDisk, Store};
 use veract_transport::Endpoint;
 
 use self::disks::observe_disks;
 use self::history::History;
+use self::latency::LatencyTracker;
+use self::stalls::StallMeter;
 use crate::host::{Host, Snapshot};
 
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
@@ -31,11 +35,21 @@ const MAX_DIAL_FAILURE_AGE: Duration = Duration::from_secs(3);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 pub(crate) const WORKLOAD_PERIOD: Duration = Duration::from_secs(5);
 const BUSIEST_COUNT: usize = 10;
+/// A node knows these better than an earlier survey did.
+const LOCAL_KINDS: [ProblemKind; 5] = [
+    ProblemKind::NodeUnready,
+    ProblemKind::NodeSlow,
+    ProblemKind::DiskFull,
+    ProblemKind::DiskFailed,
+    ProblemKind::DiskStalled,
+];
 
 /// What a monitor reads from a role, besides its machines' statuses.
 #[derive(Clone, Default)]
 pub(crate) struct RoleSources {
     pub store: Option<Arc<Store>>,
+    /// That of `store`.
+    pub disk: Option<Arc<DirectoryDisk>>,
     /// Only a compute unit fills it.
     pub workload: Arc<WorkloadTracker>,
 }
@@ -55,8 +69,9 @@ impl LocalState {
         let is_own = |problem: &&Problem| {
             problem.severity == Severity::Degraded
                 && problem.nodes == [self.snapshot.report.name.as_str()]
-                // The node knows these better than an earlier survey did.
-                && ![ProblemKind::NodeUnready, ProblemKind::DiskFull, ProblemKind::DiskFailed].contains(&problem.kind)
+                && !LOCAL_KINDS.contains(&problem.kind)
+                // Its gateway still works, and taking it out of service would not speed up any commit.
+                && problem.kind != ProblemKind::SlowCommits
         };
         // A partial outage leaves nodes ready, or a load balancer would make it a total one.
         let is_total = assessment.blocked_shard_count == assessment.shard_count;
@@ -83,8 +98,10 @@ pub(crate) struct Monitor {
     take_snapshot: Box<dyn Fn() -> Snapshot + Send + Sync>,
     /// The lock admits one snapshot at a time, so a flood of requests occupies one thread.
     latest_state: Arc<tokio::sync::Mutex<Option<Arc<LocalState>>>>,
-    store: Option<Arc<Store>>,
+    storage: Option<(Arc<Store>, Arc<DirectoryDisk>)>,
     history: Mutex<History>,
+    latencies: Mutex<LatencyTracker>,
+    stall_meter: StallMeter,
     is_duplicate: AtomicBool,
 }
 
@@ -94,7 +111,7 @@ impl Monitor {
         host: &Arc<Host<R>>,
         client: Client,
         node_id: NodeId,
-        RoleSources { store, workload }: RoleSources,
+        RoleSources { store, disk, workload }: RoleSources,
     ) -> Arc<Self> {
         let sampled_host = host.clone();
         let monitor = Arc::new(Self {
@@ -106,8 +123,10 @@ impl Monitor {
             endpoint: host.endpoint().clone(),
             take_snapshot: Box::new(move || sampled_host.take_snapshot()),
             latest_state: Arc::default(),
-            store,
+            storage: store.zip(disk),
             history: Mutex::default(),
+            latencies: Mutex::default(),
+            stall_meter: StallMeter::start(),
             is_duplicate: AtomicBool::new(false),
         });
         let server = monitor.clone();
@@ -141,7 +160,11 @@ impl Monitor {
         };
         let history = self.history.lock();
         let observation = Observation {
-            disks: self.store.as_deref().map(observe_disks).unwrap_or_default(),
+            disks: self
+                .storage
+                .as_ref()
+                .map(|(store, disk)| observe_disks(store, disk))
+                .unwrap_or_default(),
             is_duplicate: self.is_duplicate.load(Ordering::Relaxed),
             duplicated_peers: history.list_duplicated_peers(),
             unreachable_peers: self
@@ -151,13 +174,17 @@ impl Monitor {
                 .filter_map(list_failure)
                 .collect(),
             stalled_lanes: history.list_stalled_lanes(&snapshot),
+            earlier_heights: history.list_earlier_heights(),
+            latencies: self.latencies.lock().list_latencies(),
+            stalled_percent: self.stall_meter.get_stalled_percent(),
             ..Observation::from_report(snapshot.report.clone(), self.instance_id, 0)
         };
         let registry = self.client.registry();
         let node = registry.get_node(self.node_id).expect("the registry contains this node");
         let problems = list_local_problems(node, &observation);
         let fault = problems.first().filter(|problem| {
-            problem.severity > Severity::Notice && problem.kind != ProblemKind::NodeUnready
+            problem.severity > Severity::Notice
+                && ![ProblemKind::NodeUnready, ProblemKind::NodeSlow].contains(&problem.kind)
         });
         snapshot.report.fault = fault.map(Problem::to_string);
         snapshot.report.ready &= fault.is_none();
@@ -194,6 +221,7 @@ impl Monitor {
             self.history
                 .lock()
                 .record_sample(&state.snapshot, &self.endpoint.list_link_histories());
+            self.latencies.lock().record_sample(&state.snapshot.report);
             tokio::time::sleep(SAMPLE_INTERVAL).await;
             self.check_identity(&state).await;
             logged_state = Some(state);

@@ -14,7 +14,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 
 use super::volume::{Volume, VolumeFile};
-use super::{Disk, DiskFile, Placement, VolumeStatus};
+use super::{Disk, DiskFile, Placement, VolumeStatus, WriteTimes};
 
 /// Absolute paths, each followed by a zero byte.
 const TOMBSTONE_FILE_NAME: &str = "store.tombstones";
@@ -38,6 +38,11 @@ impl DirectoryDisk {
             .collect::<io::Result<_>>()?;
         let tombstones = read_tombstones(data_directory)?.into();
         Ok(Self { volumes, tombstones, directory_creation: Mutex::default() })
+    }
+
+    /// Returns the times of each volume, the data directory first. It does no I/O, so it never blocks.
+    pub fn list_write_times(&self) -> Vec<WriteTimes> {
+        self.volumes.iter().map(|volume| volume.write_timer.get_times()).collect()
     }
 
     /// Returns the volumes for `placement` with their free bytes, the preferred one last.

@@ -3,6 +3,7 @@
 mod directory;
 mod memory;
 mod read_only;
+mod statistics;
 mod volume;
 
 use std::io;
@@ -12,6 +13,7 @@ use std::time::Duration;
 pub use directory::DirectoryDisk;
 pub use memory::{DiskSnapshot, MemoryDisk};
 pub use read_only::ReadOnlyDisk;
+pub use statistics::WriteTimes;
 
 /// The volumes on which a new file may be created.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -28,7 +30,7 @@ pub struct VolumeStatus {
     pub path: String,
     pub available_bytes: u64,
     pub total_bytes: u64,
-    /// How fast the free space has shrunk in about the last minute, whoever wrote.
+    /// How fast the free space has shrunk in about the last minute, whoever wrote. It is 0 in the first minute.
     pub fill_bytes_per_second: u64,
     /// Why the volume takes no writes. It clears within 5 s of the repair.
     pub error: Option<String>,

@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 
 use super::directory::create_directory;
+use super::statistics::{FillRate, WriteTimer};
 use super::{DiskFile, VolumeStatus};
 
 const LOCK_FILE_NAME: &str = "store.lock";
@@ -17,16 +18,14 @@ const PROBE_FILE_NAME: &str = "store.probe";
 const MIN_LOGGED_SYNC_TIME: Duration = Duration::from_millis(5);
 /// A failed volume is tried again this long after its last failure.
 const PROBE_INTERVAL: Duration = Duration::from_secs(5);
-/// The fill rate is measured over one to two of these periods.
-const FILL_RATE_PERIOD: Duration = Duration::from_secs(30);
 
 pub(super) struct Volume {
     pub path: PathBuf,
     _lock_file: File,
     /// The last failed write and its time, until a probe succeeds.
     failure: Mutex<Option<(String, Instant)>>,
-    /// Two measurements of the free bytes, the older one first.
-    space_samples: Mutex<[(Instant, u64); 2]>,
+    fill_rate: Mutex<FillRate>,
+    pub write_timer: WriteTimer,
 }
 
 impl Volume {
@@ -39,7 +38,8 @@ impl Volume {
             Ok(Arc::new(Self {
                 _lock_file: lock_directory(&path)?,
                 failure: Mutex::default(),
-                space_samples: Mutex::new([(Instant::now(), query_space(&path)?.0); 2]),
+                fill_rate: Mutex::new(FillRate::new(Instant::now())),
+                write_timer: WriteTimer::default(),
                 path,
             }))
         };
@@ -80,17 +80,13 @@ impl Volume {
         };
         result.unwrap_or_else(|error| self.record_failure(&error));
         let (available_bytes, total_bytes) = query_space(&self.path).unwrap_or_default();
-        let mut samples = self.space_samples.lock();
-        if samples[1].0.elapsed() >= FILL_RATE_PERIOD {
-            *samples = [samples[1], (Instant::now(), available_bytes)];
-        }
-        let (sample_time, sampled_bytes) = samples[0];
-        let seconds = sample_time.elapsed().as_secs().max(1);
+        let fill_bytes_per_second =
+            self.fill_rate.lock().record_sample(Instant::now(), available_bytes);
         VolumeStatus {
             path: self.path.display().to_string(),
             available_bytes,
             total_bytes,
-            fill_bytes_per_second: sampled_bytes.saturating_sub(available_bytes) / seconds,
+            fill_bytes_per_second,
             error: self.failure.lock().as_ref().map(|(error, _)| error.clone()),
         }
     }
@@ -118,12 +114,13 @@ impl DiskFile for VolumeFile {
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        self.file.write_all_at(bytes, offset).inspect_err(|error| self.volume.record_failure(error))
+        let result = self.volume.write_timer.run_write(|| self.file.write_all_at(bytes, offset));
+        result.inspect_err(|error| self.volume.record_failure(error))
     }
 
     fn sync_data(&self) -> io::Result<()> {
         let start = Instant::now();
-        self.file.sync_data().inspect_err(|error| {
+        self.volume.write_timer.run_sync(|| self.file.sync_data()).inspect_err(|error| {
             discard_clean_pages(&self.file);
             self.volume.record_failure(error);
         })?;

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use serde::Serialize;
 use veract_client::Client;
 use veract_config::{LaneReport, NodeReport, format_lane, read_registry};
-use veract_health::{Assessment, ProblemKind, Severity, Survey};
+use veract_health::{Assessment, ProblemKind, Severity, Survey, is_version_mismatch};
 use veract_protocol::{
     Height, LaneId, NetworkId, Node, NodeId, NodeRole, NodeStatus, Registry, RegistryVersion,
 };
@@ -199,6 +199,9 @@ fn summarize_node(node: &Node, survey: &Survey, assessment: &Assessment) -> Node
     });
     let unready_reason = match answer {
         None => Some("convicted by a fraud proof".to_owned()),
+        Some(Err(reason)) if is_version_mismatch(reason) => {
+            Some(format!("another release: {reason}"))
+        }
         Some(Err(reason)) => Some(format!("down: {reason}")),
         Some(Ok(answer)) => (answer.observation.report.get_unready_reason())
             .or_else(|| problem.map(|problem| problem.cause.clone())),
