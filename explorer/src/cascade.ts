@@ -29,8 +29,8 @@ import {
 } from "./format.js";
 import { decodeMarketMessage, ESCROW_ROLES } from "./market.js";
 
-/** A bid's `Reserve` is the fourth message on its chain. */
-const RESERVE_DEPTH = 4;
+/** A bid's `Reserve` is the fourth message that runs. Until its answer, the cascade has no branch. */
+const RESERVE_INDEX = 3;
 /** Further outputs and failures are left to the timeline. */
 const MAX_LISTED_ITEMS = 3;
 
@@ -67,11 +67,13 @@ export function findBidOutcome(steps: Step[]): BidOutcome | undefined {
   if (!steps[0] || !isBid(steps[0].entry?.message, steps[0].code)) return undefined;
   const [answer] = listAnswers(steps);
   if (answer) return convertBidOutput(answer.result.outcome.output);
-  const failed = steps.find(({ result }) => result && hasFailed(result.outcome));
-  if (!failed || failed.depth > RESERVE_DEPTH) return undefined;
-  if (failed.depth === 1) return REJECTED;
-  const lacksEscrow =
-    failed.depth === RESERVE_DEPTH && failed.result?.outcome.status === "not_spawned";
+  const outcomes = steps
+    .flatMap(({ result }) => result?.outcome ?? [])
+    .filter(({ status }) => status !== "deferred");
+  const index = outcomes.findIndex(hasFailed);
+  if (index < 0 || index > RESERVE_INDEX) return undefined;
+  if (index === 0) return REJECTED;
+  const lacksEscrow = index === RESERVE_INDEX && outcomes[index]?.status === "not_spawned";
   return lacksEscrow ? NO_ESCROW : UNRESERVED;
 }
 

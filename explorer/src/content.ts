@@ -80,6 +80,8 @@ export function renderContent(message: Message, code: Code): Content {
 
 export function renderSender(message: Message): Content {
   if (message.kind === "timer") return `timer set at slot ${formatCount(message.sourceSlot)}`;
+  const { deferral } = message.body;
+  if (deferral) return createElement("span", {}, renderShortId(deferral.sender), ", deferred");
   if (message.kind === "delivery") return renderProcessLink(message.source);
   return createElement("span", {}, "key ", renderShortId(message.sender));
 }
@@ -87,6 +89,10 @@ export function renderSender(message: Message): Content {
 /** Like {@link renderSender}, with the whole id. */
 export function renderFullSender(message: Message): Content {
   if (message.kind === "timer") return renderSender(message);
+  if (message.kind === "delivery" && message.body.deferral) {
+    const suffix = `, and a pause deferred it in slot ${formatCount(message.sourceSlot)}`;
+    return createElement("span", {}, renderCode(message.body.deferral.sender), suffix);
+  }
   return message.kind === "client"
     ? createElement("span", {}, "key ", renderCode(message.sender))
     : createElement(

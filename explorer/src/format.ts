@@ -1,6 +1,13 @@
 /** Renders protocol values. */
 
-import { decodeText, encodeHex, type Hex, type Outcome, type PayloadRole } from "@veract/sdk";
+import {
+  decodeText,
+  encodeHex,
+  hasFailed,
+  type Hex,
+  type Outcome,
+  type PayloadRole,
+} from "@veract/sdk";
 import { type Code, decodeValue, UNKNOWN_CODE } from "./code.js";
 import {
   type Content,
@@ -130,7 +137,8 @@ export function renderOutput(
 }
 
 export function renderStatus({ status }: Pick<Outcome, "status">): HTMLElement {
-  return renderBadge(status === "success" ? "success" : "failure", status.replaceAll("_", " "));
+  const tone = hasFailed({ status }) ? "failure" : status === "success" ? "success" : "neutral";
+  return renderBadge(tone, status.replaceAll("_", " "));
 }
 
 export function describeOutcome(outcome: Outcome, code = UNKNOWN_CODE): Fields {

@@ -9,6 +9,7 @@ import {
   getSpawn,
   type Hex,
 } from "@veract/sdk";
+import { raceWithTimeout } from "../../sdk/typescript/src/client/gateway-pool.js";
 import { type Code, parseDescription, UNKNOWN_CODE } from "./code.js";
 import { findEscrowHolder } from "./market.js";
 
@@ -27,6 +28,8 @@ export interface ProcessInfo {
 const REQUEST_TIMEOUT_MS = 10_000;
 /** An export replays a log, and may wait for another. */
 const EXPORT_TIMEOUT_MS = 40_000;
+/** Entries are shown without their description while the compute units are slower than this. */
+const MODULE_TIMEOUT_MS = 1500;
 
 let client: Promise<Client> | undefined;
 const processInfos = new Map<Hex, Promise<ProcessInfo | undefined>>();
@@ -95,7 +98,8 @@ async function fetchProcessInfo(client: Client, process: Hex): Promise<ProcessIn
   if (!spawn || entry.message.kind === "timer") return undefined;
   const moduleName = getModuleName(spawn.module);
   const holder = findEscrowHolder(moduleName, entry.message.body.payload);
-  const label = holder ? `${moduleName} of key ${holder.slice(0, 6)}…` : moduleName;
+  const name = holder ? `${moduleName} of key ${holder.slice(0, 6)}…` : moduleName;
+  const label = spawn.controller && name ? `spawned as ${name}` : name;
   return { owner: spawn.owner, module: spawn.module, isImmutable: !spawn.controller, label };
 }
 
@@ -128,4 +132,12 @@ export function getModuleCode(client: Client, module: Hex | null): Promise<Code>
 export async function findFixedModule(client: Client, process: Hex): Promise<Hex | null> {
   const info = await getProcessInfo(client, process);
   return info?.isImmutable ? info.module : null;
+}
+
+/** Returns the module of `process` after `slot`, or null if that is not known in time. */
+export async function findModule(client: Client, process: Hex, slot: bigint): Promise<Hex | null> {
+  const fixedModule = await findFixedModule(client, process);
+  if (fixedModule) return fixedModule;
+  const answer = client.readCode(process, { slot }).catch(() => undefined);
+  return (await raceWithTimeout([answer], MODULE_TIMEOUT_MS))?.module ?? null;
 }

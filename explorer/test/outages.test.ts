@@ -24,12 +24,11 @@ function signalNodes(prefix: string, signal: NodeJS.Signals): void {
 test("a bid that a pause holds names the paused process", async (context) => {
   const scope = { kind: "process", process: escrow.process } as const;
   await client.pause(operator, scope);
-  // Every node applies a pause within this time.
-  await new Promise((resolve) => setTimeout(resolve, 2000));
   const { messageId } = await client.sendMessage(bidder, auction, encodeBid(escrow, 200n));
   const page = await openPage(context, browser, `${url}#/message/${messageId}`);
   await page.getByRole("heading", { name: "held" }).waitFor();
   await page.getByText(/Process escrow .* is paused/).waitFor();
+  assert.equal(await page.locator(".failure").count(), 0);
   await saveScreenshot(page, "held");
   await client.resume(operator, scope);
   await page.getByText("still leading").waitFor();

@@ -130,7 +130,7 @@ impl Evidence {
                 .filter_map(|hash| Some((hash, get_module(hash)?)))
                 .collect(),
         };
-        evidence.rivals = evidence.select_rivals(|neighbor| neighbor.status == Status::Success);
+        evidence.rivals = evidence.select_rivals(|neighbor| !neighbor.status.is_failure());
         evidence
     }
 

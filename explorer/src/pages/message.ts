@@ -28,7 +28,7 @@ import {
 import { describeEffects } from "../effects.js";
 import { formatCount, renderMessageLink, renderOutput } from "../format.js";
 import { LiveContent } from "../live.js";
-import { findFixedModule, getModuleCode } from "../network.js";
+import { findFixedModule, findModule, getModuleCode } from "../network.js";
 import { listNodeNames } from "../registry.js";
 import { VerifySection } from "../verification-panel.js";
 
@@ -79,7 +79,9 @@ class CascadeView {
   async loadEntries(steps: Step[]): Promise<void> {
     const loadStep = async (step: Step) => {
       const { messageId, process } = step;
-      step.code = await getModuleCode(this.client, await findFixedModule(this.client, process));
+      // The module of an earlier slot would cost a replay for each row.
+      if (step.depth > 1)
+        step.code = await getModuleCode(this.client, await findFixedModule(this.client, process));
       if (step.result) step.entry ??= await this.client.findMessage(messageId, { process });
     };
     await Promise.all(steps.map(loadStep));
@@ -134,7 +136,7 @@ export async function renderMessagePage(
 ): Promise<Content[]> {
   const entry = await client.findMessage(messageId, { process: targetHint });
   const { process, slot, message } = entry;
-  const module = await findFixedModule(client, process);
+  const module = await findModule(client, process, slot);
   const code = await getModuleCode(client, module);
   const name = describeMessage(message, code);
   const view = new CascadeView(client, entry, code);

@@ -3,11 +3,12 @@
 import {
   type Client,
   type ExecutionResult,
+  getModule,
   type HashedEntry,
   type Hex,
   readEntries,
 } from "@veract/sdk";
-import { type Code, selectOutputCode } from "../code.js";
+import { type Code, selectOutputCode, UNKNOWN_CODE } from "../code.js";
 import { describeMessage, renderPayload, renderSender } from "../content.js";
 import { type Content, createElement, renderBadge, renderTable } from "../dom.js";
 import { renderSlotResult } from "../effects.js";
@@ -19,6 +20,7 @@ import {
   renderSlotLink,
 } from "../format.js";
 import { LiveContent } from "../live.js";
+import { findModule, getModuleCode } from "../network.js";
 
 const PAGE_SLOTS = 20n;
 /** Results that take longer follow their entries. */
@@ -41,7 +43,6 @@ export class ProcessLog {
   constructor(
     private readonly client: Client,
     private readonly process: Hex,
-    private readonly code: Code,
     private readonly getPosition: () => LogPosition,
   ) {
     const getKey = () => {
@@ -71,6 +72,20 @@ export class ProcessLog {
     if (results.length > 0) this.content.reload();
   }
 
+  /** Returns the code after each of `entries`, which only a spawn or upgrade changes. */
+  #loadCodes(entries: HashedEntry[]): Promise<Code[]> {
+    const { client, process } = this;
+    let laterCode: Promise<Code> | undefined;
+    const loadCode = ({ slot, message }: HashedEntry) => {
+      const code =
+        laterCode ??
+        findModule(client, process, slot).then((module) => getModuleCode(client, module));
+      laterCode = message.kind !== "timer" && getModule(message.body) ? undefined : code;
+      return code;
+    };
+    return Promise.all(entries.map(loadCode));
+  }
+
   async #renderPage(): Promise<Content[]> {
     const { process } = this;
     const { slot, lastSlot } = this.getPosition();
@@ -80,22 +95,26 @@ export class ProcessLog {
         ? this.#entries
         : (await readEntries(this.client, process, firstSlot, slot)).reverse();
     this.#entries = entries;
-    await Promise.race([
-      this.#fetchResults(entries),
-      new Promise((resolve) => setTimeout(resolve, RESULT_WAIT_MS)),
+    const [codes] = await Promise.all([
+      this.#loadCodes(entries),
+      Promise.race([
+        this.#fetchResults(entries),
+        new Promise((resolve) => setTimeout(resolve, RESULT_WAIT_MS)),
+      ]),
     ]);
-    const rows = entries.map((entry) => {
+    const rows = entries.map((entry, index) => {
+      const code = codes[index] ?? UNKNOWN_CODE;
       const attested = this.#results.get(entry.slot);
       const result = attested?.logHash === entry.logHash ? attested : undefined;
       return {
         Slot: renderSlotLink(process, entry.slot),
-        Message: renderMessageLink(entry, describeMessage(entry.message, this.code)),
+        Message: renderMessageLink(entry, describeMessage(entry.message, code)),
         Result: result
-          ? renderSlotResult(result, selectOutputCode(entry.message, this.code))
+          ? renderSlotResult(result, selectOutputCode(entry.message, code))
           : renderBadge("warning", "no result"),
         From: renderSender(entry.message),
         Time: formatTime(entry.timestamp),
-        Payload: renderPayload(entry.message, this.code),
+        Payload: renderPayload(entry.message, code),
       };
     });
     // Both links always exist, so that the keyboard's focus stays on them.

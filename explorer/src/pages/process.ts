@@ -23,9 +23,10 @@ import {
 } from "../dom.js";
 import { formatCount, formatNodes, getProcessUrl } from "../format.js";
 import { LiveContent } from "../live.js";
-import { findFixedModule, getModuleCode, getProcessInfo, type ProcessInfo } from "../network.js";
+import { getProcessInfo, type ProcessInfo } from "../network.js";
 import { listNodeNames } from "../registry.js";
 import { VerifySection } from "../verification-panel.js";
+import { renderProcessCode } from "./process-code.js";
 import { ProcessLog } from "./process-log.js";
 import { ProcessQuery } from "./process-query.js";
 
@@ -139,13 +140,17 @@ export class ProcessPage {
     const { process } = this;
     await this.#refreshLastSlot(client);
     const info = await getProcessInfo(client, process);
-    const code = await getModuleCode(client, await findFixedModule(client, process));
+    const code = new LiveContent(() => renderProcessCode(client, process, info), {
+      placeholder: [],
+      getKey: () => String(this.#lastSlot),
+    });
+    const isExample = info !== undefined && info.isImmutable && info.label !== "";
     const state = new LiveContent(() => this.#renderState(client), {
       getKey: () => String(this.#getSlot()),
     });
     // Every example module answers a text query with JSON.
-    const query = new ProcessQuery(client, process, this.#getSlot, code.name !== "");
-    const log = new ProcessLog(client, process, code, () => ({
+    const query = new ProcessQuery(client, process, this.#getSlot, isExample);
+    const log = new ProcessLog(client, process, () => ({
       slot: this.#getSlot(),
       lastSlot: this.#lastSlot,
     }));
@@ -180,6 +185,7 @@ export class ProcessPage {
     );
     this.#element.replaceChildren(
       summary.element,
+      code.element,
       this.#verification.element,
       renderSection("State", slotForm, state.element, query.element),
       renderSection("Log", log.content.element),

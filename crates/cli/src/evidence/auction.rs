@@ -8,8 +8,8 @@ use veract_verifier::{
     CascadeReport, Evidence, Level, Neighbor, ReplayOptions, Result, VerifiedMessage, Verifier,
 };
 
-/// A bid's `Reserve` is the fourth message on its chain.
-const RESERVE_DEPTH: usize = 4;
+/// A bid's `Reserve` is the fourth message that runs. Until its answer, the cascade has no branch.
+const RESERVE_INDEX: usize = 3;
 
 fn decode_message(message: &Message, module: Option<Hash>) -> Option<AuctionMessage> {
     find_module_by_hash(module?).filter(|module| module.name == AUCTION.name)?;
@@ -45,7 +45,7 @@ pub fn explain_bid(report: &CascadeReport, evidence: &Evidence) -> Option<String
     if !is_bid(&entry.message, *module) {
         return None;
     }
-    let explain_message = |message: &VerifiedMessage| {
+    let explain_message = |(index, message): (usize, &VerifiedMessage)| {
         let output = Some(&*message.output).filter(|_| message.process == entry.process());
         let cause = match (message.status, output) {
             (Status::Success, Some("leading")) => {
@@ -64,16 +64,17 @@ pub fn explain_bid(report: &CascadeReport, evidence: &Evidence) -> Option<String
             (Status::Success, Some("unfunded")) => "its escrow account lacked the funds",
             (Status::Success, Some("closed")) => "the auction had closed",
             (Status::Success, _) => return None,
-            _ if message.depth == 1 => "the auction rejected it",
-            (Status::NotSpawned, _) if message.depth == RESERVE_DEPTH => {
+            _ if index == 0 => "the auction rejected it",
+            (Status::NotSpawned, _) if index == RESERVE_INDEX => {
                 "its escrow account does not exist"
             }
-            _ if message.depth <= RESERVE_DEPTH => "its funds were never reserved",
+            _ if index <= RESERVE_INDEX => "its funds were never reserved",
             _ => return None,
         };
         Some(format!("the bid did not count: {cause}"))
     };
-    report.messages.iter().find_map(explain_message)
+    let executed = report.messages.iter().filter(|message| message.status != Status::Deferred);
+    executed.enumerate().find_map(explain_message)
 }
 
 /// For a bid, replays its auction to the last slot, and says whether the bid leads or has won.

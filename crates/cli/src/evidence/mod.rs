@@ -12,7 +12,8 @@ use serde_json::Value;
 use veract_examples::{AUCTION, find_module_by_hash};
 use veract_gateway::view::Base64;
 use veract_protocol::{
-    Action, Hash, HashedEntry, Message, MessageId, ProcessId, Registry, Slot, Status, Timestamp,
+    Action, Delivery, Hash, HashedEntry, Message, MessageId, ProcessId, Registry, Slot, Status,
+    Timestamp,
 };
 use veract_verifier::{
     BundleVerdict, CascadeReport, Evidence, Excerpt, Level, Neighbor, TrustedState, Verdict,
@@ -81,8 +82,14 @@ impl MessageAccount {
     fn new(entry: &HashedEntry, module: Option<Hash>, decoder: &Decoder) -> Self {
         let sender = match &entry.message {
             Message::Client(message) => format!("key {}", message.sender),
-            Message::Delivery(delivery) => {
-                format!("process {}, in its slot {}", delivery.source, delivery.source_slot)
+            Message::Delivery(Delivery { source, source_slot, body, .. }) => {
+                match body.deferral() {
+                    Some(deferral) => format!(
+                        "{}, and a pause deferred it in slot {source_slot}",
+                        deferral.sender
+                    ),
+                    None => format!("process {source}, in its slot {source_slot}"),
+                }
             }
             Message::Timer(timer) => format!("a timer that slot {} set", timer.source_slot),
         };
@@ -102,7 +109,7 @@ impl MessageAccount {
         let outcome = match &rival.answer {
             Some((slot, output)) => {
                 let module = get_output_module(rival, rival.module, *slot);
-                decoder.describe_outcome(module, *slot, rival.status, output)
+                decoder.describe_outcome(module, *slot, Status::Success, output)
             }
             None if is_bid(&rival.message, rival.module) => {
                 "undecided here, so it may not count".to_owned()
@@ -123,7 +130,7 @@ fn get_output_module(entry: &HashedEntry, module: Option<Hash>, slot: Slot) -> O
 fn list_outcomes(message: &VerifiedMessage, evidence: &Evidence, decoder: &Decoder) -> Vec<String> {
     let VerifiedMessage { process, slot, status, raw_output, effects, .. } = message;
     let is_first = *process == evidence.entry.process();
-    let timers = effects.timers.iter().filter(|timer| timer.status != Status::Success);
+    let timers = effects.timers.iter().filter(|timer| timer.status.is_failure());
     let timers = timers.map(|timer| {
         format!(
             "had a timer fail in slot {slot} ({}) {}",
@@ -269,8 +276,7 @@ impl Account {
 
     fn new(registry: &Registry, evidence: &Evidence, decoder: &Decoder) -> Self {
         let Evidence { entry, scheduler, module, neighbors, searched_slots, .. } = evidence;
-        let is_counted =
-            |other: &Neighbor| other.status == Status::Success && !is_rejected_bid(other);
+        let is_counted = |other: &Neighbor| !other.status.is_failure() && !is_rejected_bid(other);
         let rivals = evidence.select_rivals(is_counted);
         let rejected = neighbors.iter().filter(|other| !is_counted(other));
         Self {

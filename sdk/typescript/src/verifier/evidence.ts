@@ -1,6 +1,7 @@
 /** Who sent a message, when, and between which other messages. */
 
 import { ensure } from "../errors.js";
+import { isFailure } from "../protocol/body.js";
 import type { Hex } from "../protocol/bytes.js";
 import { getCascadeId, getSpawn, type HashedEntry } from "../protocol/message.js";
 import type { Outcome } from "../protocol/statements.js";
@@ -63,7 +64,7 @@ export function summarizeSlot(
 }
 
 export function hasFailed({ status }: Pick<Neighbor, "status">): boolean {
-  return status !== null && status !== "success";
+  return status !== null && isFailure(status);
 }
 
 /**
