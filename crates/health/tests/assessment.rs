@@ -3,7 +3,9 @@
 use veract_config::{LaneReport, NodeReport};
 use veract_health::ProblemKind::*;
 use veract_health::Severity::*;
-use veract_health::{Answer, Assessment, Observation, ProblemKind, Severity, Survey, Volume};
+use veract_health::{
+    Answer, Assessment, LaneLatencies, Latency, Observation, ProblemKind, Severity, Survey, Volume,
+};
 use veract_protocol::testing::{build_descriptor, build_genesis, derive_key};
 use veract_protocol::wire::{Holder, LaneStatus};
 use veract_protocol::{
@@ -228,4 +230,132 @@ fn many_failures_give_few_problems_that_name_every_node() {
     let problems = survey.assess().problems;
     assert_eq!(problems.len(), 8);
     assert_eq!(problems[1..].iter().flat_map(|problem| &problem.nodes).count(), 100);
+}
+
+#[test]
+fn stalled_disk_counts_against_the_quorum() {
+    let mut survey = build_survey(3);
+    let volume = Volume { available_bytes: 1 << 40, pending_write_ms: 4_000, ..Volume::default() };
+    get_answer(&mut survey, "storage-0").observation.disks.volumes = vec![volume];
+    assert_problems(&survey, &[(Degraded, DiskStalled)]);
+    stop_node(&mut survey, "storage-2");
+    let expected = [(Outage, NoQuorum), (Degraded, DiskStalled), (Degraded, NodeDown)];
+    assert_eq!(assert_problems(&survey, &expected).problems[0].nodes, ["storage-0", "storage-2"]);
+}
+
+#[test]
+fn node_of_another_release_is_not_down() {
+    let mut survey = build_survey(3);
+    let reason = veract_transport::TransportError::VersionMismatch { expected: 3, actual: 2 };
+    survey.answers.insert(find_id(&survey, "compute-0"), Err(reason.to_string()));
+    assert_problems(&survey, &[(Degraded, VersionMismatch)]);
+    survey.answers.values_mut().for_each(|answer| *answer = Err(reason.to_string()));
+    assert_problems(&survey, &[(Outage, VersionMismatch)]);
+}
+
+#[test]
+fn node_that_several_cannot_reach_is_named_first() {
+    let mut survey = build_survey(3);
+    let leader = find_id(&survey, "storage-1");
+    for name in ["scheduler-0", "scheduler-1"] {
+        get_answer(&mut survey, name).observation.unreachable_peers = vec![(leader, 500)];
+    }
+    let problem = &assert_problems(&survey, &[(Degraded, Partition)]).problems[0];
+    assert_eq!(problem.nodes, ["storage-1", "scheduler-0", "scheduler-1"]);
+}
+
+/// Makes `leader` lead `lane`, and both schedulers hold some of its shards.
+fn share_lane(survey: &mut Survey, lane: LaneId, leader: &str) {
+    let leader = find_id(survey, leader);
+    let status = survey.lanes.get_mut(&lane).unwrap();
+    (status.leader, status.holders[0]) =
+        (Some(leader), Some(Holder { scheduler: NodeId(1), epoch: 1 }));
+}
+
+#[test]
+fn units_that_lack_certified_blocks_break_their_committee() {
+    let mut survey = build_survey(3);
+    share_lane(&mut survey, LaneId(0), "storage-1");
+    get_answer(&mut survey, "storage-1").observation.earlier_heights = vec![(LaneId(0), 50)];
+    let mut set_height = |name, height| {
+        let report = &mut get_answer(&mut survey, name).observation.report.lanes[0];
+        report.gauges.insert("compute_feed_height".to_owned(), height);
+        survey.clone()
+    };
+    assert_problems(&set_height("compute-0", 50), &[]);
+    assert_problems(&set_height("compute-0", 49), &[(Degraded, FeedLagging)]);
+    let expected = [(Outage, NoCommittee), (Degraded, FeedLagging), (Degraded, FeedLagging)];
+    let cause = &assert_problems(&set_height("compute-2", 9), &expected).problems[0].cause;
+    assert!(
+        cause.ends_with("compute-0, compute-2 (seconds behind the lane leader storage-1)"),
+        "{cause}"
+    );
+}
+
+/// Returns a survey with two lanes under load. Each scheduler has a commit latency in each.
+fn build_loaded_survey(usual_ms: u64, recent_times: [[u64; 2]; 2]) -> Survey {
+    let mut survey = build_survey(3);
+    share_lane(&mut survey, LaneId(0), "storage-0");
+    share_lane(&mut survey, LaneId(1), "storage-1");
+    let gauges = [("replication_is_leader".to_owned(), 1)].into();
+    let cuts = LaneReport { lane: LaneId::CUTS, unready_reason: None, gauges, counters: [].into() };
+    get_answer(&mut survey, "storage-2").observation.report.lanes.push(cuts);
+    for (name, times) in ["scheduler-0", "scheduler-1"].into_iter().zip(recent_times) {
+        let build_latencies = |(index, recent_ms)| LaneLatencies {
+            lane: LaneId(index),
+            commit: Latency { recent_ms, usual_ms },
+            assignment: None,
+            settlement: None,
+        };
+        get_answer(&mut survey, name).observation.latencies =
+            (0..).zip(times).map(build_latencies).collect();
+    }
+    survey
+}
+
+#[test]
+fn slow_commits_name_the_node_that_all_slow_paths_pass() {
+    assert_problems(&build_loaded_survey(2, [[200; 2]; 2]), &[]);
+    assert_problems(&build_loaded_survey(300, [[800; 2]; 2]), &[]);
+    for (times, expected) in [
+        ([[5, 5], [800, 5]], "scheduler-1"),
+        ([[5, 800], [5, 800]], "storage-1"),
+        ([[800; 2]; 2], "storage-2"),
+    ] {
+        let assessment =
+            assert_problems(&build_loaded_survey(5, times), &[(Degraded, SlowCommits)]);
+        assert_eq!(assessment.problems[0].nodes, [expected]);
+        assert!(assessment.problems[0].remedy.contains(expected), "{assessment:#?}");
+    }
+    let mut survey = build_loaded_survey(5, [[800; 2]; 2]);
+    for (name, sync_ms) in [("storage-0", 400), ("storage-1", 400), ("storage-2", 1)] {
+        let volume = Volume { available_bytes: 1 << 40, sync_ms, ..Volume::default() };
+        get_answer(&mut survey, name).observation.disks.volumes = vec![volume];
+    }
+    let assessment = assert_problems(&survey, &[(Degraded, SlowCommits)]);
+    assert_eq!(assessment.problems[0].nodes, ["storage-0", "storage-1"]);
+}
+
+#[test]
+fn clients_that_wait_at_a_scheduler_are_a_notice() {
+    let mut survey = build_loaded_survey(5, [[5; 2]; 2]);
+    get_answer(&mut survey, "scheduler-1").observation.latencies[0].assignment =
+        Some(Latency { recent_ms: 29_000, usual_ms: 5 });
+    assert_eq!(
+        assert_problems(&survey, &[(Notice, SlowSettlement)]).problems[0].nodes,
+        ["scheduler-1"]
+    );
+}
+
+#[test]
+fn stall_names_its_leader_unless_other_schedulers_get_receipts() {
+    let mut survey = build_loaded_survey(5, [[5; 2]; 2]);
+    get_answer(&mut survey, "scheduler-1").observation.stalled_lanes = vec![LaneId(1)];
+    let assessment = assert_problems(&survey, &[(Outage, LaneStalled)]);
+    assert_eq!(
+        (&assessment.problems[0].nodes[0][..], assessment.blocked_shard_count),
+        ("scheduler-1", 1)
+    );
+    get_answer(&mut survey, "scheduler-0").observation.stalled_lanes = vec![LaneId(1)];
+    assert_eq!(assert_problems(&survey, &[(Outage, LaneStalled)]).problems[0].nodes, ["storage-1"]);
 }

@@ -15,7 +15,7 @@ fn run_status(cluster: &Cluster) -> (i32, Value) {
     (output.status.code().unwrap(), serde_json::from_slice(&output.stdout).unwrap())
 }
 
-fn find_problem(status: &Value, kind: &str, node: &str) -> Option<Value> {
+pub fn find_problem(status: &Value, kind: &str, node: &str) -> Option<Value> {
     let mut problems = status["problems"].as_array().unwrap().iter();
     let is_match = |problem: &&Value| {
         problem["kind"] == kind && problem["nodes"].as_array().unwrap().contains(&node.into())
@@ -23,12 +23,12 @@ fn find_problem(status: &Value, kind: &str, node: &str) -> Option<Value> {
     problems.find(is_match).cloned()
 }
 
-fn fetch_from(cluster: &Cluster, node: &str, path: &str) -> (u16, String) {
+pub fn fetch_from(cluster: &Cluster, node: &str, path: &str) -> (u16, String) {
     fetch_path(&cluster.find_node(node).unwrap(), path)
 }
 
 /// Waits until the command and the HTTP API and metrics of `observer` name the problem of `node`.
-fn wait_for_problem(cluster: &Cluster, observer: &str, kind: &str, node: &str) -> Value {
+pub fn wait_for_problem(cluster: &Cluster, observer: &str, kind: &str, node: &str) -> Value {
     let description = format!("{node} has the problem {kind}");
     let mut status = Value::Null;
     wait_until(&description, || {
@@ -50,14 +50,14 @@ fn wait_for_problem(cluster: &Cluster, observer: &str, kind: &str, node: &str) -
     status
 }
 
-fn wait_until_unready(cluster: &Cluster, node: &str, expected_text: &str) {
+pub fn wait_until_unready(cluster: &Cluster, node: &str, expected_text: &str) {
     wait_until(&format!("/ready of {node} says {expected_text}"), || {
         let (status, text) = fetch_from(cluster, node, "/ready");
         status == 503 && text.contains(expected_text)
     });
 }
 
-fn wait_until_healthy(cluster: &Cluster, observer: &str) {
+pub fn wait_until_healthy(cluster: &Cluster, observer: &str) {
     wait_for_healthy_status(&cluster.directory().0);
     wait_until("the metrics are healthy", || {
         fetch_from(cluster, observer, "/metrics").1.contains("veract_network_healthy 1")
@@ -166,7 +166,7 @@ fn paused_owner_is_a_notice() {
     assert!(problem["cause"].as_str().unwrap().contains(key), "{problem}");
 }
 
-struct ChildGuard(Child);
+pub struct ChildGuard(pub Child);
 
 impl Drop for ChildGuard {
     fn drop(&mut self) {
@@ -200,4 +200,17 @@ fn second_process_with_a_nodes_key_is_named() {
     });
     drop(duplicate);
     wait_until_healthy(&cluster, "scheduler-0");
+}
+
+#[test]
+fn proof_file_without_a_genesis_file_asks_for_one() {
+    let directory = ClusterDirectory::new();
+    let mut command = build_command(directory.path(), "verify --file bid.bundle");
+    let output = command.env_remove("VERACT_NETWORK").output().unwrap();
+    let stderr = String::from_utf8_lossy(&output.stderr);
+    assert!(
+        stderr.contains("genesis file of its network") && !stderr.contains("cluster up"),
+        "{stderr}"
+    );
+    assert_eq!(output.status.code(), Some(2));
 }

@@ -20,4 +20,5 @@ mod policy;
 mod recovery;
 mod runaways;
 mod sites;
+mod slowness;
 mod support;

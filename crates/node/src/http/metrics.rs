@@ -5,7 +5,7 @@ use std::fmt::Display;
 
 use veract_compute::Busiest;
 use veract_config::{LaneReport, format_lane};
-use veract_health::{Assessment, Disks};
+use veract_health::{Assessment, Disks, LaneLatencies};
 use veract_machine::{LATENCY_BUCKET_BOUNDS, LATENCY_HISTOGRAMS};
 use veract_protocol::{LaneId, NodeRole, SECOND};
 
@@ -137,6 +137,10 @@ pub(super) fn format_metrics(
     families.add_gauge("node_info", &identity, 1);
     families.add_assessment(state, assessment);
     families.add_gauge("stalled_ratio", "", f64::from(state.observation.stalled_percent) / 100.0);
+    for LaneLatencies { lane, commit, .. } in &state.observation.latencies {
+        let labels = format!(r#"{{lane="{}"}}"#, format_lane(*lane));
+        families.add_gauge("commit_usual_seconds", &labels, commit.usual_ms as f64 / 1e3);
+    }
     families.add_disks(&state.observation.disks);
     families.add_slot_rates("process", &busiest.processes);
     families.add_slot_rates("owner", &busiest.owners);

@@ -116,6 +116,12 @@ fn format_health(
     let Assessment { healthy, can_settle, blocked_shard_count, shard_count, .. } = *assessment;
     let mut lines = vec![match (healthy, can_settle) {
         (true, _) => "healthy: every node works, and messages settle".to_owned(),
+        _ if assessment
+            .find_outage()
+            .is_some_and(|outage| outage.kind == ProblemKind::VersionMismatch) =>
+        {
+            "unknown: the nodes run another release".to_owned()
+        }
         (_, true) => "degraded: messages still settle".to_owned(),
         _ => format!(
             "outage: messages cannot settle in {blocked_shard_count} of {shard_count} shards"

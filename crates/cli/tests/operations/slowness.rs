@@ -1,0 +1,93 @@
+//! Nodes that answer, but hold up the messages.
+
+use std::fs;
+use std::process::{Command, Stdio};
+use std::time::Duration;
+
+use veract_cluster::Cluster;
+
+use crate::health::*;
+use crate::load::Load;
+use crate::support::*;
+
+/// Restarts `name` with `delay_syncs.c` preloaded.
+fn restart_with_sync_delays(cluster: &Cluster, name: &str) -> ChildGuard {
+    let (directory, library) = (&cluster.directory().0, format!("{name}.so"));
+    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/operations/delay_syncs.c");
+    let mut compiler = Command::new("cc");
+    compiler.args(["-shared", "-fPIC", "-o", &library, source]).current_dir(directory);
+    assert!(compiler.status().unwrap().success());
+    cluster.kill_node(name).unwrap();
+    let mut command = build_command(directory, &format!("node --config nodes/{name}/node.toml"));
+    command
+        .env("LD_PRELOAD", directory.join(library))
+        .env("SYNC_DELAY_FILE", format!("{name}.delay"));
+    let node = ChildGuard(command.stderr(Stdio::null()).spawn().unwrap());
+    wait_until_healthy(cluster, "scheduler-0");
+    node
+}
+
+fn set_sync_delay(cluster: &Cluster, name: &str, delay_ms: u32) {
+    fs::write(cluster.directory().0.join(format!("{name}.delay")), delay_ms.to_string()).unwrap();
+}
+
+#[test]
+fn blocked_fsync_is_named_and_counts_against_the_quorum() {
+    let cluster = start_cluster(SMALL_LAYOUT);
+    let _node = restart_with_sync_delays(&cluster, "storage-0");
+    let _load = Load::start(&cluster);
+    set_sync_delay(&cluster, "storage-0", 600_000);
+    wait_for_problem(&cluster, "scheduler-0", "disk_stalled", "storage-0");
+    wait_until_unready(&cluster, "storage-0", "storage-0 has a stalled disk");
+    cluster.kill_node("storage-1").unwrap();
+    wait_until_unready(&cluster, "scheduler-0", "storage-0 (stalled disk), storage-1 (down)");
+    set_sync_delay(&cluster, "storage-0", 0);
+    cluster.start_node("storage-1").unwrap();
+    wait_until_healthy(&cluster, "scheduler-0");
+}
+
+#[test]
+fn slow_commits_name_the_disks_of_the_quorum() {
+    let cluster = start_cluster(SMALL_LAYOUT);
+    let names = ["storage-0", "storage-2"];
+    let _nodes = names.map(|name| restart_with_sync_delays(&cluster, name));
+    let load = Load::start(&cluster);
+    wait_until("commits have had their usual latency for a while", || {
+        load.wait_for_progress();
+        let observed = fetch_from(&cluster, "scheduler-0", "/metrics").1;
+        observed.lines().any(|line| line.starts_with("veract_commit_usual_seconds"))
+    });
+    names.iter().for_each(|name| set_sync_delay(&cluster, name, 400));
+    let status = wait_for_problem(&cluster, "compute-0", "slow_commits", "storage-2");
+    let problem = find_problem(&status, "slow_commits", "storage-2").unwrap();
+    assert!(
+        problem["remedy"].as_str().unwrap().contains("fsyncs of storage-0, storage-2"),
+        "{problem}"
+    );
+    names.iter().for_each(|name| set_sync_delay(&cluster, name, 0));
+    wait_until_healthy(&cluster, "compute-0");
+}
+
+#[test]
+fn node_that_runs_a_sixth_of_the_time_is_named() {
+    let cluster = start_cluster(SMALL_LAYOUT);
+    std::thread::scope(|scope| {
+        let observer =
+            scope.spawn(|| wait_for_problem(&cluster, "compute-0", "node_slow", "scheduler-1"));
+        while !observer.is_finished() {
+            cluster.pause_node("scheduler-1").unwrap();
+            std::thread::sleep(Duration::from_millis(250));
+            cluster.resume_node("scheduler-1").unwrap();
+            std::thread::sleep(Duration::from_millis(50));
+        }
+    });
+    wait_until_healthy(&cluster, "compute-0");
+}
+
+#[test]
+fn new_network_has_no_disk_forecast() {
+    let cluster = start_cluster(SMALL_LAYOUT);
+    Load::start(&cluster).wait_for_progress();
+    let metrics = fetch_from(&cluster, "storage-0", "/metrics").1;
+    assert!(metrics.contains(r#"veract_disk_until_full_seconds{volume="0"} +Inf"#), "{metrics}");
+}
