@@ -158,7 +158,7 @@ impl<'a> LogDecoder<'a> {
         Ok(decoded)
     }
 
-    async fn decode_result(
+    pub async fn decode_result(
         &mut self,
         entry: &HashedEntry,
         result: &ExecutionResult,

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use veract_protocol::{Error, MessageId, Slot};
+use veract_protocol::{Error, Height, LaneId, MessageId, Slot};
 use veract_verifier::HistoryChange;
 
 pub type Result<T, E = ClientError> = std::result::Result<T, E>;
@@ -19,6 +19,12 @@ pub enum ClientError {
     /// The log no longer contains what a reader has consumed. A retry fails in the same way.
     #[error(transparent)]
     HistoryChanged(Box<HistoryChange>),
+    /// The same for a feed of many processes, whose cursor names blocks.
+    #[error(
+        "lane {lane} no longer has the block at height {height} that the cursor names: the network \
+         was restored from a backup, or the cursor is of another network"
+    )]
+    LaneHistoryChanged { lane: LaneId, height: Height },
     /// The nodes asked do not have the item. It may exist nevertheless.
     #[error("not found on the storage nodes asked, which does not prove absence: {0}")]
     NotFound(String),
@@ -46,7 +52,9 @@ impl ClientError {
     pub fn kind(&self) -> ErrorKind {
         match self {
             Self::Rejected(_) => ErrorKind::InvalidInput,
-            Self::InvalidAnswer(_) | Self::HistoryChanged(_) => ErrorKind::CheckFailed,
+            Self::InvalidAnswer(_) | Self::HistoryChanged(_) | Self::LaneHistoryChanged { .. } => {
+                ErrorKind::CheckFailed
+            }
             Self::NotFound(_)
             | Self::Timeout { .. }
             | Self::OutcomeUnknown { .. }

@@ -38,8 +38,9 @@ pub use cascade::{Cascade, CascadeMessage, MAX_CASCADE_MESSAGES, MAX_CASCADE_OUT
 pub use client::{Client, get_wall_time};
 pub use error::{ClientError, ErrorKind, Result};
 pub use request::{
-    Answer, DEFAULT_TIMEOUT, DryRun, LogEntries, LogReader, NetworkSource, ProcessFilter,
-    ProcessPage, Requester, ResultFilter, ResultLink, ResultPage, ResultReader,
+    Answer, DEFAULT_TIMEOUT, DryRun, FeedCursor, FeedItem, LogEntries, LogReader, NetworkSource,
+    ProcessFeed, ProcessFilter, ProcessPage, Requester, ResultFilter, ResultLink, ResultPage,
+    ResultReader,
 };
 pub use stream::{
     AssignedMessage, Completion, Event, EventKind, EventReceiver, StreamOptions, Submitter,

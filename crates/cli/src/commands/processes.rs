@@ -21,24 +21,37 @@ Storage gives no proof that the list is complete.";
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
 pub struct Arguments {
-    /// Only those that this public key spawned, and their descendants
-    #[arg(long, value_name = "KEY")]
-    owner: Option<PublicKey>,
-    /// Only those that now run this module: a hash, a .wasm file, or example:NAME
-    #[arg(long)]
-    module: Option<String>,
+    #[command(flatten)]
+    filter: FilterArguments,
     #[command(flatten)]
     timeout: TimeoutArguments,
 }
 
-pub fn run(
-    Arguments { owner, module, timeout }: Arguments,
-    options: &GlobalOptions,
-) -> CommandResult {
-    let resolve_module = |text: String| {
-        text.parse().or_else(|_| read_module(Path::new(""), &text).map(|bytes| hash_object(&bytes)))
-    };
-    let filter = ProcessFilter { owner, module: module.map(resolve_module).transpose()? };
+#[derive(clap::Args)]
+pub struct FilterArguments {
+    /// Only the processes that this public key spawned, and their descendants
+    #[arg(long, value_name = "KEY")]
+    owner: Option<PublicKey>,
+    /// Only the processes that now run this module: a hash, a .wasm file, or example:NAME
+    #[arg(long)]
+    module: Option<String>,
+}
+
+impl FilterArguments {
+    pub fn resolve_filter(self) -> CommandResult<ProcessFilter> {
+        let resolve_module = |text: String| {
+            text.parse()
+                .or_else(|_| read_module(Path::new(""), &text).map(|bytes| hash_object(&bytes)))
+        };
+        Ok(ProcessFilter {
+            owner: self.owner,
+            module: self.module.map(resolve_module).transpose()?,
+        })
+    }
+}
+
+pub fn run(Arguments { filter, timeout }: Arguments, options: &GlobalOptions) -> CommandResult {
+    let filter = filter.resolve_filter()?;
     timeout.run_client(options, async |client| {
         let mut first = None;
         loop {

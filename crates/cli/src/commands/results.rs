@@ -1,12 +1,19 @@
 //! `veract results`.
 
-use veract_client::{Cursor, ErrorKind, ResultFilter, ResultPage};
+use std::collections::HashMap;
+use std::fmt::Display;
+use std::str::FromStr;
+
+use anyhow::anyhow;
+use serde_json::json;
+use veract_client::{Client, Cursor, ErrorKind, FeedItem, ProcessFeed, ResultFilter, ResultPage};
 use veract_gateway::view::SlotResultView;
 use veract_protocol::{ExecutionResult, ProcessId, Slot};
 
+use super::processes::FilterArguments;
 use crate::connection::TimeoutArguments;
 use crate::display::format_effects;
-use crate::failure::CommandResult;
+use crate::failure::{Classify, CommandResult};
 use crate::json_payload::{DecodedEffects, LogDecoder};
 use crate::options::GlobalOptions;
 use crate::output::Output;
@@ -14,23 +21,27 @@ use crate::output::Output;
 const EXAMPLES: &str = "Examples:
   veract results $PROCESS --failed
   veract results $PROCESS --after $CURSOR --follow --tag credit --json
+  veract results --owner $PUBLIC_KEY --follow --json
 
 To resume, pass the `cursor` of the last JSON line to --after.";
 
-/// Print a process's attested results and events, one line per slot
+/// Print the attested results and events of a process, an owner or a module, one line per slot
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
 pub struct Arguments {
     /// Id of the process
-    process: ProcessId,
+    #[arg(required_unless_present_any = ["owner", "module"], conflicts_with_all = ["owner", "module"])]
+    process: Option<ProcessId>,
+    #[command(flatten)]
+    processes: FilterArguments,
     /// First slot
-    #[arg(long, value_name = "SLOT", default_value_t = 1, value_parser = clap::value_parser!(u64).range(1..))]
+    #[arg(long, value_name = "SLOT", default_value_t = 1, conflicts_with_all = ["owner", "module"], value_parser = clap::value_parser!(u64).range(1..))]
     from: Slot,
     /// Continue after the `cursor` of a JSON line, and fail if the history has changed since
     #[arg(long, value_name = "CURSOR", conflicts_with = "from")]
-    after: Option<Cursor>,
+    after: Option<String>,
     /// Last slot [default: the end of the log]
-    #[arg(long, value_name = "SLOT")]
+    #[arg(long, value_name = "SLOT", conflicts_with_all = ["owner", "module"])]
     to: Option<Slot>,
     /// Wait for new results at the end of the log
     #[arg(long)]
@@ -49,10 +60,18 @@ pub struct Arguments {
 }
 
 pub fn run(
-    Arguments { process, from, after, to, follow, tags, failed, decode, timeout }: Arguments,
+    Arguments { process, processes, from, after, to, follow, tags, failed, decode, timeout }: Arguments,
     options: &GlobalOptions,
 ) -> CommandResult {
     let filter = ResultFilter { tags, is_failure_only: failed };
+    let Some(process) = process else {
+        let (processes, after) = (processes.resolve_filter()?, parse_cursor(after)?);
+        return timeout.run_client(options, async |client| {
+            let feed = client.open_process_feed(processes, after)?;
+            print_feed(options.output, feed, &filter, follow, decode.then_some(client)).await
+        });
+    };
+    let after: Option<Cursor> = parse_cursor(after)?;
     timeout.run_client(options, async |client| {
         if let Some(cursor) = after {
             client.check_cursor(process, cursor).await?;
@@ -78,6 +97,60 @@ pub fn run(
             }
         }
     })
+}
+
+fn parse_cursor<T: FromStr<Err: Display>>(text: Option<String>) -> CommandResult<Option<T>> {
+    let cursor = text.map(|text| text.parse()).transpose();
+    cursor.map_err(|error| anyhow!("invalid value for --after: {error}")).or_invalid_input()
+}
+
+/// With a `decoding_client`, it adds the JSON of outputs and events.
+async fn print_feed(
+    output: Output,
+    mut feed: ProcessFeed,
+    filter: &ResultFilter,
+    follow: bool,
+    decoding_client: Option<&Client>,
+) -> CommandResult {
+    let mut decoders = HashMap::new();
+    loop {
+        let items = match if follow {
+            feed.wait_for_page().await.map(Some)
+        } else {
+            feed.read_page().await
+        } {
+            Ok(Some(items)) => items,
+            Ok(None) => return Ok(()),
+            Err(error) if follow && error.kind() == ErrorKind::Unavailable => {
+                output.print_progress(format_args!("retrying: {error}"));
+                continue;
+            }
+            Err(error) => return Err(error.into()),
+        };
+        let mut rows = Vec::with_capacity(items.len());
+        for item in items {
+            let mut decoded = DecodedEffects::default();
+            if let Some(client) = decoding_client {
+                let decoder = decoders
+                    .entry(item.result.process)
+                    .or_insert_with(|| LogDecoder::new(client, output));
+                decoded = decoder.decode_result(&item.entry, &item.result).await;
+            }
+            rows.extend(filter.is_match(&item.result).then_some((item, decoded)));
+        }
+        let build_view =
+            |(FeedItem { result, cursor, .. }, decoded): &(FeedItem, DecodedEffects)| {
+                let mut view = decoded.annotate(&SlotResultView::from(&**result));
+                (view["process"], view["cursor"]) =
+                    (json!(result.process), json!(cursor.to_string()));
+                view
+            };
+        if !rows.is_empty() {
+            output.print_lines(&rows, build_view, |(FeedItem { result, .. }, decoded)| {
+                format!("{}  {}", result.process, format_decoded_result(result, decoded))
+            });
+        }
+    }
 }
 
 fn print_page(output: Output, page: &ResultPage, filter: &ResultFilter) {
@@ -106,18 +179,11 @@ async fn print_decoded_page(
     let decoded = decoder.decode_results(&results).await?;
     let rows: Vec<_> =
         results.into_iter().zip(decoded).filter(|(result, _)| filter.is_match(result)).collect();
-    let format_line = |(result, decoded): &(&ExecutionResult, DecodedEffects)| {
-        [format_result(result)]
-            .into_iter()
-            .chain(decoded.format_lines())
-            .collect::<Vec<_>>()
-            .join("  ")
-    };
     if !rows.is_empty() {
         output.print_lines(
             &rows,
             |(result, decoded)| decoded.annotate(&SlotResultView::from(*result)),
-            format_line,
+            |(result, decoded)| format_decoded_result(result, decoded),
         );
     }
     Ok(())
@@ -126,4 +192,8 @@ async fn print_decoded_page(
 fn format_result(result: &ExecutionResult) -> String {
     let effects = format_effects(&result.outcome, &result.timers, &result.events);
     format!("{}  {}  {effects}", result.slot, result.message_id)
+}
+
+fn format_decoded_result(result: &ExecutionResult, decoded: &DecodedEffects) -> String {
+    [format_result(result)].into_iter().chain(decoded.format_lines()).collect::<Vec<_>>().join("  ")
 }

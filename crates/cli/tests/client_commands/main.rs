@@ -9,6 +9,7 @@ mod gateway;
 mod interfaces;
 mod invalid_input;
 mod pauses;
+mod process_feed;
 mod refusals;
 mod results;
 mod scale;

@@ -158,7 +158,7 @@ impl Requester {
     }
 
     /// Returns the results of a non-empty prefix of the certified slots `first_slot..=last_slot`.
-    async fn request_result_page(
+    pub(super) async fn request_result_page(
         &self,
         process: ProcessId,
         first_slot: Slot,

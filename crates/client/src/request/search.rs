@@ -9,7 +9,7 @@ use super::{Requester, expect_response};
 use crate::Result;
 
 /// Processes whose modules are read concurrently.
-const MAX_CONCURRENT_READS: usize = 32;
+pub(super) const MAX_CONCURRENT_READS: usize = 32;
 
 /// The default selects every spawned process.
 #[derive(Clone, Copy, Debug, Default)]
