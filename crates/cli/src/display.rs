@@ -138,6 +138,13 @@ mod tests {
     use super::*;
 
     #[test]
+    fn failure_keeps_its_whole_text() {
+        let text = format!("panicked at {}:\ntime not implemented", "directory/".repeat(20));
+        let outcome = Outcome { status: Status::Aborted, fuel_used: 0, output: text.into() };
+        assert!(format_outcome(&outcome).ends_with(r":\ntime not implemented"));
+    }
+
+    #[test]
     fn excerpt_is_one_short_line() {
         assert_eq!(format_excerpt(b"a\nb"), r"a\nb");
         assert_eq!(format_excerpt(&[0, 255]), "0x00ff");

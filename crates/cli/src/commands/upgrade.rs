@@ -10,6 +10,9 @@ use crate::failure::CommandResult;
 use crate::input::PayloadArguments;
 use crate::options::GlobalOptions;
 
+/// A state of 1 GiB can take minutes.
+const TIMEOUT_SECONDS: &str = "300";
+
 const EXAMPLES: &str = "Example:
   PROCESS=$(veract spawn ledger.wasm --controller self)
   veract upgrade $PROCESS fixed-ledger.wasm
@@ -18,7 +21,7 @@ The command waits for the result. The payload is the argument of the new module'
 
 /// Replace a process's code, and keep its id, state, channels and timers
 #[derive(clap::Args)]
-#[command(after_help = EXAMPLES)]
+#[command(after_help = EXAMPLES, mut_arg("timeout", |timeout| timeout.default_value(TIMEOUT_SECONDS)))]
 pub struct Arguments {
     /// Id of a process whose controller is the signing key
     process: ProcessId,

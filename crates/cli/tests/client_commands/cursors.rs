@@ -117,8 +117,16 @@ async fn restored_network_ends_every_stream_and_refuses_every_lost_cursor() {
     let cursors = ledgers.map(|ledger| read_cursor(&fixture, ledger, "4"));
     let kept_cursor = read_cursor(&fixture, longer, "2");
     assert_eq!(get_stdout(run_indexer(&fixture, longer)), "alice 600\n");
+    let feed = fixture.run_text(&["results", "--module", "example:ledger", "--json"]);
+    let last_line: serde_json::Value = serde_json::from_str(feed.lines().last().unwrap()).unwrap();
 
     restore_network(&fixture);
+    let feed_cursor = last_line["cursor"].as_str().unwrap();
+    fixture.assert_failure(
+        &["results", "--module", "example:ledger", "--after", feed_cursor],
+        1,
+        CAUSE,
+    );
     mint_amounts(&fixture, longer, &[7, 8, 9]);
     mint_amounts(&fixture, equal, &[7, 8]);
     followers.into_iter().for_each(Follower::assert_history_error);
