@@ -6,6 +6,7 @@ mod origins;
 mod packets;
 mod premises;
 mod process;
+mod proposal_links;
 mod refusals;
 
 use std::{
@@ -15,8 +16,8 @@ use std::{
 
 use veract_protocol::{
     Attested, BlockId, CountedCheckpoint, Delivery, ExecutionResult, Grant, Hash, HashedBlock,
-    HashedEntry, Height, LaneCertificate, LaneId, Message, MessageId, NodeId, ProcessId, Record,
-    Registry, ShardId, Slot, limits::MAX_TIMESTAMP_SKEW,
+    HashedEntry, Height, LaneCertificate, LaneId, Message, MessageId, NodeId, ProcessId,
+    ProposalLink, Record, Registry, ShardId, Slot, limits::MAX_TIMESTAMP_SKEW,
 };
 use veract_store::LaneLog;
 use veract_verifier::{Verifier, testing::MemorySource};
@@ -48,6 +49,8 @@ pub struct Oracle {
     unscheduled: BTreeMap<(ProcessId, ShardId, u64), Delivery>,
     /// The log hash that production code signed, by grant, process and slot.
     signed_bindings: BTreeMap<(Hash, ProcessId, Slot), Hash>,
+    /// The link to each proposal that production code signed, by grant and sequence.
+    proposal_links: BTreeMap<(Hash, u64), ProposalLink>,
     /// The attestations whose premise is not certified.
     conditional_attestations: BTreeMap<BlockId, Vec<Attested<Message>>>,
     forgery: Option<Forgery>,
@@ -78,6 +81,7 @@ impl Oracle {
             slots,
             unscheduled,
             signed_bindings,
+            proposal_links: BTreeMap::new(),
             conditional_attestations: BTreeMap::new(),
             forgery: None,
             injected_results: Vec::new(),
@@ -188,6 +192,7 @@ impl Oracle {
         for record in &block.records {
             match record {
                 Record::Proposal(proposal) => {
+                    self.check_scheduler_signature(proposal);
                     for entry in &proposal.entries {
                         let grant = self.shard_grants.get(&entry.process().shard());
                         assert!(

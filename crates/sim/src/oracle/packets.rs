@@ -184,6 +184,7 @@ impl Oracle {
 
     /// Applies the scheduler fraud rules to every proposal, certified or not.
     fn check_proposal(&mut self, proposal: &Proposal) -> Verdict {
+        self.check_link(proposal)?;
         let header = proposal.header;
         let grant =
             self.grants.get(&header.grant).filter(|grant| grant.scheduler == header.scheduler);
