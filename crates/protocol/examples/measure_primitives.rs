@@ -4,9 +4,7 @@
 use std::hint::black_box;
 use std::time::Instant;
 
-use veract_protocol::{
-    Domain, Hash, NetworkId, SecretKey, SignatureBatch, hash_value, hash_values, merkle,
-};
+use veract_protocol::{Domain, Hash, NetworkId, SecretKey, SignatureBatch, hash_value, merkle};
 
 /// Prints the least time per item in 200 runs of `operation`, which handles `item_count` items.
 fn measure_operation<T>(name: &str, item_count: usize, mut operation: impl FnMut() -> T) {
@@ -22,8 +20,7 @@ fn main() {
     let inputs = || (0..256_u32).map(|index| (Domain::Delivery, black_box((index, [7_u8; 156]))));
     let hash_singly = || inputs().map(|(domain, value)| hash_value(domain, &value)).collect();
     let digests: Vec<Hash> = hash_singly();
-    measure_operation("hash of 160 bytes, alone", 256, hash_singly);
-    measure_operation("hash of 160 bytes, in a batch", 256, || hash_values(inputs()));
+    measure_operation("hash of 160 bytes", 256, hash_singly);
     measure_operation("Merkle node of 256 leaves", 255, || merkle::compute_root(&digests));
 
     let network_id = NetworkId([1; 32]);

@@ -18,19 +18,17 @@ const ORIGINS_TAG: u8 = 3;
 pub trait Attestable {
     fn compute_leaf(&self) -> Hash;
 
-    /// Returns the leaf of each of `values`, in less time than one by one.
-    fn compute_leaves<'a>(values: impl ExactSizeIterator<Item = &'a Self>) -> Vec<Hash>
+    fn compute_leaves<'a>(values: impl Iterator<Item = &'a Self>) -> Vec<Hash>
     where
-        Self: 'a;
+        Self: 'a,
+    {
+        values.map(Self::compute_leaf).collect()
+    }
 }
 
 impl Attestable for Message {
     fn compute_leaf(&self) -> Hash {
         self.compute_id().into()
-    }
-
-    fn compute_leaves<'a>(values: impl ExactSizeIterator<Item = &'a Self>) -> Vec<Hash> {
-        Self::compute_ids(values)
     }
 }
 

@@ -8,11 +8,11 @@ use bytes::Bytes;
 use crate::{
     Assignment, BlockId, Domain, Error, Hash, HashedEntry, Height, LaneId, LaneProof, Proposal,
     Record, RecordProof, RegistryVersion, Result, ShardId, Timestamp,
-    block_hashing::{build_headers, hash_entries},
     compact::{self, Encoding},
     decode, ensure, get_encoded_size, hash_value,
     limits::{MAX_BATCH_ITEMS, check_limit},
     merkle::{Tree, compute_proven_root},
+    work::{Operation, record_work},
 };
 
 /// The fields that a block and its header share.
@@ -80,6 +80,22 @@ impl BlockHeader {
     }
 }
 
+/// Returns, in ascending shard order, the hash of each shard's list of log hashes.
+pub(crate) fn compute_shard_digests<'a>(
+    entries: impl IntoIterator<Item = &'a HashedEntry>,
+) -> Vec<(ShardId, Hash)> {
+    let mut leaves: Vec<_> =
+        entries.into_iter().map(|entry| (entry.process().shard(), entry)).collect();
+    leaves.sort_by_key(|(shard, _)| *shard);
+    let mut hashes = Vec::with_capacity(leaves.len());
+    let hash_shard = |leaves: &[(ShardId, &HashedEntry)]| {
+        hashes.clear();
+        hashes.extend(leaves.iter().map(|(_, entry)| entry.log_hash()));
+        (leaves[0].0, hash_value(Domain::ShardDigest, &hashes))
+    };
+    leaves.chunk_by(|left, right| left.0 == right.0).map(hash_shard).collect()
+}
+
 /// A block with its compact encoding, header and hash.
 #[derive(Debug)]
 pub struct HashedBlock {
@@ -105,35 +121,35 @@ struct ReleasedEvidence {
 impl HashedBlock {
     pub fn new(block: Block) -> Self {
         let encoding = compact::encode_block(&block);
-        Self::hash_blocks(vec![(block, encoding)]).remove(0)
+        Self::from_parts(block, encoding)
     }
 
     /// Decodes [`HashedBlock::bytes`], or the canonical encoding that earlier releases stored.
     pub fn decode(bytes: Bytes) -> Result<Self> {
-        Ok(Self::decode_all(vec![bytes])?.remove(0))
-    }
-
-    /// Returns [`HashedBlock::decode`] of each of `encodings`, in less time.
-    pub fn decode_all(encodings: Vec<Bytes>) -> Result<Vec<Self>> {
-        let mut blocks = Vec::with_capacity(encodings.len());
-        for bytes in encodings {
-            blocks.push(if compact::is_compact(&bytes) {
-                compact::decode_block(bytes).map_err(|error| Error::Malformed(error.to_string()))?
-            } else {
-                let block: Block = decode(&bytes)?;
-                check_limit("record count", block.records.len(), MAX_BATCH_ITEMS)?;
-                let encoding = compact::encode_block(&block);
-                (block, encoding)
-            });
+        if compact::is_compact(&bytes) {
+            let (block, encoding) = compact::decode_block(bytes)
+                .map_err(|error| Error::Malformed(error.to_string()))?;
+            return Ok(Self::from_parts(block, encoding));
         }
-        hash_entries(blocks.iter_mut().map(|(block, _)| block));
-        Ok(Self::hash_blocks(blocks))
+        let block: Block = decode(&bytes)?;
+        check_limit("record count", block.records.len(), MAX_BATCH_ITEMS)?;
+        Ok(Self::new(block))
     }
 
-    fn hash_blocks(blocks: Vec<(Block, Encoding)>) -> Vec<Self> {
-        let headers = build_headers(&Vec::from_iter(blocks.iter().map(|(block, _)| block)));
-        let assemble = |((block, encoding), (header, record_tree)): (_, (BlockHeader, _))| Self {
-            canonical_size: get_encoded_size::<Block>(&block),
+    pub fn decode_all(encodings: Vec<Bytes>) -> Result<Vec<Self>> {
+        encodings.into_iter().map(Self::decode).collect()
+    }
+
+    fn from_parts(block: Block, encoding: Encoding) -> Self {
+        record_work(Operation::RecordHashing, block.records.len());
+        let record_tree = Tree::new(block.records.iter().map(Record::compute_hash).collect());
+        let header = BlockHeader {
+            metadata: block.metadata,
+            records_root: record_tree.root(),
+            shard_digests: compute_shard_digests(block.entries()),
+        };
+        Self {
+            canonical_size: get_encoded_size(&block),
             hash: header.compute_hash(),
             metadata: block.metadata,
             block,
@@ -141,8 +157,7 @@ impl HashedBlock {
             encoding,
             header,
             record_tree,
-        };
-        blocks.into_iter().zip(headers).map(assemble).collect()
+        }
     }
 
     /// Frees the decoded evidence, which is half of a block's allocations and of which a follower

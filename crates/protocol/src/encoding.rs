@@ -27,17 +27,10 @@ pub fn decode<T: BorshDeserialize>(bytes: &[u8]) -> Result<T> {
 pub(crate) fn deserialize_batch<T: BorshDeserialize, R: io::Read>(
     reader: &mut R,
 ) -> io::Result<Vec<T>> {
-    deserialize_batch_with(reader, T::deserialize_reader)
-}
-
-pub(crate) fn deserialize_batch_with<T, R: io::Read>(
-    reader: &mut R,
-    deserialize_item: impl Fn(&mut R) -> io::Result<T>,
-) -> io::Result<Vec<T>> {
     let item_count = u32::deserialize_reader(reader)? as usize;
     let mut items = Vec::with_capacity(item_count.min(MAX_BATCH_ITEMS));
     for _ in 0..item_count {
-        items.push(deserialize_item(reader)?);
+        items.push(T::deserialize_reader(reader)?);
     }
     Ok(items)
 }

@@ -1,12 +1,11 @@
 //! Log entries and the per-process hash chain.
 
-use std::{borrow::BorrowMut, io, ops::Deref};
+use std::{io, ops::Deref};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    Body, Domain, Hash, Message, MessageId, NetworkId, ProcessId, Slot, Timestamp,
-    encoding::deserialize_batch_with, hash_value, hash_values,
+    Body, Domain, Hash, Message, MessageId, NetworkId, ProcessId, Slot, Timestamp, hash_value,
 };
 
 /// Returns the log hash of `process` at slot 0.
@@ -69,11 +68,6 @@ impl Entry {
     pub fn process(&self) -> ProcessId {
         self.message.target()
     }
-
-    /// Returns what the log hash covers. `message_id` is that of the entry's message.
-    fn get_link(&self, message_id: MessageId) -> impl BorshSerialize {
-        (&self.previous, self.slot, self.timestamp, self.flags, message_id)
-    }
 }
 
 /// An entry with its hashes. It is encoded as the entry alone; decoding recomputes the hashes.
@@ -92,36 +86,9 @@ impl HashedEntry {
 
     /// Like [`HashedEntry::new`], for a caller that has computed `message_id` itself.
     pub fn with_message_id(entry: Entry, message_id: MessageId) -> Self {
-        let log_hash = hash_value(Domain::LogLink, &entry.get_link(message_id));
+        let link = (&entry.previous, entry.slot, entry.timestamp, entry.flags, message_id);
+        let log_hash = hash_value(Domain::LogLink, &link);
         Self { log_hash, message_id, entry }
-    }
-
-    /// Returns `entry` with placeholders, for [`HashedEntry::compute_hashes`].
-    pub(crate) fn without_hashes(entry: Entry) -> Self {
-        Self { entry, message_id: MessageId([0; 32]), log_hash: Hash::ZERO }
-    }
-
-    /// Hashes `entries` together.
-    pub(crate) fn compute_hashes(entries: &mut [impl BorrowMut<Self>]) {
-        let message_ids = Message::compute_ids(entries.iter().map(|entry| &entry.borrow().message));
-        let links = entries
-            .iter()
-            .zip(&message_ids)
-            .map(|(entry, id)| (Domain::LogLink, entry.borrow().get_link(MessageId(id.0))));
-        let hashes = message_ids.iter().zip(hash_values(links));
-        for (entry, (message_id, log_hash)) in entries.iter_mut().zip(hashes) {
-            let entry: &mut Self = entry.borrow_mut();
-            (entry.message_id, entry.log_hash) = (MessageId(message_id.0), log_hash);
-        }
-    }
-
-    /// Decodes a `Vec<HashedEntry>`, and hashes its entries together.
-    pub fn deserialize_list<R: io::Read>(reader: &mut R) -> io::Result<Vec<Self>> {
-        let mut entries = deserialize_batch_with(reader, |reader| {
-            Entry::deserialize_reader(reader).map(Self::without_hashes)
-        })?;
-        Self::compute_hashes(&mut entries);
-        Ok(entries)
     }
 
     pub fn message_id(&self) -> MessageId {

@@ -9,7 +9,7 @@ use smallvec::SmallVec;
 
 use crate::{
     Attestable, Body, CascadeId, Controller, Domain, Hash, MessageId, NodeRole, Parent, ProcessId,
-    PublicKey, Slot, Statement, Timestamp, hash_value, hash_values,
+    PublicKey, Slot, Statement, Timestamp, hash_value,
     limits::{MAX_EVENTS_PER_SLOT, MAX_TIMERS_PER_SLOT, deserialize_list},
 };
 
@@ -143,10 +143,6 @@ impl Attestable for ExecutionResultV1 {
     fn compute_leaf(&self) -> Hash {
         hash_value(Domain::ExecutionResultV1, self)
     }
-
-    fn compute_leaves<'a>(values: impl ExactSizeIterator<Item = &'a Self>) -> Vec<Hash> {
-        values.map(Self::compute_leaf).collect()
-    }
 }
 
 /// Targets and ids of messages. A single one needs no allocation.
@@ -167,10 +163,6 @@ fn deserialize_outbox<R: io::Read>(reader: &mut R) -> io::Result<SentMessages> {
 impl Attestable for ExecutionResult {
     fn compute_leaf(&self) -> Hash {
         hash_value(Domain::ExecutionResult, self)
-    }
-
-    fn compute_leaves<'a>(values: impl ExactSizeIterator<Item = &'a Self>) -> Vec<Hash> {
-        hash_values(values.map(|result| (Domain::ExecutionResult, result)))
     }
 }
 

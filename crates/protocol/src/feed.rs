@@ -5,13 +5,13 @@ use bytes::Bytes;
 
 use crate::{
     BlockHeader, HashedBlock, HashedEntry, Height, LaneId, LaneProof, Registry, Result, ShardId,
-    block_hashing::compute_shard_digests, ensure,
+    block::compute_shard_digests, encoding::deserialize_batch, ensure,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct FeedBlock {
     pub header: BlockHeader,
-    #[borsh(deserialize_with = "HashedEntry::deserialize_list")]
+    #[borsh(deserialize_with = "deserialize_batch")]
     pub entries: Vec<HashedEntry>,
 }
 
@@ -39,7 +39,7 @@ impl FeedBlock {
         let digests = self.header.shard_digests.iter();
         let expected = digests.filter(|(shard, _)| shards.binary_search(shard).is_ok());
         ensure!(
-            expected.eq(&compute_shard_digests([&self.entries].into_iter())[0]),
+            expected.eq(&compute_shard_digests(&self.entries)),
             InvalidProof,
             "entries of block {} differ from its shard digests",
             self.height()

@@ -101,16 +101,3 @@ pub fn hash_value<T: BorshSerialize + ?Sized>(domain: Domain, value: &T) -> Hash
 pub fn hash_object(bytes: &[u8]) -> Hash {
     Hash(Sha256::new_with_prefix([Domain::Object as u8]).chain_update(bytes).finalize().into())
 }
-
-/// Returns [`hash_value`] of each of `inputs`. Several short inputs are hashed at once.
-pub fn hash_values<T: BorshSerialize>(
-    inputs: impl ExactSizeIterator<Item = (Domain, T)>,
-) -> Vec<Hash> {
-    #[cfg(target_arch = "x86_64")]
-    if inputs.len() >= crate::sha256_simd::MIN_INPUT_COUNT
-        && let Some(hasher) = crate::sha256_simd::SimdHasher::detect()
-    {
-        return hasher.hash_values(inputs);
-    }
-    inputs.map(|(domain, value)| hash_value(domain, &value)).collect()
-}

@@ -6,7 +6,6 @@ pub mod admission;
 mod assignment;
 mod attestation;
 mod block;
-mod block_hashing;
 mod body;
 mod certificate;
 mod checkpoint;
@@ -35,8 +34,6 @@ mod proposal;
 mod record;
 mod registry;
 mod report;
-#[cfg(target_arch = "x86_64")]
-mod sha256_simd;
 mod signature_cache;
 mod signed;
 mod spawn;

@@ -7,12 +7,7 @@ use std::{convert::Infallible, ops::Range};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{
-    Domain, Error, Hash, Result, encoding::deserialize_batch, ensure, hash_value, hash_values,
-};
-
-/// A level with at least this many nodes is hashed as a batch.
-const MIN_BATCHED_NODE_COUNT: usize = 10;
+use crate::{Domain, Error, Hash, Result, encoding::deserialize_batch, ensure, hash_value};
 
 pub fn hash_node(left: &Hash, right: &Hash) -> Hash {
     hash_value(Domain::MerkleNode, &(left, right))
@@ -20,7 +15,7 @@ pub fn hash_node(left: &Hash, right: &Hash) -> Hash {
 
 /// Returns the parent of each pair of `nodes`, without a last node that has no sibling.
 fn hash_pairs(nodes: &[Hash]) -> Vec<Hash> {
-    hash_values(nodes.as_chunks().0.iter().map(|[left, right]| (Domain::MerkleNode, (left, right))))
+    nodes.as_chunks().0.iter().map(|[left, right]| hash_node(left, right)).collect()
 }
 
 /// Returns the first leaf of the right subtree. `range` has at least two leaves.
@@ -32,11 +27,6 @@ pub fn compute_root(leaves: &[Hash]) -> Hash {
     match leaves {
         [] => Hash::ZERO,
         [leaf] => *leaf,
-        _ if leaves.len() >= MIN_BATCHED_NODE_COUNT => {
-            let mut parents = hash_pairs(leaves);
-            parents.extend_from_slice(leaves.as_chunks::<2>().1);
-            compute_root(&parents)
-        }
         _ => {
             let (left, right) = leaves.split_at(find_split(&(0..leaves.len() as u64)) as usize);
             hash_node(&compute_root(left), &compute_root(right))
@@ -93,11 +83,6 @@ pub fn compute_proven_root(
         match leaves {
             [] => proof.split_off_first().copied(),
             [(_, leaf)] if range.end - range.start == 1 => Some(*leaf),
-            _ if leaves.len() >= MIN_BATCHED_NODE_COUNT
-                && leaves.len() as u64 == range.end - range.start =>
-            {
-                Some(compute_root(&leaves.iter().map(|leaf| leaf.1).collect::<Vec<_>>()))
-            }
             _ => {
                 let split = find_split(&range);
                 let (left, right) = leaves.split_at(leaves.partition_point(|leaf| leaf.0 < split));
@@ -204,12 +189,6 @@ fn narrow_proof(
             Some(hash) => output.push(*hash),
             None => return Some(true),
         },
-        _ if leaves.len() >= MIN_BATCHED_NODE_COUNT
-            && leaves.len() as u64 == range.end - range.start
-            && leaves.iter().all(|leaf| leaf.1.is_some()) =>
-        {
-            output.push(compute_root(&leaves.iter().filter_map(|leaf| leaf.1).collect::<Vec<_>>()));
-        }
         _ => {
             let split = find_split(&range);
             let (left, right) = leaves.split_at(leaves.partition_point(|leaf| leaf.0 < split));
@@ -235,29 +214,6 @@ impl Tree {
     pub fn new(leaves: Vec<Hash>) -> Self {
         let build_parents = |level: &Vec<Hash>| (level.len() > 1).then(|| hash_pairs(level));
         Self { levels: std::iter::successors(Some(leaves), build_parents).collect() }
-    }
-
-    /// Returns [`Tree::new`] of each of `leaf_lists`, and hashes each level of all trees together.
-    pub(crate) fn build_all(leaf_lists: impl Iterator<Item = Vec<Hash>>) -> Vec<Self> {
-        let create_tree = |leaves: Vec<Hash>| {
-            let mut levels = Vec::with_capacity(leaves.len().max(1).ilog2() as usize + 1);
-            levels.push(leaves);
-            Self { levels }
-        };
-        let mut trees = Vec::from_iter(leaf_lists.map(create_tree));
-        loop {
-            let top_levels = trees.iter().filter_map(|tree| tree.levels.last());
-            let pairs = Vec::from_iter(top_levels.flat_map(|level| level.as_chunks::<2>().0));
-            if pairs.is_empty() {
-                return trees;
-            }
-            let parents = hash_values(pairs.into_iter().map(|pair| (Domain::MerkleNode, pair)));
-            let mut remaining = parents.as_slice();
-            for Self { levels } in &mut trees {
-                let level = remaining.split_off(..levels[levels.len() - 1].len() / 2);
-                levels.extend(level.filter(|level| !level.is_empty()).map(<[Hash]>::to_vec));
-            }
-        }
     }
 
     pub fn leaves(&self) -> &[Hash] {

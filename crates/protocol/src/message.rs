@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
     Body, CascadeId, Creator, Domain, Hash, MessageId, NetworkId, ProcessId, PublicKey, Result,
-    SecretKey, ShardId, Signature, Slot, Spawn, Timestamp, hash_value, hash_values,
+    SecretKey, ShardId, Signature, Slot, Spawn, Timestamp, hash_value,
 };
 
 /// A message signed by a client key. The signature covers the message id.
@@ -159,11 +159,6 @@ impl Message {
 
     pub fn compute_id(&self) -> MessageId {
         MessageId(hash_value(self.domain(), &MessageContent(self)).0)
-    }
-
-    /// Returns [`Message::compute_id`] of each of `messages`, in less time.
-    pub fn compute_ids<'a>(messages: impl ExactSizeIterator<Item = &'a Self>) -> Vec<Hash> {
-        hash_values(messages.map(|message| (message.domain(), MessageContent(message))))
     }
 
     fn domain(&self) -> Domain {

@@ -3,11 +3,12 @@
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use smallvec::SmallVec;
 
 use crate::{
     Domain, Evidence, Hash, HashedEntry, Height, Identity, LaneId, NodeId, NodeRole, Record,
     Registry, RegistryVersion, Result, ShardId, Signature,
-    encoding::define_byte_array,
+    encoding::{define_byte_array, deserialize_batch},
     hash_value,
     merkle::{self, Pruned, Tree},
 };
@@ -131,7 +132,7 @@ impl ProposalHeader {
 pub struct Proposal {
     pub header: ProposalHeader,
     pub signature: Signature,
-    #[borsh(deserialize_with = "HashedEntry::deserialize_list")]
+    #[borsh(deserialize_with = "deserialize_batch")]
     pub entries: Vec<HashedEntry>,
     pub evidence: Vec<Evidence>,
 }
@@ -165,7 +166,9 @@ impl Proposal {
 
     /// Computes the signed digest from exactly the entries present, so no leaf can be hidden.
     pub fn compute_digest(&self) -> Hash {
-        let root = merkle::compute_root(&collect_log_hashes(&self.entries));
+        let leaves =
+            SmallVec::<[Hash; 4]>::from_iter(self.entries.iter().map(HashedEntry::log_hash));
+        let root = merkle::compute_root(&leaves);
         self.header.compute_digest(self.entries.len(), root)
     }
 

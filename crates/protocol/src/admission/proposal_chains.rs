@@ -25,7 +25,7 @@ fn list_chain_ends<'a>(blocks: impl Iterator<Item = &'a HashedBlock>) -> Vec<&'a
     // For each grant, the index of its last proposal in `chain_ends`, and that one's record hash.
     let mut last_proposals = HashMap::<&Hash, (usize, &Hash)>::default();
     for (record, record_hash) in
-        blocks.flat_map(|block| block.records.iter().zip(block.record_hashes()))
+        blocks.flat_map(|block| block.without_evidence().records.iter().zip(block.record_hashes()))
     {
         let Record::Proposal(proposal @ Proposal { header, .. }) = record else { continue };
         let index = match last_proposals.get(&header.grant) {

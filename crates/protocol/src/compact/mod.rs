@@ -148,6 +148,6 @@ impl BlockDecoder<'_> {
             })?;
             Ok(Payload::from_view(self.bytes, payload))
         };
-        read_entry(input, read_payload).map(HashedEntry::without_hashes)
+        read_entry(input, read_payload).map(HashedEntry::new)
     }
 }
