@@ -39,13 +39,14 @@ pub fn run_node(config_file: &Path) -> Result<(), NodeError> {
             let is_replicated =
                 |lane: &LaneId| node.registry.get_replicas(*lane).contains(&identity.node_id);
             let lane_count = node.registry.parameters().lanes().filter(is_replicated).count();
+            let replica_count = node.registry.get_replicas(LaneId(0)).len();
             let disk = node.sources.disk.insert(Arc::new(disk));
             let store = Store::open(
                 disk.clone(),
                 identity.network_id,
                 StoreOptions {
                     reserve_bytes: get_disk_reserve_bytes(&config.settings),
-                    ..StoreOptions::for_node(identity.node_id, lane_count)
+                    ..StoreOptions::for_node(identity.node_id, lane_count, replica_count)
                 },
             )
             .map_err(|error| describe_disk_error(config, error))?;

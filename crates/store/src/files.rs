@@ -74,9 +74,12 @@ impl Files {
     }
 
     /// Atomically and durably replaces file `name` with one envelope, which it encodes in parts.
+    /// Only a restart reads it, so it stays out of the page cache.
     pub fn write_value(&self, name: &str, format: Format, body: impl BorshSerialize) -> Result<()> {
         let payload = (format, self.network_id, body);
-        let mut writer = BufWriter::new(self.create_writer(name, Placement::Primary)?);
+        let mut writer = self.create_writer(name, Placement::Primary)?;
+        writer.is_cached = false;
+        let mut writer = BufWriter::new(writer);
         writer.write_all(&compute_record_header(0, &payload)?)?;
         payload.serialize(&mut writer)?;
         Ok(writer.into_inner().map_err(io::Error::from)?.commit()?)
@@ -116,6 +119,7 @@ impl Files {
             buffer: Vec::new(),
             written_bytes: 0,
             seen_sync_count: 0,
+            is_cached: true,
             is_committed: false,
         })
     }
@@ -143,6 +147,8 @@ pub(crate) struct FileWriter {
     buffer: Vec<u8>,
     written_bytes: u64,
     seen_sync_count: u64,
+    /// Whether the written bytes stay in the page cache.
+    pub is_cached: bool,
     is_committed: bool,
 }
 
@@ -194,6 +200,9 @@ impl FileWriter {
             }
             self.file.write_at(self.written_bytes, chunk)?;
             self.file.sync_data()?;
+            if !self.is_cached {
+                self.file.discard_cache();
+            }
             self.written_bytes += chunk.len() as u64;
         }
         self.buffer.drain(..length);

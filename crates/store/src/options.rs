@@ -9,6 +9,9 @@ const KIB: usize = 1 << 10;
 const MIB: usize = 1 << 20;
 /// Up to this many lanes each get the default segment and cache sizes.
 const FULL_SIZE_LANE_COUNT: usize = 6;
+/// With more replicas, each serves so few of a lane's reads that caching its segments costs more
+/// than it saves (journal/compact-blocks.md).
+const MAX_CACHING_REPLICA_COUNT: usize = 16;
 const MAX_SIZE_DIVISOR: usize = 4;
 
 /// Sizes and limits of a [`Store`](crate::Store).
@@ -23,6 +26,8 @@ pub struct StoreOptions {
     pub frame_bytes: usize,
     /// The codec for new segments.
     pub compression: Compression,
+    /// Whether new segments stay in the page cache. Otherwise only what is read enters it.
+    pub caches_segments: bool,
     /// The size that write-ahead log files grow to under load. The first is a sixteenth of it.
     pub wal_file_bytes: usize,
     /// Past this size, lanes that keep the oldest write-ahead log file in use are moved off it.
@@ -46,6 +51,7 @@ impl Default for StoreOptions {
             max_backlog_bytes: 512 * MIB as u64,
             frame_bytes: 8 * KIB,
             compression: Compression::Lz4,
+            caches_segments: true,
             wal_file_bytes: 16 * MIB,
             max_wal_bytes: 256 * MIB,
             block_cache_bytes: 8 * MIB,
@@ -73,14 +79,15 @@ impl StoreOptions {
 
     /// The defaults with a segment size between 24 and 32 MiB that depends on `node`, so that the
     /// replicas of a lane do not seal and merge at the same time. With a large `lane_count`, segments
-    /// and block caches shrink, down to a quarter.
-    pub fn for_node(node: NodeId, lane_count: usize) -> Self {
+    /// and block caches shrink, down to a quarter. Each lane has `replica_count` replicas.
+    pub fn for_node(node: NodeId, lane_count: usize, replica_count: usize) -> Self {
         let defaults = Self::default();
         let reduction_bytes = usize::from(node.0) % 5 * 2 * MIB;
         let divisor = lane_count.div_ceil(FULL_SIZE_LANE_COUNT).clamp(1, MAX_SIZE_DIVISOR);
         Self {
             segment_bytes: (defaults.segment_bytes - reduction_bytes) / divisor,
             block_cache_bytes: defaults.block_cache_bytes / divisor,
+            caches_segments: replica_count <= MAX_CACHING_REPLICA_COUNT,
             ..defaults
         }
     }
@@ -92,6 +99,7 @@ impl StoreOptions {
             max_backlog_bytes: 64 * MIB as u64,
             frame_bytes: 2 * KIB,
             compression: Compression::Lz4,
+            caches_segments: true,
             wal_file_bytes: 16 * KIB,
             max_wal_bytes: 128 * KIB,
             block_cache_bytes: 16 * KIB,

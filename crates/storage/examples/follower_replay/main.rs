@@ -119,7 +119,8 @@ impl Follower {
     fn open(registry: &Registry, directory: &tempfile::TempDir) -> Self {
         let node = registry.get_replicas(LaneId::CUTS)[0];
         let disk = Arc::new(DirectoryDisk::open(directory.path(), &[]).unwrap());
-        let options = StoreOptions::for_node(node, LANE_COUNT.into());
+        let options =
+            StoreOptions::for_node(node, LANE_COUNT.into(), registry.get_replicas(LaneId(0)).len());
         let store = Store::open(disk, registry.network_id(), options).unwrap();
         let open_ledger = |lane| open_ledger(&store, registry, lane, node);
         let ledgers = registry.parameters().lanes().map(open_ledger).collect();

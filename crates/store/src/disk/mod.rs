@@ -81,6 +81,9 @@ pub trait DiskFile: Send + Sync {
     /// Makes all earlier writes and the file length durable.
     fn sync_data(&self) -> io::Result<()>;
 
+    /// Lets the operating system reuse the cache pages of all synced bytes.
+    fn discard_cache(&self) {}
+
     /// Shortens a removed file to `length` bytes. Fails if the file still has a name.
     fn truncate(&self, length: u64) -> io::Result<()>;
 

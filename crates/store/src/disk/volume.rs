@@ -121,7 +121,9 @@ impl DiskFile for VolumeFile {
     fn sync_data(&self) -> io::Result<()> {
         let start = Instant::now();
         self.volume.write_timer.run_sync(|| self.file.sync_data()).inspect_err(|error| {
-            discard_clean_pages(&self.file);
+            // Linux marks a page clean even if its writeback failed. A restarted node would read that
+            // page from the cache, sync it without an error, and take it for durable.
+            self.discard_cache();
             self.volume.record_failure(error);
         })?;
         let elapsed = start.elapsed();
@@ -129,6 +131,12 @@ impl DiskFile for VolumeFile {
             tracing::debug!(target: "pauses", wall_us = elapsed.as_micros() as u64, "slow fsync");
         }
         Ok(())
+    }
+
+    fn discard_cache(&self) {
+        // It is only advice.
+        #[cfg(target_os = "linux")]
+        let _ = rustix::fs::fadvise(&self.file, 0, None, rustix::fs::Advice::DontNeed);
     }
 
     fn truncate(&self, length: u64) -> io::Result<()> {
@@ -142,14 +150,6 @@ impl DiskFile for VolumeFile {
     fn get_length(&self) -> io::Result<u64> {
         Ok(self.file.metadata()?.len())
     }
-}
-
-/// Linux marks a page clean even if its writeback failed. A restarted node would read that page
-/// from the cache, sync it without an error, and take it for durable.
-fn discard_clean_pages(_file: &File) {
-    // The fsync error is the one to report.
-    #[cfg(target_os = "linux")]
-    let _ = rustix::fs::fadvise(_file, 0, None, rustix::fs::Advice::DontNeed);
 }
 
 /// Returns the free and the total bytes.

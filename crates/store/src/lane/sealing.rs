@@ -143,7 +143,8 @@ impl LaneLog {
         root: Hash,
     ) -> Result<u64> {
         let name = get_segment_name(self.0.id, segment_number);
-        let file = self.0.shared.files.create_writer(&name, Placement::AnyVolume)?;
+        let mut file = self.0.shared.files.create_writer(&name, Placement::AnyVolume)?;
+        file.is_cached = self.0.shared.options.caches_segments;
         Ok(builder.write_segment(file, &self.0.shared.options, nodes, root)?)
     }
 
