@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use veract_machine::TaskKind;
-use veract_protocol::{HashedBlock, Height, LaneId};
+use veract_protocol::{HashedBlock, Height};
 
 use crate::{Completion, Context, ledger::Ledger, shared_lane::SharedLane};
 
@@ -18,9 +18,6 @@ pub fn commit_ledger(
         context.halt(format!("a committed registry record is invalid: {error}"));
         Vec::new()
     });
-    if ledger.lane() == LaneId::CONTROL {
-        context.publish_registry(ledger.registry_log.registry().clone());
-    }
     if let Some(write_snapshot) = ledger.take_snapshot_task() {
         context.spawn(TaskKind::Background, || Completion::Snapshot(write_snapshot()));
     }

@@ -158,6 +158,10 @@ impl Lane {
         if height > ledger.committed().height || ledger.has_pending_snapshot() {
             blocks = ledger.with_upgraded(|ledger| commit_ledger(context, ledger, height));
         }
+        // A replay after a restart or a repair also changes the registry, without a commit.
+        if self.shared.id == LaneId::CONTROL {
+            context.publish_registry(ledger.registry_log.registry().clone());
+        }
         match (&mut self.leader, &reader) {
             (Some(leader), Some(reader)) if blocks.is_empty() => {
                 leader.send_due_feeds(context, reader)

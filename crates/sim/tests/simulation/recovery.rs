@@ -119,3 +119,18 @@ fn scheduling_continues_while_every_unit_is_down() {
     assert!(simulation.run_hot_load(SECOND) <= 50 * MILLISECOND);
     simulation.world.wait_until("assignment", 100 * MILLISECOND, |world| world.client.is_idle());
 }
+
+#[test]
+fn restarted_storage_node_adopts_the_registry_that_it_replays() {
+    let mut simulation = Simulation::new(1);
+    let world = &mut simulation.world;
+    let storage_nodes = world.list_nodes(NodeRole::Storage);
+    for node in storage_nodes.iter().chain(&storage_nodes) {
+        let partition = world.start_fault(world.build_isolation(&[*node]));
+        world.inject_fault(Fault::Kill(vec![*node]), 10 * MILLISECOND);
+        world.run_for(100 * MILLISECOND);
+        assert_eq!(world.get_registry_version(*node), Some(world.oracle.registry().version()));
+        world.end_fault(partition);
+        world.run_for(SECOND);
+    }
+}
