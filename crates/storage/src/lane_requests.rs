@@ -159,6 +159,10 @@ impl LaneRequests {
             return Ok(Some(Response::Registry(update).into()));
         }
         state.read(0, |ledger| self.shared.get_reader(ledger))?;
+        // Objects are on few nodes, and do not depend on the log.
+        if !matches!(request, Request::GetObjects(_) | Request::PutObjects(_)) {
+            self.shared.check_lag()?;
+        }
         let step = match request {
             Request::ListProcesses { count } => {
                 let processes = self.process_ranking.list_processes(state, now, count.into())?;

@@ -68,6 +68,8 @@ impl SharedNode {
 pub struct ReplicaState {
     /// Whether it may answer clients.
     pub is_ready: bool,
+    /// Whether it lacks blocks that were certified a second ago or earlier.
+    pub is_far_behind: bool,
     /// Whether its disk takes blocks with records.
     pub can_write_blocks: bool,
     /// The leader of its Raft log.
@@ -82,6 +84,7 @@ impl ReplicaState {
     pub fn new<C>(context: &Context<C>, replica: &Replica) -> Self {
         Self {
             is_ready: replica.is_ready(),
+            is_far_behind: replica.is_far_behind(context),
             can_write_blocks: replica.can_write_blocks(true),
             leader: replica.get_leader(),
             membership: replica.get_last_membership(),
@@ -137,6 +140,14 @@ impl SharedLane {
         let is_ready = ledger.is_current() && self.get_replica_state().is_ready;
         let reader = self.get_ungated_reader().filter(|_| is_ready);
         reader.ok_or_else(|| describe_unavailable_lane(self.id))
+    }
+
+    /// Refuses a read while this replica catches up, so that its caller asks another at once.
+    pub fn check_lag(&self) -> Result<()> {
+        match self.get_replica_state().is_far_behind && self.view.lock().backlog_bytes.is_none() {
+            true => Err(describe_unavailable_lane(self.id)),
+            false => Ok(()),
+        }
     }
 
     /// Returns the certified registry records after `version`. Unlike other reads it ignores the

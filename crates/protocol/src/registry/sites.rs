@@ -36,6 +36,15 @@ impl Registry {
         self.placement.lane_sites.get(usize::from(lane.0))?.current
     }
 
+    /// Returns the site in which `lane` works, and then those to which it could move.
+    pub fn list_lane_sites(&self, lane: LaneId) -> impl Iterator<Item = SiteId> {
+        let sites = self.placement.lane_sites.get(usize::from(lane.0));
+        sites
+            .into_iter()
+            .flat_map(|sites| [sites.current, sites.fallback, sites.home])
+            .map_while(|site| site)
+    }
+
     pub fn get_site_name(&self, site: SiteId) -> Option<&str> {
         self.site_names.get(usize::from(site.0)).map(String::as_str)
     }

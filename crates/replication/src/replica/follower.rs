@@ -4,20 +4,26 @@ use std::{collections::VecDeque, sync::Arc};
 
 use raft::eraftpb::{Entry, Message, MessageType};
 use veract_machine::Context;
-use veract_protocol::{Certificate, HashedBlock, Height, NodeId, Result, ensure, get_encoded_size};
+use veract_protocol::{
+    Certificate, HashedBlock, Height, NodeId, Result, SECOND, ensure, get_encoded_size,
+};
 
-use super::Replica;
-use crate::{Admission, Application, log::Position};
+use super::{Replica, leader::HEARTBEAT_INTERVAL};
+use crate::{Admission, Application, clock::Uptime, log::Position};
 
 /// Later blocks are dropped, and the leader sends them again.
 const MAX_DEFERRED_BLOCKS: usize = 4_096;
 const MAX_PENDING_CERTIFICATES: usize = 32;
+/// A replica is far behind when it lacks a certified block of this age.
+const MAX_LAG_TIME: u64 = SECOND;
 
 /// The blocks that follow this replica's log in that of the leader of `term`. There is at least one.
 pub(super) struct DeferredBlocks {
     leader: NodeId,
     term: u64,
     blocks: VecDeque<Arc<HashedBlock>>,
+    /// When the leader was last answered, or the first block arrived.
+    answered_at: Uptime,
 }
 
 impl DeferredBlocks {
@@ -47,8 +53,15 @@ impl Replica {
             && (deferred.term, self.raft.term) == (term, term)
         {
             deferred.extend(blocks);
+            // The appends replace heartbeats, and none is acknowledged while the first one waits.
+            let is_answer_due = self.clock.uptime >= deferred.answered_at + HEARTBEAT_INTERVAL;
+            if is_answer_due {
+                deferred.answered_at = self.clock.uptime;
+            }
             self.step_raft(self.build_raft_message(MessageType::MsgHeartbeat, from, term));
-            self.raft.msgs.clear();
+            if !is_answer_due {
+                self.raft.msgs.clear();
+            }
             return self.log().get_last().height;
         }
         let entries = blocks.iter().map(|block| Entry {
@@ -86,7 +99,8 @@ impl Replica {
             application.revert_after(matched_height);
         }
         let blocks = blocks[blocks.len() - new_count..].iter().cloned().collect();
-        self.deferred_blocks = Some(DeferredBlocks { leader: from, term, blocks });
+        self.deferred_blocks =
+            Some(DeferredBlocks { leader: from, term, blocks, answered_at: self.clock.uptime });
         self.resume_append(context, application);
         self.log().get_last().height
     }
@@ -98,13 +112,21 @@ impl Replica {
         deferred.flat_map(|deferred| &deferred.blocks)
     }
 
+    /// Returns whether a certified block has waited for the application for long. A majority has it.
+    pub fn is_far_behind<C>(&self, context: &Context<C>) -> bool {
+        self.deferred_blocks().next().is_some_and(|block| {
+            block.height() <= self.announced_height
+                && self.get_block_time(context) >= block.metadata.time.saturating_add(MAX_LAG_TIME)
+        })
+    }
+
     /// Appends and acknowledges the deferred blocks that the application now accepts.
     pub(super) fn resume_append<C>(
         &mut self,
         context: &mut Context<C>,
         application: &mut impl Application,
     ) {
-        let Some(DeferredBlocks { leader, term, mut blocks }) =
+        let Some(DeferredBlocks { leader, term, mut blocks, answered_at }) =
             self.deferred_blocks.take().filter(|deferred| deferred.term == self.raft.term)
         else {
             return;
@@ -116,7 +138,9 @@ impl Replica {
             }
             context.count("replication_refused_appends", 1);
         } else if !blocks.is_empty() {
-            self.deferred_blocks = Some(DeferredBlocks { leader, term, blocks });
+            let has_advanced = self.log().get_last().height >= first_height;
+            let answered_at = if has_advanced { self.clock.uptime } else { answered_at };
+            self.deferred_blocks = Some(DeferredBlocks { leader, term, blocks, answered_at });
         }
         let last_height = self.log().get_last().height;
         if first_height <= last_height {

@@ -30,6 +30,8 @@ pub(super) struct Peer {
     pub clock_offset: i128,
     /// Since when the peer has been responsive and able to lead, with the same other roles.
     pub eligible_since: Uptime,
+    /// Whether its connection has closed since.
+    pub is_disconnected: bool,
 }
 
 impl Replica {
@@ -59,7 +61,10 @@ impl Replica {
             .filter(|peer| peer.header.can_lead && peer.header.other_roles == header.other_roles);
         let eligible_since = eligible.map_or(received_at, |peer| peer.eligible_since);
         let clock_offset = i128::from(header.wall_time) - i128::from(context.now);
-        self.peers.insert(from, Peer { header, received_at, clock_offset, eligible_since });
+        self.peers.insert(
+            from,
+            Peer { header, received_at, clock_offset, eligible_since, is_disconnected: false },
+        );
         true
     }
 

@@ -284,6 +284,7 @@ impl Replica {
         peer: NodeId,
     ) {
         self.observe_context(context);
+        self.peers.entry(peer).and_modify(|peer| peer.is_disconnected = true);
         if self.leadership.is_some() {
             self.step_raft(self.build_raft_message(
                 raft::eraftpb::MessageType::MsgUnreachable,

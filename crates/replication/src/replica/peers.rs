@@ -28,24 +28,25 @@ impl Replica {
         nodes.into_iter().map(|node| self.build_appointment(node)).collect()
     }
 
-    /// On the leader, returns whether a majority has answered within the last two heartbeats.
+    /// On the leader, returns whether `node` has answered within the last two heartbeats.
+    pub fn has_answered_recently(&self, node: NodeId) -> bool {
+        node == self.identity.node_id
+            || self.peers.get(&node).is_some_and(|peer| {
+                !peer.is_disconnected
+                    && self.clock.get_elapsed(peer.received_at) < 2 * HEARTBEAT_INTERVAL
+            })
+    }
+
     pub fn has_recent_quorum(&self) -> bool {
-        self.membership.has_quorum(|node| {
-            node == self.identity.node_id
-                || self.peers.get(&node).is_some_and(|peer| {
-                    self.clock.get_elapsed(peer.received_at) < 2 * HEARTBEAT_INTERVAL
-                })
-        })
+        self.membership.has_quorum(|node| self.has_answered_recently(node))
     }
 
     /// On the leader, returns whether `process` answers, but has no certificate for `height` yet.
     pub fn is_catching_up(&self, process: Appointment, height: Height) -> bool {
-        let peer = self.peers.get(&process.node);
+        let header = self.peers.get(&process.node).map(|peer| &peer.header);
         self.build_appointment(process.node) == process
-            && peer.is_some_and(|peer| {
-                self.clock.get_elapsed(peer.received_at) < 2 * HEARTBEAT_INTERVAL
-                    && peer.header.certified_height < height
-            })
+            && self.has_answered_recently(process.node)
+            && header.is_some_and(|header| header.certified_height < height)
     }
 
     /// The nodes of the active replica sets and of the next one.

@@ -83,6 +83,23 @@ fn paused_leader_is_replaced_within_700_ms() {
     cluster.wait_until_converged(2 * SECOND);
 }
 
+/// A majority that holds such a block does not keep a later leader from replacing it.
+#[test]
+fn block_of_an_earlier_term_gets_no_certificate_of_its_own() {
+    let mut cluster = Cluster::start(5);
+    let height = cluster.get_certified_height() + 1;
+    cluster.connect_only(&[&[0, 1], &[1, 2, 3, 4]]);
+    // It fills an append, so the followers acknowledge it before the first block of the next term.
+    cluster.block_bytes = 1 << 20;
+    cluster.submit_blocks(1);
+    cluster.run_for(10 * MILLISECOND);
+    cluster.kill_node(0);
+    cluster.connect_only(&[&[1, 2], &[1, 3], &[1, 4]]);
+    wait_for_successor(&mut cluster, 2 * SECOND);
+    assert_eq!(cluster.get_certified_height(), height + 1);
+    assert!(!cluster.certified_roots.contains_key(&height));
+}
+
 #[test]
 fn leader_that_only_sends_is_replaced() {
     let mut cluster = Cluster::start(5);

@@ -1,13 +1,15 @@
 //! A storage node that returns, on a tier with relays.
 
+use std::collections::BTreeMap;
+
 use veract_machine::{Address, Peer};
 use veract_protocol::{
-    LaneId, NodeId, NodeRole, SECOND,
-    wire::{CutPacket, Packet},
+    LaneId, MILLISECOND, NodeId, NodeRole, SECOND,
+    wire::{CutPacket, Packet, Request},
 };
-use veract_sim::{Fault, Layout};
+use veract_sim::{CutKind, Fault, Layout};
 
-use crate::leaders::Tier;
+use crate::leaders::{LANE, Tier};
 
 const STORAGE_COUNT: usize = 12;
 
@@ -56,4 +58,63 @@ fn returning_nodes_fetch_from_no_leader_and_relay_nothing() {
     };
     assert_eq!(count_pushes(true), 0);
     assert!(count_pushes(false) > 0);
+}
+
+/// Each fsync takes at least 5 ms.
+#[test]
+fn busy_sources_rest_between_their_answers() {
+    let mut tier = Tier::start(STORAGE_COUNT);
+    tier.world.extra_sync_delay = 20 * MILLISECOND;
+    let leaders = tier.list_lane_leaders();
+    let mut followers = tier.world.list_nodes(NodeRole::Storage);
+    followers.retain(|node| !leaders.contains(node) && *node != tier.get_leader(LaneId::CUTS));
+    followers.truncate(3);
+    tier.world.inject_fault(Fault::Kill(followers.clone()), SECOND);
+    tier.run_load(SECOND);
+    let (mut answer_times, mut rests) = (BTreeMap::new(), Vec::new());
+    for _ in 0..500 {
+        tier.world.recorded_packets = Some(Vec::new());
+        tier.world.run_for(MILLISECOND);
+        for (from, to, packet) in tier.world.recorded_packets.take().unwrap() {
+            if matches!(packet, Packet::Cuts(CutPacket::Fetched { blocks, .. }) if !blocks.is_empty())
+                && is_among(&to, &followers)
+                && !is_among(&from, &followers)
+            {
+                let now = tier.world.now();
+                rests.extend(answer_times.insert(from.peer, now).map(|previous| now - previous));
+            }
+        }
+    }
+    assert!(rests.iter().min().is_some_and(|rest| *rest >= 10 * MILLISECOND), "{rests:?} us");
+}
+
+/// The replica gets the cuts, but no blocks.
+#[test]
+fn replica_that_is_far_behind_refuses_reads_until_it_has_caught_up() {
+    let mut tier = Tier::start(STORAGE_COUNT);
+    let (leaders, mut nodes) = (tier.list_lane_leaders(), tier.world.list_nodes(NodeRole::Storage));
+    nodes.retain(|node| *node != tier.get_leader(LaneId::CUTS));
+    let node = *nodes.iter().rfind(|node| !leaders.contains(node)).unwrap();
+    let fault = tier.world.start_fault(Fault::Partition {
+        sources: nodes.into_iter().filter(|other| *other != node).map(Peer::Node).collect(),
+        targets: [Peer::Node(node)].into(),
+        is_symmetric: false,
+        kind: CutKind::Drop,
+    });
+    let is_read_served = |tier: &mut Tier| {
+        tier.world.recorded_packets = Some(Vec::new());
+        let request = Packet::Request { id: u64::MAX, request: Request::GetStatus.into() };
+        tier.world.send_from_client(node, LANE, request);
+        tier.run_load(10 * MILLISECOND);
+        let mut packets = tier.world.recorded_packets.take().unwrap().into_iter();
+        packets.find_map(|(.., packet)| match packet {
+            Packet::Response { id: u64::MAX, response } => Some(response.is_ok()),
+            _ => None,
+        })
+    };
+    tier.run_load(2 * SECOND);
+    assert_eq!(is_read_served(&mut tier), Some(false));
+    tier.world.end_fault(fault);
+    tier.run_load(3 * SECOND);
+    assert_eq!(is_read_served(&mut tier), Some(true));
 }

@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, ops::Range};
 
 use veract_machine::Peer;
 use veract_protocol::{LaneId, MILLISECOND, MembershipChange, NodeId, NodeRole, SECOND};
-use veract_sim::{CascadeLoad, CutKind, Fault, Layout, World};
+use veract_sim::{CascadeLoad, CutKind, Fault, Layout, Workload, World};
 
 /// Messages per second.
 const MESSAGE_RATE: u64 = 400;
@@ -15,6 +15,7 @@ pub const LANE: LaneId = LaneId(0);
 pub struct Tier {
     pub world: World,
     load: CascadeLoad,
+    message_rate: u64,
     /// The p99 in milliseconds before any disturbance.
     normal_latency: u64,
 }
@@ -29,7 +30,7 @@ impl Tier {
         let mut world = World::new(1, layout);
         world.run_for(4 * SECOND);
         let load = CascadeLoad::spawn_processes(&mut world);
-        let mut tier = Self { world, load, normal_latency: 0 };
+        let mut tier = Self { world, load, message_rate: MESSAGE_RATE, normal_latency: 0 };
         tier.run_load(SECOND);
         let period = tier.run_load(SECOND);
         tier.normal_latency = tier.get_worst_latency(period);
@@ -38,7 +39,7 @@ impl Tier {
     }
 
     pub fn run_load(&mut self, duration: u64) -> Range<u64> {
-        self.load.run_load(&mut self.world, MESSAGE_RATE, duration)
+        self.load.run_load(&mut self.world, self.message_rate, duration)
     }
 
     /// Runs the load for one more second, and returns the p99 of the worst second of `period`.
@@ -162,6 +163,18 @@ fn silent_leaders_are_replaced_together_and_their_return_moves_nothing() {
     assert_eq!((tier.count_generations(), tier.list_lane_leaders()), ((1, 0), leaders));
 }
 
+/// The connections of the first close, but only after the others have fallen silent.
+#[test]
+fn leaders_that_fail_together_cause_one_rollback() {
+    let mut tier = Tier::start(9);
+    let leaders = tier.list_lane_leaders();
+    tier.world.start_fault(Fault::PowerLoss(leaders[1..3].to_vec()));
+    tier.run_load(100 * MILLISECOND);
+    tier.world.start_fault(Fault::Kill(leaders[..1].to_vec()));
+    tier.assert_normal_after(2 * SECOND);
+    assert_eq!(tier.count_generations(), (1, 0));
+}
+
 #[test]
 fn drained_leader_hands_its_lane_over_without_a_void_block() {
     let mut tier = Tier::with_layout(Layout {
@@ -269,4 +282,63 @@ fn raft_leaders_move_to_nodes_without_other_roles() {
         assert_eq!(leaders.len(), 6, "after the failure of the leader of lane {lane}");
     }
     assert_eq!(tier.count_generations(), (0, 0));
+}
+
+#[test]
+fn burst_that_saturates_the_tier_causes_no_rollback() {
+    let mut tier = Tier::with_layout(Layout::create_busy_tier(9, 4, 2 * MESSAGE_RATE));
+    tier.message_rate *= 3;
+    let period = tier.run_load(3 * SECOND);
+    tier.message_rate = MESSAGE_RATE;
+    assert!(tier.get_worst_latency(period) > 3 * tier.normal_latency);
+    tier.assert_normal_after(4 * SECOND);
+    assert!(tier.count_generations() <= (0, 1), "{:?}", tier.count_generations());
+}
+
+#[test]
+fn large_messages_on_uplinks_of_200_megabits_start_no_generation() {
+    for storage_count in [5, 3] {
+        let mut tier = Tier::start(storage_count);
+        let mut workload = Workload::spawn_processes(&mut tier.world);
+        for node in tier.world.list_nodes(NodeRole::Storage) {
+            tier.world.limit_uplink(node, 25_000_000);
+        }
+        for process in workload.stress.clone().into_iter().take(2) {
+            let sign_message = |_| workload.sign_message(&tier.world, process, vec![0; 1_000_000]);
+            let messages = Vec::from_iter((0..12).map(sign_message));
+            tier.world.submit_messages(messages);
+            tier.run_load(3 * SECOND);
+        }
+        tier.assert_normal_after(3 * SECOND);
+        assert_eq!(tier.count_generations(), (0, 0), "{storage_count} nodes");
+    }
+}
+
+/// The storage nodes of the site return one after another.
+#[test]
+fn lanes_return_to_their_site_together_and_spread_over_its_nodes() {
+    let layout = Layout { storage_count: 9, ..Layout::create_standard_size() };
+    let layout = Layout { site_round_trips: vec![vec![0; 3]; 3], ..layout.with_three_regions() };
+    let mut tier = Tier::with_layout(layout);
+    let registry = tier.world.oracle.registry().clone();
+    let list_lanes = |site| {
+        let lanes = registry.parameters().lanes();
+        Vec::from_iter(lanes.filter(|lane| registry.get_lane_site(*lane) == site))
+    };
+    let sites = registry.parameters().lanes().map(|lane| registry.get_lane_site(lane));
+    let site = sites.max_by_key(|site| list_lanes(*site).len()).unwrap();
+    let mut nodes = tier.world.list_nodes(NodeRole::Storage);
+    nodes.retain(|node| registry.get_site(*node) == site);
+    for (node, seconds) in nodes.iter().zip([2, 10, 11]) {
+        tier.world.inject_fault(Fault::Kill(vec![*node]), seconds * SECOND);
+    }
+    tier.world.run_for(16 * SECOND);
+    tier.assert_normal_after(2 * SECOND);
+    let leaders =
+        BTreeSet::from_iter(list_lanes(site).into_iter().map(|lane| tier.get_leader(lane)));
+    assert!(
+        leaders.len() == 2 && leaders.iter().all(|leader| nodes.contains(leader)),
+        "{leaders:?}"
+    );
+    assert_eq!(tier.count_generations(), (1, 1));
 }

@@ -12,8 +12,11 @@ use veract_replication::Replica;
 use super::{BlockChecker, CutLog, FollowedLane, input::FetchedBlocks, log::has_head, send_packet};
 use crate::Context;
 
-/// Time without a pushed block after which missing blocks no longer count as in flight.
+/// Time without a pushed block after which missing blocks no longer count as in flight. Twice this
+/// node's sync latency is added, because a push may wait in the same queues.
 const PUSH_TIMEOUT: u64 = 30 * MILLISECOND;
+/// The same while no vote waits for the blocks, and the most that the queues add.
+const CERTIFIED_PUSH_TIMEOUT: u64 = 150 * MILLISECOND;
 /// The timeout is twice the time of the last answer, and doubles with every second failure.
 const MIN_REQUEST_TIMEOUT: u64 = 250 * MILLISECOND;
 const MAX_REQUEST_TIMEOUT: u64 = 2 * SECOND;
@@ -60,13 +63,13 @@ struct Fetch {
     sent_at: Instant,
     answer_time: u64,
     request_at: Instant,
-    /// [`CutLog::get_pushed_count`] when `request_at` was last postponed for it.
-    pushed_count: u64,
 }
 
 pub struct Fetcher {
     /// Indexed by lane.
     fetches: Vec<Option<Fetch>>,
+    /// Indexed by lane: [`CutLog::get_pushed_count`], and when it last rose.
+    last_pushes: Vec<(u64, Instant)>,
     /// The Raft term and the generation, within which a target stays valid.
     epoch: (u64, u64),
     /// Those of the latest cut that this node has seen.
@@ -77,7 +80,8 @@ pub struct Fetcher {
 impl Fetcher {
     pub fn new(lane_count: usize) -> Self {
         let fetches = (0..lane_count).map(|_| None).collect();
-        Self { fetches, epoch: (0, 0), lane_leaders: Vec::new(), fetched_bytes: 0 }
+        let last_pushes = vec![(0, 0); lane_count];
+        Self { fetches, last_pushes, epoch: (0, 0), lane_leaders: Vec::new(), fetched_bytes: 0 }
     }
 
     pub fn set_epoch(&mut self, epoch: (u64, u64)) {
@@ -177,13 +181,16 @@ impl Fetcher {
                         sent_at: now,
                         answer_time: previous.as_ref().map_or(0, |fetch| fetch.answer_time),
                         request_at: previous.map_or(now + PUSH_TIMEOUT, |_| 0),
-                        pushed_count: log.get_pushed_count(lane),
                     });
                 }
                 None => {}
             }
         }
-        for (slot, lane) in self.fetches.iter_mut().zip(lanes) {
+        let slots = self.fetches.iter_mut().zip(&mut self.last_pushes);
+        for ((slot, (pushed_count, pushed_at)), lane) in slots.zip(lanes) {
+            if std::mem::replace(pushed_count, log.get_pushed_count(lane.id())) != *pushed_count {
+                *pushed_at = now;
+            }
             let Some(fetch) = slot.as_mut().filter(|fetch| fetch.request_at <= now) else {
                 continue;
             };
@@ -191,12 +198,17 @@ impl Fetcher {
                 *slot = None;
                 continue;
             }
-            let pushed_count = log.get_pushed_count(lane.id());
             let has_enough = lane.tail_bytes() >= MAX_PREFETCHED_BYTES
                 && lane.last_height() > fetch.target.required_height
                 && lane.last_height() < fetch.target.head.height;
-            if std::mem::replace(&mut fetch.pushed_count, pushed_count) != pushed_count
-                || has_enough
+            let push_timeout = match fetch.target.source {
+                Some(_) => PUSH_TIMEOUT + 2 * replica.get_sync_latency(),
+                None => CERTIFIED_PUSH_TIMEOUT,
+            };
+            let awaited_until = *pushed_at + push_timeout.min(CERTIFIED_PUSH_TIMEOUT);
+            if now < awaited_until {
+                fetch.request_at = awaited_until.min(now + PUSH_TIMEOUT);
+            } else if has_enough
                 || block_checker.has_backlog()
                 || !lane.is_current()
                 || !replica.can_write_blocks(true)
@@ -286,7 +298,8 @@ impl Fetch {
     }
 
     /// For a vote, asks the target's source and then alternates between the cut leader and the others.
-    /// Otherwise asks no leader, because each hop waits for their links, unless half of all lead.
+    /// Otherwise asks no leader, because each hop waits for their links, unless half of all lead
+    /// or the others have all failed.
     fn select_source(&self, replica: &Replica, lane_leaders: &[Appointment]) -> Option<NodeId> {
         let (node, cut_leader) = (replica.get_appointment().node, replica.get_leader());
         let mut others = Vec::from_iter(replica.members().filter(|other| *other != node));
@@ -298,7 +311,9 @@ impl Fetch {
                 count if count % 2 == 1 && alternate.is_some() => return alternate,
                 count => index = count as usize / if alternate.is_some() { 2 } else { 1 },
             }
-        } else if 2 * lane_leaders.len() + 2 < others.len() {
+        } else if 2 * lane_leaders.len() + 2 < others.len()
+            && (self.failure_count as usize) < others.len()
+        {
             others.retain(|other| {
                 cut_leader != Some(*other)
                     && lane_leaders.iter().all(|leader| leader.node != *other)

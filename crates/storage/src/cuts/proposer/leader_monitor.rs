@@ -39,8 +39,10 @@ pub struct LeaderMonitor {
     /// The latest report is known to have been current at this time, less one round trip.
     known_at: Instant,
     average_age: u64,
-    /// The announcement of a heavy push that has not been followed by a report, and its size.
-    heavy_push: Option<(Instant, usize)>,
+    /// The size of a heavy push that no report has followed yet.
+    heavy_push_bytes: Option<usize>,
+    /// Until then, heavy pushes explain its delay.
+    excused_until: Instant,
     transfer_rate: TransferRate,
 }
 
@@ -61,13 +63,15 @@ impl LeaderMonitor {
             stop_requested_at: None,
             known_at: 0,
             average_age: 0,
-            heavy_push: None,
+            heavy_push_bytes: None,
+            excused_until: 0,
             transfer_rate: TransferRate::default(),
         }
     }
 
     /// Starts the timeouts again, and gives the leader `timeout` for its first report.
     pub fn await_first_report(&mut self, now: Instant, uptime: Uptime, timeout: u64) {
+        let timeout = if self.is_disconnected { RECONNECTION_TIMEOUT } else { timeout };
         (self.deadline, self.progressed_at, self.known_at) = (uptime + timeout, uptime, now);
     }
 
@@ -83,8 +87,15 @@ impl LeaderMonitor {
         self.deadline = self.deadline.min(uptime + RECONNECTION_TIMEOUT);
     }
 
-    /// Records a `report`. Only the instructions of `term` have times on this node's clock.
-    pub fn add_report(&mut self, now: Instant, uptime: Uptime, term: u64, report: &LeaderReport) {
+    /// Records a `report`, and returns the time that the push which it announces may take.
+    /// Only the instructions of `term` have times on this node's clock.
+    pub fn add_report(
+        &mut self,
+        now: Instant,
+        uptime: Uptime,
+        term: u64,
+        report: &LeaderReport,
+    ) -> u64 {
         self.is_disconnected = false;
         self.record_answer(uptime);
         if self.reported_head.is_none() {
@@ -102,15 +113,20 @@ impl LeaderMonitor {
             }
             None => self.known_at = now,
         }
-        if let Some((announced_at, byte_count)) = self.heavy_push.take() {
-            self.transfer_rate.record_transfer(byte_count, now - announced_at);
+        if let Some(byte_count) = self.heavy_push_bytes.take() {
+            // The report was sent within an interval after the push, and has waited behind it.
+            self.transfer_rate.record_transfer(byte_count, now - self.known_at + REPORT_INTERVAL);
         }
-        if let byte_count @ 1.. = report.push_bytes as usize {
-            self.heavy_push = Some((now, byte_count));
-            let allowance = self.transfer_rate.get_timeout(byte_count);
-            self.record_answer(uptime + allowance);
-            self.progressed_at = self.progressed_at.max(uptime + allowance);
-        }
+        let byte_count = report.push_bytes as usize;
+        self.heavy_push_bytes = (byte_count > 0).then_some(byte_count);
+        self.transfer_rate.get_timeout(byte_count)
+    }
+
+    /// Extends the timeouts by `allowance`, for which a heavy push occupies the leader's links.
+    pub fn excuse_delay(&mut self, now: Instant, uptime: Uptime, allowance: u64) {
+        self.excused_until = self.excused_until.max(now + allowance);
+        self.record_answer(uptime + allowance);
+        self.progressed_at = self.progressed_at.max(uptime + allowance);
     }
 
     /// Records the height of the lane on this node.
@@ -122,17 +138,31 @@ impl LeaderMonitor {
         }
     }
 
-    /// Whether the leader is silent, does not start, or supplies none of the blocks that it has
-    /// reported. It may need `round_trip` more, and this node `own_delay` to store a block.
-    pub fn has_failed(&self, uptime: Uptime, round_trip: u64, own_delay: u64) -> bool {
-        let timeout = if self.reported_head.is_some() { self.timeout } else { START_TIMEOUT };
-        let progress_deadline = (self.progressed_at + timeout).saturating_add(own_delay);
-        uptime >= self.deadline.min(progress_deadline) + round_trip
+    /// Returns why the leader has failed, if it has. It may need `round_trip` more than its timeouts,
+    /// and this node `own_delay` to store a block.
+    pub fn find_failure(
+        &self,
+        uptime: Uptime,
+        round_trip: u64,
+        own_delay: u64,
+    ) -> Option<&'static str> {
+        let is_past = |deadline: Uptime| uptime >= deadline.saturating_add(round_trip);
+        let (timeout, stall) = match self.reported_head {
+            Some(_) => (self.timeout, "the blocks that it has reported do not arrive"),
+            None => (START_TIMEOUT, "it has not started"),
+        };
+        match is_past(self.deadline) {
+            true if self.is_disconnected => Some("its connection has closed"),
+            true => Some("it sends no reports"),
+            false => {
+                is_past((self.progressed_at + timeout).saturating_add(own_delay)).then_some(stall)
+            }
+        }
     }
 
     /// Adds the age of the latest report to its average. Call it in every tick.
     pub fn sample_age(&mut self, now: Instant) {
-        if self.heavy_push.is_none() {
+        if now >= self.excused_until {
             self.average_age = (DELAY_AVERAGE_WEIGHT * self.average_age + (now - self.known_at))
                 / (DELAY_AVERAGE_WEIGHT + 1);
         }

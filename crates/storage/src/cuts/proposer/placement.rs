@@ -75,6 +75,16 @@ fn get_median(mut values: Vec<u64>) -> Option<u64> {
     Some(*values.select_nth_unstable(index).1)
 }
 
+/// Keeps the `candidates` that are `is_preferred`, if those are more than half.
+fn retain_if_majority(
+    candidates: &mut Vec<Appointment>,
+    is_preferred: impl Fn(&Appointment) -> bool,
+) {
+    if 2 * candidates.iter().filter(|item| is_preferred(item)).count() > candidates.len() {
+        candidates.retain(is_preferred);
+    }
+}
+
 /// Returns the median round trip from this node to the replicas of each site.
 fn measure_sites(registry: &Registry, replica: &Replica) -> BTreeMap<Option<SiteId>, u64> {
     let mut sites = BTreeMap::<_, Vec<u64>>::new();
@@ -220,7 +230,7 @@ impl Placement {
         &self,
         now: Uptime,
         registry: &Registry,
-        cut_leader: NodeId,
+        replica: &Replica,
         current: &[NodeId],
         is_urgent: bool,
     ) -> Option<Vec<Appointment>> {
@@ -235,29 +245,30 @@ impl Placement {
         if candidates.is_empty() || now < CANDIDATE_DELAY && candidates.len() < expected_count {
             return None;
         }
+        // Nodes often fail together. One rollback then replaces all that have just fallen silent.
+        retain_if_majority(&mut candidates, |item| replica.has_answered_recently(item.node));
         let is_stable = |candidate: &Appointment| {
             current.contains(&candidate.node)
                 || now >= self.candidate_times[&candidate.node] + STABILITY_PERIOD
         };
-        if 2 * candidates.iter().filter(|item| is_stable(item)).count() > candidates.len() {
-            candidates.retain(is_stable);
-        }
+        retain_if_majority(&mut candidates, is_stable);
         // The first node of a site to catch up would otherwise get all of that site's lanes.
         let is_available = |site: &SiteId| {
             let is_inside = |node: NodeId| registry.get_site(node) == Some(*site);
             2 * candidates.iter().filter(|item| is_inside(item.node)).count()
                 >= members.iter().filter(|node| is_inside(**node)).count()
         };
-        let lanes = registry.parameters().lanes();
-        let mut sites = BTreeSet::from_iter(lanes.filter_map(|lane| registry.get_lane_site(lane)));
-        sites.retain(is_available);
-        let is_in_site = |lane, node| {
-            let site = registry.get_lane_site(lane).filter(|site| sites.contains(site));
-            site.is_none_or(|site| registry.get_site(node) == Some(site))
+        // Without its own site, a lane goes where its workers are about to go.
+        let select_site = |lane| registry.list_lane_sites(lane).find(is_available);
+        let sites = Vec::from_iter(registry.parameters().lanes().map(select_site));
+        let is_in_site = |lane: LaneId, node| {
+            let (index, site) = (usize::from(lane.0), registry.get_site(node));
+            sites[index].is_none_or(|selected| site == Some(selected))
+                || current.get(index) == Some(&node) && site == registry.get_lane_site(lane)
         };
         let current =
             Vec::from_iter((0..self.histories.len()).map(|index| current.get(index).copied()));
-        Some(appoint_leaders(&current, &candidates, cut_leader, is_in_site))
+        Some(appoint_leaders(&current, &candidates, replica.get_appointment().node, is_in_site))
     }
 
     fn is_excluded(&self, now: Uptime, node: NodeId) -> bool {

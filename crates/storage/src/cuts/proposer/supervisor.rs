@@ -113,7 +113,13 @@ impl Supervisor {
         if let Some(monitor) = self.monitors.get_mut(index)
             && (monitor.leader.node, self.generation) == (from, report.generation)
         {
-            monitor.add_report(context.now, self.uptime, self.term, report);
+            let allowance = monitor.add_report(context.now, self.uptime, self.term, report);
+            // The lanes of one node share its links.
+            for monitor in &mut self.monitors {
+                if allowance > 0 && monitor.leader.node == from {
+                    monitor.excuse_delay(context.now, self.uptime, allowance);
+                }
+            }
             self.distrusted_units.extend(&report.distrusted_units);
             self.send_instruction(context, replica, index);
         }
@@ -206,8 +212,8 @@ impl Supervisor {
         replica: &Replica,
         is_urgent: bool,
     ) -> Option<Vec<Appointment>> {
-        let (node, current) = (replica.get_appointment().node, self.list_leaders());
-        self.placement.choose_leaders(self.uptime, &context.registry, node, &current, is_urgent)
+        let current = self.list_leaders();
+        self.placement.choose_leaders(self.uptime, &context.registry, replica, &current, is_urgent)
     }
 
     fn await_first_reports(&mut self, now: Instant, timeout: u64) {
@@ -226,8 +232,10 @@ impl Supervisor {
             if replica.is_catching_up(monitor.leader, height) {
                 monitor.record_answer(self.uptime);
             }
-            if monitor.has_failed(self.uptime, round_trips, own_delay) {
-                self.is_rollback_due = true;
+            if let Some(reason) = monitor.find_failure(self.uptime, round_trips, own_delay) {
+                if !std::mem::replace(&mut self.is_rollback_due, true) {
+                    tracing::info!(lane = index, leader = %monitor.leader.node, reason, "a lane leader has failed");
+                }
                 // One that has resigned during the election, for lack of a cut leader, is not at fault.
                 let has_resigned = self.start_height == 0
                     && monitor.reported_head.is_none()
