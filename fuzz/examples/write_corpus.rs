@@ -50,7 +50,13 @@ fn write_frames() {
     world.run_for(SECOND);
     for block in world.oracle.list_blocks() {
         write_seed("block", block.bytes());
-        write_seed("block", &encode(&**block));
+        write_seed("block", &encode(&***block));
+    }
+    // A scheduler has one proposal in most blocks, so only merged blocks have chains.
+    for blocks in world.oracle.get_lane_blocks(LaneId(0)).chunks(8) {
+        let records = blocks.iter().flat_map(|block| block.records.clone()).collect();
+        let merged = veract_protocol::Block { metadata: blocks[0].metadata, records };
+        write_seed("block", veract_protocol::HashedBlock::new(merged).bytes());
     }
     let mut seed_counts = HashMap::new();
     for (from, to, packet) in world.recorded_packets.take().unwrap() {

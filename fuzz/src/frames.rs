@@ -45,8 +45,10 @@ pub fn decode_input(registry: &Registry, input: &[u8]) -> Option<(Address, Addre
     let envelope: Envelope = decode(frame).ok()?;
     assert_eq!(encode(&envelope), frame, "the envelope has two encodings");
     let Envelope { source_lane, target_lane, packet } = envelope;
-    let has_lane =
-        |lane| lane == LaneId::CONTROL || registry.parameters().lanes().any(|other| other == lane);
+    let has_lane = |lane| {
+        [LaneId::CONTROL, LaneId::CUTS].contains(&lane)
+            || registry.parameters().lanes().any(|other| other == lane)
+    };
     let peer =
         registry.get_node(NodeId((*sender).into())).map_or(CLIENT, |node| Peer::Node(node.id));
     let receiver = registry.nodes()[usize::from(*receiver) % registry.nodes().len()].id;
