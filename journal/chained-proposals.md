@@ -46,3 +46,6 @@ the variants ran side by side, three times. The host was busy during the first r
 budget: the library had already merged the terms of equal keys, so a scheduler's second signature in a push cost 14 µs and its first 24. What
 remains is 20,000 signatures a second under distinct keys. Each needs a square root for `R` and about 80 point additions, 20 µs
 on that processor. Only fewer grants per lane or fewer pushes lower the count.
+
+With AVX-512 IFMA the stage takes 5.5 µs per message on a shared machine, or 0.33 cores. A real follower among 1,000 nodes spent 0.30 to 0.36 cores on curve
+arithmetic, at 47,000 proposals a second.

@@ -28,6 +28,8 @@ and 99,000/s. Two signature checks are 44 of its 101 µs.
 
 ## Changes
 
+The SHA-256 and the tables of multiples were later [measured end to end and deleted](hand-written-primitives.md).
+
 "Alone" is a microbenchmark: the examples `measure_primitives` in `protocol` and `measure` in `vm`.
 "Profile" is µs per message, summed over all nodes, in the functions concerned. Those are single
 profiles of a shared machine at 200,000 to 400,000 messages/s, often overloaded, so they are rough.
