@@ -122,7 +122,14 @@ pub fn create_directory_durably(directory: &Path) -> io::Result<()> {
 }
 
 fn sync_parent(path: &Path) -> io::Result<()> {
-    File::open(get_parent(path))?.sync_all()
+    use io::ErrorKind::{InvalidInput, PermissionDenied, Unsupported};
+    match File::open(get_parent(path)).and_then(|directory| directory.sync_all()) {
+        // No call can sync a directory that is not readable, or on some network file systems.
+        Err(error) if matches!(error.kind(), PermissionDenied | InvalidInput | Unsupported) => {
+            Ok(())
+        }
+        result => result,
+    }
 }
 
 fn get_parent(path: &Path) -> &Path {
