@@ -16,7 +16,7 @@ const COMMANDS_PER_BURST: usize = 3;
 pub(crate) struct Ledgers {
     operator: SecretKey,
     /// They trust each other.
-    funded: [ProcessId; 2],
+    pub funded: [ProcessId; 2],
     /// It refuses deposits, and is retired during some runs.
     empty: ProcessId,
     next_nonce: u64,

@@ -79,6 +79,7 @@ fn is_applied(request: &Request, registry: &Registry) -> bool {
     match request {
         Request::UploadModule(module) => registry.has_module(hash_object(module)),
         Request::ChangeMembership(command) => command.sequence < registry.command_count(),
+        Request::ChangePolicy(command) => registry.policy().has_command(command),
         Request::SubmitFraudProof(proof) => registry
             .convictions()
             .iter()

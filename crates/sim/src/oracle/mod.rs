@@ -138,6 +138,10 @@ impl Oracle {
         outcome.expect("the host does not fail").output.into()
     }
 
+    pub fn count_deferred_messages(&self, process: ProcessId) -> u64 {
+        self.processes[&process].state.describe_code().deferred_count
+    }
+
     /// Runs the production verifier over the certified blocks.
     pub fn run_verifier<T>(
         &self,

@@ -2,7 +2,9 @@
 
 use std::thread;
 
-use veract_sim::{Counters, Layout, Report, list_unreached_counters, run_scenario};
+use veract_sim::{
+    Counters, Layout, Report, list_unreached_counters, run_pause_scenario, run_scenario,
+};
 
 fn run_seed(seed: u64) -> Report {
     run_scenario(seed, Layout::from_seed(seed))
@@ -48,4 +50,14 @@ fn counter_of_a_role_is_unreached_until_it_is_positive() {
     ] {
         assert!(unreached.contains(&name), "{name}");
     }
+}
+
+#[test]
+fn pauses_and_upgrades_conserve_funds_under_faults() {
+    let seed_count = std::env::var("VERACT_SEED_COUNT").map_or(4, |count| count.parse().unwrap());
+    let run_seed = |seed| {
+        println!("seed {seed}");
+        run_pause_scenario(seed, Layout::from_seed(seed))
+    };
+    assert!((0..seed_count).map(run_seed).sum::<u64>() > 0, "no message was deferred");
 }

@@ -1,0 +1,62 @@
+# The encoding and the limits of an upgrade's state
+
+## Problem
+
+With the template's methods, `Some(None)` came back from an upgrade as `None`, with the status `success`. And a ledger of 1.5 million
+accounts (121 MiB), or 300 MiB of byte vectors, ran out of fuel. Where the old code's export ran out, no new module could help.
+
+## Values
+
+| Option | Verdict |
+| --- | --- |
+| A new self-describing format, and `rmp-serde` for old exports | Two decoders in every module, and no way back to a module of the released SDK. |
+| A wrapper around `rmp-serde` | A wrapper of Serde's traits is as long as a codec, and cannot change the memory that a migration needs. |
+| **Our own codec for the same MessagePack, with three additions** | One decoder. A state without the additions has the released bytes, which a test compares. The released decoder fails on `Some(None)` instead of changing it. `ledger.wasm` fell from 205 to 157 kB. |
+
+Other instances of the kind, all of which now keep the value or fail with the field's path:
+
+- `Some(())`, `Some(Wrapper(None))`, and the same inside `flatten` and tagged enums.
+- A field that the new type lacks. `deny_unknown_fields` covered only the struct that had it, and a misspelled `Option` became `None`.
+- A variant that `#[serde(other)]` swallows.
+- `f64` to `f32`, and an integer to a float that cannot hold it.
+- A negative integer read as `u128`, and a `u128` from 2^127 read as `i128`.
+- A list with repeated items that becomes a set.
+- A `Serialize` that declares one length and writes another.
+
+Not detected: `#[serde(skip)]`, overlapping `untagged` variants, and unknown fields under `flatten`. The type's own code drops those
+before or after the codec sees them. Refusing every `untagged` enum was possible, and would have refused released states that migrate correctly.
+
+## Limits
+
+Old logs must replay to their `out_of_fuel`, so the larger limits need a mark in the log.
+
+| Mark | Verdict |
+| --- | --- |
+| A new action | Every client changes, and a controlling process needs a new host function. |
+| An import of the new module | Does not help an upgrade between two modules of the released SDK. |
+| **A flag of the entry, which the scheduler sets and the lane's leader requires** | Works for every sender and module. |
+
+The fuel is 2 × 10^10 plus 1,024 per byte of the old memory, for each call. The cost: a guest with 1 GiB of memory can now keep a worker
+for about 200 s in each call instead of 4 s, and make a unit hold 4 GiB of exported bytes instead of 1.
+
+## Memory
+
+The first version passed the fuel limit and then needed more memory than the old state. That was not expected.
+
+| State | Memory before | After a plain migration | Now | Change |
+| --- | --- | --- | --- | --- |
+| 3 million `u64` in a `Vec` | 23 MiB | 63 MiB | 23 MiB | Serde reserves at most 1 MiB and doubles. The decoder builds the vector itself. |
+| 100,000 accounts by key in a `BTreeMap` | 8 MiB | 10 MiB | 6 MiB | Ascending insertion fills leaves to 6 of 11. A second pass inserts the 5 of each 12 that the first skipped. |
+
+The second pass raised that upgrade from 1.7 to 2.6 × 10^9 fuel, mostly for skipping keys of 32 integers. With string keys the fuel fell, from 1.4 to 1.3 × 10^9.
+
+## Figures
+
+One run each, on a local cluster of the `dev` profile, from the start of `veract upgrade` to its verified result. The 32-core machine had a load average of 60 to 230.
+
+| State | Export by | Fuel of both calls | Time |
+| --- | --- | --- | --- |
+| 1.5 million accounts, 121 MiB | The released SDK | 4.2 × 10^10 | 7.6 s |
+| Byte vectors, 300 MiB | The released SDK | 5.8 × 10^10 | 7.7 s |
+| Byte vectors, 976 MiB, exported as 1.9 GiB | The released SDK | 1.9 × 10^11 | 47 s |
+| Byte vectors, 256 MiB | This SDK | 5.4 × 10^8 | 0.64 s |
