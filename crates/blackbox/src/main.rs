@@ -8,7 +8,8 @@ use std::time::Duration;
 use anyhow::Result;
 use clap::Parser;
 use veract_blackbox::dishonest::{Behavior, run_dishonest_node};
-use veract_blackbox::load::LoadOptions;
+use veract_blackbox::load::{Load, LoadOptions};
+use veract_blackbox::local::alerts::list_all_faults;
 use veract_blackbox::local::{DISCARDED_SPECULATION_COUNTER, FaultInjector, FaultPlan};
 use veract_blackbox::report::Report;
 use veract_blackbox::run::{
@@ -26,6 +27,8 @@ enum Command {
     Local(LocalArguments),
     /// Use an existing network, into which the caller injects faults
     External(ExternalArguments),
+    /// Measure how soon `network status` and Prometheus report each fault, and clear again
+    Alerts(AlertArguments),
     /// Run one node, like `veract node`
     Node(NodeArguments),
 }
@@ -69,6 +72,18 @@ struct ExternalArguments {
 }
 
 #[derive(clap::Args)]
+struct AlertArguments {
+    /// The `veract` binary
+    #[arg(long, value_name = "FILE")]
+    executable: PathBuf,
+    /// Run only the faults whose names start with one of these [default: all]
+    #[arg(long = "fault", value_name = "PREFIX")]
+    prefixes: Vec<String>,
+    #[command(flatten)]
+    load: LoadOptions,
+}
+
+#[derive(clap::Args)]
 struct NodeArguments {
     /// The node's configuration
     #[arg(long, value_name = "FILE")]
@@ -85,6 +100,7 @@ fn main() -> ExitCode {
     let outcome = match Command::parse() {
         Command::Local(arguments) => print_report(run_local(arguments)),
         Command::External(arguments) => print_report(run_external(arguments)),
+        Command::Alerts(arguments) => measure_alerts(arguments),
         Command::Node(arguments) => run_node(arguments).map(|()| ExitCode::SUCCESS),
     };
     outcome.unwrap_or_else(|error| {
@@ -97,6 +113,31 @@ fn print_report(run: impl Future<Output = Result<Report>>) -> Result<ExitCode> {
     let report = tokio::runtime::Runtime::new()?.block_on(run)?;
     println!("{}", serde_json::to_string(&report)?);
     Ok(if report.passed { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+/// Prints one line for each fault, which gets a cluster of its own.
+fn measure_alerts(
+    AlertArguments { executable, prefixes, load }: AlertArguments,
+) -> Result<ExitCode> {
+    let (executable, own_executable) = (executable.canonicalize()?, std::env::current_exe()?);
+    let (runtime, mut exit_code) = (tokio::runtime::Runtime::new()?, ExitCode::SUCCESS);
+    for fault in list_all_faults() {
+        if !prefixes.is_empty()
+            && !prefixes.iter().any(|prefix| format!("{fault:?}").starts_with(prefix))
+        {
+            continue;
+        }
+        let mut injector =
+            FaultInjector::start(&executable, &own_executable, &std::env::temp_dir(), load.seed)?;
+        let client = runtime.block_on(connect_client(&injector.cluster.network_file()))?;
+        let _load = runtime.block_on(Load::start(&client, load))?;
+        let report = injector.measure_alerts(&executable, fault)?;
+        println!("{}", serde_json::to_string(&report)?);
+        if !report.passed {
+            exit_code = ExitCode::FAILURE;
+        }
+    }
+    Ok(exit_code)
 }
 
 async fn run_local(arguments: LocalArguments) -> Result<Report> {

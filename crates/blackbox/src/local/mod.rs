@@ -1,5 +1,6 @@
 //! A temporary standard cluster, and the injection of faults into it. All calls block.
 
+pub mod alerts;
 pub mod disks;
 mod plan;
 
@@ -39,6 +40,8 @@ pub struct FaultInjector {
     dishonest_executable: PathBuf,
     random: Random,
     outages: Vec<Range<Timestamp>>,
+    /// Time for which stopped nodes stay down, beyond what their fault needs.
+    start_delay: Duration,
     /// One line for each injected fault.
     pub descriptions: Vec<String>,
 }
@@ -70,6 +73,7 @@ impl FaultInjector {
             dishonest_executable: dishonest_executable.to_owned(),
             random: Random::seed_from_u64(seed),
             outages: Vec::new(),
+            start_delay: Duration::ZERO,
             descriptions: Vec::new(),
         })
     }
@@ -282,6 +286,7 @@ impl FaultInjector {
 
     /// Returns once the nodes serve HTTP, which is before they are ready.
     fn start_nodes(&self, nodes: &[LocalNode]) -> Result<()> {
+        sleep(self.start_delay);
         nodes.iter().try_for_each(|node| self.cluster.start_node(&node.name))?;
         let network_id = self.cluster.registry().network_id();
         nodes.iter().try_for_each(|node| {
