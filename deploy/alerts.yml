@@ -13,7 +13,7 @@ groups:
       - alert: VeractNodeUnable
         expr: >-
           max by (job, kind, node) (
-            veract_problem{severity="degraded", kind!="node_unready"} or veract_problem{kind="isolated"}
+            veract_problem{severity="degraded", kind!~"node_unready|displaced"} or veract_problem{kind="isolated"}
           )
         for: 10s
         labels: { severity: warning }
@@ -27,6 +27,42 @@ groups:
         annotations:
           summary: "{{ $labels.node }} has not caught up for a minute"
           remedy: Its /ready gives the reason.
+      - alert: VeractSchedulerDisplaced
+        # Its shards return after each exclusion, which must not end the alert.
+        expr: max by (job, node) (max_over_time(veract_problem{kind="displaced"}[15s]))
+        for: 15s
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.node }} runs, but has lost its shards"
+          remedy: Run `veract network status`, which names the lane leader whose log gives the reason.
+      - alert: VeractFrequentRollbacks
+        expr: sum by (job) (increase(veract_storage_generations_total[5m])) > 3
+        labels: { severity: warning }
+        annotations:
+          summary: More than three generations have voided blocks in 5 minutes
+          remedy: The storage nodes log "starting a generation" with the leaders. Check their links and load.
+      - alert: VeractSlowRoles
+        expr: >-
+          sum by (job) (increase(veract_storage_poor_lane_leaders_total[15m]))
+          + sum by (job) (increase(veract_replication_slow_leader_demotions_total[15m]))
+          + sum by (job) (increase(veract_storage_slow_scheduler_moves_total[15m])) > 3
+        labels: { severity: warning }
+        annotations:
+          summary: More than three leaders or schedulers were excluded as slow in 15 minutes
+          remedy: The storage nodes' logs name them. Check those hosts and their links.
+      - alert: VeractFalsePremises
+        expr: sum by (job) (increase(veract_storage_distrusted_units_total[5m])) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: Compute units have attested a premise that does not exist
+          remedy: The log of the leader of the cuts names them. Remove them if it happens again.
+      - alert: VeractStorageOverloaded
+        expr: sum by (job) (increase(veract_storage_client_credit_reductions_total[1m])) > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: Storage has been holding client messages back for 5 minutes
+          remedy: Limit the busiest owners, or give the storage nodes more capacity.
       - alert: VeractUnmonitored
         expr: max by (job) (up{job="veract"}) == 0 or absent(up{job="veract"})
         for: 10s

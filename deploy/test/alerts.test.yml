@@ -135,3 +135,64 @@ tests:
             exp_annotations:
               summary: "More than a tenth of all slots trap"
               remedy: Look at the results of the busiest processes.
+  - name: corrections by the network itself
+    interval: 5s
+    input_series:
+      - series: 'veract_problem{job="veract", kind="displaced", severity="degraded", node="scheduler-1"}'
+        values: 1 1 stale 1 1 stale
+      - series: 'veract_storage_generations_total{job="veract"}'
+        values: 0x11 1x11 5x200
+      - series: 'veract_storage_poor_lane_leaders_total{job="veract"}'
+        values: 0x11 2x200
+      - series: 'veract_replication_slow_leader_demotions_total{job="veract"}'
+        values: 0x212
+      - series: 'veract_storage_slow_scheduler_moves_total{job="veract"}'
+        values: 0x23 2x188
+      - series: 'veract_storage_distrusted_units_total{job="veract"}'
+        values: 0x11 2x200
+      - series: 'veract_storage_client_credit_reductions_total{job="veract"}'
+        values: 0+1x80 80x130
+    alert_rule_test:
+      - alertname: VeractSchedulerDisplaced
+        eval_time: 20s
+        exp_alerts:
+          - exp_labels: { job: veract, severity: warning, node: scheduler-1 }
+            exp_annotations:
+              summary: scheduler-1 runs, but has lost its shards
+              remedy: Run `veract network status`, which names the lane leader whose log gives the reason.
+      - { alertname: VeractSchedulerDisplaced, eval_time: 45s, exp_alerts: [] }
+      - { alertname: VeractNodeUnable, eval_time: 20s, exp_alerts: [] }
+      - { alertname: VeractFrequentRollbacks, eval_time: 100s, exp_alerts: [] }
+      - alertname: VeractFrequentRollbacks
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: { job: veract, severity: warning }
+            exp_annotations:
+              summary: More than three generations have voided blocks in 5 minutes
+              remedy: The storage nodes log "starting a generation" with the leaders. Check their links and load.
+      - { alertname: VeractFrequentRollbacks, eval_time: 8m, exp_alerts: [] }
+      - { alertname: VeractSlowRoles, eval_time: 100s, exp_alerts: [] }
+      - alertname: VeractSlowRoles
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: { job: veract, severity: warning }
+            exp_annotations:
+              summary: More than three leaders or schedulers were excluded as slow in 15 minutes
+              remedy: The storage nodes' logs name them. Check those hosts and their links.
+      - alertname: VeractFalsePremises
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: { job: veract, severity: warning }
+            exp_annotations:
+              summary: Compute units have attested a premise that does not exist
+              remedy: The log of the leader of the cuts names them. Remove them if it happens again.
+      - { alertname: VeractFalsePremises, eval_time: 7m, exp_alerts: [] }
+      - { alertname: VeractStorageOverloaded, eval_time: 4m, exp_alerts: [] }
+      - alertname: VeractStorageOverloaded
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: { job: veract, severity: warning }
+            exp_annotations:
+              summary: Storage has been holding client messages back for 5 minutes
+              remedy: Limit the busiest owners, or give the storage nodes more capacity.
+      - { alertname: VeractStorageOverloaded, eval_time: 9m, exp_alerts: [] }

@@ -44,6 +44,7 @@ pub enum ProblemKind {
     ClockSkew,
     BlockTimeAhead,
     Suspended,
+    Displaced,
     NodeUnready,
     SlowSettlement,
     DiskLow,

@@ -6,6 +6,7 @@
 
 mod assessment;
 mod assessor;
+mod counters;
 mod latency_rules;
 mod node_rules;
 mod observation;
@@ -15,6 +16,7 @@ mod survey;
 
 pub use assessment::{Assessment, Problem, ProblemKind, Severity};
 pub use assessor::{Assessor, fetch_assessment};
+pub use counters::DISTURBANCE_COUNTERS;
 pub use node_rules::list_local_problems;
 pub use observation::{Disks, LaneLatencies, Latency, Observation, Volume};
 pub use survey::{Answer, Survey, fetch_answer, is_version_mismatch};

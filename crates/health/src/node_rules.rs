@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use veract_config::format_lane;
+use veract_config::{LaneReport, format_lane};
 use veract_protocol::limits::MAX_TIMESTAMP_SKEW;
 use veract_protocol::{Node, NodeId, NodeRole, NodeStatus, SECOND};
 
@@ -19,6 +19,8 @@ const LOW_DISK_BYTES: u64 = 1_024 * MIB;
 const LOW_DISK_SECONDS: u64 = 6 * 3_600;
 /// A dial that failed this soon after its target started says nothing about the network.
 const STARTUP_MILLISECONDS: u64 = 2_000;
+/// A scheduler that has just started has its shards back within this time.
+const FAILBACK_MILLISECONDS: u64 = 5_000;
 /// A node that loses this share of its time delays most of the cascades that pass it.
 const MAX_STALLED_PERCENT: u8 = 30;
 
@@ -155,6 +157,10 @@ pub(crate) fn list_problems(survey: &Survey) -> Vec<Problem> {
             Some(Ok(answer)) => {
                 let mut local_problems = list_local_problems(node, &answer.observation);
                 local_problems.extend(describe_suspension(node));
+                if let Some(problem) = describe_displacement(survey, node, &answer.observation) {
+                    local_problems.retain(|other| other.kind != NodeUnready);
+                    local_problems.push(problem);
+                }
                 local_problems.extend(describe_feed_lag(survey, node));
                 problems.extend(local_problems.into_iter().map(|problem| Problem {
                     severity: problem.severity.min(severity),
@@ -207,6 +213,41 @@ pub(crate) fn describe_foreign_release(survey: &Survey) -> Option<Problem> {
         cause,
         remedy: VERSION_REMEDY.to_owned(),
     })
+}
+
+/// Lane leaders take the shards of a scheduler that serves badly, and return them after a while.
+fn describe_displacement(
+    survey: &Survey,
+    node: &Node,
+    observation: &Observation,
+) -> Option<Problem> {
+    let (registry, is_scheduler) = (&survey.registry, node.role == NodeRole::Scheduler);
+    if !is_scheduler || observation.report.uptime_ms < FAILBACK_MILLISECONDS {
+        return None;
+    }
+    let find_substitute = |report: &LaneReport| {
+        let status = survey.lanes.get(&report.lane).filter(|_| report.unready_reason.is_some())?;
+        let mut holders = registry.parameters().get_shards(report.lane).zip(&status.holders);
+        holders.find_map(|(shard, holder)| {
+            let substitute = holder.as_ref()?.scheduler;
+            (registry.get_home(shard) == Some(node.id) && substitute != node.id).then_some((
+                status.leader?,
+                shard,
+                substitute,
+            ))
+        })
+    };
+    let (leader, shard, substitute) = observation.report.lanes.iter().find_map(find_substitute)?;
+    let leader = survey.get_name(leader);
+    let predicate = format!(
+        "runs, but {leader} has moved its shard {shard} to {}: it was slow or silent, or ignored or falsified messages",
+        survey.get_name(substitute)
+    );
+    let remedy = format!(
+        "The shards return by themselves. If this repeats, the log of {leader} gives the reason: check {}'s host and links, or remove it.",
+        node.name
+    );
+    Some(build_problem(Degraded, Displaced, node, predicate, &remedy))
 }
 
 fn describe_feed_lag(survey: &Survey, node: &Node) -> Option<Problem> {

@@ -9,7 +9,7 @@ use futures::future::join_all;
 use serde::de::DeserializeOwned;
 use veract_client::{Client, get_wall_time};
 use veract_protocol::wire::{LaneStatus, Request, Response};
-use veract_protocol::{Error, LaneId, Node, NodeId, Registry};
+use veract_protocol::{Error, LaneId, Node, NodeId, NodeRole, Registry};
 use veract_transport::{Connector, TransportError};
 
 use crate::assessment::sanitize_text;
@@ -43,11 +43,8 @@ impl Survey {
     pub async fn collect(client: &Client) -> Self {
         let client = &client.with_timeout(ANSWER_TIMEOUT);
         let survey = Self::collect_once(client).await;
-        let version = survey.registry.version();
-        if survey.get_reported_version() > version {
-            // After a failure the survey stands, and its users see that its registry is old.
-            let _ = tokio::time::timeout(2 * ANSWER_TIMEOUT, client.refresh_registry()).await;
-        }
+        // After a failure the survey stands, and its users see that its registry is old.
+        let _ = tokio::time::timeout(2 * ANSWER_TIMEOUT, survey.update_registry(client)).await;
         let registry = client.registry();
         if registry.nodes().len() > survey.registry.nodes().len() {
             return Self::collect_once(client).await;
@@ -55,6 +52,24 @@ impl Survey {
         let mut survey = Self { registry: registry.clone(), ..survey };
         survey.answers.retain(|id, _| registry.get_node(*id).is_ok_and(Node::can_connect));
         survey
+    }
+
+    /// Asks the storage nodes that reported a later version. A search for the control lane's leader
+    /// would take seconds in exactly the outages that the survey has to report.
+    async fn update_registry(&self, client: &Client) {
+        for (node, answer) in self.list_answers().filter(|(node, _)| node.role == NodeRole::Storage)
+        {
+            while let registry = client.registry()
+                && registry.version() < answer.observation.report.registry_version
+                && let request = (Request::GetRegistry { after_version: registry.version() })
+                && let Ok(Response::Registry(Some(update))) =
+                    client.request_node(node.id, LaneId::CONTROL, request).await
+                && let Ok(next) = registry.apply_update(&update)
+                && next.version() > registry.version()
+            {
+                client.adopt_registry(Arc::new(next));
+            }
+        }
     }
 
     async fn collect_once(client: &Client) -> Self {

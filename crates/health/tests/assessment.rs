@@ -359,3 +359,21 @@ fn stall_names_its_leader_unless_other_schedulers_get_receipts() {
     get_answer(&mut survey, "scheduler-0").observation.stalled_lanes = vec![LaneId(1)];
     assert_eq!(assert_problems(&survey, &[(Outage, LaneStalled)]).problems[0].nodes, ["storage-1"]);
 }
+
+#[test]
+fn running_scheduler_whose_shards_were_moved_is_displaced() {
+    let mut survey = build_survey(3);
+    let (registry, id) = (survey.registry.clone(), find_id(&survey, "scheduler-1"));
+    let mut shards =
+        registry.parameters().lanes().flat_map(|lane| registry.parameters().get_shards(lane));
+    let lane =
+        registry.get_lane(shards.find(|shard| registry.get_home(*shard) == Some(id)).unwrap());
+    let report = &mut get_answer(&mut survey, "scheduler-1").observation.report;
+    report.lanes[usize::from(lane.0)].unready_reason = Some("waiting for a grant".to_owned());
+    assert_eq!(
+        assert_problems(&survey, &[(Degraded, Displaced)]).problems[0].nodes,
+        ["scheduler-1"]
+    );
+    get_answer(&mut survey, "scheduler-1").observation.report.uptime_ms = 1_000;
+    assert_problems(&survey, &[(Degraded, NodeUnready)]);
+}

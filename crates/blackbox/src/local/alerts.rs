@@ -21,6 +21,7 @@ const MAX_NAMING_TIME: Duration = Duration::from_secs(10);
 /// Covers the naming, a scrape, an evaluation and the 10 s for which an alert is pending.
 const FAULT_DURATION: Duration = Duration::from_secs(30);
 const CLEARING_TIMEOUT: Duration = Duration::from_secs(90);
+const RESTART_KINDS: [&str; 4] = ["node_down", "node_unready", "no_scheduler", "no_committee"];
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Times are in seconds since the fault began or, for clearing, since it ended.
@@ -166,13 +167,16 @@ impl FaultInjector {
                 | Fault::LoseUncertifiedBlocks
                 | Fault::LoseUncertifiedProposals
         );
+        let is_dishonest = matches!(fault, Fault::Dishonest(_));
         let duration = if is_momentary { Duration::ZERO } else { FAULT_DURATION };
         self.start_delay = FAULT_DURATION - duration;
         std::thread::scope(|scope| {
             let start_time = Instant::now();
             let injection = scope.spawn(|| self.inject_fault(fault, &nodes, duration));
             while !injection.is_finished() {
-                let problems = observer.list_problems()?;
+                let mut problems = observer.list_problems()?;
+                // A node restarts in order to become dishonest, and that must not count as its naming.
+                problems.retain(|(kind, _)| !is_dishonest || !RESTART_KINDS.contains(&&**kind));
                 let is_named = |name: &String| {
                     problems.iter().any(|(_, nodes)| {
                         nodes.as_array().is_some_and(|nodes| nodes.contains(&json!(name)))
@@ -190,7 +194,7 @@ impl FaultInjector {
             }
             injection.join().expect("the injection does not panic")
         })?;
-        if let Fault::Dishonest(_) = fault {
+        if is_dishonest {
             self.replace_dishonest_node(&observer, &nodes[0])?;
         }
         [report.status_clearing_time, report.alert_clearing_time] = observer.wait_until_clear();

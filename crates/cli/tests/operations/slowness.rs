@@ -85,6 +85,30 @@ fn node_that_runs_a_sixth_of_the_time_is_named() {
 }
 
 #[test]
+fn status_counts_generations_and_times_the_stages() {
+    let cluster = start_cluster(SMALL_LAYOUT);
+    let load = Load::start(&cluster);
+    load.wait_for_progress();
+    let status = wait_for_healthy_status(&cluster.directory().0);
+    assert!(status["stage_mean_microseconds"]["proposal_to_receipt"].as_u64().unwrap() > 0);
+    // A new leader of the cuts starts a generation, and so does the old one without its lane leader.
+    let leader = status["lanes"][0]["leader"].as_str().unwrap();
+    let count_generations = || {
+        let counts = &wait_for_healthy_status(&cluster.directory().0)["disturbances"];
+        ["storage_generations", "storage_planned_generations"]
+            .map(|name| counts[name].as_u64().unwrap())
+            .iter()
+            .sum::<u64>()
+    };
+    let earlier_count = count_generations();
+    cluster.pause_node(leader).unwrap();
+    wait_for_problem(&cluster, "scheduler-0", "node_down", leader);
+    load.wait_for_progress();
+    cluster.resume_node(leader).unwrap();
+    assert!(count_generations() > earlier_count);
+}
+
+#[test]
 fn new_network_has_no_disk_forecast() {
     let cluster = start_cluster(SMALL_LAYOUT);
     Load::start(&cluster).wait_for_progress();

@@ -5,7 +5,7 @@ use std::fmt::Display;
 
 use veract_compute::Busiest;
 use veract_config::{LaneReport, format_lane};
-use veract_health::{Assessment, Disks, LaneLatencies};
+use veract_health::{Assessment, DISTURBANCE_COUNTERS, Disks, LaneLatencies};
 use veract_machine::{LATENCY_BUCKET_BOUNDS, LATENCY_HISTOGRAMS};
 use veract_protocol::{LaneId, NodeRole, SECOND};
 
@@ -186,10 +186,15 @@ pub(super) fn format_metrics(
         let mut counters = lane.counters.clone();
         counters.retain(|name, _| get_histogram_name(name).is_none());
         // A rate over a counter that starts at its first event misses that event.
-        if report.role == NodeRole::Compute && lane.lane != LaneId::CONTROL {
-            for name in ["compute_failed_slots", "compute_traps"] {
-                counters.entry(name.to_owned()).or_default();
+        let rare_counters = match report.role {
+            NodeRole::Compute if lane.lane != LaneId::CONTROL => {
+                &["compute_failed_slots", "compute_traps"][..]
             }
+            NodeRole::Storage => &DISTURBANCE_COUNTERS.map(|(name, _)| name),
+            _ => &[],
+        };
+        for name in rare_counters {
+            counters.entry((*name).to_owned()).or_default();
         }
         counters.iter().for_each(|(name, value)| families.add_counter(name, &labels, *value));
     }

@@ -7,7 +7,10 @@ use std::time::{Duration, Instant};
 use serde::Serialize;
 use veract_client::Client;
 use veract_config::{LaneReport, NodeReport, format_lane, read_registry};
-use veract_health::{Assessment, ProblemKind, Severity, Survey, is_version_mismatch};
+use veract_health::{
+    Assessment, DISTURBANCE_COUNTERS, ProblemKind, Severity, Survey, is_version_mismatch,
+};
+use veract_machine::LATENCY_BUCKET_BOUNDS;
 use veract_protocol::{
     Height, LaneId, NetworkId, Node, NodeId, NodeRole, NodeStatus, Registry, RegistryVersion,
 };
@@ -34,6 +37,10 @@ struct NetworkSummary {
     assessment: Assessment,
     lanes: Vec<LaneSummary>,
     nodes: Vec<NodeSummary>,
+    /// Like the stages, summed over the nodes that answered, since the start of each.
+    disturbances: BTreeMap<&'static str, u64>,
+    /// The mean time of each stage of a hop or commit that has been measured.
+    stage_mean_microseconds: BTreeMap<String, u64>,
 }
 
 #[derive(Serialize)]
@@ -73,6 +80,7 @@ pub fn run(options: &GlobalOptions) -> CommandResult {
     let answers = Vec::from_iter(answers);
     let lanes = registry.parameters().lanes().chain([LaneId::CONTROL]);
     let nodes = registry.nodes().iter().filter(|node| node.status != NodeStatus::Removed);
+    let totals = survey.sum_counters();
     let summary = NetworkSummary {
         network_id: registry.network_id(),
         registry_version: registry.version(),
@@ -81,10 +89,16 @@ pub fn run(options: &GlobalOptions) -> CommandResult {
         lanes: lanes.map(|lane| summarize_lane(&survey, lane, &answers)).collect(),
         nodes: nodes.map(|node| summarize_node(node, &survey, &assessment)).collect(),
         assessment,
+        disturbances: DISTURBANCE_COUNTERS
+            .map(|(name, _)| (name, totals.get(name).copied().unwrap_or(0)))
+            .into(),
+        stage_mean_microseconds: compute_stage_means(&totals),
     };
     options.output.print_result(&summary, || {
-        [format_nodes(&summary.nodes), format_lanes(&summary.lanes), format_health(&summary)]
-            .join("\n\n")
+        let mut parts = vec![format_nodes(&summary.nodes), format_lanes(&summary.lanes)];
+        parts.extend(format_disturbances(&summary.disturbances));
+        parts.push(format_health(&summary));
+        parts.join("\n\n")
     });
     match summary.assessment.problems.first() {
         Some(problem) if !summary.assessment.healthy => {
@@ -108,6 +122,26 @@ async fn survey_network(client: &Client) -> (Survey, Assessment) {
         }
         tokio::time::sleep(RETRY_DELAY).await;
     }
+}
+
+fn compute_stage_means(totals: &BTreeMap<&str, u64>) -> BTreeMap<String, u64> {
+    let compute_mean = |(name, sum): (&&str, &u64)| {
+        let stage = name.strip_prefix("stage_")?.strip_suffix("_sum_microseconds")?;
+        let get_count = |index| totals.get(&*format!("stage_{stage}_bucket_{index}"));
+        let count = (0..=LATENCY_BUCKET_BOUNDS.len())
+            .filter_map(get_count)
+            .fold(0, |total: u64, count| total.saturating_add(*count));
+        Some((stage.to_owned(), sum.checked_div(count)?))
+    };
+    totals.iter().filter_map(compute_mean).collect()
+}
+
+fn format_disturbances(counts: &BTreeMap<&str, u64>) -> Option<String> {
+    let events = DISTURBANCE_COUNTERS.iter().filter(|(name, _)| counts[name] > 0);
+    let rows = Vec::from_iter(
+        events.map(|(name, meaning)| [(*meaning).to_owned(), counts[name].to_string()]),
+    );
+    (!rows.is_empty()).then(|| format_table(["SINCE THE NODES STARTED", "COUNT"], &rows))
 }
 
 fn format_health(
