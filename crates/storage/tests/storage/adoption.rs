@@ -1,8 +1,8 @@
 //! The first cut, on the logs that the lanes' own elections left behind.
 
 use veract_protocol::{
-    AdministratorCommand, Generation, LaneId, MembershipChange, NodeId, NodeRole, NodeStatus,
-    RegistryChange, encode, hash_object,
+    AdministratorCommand, BlockId, Generation, Hash, LaneId, MembershipChange, NodeId, NodeRole,
+    NodeStatus, Premise, RegistryChange, encode, hash_object,
     testing::{TestNetwork, build_descriptor, derive_key},
 };
 
@@ -52,6 +52,22 @@ fn replicas_with_different_tails_adopt_the_most_up_to_date_one_of_each_lane() {
                 assert!(log.get_term(height + 1) >= Some(Generation::MIN_NUMBER), "{case}");
             }
         }
+    }
+}
+
+#[test]
+fn first_cut_voids_an_uncertified_block_whose_premise_is_lost() {
+    let mut lanes = TwoLanes::new(3);
+    let source = Premise::new(lanes.network.lanes[&LANES[1]].last().unwrap().header());
+    let block = BlockId { height: source.block.height + 1, hash: Hash::ZERO, ..source.block };
+    let proposal = lanes.build_delivery([Some(Premise { block, ..source }); 2]);
+    lanes.network.append_proposal(proposal);
+    let stores = [(); 3].map(|()| build_store(&lanes.network));
+    run_replicas(&lanes.network.registry, LaneId::CUTS, &stores);
+    let void_block = lanes.network.lanes[&LANES[0]].last().unwrap();
+    for log in stores.iter().map(|store| store.open_lane(LANES[0])) {
+        assert!(log.get_committed_height() >= void_block.height());
+        assert_ne!(log.read_block_hash(void_block.height()), Ok(void_block.hash()));
     }
 }
 
