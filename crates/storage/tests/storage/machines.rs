@@ -1,26 +1,16 @@
 //! A led lane, the log of cuts and requests have machines of their own, and none waits for another.
 
-use std::sync::Arc;
-
-use veract_machine::{Address, Peer};
+use veract_machine::Peer;
 use veract_protocol::{
-    testing::{TestNetwork, build_genesis, derive_key},
+    testing::derive_key,
     wire::{CutPacket, Packet, Request, Response},
     *,
 };
 
 use crate::{
-    harness::{CLIENT, Harness, LANE, SCHEDULER, build_network, build_proposal, build_store},
-    node::Node,
-    replicas::run_network,
+    cluster::{Cluster, spawn_processes},
+    harness::{CLIENT, Harness, LANE, SCHEDULER, build_network, build_proposal},
 };
-
-fn spawn_processes(network: &mut TestNetwork, count: usize) -> Packet {
-    let (key, module) = (derive_key("client"), hash_object(b"module"));
-    let spawns =
-        Vec::from_iter((0..count).map(|_| network.sign_spawn(&key, ShardId(0), module, b"")));
-    build_proposal(network, spawns)
-}
 
 fn list_reads(process: ProcessId) -> Vec<Request> {
     let (owner, shard) = (derive_key("client").public_key(), process.shard());
@@ -147,56 +137,12 @@ fn reads_show_the_certified_state_while_a_block_gets_no_certificate() {
     assert_ne!(fetch_all(&mut harness, 5 * MILLISECOND)[0], expected[0]);
 }
 
-/// Five storage nodes, of which `nodes[leader_index]` leads the only lane but not the cuts.
-struct Cluster {
-    network: TestNetwork,
-    nodes: Vec<Node>,
-    leader_index: usize,
-    log: veract_store::LaneLog,
-}
-
-impl Cluster {
-    fn start() -> Self {
-        let parameters = Parameters { lane_count: 1, shard_count: 1, ..Parameters::default() };
-        let mut network = TestNetwork::from_genesis(build_genesis(parameters, 1, 3, 5));
-        let module = network.upload_module(b"module");
-        let spawn = network.sign_spawn(&derive_key("client"), ShardId(0), module, b"");
-        network.append_messages(vec![spawn.into()]);
-        let (registry, stores) = (&network.registry, [(); 5].map(|()| build_store(&network)));
-        let start_node = |(id, store): (&NodeId, &Arc<_>)| {
-            Node::start(Arc::clone(store), registry, *id, LANE, id.0.into())
-        };
-        let mut nodes =
-            Vec::from_iter(registry.get_replicas(LANE).iter().zip(&stores).map(start_node));
-        run_network(&mut nodes, SECOND, |_| {});
-        let leader_index = nodes.iter().position(|node| node.machines.contains_key(&LANE)).unwrap();
-        let log = stores[leader_index].open_lane(LANE);
-        for height in network.get_height(LANE) + 1..=log.get_last_height() {
-            network.adopt_block(log.read_block(height).unwrap());
-        }
-        Self { network, nodes, leader_index, log }
-    }
-
-    fn send_proposal(&mut self) {
-        let (from, packet) =
-            (Address { peer: SCHEDULER, lane: LANE }, spawn_processes(&mut self.network, 1));
-        self.nodes[self.leader_index].receive_packet(from, LANE, packet).unwrap();
-    }
-
-    /// Returns the packets that were sent meanwhile.
-    fn run_for(&mut self, duration: u64) -> Vec<Packet> {
-        let mut packets = Vec::new();
-        run_network(&mut self.nodes, duration, |sent| packets.push(Packet::clone(&sent.packet)));
-        packets
-    }
-}
-
 #[test]
 fn lane_leader_gets_each_certificate_once_and_reports_while_its_node_follows_no_cut() {
     let mut cluster = Cluster::start();
     cluster.nodes[cluster.leader_index].paused_machines.insert(LaneId::CUTS);
     cluster.send_proposal();
-    let packets = cluster.run_for(SECOND);
+    let packets = cluster.run_for(SECOND, |_| true);
     let count_packets =
         |is_match: fn(&Packet) -> bool| packets.iter().filter(|packet| is_match(packet)).count();
     assert_eq!(count_packets(|packet| matches!(packet, Packet::Receipt { proof: Some(_), .. })), 1);
@@ -212,22 +158,15 @@ fn lane_leader_gets_each_certificate_once_and_reports_while_its_node_follows_no_
 #[test]
 fn lane_leader_appends_nothing_after_its_node_has_started_the_next_generation() {
     let mut cluster = Cluster::start();
-    let generation = cluster.log.get_term(cluster.log.get_last_height());
-    cluster.nodes[cluster.leader_index].paused_machines.insert(LANE);
+    let index = cluster.leader_index;
+    cluster.nodes[index].paused_machines.insert(LANE);
     cluster.send_proposal();
-    // The leader misses its reports, so a generation starts.
-    let (index, log) = (cluster.leader_index, cluster.log.clone());
-    for _ in 0..2_000 {
-        cluster.run_for(MILLISECOND);
-        if log.get_term(log.get_last_height()) != generation {
-            break;
-        }
-    }
-    let start_height = log.get_last_height();
-    assert!(log.get_term(start_height) > generation);
+    // The leader misses its reports.
+    cluster.run_until_next_generation(index, |_| true);
+    let start_height = cluster.open_log(index).get_last_height();
     cluster.nodes[index].paused_machines.clear();
     // The round ends before the command to stop, which is behind the proposal in the inbox.
     cluster.nodes[index].run_round(LANE, 1);
-    assert_eq!(log.get_last_height(), start_height);
+    assert_eq!(cluster.open_log(index).get_last_height(), start_height);
     assert!(cluster.nodes[index].outbox.is_empty());
 }

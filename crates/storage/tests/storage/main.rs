@@ -2,6 +2,8 @@
 
 mod admission;
 mod adoption;
+mod cluster;
+mod cut_rules;
 mod damage;
 mod denial;
 mod harness;

@@ -19,20 +19,24 @@ pub fn run_nodes(registry: &Registry, lane: LaneId, node_ids: &[NodeId], stores:
         Node::start(store.clone(), registry, *id, lane, seed)
     };
     let mut nodes = Vec::from_iter((0..).zip(node_ids.iter().zip(stores)).map(start_node));
-    run_network(&mut nodes, 2 * SECOND, |_| {});
+    run_network(&mut nodes, 2 * SECOND, |_| true);
 }
 
-/// Runs each of `nodes` once per millisecond of `duration`, and shows every packet to `observe_packet`.
-pub fn run_network(nodes: &mut [Node], duration: u64, mut observe_packet: impl FnMut(&SentPacket)) {
+/// Runs each of `nodes` once per millisecond of `duration`, and drops each packet unless it `is_delivered`.
+pub fn run_network(
+    nodes: &mut [Node],
+    duration: u64,
+    mut is_delivered: impl FnMut(&SentPacket) -> bool,
+) {
     for index in (0..nodes.len()).cycle().take((duration / MILLISECOND) as usize * nodes.len()) {
         let node = &mut nodes[index];
         node.context.now += MILLISECOND;
         node.run_rounds();
         node.run_tasks();
         for sent in mem::take(&mut node.outbox) {
-            observe_packet(&sent);
-            if let Some(receiver) =
-                nodes.iter_mut().find(|node| Peer::Node(node.id) == sent.to.peer)
+            if is_delivered(&sent)
+                && let Some(receiver) =
+                    nodes.iter_mut().find(|node| Peer::Node(node.id) == sent.to.peer)
             {
                 _ = receiver.receive_packet(
                     sent.from,
