@@ -13,10 +13,10 @@ use veract_protocol::{
     policy::MeterReading,
     wire::{CutPacket, Packet, Penalty, Request, Response},
 };
-use veract_replication::{DEFAULT_MAX_FAN_OUT, Prepared, Replica};
+use veract_replication::{Prepared, Replica};
 
 use crate::{
-    cuts::{CheckedBlocks, check_packet, has_only_blocks},
+    cuts::check_packet,
     leader::{Append, MAX_ESCALATIONS_PER_PEER},
 };
 
@@ -24,7 +24,6 @@ use crate::{
 pub enum Input {
     Replication(NodeId, Prepared),
     Cuts(NodeId, CutPacket),
-    Blocks(CheckedBlocks),
     Request {
         lane: LaneId,
         id: u64,
@@ -80,14 +79,7 @@ impl Input {
             }
             Packet::Cuts(packet) => {
                 let replica = from.peer.require_role(registry, NodeRole::Storage)?;
-                let is_wide = registry.get_replicas(LaneId::CUTS).len() > DEFAULT_MAX_FAN_OUT;
-                match check_packet(registry, packet)? {
-                    // Every cut would otherwise wait for a worker of the cut leader.
-                    packet if !is_wide && has_only_blocks(&packet) => {
-                        Self::Blocks(CheckedBlocks::from_packet(registry, packet)?)
-                    }
-                    packet => Self::Cuts(replica, packet),
-                }
+                Self::Cuts(replica, check_packet(registry, packet)?)
             }
             Packet::Request { id, request } => {
                 ensure!(lane != LaneId::CUTS, Malformed, "the lane of cuts serves no requests");

@@ -84,7 +84,7 @@ impl JobQueues {
     pub fn new(lane: LaneId, read_kind: TaskKind) -> Self {
         Self {
             reads: JobQueue::new(lane, read_kind, READ_WORKER_COUNT),
-            validations: JobQueue::new(lane, TaskKind::Compute, VALIDATION_WORKER_COUNT),
+            validations: JobQueue::new(lane, TaskKind::Execution(0), VALIDATION_WORKER_COUNT),
         }
     }
 

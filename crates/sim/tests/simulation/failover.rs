@@ -14,7 +14,9 @@ use crate::support::Simulation;
 #[test]
 fn paused_scheduler_with_a_lagging_replica_reuses_and_skips_no_slot() {
     let mut simulation = Simulation::new(1);
-    simulation.world.start_fault(Fault::SlowTasks(simulation.list_followers()[0], SECOND));
+    let cut_leader = simulation.world.find_leader(veract_protocol::LaneId::CUTS);
+    let replica = simulation.list_followers().into_iter().find(|node| Some(*node) != cut_leader);
+    simulation.world.start_fault(Fault::SlowTasks(replica.unwrap(), SECOND));
     simulation.run_hot_load(200 * MILLISECOND);
     simulation.world.inject_fault(Fault::Pause(simulation.home), 600 * MILLISECOND);
     let longest_gap = simulation.run_hot_load(800 * MILLISECOND);

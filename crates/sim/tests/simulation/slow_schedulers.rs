@@ -92,6 +92,7 @@ fn slow_scheduler_gives_up_its_shards_without_a_rollback_or_a_stall() {
         let mut network = Network::new();
         let (home, generation_count) =
             (network.home, network.world.get_count("storage_generations"));
+        let grant_count = network.count_grants();
         let periods = [
             network.run_normally(2 * SECOND),
             network.run_slowly(duty_cycle, 5 * SECOND, |_| home),
@@ -104,7 +105,10 @@ fn slow_scheduler_gives_up_its_shards_without_a_rollback_or_a_stall() {
         // Three hops through the stopped scheduler take this long without any move.
         assert!(during <= before + 100 + 3 * duty_cycle.1 / MILLISECOND, "p99 was {during} ms");
         assert_eq!(network.world.get_count("storage_generations"), generation_count);
-        assert_eq!(network.world.get_count("storage_slow_scheduler_moves"), 1);
+        assert_eq!(network.count_grants(), grant_count + 1, "the shard moves exactly once");
+        // A pause of 250 ms after the last heartbeat's 50 ms can also count as silence.
+        let slow_move_count = network.world.get_count("storage_slow_scheduler_moves");
+        assert!(slow_move_count == 1 || (duty_cycle, slow_move_count) == (THROTTLED, 0));
         network.world.heal_and_verify();
     }
 }

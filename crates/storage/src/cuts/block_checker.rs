@@ -1,25 +1,37 @@
-//! Decodes the pushed and fetched blocks of a wide tier, and verifies their signatures, on workers.
+//! Decodes pushed and fetched blocks, and verifies their signatures, on workers.
 //!
-//! That is most of a replica's CPU time. On the threads of its connections, it would delay each hop
-//! at a lane leader, and make the control lane's leader take working nodes for silent.
+//! That is most of a replica's CPU time. A task takes several packets, so that they share one batch
+//! of signatures, one wake-up of a worker and one round of the machine.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, iter};
 
-use veract_machine::TaskKind;
-use veract_protocol::{Bytes, wire::CutPacket};
+use veract_machine::{Instant, LatencyHistogram, TaskKind, define_histogram};
+use veract_protocol::{Bytes, Registry, admission::verify_scheduler_signatures, wire::CutPacket};
 
-use super::input::CheckedBlocks;
+use super::input::ReceivedBlocks;
 use crate::{Completion, Context};
 
 /// Further packets are dropped. Their blocks are fetched when a cut needs them.
 const MAX_QUEUED_BYTES: usize = 64 << 20;
-const MAX_CONCURRENT_TASKS: usize = 8;
+/// This leaves a worker to the votes, also on four cores.
+const MAX_CONCURRENT_TASKS: usize = 3;
 /// A task takes packets up to this size, whose blocks the machine then applies in one round.
 const TASK_BYTES: usize = 64 << 10;
+/// Up to this size, the machine checks packets sooner than it could hand them to a worker.
+const MAX_INLINE_BYTES: usize = 4 << 10;
+/// From the round that receives a push or a fetched batch until the one that applies it.
+const CHECK_TIME: LatencyHistogram = define_histogram!("stage_push_to_applied");
+
+/// The result of a task.
+pub struct CheckedBlocks {
+    /// Those of the valid packets.
+    batches: Vec<ReceivedBlocks>,
+    arrival_times: Vec<Instant>,
+}
 
 #[derive(Default)]
 pub struct BlockChecker {
-    queue: VecDeque<CutPacket>,
+    queue: VecDeque<(Instant, CutPacket)>,
     queued_bytes: usize,
     task_count: usize,
 }
@@ -32,42 +44,78 @@ fn estimate_size(packet: &CutPacket) -> usize {
     size_of::<CutPacket>() + size_of_val(blocks) + blocks.iter().map(Bytes::len).sum::<usize>()
 }
 
+/// Returns the blocks of the valid `packets`. An invalid one does not affect the others.
+fn check_packets(registry: &Registry, packets: Vec<CutPacket>) -> Vec<ReceivedBlocks> {
+    let log_refusal = |error: &_| tracing::debug!(%error, "refused blocks");
+    let decode_packet = |packet| ReceivedBlocks::decode(packet).inspect_err(log_refusal).ok();
+    let mut batches = Vec::from_iter(packets.into_iter().filter_map(decode_packet));
+    let is_signed = |batches: &[ReceivedBlocks]| {
+        let blocks = batches.iter().flat_map(ReceivedBlocks::blocks).map(AsRef::as_ref);
+        verify_scheduler_signatures(registry, blocks).inspect_err(log_refusal).is_ok()
+    };
+    if !is_signed(&batches) {
+        batches.retain(|batch| is_signed(std::slice::from_ref(batch)));
+    }
+    batches.iter_mut().for_each(ReceivedBlocks::release_evidence);
+    batches
+}
+
 impl BlockChecker {
-    pub fn add_packet(&mut self, packet: CutPacket) {
+    pub fn add_packet(&mut self, now: Instant, packet: CutPacket) {
         if self.queued_bytes < MAX_QUEUED_BYTES {
             self.queued_bytes += estimate_size(&packet);
-            self.queue.push_back(packet);
+            self.queue.push_back((now, packet));
         }
     }
 
-    /// Whether packets wait for a task. A fetch would then only add to the work.
+    /// Whether packets wait for a free worker. A fetch would then only add to the work.
     pub fn has_backlog(&self) -> bool {
         !self.queue.is_empty()
     }
 
-    /// The tasks have low priority, because the quorum of a wide tier does not need the lane leaders.
-    pub fn start_tasks(&mut self, context: &mut Context) {
+    /// Checks the queued packets on this thread if they are few, and returns their valid blocks.
+    pub fn check_small_queue(&mut self, context: &mut Context) -> Vec<ReceivedBlocks> {
+        if self.queue.is_empty() || self.queued_bytes > MAX_INLINE_BYTES {
+            return Vec::new();
+        }
+        let (arrival_times, packets) = self.take_batch();
+        context.observe_latencies(&CHECK_TIME, arrival_times);
+        check_packets(&context.registry, packets)
+    }
+
+    /// Packets that arrive while all tasks run share the next.
+    pub fn start_tasks(&mut self, context: &mut Context, kind: TaskKind) {
         while self.task_count < MAX_CONCURRENT_TASKS && !self.queue.is_empty() {
-            let (mut packets, initial_bytes) = (Vec::new(), self.queued_bytes);
-            while initial_bytes - self.queued_bytes < TASK_BYTES
-                && let Some(packet) = self.queue.pop_front()
-            {
-                self.queued_bytes -= estimate_size(&packet);
-                packets.push(packet);
-            }
+            let ((arrival_times, packets), registry) =
+                (self.take_batch(), context.registry.clone());
             self.task_count += 1;
-            let registry = context.registry.clone();
-            let check_packet = move |packet| {
-                let blocks = CheckedBlocks::from_packet(&registry, packet);
-                blocks.inspect_err(|error| tracing::debug!(%error, "refused blocks")).ok()
-            };
-            context.spawn(TaskKind::Bulk, || {
-                Completion::BlocksChecked(packets.into_iter().filter_map(check_packet).collect())
+            context.count("storage_block_checks", 1);
+            context.spawn(kind, move || {
+                let batches = check_packets(&registry, packets);
+                Completion::BlocksChecked(CheckedBlocks { batches, arrival_times })
             });
         }
     }
 
-    pub fn finish_task(&mut self) {
+    /// Returns the blocks whose schedulers have signed them.
+    pub fn finish_task(
+        &mut self,
+        context: &mut Context,
+        result: CheckedBlocks,
+    ) -> Vec<ReceivedBlocks> {
         self.task_count -= 1;
+        context.observe_latencies(&CHECK_TIME, result.arrival_times);
+        result.batches
+    }
+
+    fn take_batch(&mut self) -> (Vec<Instant>, Vec<CutPacket>) {
+        let initial_bytes = self.queued_bytes;
+        let take_packet = || {
+            let item =
+                self.queue.pop_front_if(|_| initial_bytes - self.queued_bytes < TASK_BYTES)?;
+            self.queued_bytes -= estimate_size(&item.1);
+            Some(item)
+        };
+        iter::from_fn(take_packet).unzip()
     }
 }

@@ -11,7 +11,7 @@ use veract_protocol::{
 };
 use veract_store::LaneLog;
 
-use super::HEAVY_BLOCK_BYTES;
+use super::{HEAVY_BLOCK_BYTES, push_schedule::LanePace};
 use crate::{
     Completion, Context,
     commits::{commit_ledger, notify_waiting_machines},
@@ -44,8 +44,9 @@ enum Leadership {
 pub struct FollowedLane {
     pub log: LaneLog,
     pub shared: Arc<SharedLane>,
-    /// Whether [`FollowedLane::flush`] may have work.
+    /// Whether [`FollowedLane::flush`] is due.
     pub needs_flush: bool,
+    pub pace: LanePace,
     leadership: Leadership,
     last: BlockMetadata,
     committed: BlockMetadata,
@@ -65,6 +66,7 @@ impl FollowedLane {
             log: shared.log.clone(),
             shared: shared.clone(),
             needs_flush: true,
+            pace: LanePace::default(),
             leadership: Leadership::Absent,
             last: *ledger.committed(),
             committed: *ledger.committed(),
@@ -234,12 +236,10 @@ impl FollowedLane {
         }
     }
 
-    /// Acts on newly committed blocks.
-    pub fn flush(&mut self, context: &mut Context) {
-        if !mem::take(&mut self.needs_flush) {
-            return;
-        }
-        let height = self.log.get_committed_height();
+    /// Acts on newly committed blocks, and returns their size.
+    pub fn flush(&mut self, context: &mut Context) -> usize {
+        self.needs_flush = false;
+        let (height, initial_bytes) = (self.log.get_committed_height(), self.tail_bytes);
         while let Some((block, _)) = self.tail.pop_front_if(|(block, _)| block.height() <= height) {
             self.tail_bytes -= block.bytes().len();
             self.committed = block.metadata;
@@ -249,6 +249,7 @@ impl FollowedLane {
             _ => Vec::new(),
         };
         notify_waiting_machines(context, &self.shared, &blocks);
+        initial_bytes - self.tail_bytes
     }
 
     /// Returns the gauges in which the lane differs from the replica of the cuts.
@@ -286,6 +287,7 @@ impl FollowedLane {
 
     fn push_block(&mut self, block: Arc<HashedBlock>) {
         self.last = block.metadata;
+        self.pace.add_block(self.last.time);
         self.highest_term = self.highest_term.max(self.last.term);
         self.tail_bytes += block.bytes().len();
         let premises = block.list_premises();

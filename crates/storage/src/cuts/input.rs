@@ -9,10 +9,8 @@ use veract_protocol::{
     wire::CutPacket,
 };
 
-use crate::input::verify_scheduler_signatures;
-
-/// Blocks that are decoded, and signed by their schedulers.
-pub enum CheckedBlocks {
+/// The decoded blocks of one packet.
+pub enum ReceivedBlocks {
     Pushed(LaneId, Vec<Arc<HashedBlock>>),
     Fetched(FetchedBlocks),
 }
@@ -50,22 +48,26 @@ pub fn check_packet(registry: &Registry, mut packet: CutPacket) -> Result<CutPac
     Ok(packet)
 }
 
-/// Whether `packet` carries blocks that the receiver need not pass on.
-pub fn has_only_blocks(packet: &CutPacket) -> bool {
-    match packet {
-        CutPacket::Push { forward_to, .. } => forward_to.is_empty(),
-        _ => matches!(packet, CutPacket::Fetched { .. }),
+impl ReceivedBlocks {
+    pub fn blocks(&self) -> &[Arc<HashedBlock>] {
+        let (Self::Pushed(_, blocks) | Self::Fetched(FetchedBlocks { blocks, .. })) = self;
+        blocks
     }
-}
 
-impl CheckedBlocks {
-    pub fn from_packet(registry: &Registry, packet: CutPacket) -> Result<Self> {
+    /// See [`HashedBlock::release_evidence`]. The check of the signatures comes first.
+    pub fn release_evidence(&mut self) {
+        let (Self::Pushed(_, blocks) | Self::Fetched(FetchedBlocks { blocks, .. })) = self;
+        blocks.iter_mut().filter_map(Arc::get_mut).for_each(HashedBlock::release_evidence);
+    }
+
+    /// Checks everything but the signatures.
+    pub fn decode(packet: CutPacket) -> Result<Self> {
         Ok(match packet {
             CutPacket::Push { lane, blocks, .. } => {
-                Self::Pushed(lane, decode_blocks(registry, lane, blocks)?)
+                Self::Pushed(lane, decode_blocks(lane, blocks)?)
             }
             CutPacket::Fetched { head, first_height, blocks, path } => {
-                let blocks = decode_blocks(registry, head.lane, blocks)?;
+                let blocks = decode_blocks(head.lane, blocks)?;
                 if !blocks.is_empty() {
                     let hashes: Vec<_> = blocks.iter().map(|block| block.hash()).collect();
                     head.check_blocks(first_height, &hashes, &path)?;
@@ -78,13 +80,9 @@ impl CheckedBlocks {
     }
 }
 
-fn decode_blocks(
-    registry: &Registry,
-    lane: LaneId,
-    encodings: Vec<Bytes>,
-) -> Result<Vec<Arc<HashedBlock>>> {
+fn decode_blocks(lane: LaneId, encodings: Vec<Bytes>) -> Result<Vec<Arc<HashedBlock>>> {
     check_limit("block count", encodings.len(), MAX_BATCH_ITEMS)?;
-    let mut blocks = HashedBlock::decode_all(encodings)?;
+    let blocks = HashedBlock::decode_all(encodings)?;
     for block in &blocks {
         ensure!(
             block.metadata.lane == lane
@@ -94,7 +92,5 @@ fn decode_blocks(
             block.height()
         );
     }
-    verify_scheduler_signatures(registry, blocks.iter())?;
-    blocks.iter_mut().for_each(HashedBlock::release_evidence);
     Ok(blocks.into_iter().map(Arc::new).collect())
 }

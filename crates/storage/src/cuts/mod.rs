@@ -11,20 +11,23 @@ mod followed_lane;
 mod input;
 mod log;
 mod proposer;
+mod push_schedule;
 mod pusher;
 
 use std::collections::BTreeSet;
 
 pub use adoption::seed_cut_log;
 use block_checker::BlockChecker;
+pub use block_checker::CheckedBlocks;
 use block_server::{BlockRequest, BlockServer};
 use fetcher::Fetcher;
 pub use followed_lane::{FollowedLane, LeaderCommand};
-pub use input::{CheckedBlocks, check_packet, has_only_blocks};
+use input::ReceivedBlocks;
+pub use input::check_packet;
 pub use log::{CutLog, has_head};
 use proposer::Proposer;
 pub use pusher::{HEAVY_BLOCK_BYTES, Pusher};
-use veract_machine::{Address, Instant};
+use veract_machine::{Address, Instant, TaskKind};
 use veract_protocol::{
     Bytes, Height, LaneId, MILLISECOND, NodeId,
     wire::{CutPacket, LaneBase, Packet},
@@ -41,7 +44,7 @@ pub struct Cuts {
     pub log: CutLog,
     pub fetcher: Fetcher,
     pub block_server: BlockServer,
-    pub block_checker: BlockChecker,
+    block_checker: BlockChecker,
     /// Present while this node leads the lane of cuts.
     proposer: Option<Proposer>,
     /// The last generation whose certification this node has acted on. It leads in each at most once.
@@ -81,13 +84,12 @@ impl Cuts {
         match packet {
             CutPacket::Push { lane, blocks, forward_to } => {
                 forward_blocks(context, lane, &blocks, forward_to);
-                self.block_checker.add_packet(CutPacket::Push {
-                    lane,
-                    blocks,
-                    forward_to: Vec::new(),
-                });
+                self.block_checker.add_packet(
+                    context.now,
+                    CutPacket::Push { lane, blocks, forward_to: Vec::new() },
+                );
             }
-            CutPacket::Fetched { .. } => self.block_checker.add_packet(packet),
+            CutPacket::Fetched { .. } => self.block_checker.add_packet(context.now, packet),
             CutPacket::Fetch { head, first_height, is_urgent } => {
                 let log = lanes[usize::from(head.lane.0)].log.clone();
                 let request = BlockRequest { requester: from, log, head, first_height };
@@ -113,14 +115,24 @@ impl Cuts {
         &mut self,
         context: &mut Context,
         lanes: &mut [FollowedLane],
-        batches: Vec<CheckedBlocks>,
+        checked: CheckedBlocks,
+    ) {
+        let batches = self.block_checker.finish_task(context, checked);
+        self.add_blocks(context, lanes, batches);
+    }
+
+    fn add_blocks(
+        &mut self,
+        context: &mut Context,
+        lanes: &mut [FollowedLane],
+        batches: Vec<ReceivedBlocks>,
     ) {
         for batch in batches {
             match batch {
-                CheckedBlocks::Pushed(lane, blocks) => {
+                ReceivedBlocks::Pushed(lane, blocks) => {
                     self.log.add_blocks(&mut lanes[usize::from(lane.0)], blocks)
                 }
-                CheckedBlocks::Fetched(fetched) => {
+                ReceivedBlocks::Fetched(fetched) => {
                     self.fetcher.add_blocks(context, &self.log, lanes, fetched)
                 }
             }
@@ -189,6 +201,25 @@ impl Cuts {
         }
     }
 
+    /// Checks the queued blocks or starts tasks that do, and returns whether it has added any.
+    pub fn check_blocks(
+        &mut self,
+        context: &mut Context,
+        replica: &Replica,
+        lanes: &mut [FollowedLane],
+    ) -> bool {
+        let batches = self.block_checker.check_small_queue(context);
+        let has_blocks = !batches.is_empty();
+        self.add_blocks(context, lanes, batches);
+        // A lane's leader needs the cores more than a quorum needs its node, if most nodes lead none.
+        let has_low_priority = self.proposer.is_none()
+            && 3 * lanes.len() <= replica.replicas().len()
+            && lanes.iter().any(FollowedLane::has_active_leader);
+        let kind = if has_low_priority { TaskKind::Bulk } else { TaskKind::Compute };
+        self.block_checker.start_tasks(context, kind);
+        has_blocks
+    }
+
     /// Requests the blocks that pushes have not supplied, and reports the large ones that they have.
     pub fn exchange_blocks(
         &mut self,
@@ -196,7 +227,6 @@ impl Cuts {
         replica: &Replica,
         lanes: &[FollowedLane],
     ) {
-        self.block_checker.start_tasks(context);
         self.block_server.start_due_reads(context);
         for packet in self.log.take_holdings() {
             if let Some(leader) = replica.get_leader().filter(|_| self.proposer.is_none()) {

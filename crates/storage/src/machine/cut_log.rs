@@ -5,7 +5,9 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use rayon::prelude::*;
 use veract_machine::{Address, Instant, MachineStatus, Peer};
-use veract_protocol::{HashedBlock, Height, LaneId, Registry, Result};
+use veract_protocol::{
+    HashedBlock, Height, LaneId, Registry, RegistryVersion, Result, wire::CutPacket,
+};
 use veract_replication::{Admission, Application, Replica};
 
 use super::{StorageJob, maintenance::Maintenance};
@@ -14,6 +16,10 @@ use crate::{
     cuts::{CutLog, Cuts, FollowedLane, seed_cut_log},
     shared_lane::{ReplicaState, SharedNode},
 };
+
+/// A round commits no further lane after this many block bytes. A certificate arrives with the next
+/// cut, whose fsync and vote must not wait for the commit of all lanes.
+const COMMITTED_BYTES_PER_ROUND: usize = 32 << 10;
 
 /// What the replica's log commits.
 struct Lanes {
@@ -38,6 +44,12 @@ pub struct CutMachine {
     replica_state: Arc<Mutex<ReplicaState>>,
     committed: Lanes,
     maintenance: Maintenance,
+    /// When the replica next needs a step. Any event but a push makes that 0.
+    step_deadline: Instant,
+    /// That of the last step.
+    registry_version: RegistryVersion,
+    /// The lane at which the search for one to commit starts.
+    next_lane_index: usize,
 }
 
 impl CutMachine {
@@ -57,6 +69,9 @@ impl CutMachine {
             replica_state,
             committed: Lanes { cuts: Cuts::new(log, lanes.len()), lanes },
             maintenance: Maintenance::new(store, false),
+            step_deadline: 0,
+            registry_version: registry.version(),
+            next_lane_index: 0,
         })
     }
 
@@ -80,55 +95,10 @@ impl CutMachine {
         cuts.log.follow_replica(context, replica, lanes);
         *self.replica_state.lock() = ReplicaState::new(context, replica);
         cuts.follow_appointments(context, replica, lanes);
-        lanes.iter_mut().for_each(|lane| lane.flush(context));
-    }
-}
-
-impl StorageJob for CutMachine {
-    fn handle_input(&mut self, context: &mut Context, _: Address, input: Input) {
-        let Lanes { lanes, cuts } = &mut self.committed;
-        match input {
-            Input::Replication(node, message) => {
-                self.replica.handle_message(context, &mut self.committed, node, message)
-            }
-            Input::Cuts(node, packet) => {
-                cuts.handle_packet(context, &self.replica, lanes, node, packet)
-            }
-            Input::Blocks(blocks) => cuts.add_checked_blocks(context, lanes, vec![blocks]),
-            Input::AcceptDataLoss => self.replica.accept_data_loss(),
-            _ => {}
-        }
     }
 
-    fn handle_completion(&mut self, context: &mut Context, completion: Completion) {
-        let Lanes { lanes, cuts } = &mut self.committed;
-        match completion {
-            Completion::Replication(completion) => {
-                self.replica.handle_completion(context, &mut self.committed, completion)
-            }
-            Completion::BlocksRead(requester, answer) => {
-                cuts.block_server.finish_read(context, requester, answer)
-            }
-            Completion::BlocksChecked(batches) => {
-                cuts.block_checker.finish_task();
-                cuts.add_checked_blocks(context, lanes, batches);
-            }
-            Completion::BlocksPushed(lane, blocks) => {
-                cuts.log.add_own_blocks(&mut lanes[usize::from(lane.0)], blocks)
-            }
-            Completion::Maintenance(result) => self.maintenance.finish_task(context, result),
-            _ => {}
-        }
-    }
-
-    fn handle_disconnect(&mut self, context: &mut Context, peer: Peer) {
-        if let Peer::Node(node) = peer {
-            self.replica.handle_disconnect(context, &mut self.committed, node);
-            self.committed.cuts.handle_disconnect(context.now, node);
-        }
-    }
-
-    fn flush(&mut self, context: &mut Context) {
+    /// Advances the replica, and requests the blocks that it lacks.
+    fn run_step(&mut self, context: &mut Context) {
         if self.maintenance.poll_store(context) {
             self.poll_lanes(context);
         }
@@ -144,7 +114,7 @@ impl StorageJob for CutMachine {
         cuts.exchange_blocks(context, &self.replica, lanes);
     }
 
-    fn get_deadline(&self) -> Option<Instant> {
+    fn compute_step_deadline(&self) -> Option<Instant> {
         let Lanes { lanes, cuts } = &self.committed;
         let needs_poll = !cuts.log.is_complete() && lanes.iter().any(|lane| !lane.is_current());
         let poll_deadline = needs_poll.then_some(self.maintenance.next_poll());
@@ -152,6 +122,86 @@ impl StorageJob for CutMachine {
             .into_iter()
             .flatten()
             .min()
+    }
+
+    fn commit_lanes(&mut self, context: &mut Context) {
+        let (lanes, mut byte_count) = (&mut self.committed.lanes, 0);
+        for _ in 0..lanes.len() {
+            let index = self.next_lane_index;
+            self.next_lane_index = (index + 1) % lanes.len();
+            if lanes[index].needs_flush {
+                byte_count += lanes[index].flush(context);
+            }
+            if byte_count >= COMMITTED_BYTES_PER_ROUND {
+                break;
+            }
+        }
+    }
+}
+
+impl StorageJob for CutMachine {
+    fn handle_input(&mut self, context: &mut Context, _: Address, input: Input) {
+        if !matches!(input, Input::Cuts(_, CutPacket::Push { .. })) {
+            self.step_deadline = 0;
+        }
+        let Lanes { lanes, cuts } = &mut self.committed;
+        match input {
+            Input::Replication(node, message) => {
+                self.replica.handle_message(context, &mut self.committed, node, message)
+            }
+            Input::Cuts(node, packet) => {
+                cuts.handle_packet(context, &self.replica, lanes, node, packet)
+            }
+            Input::AcceptDataLoss => self.replica.accept_data_loss(),
+            _ => {}
+        }
+    }
+
+    fn handle_completion(&mut self, context: &mut Context, completion: Completion) {
+        self.step_deadline = 0;
+        let Lanes { lanes, cuts } = &mut self.committed;
+        match completion {
+            Completion::Replication(completion) => {
+                self.replica.handle_completion(context, &mut self.committed, completion)
+            }
+            Completion::BlocksRead(requester, answer) => {
+                cuts.block_server.finish_read(context, requester, answer)
+            }
+            Completion::BlocksChecked(checked) => cuts.add_checked_blocks(context, lanes, checked),
+            Completion::BlocksPushed(lane, blocks) => {
+                cuts.log.add_own_blocks(&mut lanes[usize::from(lane.0)], blocks)
+            }
+            Completion::Maintenance(result) => self.maintenance.finish_task(context, result),
+            _ => {}
+        }
+    }
+
+    fn handle_disconnect(&mut self, context: &mut Context, peer: Peer) {
+        if let Peer::Node(node) = peer {
+            self.step_deadline = 0;
+            self.replica.handle_disconnect(context, &mut self.committed, node);
+            self.committed.cuts.handle_disconnect(context.now, node);
+        }
+    }
+
+    fn flush(&mut self, context: &mut Context) {
+        let Lanes { lanes, cuts } = &mut self.committed;
+        if cuts.check_blocks(context, &self.replica, lanes)
+            || context.now >= self.step_deadline
+            || context.registry.version() != self.registry_version
+        {
+            self.run_step(context);
+            self.step_deadline = self.compute_step_deadline().unwrap_or(Instant::MAX);
+            self.registry_version = context.registry.version();
+        }
+        self.commit_lanes(context);
+    }
+
+    fn get_deadline(&self) -> Option<Instant> {
+        match self.committed.lanes.iter().any(|lane| lane.needs_flush) {
+            true => Some(0),
+            false => Some(self.step_deadline).filter(|deadline| *deadline < Instant::MAX),
+        }
     }
 
     fn get_status(&self) -> MachineStatus {

@@ -37,7 +37,7 @@ pub enum Completion {
         step: Result<Step>,
     },
     BlocksRead(NodeId, CutPacket),
-    BlocksChecked(Vec<CheckedBlocks>),
+    BlocksChecked(CheckedBlocks),
     ConvictionChecked(Conviction, Result<()>),
     Maintenance(veract_store::Result<()>),
     Snapshot(veract_store::Result<()>),

@@ -56,8 +56,7 @@ fn is_pushed_block_stored(is_altered: bool) -> bool {
     let push = wire::CutPacket::Push { lane: LANE, blocks, forward_to: Vec::new() };
     harness.lane = LaneId::CUTS;
     let sender = Peer::Node(network.registry.get_replicas(LANE)[0]);
-    let result = harness.send_packet(sender, wire::Packet::Cuts(push));
-    assert_eq!(result.is_err(), is_altered);
+    harness.send_packet(sender, wire::Packet::Cuts(push)).unwrap();
     harness.run_for(5 * MILLISECOND);
     harness.store.open_lane(LANE).read_block_hash(block.height()) == Ok(block.hash())
 }

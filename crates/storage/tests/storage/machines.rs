@@ -1,8 +1,8 @@
 //! A led lane, the log of cuts and requests have machines of their own, and none waits for another.
 
-use veract_machine::Peer;
+use veract_machine::{Address, Peer};
 use veract_protocol::{
-    testing::derive_key,
+    testing::{TestNetwork, derive_key},
     wire::{CutPacket, Packet, Request, Response},
     *,
 };
@@ -169,4 +169,40 @@ fn lane_leader_appends_nothing_after_its_node_has_started_the_next_generation() 
     cluster.nodes[index].run_round(LANE, 1);
     assert_eq!(cluster.open_log(index).get_last_height(), start_height);
     assert!(cluster.nodes[index].outbox.is_empty());
+}
+
+/// Returns a push of the next block, whose only entry its scheduler has signed unless `is_forged`.
+fn build_push(network: &mut TestNetwork, process: ProcessId, is_forged: bool) -> Packet {
+    let message = network.sign_message(&derive_key("client"), process, &[1; 2_000]);
+    let entry = network.build_entry(message.into());
+    let mut proposal = network.build_proposal(vec![entry]);
+    let mut entry = proposal.entries.remove(0).into_entry();
+    entry.timestamp += u64::from(is_forged);
+    proposal.entries.push(HashedEntry::new(entry));
+    network.append_proposal(proposal);
+    let blocks = vec![network.lanes[&LANE].last().unwrap().bytes().clone()];
+    Packet::Cuts(CutPacket::Push { lane: LANE, blocks, forward_to: Vec::new() })
+}
+
+#[test]
+fn pushes_share_one_check_in_which_a_forged_one_affects_no_other() {
+    let mut cluster = Cluster::start();
+    let is_follower =
+        |index: &usize| ![cluster.leader_index, cluster.cut_leader_index].contains(index);
+    let index = (0..5).find(is_follower).unwrap();
+    let (log, sender) = (cluster.open_log(index), cluster.nodes[cluster.leader_index].id);
+    let Cluster { network, process, nodes, .. } = &mut cluster;
+    let last = network.lanes[&LANE].last().unwrap().metadata;
+    (network.generation, network.time) = (last.term, last.time);
+    for is_forged in [false, false, true] {
+        let (from, push) =
+            (Address::for_node(sender, LaneId::CUTS), build_push(network, *process, is_forged));
+        nodes[index].receive_packet(from, LaneId::CUTS, push).unwrap();
+    }
+    nodes[index].run_tasks();
+    nodes[index].run_rounds();
+    assert_eq!(nodes[index].count_tasks(), 1);
+    nodes[index].run_tasks();
+    nodes[index].run_rounds();
+    assert_eq!(log.get_last_height(), last.height + 2);
 }

@@ -117,6 +117,10 @@ impl Node {
         }
     }
 
+    pub fn count_tasks(&self) -> usize {
+        self.tasks.len()
+    }
+
     /// Runs the spawned tasks, and returns whether there were any.
     pub fn run_tasks(&mut self) -> bool {
         let tasks = mem::take(&mut self.tasks);

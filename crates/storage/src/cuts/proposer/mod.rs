@@ -25,7 +25,13 @@ use self::{
     leader_monitor::LeaderMonitor,
     supervisor::{NextGeneration, Supervisor},
 };
-use super::{CutLog, FollowedLane, adoption::Adoption, fetcher::Target, log::LedgerGraph};
+use super::{
+    CutLog, FollowedLane,
+    adoption::Adoption,
+    fetcher::Target,
+    log::LedgerGraph,
+    push_schedule::{compute_cut_delay, get_push_interval},
+};
 use crate::{Context, reader::convert_store_error};
 
 /// A heavy block is cut after this long even if no majority has reported it.
@@ -48,6 +54,8 @@ pub struct Proposer {
     /// The largest closed cut that is known.
     closed_heights: Vec<Height>,
     adoption: Adoption,
+    /// When the next cut stops waiting for pushes.
+    delayed_until: Option<Instant>,
 }
 
 impl Proposer {
@@ -62,7 +70,14 @@ impl Proposer {
         let mut supervisor = Supervisor::new(context.now, term, lane_count, log.last());
         disconnected.iter().for_each(|node| supervisor.handle_disconnect(*node));
         let backlogs = vec![LaneBacklog::default(); closed_heights.len()];
-        Self { term, supervisor, backlogs, closed_heights, adoption: Adoption::default() }
+        Self {
+            term,
+            supervisor,
+            backlogs,
+            closed_heights,
+            adoption: Adoption::default(),
+            delayed_until: None,
+        }
     }
 
     pub fn term(&self) -> u64 {
@@ -70,7 +85,7 @@ impl Proposer {
     }
 
     pub fn get_deadline(&self) -> Instant {
-        self.supervisor.get_next_tick()
+        self.supervisor.get_next_tick().min(self.delayed_until.unwrap_or(Instant::MAX))
     }
 
     pub fn handle_packet(
@@ -125,6 +140,7 @@ impl Proposer {
         log: &mut CutLog,
         lanes: &mut [FollowedLane],
     ) {
+        self.delayed_until = None;
         self.extend_closed_cut(context.now, replica, lanes);
         if context.now >= self.supervisor.get_next_tick() {
             let is_certified = log.certified_generation() == self.supervisor.generation;
@@ -141,6 +157,13 @@ impl Proposer {
         let has_new_blocks = log.last().is_some() && base_heights != self.closed_heights;
         let next = self.supervisor.find_next_generation(context, replica, log.last());
         if !has_new_blocks && next.is_none() {
+            return;
+        }
+        let (paces, interval) =
+            (lanes.iter().map(|lane| lane.pace), get_push_interval(&context.registry));
+        let delay = compute_cut_delay(paces, replica.get_block_time(context), interval);
+        if delay > 0 && next.is_none() {
+            self.delayed_until = Some(context.now + delay);
             return;
         }
         let Some(mut block) = replica.begin_block(context) else { return };
