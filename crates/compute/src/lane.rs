@@ -149,6 +149,9 @@ impl LaneUnit {
             {
                 self.reads.handle_attestation_request(context.now, from, range)
             }
+            (Packet::ReportUsage(readings), Peer::Node(unit)) => {
+                self.executor.handle_readings(context.now, &context.registry, unit, readings)
+            }
             (Packet::RequestEscalation { source, target_shard }, _) => self
                 .executor
                 .outbox

@@ -30,6 +30,8 @@ const MAX_CONCURRENT_BATCHES: usize = 4;
 #[derive(Clone, Default)]
 pub struct ChainLink {
     pub checkpoint: Option<Parent>,
+    /// The size of the objects that this unit has sent to one holder for `checkpoint`.
+    pub stored_bytes: u64,
     /// The objects of the last stored checkpoint, and the storage nodes that have them all.
     manifest: StateManifest,
     holders: Vec<NodeId>,

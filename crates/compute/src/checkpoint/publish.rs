@@ -34,10 +34,11 @@ pub async fn publish_checkpoint(
         let (current, outdated): (Vec<_>, Vec<_>) = list_available_holders(io, &state)
             .into_iter()
             .partition(|holder| link.holders.contains(holder));
-        let (updated, refilled) = futures::join!(
+        let ((updated, changed_bytes), (refilled, total_bytes)) = futures::join!(
             store_objects(io, &state, Some(link.manifest.clone()), current, interval),
             store_objects(io, &state, None, outdated, interval),
         );
+        link.stored_bytes = if updated.is_empty() { total_bytes } else { changed_bytes };
         let holders = [updated, refilled].concat();
         if !holders.is_empty() {
             io.count("compute_checkpoints_stored", 1);
@@ -54,7 +55,7 @@ pub async fn publish_checkpoint(
 pub async fn publish_without_objects(io: &Io, state: Process, link: ChainLink) -> ChainLink {
     let (checkpoint, _) = hash_state(io, &state, link.checkpoint).await;
     io.count("compute_checkpoints_unstored", 1);
-    start_submission(io, checkpoint, link)
+    start_submission(io, checkpoint, ChainLink { stored_bytes: 0, ..link })
 }
 
 /// Submits `checkpoint` after that of `link`, and returns the link for the next one.
@@ -121,21 +122,22 @@ fn list_available_holders(io: &Io, state: &Process) -> Vec<NodeId> {
 }
 
 /// Sends `holders` the objects of `state` that `stored` lacks, in one upload per `interval`.
-/// Returns the holders that took them all.
+/// Returns the holders that took them all, and the bytes that each got.
 async fn store_objects(
     io: &Io,
     state: &Process,
     stored: Option<StateManifest>,
     holders: Vec<NodeId>,
     interval: u64,
-) -> Vec<NodeId> {
+) -> (Vec<NodeId>, u64) {
     let stored = stored.as_ref();
     let uploads = holders.into_iter().map(|holder| async move {
         Some((holder, upload_objects(io, holder, state, stored, interval).await.ok()?))
     });
     let (holders, byte_counts): (_, Vec<_>) = join_all(uploads).await.into_iter().flatten().unzip();
-    io.count("compute_checkpoint_bytes", byte_counts.first().copied().unwrap_or(0));
-    holders
+    let byte_count = byte_counts.first().copied().unwrap_or(0);
+    io.count("compute_checkpoint_bytes", byte_count);
+    (holders, byte_count)
 }
 
 /// Encodes each batch when it is due, so the upload holds no second copy of `state`. The hashes of

@@ -72,6 +72,7 @@ pub async fn restore_latest(
                 let checkpoint = Some(Parent { slot: checkpoint_slot, state_root });
                 let link = ChainLink {
                     checkpoint,
+                    stored_bytes: 0,
                     manifest: state.get_manifest(),
                     holders,
                     submission: None,

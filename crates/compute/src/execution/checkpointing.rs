@@ -1,5 +1,6 @@
 //! Hands the states at checkpoint slots to background tasks, one at a time for each process.
 
+use veract_machine::Instant;
 use veract_protocol::{Parent, ProcessId, Slot};
 
 use super::{
@@ -15,12 +16,29 @@ const MAX_PUBLICATION_LAG: usize = 32;
 impl Executor {
     /// Queues the current state of a process, which is at a checkpoint slot.
     pub(super) fn enqueue_checkpoint(&mut self, key: ProcessKey) {
+        let (_, result, _) = self.log.slots.last().expect("the checkpoint's slot was just logged");
+        let cause = (self.meters.get_runaway(result.cascade), result.cascade);
         let record = &mut self.records[key];
         let queue =
             record.checkpoints.get_or_insert_with(|| CheckpointQueue::new(ChainLink::default()));
         queue.waiting.extend(record.snapshot.as_ref().map(|snapshot| snapshot.state.fork()));
+        queue.causes.push_back(cause);
         if let Some(link) = queue.link.take() {
             self.continue_checkpoints(key, link);
+        }
+    }
+
+    /// Charges the `byte_count` of a published checkpoint to its cascade, or to the owner's timers, if
+    /// those have also reached the previous one. Otherwise others have made most of its changes.
+    pub(super) fn account_checkpoint(&mut self, now: Instant, key: ProcessKey, byte_count: u64) {
+        if let Some(record) = self.records.get_mut(key)
+            && let Some(queue) = &mut record.checkpoints
+            && let Some((runaway, cascade)) = queue.causes.pop_front()
+            && queue.last_runaway.replace(runaway) == Some(runaway)
+            && let Some(owner) = self.owners.get_public_key(record.owner)
+        {
+            let meter_key = (owner, runaway, record.id.shard());
+            self.account_bytes(now, meter_key, cascade, byte_count);
         }
     }
 

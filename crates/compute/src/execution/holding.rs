@@ -280,16 +280,15 @@ impl Executor {
         }
     }
 
-    /// Charges a slice of the process `key` to the quotas of its `owner`.
+    /// Charges the quotas of `owner` in `shard`. A slice `is_prepaid` if a quota has released it.
     pub(super) fn charge_quotas(
         &mut self,
         now: Instant,
-        key: ProcessKey,
-        owner: PublicKey,
+        (owner, shard): (PublicKey, ShardId),
         charges: Charges,
+        is_prepaid: bool,
     ) {
-        let record = &mut self.records[key];
-        let prepaid_bytes = RELEASE_BYTES * u64::from(std::mem::take(&mut record.is_released));
+        let prepaid_bytes = RELEASE_BYTES * u64::from(is_prepaid);
         for (quota, byte_count) in [
             (Quota::Runaways, charges.runaway_bytes),
             (Quota::Bytes, charges.total_bytes),
@@ -298,7 +297,7 @@ impl Executor {
             if byte_count > prepaid_bytes
                 && let Some(rate) = get_rate(&self.policy, owner, quota, self.shard_count)
             {
-                let queue = self.quotas.0.entry((owner, record.id.shard(), quota)).or_default();
+                let queue = self.quotas.0.entry((owner, shard, quota)).or_default();
                 queue.bucket.set_rate(rate).take_tokens(now, byte_count - prepaid_bytes);
             }
         }

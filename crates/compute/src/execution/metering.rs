@@ -6,11 +6,9 @@
 use std::collections::BTreeSet;
 
 use foldhash::HashMap;
-use smallvec::SmallVec;
 use veract_machine::{Address, Instant};
 use veract_protocol::{
-    Action, CascadeId, Delivery, HashedEntry, LaneId, Message, MessageId, PublicKey, Result,
-    SECOND, ShardId,
+    CascadeId, HashedEntry, LaneId, Message, PublicKey, Result, SECOND, ShardId,
     limits::MAX_BATCH_ITEMS,
     policy::{
         ANSWER_FACTOR, ContentionMeter, Meter, MeterReading, Onset, OwnerPolicy, Policy, Runaway,
@@ -18,26 +16,20 @@ use veract_protocol::{
     },
     wire::{Packet, Request, Response},
 };
-use veract_vm::Applied;
 
-use super::{ExecutionEvent, Executor, ProcessKey};
+use super::{
+    ExecutionEvent, Executor, ProcessKey,
+    remote_timers::RemoteTimers,
+    slot_usage::{SliceUsage, SlotUsage},
+};
 use crate::{
-    delivery::estimate_delivery_size,
     role::list_served_shards,
     storage::{self, unpack_response},
     tasks::Io,
 };
 
-/// A smaller message is counted as this size with a probability in proportion to its own. Most small
-/// cascades thus never get a meter, and all members choose the same messages, by their ids.
-const SAMPLE_BYTES: u64 = 4_096;
-/// A slot with this many outbox messages is a fan-out; see [`Onset`].
-const MIN_FAN_OUT_MESSAGES: usize = 16;
-/// The requester of a reply pays for this much of its output. The replier, which chooses the size, pays
-/// for the rest.
-const MAX_REQUESTED_OUTPUT_BYTES: usize = 4_096;
-/// What a spawn costs a throttled owner besides its message, since nodes keep each process in memory.
-const THROTTLED_SPAWN_BYTES: u64 = 4_096;
+/// What a spawn costs a throttled owner beyond its metered size, since nodes keep each process in memory.
+const THROTTLED_SPAWN_BYTES: u64 = 3_072;
 const SWEEP_INTERVAL: u64 = 10 * SECOND;
 /// Each sweep forgets one in this many bytes of timer traffic, so its meter shows about 320 s.
 const TIMER_DECAY_DIVISOR: u64 = 32;
@@ -52,88 +44,27 @@ const MAX_REPORTS_PER_SECOND: u64 = 8;
 /// Unchanged readings are repeated, for a lost packet or a new leader.
 const REPEAT_INTERVAL: u64 = 3 * SECOND;
 
-/// What one slot adds to the meters.
-pub struct SlotUsage {
-    cascade: CascadeId,
-    is_timer: bool,
-    is_spawn: bool,
-    onset: Onset,
-    /// The size of the outbox, and of an entry for which no sender has paid: a timer or a reply.
-    byte_count: u64,
-    sampled_bytes: u64,
-    spawn_count: u64,
-}
-
-#[derive(Default)]
-pub struct SliceUsage {
-    slot_count: u64,
-    /// The slots that send, spawn or are timers.
-    slots: SmallVec<[SlotUsage; 2]>,
-}
-
 /// The bytes that one slice adds to each of its owner's quotas.
 #[derive(Default)]
 pub struct Charges {
     pub total_bytes: u64,
     pub runaway_bytes: u64,
     pub bulk_bytes: u64,
+    is_bulk: bool,
 }
 
-/// Returns the bytes of `delivery` for which its target pays, because it has requested that reply.
-fn get_requested_bytes(delivery: &Delivery) -> usize {
-    let excess = delivery.body.payload.len().saturating_sub(MAX_REQUESTED_OUTPUT_BYTES);
-    match delivery.body.action() {
-        Action::Reply { .. } => estimate_delivery_size(delivery) - excess,
-        _ => 0,
-    }
+/// What one slot or checkpoint costs its owner.
+struct Cost {
+    cascade: CascadeId,
+    onset: Onset,
+    /// For the meter, which may count a sample.
+    metered_bytes: u64,
+    /// For the quotas.
+    byte_count: u64,
+    spawn_count: u64,
 }
 
-impl SlotUsage {
-    fn add_message(&mut self, message_id: MessageId, size: usize) {
-        let size = size as u64;
-        let sample = u64::from(u16::from_le_bytes([message_id.0[0], message_id.0[1]]));
-        self.byte_count += size;
-        self.sampled_bytes += size.max(SAMPLE_BYTES) * u64::from(sample % SAMPLE_BYTES < size);
-    }
-}
-
-impl SliceUsage {
-    pub fn add_slot(&mut self, entry: &HashedEntry, applied: &Applied) {
-        let is_fan_out = applied.deliveries.len() >= MIN_FAN_OUT_MESSAGES;
-        let mut usage = SlotUsage {
-            cascade: applied.result.cascade,
-            is_timer: matches!(entry.message, Message::Timer(_)),
-            is_spawn: entry.message.spawn().is_some(),
-            onset: if is_fan_out { Onset::FanOut } else { Onset::Sample }(entry.timestamp),
-            byte_count: 0,
-            sampled_bytes: 0,
-            spawn_count: 0,
-        };
-        let entry_bytes = match &entry.message {
-            Message::Client(_) => 0,
-            Message::Delivery(delivery) if delivery.body.deferral().is_some() => 0,
-            Message::Delivery(delivery) => get_requested_bytes(delivery),
-            Message::Timer(_) => entry.message.estimate_size(),
-        };
-        usage.add_message(entry.message_id(), entry_bytes);
-        // The copy of a deferred message is not the process's doing, and its sender has paid once.
-        let sent = applied.deliveries.iter().filter(|(_, sent)| sent.body.deferral().is_none());
-        for (message_id, delivery) in sent {
-            let size = estimate_delivery_size(delivery) - get_requested_bytes(delivery);
-            usage.add_message(*message_id, size);
-            usage.spawn_count += u64::from(delivery.body.spawn().is_some());
-        }
-        if is_fan_out {
-            usage.sampled_bytes = usage.byte_count;
-        }
-        self.slot_count += 1;
-        if usage.byte_count > 0 || usage.is_spawn {
-            self.slots.push(usage);
-        }
-    }
-}
-
-type MeterKey = (PublicKey, Runaway, ShardId);
+pub type MeterKey = (PublicKey, Runaway, ShardId);
 
 #[derive(Default)]
 struct SentBytes {
@@ -171,6 +102,7 @@ pub struct Meters {
     /// The cascades that a timer of this lane started, and that were active in this sweep interval
     /// and in the one before.
     timer_cascades: [HashMap<CascadeId, TimerCascade>; 2],
+    pub remote_timers: RemoteTimers,
     /// The owners whose processes are counted.
     counted_owners: BTreeSet<PublicKey>,
     next_sweep: Instant,
@@ -241,6 +173,22 @@ impl Meters {
         self.bulk.range(keys).count() as u64
     }
 
+    /// Returns the meter that counts `cascade`.
+    pub fn get_runaway(&self, cascade: CascadeId) -> Runaway {
+        if self.is_timer_cascade(&cascade) { Runaway::Timers } else { Runaway::Cascade(cascade) }
+    }
+
+    /// Returns the owner of the timer that started `cascade`, if this unit has executed it recently.
+    pub fn find_timer_owner(&self, cascade: &CascadeId) -> Option<PublicKey> {
+        self.timer_cascades.iter().find_map(|cascades| Some(cascades.get(cascade)?.owner))
+    }
+
+    pub fn read_meter(&self, key @ (owner, runaway, shard): MeterKey) -> Option<MeterReading> {
+        let SentBytes { byte_count: value, past_bytes, onset, .. } = *self.sent.get(&key)?;
+        let meter = Meter::SentBytes(runaway);
+        Some(MeterReading { owner, meter, shard, value, total: value + past_bytes, onset })
+    }
+
     fn is_timer_cascade(&self, cascade: &CascadeId) -> bool {
         self.timer_cascades.iter().any(|cascades| cascades.contains_key(cascade))
     }
@@ -261,7 +209,14 @@ impl Meters {
         Some(slot.byte_count - answer_bytes)
     }
 
-    fn add_bytes(&mut self, key: MeterKey, onset: Onset, byte_count: u64, min_reported_bytes: u64) {
+    /// Returns the meter's new value.
+    fn add_bytes(
+        &mut self,
+        key: MeterKey,
+        onset: Onset,
+        byte_count: u64,
+        min_reported_bytes: u64,
+    ) -> u64 {
         let meter = self.sent.entry(key).or_default();
         meter.byte_count += byte_count;
         (meter.onset, meter.idle_sweep_count) = (meter.onset.min(onset), 0);
@@ -272,11 +227,13 @@ impl Meters {
             self.reported.insert(key);
             self.has_news = true;
         }
+        meter.byte_count
     }
 
     fn remove_idle_meters(&mut self, now: Instant) {
         self.next_sweep = now + SWEEP_INTERVAL;
         self.bulk.retain(|key| self.sent[key].idle_sweep_count == 0);
+        self.remote_timers.remove_old_readings();
         self.timer_cascades.swap(0, 1);
         self.timer_cascades[0] = HashMap::default();
         self.sent.retain(|key @ (_, runaway, _), meter| {
@@ -302,48 +259,79 @@ fn is_throttled(rules: &OwnerPolicy, cascade: CascadeId, is_from_timer: bool) ->
 impl Executor {
     /// Adds a slice of the process `key` to the meters and quotas of its owner.
     pub(super) fn account_slice(&mut self, now: Instant, key: ProcessKey, usage: SliceUsage) {
-        let (record, meters) = (&self.records[key], &mut self.meters);
+        let record = &mut self.records[key];
+        let (shard, is_prepaid) = (record.id.shard(), std::mem::take(&mut record.is_released));
         let Some(owner) = self.owners.get_public_key(record.owner) else { return };
-        let rules =
-            self.policy.has_restrictions().then(|| self.policy.find_owner(&owner)).flatten();
-        let (mut charges, mut is_bulk_slice) = (Charges::default(), false);
+        let mut charges = Charges::default();
         for slot in usage.slots {
-            meters.has_news |= slot.is_spawn && meters.counted_owners.contains(&owner);
+            self.meters.has_news |= slot.is_spawn && self.meters.counted_owners.contains(&owner);
             charges.total_bytes += slot.byte_count;
-            let timer_bytes = meters.count_timer_bytes(owner, &slot);
-            let (runaway, byte_count) = match timer_bytes {
+            let (runaway, metered_bytes) = match self.meters.count_timer_bytes(owner, &slot) {
                 Some(byte_count) => (Runaway::Timers, byte_count),
                 None => (Runaway::Cascade(slot.cascade), slot.sampled_bytes),
             };
-            let meter_key = (owner, runaway, record.id.shard());
-            if rules.is_some_and(|rules| is_throttled(rules, slot.cascade, timer_bytes.is_some())) {
-                charges.runaway_bytes += slot.byte_count + slot.spawn_count * THROTTLED_SPAWN_BYTES;
-                if let Some(meter) = meters.sent.get_mut(&meter_key) {
-                    (meter.past_bytes, meter.idle_sweep_count) = (meter.past_bytes + byte_count, 0);
-                }
-                continue;
-            }
-            if byte_count > 0 {
-                let divisor = UNREPORTED_SHARE_DIVISOR * u64::from(self.shard_count);
-                let min_reported_bytes = self.policy.get_max_cascade_bytes(&owner) / divisor;
-                meters.add_bytes(meter_key, slot.onset, byte_count, min_reported_bytes);
-            }
-            if meters.bulk.contains(&meter_key) {
-                is_bulk_slice = true;
-                // Its shards share one rate.
-                let weight = u64::from(meters.contention.is_contended(now, &owner))
-                    * meters.count_bulk_shards(owner, runaway);
-                charges.bulk_bytes += weight * slot.byte_count;
-            }
+            let cost = Cost {
+                cascade: slot.cascade,
+                onset: slot.onset,
+                metered_bytes,
+                byte_count: slot.byte_count,
+                spawn_count: slot.spawn_count,
+            };
+            self.meter_cost(now, (owner, runaway, shard), cost, &mut charges);
         }
-        if !is_bulk_slice && charges.runaway_bytes == 0 {
-            meters.contention.add_messages(now, owner, usage.slot_count);
+        if !charges.is_bulk && charges.runaway_bytes == 0 {
+            self.meters.contention.add_messages(now, owner, usage.slot_count);
         }
-        self.charge_quotas(now, key, owner, charges);
+        self.charge_quotas(now, (owner, shard), charges, is_prepaid);
+    }
+
+    /// Adds `byte_count`, which `cascade` has caused outside its slots here, to the meter `key` and to
+    /// the quotas of runaways and bulk traffic.
+    pub(super) fn account_bytes(
+        &mut self,
+        now: Instant,
+        key @ (owner, _, shard): MeterKey,
+        cascade: CascadeId,
+        byte_count: u64,
+    ) {
+        let (onset, metered_bytes, mut charges) =
+            (Onset::default(), byte_count, Charges::default());
+        let cost = Cost { cascade, onset, metered_bytes, byte_count, spawn_count: 0 };
+        self.meter_cost(now, key, cost, &mut charges);
+        self.charge_quotas(now, (owner, shard), charges, false);
+    }
+
+    fn meter_cost(&mut self, now: Instant, key: MeterKey, cost: Cost, charges: &mut Charges) {
+        let ((owner, runaway, _), meters) = (key, &mut self.meters);
+        let rules =
+            self.policy.has_restrictions().then(|| self.policy.find_owner(&owner)).flatten();
+        if rules.is_some_and(|rules| is_throttled(rules, cost.cascade, runaway == Runaway::Timers))
+        {
+            charges.runaway_bytes += cost.byte_count + cost.spawn_count * THROTTLED_SPAWN_BYTES;
+            if let Some(meter) = meters.sent.get_mut(&key) {
+                meter.past_bytes += cost.metered_bytes;
+                meter.idle_sweep_count = 0;
+            }
+            return;
+        }
+        if cost.metered_bytes > 0 {
+            let divisor = UNREPORTED_SHARE_DIVISOR * u64::from(self.shard_count);
+            let min_reported_bytes = self.policy.get_max_cascade_bytes(&owner) / divisor;
+            let value = meters.add_bytes(key, cost.onset, cost.metered_bytes, min_reported_bytes);
+            meters.remote_timers.record_value(now, key, value);
+        }
+        if meters.bulk.contains(&key) {
+            charges.is_bulk = true;
+            // Its shards share one rate.
+            let weight = u64::from(meters.contention.is_contended(now, &owner))
+                * meters.count_bulk_shards(owner, runaway);
+            charges.bulk_bytes += weight * cost.byte_count;
+        }
     }
 
     /// Ages the meters, and starts a report if one is due.
     pub fn report_usage(&mut self, now: Instant) {
+        self.forward_readings(now);
         let meters = &mut self.meters;
         if now >= meters.next_sweep {
             meters.remove_idle_meters(now);
@@ -354,12 +342,7 @@ impl Executor {
         (meters.has_news, meters.is_reporting, meters.next_repeat) =
             (false, true, now + REPEAT_INTERVAL);
         meters.report_budget.set_rate(MAX_REPORTS_PER_SECOND).take_tokens(now, 1);
-        let read_meter = |key @ &(owner, runaway, shard): &MeterKey| {
-            let SentBytes { byte_count: value, past_bytes, onset, .. } = meters.sent[key];
-            let meter = Meter::SentBytes(runaway);
-            MeterReading { owner, meter, shard, value, total: value + past_bytes, onset }
-        };
-        let readings = meters.reported.iter().map(read_meter).collect();
+        let readings = meters.reported.iter().filter_map(|key| meters.read_meter(*key)).collect();
         let counted_owners = meters.counted_owners.clone();
         self.io.start_task(async move |io| {
             if let Err(error) = send_report(&io, readings, counted_owners).await {

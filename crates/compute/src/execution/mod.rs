@@ -15,8 +15,10 @@ mod owners;
 mod prefetch;
 mod preloading;
 mod record;
+mod remote_timers;
 mod running;
 mod slice;
+mod slot_usage;
 mod speculation;
 mod speculative_worker;
 mod statistics;
@@ -186,7 +188,8 @@ impl Executor {
 
     /// Returns when a held process is released or usage is reported.
     pub fn get_policy_deadline(&self) -> Option<Instant> {
-        self.quotas.get_deadline().into_iter().chain(self.meters.get_deadline()).min()
+        let meters = [self.meters.get_deadline(), self.meters.remote_timers.get_deadline()];
+        meters.into_iter().flatten().chain(self.quotas.get_deadline()).min()
     }
 
     pub fn list_gauges(&self) -> Vec<(&'static str, u64)> {
@@ -267,7 +270,10 @@ impl Executor {
                 self.finish_speculative_worker(context.now, *output)
             }
             ExecutionEvent::RetryDue(key) => self.schedule_process(key),
-            ExecutionEvent::CheckpointPublished(key, link) => self.continue_checkpoints(key, link),
+            ExecutionEvent::CheckpointPublished(key, link) => {
+                self.account_checkpoint(context.now, key, link.stored_bytes);
+                self.continue_checkpoints(key, link)
+            }
             ExecutionEvent::CheckpointCounted { process, parent, restored } => {
                 self.set_counted_parent(process, parent, restored)
             }

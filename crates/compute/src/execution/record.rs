@@ -4,7 +4,8 @@ use std::collections::VecDeque;
 
 use veract_machine::Instant;
 use veract_protocol::{
-    Hash, HashedEntry, Height, Parent, Premise, ProcessId, PublicKey, Slot, Timer,
+    CascadeId, Hash, HashedEntry, Height, Parent, Premise, ProcessId, PublicKey, Slot, Timer,
+    policy::Runaway,
 };
 use veract_vm::Process;
 
@@ -62,13 +63,18 @@ pub struct CheckpointQueue {
     /// `None` while a task publishes a checkpoint.
     pub link: Option<ChainLink>,
     pub waiting: VecDeque<Process>,
+    /// The meter and cascade of the slot of each checkpoint that is not published yet.
+    pub causes: VecDeque<(Runaway, CascadeId)>,
+    /// The meter of the last published one.
+    pub last_runaway: Option<Runaway>,
     /// The checkpoint from which the state was restored.
     pub restored: Option<Parent>,
 }
 
 impl CheckpointQueue {
     pub fn new(link: ChainLink) -> Box<Self> {
-        Box::new(Self { restored: link.get_restored(), link: Some(link), waiting: VecDeque::new() })
+        let (restored, (waiting, causes, last_runaway)) = (link.get_restored(), Default::default());
+        Box::new(Self { link: Some(link), waiting, causes, last_runaway, restored })
     }
 }
 

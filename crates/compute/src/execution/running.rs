@@ -9,10 +9,10 @@ use veract_vm::{Applied, HostError, Process};
 use super::{
     ExecutionEvent, ExecutionLog, Executor, ProcessKey,
     forks::SpeculativeFork,
-    metering::SliceUsage,
     owners::OwnerKey,
     record::{Activity, ProcessRecord, SpeculativeWorker, TentativeSource},
     slice::{Slice, SliceEnd, SliceLimits, run_slice},
+    slot_usage::SliceUsage,
 };
 use crate::{
     delivery::{Outbox, PendingDelivery},

@@ -121,3 +121,43 @@ fn message_of_a_third_party_does_not_wait_behind_paced_answers() {
     assert!(harness.get_head_slot(flooder) < 100, "the answers are bulk traffic");
     harness.check_pass_through(target, 200 * MILLISECOND);
 }
+
+#[test]
+fn timer_pays_for_its_fan_out_in_another_lane() {
+    let mut harness = Harness::new();
+    let [ticker, _] = harness.spawn_pair([0, 0], 1 << 20);
+    let broadcaster = harness.spawn_process("flooder", 1);
+    // Each cascade counts 125 KiB, which is far below the limit.
+    let build_command =
+        |index| format!("start-timers 1 {index}00000 send {broadcaster} fanout 500 self;");
+    harness.send_command(ticker, &String::from_iter((1..=50).map(build_command)));
+    harness.run_with_metering(5 * SECOND);
+    assert_eq!(harness.list_throttled_owners(), ["flooder"]);
+    let cascade_count = harness.get_head_slot(broadcaster) / 501;
+    assert!((9..=20).contains(&cascade_count), "{cascade_count} of 50 timers have fired");
+}
+
+#[test]
+fn loop_pays_for_its_checkpoints_and_a_single_message_does_not() {
+    for (command, count, expected) in
+        [("dirty 100", 200, &[][..]), ("fanout 200 self dirty 100", 1, &["flooder"])]
+    {
+        let mut harness = Harness::with_settings(16, Default::default());
+        let [process, _] = harness.spawn_pair([0, 0], 1 << 20);
+        harness.send_command(process, "grow 2048");
+        harness.send_commands(process, command, count);
+        harness.run_with_metering(2 * SECOND);
+        assert!(harness.get_counter("compute_checkpoint_bytes") > 3 << 21);
+        assert_eq!(harness.list_throttled_owners(), expected);
+    }
+}
+
+#[test]
+fn spawn_counts_as_several_messages() {
+    let mut harness = Harness::new();
+    let [parent, _] = harness.spawn_pair([0, 0], 256 << 10);
+    let command = format!("fanout 300 self spawn {} inherit", veract_examples::STRESS.hash());
+    harness.send_command(parent, &command);
+    harness.run_with_metering(SECOND);
+    assert_eq!(harness.list_throttled_owners(), ["flooder"]);
+}
