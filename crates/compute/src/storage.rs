@@ -4,8 +4,8 @@ use std::{collections::BTreeMap, ops::RangeInclusive};
 
 use veract_machine::{Address, Instant, TaskKind};
 use veract_protocol::{
-    Error, Feed, Hash, HashedEntry, Height, LaneId, MILLISECOND, NodeId, ProcessId, Result, SECOND,
-    ShardId, Slot, ensure, verify_entries,
+    Error, Feed, Hash, HashedEntry, Height, LaneId, MILLISECOND, NodeId, ProcessId, Registry,
+    Result, SECOND, ShardId, Slot, ensure, verify_entries,
     wire::{EntryRange, LaneStatus, Request, Response},
 };
 
@@ -54,17 +54,27 @@ pub struct ReplicaSelector {
     /// The certified height in the last status of the machine's lane leader.
     pub leader_height: Height,
     avoided_until: BTreeMap<(LaneId, NodeId), Instant>,
+    /// The nodes that are catching up. They are avoided in every lane.
+    lagging_until: BTreeMap<NodeId, Instant>,
 }
 
 impl ReplicaSelector {
     pub fn new(unit: NodeId) -> Self {
-        let (lane_leaders, avoided_until) = Default::default();
-        Self { unit, leader: None, lane_leaders, leader_height: 0, avoided_until }
+        let (lane_leaders, avoided_until, lagging_until) = Default::default();
+        Self { unit, leader: None, lane_leaders, leader_height: 0, avoided_until, lagging_until }
     }
 
     /// Returns the remaining time for which `node` is avoided in `lane`.
     pub fn get_penalty(&self, lane: LaneId, node: NodeId, now: Instant) -> u64 {
-        self.avoided_until.get(&(lane, node)).map_or(0, |until| until.saturating_sub(now))
+        let until = self.avoided_until.get(&(lane, node)).max(self.lagging_until.get(&node));
+        until.map_or(0, |until| until.saturating_sub(now))
+    }
+
+    /// Whether several nodes of this unit's site are catching up, as all do after its isolation.
+    pub fn is_site_lagging(&self, registry: &Registry, now: Instant) -> bool {
+        let site = registry.get_site(self.unit);
+        let lagging = self.lagging_until.iter().filter(|(_, until)| now < **until);
+        site.is_some() && lagging.filter(|(node, _)| registry.get_site(**node) == site).count() > 1
     }
 
     /// Iterates over `nodes` in this unit's order of preference, without regard to failures.
@@ -77,8 +87,8 @@ impl ReplicaSelector {
     }
 }
 
-/// Returns the preferred replica of `lane`, if possible in this unit's site and no lane's leader; if all
-/// have failed, the one that failed first.
+/// Returns the preferred replica of `lane`: if possible no lane's leader, and in this unit's site unless
+/// that lags. If all have failed, it is the one that failed first.
 pub fn select_replica(io: &Io, lane: LaneId) -> Result<NodeId> {
     select_replica_from(io, lane, 0)
 }
@@ -89,11 +99,14 @@ fn select_replica_from(io: &Io, lane: LaneId, offset: usize) -> Result<NodeId> {
     let selector = io.replicas.lock();
     let list_replicas = || selector.rotate_nodes(registry.get_replicas(lane));
     let replicas = list_replicas().skip(offset).chain(list_replicas().take(offset));
-    let is_remote = |node| registry.get_site(node) != registry.get_site(selector.unit);
+    let prefers_site = !selector.is_site_lagging(&registry, now);
+    let is_misplaced =
+        |node| (registry.get_site(node) == registry.get_site(selector.unit)) != prefers_site;
     let spares_leaders =
         registry.get_replicas(lane).len() >= MIN_REPLICAS_PER_LEADER * selector.lane_leaders.len();
     let is_leader = |node| spares_leaders && selector.lane_leaders.values().any(|id| *id == node);
-    let get_rank = |node| (selector.get_penalty(lane, node, now), is_remote(node), is_leader(node));
+    let get_rank =
+        |node| (selector.get_penalty(lane, node, now), is_misplaced(node), is_leader(node));
     let replica = (replicas.clone().find(|node| get_rank(*node) == (0, false, false)))
         .or_else(|| replicas.min_by_key(|node| get_rank(*node)));
     replica.ok_or_else(|| Error::Malformed(format!("lane {lane} does not exist")))
@@ -111,6 +124,13 @@ pub fn avoid_replica(io: &Io, lane: LaneId, node: NodeId) {
     let mut selector = io.replicas.lock();
     selector.avoided_until.insert((lane, node), until);
     selector.leader.take_if(|leader| lane == io.lane && *leader == node);
+}
+
+/// Records that `node` is catching up.
+pub fn avoid_lagging_replica(io: &Io, node: NodeId) {
+    let until = io.now() + AVOIDANCE_PERIOD;
+    io.count("compute_lagging_replicas", 1);
+    io.replicas.lock().lagging_until.insert(node, until);
 }
 
 /// Sends `request` once, and avoids `node` if it fails.
@@ -172,8 +192,7 @@ pub async fn fetch_height(io: &Io, replica: NodeId, required_height: Height) -> 
     let required_height = required_height.max(leader_height.saturating_sub(MAX_REPLICA_LAG));
     let height = fetch_status(io, replica).await?.height;
     if height < required_height {
-        io.count("compute_lagging_replicas", 1);
-        avoid_replica(io, io.lane, replica);
+        avoid_lagging_replica(io, replica);
     }
     ensure!(
         height >= required_height,

@@ -148,11 +148,15 @@ async fn restore_state(
 }
 
 fn rank_holders(io: &Io, process: ProcessId) -> Vec<NodeId> {
-    let (holders, now) = (io.registry().get_object_holders(process), io.now());
+    let (registry, now) = (io.registry(), io.now());
+    let holders = registry.get_object_holders(process);
+    // A substitute for the units of a lost site would wait for a timeout at its holders.
+    let is_remote = |holder| registry.get_site(holder) != registry.get_site(io.identity.node_id);
     let selector = io.replicas.lock();
     let mut ranking: Vec<_> = selector.rotate_nodes(&holders).collect();
     ranking.sort_by_key(|holder| {
-        [LaneId::CONTROL, io.lane].map(|lane| selector.get_penalty(lane, *holder, now))
+        let get_penalty = |lane| selector.get_penalty(lane, *holder, now);
+        ([LaneId::CONTROL, io.lane].map(get_penalty), is_remote(*holder))
     });
     ranking
 }

@@ -217,16 +217,15 @@ impl Outbox {
         let Poll { lane, channels, answer } = poll;
         let mut confirmed = Vec::new();
         if let Ok(answer) = &answer {
+            let route = &self.targets[usize::from(lane.0)].route;
+            if route.is_lagging(context.now, context.wall_time, &answer.status) {
+                storage::avoid_lagging_replica(&self.io, answer.replica);
+            }
             confirmed = self.confirm_messages(context.now, lane, &channels, answer);
             self.handle_status(context, lane, &answer.status);
             self.retry_channels(context, lane, &channels);
-
-            self.targets[usize::from(lane.0)].escalate_messages(
-                context,
-                &self.io,
-                &self.timers,
-                is_throttled,
-            );
+            let target = &mut self.targets[usize::from(lane.0)];
+            target.escalate_messages(context, &self.io, &self.timers, is_throttled);
         }
         let TargetLane { route, channels, .. } = &mut self.targets[usize::from(lane.0)];
         if let Ok(answer) = &answer
@@ -235,9 +234,12 @@ impl Outbox {
         {
             storage::avoid_replica(&self.io, lane, answer.replica);
         }
-        let is_urgent = answer.is_err()
-            || channels.len() > MAX_BATCH_ITEMS
-            || channels.values().any(Channel::has_unsent);
+        // The replica may have refused the poll for overload, so the next one follows only a little sooner.
+        if answer.is_err() {
+            route.expect_failover(context.now);
+        }
+        let is_urgent =
+            channels.len() > MAX_BATCH_ITEMS || channels.values().any(Channel::has_unsent);
         route.finish_poll(
             context.now,
             answer.is_ok(),

@@ -3,7 +3,7 @@
 use veract_machine::{Address, Instant};
 use veract_protocol::{
     Height, LaneId, MILLISECOND, NodeId, NodeRole, NodeStatus, ProcessId, Registry, Result, SECOND,
-    ShardId, ensure,
+    ShardId, Timestamp, ensure,
     wire::{Holder, LaneStatus, Request, Response},
 };
 
@@ -25,6 +25,8 @@ const POLL_TIMEOUT: u64 = 250 * MILLISECOND;
 const MAX_ROUTE_AGE: u64 = SECOND;
 /// A replica whose height stands still for this long while messages wait may be cut off.
 const STALL_TIMEOUT: u64 = 200 * MILLISECOND;
+/// A replica whose height rises to a block of this age is catching up.
+const MAX_NEW_BLOCK_AGE: u64 = 2 * SECOND;
 /// Time after a holder's disconnection during which a failover is expected.
 const FAILOVER_PERIOD: u64 = SECOND;
 
@@ -128,6 +130,14 @@ impl Route {
         let changed = (0..status.holders.len()).filter(has_changed).collect();
         self.holders.clone_from(&status.holders);
         changed
+    }
+
+    /// Whether the replica that reports `status` at the wall clock `time` is catching up.
+    pub fn is_lagging(&self, now: Instant, time: Timestamp, status: &LaneStatus) -> bool {
+        // An idle lane has old blocks too, but has not added them since a recent poll.
+        let is_recent = self.updated_at.is_some_and(|then| now < then + MAX_NEW_BLOCK_AGE / 2);
+        let is_new = is_recent && status.height > self.height;
+        (is_new || status.height < self.height) && status.certified_time + MAX_NEW_BLOCK_AGE < time
     }
 
     /// Returns whether the height has stood still for so long that another replica should be polled.

@@ -99,6 +99,10 @@ impl LaneUnit {
                     && !self.executor.has_pending_load(*shard, height)
             })
         });
+        // The lane's leader and schedulers follow the seats into this site, and would wait for its storage.
+        if self.io.replicas.lock().is_site_lagging(&registry, context.now) {
+            shards.clear();
+        }
         context.send(leader, Packet::UnitReport(UnitReport::Prepared(shards)));
     }
 

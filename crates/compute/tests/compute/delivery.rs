@@ -128,3 +128,14 @@ fn timer_fires_once_and_on_time_and_a_cleared_timer_never_does() {
     assert_eq!([process, cleared].map(|process| harness.get_head_slot(process)), [3, 3]);
     assert_eq!(harness.get_counter("compute_timers_sent"), 3);
 }
+
+#[test]
+fn polls_leave_replicas_that_are_catching_up() {
+    let mut harness = Harness::new();
+    let process = harness.spawn_process("owner", 0);
+    harness.lagging_replicas = harness.registry().get_replicas(LaneId(0))[..4].to_vec();
+    harness.send_command(process, "relay 1000");
+    harness.run_for(SECOND);
+    assert!(harness.get_peak_gauge("compute_unconfirmed_bytes") < 100 * 300);
+    assert_eq!(harness.get_counter("compute_escalations"), 0);
+}

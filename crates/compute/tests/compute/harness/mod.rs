@@ -33,7 +33,7 @@ pub struct Harness {
     pub now: Instant,
     pub is_lost: PacketFilter,
     pub is_feed_pushed: bool,
-    /// These replicas answer as if their logs were empty.
+    /// These replicas answer as if they were far behind, although their heights in polls rise.
     pub lagging_replicas: Vec<NodeId>,
     pub task_kinds: Vec<veract_machine::TaskKind>,
     /// The results, escalations and peer reports that units sent.
@@ -304,6 +304,10 @@ impl Harness {
                 let is_lagging = self.lagging_replicas.iter().any(|id| to.peer == Peer::Node(*id));
                 match response.as_mut().as_mut().ok().filter(|_| is_lagging) {
                     Some(Response::Status(status)) => status.height = 0,
+                    Some(Response::Channels { sequences, status }) => {
+                        sequences.fill(0);
+                        status.certified_time -= 10 * SECOND;
+                    }
                     Some(Response::Entries(logs)) => logs.iter_mut().for_each(Vec::clear),
                     _ => {}
                 }
