@@ -189,11 +189,13 @@ async fn fetch_status(io: &Io, replica: NodeId) -> Result<LaneStatus> {
 /// `required_height` and be close to the leader's, or it is avoided.
 pub async fn fetch_height(io: &Io, replica: NodeId, required_height: Height) -> Result<Height> {
     let leader_height = io.replicas.lock().leader_height;
-    let required_height = required_height.max(leader_height.saturating_sub(MAX_REPLICA_LAG));
     let height = fetch_status(io, replica).await?.height;
-    if height < required_height {
+    if height + MAX_REPLICA_LAG < leader_height {
         avoid_lagging_replica(io, replica);
+    } else if height < required_height {
+        avoid_replica(io, io.lane, replica);
     }
+    let required_height = required_height.max(leader_height.saturating_sub(MAX_REPLICA_LAG));
     ensure!(
         height >= required_height,
         Unavailable,

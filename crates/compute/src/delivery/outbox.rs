@@ -217,8 +217,8 @@ impl Outbox {
         let Poll { lane, channels, answer } = poll;
         let mut confirmed = Vec::new();
         if let Ok(answer) = &answer {
-            let route = &self.targets[usize::from(lane.0)].route;
-            if route.is_lagging(context.now, context.wall_time, &answer.status) {
+            let route = &mut self.targets[usize::from(lane.0)].route;
+            if route.detect_lag(context.now, context.wall_time, &answer.status) {
                 storage::avoid_lagging_replica(&self.io, answer.replica);
             }
             confirmed = self.confirm_messages(context.now, lane, &channels, answer);

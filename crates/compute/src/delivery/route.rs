@@ -75,6 +75,8 @@ pub struct Route {
     updated_at: Option<Instant>,
     next_poll: Option<Instant>,
     is_polling: bool,
+    /// Whether the last poll found a higher block that was already old.
+    has_old_blocks: bool,
     consecutive_failure_count: u32,
     failover_expected_until: Instant,
 }
@@ -90,6 +92,7 @@ impl Route {
             updated_at: None,
             next_poll: None,
             is_polling: false,
+            has_old_blocks: false,
             consecutive_failure_count: 0,
             failover_expected_until: 0,
         }
@@ -132,12 +135,14 @@ impl Route {
         changed
     }
 
-    /// Whether the replica that reports `status` at the wall clock `time` is catching up.
-    pub fn is_lagging(&self, now: Instant, time: Timestamp, status: &LaneStatus) -> bool {
-        // An idle lane has old blocks too, but has not added them since a recent poll.
-        let is_recent = self.updated_at.is_some_and(|then| now < then + MAX_NEW_BLOCK_AGE / 2);
-        let is_new = is_recent && status.height > self.height;
-        (is_new || status.height < self.height) && status.certified_time + MAX_NEW_BLOCK_AGE < time
+    /// Returns whether the replica that reports `status` at the wall clock `time` is catching up.
+    pub fn detect_lag(&mut self, now: Instant, time: Timestamp, status: &LaneStatus) -> bool {
+        // The first poll after an idle period or a stall finds old blocks too, but the next does not.
+        let has_old_blocks =
+            status.height > self.height && status.certified_time + MAX_NEW_BLOCK_AGE < time;
+        let had_old_blocks = std::mem::replace(&mut self.has_old_blocks, has_old_blocks);
+        let is_consecutive = self.updated_at.is_some_and(|then| now < then + MAX_NEW_BLOCK_AGE);
+        has_old_blocks && had_old_blocks && is_consecutive
     }
 
     /// Returns whether the height has stood still for so long that another replica should be polled.

@@ -78,6 +78,19 @@ impl Executor {
         }
     }
 
+    /// Sends the deliveries of the forks in `shards`, which this unit has withheld on standby.
+    pub fn resend_forks(&mut self, now: Instant, shards: &[ShardId]) {
+        let records = self.records.values().take_while(|_| !shards.is_empty());
+        for record in records.filter(|record| shards.contains(&record.id.shard())) {
+            for SpeculativeFork { premise, slots, .. } in &record.forks {
+                for slot in slots.iter().filter(|slot| slot.is_sent) {
+                    let deliveries = &slot.applied.deliveries;
+                    self.outbox.send_speculative(now, *premise, record.get_origin(), deliveries);
+                }
+            }
+        }
+    }
+
     pub fn has_resumable_speculation(&self) -> bool {
         !self.waiting.resumable.is_empty()
     }

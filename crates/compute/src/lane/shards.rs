@@ -62,6 +62,7 @@ impl LaneUnit {
                 self.io.start_task(|io| rebuild_checkpoints(io, process));
             }
         }
+        self.executor.resend_forks(now, &new_seats);
         let mut new_shards = served;
         new_shards.retain(|shard| !followed.contains(shard));
         let versions = (registry, previous_version.unwrap_or(version));
@@ -100,7 +101,10 @@ impl LaneUnit {
             })
         });
         // The lane's leader and schedulers follow the seats into this site, and would wait for its storage.
-        if self.io.replicas.lock().is_site_lagging(&registry, context.now) {
+        let node = registry.get_node(self.io.identity.node_id);
+        if node.is_ok_and(|node| node.status == NodeStatus::Suspended)
+            && self.io.replicas.lock().is_site_lagging(&registry, context.now)
+        {
             shards.clear();
         }
         context.send(leader, Packet::UnitReport(UnitReport::Prepared(shards)));
