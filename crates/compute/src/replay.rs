@@ -233,8 +233,13 @@ impl Replay {
                 if let Some(link) = self.link.take().filter(|_| self.rebuilds_checkpoints) {
                     io.count("compute_checkpoint_rebuilds", 1);
                     self.link = Some(
-                        checkpoint::publish_checkpoint(io, self.snapshot.state.fork(), link, 0)
-                            .await,
+                        checkpoint::publish_checkpoint(
+                            io,
+                            self.snapshot.state.fork(),
+                            link,
+                            checkpoint::Waiter::Replay,
+                        )
+                        .await,
                     );
                 }
                 Ok(true)

@@ -1,6 +1,11 @@
 //! Hashes a state, stores its new objects and submits the signed checkpoint.
 
-use futures::{FutureExt, StreamExt, TryStreamExt, channel::oneshot, future::join_all, stream};
+use futures::{
+    FutureExt, StreamExt, TryStreamExt,
+    channel::oneshot,
+    future,
+    stream::{self, FuturesUnordered},
+};
 use veract_machine::TaskKind;
 use veract_protocol::{
     Bytes, Checkpoint, LaneId, MILLISECOND, NodeId, Parent, ProcessId, Result, SECOND, Signed,
@@ -20,26 +25,26 @@ const MAX_CONCURRENT_UPLOADS: usize = 16;
 /// The time between two uploads to a holder while no later checkpoint waits: about 40 MB/s.
 const UPLOAD_INTERVAL: u64 = 6 * MILLISECOND;
 
+/// What waits for a checkpoint to be stored.
+#[derive(Clone, Copy)]
+pub enum Waiter {
+    /// This many later checkpoints. The upload rate doubles with each.
+    Checkpoints(u32),
+    /// A replay. It does not wait for a holder that takes twice as long as the first.
+    Replay,
+}
+
 /// Stores the checkpoint `state`, which follows `link`, and starts its submission.
-/// The upload rate doubles with each of the `waiting_count` checkpoints that wait behind it.
 pub async fn publish_checkpoint(
     io: &Io,
     state: Process,
     mut link: ChainLink,
-    waiting_count: u32,
+    waiter: Waiter,
 ) -> ChainLink {
-    let interval = UPLOAD_INTERVAL.unbounded_shr(waiting_count);
     let (checkpoint, manifest) = hash_state(io, &state, link.checkpoint).await;
     for _ in 0..MAX_STORE_ATTEMPTS {
-        let (current, outdated): (Vec<_>, Vec<_>) = list_available_holders(io, &state)
-            .into_iter()
-            .partition(|holder| link.holders.contains(holder));
-        let ((updated, changed_bytes), (refilled, total_bytes)) = futures::join!(
-            store_objects(io, &state, Some(link.manifest.clone()), current, interval),
-            store_objects(io, &state, None, outdated, interval),
-        );
-        link.stored_bytes = if updated.is_empty() { total_bytes } else { changed_bytes };
-        let holders = [updated, refilled].concat();
+        let (holders, byte_count) = store_objects(io, &state, &link, waiter).await;
+        link.stored_bytes = byte_count;
         if !holders.is_empty() {
             io.count("compute_checkpoints_stored", 1);
             (link.manifest, link.holders) = (manifest, holders);
@@ -121,23 +126,33 @@ fn list_available_holders(io: &Io, state: &Process) -> Vec<NodeId> {
     if available.is_empty() { failed } else { available }
 }
 
-/// Sends `holders` the objects of `state` that `stored` lacks, in one upload per `interval`.
-/// Returns the holders that took them all, and the bytes that each got.
+/// Sends each available holder the objects of `state` that it lacks according to `link`. Returns the
+/// holders that took them all, and the fewest bytes that one of them got.
 async fn store_objects(
     io: &Io,
     state: &Process,
-    stored: Option<StateManifest>,
-    holders: Vec<NodeId>,
-    interval: u64,
+    link: &ChainLink,
+    waiter: Waiter,
 ) -> (Vec<NodeId>, u64) {
-    let stored = stored.as_ref();
-    let uploads = holders.into_iter().map(|holder| async move {
+    let interval = match waiter {
+        Waiter::Checkpoints(count) => UPLOAD_INTERVAL.unbounded_shr(count),
+        Waiter::Replay => UPLOAD_INTERVAL,
+    };
+    let uploads = list_available_holders(io, state).into_iter().map(|holder| async move {
+        let stored = link.holders.contains(&holder).then_some(&link.manifest);
         Some((holder, upload_objects(io, holder, state, stored, interval).await.ok()?))
     });
-    let (holders, byte_counts): (_, Vec<_>) = join_all(uploads).await.into_iter().flatten().unzip();
-    let byte_count = byte_counts.first().copied().unwrap_or(0);
+    let (started_at, mut finished) = (io.now(), Vec::new());
+    let mut uploads = FuturesUnordered::from_iter(uploads).filter_map(future::ready);
+    finished.extend(uploads.next().await);
+    let timeout = match waiter {
+        Waiter::Checkpoints(_) => future::pending().left_future(),
+        Waiter::Replay => io.sleep(io.now() - started_at + storage::RETRY_DELAY).right_future(),
+    };
+    finished.extend(uploads.take_until(timeout).collect::<Vec<_>>().await);
+    let byte_count = finished.iter().map(|(_, byte_count)| *byte_count).min().unwrap_or(0);
     io.count("compute_checkpoint_bytes", byte_count);
-    (holders, byte_count)
+    (finished.into_iter().map(|(holder, _)| holder).collect(), byte_count)
 }
 
 /// Encodes each batch when it is due, so the upload holds no second copy of `state`. The hashes of

@@ -2,26 +2,40 @@
 
 use std::collections::BTreeMap;
 
-use veract_machine::Address;
-use veract_protocol::{Attested, Hash, Identity, Message, Parent, Premise, wire::Packet};
+use veract_machine::{Address, Instant};
+use veract_protocol::{
+    Attested, Hash, Identity, MILLISECOND, Message, Parent, Premise, ShardId, wire::Packet,
+};
 
 use super::{channel::Channel, is_attester, split_batches};
 use crate::Context;
+
+/// A scheduler counts the previous committee until its lane's leader reports the change to it, which
+/// takes a heartbeat and a round trip.
+const SEAT_OVERLAP: u64 = 250 * MILLISECOND;
 
 /// A message with its id and origin.
 pub type Leaf = (Hash, Message, Option<Parent>);
 
 /// The messages of the next packet for each premise and address.
 #[derive(Default)]
-pub struct Batches(BTreeMap<(Option<Premise>, Address), Vec<Leaf>>);
+pub struct Batches {
+    messages: BTreeMap<(Option<Premise>, Address), Vec<Leaf>>,
+    /// The shards whose seat this unit has just lost, and until when it still attests for them.
+    former_seats: BTreeMap<ShardId, Instant>,
+}
 
 impl Batches {
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.messages.is_empty()
+    }
+
+    pub fn add_former_seat(&mut self, now: Instant, shard: ShardId) {
+        self.former_seats.insert(shard, now + SEAT_OVERLAP);
     }
 
     pub fn add_message(&mut self, premise: Option<Premise>, holder: Address, leaf: Leaf) {
-        self.0.entry((premise, holder)).or_default().push(leaf);
+        self.messages.entry((premise, holder)).or_default().push(leaf);
     }
 
     /// Adds the unsent messages that fit in the window of `channel`, if its `holder` is known.
@@ -33,8 +47,12 @@ impl Batches {
 
     /// Signs and sends all messages.
     pub fn send_packets(&mut self, context: &mut Context, identity: &Identity) {
-        while let Some(((premise, address), mut messages)) = self.0.pop_first() {
-            messages.retain(|(_, message, _)| is_attester(&context.registry, identity, message));
+        while let Some(((premise, address), mut messages)) = self.messages.pop_first() {
+            messages.retain(|(_, message, _)| {
+                let until = message.source().and_then(|id| self.former_seats.get(&id.shard()));
+                is_attester(&context.registry, identity, message)
+                    || until.is_some_and(|until| context.now < *until)
+            });
             // A scheduler uses or drops the messages of one committee together. If they are adjacent
             // leaves, the evidence in the log needs few proof hashes (journal/evidence-encoding.md).
             messages.sort_by_cached_key(|(_, message, _)| {

@@ -178,6 +178,11 @@ impl Outbox {
         }
     }
 
+    /// Keeps attesting the messages of `source_shard` for a moment after losing its seat.
+    pub fn add_former_seat(&mut self, now: Instant, source_shard: ShardId) {
+        self.batches.add_former_seat(now, source_shard);
+    }
+
     /// Attests the pending messages of `source_shard` again, for its new committee.
     pub fn resend_from_shard(&mut self, source_shard: ShardId) {
         for lane in self.parameters.lanes() {

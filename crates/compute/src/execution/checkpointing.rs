@@ -7,7 +7,7 @@ use super::{
     ExecutionEvent, Executor, ProcessKey,
     record::{Activity, CheckpointQueue},
 };
-use crate::checkpoint::{ChainLink, publish_checkpoint, publish_without_objects};
+use crate::checkpoint::{ChainLink, Waiter, publish_checkpoint, publish_without_objects};
 
 /// A checkpoint with this many later ones waiting is not stored, so that slow object holders do
 /// not throttle execution.
@@ -54,7 +54,10 @@ impl Executor {
         self.io.start_task(async move |io| {
             let link = match waiting_count >= MAX_PUBLICATION_LAG {
                 true => publish_without_objects(&io, state, link).await,
-                false => publish_checkpoint(&io, state, link, waiting_count as u32).await,
+                false => {
+                    publish_checkpoint(&io, state, link, Waiter::Checkpoints(waiting_count as u32))
+                        .await
+                }
             };
             io.emit_event(ExecutionEvent::CheckpointPublished(key, link));
         });

@@ -48,6 +48,7 @@ impl LaneUnit {
                 self.leave_shard(now, shard);
             } else if !self.standby.has_shard(shard) {
                 self.standby.renew_lease(now, shard, true);
+                self.executor.outbox.add_former_seat(now, shard);
             }
         }
         for (conviction_version, conviction) in registry.convictions() {

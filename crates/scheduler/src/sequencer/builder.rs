@@ -169,6 +169,10 @@ impl Sequencer {
         let Some(quorum) =
             self.pool.find_quorum(&position, &committee.members, registry.threshold())
         else {
+            // The next committee may have attested it.
+            if view.registry_version < registry.version() {
+                self.early_timers.insert(position);
+            }
             return;
         };
         let (message, message_id) = (quorum[0].message(), quorum[0].message_id());
