@@ -59,6 +59,10 @@ impl LaneId {
     /// The machines of a storage node that serve requests for all lanes. No packet names them.
     pub const NODE_REQUESTS: Self = Self(u16::MAX - 2);
     pub const CLIENT_REQUESTS: Self = Self(u16::MAX - 3);
+
+    pub fn is_request_machine(self) -> bool {
+        matches!(self, Self::NODE_REQUESTS | Self::CLIENT_REQUESTS)
+    }
 }
 
 define_byte_array!(

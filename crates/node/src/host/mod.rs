@@ -61,6 +61,8 @@ pub struct Host<R: Role> {
 /// Everything that the monitoring endpoints show.
 pub(crate) struct Snapshot {
     pub report: NodeReport,
+    /// Those of the request machines too, which are no lanes.
+    pub machine_reports: Vec<LaneReport>,
     pub transport: EndpointStatistics,
     pub queued_tasks: [(&'static str, usize); pool::POOL_COUNT],
     pub rejected_packet_count: u64,
@@ -134,7 +136,9 @@ impl<R: Role> Host<R> {
     pub(crate) fn take_snapshot(&self) -> Snapshot {
         let registry = self.get_registry();
         let node = registry.get_node(self.node_id).expect("the registry contains this node");
-        let lanes = self.list_lane_reports();
+        let machine_reports = self.list_lane_reports();
+        let lanes = machine_reports.iter().filter(|report| !report.lane.is_request_machine());
+        let lanes = Vec::from_iter(lanes.cloned());
         let report = NodeReport {
             name: node.name.clone(),
             role: node.role,
@@ -150,6 +154,7 @@ impl<R: Role> Host<R> {
         };
         Snapshot {
             report,
+            machine_reports,
             transport: self.endpoint().get_statistics(),
             queued_tasks: self.pools.count_queued_tasks(),
             rejected_packet_count: self.rejected_packet_count.load(Ordering::Relaxed),

@@ -126,7 +126,8 @@ pub(super) fn format_metrics(
     assessment: &Assessment,
     busiest: &Busiest,
 ) -> String {
-    let Snapshot { report, transport, queued_tasks, rejected_packet_count } = &state.snapshot;
+    let Snapshot { report, machine_reports, transport, queued_tasks, rejected_packet_count } =
+        &state.snapshot;
     let mut families = Families::default();
     let identity = format!(
         r#"{{name={},role="{}",version={}}}"#,
@@ -144,13 +145,13 @@ pub(super) fn format_metrics(
     families.add_disks(&state.observation.disks);
     families.add_slot_rates("process", &busiest.processes);
     families.add_slot_rates("owner", &busiest.owners);
-    let counters = report.lanes.iter().flat_map(|lane| lane.counters.keys());
+    let counters = machine_reports.iter().flat_map(|lane| lane.counters.keys());
     let mut histograms = BTreeSet::from_iter(counters.filter_map(|name| get_histogram_name(name)));
     if report.role == NodeRole::Scheduler {
         histograms.extend(LATENCY_HISTOGRAMS.map(|histogram| histogram.name));
     }
     for histogram in histograms {
-        families.add_histogram(histogram, &report.lanes);
+        families.add_histogram(histogram, machine_reports);
     }
     for (name, value) in [
         ("uptime_seconds", report.uptime_ms / 1000),
@@ -179,9 +180,11 @@ pub(super) fn format_metrics(
     for (pool, task_count) in queued_tasks {
         families.add_gauge("queued_tasks", &format!(r#"{{pool="{pool}"}}"#), *task_count as u64);
     }
-    for lane in &report.lanes {
+    for lane in machine_reports {
         let labels = format!(r#"{{lane="{}"}}"#, format_lane(lane.lane));
-        families.add_gauge("lane_ready", &labels, u8::from(lane.unready_reason.is_none()));
+        if !lane.lane.is_request_machine() {
+            families.add_gauge("lane_ready", &labels, u8::from(lane.unready_reason.is_none()));
+        }
         lane.gauges.iter().for_each(|(name, value)| families.add_gauge(name, &labels, *value));
         let mut counters = lane.counters.clone();
         counters.retain(|name, _| get_histogram_name(name).is_none());
@@ -190,7 +193,9 @@ pub(super) fn format_metrics(
             NodeRole::Compute if lane.lane != LaneId::CONTROL => {
                 &["compute_failed_slots", "compute_traps"][..]
             }
-            NodeRole::Storage => &DISTURBANCE_COUNTERS.map(|(name, _)| name),
+            NodeRole::Storage if !lane.lane.is_request_machine() => {
+                &DISTURBANCE_COUNTERS.map(|(name, _)| name)
+            }
             _ => &[],
         };
         for name in rare_counters {

@@ -203,7 +203,7 @@ impl World {
             return;
         };
         let is_raft_log = process.registry.parameters().get_committing_lane(lane) == lane
-            && !matches!(lane, LaneId::NODE_REQUESTS | LaneId::CLIENT_REQUESTS);
+            && !lane.is_request_machine();
         let state = process.lanes.entry(lane).or_insert_with(|| Lane {
             machine: (process.role.create_machine(lane, &process.registry, self.random.random()))
                 .unwrap_or_else(|error| {

@@ -144,8 +144,9 @@ impl StorageJob for AppointedLaneMachine {
         lane.get_deadline().into_iter().chain(pusher.as_ref().map(Pusher::get_deadline)).min()
     }
 
-    /// The machine of the cuts reports the lane's state.
+    /// The machine of the cuts reports the lane's state, once it has replayed the lane.
     fn get_status(&self) -> MachineStatus {
-        MachineStatus::default()
+        let unready_reason = self.node.get_lane(self.id).err().map(|_| "starting".to_owned());
+        MachineStatus { unready_reason, gauges: Vec::new() }
     }
 }
