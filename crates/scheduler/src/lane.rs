@@ -8,7 +8,7 @@ use veract_protocol::{
     Attested, CertifiedGrant, Error, ExecutionResult, Hash, Identity, LaneId, Message, MessageId,
     NodeId, Result, SECOND, ShardId, Timestamp,
     limits::MAX_BATCH_ITEMS,
-    wire::{LaneBase, LaneStatus, Packet, SCHEDULER_HEARTBEAT_INTERVAL},
+    wire::{Credit, LaneBase, LaneStatus, Packet, SCHEDULER_HEARTBEAT_INTERVAL},
 };
 
 use crate::{
@@ -36,6 +36,8 @@ pub struct LaneScheduler {
     tracker: LeaderTracker,
     /// The leader's last status and when it arrived.
     status: Option<(LaneStatus, Instant)>,
+    /// That of each grant. It outlasts a leader.
+    credit: Credit,
     /// No two share a shard.
     sequencers: Vec<Sequencer>,
     /// It outlasts a grant, because the cascades do.
@@ -59,6 +61,7 @@ impl LaneScheduler {
             random: StdRng::seed_from_u64(seed),
             tracker: LeaderTracker::new(lane, seed),
             status: None,
+            credit: Credit::FULL,
             sequencers: Vec::new(),
             window: CascadeWindow::default(),
             relay: Relay::default(),
@@ -127,6 +130,15 @@ impl LaneScheduler {
         }
         for (client, rejections) in std::mem::take(&mut self.rejections) {
             context.count("scheduler_rejected_messages", rejections.len() as u64);
+            for (_, error) in &rejections {
+                match error {
+                    Error::NotHolder(_) => context.count("scheduler_misrouted_messages", 1),
+                    Error::DuplicateMessage { .. } => {
+                        context.count("scheduler_duplicate_messages", 1)
+                    }
+                    _ => {}
+                }
+            }
             for chunk in rejections.chunks(MAX_BATCH_ITEMS) {
                 context.send(client, Packet::Rejected(chunk.to_vec()));
             }
@@ -249,7 +261,7 @@ impl LaneScheduler {
             Packet::Credit(credit)
                 if self.tracker.get_leader() == Some(Address::for_node(replica, self.lane)) =>
             {
-                self.sequencers.iter_mut().for_each(|item| item.pipeline.account.credit = credit)
+                self.adopt_credit(credit)
             }
             Packet::Offer(_) if self.find_competing_status(context.now, replica).is_some() => {}
             Packet::Offer(shards) => {
@@ -264,6 +276,8 @@ impl LaneScheduler {
                     &shards,
                     context.now,
                 ));
+                let sequencer = self.sequencers.last_mut().expect("it was just added");
+                sequencer.pipeline.account.credit = self.credit;
                 let leader = Address::for_node(replica, self.lane);
                 context.send(leader, Packet::GrantRequest { nonce, shards });
                 self.send_heartbeat(context, leader);
@@ -302,6 +316,17 @@ impl LaneScheduler {
             }
             _ => {}
         }
+    }
+
+    /// A new leader starts with the full credit. A backlog of client messages would at once overload it
+    /// too, so their window grows gradually.
+    fn adopt_credit(&mut self, mut credit: Credit) {
+        let has_backlog = self.sequencers.iter().any(|item| !item.client_queue.is_empty());
+        let previous = self.credit.client_bytes;
+        let increase = if has_backlog { previous / 7 + 1 } else { previous };
+        credit.client_bytes = credit.client_bytes.min(previous.saturating_add(increase));
+        self.credit = credit;
+        self.sequencers.iter_mut().for_each(|sequencer| sequencer.pipeline.account.credit = credit);
     }
 
     fn handle_grant(
@@ -405,11 +430,7 @@ impl LaneScheduler {
         let oldest =
             self.sequencers.iter().filter_map(|sequencer| sequencer.pipeline.pending().front());
         let storage_delay = oldest.map(|pending| now - pending.signed_at).max().unwrap_or(0);
-        let latencies = self
-            .sequencers
-            .iter()
-            .map(|sequencer| sequencer.pipeline.account.credit.commit_latency);
-        self.window.run_timers(now, storage_delay, latencies.max().unwrap_or(0));
+        self.window.run_timers(now, storage_delay, self.credit.commit_latency);
         if let Some((status, _)) = self.status.as_ref().filter(|_| now >= self.next_cleanup) {
             self.next_cleanup = now + CLEANUP_INTERVAL;
             self.sequencers

@@ -301,5 +301,19 @@ fn queued_messages_of_a_closed_connection_are_dropped() {
     assert_eq!(list_targets(&harness.run_round(inputs)).len(), 1);
     let mut context = Context::new(0, 0, Arc::new(harness.network.registry.clone()));
     harness.machine.handle_disconnect(&mut context, Peer::Client(0));
-    assert_eq!(list_targets(&harness.send_credit(Credit::FULL)).len(), 3);
+    let targets = (0..20).flat_map(|_| {
+        harness.now += 50 * MILLISECOND;
+        list_targets(&harness.send_credit(Credit::FULL))
+    });
+    assert_eq!(targets.count(), 3);
+}
+
+/// A new leader sends the full credit, although the overload that ended its predecessor goes on.
+#[test]
+fn backlog_of_client_messages_is_released_gradually() {
+    let mut harness = Harness::with_active_grant();
+    harness.send_credit(Credit { client_bytes: 30 * 256, ..Credit::FULL });
+    let submission = harness.build_submission(400);
+    assert_eq!(list_targets(&harness.run_round([(Peer::Client(0), submission)])).len(), 30);
+    assert_eq!(list_targets(&harness.send_credit(Credit::FULL)).len(), 5);
 }

@@ -81,6 +81,10 @@ impl Escalations {
         }
     }
 
+    pub fn has_client_messages(&self) -> bool {
+        self.escalations.values().any(|escalation| escalation.message.source().is_none())
+    }
+
     pub fn add_deliveries(
         &mut self,
         now: Uptime,

@@ -225,6 +225,10 @@ impl Leader {
                     self.grants.end_grant(grant);
                 }
             }
+            // Escalations pass an exhausted credit, and one is enough to expose a scheduler.
+            LeaderInput::EscalateMessages(_)
+                if self.builder.credits.is_overloaded()
+                    && self.escalations.has_client_messages() => {}
             LeaderInput::EscalateMessages(messages) => {
                 let (registry, now) = (&context.registry, self.clock.uptime());
                 self.escalations.add_client_messages(

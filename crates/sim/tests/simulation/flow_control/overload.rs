@@ -1,1 +1,52 @@
-//! More load than the storage tier can commit.
+//! More load than the links between the storage nodes carry.
+
+use veract_protocol::{NodeRole, SECOND};
+use veract_sim::{CascadeLoad, Layout, World};
+
+const RATE: u64 = 500;
+/// About twice what each lane needs at that rate.
+const LINK_BYTES_PER_SECOND: u64 = 250_000;
+
+/// Offers `factor` times the ordinary rate for 4 s. Requires that no proposal waits a second for its
+/// receipt, that nothing is voided, and that the latency is normal `recovery_time` after the burst.
+/// Returns the p99 of each second of the burst, in milliseconds.
+fn run_burst(factor: u64, recovery_time: u64) -> Vec<u64> {
+    let mut layout = Layout { storage_count: 3, ..Layout::default() };
+    layout.parameters.checkpoint_slots = 10_000;
+    let world = &mut World::new(1, layout);
+    world.run_for(4 * SECOND);
+    let mut load = CascadeLoad::spawn_processes(world);
+    let nodes = world.list_nodes(NodeRole::Storage);
+    for source in &nodes {
+        nodes
+            .iter()
+            .for_each(|target| world.limit_link(*source, *target, LINK_BYTES_PER_SECOND, 0));
+    }
+    let generation_count = world.get_count("storage_generations");
+    let [before, burst, _, after, _] =
+        [(1, 2 * SECOND), (factor, 4 * SECOND), (1, recovery_time), (1, SECOND), (0, SECOND)]
+            .map(|(factor, duration)| load.run_load(world, factor * RATE, duration));
+    println!("p99 by second: {:?} ms", load.list_p99_by_second(world, before.start..after.end));
+    let late_counts = (10..=13).map(|index| world.get_count(&format!("commit_bucket_{index}")));
+    assert_eq!(late_counts.sum::<u64>(), 0, "proposals waited a second or more");
+    assert_eq!(world.get_count("storage_generations"), generation_count);
+    assert_eq!(load.count_unsettled(), 0);
+    let [before, after] = [before, after].map(|period| load.get_percentile(world, period, 99));
+    assert!(after <= before * 3 / 2, "p99 went from {before} to {after} ms");
+    load.list_p99_by_second(world, burst)
+}
+
+/// The burst fits only in proposals with several messages.
+#[test]
+fn larger_proposals_absorb_a_burst() {
+    let latencies = run_burst(4, 3 * SECOND);
+    assert!(
+        latencies.iter().all(|latency| *latency < 1_000),
+        "p99 by second of the burst: {latencies:?} ms"
+    );
+}
+
+#[test]
+fn overload_waits_at_the_schedulers_and_not_in_storage() {
+    run_burst(10, 6 * SECOND);
+}

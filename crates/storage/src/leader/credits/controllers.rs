@@ -1,0 +1,203 @@
+//! The feedback loops behind a credit. Each sets one limit for all grants, so it cuts the largest first,
+//! and a grant below an equal share never waits.
+
+use std::ops::RangeInclusive;
+
+use veract_machine::Instant;
+use veract_protocol::{MILLISECOND, SECOND, wire::Credit};
+
+/// The time over which proposals are counted, and the longest interval between them.
+pub const RATE_PERIOD: u64 = 100 * MILLISECOND;
+/// The proposals per second that a lane leader handles.
+const MAX_LANE_PROPOSAL_RATE: u64 = 3_000;
+/// Those that a replica of all lanes handles, less one for each [`ENTRIES_PER_PROPOSAL_COST`] entries.
+const NETWORK_PROPOSAL_RATES: RangeInclusive<u64> = 20_000..=68_000;
+const ENTRIES_PER_PROPOSAL_COST: u64 = 4;
+const MAX_GRANT_PROPOSAL_RATE: u64 = SECOND / Credit::FULL.proposal_interval;
+/// Proposals are spaced by this fraction of the lag beyond its target. A reduced budget spaces them by at
+/// most this fraction of the target, so a lag with another cause costs little.
+const LAG_DIVISOR: u64 = 4;
+
+/// In microseconds.
+#[derive(Clone, Copy)]
+pub struct Lag {
+    pub actual: u64,
+    pub target: u64,
+}
+
+/// Returns the highest limit, at most `limit`, under which `usages` sum up to at most `total`.
+fn find_fair_limit(usages: impl Iterator<Item = u64>, limit: u64, mut total: u64) -> u64 {
+    let mut usages = Vec::from_iter(usages);
+    usages.sort_unstable_by(|left, right| right.cmp(left));
+    while let Some(smallest) = usages.pop() {
+        let share = total / (usages.len() as u64 + 1);
+        if smallest > share {
+            return share.min(limit);
+        }
+        total -= smallest;
+    }
+    limit
+}
+
+/// The limit of each grant's uncertified bytes that keeps the lag near a target.
+pub struct Window {
+    pub limit: u64,
+    changed_at: Instant,
+    reduced_at: Instant,
+    /// The highest lag and the highest usage of a grant since `changed_at`.
+    peak_lag: u64,
+    peak_usage: u64,
+}
+
+impl Default for Window {
+    fn default() -> Self {
+        Self {
+            limit: Credit::FULL.delivery_bytes,
+            changed_at: 0,
+            reduced_at: 0,
+            peak_lag: 0,
+            peak_usage: 0,
+        }
+    }
+}
+
+impl Window {
+    /// Changes the limit at most once per commit. Returns whether it shrank, and `None` if it is not due.
+    pub fn update_limit(
+        &mut self,
+        now: Instant,
+        Lag { actual, target }: Lag,
+        minimum: u64,
+        usages: impl Iterator<Item = u64> + Clone,
+    ) -> Option<bool> {
+        let highest = usages.clone().max().unwrap_or(0);
+        (self.peak_lag, self.peak_usage) =
+            (self.peak_lag.max(actual), self.peak_usage.max(highest));
+        // Only a block that was built after a change shows its effect.
+        let last_change = if actual > target { self.reduced_at } else { self.changed_at };
+        if now < last_change + actual.max(RATE_PERIOD / 2) {
+            return None;
+        }
+        let limit = if actual > target {
+            let total: u64 = usages.clone().map(|usage| usage.min(self.limit)).sum();
+            let reduced = (total * target / actual).clamp(total / 2, total - total / 8);
+            find_fair_limit(usages, self.limit.min(highest), reduced)
+        } else {
+            // What a client message causes shows only later, so a limit that binds grows slowly.
+            let is_binding = 2 * self.peak_usage >= self.limit;
+            let min_lag = if is_binding { target * 7 / 8 } else { target / 4 };
+            self.limit * target / self.peak_lag.clamp(min_lag, target)
+        };
+        let limit = limit.clamp(minimum, Credit::FULL.delivery_bytes);
+        let reduced_at = if actual > target { now } else { self.reduced_at };
+        *self = Self { limit, changed_at: now, reduced_at, ..Self::default() };
+        Some(actual > target)
+    }
+}
+
+/// Returns the proposals per second of a lane with `entry_rate`, if the other lanes are as busy.
+pub fn compute_max_budget(lane_count: u16, entry_rate: u64) -> u64 {
+    let (lane_count, rates) = (u64::from(lane_count), NETWORK_PROPOSAL_RATES);
+    let network_rate =
+        rates.end().saturating_sub(entry_rate * lane_count / ENTRIES_PER_PROPOSAL_COST);
+    MAX_LANE_PROPOSAL_RATE.min(network_rate.max(*rates.start()) / lane_count).max(1)
+}
+
+/// The proposals per second of each grant.
+pub struct ProposalRate {
+    limit: u64,
+    /// For all grants of the lane together.
+    budget: u64,
+    /// Their rate in the last period without a lag.
+    sustained_rate: u64,
+    /// The moving average of the lane's entries per second, while the budget is not reduced. It starts
+    /// high, so that the backlog which a new leader meets is no burst.
+    usual_entry_rate: u64,
+    /// When the budget was last reduced during the current lag, and the lag at that time.
+    last_reduction: Option<(Instant, u64)>,
+}
+
+impl Default for ProposalRate {
+    fn default() -> Self {
+        let (limit, budget) = (MAX_GRANT_PROPOSAL_RATE, MAX_LANE_PROPOSAL_RATE);
+        Self {
+            limit,
+            budget,
+            sustained_rate: 0,
+            usual_entry_rate: 16 * budget,
+            last_reduction: None,
+        }
+    }
+}
+
+impl ProposalRate {
+    /// The lag's own term drains a queue at once, and the budget keeps it from forming again.
+    pub fn get_interval(&self, Lag { actual, target }: Lag) -> u64 {
+        let interval = (SECOND / self.limit).min(target / LAG_DIVISOR);
+        let interval = interval.max(actual.saturating_sub(target) / LAG_DIVISOR);
+        interval.clamp(Credit::FULL.proposal_interval, RATE_PERIOD)
+    }
+
+    /// Ends a period in which the grants had the proposal `rates`, and the lane `entry_rate`.
+    pub fn update_rate(
+        &mut self,
+        now: Instant,
+        (entry_rate, max_budget): (u64, u64),
+        lag: Lag,
+        rates: Vec<u64>,
+    ) {
+        let (limit, Lag { actual, target }) = (self.limit, lag);
+        // A scheduler that ignores its credit does not reduce that of the others.
+        let rates = rates.iter().map(|rate| limit.min(*rate));
+        let total = rates.clone().sum();
+        let min_limit = if actual > target { LAG_DIVISOR * SECOND / target } else { 1 };
+        // Otherwise a fault causes the lag, and a reduced budget would outlast it.
+        let is_burst = 3 * entry_rate > 4 * self.usual_entry_rate;
+        if actual <= target {
+            (self.sustained_rate, self.last_reduction) = (total, None);
+            self.budget += 1 + self.budget * (target - actual) / target / 8;
+            if !is_burst || self.budget >= max_budget {
+                self.budget = max_budget;
+                self.usual_entry_rate = (7 * self.usual_entry_rate + entry_rate) / 8;
+            }
+        } else if is_burst && limit > min_limit
+            // A stall thus reduces the budget once.
+            && self.last_reduction.is_none_or(|(time, last)| now >= time + actual && actual >= last)
+        {
+            let current = self.budget.min(self.sustained_rate.max(total));
+            self.budget = current * target / actual.min(2 * target);
+            self.last_reduction = Some((now, actual));
+        }
+        self.budget = self.budget.min(max_budget);
+        self.limit = match total > self.budget {
+            true => find_fair_limit(rates, limit, self.budget),
+            false => limit * self.budget / total.max(1),
+        }
+        .clamp(min_limit.clamp(1, limit), MAX_GRANT_PROPOSAL_RATE);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const NO_LAG: Lag = Lag { actual: 60 * MILLISECOND, target: 120 * MILLISECOND };
+
+    #[test]
+    fn fair_limit_cuts_only_the_largest_usages() {
+        for (total, expected) in [(200, 500), (110, 80), (50, 20), (15, 5)] {
+            assert_eq!(find_fair_limit([100, 10, 20].into_iter(), 500, total), expected);
+        }
+    }
+
+    /// Twenty grants, as in a lane of 1,000 nodes at the ordinary load and at twice that.
+    #[test]
+    fn lane_budget_spaces_proposals_only_above_the_ordinary_load() {
+        let mut rate = ProposalRate::default();
+        for (demand, expected_interval) in [(117, 1_200), (234, SECOND / 95), (117, 1_200)] {
+            let max_budget = compute_max_budget(20, demand * 3_000 / 117);
+            (0..30).for_each(|_| rate.update_rate(0, (0, max_budget), NO_LAG, vec![demand; 20]));
+            assert_eq!(rate.get_interval(NO_LAG), expected_interval, "at {demand} per second");
+        }
+    }
+}
