@@ -38,6 +38,7 @@ pause applies only if that is the owner or the administrator.
 Meters are per owner and cascade, and count what that owner's processes send. A throttle of the whole cascade would
 stall any auction that a runaway sends to, since a process executes in order. This is not airtight: a process that
 answers each message of a flood with a larger one can pass the limit itself. Its owner can lift that.
+[Metering](metering.md) has since moved that cost to the flood's owner.
 
 Counting every cascade needs a table insertion per message. Sampling by message id, one in 4 KiB, leaves most small
 cascades without a meter.
@@ -118,6 +119,4 @@ Of those 19.5 s, storage took 7 s to open, and a unit 9 s to recover 310,000 obl
 
 - A unit that restarts at an owner's process limit may hold a slot whose spawns were already delivered, until the
   limit rises.
-- A timer's cascade counts for the timers' meter only in the timer's lane. Elsewhere it has the cascade limit.
-- Checkpoint objects are not metered.
 - Turns are by key. In an open network a user with many keys gets many turns and many limits.

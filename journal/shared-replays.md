@@ -21,3 +21,12 @@ state reads replay 300. Replaying each by itself would take 26,867 and up to 15,
 
 A disconnect stops a replay at its next slice. A gateway's connection outlives its callers, so an expensive read that
 has not started after 2 s is refused.
+
+## Equal queries
+
+At 100,000 queries/s to 2,000 processes, a fifth to a quarter failed. No node refused them: each cost a head lookup, two executions, two
+signatures and two checks, the backlog passed the benchmark's 65,536, and it counted the rest as failed.
+
+A client could have joined a request in flight, but that may have pinned its slot before the call, which breaks reading one's own
+write. So calls share the next request. Sharing then grows with the backlog, which bounds the work by the number of distinct queries.
+A unit also repeats its signed answers, which helps across clients. The two were measured only together.
