@@ -6,7 +6,7 @@ use std::{
 };
 
 use raft::StateRole;
-use veract_machine::{BaseLatency, Context};
+use veract_machine::{BaseLatency, Context, LatencyHistogram, define_histogram};
 use veract_protocol::{
     Block, BlockMetadata, HashedBlock, Height, LaneId, MILLISECOND, NodeId, Timestamp,
 };
@@ -48,6 +48,9 @@ const CUT_INTERVAL_PER_VOTER: u64 = 150;
 const UNPACED_VOTER_COUNT: usize = 9;
 /// How long a new certificate waits for an append that can carry it: this, or two commits.
 const MIN_ANNOUNCEMENT_DELAY: u64 = MILLISECOND;
+
+/// From the proposal of a cut, or of a block in another Raft log, until its certificate.
+const COMMIT_TIME: LatencyHistogram = define_histogram!("stage_append_to_certificate");
 
 /// The state of one term of leadership.
 #[derive(Default)]
@@ -96,6 +99,7 @@ impl Leadership {
             self.commit_latency = (7 * self.commit_latency + latency.min(MAX_LATENCY_SAMPLE)) / 8;
             context.count("replication_committed_blocks", 1);
             context.count("replication_commit_microseconds", latency);
+            context.observe_latencies(&COMMIT_TIME, [context.now.saturating_sub(latency)]);
         }
     }
 
