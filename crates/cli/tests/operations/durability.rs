@@ -26,7 +26,7 @@ impl SyncRecorder {
     /// Requires that a command syncs `output`, which it creates, and everything in it. Returns the
     /// lines of the sync log.
     fn assert_durable(&self, directory: &Path, arguments: &str, output: &str) -> Vec<String> {
-        let log_file = self.0.path().join(output);
+        let log_file = self.0.path().join(output.replace('/', "-"));
         let mut command = build_command(directory, arguments);
         command.env("LD_PRELOAD", self.0.path().join("log_syncs.so")).env("SYNC_LOG", &log_file);
         let result = command.output().unwrap();
@@ -84,4 +84,9 @@ fn commands_sync_their_files_and_directories_before_they_report_success() {
     let record_line = format!("file {} ", record.metadata().unwrap().ino());
     let record_index = log.iter().rposition(|line| line.starts_with(&record_line)).unwrap();
     assert_eq!(list_unsynced_paths(&backup_directory, &log[..record_index]), [record].into());
+
+    run_json(path, "cluster down --dir .");
+    fs::remove_dir_all(path.join("data/storage-0")).unwrap();
+    let restore = "restore backups/monday --config nodes/storage-0/node.toml";
+    recorder.assert_durable(path, restore, "data/storage-0");
 }
