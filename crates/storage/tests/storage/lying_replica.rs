@@ -80,6 +80,31 @@ fn entry_that_no_scheduler_signed_is_never_certified() {
     }
 }
 
+/// The admission rules accept every case, so only the check of the chain can refuse one.
+#[test]
+fn altered_proposal_before_a_validly_signed_one_is_never_certified() {
+    type Alteration = fn(&mut Proposal);
+    let cases: [(Alteration, bool); 3] = [
+        (|_| {}, true),
+        (|proposal| proposal.signature.0[0] ^= 1, false),
+        (|proposal| proposal.header.previous = None, false),
+    ];
+    for replication_factor in [None, Some(3)] {
+        for (alter_proposal, expected) in cases {
+            let (mut network, spawn) = build_network(replication_factor);
+            let (honest, process) = (network.clone(), spawn.entries[0].process());
+            let [mut middle, last] = [(); 2].map(|()| {
+                let message = network.sign_message(&derive_key("client"), process, b"");
+                let entry = network.build_entry(message.into());
+                network.build_proposal(vec![entry])
+            });
+            alter_proposal(&mut middle);
+            network.append_block(LANE, [spawn, middle, last].map(Record::Proposal).into());
+            assert_eq!(is_last_block_certified(&honest, &network, LANE), expected);
+        }
+    }
+}
+
 #[test]
 fn cut_is_certified_only_if_it_covers_the_premises_of_its_blocks() {
     #[derive(Debug, PartialEq)]
