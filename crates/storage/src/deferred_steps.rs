@@ -3,11 +3,11 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use veract_machine::Peer;
-use veract_protocol::{BlockMetadata, Height, Result, ensure, get_encoded_size};
+use veract_protocol::{Height, Result, ensure, get_encoded_size};
 
 use crate::{
-    jobs::{Caller, Step},
     ledger::Ledger,
+    step::{DeferredStep, Step},
 };
 
 /// Request and response bytes that may wait for certification. A peer may use as many as are
@@ -15,14 +15,6 @@ use crate::{
 const MAX_DEFERRED_BYTES: usize = 32 << 20;
 /// The size charged for a deferred request besides its own bytes.
 const OVERHEAD_BYTES: usize = 1 << 10;
-
-/// A step that continues once `block` is certified.
-pub struct DeferredStep {
-    pub block: BlockMetadata,
-    pub caller: Caller,
-    pub request_size: usize,
-    pub step: Step,
-}
 
 /// Each step has a value of `T`.
 pub struct DeferredSteps<T> {

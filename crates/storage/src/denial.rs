@@ -5,7 +5,7 @@ use std::sync::Arc;
 use veract_protocol::{OriginClaim, OriginDenial, Result, Signed, ensure, wire::Response};
 
 use crate::{
-    jobs::Step, reader::MAX_LISTED_CHECKPOINTS, shared_lane::SharedNode, state_reader::StateReader,
+    reader::MAX_LISTED_CHECKPOINTS, shared_lane::SharedNode, state_reader::StateReader, step::Step,
 };
 
 /// Searches the whole log once it is certified. A revoked checkpoint is a valid origin too.

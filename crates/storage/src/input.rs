@@ -15,10 +15,10 @@ use veract_protocol::{
 };
 use veract_replication::{Prepared, Replica};
 
-use crate::{
-    cuts::check_packet,
-    leader::{Append, MAX_ESCALATIONS_PER_PEER},
-};
+use crate::{cut_packets::check_packet, step::Append};
+
+/// One ignored message is enough to replace a scheduler, so few are tracked.
+pub const MAX_ESCALATIONS_PER_PEER: usize = 4;
 
 /// A packet whose sender's role and signatures are verified.
 pub enum Input {

@@ -1,9 +1,12 @@
 //! Runs the slow part of requests on workers, with bounded concurrency and fairness between peers.
 
-use veract_machine::{Address, FairQueue, Instant, Peer, TaskKind};
-use veract_protocol::{BlockMetadata, Error, LaneId, Result, wire::Response};
+use veract_machine::{FairQueue, Instant, Peer, TaskKind};
+use veract_protocol::{LaneId, Result};
 
-use crate::{Completion, Context, leader::Append};
+use crate::{
+    Completion, Context,
+    step::{Caller, Job},
+};
 
 /// The queue size charged for a request besides its own bytes.
 pub const JOB_OVERHEAD_BYTES: usize = 1 << 10;
@@ -13,67 +16,6 @@ const VALIDATION_WORKER_COUNT: usize = 2;
 /// Callers ask another replica after a second. Without this limit, a full queue would serve only
 /// reads for which nobody waits any more.
 pub const MAX_READ_QUEUE_DELAY: u64 = 500 * veract_protocol::MILLISECOND;
-
-/// Where the response to a request goes.
-#[derive(Clone, Copy, Debug)]
-pub struct Caller {
-    pub address: Address,
-    pub request_id: u64,
-}
-
-/// Returns the machine that serves the requests of `peer`.
-pub fn get_request_machine(peer: Peer) -> LaneId {
-    match peer {
-        Peer::Client(_) => LaneId::CLIENT_REQUESTS,
-        Peer::Node(_) | Peer::Operator => LaneId::NODE_REQUESTS,
-    }
-}
-
-impl Caller {
-    pub fn send_response(self, context: &mut Context, response: Result<Response>) {
-        context.send_response(self.address, self.request_id, response);
-    }
-
-    /// Refuses a request that has waited in a queue for too long.
-    pub fn report_expiry(self, context: &mut Context) {
-        context.count("storage_expired_reads", 1);
-        let reason = "no worker was free before the request's deadline".to_owned();
-        self.send_response(context, Err(Error::Overloaded(reason)));
-    }
-
-    /// Responds if `result` is an error. After success, a later step responds.
-    pub fn report_error(self, context: &mut Context, result: Result<()>) {
-        if let Err(error) = result {
-            self.send_response(context, Err(error));
-        }
-    }
-}
-
-pub type Job = Box<dyn FnOnce() -> Result<Step> + Send>;
-
-/// What remains to be done for a request.
-pub enum Step {
-    Respond(Box<Response>),
-    /// Continue once the log is certified up to this block, from which the step was derived.
-    AfterCertification(BlockMetadata, Box<Step>),
-    /// Run with the latest certificate.
-    Read(Box<dyn FnOnce(crate::reader::Reader) -> Result<Step> + Send>),
-    /// Run a check whose cost an anonymous caller controls.
-    Validate(Job),
-    Append(Box<Append>),
-}
-
-impl From<Response> for Step {
-    fn from(response: Response) -> Self {
-        Self::Respond(Box::new(response))
-    }
-}
-
-impl From<Append> for Step {
-    fn from(append: Append) -> Self {
-        Self::Append(Box::new(append))
-    }
-}
 
 pub struct JobQueues {
     reads: JobQueue,
@@ -171,8 +113,12 @@ impl JobQueue {
 
 #[cfg(test)]
 mod tests {
-    use veract_machine::Effect;
-    use veract_protocol::{Parameters, testing::TestNetwork, wire::Packet};
+    use veract_machine::{Address, Effect};
+    use veract_protocol::{
+        Error, Parameters,
+        testing::TestNetwork,
+        wire::{Packet, Response},
+    };
 
     use super::*;
 

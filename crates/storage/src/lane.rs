@@ -14,14 +14,12 @@ use veract_protocol::{
 use crate::{
     Completion, Context,
     commits::{commit_ledger, notify_waiting_machines},
-    cuts::HEAVY_BLOCK_BYTES,
-    deferred_steps::DeferredStep,
     input::{LaneInput, LeaderInput},
-    jobs::{Caller, get_request_machine},
-    leader::{Append, Leader},
-    ledger::Ledger,
+    leader::Leader,
+    ledger::{HEAVY_BLOCK_BYTES, Ledger},
     penalties::Penalties,
     shared_lane::{SharedLane, SharedNode},
+    step::{Append, Caller, DeferredStep, get_request_machine},
 };
 
 /// From the round that receives a proposal until the one that sends the next block.

@@ -10,13 +10,14 @@ use veract_protocol::{
 
 use crate::{
     Completion, Context,
-    deferred_steps::{DeferredStep, DeferredSteps},
-    jobs::{Caller, JobQueues, MAX_READ_QUEUE_DELAY, Step},
+    deferred_steps::DeferredSteps,
+    jobs::{JobQueues, MAX_READ_QUEUE_DELAY},
     process_ranking::ProcessRanking,
     requests::{accepts_committed_state, plan_request},
     shared_lane::{SharedLane, SharedNode},
     slot_waiters::SlotWaiters,
     state_reader::{StateReader, TailChanges},
+    step::{Caller, DeferredStep, Step},
 };
 
 pub struct LaneRequests {

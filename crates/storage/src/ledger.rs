@@ -19,6 +19,9 @@ use crate::{
     registry_log::{LocatedRecord, RegistryLog},
 };
 
+/// A block of this size takes long to reach the replicas. No other block may depend on it, and no cut
+/// covers it before a majority holds it, so it delays only its own lane.
+pub const HEAVY_BLOCK_BYTES: usize = 512 << 10;
 /// Version of [`Snapshot`]. A snapshot of another version is ignored and rebuilt from the blocks.
 const SNAPSHOT_VERSION: u8 = 2;
 /// A snapshot is due after the lane's share of this many canonical block bytes, plus

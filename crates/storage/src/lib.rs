@@ -4,7 +4,9 @@
 
 mod clock;
 mod commits;
+mod completion;
 mod conviction_checker;
+mod cut_packets;
 mod cuts;
 mod deferred_steps;
 mod denial;
@@ -27,11 +29,12 @@ mod role;
 mod shared_lane;
 mod slot_waiters;
 mod state_reader;
+mod step;
 
+pub use completion::Completion;
+use completion::Context;
 pub use input::{Input, verify_scheduler_signatures};
 pub use ledger::Ledger;
-pub use machine::{Completion, StorageMachine};
+pub use machine::StorageMachine;
 pub use role::StorageRole;
 pub use veract_replication::DEFAULT_MAX_FAN_OUT;
-
-type Context = veract_machine::Context<Completion>;

@@ -7,7 +7,7 @@ use veract_protocol::{
     wire::{LaneStatus, Response},
 };
 
-use crate::{jobs::Step, ledger::Ledger, shared_lane::SharedNode};
+use crate::{ledger::Ledger, shared_lane::SharedNode, step::Step};
 
 /// Describes the whole log, and answers once all of it is certified. A report that omitted a block
 /// for which this replica has voted would let a client refuse a stored message.

@@ -14,13 +14,12 @@ use veract_store::Store;
 
 use crate::{
     denial::plan_denial,
-    jobs::Step,
-    leader::Append,
     ledger::Ledger,
     reader::{Reader, convert_store_error},
     report::plan_report,
     shared_lane::SharedNode,
     state_reader::StateReader,
+    step::{Append, Step},
 };
 
 fn read_response(read: impl FnOnce(Reader) -> Result<Response> + Send + 'static) -> Step {

@@ -9,7 +9,7 @@ use veract_protocol::{
 };
 use veract_store::Store;
 
-use crate::{StorageMachine, jobs::get_request_machine, shared_lane::SharedNode};
+use crate::{StorageMachine, shared_lane::SharedNode, step::get_request_machine};
 
 pub struct StorageRole {
     node: Arc<SharedNode>,

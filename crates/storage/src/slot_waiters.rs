@@ -9,7 +9,7 @@ use veract_protocol::{
     wire::{MAX_SLOT_WAIT, Response},
 };
 
-use crate::{Context, jobs::Caller};
+use crate::{Context, step::Caller};
 
 /// Waits that a lane starts within one [`MAX_SLOT_WAIT`].
 const MAX_WAIT_COUNT: usize = 65_536;

@@ -6,7 +6,7 @@ use veract_protocol::{
     admission::{Head, find_new_owner},
 };
 
-use crate::{jobs::Step, ledger::Ledger, shared_lane::SharedLane};
+use crate::{ledger::Ledger, shared_lane::SharedLane, step::Step};
 
 /// Lookups under one lock. They take about 30 microseconds if each misses the CPU cache.
 const ITEMS_PER_STEP: usize = 128;

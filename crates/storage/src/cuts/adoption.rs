@@ -15,8 +15,8 @@ use veract_replication::{Replica, is_restart_quorum};
 use veract_store::Store;
 
 use super::{
-    FollowedLane,
     fetcher::Target,
+    followed_lane::FollowedLane,
     log::{LedgerGraph, has_head},
 };
 use crate::Context;

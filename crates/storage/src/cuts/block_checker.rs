@@ -8,8 +8,10 @@ use std::{collections::VecDeque, iter};
 use veract_machine::{Instant, LatencyHistogram, TaskKind, define_histogram};
 use veract_protocol::{Bytes, Registry, admission::verify_scheduler_signatures, wire::CutPacket};
 
-use super::input::ReceivedBlocks;
-use crate::{Completion, Context};
+use crate::{
+    Completion, Context,
+    cut_packets::{CheckedBlocks, ReceivedBlocks},
+};
 
 /// Further packets are dropped. Their blocks are fetched when a cut needs them.
 const MAX_QUEUED_BYTES: usize = 64 << 20;
@@ -21,13 +23,6 @@ const TASK_BYTES: usize = 64 << 10;
 const MAX_INLINE_BYTES: usize = 4 << 10;
 /// From the round that receives a push or a fetched batch until the one that applies it.
 const CHECK_TIME: LatencyHistogram = define_histogram!("stage_push_to_applied");
-
-/// The result of a task.
-pub struct CheckedBlocks {
-    /// Those of the valid packets.
-    batches: Vec<ReceivedBlocks>,
-    arrival_times: Vec<Instant>,
-}
 
 #[derive(Default)]
 pub struct BlockChecker {

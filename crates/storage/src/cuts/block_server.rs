@@ -10,8 +10,8 @@ use veract_protocol::{Bytes, Hash, Height, LaneHead, MILLISECOND, NodeId, wire::
 use veract_replication::{Replica, read_batch};
 use veract_store::LaneLog;
 
-use super::{log::has_head, send_packet};
-use crate::{Completion, Context};
+use super::log::has_head;
+use crate::{Completion, Context, cut_packets::send_packet};
 
 const MAX_CONCURRENT_READS: usize = 16;
 /// The rest after a paced read, as a multiple of this node's sync latency, which includes its queues.

@@ -9,8 +9,15 @@ use veract_protocol::{
 };
 use veract_replication::Replica;
 
-use super::{BlockChecker, CutLog, FollowedLane, input::FetchedBlocks, log::has_head, send_packet};
-use crate::Context;
+use super::{
+    block_checker::BlockChecker,
+    followed_lane::FollowedLane,
+    log::{CutLog, has_head},
+};
+use crate::{
+    Context,
+    cut_packets::{FetchedBlocks, send_packet},
+};
 
 /// Time without a pushed block after which missing blocks no longer count as in flight. Twice this
 /// node's sync latency is added, because a push may wait in the same queues.

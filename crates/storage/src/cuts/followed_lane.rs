@@ -11,25 +11,14 @@ use veract_protocol::{
 };
 use veract_store::LaneLog;
 
-use super::{HEAVY_BLOCK_BYTES, push_schedule::LanePace};
+use super::push_schedule::LanePace;
 use crate::{
     Completion, Context,
     commits::{commit_ledger, notify_waiting_machines},
-    ledger::Ledger,
+    completion::LeaderCommand,
+    ledger::{HEAVY_BLOCK_BYTES, Ledger},
     shared_lane::SharedLane,
 };
-
-/// What the machine of the cuts tells the machine of a lane that this node leads.
-pub enum LeaderCommand {
-    /// Every lane of this node has the first block of the certified `generation`.
-    Start {
-        generation: u64,
-        bases: Vec<LaneBase>,
-    },
-    /// The lane has a later certificate.
-    Commit,
-    Stop,
-}
 
 /// The part of this node's lane leader in the ledger.
 #[derive(Clone, Copy, PartialEq, Eq)]

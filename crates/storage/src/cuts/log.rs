@@ -14,11 +14,8 @@ use veract_protocol::{
 use veract_replication::{Admission, Replica};
 use veract_store::{LaneLog, Store};
 
-use super::{
-    FollowedLane,
-    pusher::{HEAVY_BLOCK_BYTES, MAX_UNCERTIFIED_BYTES},
-};
-use crate::{Context, reader::convert_store_error};
+use super::{followed_lane::FollowedLane, pusher::MAX_UNCERTIFIED_BYTES};
+use crate::{Context, ledger::HEAVY_BLOCK_BYTES, reader::convert_store_error};
 
 /// The pushed blocks of all lanes that may wait for a predecessor.
 const MAX_BUFFERED_BYTES: usize = 128 << 20;

@@ -8,7 +8,6 @@ mod block_checker;
 mod block_server;
 mod fetcher;
 mod followed_lane;
-mod input;
 mod log;
 mod proposer;
 mod push_schedule;
@@ -18,23 +17,23 @@ use std::collections::BTreeSet;
 
 pub use adoption::seed_cut_log;
 use block_checker::BlockChecker;
-pub use block_checker::CheckedBlocks;
 use block_server::{BlockRequest, BlockServer};
 use fetcher::Fetcher;
-pub use followed_lane::{FollowedLane, LeaderCommand};
-use input::ReceivedBlocks;
-pub use input::check_packet;
+pub use followed_lane::FollowedLane;
 pub use log::{CutLog, has_head};
 use proposer::Proposer;
-pub use pusher::{HEAVY_BLOCK_BYTES, Pusher};
-use veract_machine::{Address, Instant, TaskKind};
+pub use pusher::Pusher;
+use veract_machine::{Instant, TaskKind};
 use veract_protocol::{
     Bytes, Height, LaneId, MILLISECOND, NodeId,
     wire::{CutPacket, LaneBase, Packet},
 };
 use veract_replication::Replica;
 
-use crate::Context;
+use crate::{
+    Context,
+    cut_packets::{CheckedBlocks, ReceivedBlocks, send_packet},
+};
 
 /// A lane leader that knows no cut leader for this long resigns, so that its schedulers and units
 /// look for a successor. With the election timeout, it outlasts an election across continents.
@@ -52,10 +51,6 @@ pub struct Cuts {
     leaderless_since: Option<Instant>,
     /// The nodes whose connection has closed since their last packet.
     disconnected: BTreeSet<NodeId>,
-}
-
-fn send_packet(context: &mut Context, node: NodeId, packet: CutPacket) {
-    context.send(Address::for_node(node, LaneId::CUTS), Packet::Cuts(packet));
 }
 
 impl Cuts {

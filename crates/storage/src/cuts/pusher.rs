@@ -11,15 +11,15 @@ use veract_protocol::{
 };
 use veract_replication::read_batch;
 
-use super::{
-    push_schedule::{PushSchedule, get_push_interval, scale_interval},
-    send_packet,
+use super::push_schedule::{PushSchedule, get_push_interval, scale_interval};
+use crate::{
+    Completion, Context,
+    cut_packets::send_packet,
+    lane::Lane,
+    ledger::{HEAVY_BLOCK_BYTES, Ledger},
+    shared_lane::SharedLane,
 };
-use crate::{Completion, Context, lane::Lane, ledger::Ledger, shared_lane::SharedLane};
 
-/// A block of this size takes long to reach the replicas. No other block may depend on it, and no cut
-/// covers it before a majority holds it, so it delays only its own lane.
-pub const HEAVY_BLOCK_BYTES: usize = 512 << 10;
 /// A leader builds no block while its uncertified blocks have this size, or the first is this old.
 pub const MAX_UNCERTIFIED_BYTES: usize = 32 << 20;
 const MAX_UNCERTIFIED_TIME: u64 = 2 * SECOND;

@@ -14,7 +14,7 @@ use veract_protocol::{
 };
 
 use super::credits::Credits;
-use crate::{Context, jobs::Caller, ledger::Ledger};
+use crate::{Context, ledger::Ledger, step::Caller};
 
 /// Time that schedulers have to adopt a registry version before the lane requires it.
 const REGISTRY_NOTICE: u64 = 2 * SECOND;

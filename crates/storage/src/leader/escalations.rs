@@ -12,7 +12,7 @@ use veract_protocol::{
     wire::Packet,
 };
 
-use crate::{Context, clock::Uptime, ledger::Ledger};
+use crate::{Context, clock::Uptime, input::MAX_ESCALATIONS_PER_PEER, ledger::Ledger};
 
 /// Time that a scheduler has to order an escalated message.
 const DEADLINE: u64 = 3 * SECOND;
@@ -23,8 +23,6 @@ const ISOLATION_DEADLINE: u64 = 1_500 * MILLISECOND;
 /// A delivery without the committee's threshold occupies its sender's quota only for this long.
 const ATTESTATION_TIMEOUT: u64 = 2 * SECOND;
 const RETENTION: u64 = 10 * SECOND;
-/// One ignored message is enough to replace a scheduler, so few are tracked.
-pub const MAX_ESCALATIONS_PER_PEER: usize = 4;
 const MAX_CLIENT_ESCALATIONS: usize = 64;
 /// Of those, only this many may exceed [`LARGE_MESSAGE_BYTES`], so that all fit in the 4 MiB that
 /// a scheduler queues for one peer. An honest scheduler would otherwise refuse some and be replaced.

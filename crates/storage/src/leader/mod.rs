@@ -20,7 +20,6 @@ use block_builder::{BlockBuilder, Pending, Responses};
 use checkpoints::CheckpointCollector;
 use control::ControlLeader;
 use escalations::Escalations;
-pub use escalations::MAX_ESCALATIONS_PER_PEER;
 use grants::GrantManager;
 use handover::{Handovers, send_page};
 use receipts::{repeat_receipt, send_receipts};
@@ -29,27 +28,22 @@ use subscriptions::Subscriptions;
 use usage::UsageCollector;
 use veract_machine::{Address, Instant, Peer};
 use veract_protocol::{
-    Block, BlockId, Bytes, Checkpoint, Cursor, Error, Evidence, HashedBlock, Height, LaneId,
-    NodeId, NodeRole, Proposal, ProposalHeader, Record, Registry, RegistryChange, RegistryVersion,
-    Result, Signed, Timestamp,
+    Block, BlockId, Error, Evidence, HashedBlock, Height, LaneId, NodeId, NodeRole, Proposal,
+    ProposalHeader, Record, Registry, RegistryVersion, Result, Timestamp,
     admission::check_premises,
     ensure, get_encoded_size,
     wire::{LaneBase, Packet, Response},
 };
 
 use crate::{
-    Context, clock::Clock, input::LeaderInput, jobs::Caller, ledger::Ledger, penalties::Penalties,
+    Context,
+    clock::Clock,
+    input::LeaderInput,
+    ledger::Ledger,
+    penalties::Penalties,
     reader::Reader,
+    step::{Append, Caller},
 };
-
-/// Something that a caller asks the leader to record.
-pub enum Append {
-    Cursor(Signed<Cursor>),
-    /// With the registry version in which its parent was found to count.
-    Checkpoint(Signed<Checkpoint>, RegistryVersion),
-    /// A change, with the blob that it names.
-    Registry(RegistryChange, Option<Bytes>),
-}
 
 pub struct Leader {
     lane: LaneId,

@@ -7,10 +7,11 @@ use std::sync::Arc;
 use veract_machine::{Address, Instant, MachineStatus, Peer};
 use veract_protocol::{LaneId, NodeId, wire::CutPacket};
 
-use super::StorageJob;
+use super::job::StorageJob;
 use crate::{
     Completion, Context, Input,
-    cuts::{LeaderCommand, Pusher, has_head},
+    completion::LeaderCommand,
+    cuts::{Pusher, has_head},
     lane::Lane,
     ledger::Ledger,
     shared_lane::{SharedLane, SharedNode},

@@ -10,7 +10,7 @@ use veract_protocol::{
 };
 use veract_replication::{Admission, Application, Replica};
 
-use super::{StorageJob, maintenance::Maintenance};
+use super::{job::StorageJob, maintenance::Maintenance};
 use crate::{
     Completion, Context, Input,
     cuts::{CutLog, Cuts, FollowedLane, seed_cut_log},

@@ -2,80 +2,21 @@
 
 mod appointed_lane;
 mod cut_log;
+mod job;
 mod maintenance;
 mod raft_lane;
 mod requests;
 
 use std::sync::Arc;
 
-use veract_machine::{Address, Instant, Machine, MachineStatus, Peer, TaskKind};
-use veract_protocol::{
-    Conviction, HashedBlock, LaneId, NodeId, Registry, RegistryVersion, Result,
-    wire::{CutPacket, Packet},
-};
+use veract_machine::{Address, Instant, Machine, MachineStatus, Peer};
+use veract_protocol::{LaneId, Registry, Result, wire::Packet};
 
 use self::{
-    appointed_lane::AppointedLaneMachine, cut_log::CutMachine,
+    appointed_lane::AppointedLaneMachine, cut_log::CutMachine, job::StorageJob,
     maintenance::report_background_error, raft_lane::RaftLaneMachine, requests::RequestMachine,
 };
-use crate::{
-    Context, Input,
-    cuts::{CheckedBlocks, LeaderCommand},
-    deferred_steps::DeferredStep,
-    jobs::{Caller, Step},
-    leader::Append,
-    shared_lane::SharedNode,
-};
-
-pub enum Completion {
-    // The results of tasks.
-    Replication(veract_replication::Completion),
-    Job {
-        lane: LaneId,
-        kind: TaskKind,
-        caller: Caller,
-        step: Result<Step>,
-    },
-    BlocksRead(NodeId, CutPacket),
-    BlocksChecked(CheckedBlocks),
-    ConvictionChecked(Conviction, Result<()>),
-    Maintenance(veract_store::Result<()>),
-    Snapshot(veract_store::Result<()>),
-
-    // Messages between the machines of one node.
-    /// From the machine of the cuts to a lane's.
-    Leader(LeaderCommand),
-    /// From a lane's leader to the machine of the cuts. The blocks are in the lane's log.
-    BlocksPushed(LaneId, Vec<Arc<HashedBlock>>),
-    /// From a request machine to a lane's.
-    Append(Caller, Box<Append>),
-    /// To a request machine: the response to an append, which waits for the block's certificate.
-    Appended(Box<DeferredStep>),
-    /// To a waiting request machine: the lane has a later certificate, or has committed these blocks.
-    Committed(LaneId, Vec<Arc<HashedBlock>>),
-    /// To a request machine: send this node the registry records after its version.
-    OutdatedRegistry(Address, RegistryVersion),
-}
-
-impl From<veract_replication::Completion> for Completion {
-    fn from(completion: veract_replication::Completion) -> Self {
-        Self::Replication(completion)
-    }
-}
-
-/// The part of [`Machine`] in which the jobs differ. Each ignores the events of the others.
-trait StorageJob: Send {
-    fn handle_input(&mut self, context: &mut Context, from: Address, input: Input);
-    fn handle_completion(&mut self, context: &mut Context, completion: Completion);
-    fn handle_disconnect(&mut self, context: &mut Context, peer: Peer);
-    fn flush(&mut self, context: &mut Context);
-    fn get_deadline(&self) -> Option<Instant>;
-    fn get_status(&self) -> MachineStatus;
-
-    fn list_lane_statuses(&self) -> Vec<(LaneId, MachineStatus)> {
-        Vec::new()
-    }
-}
+use crate::{Completion, Context, Input, shared_lane::SharedNode};
 
 pub struct StorageMachine(Box<dyn StorageJob>);
 

@@ -7,7 +7,7 @@ use veract_machine::{Address, Instant, MachineStatus, Peer};
 use veract_protocol::{HashedBlock, Height, LaneId, NodeId, Registry, Result};
 use veract_replication::{Admission, Application, Prepared, Replica};
 
-use super::{StorageJob, maintenance::Maintenance};
+use super::{job::StorageJob, maintenance::Maintenance};
 use crate::{
     Completion, Context, Input,
     commits::notify_waiting_machines,

@@ -15,12 +15,13 @@ use veract_protocol::{
     wire::{Packet, Request},
 };
 
-use super::StorageJob;
+use super::job::StorageJob;
 use crate::{
     Completion, Context, Input,
-    jobs::{Caller, JOB_OVERHEAD_BYTES, MAX_QUEUED_BYTES_PER_PEER, MAX_READ_QUEUE_DELAY},
+    jobs::{JOB_OVERHEAD_BYTES, MAX_QUEUED_BYTES_PER_PEER, MAX_READ_QUEUE_DELAY},
     lane_requests::LaneRequests,
     shared_lane::SharedNode,
+    step::Caller,
 };
 
 /// A round starts no further request once it has visited this many items of the lanes' states.

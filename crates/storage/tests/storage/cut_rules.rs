@@ -44,6 +44,8 @@ fn lane_leader_starts_only_once_its_generation_is_certified() {
 fn restarted_node_does_not_resume_its_appointment() {
     let mut cluster = Cluster::start();
     let (index, generation) = (cluster.leader_index, cluster.get_generation(cluster.leader_index));
+    cluster.send_proposal();
+    cluster.run_for(MILLISECOND, |sent| !has_blocks(sent));
     let (store, id) = (cluster.stores[index].clone(), cluster.nodes[index].id);
     cluster.nodes[index] = Node::start(store, &cluster.network.registry, id, LANE, u64::MAX);
     let packets = cluster.run_for(2 * SECOND, |_| true);

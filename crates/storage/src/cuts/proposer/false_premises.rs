@@ -6,7 +6,7 @@ use veract_machine::Instant;
 use veract_protocol::{BlockId, Height, NodeId};
 
 use super::leader_monitor::LeaderMonitor;
-use crate::cuts::FollowedLane;
+use crate::cuts::followed_lane::FollowedLane;
 
 /// Returns the signers of the false premises of the block at `height` of `lane`, which has been on
 /// this node since `received_at`.

@@ -26,10 +26,10 @@ use self::{
     supervisor::{NextGeneration, Supervisor},
 };
 use super::{
-    CutLog, FollowedLane,
     adoption::Adoption,
     fetcher::Target,
-    log::LedgerGraph,
+    followed_lane::FollowedLane,
+    log::{CutLog, LedgerGraph},
     push_schedule::{compute_cut_delay, get_push_interval},
 };
 use crate::{Context, reader::convert_store_error};

@@ -1,18 +1,26 @@
-//! The checks on packets of the lane of cuts that need no state. They run off the machine's thread.
+//! Sends the packets of the lane of cuts, and checks them as far as that needs no state.
 
 use std::sync::Arc;
 
+use veract_machine::{Address, Context, Instant};
 use veract_protocol::{
-    Bytes, Error, Hash, HashedBlock, Height, LaneHead, LaneId, Registry, Result, ensure,
+    Bytes, Error, Hash, HashedBlock, Height, LaneHead, LaneId, NodeId, Registry, Result, ensure,
     limits::{MAX_BATCH_ITEMS, check_limit},
     merkle::compute_prefix_root,
-    wire::CutPacket,
+    wire::{CutPacket, Packet},
 };
 
 /// The decoded blocks of one packet.
 pub enum ReceivedBlocks {
     Pushed(LaneId, Vec<Arc<HashedBlock>>),
     Fetched(FetchedBlocks),
+}
+
+/// The result of a task that checks packets with blocks.
+pub struct CheckedBlocks {
+    /// Those of the valid packets.
+    pub batches: Vec<ReceivedBlocks>,
+    pub arrival_times: Vec<Instant>,
 }
 
 /// Consecutive blocks that are proven to be under `head`.
@@ -23,6 +31,10 @@ pub struct FetchedBlocks {
     pub blocks: Vec<Arc<HashedBlock>>,
     /// The root of the blocks before `first_height`.
     pub prefix_root: Hash,
+}
+
+pub fn send_packet<C>(context: &mut Context<C>, node: NodeId, packet: CutPacket) {
+    context.send(Address::for_node(node, LaneId::CUTS), Packet::Cuts(packet));
 }
 
 /// Checks that the lanes of `packet` exist, and that it lists no unknown node.

@@ -1,0 +1,64 @@
+//! What a storage machine receives from its tasks and from the node's other machines.
+
+use std::sync::Arc;
+
+use veract_machine::{Address, TaskKind};
+use veract_protocol::{
+    Conviction, HashedBlock, LaneId, NodeId, RegistryVersion, Result,
+    wire::{CutPacket, LaneBase},
+};
+
+use crate::{
+    cut_packets::CheckedBlocks,
+    step::{Append, Caller, DeferredStep, Step},
+};
+
+pub type Context = veract_machine::Context<Completion>;
+
+pub enum Completion {
+    // The results of tasks.
+    Replication(veract_replication::Completion),
+    Job {
+        lane: LaneId,
+        kind: TaskKind,
+        caller: Caller,
+        step: Result<Step>,
+    },
+    BlocksRead(NodeId, CutPacket),
+    BlocksChecked(CheckedBlocks),
+    ConvictionChecked(Conviction, Result<()>),
+    Maintenance(veract_store::Result<()>),
+    Snapshot(veract_store::Result<()>),
+
+    // Messages between the machines of one node.
+    /// From the machine of the cuts to a lane's.
+    Leader(LeaderCommand),
+    /// From a lane's leader to the machine of the cuts. The blocks are in the lane's log.
+    BlocksPushed(LaneId, Vec<Arc<HashedBlock>>),
+    /// From a request machine to a lane's.
+    Append(Caller, Box<Append>),
+    /// To a request machine: the response to an append, which waits for the block's certificate.
+    Appended(Box<DeferredStep>),
+    /// To a waiting request machine: the lane has a later certificate, or has committed these blocks.
+    Committed(LaneId, Vec<Arc<HashedBlock>>),
+    /// To a request machine: send this node the registry records after its version.
+    OutdatedRegistry(Address, RegistryVersion),
+}
+
+impl From<veract_replication::Completion> for Completion {
+    fn from(completion: veract_replication::Completion) -> Self {
+        Self::Replication(completion)
+    }
+}
+
+/// What the machine of the cuts tells the machine of a lane that this node leads.
+pub enum LeaderCommand {
+    /// Every lane of this node has the first block of the certified `generation`.
+    Start {
+        generation: u64,
+        bases: Vec<LaneBase>,
+    },
+    /// The lane has a later certificate.
+    Commit,
+    Stop,
+}

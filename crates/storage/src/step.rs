@@ -1,0 +1,87 @@
+//! The caller of a request, and the steps that remain until its response.
+
+use veract_machine::{Address, Context, Peer};
+use veract_protocol::{
+    BlockMetadata, Bytes, Checkpoint, Cursor, Error, LaneId, RegistryChange, RegistryVersion,
+    Result, Signed, wire::Response,
+};
+
+use crate::reader::Reader;
+
+/// Where the response to a request goes.
+#[derive(Clone, Copy, Debug)]
+pub struct Caller {
+    pub address: Address,
+    pub request_id: u64,
+}
+
+/// Returns the machine that serves the requests of `peer`.
+pub fn get_request_machine(peer: Peer) -> LaneId {
+    match peer {
+        Peer::Client(_) => LaneId::CLIENT_REQUESTS,
+        Peer::Node(_) | Peer::Operator => LaneId::NODE_REQUESTS,
+    }
+}
+
+impl Caller {
+    pub fn send_response<C>(self, context: &mut Context<C>, response: Result<Response>) {
+        context.send_response(self.address, self.request_id, response);
+    }
+
+    /// Refuses a request that has waited in a queue for too long.
+    pub fn report_expiry<C>(self, context: &mut Context<C>) {
+        context.count("storage_expired_reads", 1);
+        let reason = "no worker was free before the request's deadline".to_owned();
+        self.send_response(context, Err(Error::Overloaded(reason)));
+    }
+
+    /// Responds if `result` is an error. After success, a later step responds.
+    pub fn report_error<C>(self, context: &mut Context<C>, result: Result<()>) {
+        if let Err(error) = result {
+            self.send_response(context, Err(error));
+        }
+    }
+}
+
+pub type Job = Box<dyn FnOnce() -> Result<Step> + Send>;
+
+/// What remains to be done for a request.
+pub enum Step {
+    Respond(Box<Response>),
+    /// Continue once the log is certified up to this block, from which the step was derived.
+    AfterCertification(BlockMetadata, Box<Step>),
+    /// Run with the latest certificate.
+    Read(Box<dyn FnOnce(Reader) -> Result<Step> + Send>),
+    /// Run a check whose cost an anonymous caller controls.
+    Validate(Job),
+    Append(Box<Append>),
+}
+
+impl From<Response> for Step {
+    fn from(response: Response) -> Self {
+        Self::Respond(Box::new(response))
+    }
+}
+
+impl From<Append> for Step {
+    fn from(append: Append) -> Self {
+        Self::Append(Box::new(append))
+    }
+}
+
+/// Something that a caller asks the leader to record.
+pub enum Append {
+    Cursor(Signed<Cursor>),
+    /// With the registry version in which its parent was found to count.
+    Checkpoint(Signed<Checkpoint>, RegistryVersion),
+    /// A change, with the blob that it names.
+    Registry(RegistryChange, Option<Bytes>),
+}
+
+/// A step that continues once `block` is certified.
+pub struct DeferredStep {
+    pub block: BlockMetadata,
+    pub caller: Caller,
+    pub request_size: usize,
+    pub step: Step,
+}
