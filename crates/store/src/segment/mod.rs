@@ -6,6 +6,7 @@
 //! An index row locates a posting as if the blocks were canonical, as they are in version 1. So index
 //! runs stay valid when a segment is rewritten, in whichever encoding peers supply its blocks.
 
+mod dictionary;
 mod indexed_block;
 mod reader;
 pub(crate) mod tables;
@@ -14,6 +15,7 @@ mod writer;
 use borsh::{BorshDeserialize, BorshSerialize};
 use veract_protocol::{Hash, Height};
 
+use self::dictionary::Dictionary;
 pub(crate) use self::indexed_block::{IndexedBlock, get_message_prefix};
 pub(crate) use self::reader::{Segment, SegmentCursor};
 pub(crate) use self::writer::SegmentBuilder;
@@ -24,7 +26,6 @@ const VERSION_1_FORMAT: Format = Format { version: 1, ..SEGMENT_FORMAT };
 const POSTING_BYTES: u32 = 4;
 const NODE_BYTES: u32 = 32;
 
-/// In version 2, the canonical size of all blocks follows, as a wrapping `u32`.
 #[derive(BorshSerialize, BorshDeserialize)]
 struct SegmentFooter {
     first_height: Height,
@@ -37,6 +38,14 @@ struct SegmentFooter {
     block_offsets: Vec<u32>,
     /// The stream offset of the Merkle nodes.
     nodes_offset: u32,
+}
+
+/// What follows the footer since version 2, whose blocks are compact.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct FooterExtension {
+    /// The size that the blocks would have in the canonical encoding. It wraps.
+    canonical_size: u32,
+    dictionary: Dictionary,
 }
 
 /// Ties a frame's checksum to its segment and position.

@@ -10,7 +10,8 @@ use veract_protocol::{CompactEntry, Entry, Hash, Height};
 
 use super::tables::SlotRangeRow;
 use super::{
-    NODE_BYTES, POSTING_BYTES, SEGMENT_FORMAT, SegmentFooter, VERSION_1_FORMAT, compute_frame_salt,
+    FooterExtension, NODE_BYTES, POSTING_BYTES, SEGMENT_FORMAT, SegmentFooter, VERSION_1_FORMAT,
+    compute_frame_salt,
 };
 use crate::checksum::parse_record;
 use crate::compression::decompress_into;
@@ -22,16 +23,16 @@ use crate::files::Files;
 pub(crate) struct Segment {
     file: Arc<dyn DiskFile>,
     footer: SegmentFooter,
-    /// The size that the blocks would have in the canonical encoding; `None` if they are in it.
-    canonical_size: Option<u32>,
+    /// `None` in version 1, whose blocks are canonical.
+    extension: Option<FooterExtension>,
 }
 
 impl Segment {
     /// Opens file `name`, which must end at the block whose lane root is `expected_root`.
     pub fn open(files: &Files, name: &str, expected_root: Hash) -> io::Result<Self> {
-        let (file, footer, canonical_size): (_, SegmentFooter, _) =
+        let (file, footer, extension): (_, SegmentFooter, _) =
             match files.open_with_footer(name, SEGMENT_FORMAT) {
-                Ok((file, (footer, canonical_size))) => (file, footer, Some(canonical_size)),
+                Ok((file, (footer, extension))) => (file, footer, Some(extension)),
                 Err(error) if !is_damage(&error) => return Err(error),
                 Err(error) => {
                     let opened = ignore_damage(files.open_with_footer(name, VERSION_1_FORMAT))?;
@@ -41,7 +42,7 @@ impl Segment {
         if footer.root != expected_root {
             return Err(create_damage_error(format!("file {name} holds other blocks")));
         }
-        Ok(Self { file, footer, canonical_size })
+        Ok(Self { file, footer, extension })
     }
 
     pub fn create_cursor(&self) -> SegmentCursor<'_> {
@@ -108,14 +109,16 @@ impl SegmentCursor<'_> {
 
     /// Returns the stream offset of the entry at `index` in `row`.
     pub fn read_posting(&mut self, row: &SlotRangeRow, index: u32) -> io::Result<u32> {
-        let Segment { footer, canonical_size, .. } = self.segment;
+        let Segment { footer, extension, .. } = self.segment;
         let blocks_end = footer.block_offsets[footer.block_offsets.len() - 1];
-        let offset = row.postings_offset.wrapping_sub(canonical_size.unwrap_or(blocks_end));
+        let canonical_size =
+            extension.as_ref().map_or(blocks_end, |extension| extension.canonical_size);
+        let offset = row.postings_offset.wrapping_sub(canonical_size);
         self.read_value(offset.wrapping_add(blocks_end + index * POSTING_BYTES))
     }
 
     pub fn read_entry(&mut self, stream_offset: u32) -> io::Result<Entry> {
-        match self.segment.canonical_size {
+        match self.segment.extension {
             Some(_) => self.read_value(stream_offset).map(|CompactEntry(entry)| entry),
             None => self.read_value(stream_offset),
         }
@@ -143,6 +146,11 @@ impl SegmentCursor<'_> {
             let frame_index = self.position / frame_bytes;
             let mut frame = std::mem::take(&mut self.frame);
             decompress_into(self.segment.read_frame(frame_index, &mut self.record)?, &mut frame)?;
+            if let Some(FooterExtension { dictionary, .. }) = &self.segment.extension {
+                self.record.reserve(frame_bytes.saturating_sub(self.record.len()));
+                dictionary.restore_values(&frame, &mut self.record)?;
+                std::mem::swap(&mut frame, &mut self.record);
+            }
             (self.frame, self.frame_start) = (frame, frame_index * frame_bytes);
         }
         Ok(self.frame.get(self.position - self.frame_start..).unwrap_or_default())

@@ -5,12 +5,15 @@ use std::sync::Arc;
 
 use veract_protocol::{Hash, prefetch_value};
 
+use super::dictionary::{Dictionary, Substitution};
 use super::indexed_block::IndexedEntry;
 use super::tables::{
     MESSAGE_TABLE, PROCESS_TABLE, RECORD_TABLE, SlotRangeRow, encode_message_row,
     encode_record_row, pack_message_row,
 };
-use super::{IndexedBlock, POSTING_BYTES, SEGMENT_FORMAT, SegmentFooter, compute_frame_salt};
+use super::{
+    FooterExtension, IndexedBlock, POSTING_BYTES, SEGMENT_FORMAT, SegmentFooter, compute_frame_salt,
+};
 use crate::StoreOptions;
 use crate::checksum::append_record;
 use crate::compression::compress_into;
@@ -75,7 +78,16 @@ impl<'a> SegmentBuilder<'a> {
         nodes: &[Hash],
         root: Hash,
     ) -> io::Result<u64> {
-        let mut stream = FrameWriter { file, options, root, frame: Vec::new(), offsets: vec![0] };
+        let dictionary = Dictionary::new(self.blocks);
+        let mut stream = FrameWriter {
+            file,
+            options,
+            root,
+            substitution: Substitution::new(&dictionary),
+            frame: Vec::new(),
+            replaced_frame: Vec::new(),
+            offsets: vec![0],
+        };
         self.blocks.iter().try_for_each(|block| stream.append(&block.bytes))?;
         stream.append(&self.postings)?;
         nodes.iter().try_for_each(|node| stream.append(&node.0))?;
@@ -88,7 +100,9 @@ impl<'a> SegmentBuilder<'a> {
             block_offsets: self.block_offsets.clone(),
             nodes_offset: self.block_offsets[self.blocks.len()] + self.postings.len() as u32,
         };
-        stream.file.commit_with_footer(SEGMENT_FORMAT, (footer, self.canonical_size))
+        let file = stream.file;
+        let extension = FooterExtension { canonical_size: self.canonical_size, dictionary };
+        file.commit_with_footer(SEGMENT_FORMAT, (footer, extension))
     }
 
     /// Writes the segment's rows of the three index tables.
@@ -135,7 +149,9 @@ struct FrameWriter<'a> {
     file: FileWriter,
     options: &'a StoreOptions,
     root: Hash,
+    substitution: Substitution<'a>,
     frame: Vec<u8>,
+    replaced_frame: Vec<u8>,
     offsets: Vec<u32>,
 }
 
@@ -155,8 +171,11 @@ impl FrameWriter<'_> {
     fn flush_frame(&mut self) -> io::Result<()> {
         let salt = compute_frame_salt(&self.root, self.offsets.len() - 1);
         let compression = self.options.compression;
+        self.substitution.replace_values(&self.frame, &mut self.replaced_frame)?;
         self.file.append_with(|output| {
-            append_record(output, salt, |output| compress_into(compression, &self.frame, output))
+            append_record(output, salt, |output| {
+                compress_into(compression, &self.replaced_frame, output)
+            })
         })?;
         self.frame.clear();
         self.offsets.push(self.file.get_offset() as u32);
