@@ -2,6 +2,7 @@
 
 mod admission;
 mod adoption;
+mod backlog;
 mod cluster;
 mod cut_rules;
 mod damage;
