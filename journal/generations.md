@@ -50,6 +50,20 @@ A restart still costs more than 1.5 times the p99 of about 300 ms, for one secon
 Each rule has a test of its own in `crates/sim/tests/simulation`, and `scripts/mutations/generations.toml` removes it. These run without CPU costs, on
 five to twelve storage nodes, where a cascade normally takes 13 ms.
 
+| Rule | Fault | Without it | With it |
+| --- | --- | --- | --- |
+| Lateness is no failure | 300 ms are added to all links between storage nodes | Two rollbacks and a move | None |
+| Timeouts need a majority | The cut leader hears nobody for 600 ms | A rollback and a move | None |
+| Joint failures | Three leaders fail within 100 ms | Two rollbacks | One |
+| A slow lane leader moves | It runs 50 of every 300 ms | p99 240 ms | 13 ms |
+| An unreachable one moves | It is cut off from the schedulers | Nothing settles | 13 ms |
+| Probes | 200 ms are added to the cut leader's links | p99 1,625 ms | 13 ms |
+| Their lateness counts | The cut leader runs 50 of every 300 ms | p99 247 ms | Normal |
+| Futile moves stop | Every leader of one lane is slow, for 40 s | Six moves | At most four |
+| Heavy pushes extend the timeout | Twice twelve messages of 1 MB, on 200 Mbit/s | Six rollbacks | None |
+
+There a paused lane leader costs 342 ms in the worst second, a paused cut leader 427 ms, and a killed one of either kind 14 ms or less.
+
 On 1,000 real nodes, with only silence and planned moves and the split machine, the restart of a tenth started no generation, and the schedulers' mean
 settlement rose from 133 to 153 ms for 5 s. That run led to four more changes:
 

@@ -244,6 +244,20 @@ fn node_with_a_slow_uplink_loses_its_lane_once() {
     assert_eq!(rollback_count + planned_count, 1);
 }
 
+/// It is then the only node without a role, and other storage nodes measure no fault of it.
+#[test]
+fn node_that_has_served_poorly_gets_no_other_role() {
+    let mut tier = Tier::start(5);
+    let control_leader = tier.get_leader(LaneId::CONTROL);
+    let node = *tier.list_lane_leaders().iter().find(|node| **node != control_leader).unwrap();
+    tier.separate_nodes(node, &tier.world.list_nodes(NodeRole::Scheduler));
+    tier.world.run_for(15 * SECOND);
+    let mut leaders = tier.list_lane_leaders();
+    leaders.extend([LaneId::CUTS, LaneId::CONTROL].map(|lane| tier.get_leader(lane)));
+    assert!(!leaders.contains(&node), "node {node} is among {leaders:?}");
+    tier.assert_normal_after(SECOND);
+}
+
 #[test]
 fn leader_that_its_schedulers_or_units_cannot_reach_gives_up_its_lane() {
     for (role, count) in [(NodeRole::Scheduler, 4), (NodeRole::Compute, 2)] {

@@ -1,15 +1,17 @@
 //! The first cut, on the logs that the lanes' own elections left behind.
 
+use veract_machine::Peer;
 use veract_protocol::{
     AdministratorCommand, BlockId, Generation, Hash, LaneId, MembershipChange, NodeId, NodeRole,
-    NodeStatus, Premise, RegistryChange, encode, hash_object,
+    NodeStatus, Premise, RegistryChange, SECOND, encode, hash_object,
     testing::{TestNetwork, build_descriptor, derive_key},
+    wire::{CutPacket, Packet},
 };
 
 use crate::{
     harness::build_store,
     premises::TwoLanes,
-    replicas::{run_nodes, run_replicas},
+    replicas::{run_network, run_nodes, run_replicas, start_nodes},
 };
 
 const LANES: [LaneId; 2] = [LaneId(0), LaneId(1)];
@@ -52,6 +54,27 @@ fn replicas_with_different_tails_adopt_the_most_up_to_date_one_of_each_lane() {
                 assert!(log.get_term(height + 1) >= Some(Generation::MIN_NUMBER), "{case}");
             }
         }
+    }
+}
+
+/// Three of five replicas have certified the block, and two of those have lost it since.
+#[test]
+fn first_cut_waits_for_the_only_replica_that_still_has_a_block() {
+    let base = TwoLanes::new(5);
+    let longer = build_branch(base.clone(), 2).network;
+    let stores =
+        [&base.network, &base.network, &base.network, &base.network, &longer].map(build_store);
+    let node_ids = longer.registry.get_replicas(LaneId::CUTS);
+    let mut nodes = start_nodes(&longer.registry, LaneId::CUTS, node_ids, &stores);
+    run_network(&mut nodes, SECOND, |sent| {
+        sent.from.peer != Peer::Node(node_ids[4])
+            || !matches!(*sent.packet, Packet::Cuts(CutPacket::Tails(_)))
+    });
+    run_network(&mut nodes, SECOND, |_| true);
+    let expected = longer.lanes[&LANES[0]].last().unwrap();
+    for log in stores.iter().map(|store| store.open_lane(LANES[0])) {
+        assert!(log.get_committed_height() > expected.height());
+        assert_eq!(log.read_block_hash(expected.height()), Ok(expected.hash()));
     }
 }
 

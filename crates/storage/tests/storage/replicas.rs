@@ -15,11 +15,19 @@ pub fn run_replicas(registry: &Registry, lane: LaneId, stores: &[Arc<Store>]) {
 
 /// Runs them on `node_ids`, which need not be in the latest replica set.
 pub fn run_nodes(registry: &Registry, lane: LaneId, node_ids: &[NodeId], stores: &[Arc<Store>]) {
+    run_network(&mut start_nodes(registry, lane, node_ids, stores), 2 * SECOND, |_| true);
+}
+
+pub fn start_nodes(
+    registry: &Registry,
+    lane: LaneId,
+    node_ids: &[NodeId],
+    stores: &[Arc<Store>],
+) -> Vec<Node> {
     let start_node = |(seed, (id, store)): (u64, (&NodeId, &Arc<Store>))| {
         Node::start(store.clone(), registry, *id, lane, seed)
     };
-    let mut nodes = Vec::from_iter((0..).zip(node_ids.iter().zip(stores)).map(start_node));
-    run_network(&mut nodes, 2 * SECOND, |_| true);
+    (0..).zip(node_ids.iter().zip(stores)).map(start_node).collect()
 }
 
 /// Runs each of `nodes` once per millisecond of `duration`, and drops each packet unless it `is_delivered`.
