@@ -80,8 +80,10 @@ preloading. None is derived from a measured round trip; they are sized for 150 m
 
 On 1,000 nodes, a fifth of the bids never settled while a region was cut off, and one lane offered its shards 205 times in 10 s.
 The simulator did not show it, because its connections took no time. A first connection takes three round trips, so an offer to
-a substitute 140 ms away needs 560 ms, and expired after 400. The next offer went to another unconnected one. With connections
-that take time, the simulator repeats offers in the same way. An expired offer can now be accepted while its shards have no holder.
+a substitute 140 ms away needs 560 ms, and expired after 400. The next offer went to another unconnected one. An expired
+offer can now be accepted while its shards have no holder. With connections that take time, and a lane leader that far from the substitutes,
+the simulator needed 2.2 s and 121 offers without that, and 0.9 s and 61 with it. It did not show the stall for the whole outage, so
+this cause is likely but not proven.
 
 **Wrong guess: the lost schedulers of the lane are tried one by one.** They are if a lane has fewer shards than schedulers, which
 took 22.8 s in my first layout. In a real layout each has held a grant, so it is already suspected, and ranking them last changed

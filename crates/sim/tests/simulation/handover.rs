@@ -255,15 +255,15 @@ fn region_is_cut_off_and_returns() {
     }
 }
 
-/// A lane's leader has no connection to the substitutes, of which a large network has hundreds.
-#[test]
-fn shards_of_a_lost_region_get_holders_although_a_connection_outlasts_an_offer() {
+/// Isolates the nodes of `site` that have one of `roles`, and returns the time until all shards have
+/// other holders. A lane's leader has no connection to the substitutes, of which there are many.
+fn measure_site_failover(site: usize, roles: &[NodeRole]) -> u64 {
     let mut layout = Layout::create_standard_size().with_three_regions();
     (layout.scheduler_count, layout.compute_count, layout.storage_count) = (120, 18, 9);
     (layout.parameters.lane_count, layout.parameters.shard_count) = (6, 120);
-    // The other two sites are 140 ms apart.
-    let nodes = layout.list_site_nodes(0);
+    let mut nodes = layout.list_site_nodes(site);
     let mut world = World::new(9, layout);
+    nodes.retain(|node| roles.iter().any(|role| world.list_nodes(*role).contains(node)));
     world.run_for(6 * SECOND);
     world.delay_new_connections();
     world.start_fault(world.build_isolation(&nodes));
@@ -272,7 +272,21 @@ fn shards_of_a_lost_region_get_holders_although_a_connection_outlasts_an_offer()
         (0..120).all(|shard| find_holder(shard).is_some_and(|holder| !nodes.contains(&holder)))
     });
     println!("{time} us, {} offers", world.get_count("storage_failover_offers"));
+    time
+}
+
+#[test]
+fn shards_of_a_lost_region_get_holders() {
+    let roles = [NodeRole::Scheduler, NodeRole::Compute, NodeRole::Storage];
+    let time = measure_site_failover(0, &roles);
     assert!(time < 3_500 * MILLISECOND, "{time} us");
+}
+
+/// The lanes' leaders stay in their site, from which one of the others is 140 ms away.
+#[test]
+fn offer_is_accepted_although_a_new_connection_outlasts_it() {
+    let time = measure_site_failover(1, &[NodeRole::Scheduler]);
+    assert!(time < 1_500 * MILLISECOND, "{time} us");
 }
 
 #[test]
