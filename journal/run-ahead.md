@@ -29,6 +29,11 @@ rule was removed by its mutation in `scripts/mutations/compute.toml`. A worker t
 | Each hop spawns the next | 52 | Not measured | 41 |
 | One member paused and one slow: attestations in proposals that needed no retry | | 0 of 144 | At least 90% |
 
+On one busy machine with 20 ms per fsync, `veract send --wait` through ten hops of 300,000 iterations took 270, 269 and 267 ms with
+`e729916`, and 81, 81 and 81 ms with `ba67a07`, against 64, 64 and 65 ms for cheap hops: 1.26 times. Each figure is the median of 15
+cascades, and the versions alternated. Cheap and slow cascades alternated too, so in the old version a cheap one also took 263 to
+267 ms: one slow message had kept its process from running ahead until after its next certificate.
+
 On 1,000 nodes in three regions, 99.9% of the slots ran ahead without faults. A unit's part of a hop was 0.06 ms and of a result
 0.03 ms, besides 0.13 ms in its inbox, so the pacer of results binds nowhere and was kept. A lane no longer ends its flush for its
 deliveries unless other work is due, which saves a round and a thread's wake-up for each tentative block. That was not measured alone.
