@@ -12,6 +12,9 @@ use crate::failure::{Classify, CommandResult, Failure};
 use crate::json_payload::PayloadInput;
 use crate::output_file::protect_input;
 
+/// JSON spells a payload out, and may be indented.
+const MAX_JSON_BYTES: usize = 16 * MAX_PAYLOAD_BYTES;
+
 #[derive(clap::Args)]
 pub struct StateArguments {
     /// Id of the process
@@ -30,7 +33,7 @@ pub struct PayloadArguments {
     /// Payload in hexadecimal
     #[arg(long, value_name = "HEX")]
     data_hex: Option<String>,
-    /// Payload as JSON, for a module with an interface description
+    /// Payload as JSON, for a module with an interface description; @FILE reads it, and @- standard input
     #[arg(long, value_name = "JSON", allow_negative_numbers = true)]
     data_json: Option<String>,
     /// Payload from a file; `-` is standard input
@@ -43,7 +46,20 @@ impl PayloadArguments {
         let Some(text) = &self.data_json else {
             return self.read_payload().map(PayloadInput::Bytes);
         };
-        let value = text.parse().context("--data-json is not JSON; a string needs double quotes");
+        let file = text
+            .strip_prefix('@')
+            .map(|path| read_limited_file(Path::new(path), "JSON", MAX_JSON_BYTES));
+        let file = file.transpose()?;
+        let text = match &file {
+            Some(bytes) => {
+                str::from_utf8(bytes).context("the JSON file is not UTF-8").or_invalid_input()?
+            }
+            None => text,
+        };
+        let value = text
+            .trim_start_matches('\u{feff}')
+            .parse()
+            .context("--data-json is not JSON; a string needs double quotes");
         value.map(PayloadInput::Json).or_invalid_input()
     }
 

@@ -98,7 +98,11 @@ impl ScenarioReport {
 
 impl Scenario {
     pub fn parse(file: &[u8]) -> Result<Self, ScenarioError> {
-        Ok(toml::from_slice(file)?)
+        // A payload of several lines must not depend on the line endings of a checkout.
+        Ok(match str::from_utf8(file) {
+            Ok(text) => toml::from_str(&text.replace("\r\n", "\n"))?,
+            Err(_) => toml::from_slice(file)?,
+        })
     }
 
     /// Runs the steps up to the first that fails. `modules` has the bytes of [`Self::modules`].
@@ -361,6 +365,14 @@ mod tests {
             {advance_ms=4, expect_output=''},
             {advance_ms=1, expect_output='fired'}";
         assert_eq!(find_problem(steps), None);
+    }
+
+    #[test]
+    fn payload_of_several_lines_ignores_the_line_endings_of_the_file() {
+        assert_eq!(
+            find_problem("{send='a', data='''echo a\r\nb''', expect_output=\"a\\nb\"}"),
+            None
+        );
     }
 
     #[test]

@@ -37,6 +37,11 @@ fn market_processes_take_and_show_json() {
     let bot = spawned["process"].as_str().unwrap();
     let answer = fixture.run_json(&["query", bot, "--data-json", r#""Status""#]);
     assert_eq!(answer["output_json"]["quote_count"], "0");
+    fixture.write_file("query.json", "\u{feff}\"Status\"\r\n".as_bytes());
+    assert_eq!(
+        fixture.run_json(&["query", bot, "--data-json", "@query.json"])["output_json"],
+        answer["output_json"]
+    );
     assert!(
         fixture.run_text(&["query", bot, "--data-json", r#""Status""#]).contains(r#""index":"0""#)
     );
