@@ -21,6 +21,8 @@ A test feeds 200,000 random payloads to the converter and to postcard, and they 
 
 ## Known cost
 
+This is [since removed](upgrade-compatibility.md#finding-the-current-module).
+
 No signed answer names a process's module. For a process that can be upgraded, a client therefore replays from the last
 checkpoint to find it. Adding the module to the state answer would remove that.
 

@@ -77,7 +77,9 @@ impl From<ClientError> for ApiError {
     fn from(error: ClientError) -> Self {
         let status = match (&error, error.kind()) {
             (ClientError::NotFound(_), _) => StatusCode::NOT_FOUND,
-            (ClientError::HistoryChanged(_), _) => StatusCode::CONFLICT,
+            (ClientError::HistoryChanged(_) | ClientError::LaneHistoryChanged { .. }, _) => {
+                StatusCode::CONFLICT
+            }
             (_, ErrorKind::InvalidInput) => StatusCode::BAD_REQUEST,
             (_, ErrorKind::CheckFailed) => StatusCode::BAD_GATEWAY,
             (_, ErrorKind::Unavailable) => StatusCode::SERVICE_UNAVAILABLE,

@@ -223,8 +223,7 @@ pub struct SlotResultView {
     #[schema(value_type = String)]
     log_hash: Hash,
     /// The position from which a reader continues after this slot.
-    #[schema(value_type = String)]
-    cursor: Cursor,
+    cursor: String,
     #[serde(flatten)]
     effects: EffectsView,
     /// The number of messages that the slot sent.
@@ -238,10 +237,26 @@ impl From<&ExecutionResult> for SlotResultView {
             slot,
             message_id,
             log_hash,
-            cursor: result.into(),
+            cursor: Cursor::from(result).to_string(),
             effects: result.into(),
             outbox_count: result.outbox.len(),
         }
+    }
+}
+
+/// A result in the feed of an owner or a module. Its `cursor` is that of the whole feed.
+#[derive(Serialize, ToSchema)]
+pub struct FeedItemView {
+    #[schema(value_type = String)]
+    process: ProcessId,
+    #[serde(flatten)]
+    result: SlotResultView,
+}
+
+impl From<&veract_client::FeedItem> for FeedItemView {
+    fn from(item: &veract_client::FeedItem) -> Self {
+        let result = SlotResultView { cursor: item.cursor.to_string(), ..item.result().into() };
+        Self { process: item.result().process, result }
     }
 }
 

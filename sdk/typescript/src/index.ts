@@ -94,3 +94,4 @@ export type { CodeHistory } from "./vm/process.js";
 export type { Upgrade } from "./vm/state.js";
 export { IncompatibleUpgradeError } from "./interface/compatibility.js";
 export type { ProcessCode } from "./protocol/statements.js";
+export type { FeedItem, FeedOptions } from "./client/process-feed.js";

@@ -5,9 +5,8 @@ use std::fmt::Display;
 use std::str::FromStr;
 
 use anyhow::anyhow;
-use serde_json::json;
 use veract_client::{Client, Cursor, ErrorKind, FeedItem, ProcessFeed, ResultFilter, ResultPage};
-use veract_gateway::view::SlotResultView;
+use veract_gateway::view::{FeedItemView, SlotResultView};
 use veract_protocol::{ExecutionResult, ProcessId, Slot};
 
 use super::processes::FilterArguments;
@@ -132,21 +131,18 @@ async fn print_feed(
             let mut decoded = DecodedEffects::default();
             if let Some(client) = decoding_client {
                 let decoder = decoders
-                    .entry(item.result.process)
+                    .entry(item.result().process)
                     .or_insert_with(|| LogDecoder::new(client, output));
-                decoded = decoder.decode_result(&item.entry, &item.result).await;
+                decoded = decoder.decode_result(&item.entry, item.result()).await;
             }
-            rows.extend(filter.is_match(&item.result).then_some((item, decoded)));
+            rows.extend(filter.is_match(item.result()).then_some((item, decoded)));
         }
-        let build_view =
-            |(FeedItem { result, cursor, .. }, decoded): &(FeedItem, DecodedEffects)| {
-                let mut view = decoded.annotate(&SlotResultView::from(&**result));
-                (view["process"], view["cursor"]) =
-                    (json!(result.process), json!(cursor.to_string()));
-                view
-            };
+        let build_view = |(item, decoded): &(FeedItem, DecodedEffects)| {
+            decoded.annotate(&FeedItemView::from(item))
+        };
         if !rows.is_empty() {
-            output.print_lines(&rows, build_view, |(FeedItem { result, .. }, decoded)| {
+            output.print_lines(&rows, build_view, |(item, decoded)| {
+                let result = item.result();
                 format!("{}  {}", result.process, format_decoded_result(result, decoded))
             });
         }

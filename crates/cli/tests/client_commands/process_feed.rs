@@ -64,3 +64,24 @@ async fn feed_has_each_slot_of_the_selected_processes_once_from_any_cursor() {
     assert!(line.unwrap().unwrap().contains(&added.to_string()));
     fixture.assert_failure(&["results", "--owner", &owner, "--after", "1-ab"], 2, "--after");
 }
+
+#[tokio::test]
+async fn large_results_shorten_a_page_and_none_is_lost() {
+    let fixture = Fixture::start();
+    let (client, key) = (&fixture.client, &fixture.key);
+    let process = fixture.spawn_example(&STRESS, 0).await;
+    // Each timer outputs its text, so one small message causes 1 MiB of results.
+    let command = format!("start-timers 1000 0 echo {}", "x".repeat(950));
+    for _ in 0..45 {
+        client.send(key, process, command.clone()).await.unwrap();
+    }
+    let last_slot = client.send(key, process, "").await.unwrap().slot();
+    let filter = veract_client::ProcessFilter { owner: Some(key.public_key()), module: None };
+    let (mut feed, mut pages) = (client.open_process_feed(filter, None).unwrap(), Vec::new());
+    while let Some(items) = feed.read_page().await.unwrap() {
+        pages.push(Vec::from_iter(items.iter().map(|item| item.result().slot)));
+    }
+    let slots = pages.concat();
+    assert!(pages.len() > 1 && slots.len() as u64 >= last_slot, "{pages:?}");
+    assert!(slots.iter().copied().eq(1..=slots.len() as u64), "{pages:?}");
+}

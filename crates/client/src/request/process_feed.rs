@@ -5,6 +5,7 @@
 
 use std::fmt;
 use std::str::FromStr;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use foldhash::HashMap;
@@ -13,7 +14,8 @@ use futures::stream::{self, StreamExt, TryStreamExt};
 use veract_protocol::limits::MAX_BATCH_ITEMS;
 use veract_protocol::wire::Request;
 use veract_protocol::{
-    Error, FeedBlock, HashedEntry, Height, LaneId, ProcessId, Registry, Slot, Timestamp,
+    Error, ExecutionResult, FeedBlock, HashedEntry, Height, LaneId, ProcessId, Registry, Slot,
+    Timestamp,
 };
 
 use super::failover::Failover;
@@ -25,6 +27,9 @@ use crate::{AttestedResult, ClientError, Result};
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// A page takes further blocks of a lane until it has this many entries or blocks.
 const TARGET_PAGE_ITEMS: usize = 4_096;
+const TARGET_LANE_BYTES: usize = 4 << 20;
+/// A page whose results are larger is read again with fewer entries.
+const MAX_RESULT_BYTES: usize = 32 << 20;
 
 /// The first `entry_count` entries of the block at `height`, and all earlier ones.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -69,10 +74,19 @@ impl FromStr for FeedCursor {
 #[derive(Clone, Debug)]
 pub struct FeedItem {
     pub entry: HashedEntry,
-    pub result: AttestedResult,
+    /// The matching statements of a quorum.
+    pub attestations: Attestations,
     /// The position after this item.
     pub cursor: FeedCursor,
 }
+
+impl FeedItem {
+    pub fn result(&self) -> &ExecutionResult {
+        &self.attestations[0]
+    }
+}
+
+type Attestations = Vec<AttestedResult>;
 
 /// Returns each slot of the selected processes once, and those of one process in order. A failed or
 /// cancelled call leaves the position unchanged.
@@ -98,15 +112,10 @@ impl ProcessFeed {
     /// Returns the next items, or `None` after those that were certified before the first call.
     pub async fn read_page(&mut self) -> Result<Option<Vec<FeedItem>>> {
         loop {
-            let is_at_end = |(position, end): (&LanePosition, &Height)| position.height >= *end;
-            if self
-                .end_heights
-                .as_ref()
-                .is_some_and(|ends| self.cursor.0.iter().zip(ends).all(is_at_end))
-            {
+            if self.is_at_end() {
                 return Ok(None);
             }
-            let items = self.advance_lanes().await?;
+            let items = self.advance().await?;
             if !items.is_empty() {
                 return Ok(Some(items));
             }
@@ -116,7 +125,7 @@ impl ProcessFeed {
     /// Like [`Self::read_page`], but waits for further slots.
     pub async fn wait_for_page(&mut self) -> Result<Vec<FeedItem>> {
         loop {
-            let (previous, items) = (self.cursor.clone(), self.advance_lanes().await?);
+            let (previous, items) = (self.cursor.clone(), self.advance().await?);
             if !items.is_empty() {
                 return Ok(items);
             } else if self.cursor == previous {
@@ -125,27 +134,30 @@ impl ProcessFeed {
         }
     }
 
-    async fn advance_lanes(&mut self) -> Result<Vec<FeedItem>> {
+    /// The position after the items that have been returned.
+    pub fn cursor(&self) -> &FeedCursor {
+        &self.cursor
+    }
+
+    /// Whether the feed has passed every block that was certified before its first read.
+    pub fn is_at_end(&self) -> bool {
+        let has_passed = |(position, end): (&LanePosition, &Height)| {
+            *end == 0 || (position.height, position.entry_count) >= (*end, u64::MAX)
+        };
+        self.end_heights.as_ref().is_some_and(|ends| self.cursor.0.iter().zip(ends).all(has_passed))
+    }
+
+    /// Reads a bounded part of each lane, and returns its items, which may be none.
+    pub async fn advance(&mut self) -> Result<Vec<FeedItem>> {
         let positions = (0..).map(LaneId).zip(&self.cursor.0);
         let reads =
             positions.map(|(lane, position)| self.requester.read_lane_page(lane, *position));
         let mut pages = try_join_all(reads).await?;
         self.classify_processes(&pages).await?;
-        let mut slots_by_shard = HashMap::<_, Vec<_>>::default();
         for page in &mut pages {
             page.entries.retain(|(entry, _)| self.matches.get(&entry.process()) == Some(&true));
-            for (entry, _) in &page.entries {
-                let slots = slots_by_shard.entry(entry.process().shard()).or_default();
-                slots.push((entry.process(), entry.slot));
-            }
         }
-        let reads = stream::iter(slots_by_shard.into_values())
-            .map(|slots| self.requester.read_shard_results(slots))
-            .buffer_unordered(MAX_CONCURRENT_READS);
-        let results = reads.try_concat().await?.into_iter();
-        let mut results: HashMap<_, _> =
-            results.map(|result| ((result.process, result.slot), result)).collect();
-
+        let mut results = self.requester.read_page_results(&mut pages).await?;
         let (mut cursor, mut items) = (self.cursor.clone(), Vec::new());
         let certified_heights = pages.iter().map(|page| page.certified_height).collect();
         for (index, page) in pages.into_iter().enumerate() {
@@ -153,15 +165,15 @@ impl ProcessFeed {
                 let (process, slot) = (entry.process(), entry.slot);
                 let result = results
                     .remove(&(process, slot))
-                    .filter(|result| result.log_hash == entry.log_hash());
-                let result = result.ok_or_else(|| {
+                    .filter(|quorum| quorum[0].log_hash == entry.log_hash());
+                let attestations = result.ok_or_else(|| {
                     let cause = format!(
                         "the committee signed another log for slot {slot} of process {process}"
                     );
                     ClientError::InvalidAnswer(Error::InvalidProof(cause))
                 })?;
                 cursor.0[index] = position;
-                items.push(FeedItem { entry, result, cursor: cursor.clone() });
+                items.push(FeedItem { entry, attestations, cursor: cursor.clone() });
             }
             cursor.0[index] = page.end;
         }
@@ -203,7 +215,7 @@ impl ProcessFeed {
                 };
             Ok::<_, ClientError>(Some((process, is_match)))
         };
-        let verdicts = stream::iter(processes.into_iter().zip(heads)).map(classify);
+        let verdicts = stream::iter(Vec::from_iter(processes.into_iter().zip(heads).map(classify)));
         let verdicts: Vec<_> =
             verdicts.buffer_unordered(MAX_CONCURRENT_READS).try_collect().await?;
         self.matches.extend(verdicts.into_iter().flatten());
@@ -255,17 +267,19 @@ impl Requester {
         let shards: Vec<_> = self.registry().parameters().get_shards(lane).collect();
         // The first block is read again, because it shows whether the history is the same.
         let first_height = start.height.max(1);
-        let mut next_height = first_height;
+        let (mut next_height, mut byte_count) = (first_height, 0);
         while next_height <= status.height
             && (page.end.height <= start.height
-                || page.entries.len().max((next_height - first_height) as usize)
-                    < TARGET_PAGE_ITEMS)
+                || (page.entries.len().max((next_height - first_height) as usize)
+                    < TARGET_PAGE_ITEMS
+                    && byte_count < TARGET_LANE_BYTES))
         {
             let feed = self.read_feed(lane, &shards, next_height..=status.height).await?;
             let feed = feed.ok_or_else(|| {
                 ClientError::NotFound(format!("block {next_height} of lane {lane}"))
             })?;
             next_height = feed.last_height() + 1;
+            byte_count += feed.blocks.iter().map(FeedBlock::estimate_size).sum::<usize>();
             for FeedBlock { header, entries } in feed.blocks {
                 let (height, time) = (header.metadata.height, header.metadata.time);
                 if height == start.height && time != start.time {
@@ -283,38 +297,79 @@ impl Requester {
         Ok(page)
     }
 
-    /// Returns the result of each of `slots`, which are certified and in one shard.
+    /// Returns the results of the entries in `pages`, which it shortens if those are too large.
+    async fn read_page_results(
+        &self,
+        pages: &mut [LanePage],
+    ) -> Result<HashMap<(ProcessId, Slot), Attestations>> {
+        loop {
+            let mut slots_by_shard = HashMap::<_, Vec<_>>::default();
+            for (entry, _) in pages.iter().flat_map(|page| &page.entries) {
+                let slots = slots_by_shard.entry(entry.process().shard()).or_default();
+                slots.push((entry.process(), entry.slot));
+            }
+            let max_count = pages.iter().map(|page| page.entries.len()).max().unwrap_or(0);
+            let budget =
+                AtomicUsize::new(if max_count > 1 { MAX_RESULT_BYTES } else { usize::MAX });
+            let reads: Vec<_> = slots_by_shard
+                .into_values()
+                .map(|slots| self.read_shard_results(slots, &budget))
+                .collect();
+            let results =
+                stream::iter(reads).buffer_unordered(MAX_CONCURRENT_READS).try_concat().await?;
+            if budget.into_inner() > 0 {
+                return Ok(results.into_iter().map(|quorum| (get_slot(&quorum), quorum)).collect());
+            }
+            let kept_count = max_count.div_ceil(8);
+            for page in pages.iter_mut().filter(|page| page.entries.len() > kept_count) {
+                page.entries.truncate(kept_count);
+                page.end = page.entries[kept_count - 1].1;
+            }
+        }
+    }
+
+    /// Returns the result of each of `slots`, which are certified and in one shard. It stops early
+    /// once the results have used up `budget`, which is in bytes.
     async fn read_shard_results(
         &self,
         mut slots: Vec<(ProcessId, Slot)>,
-    ) -> Result<Vec<AttestedResult>> {
+        budget: &AtomicUsize,
+    ) -> Result<Vec<Attestations>> {
         slots.sort_unstable();
         let mut results = Vec::with_capacity(slots.len());
-        while let Some(&(process, first_slot)) = slots.first() {
+        while let Some(&(process, first_slot)) = slots.first()
+            && budget.load(Ordering::Relaxed) > 0
+        {
             let batch = &slots[..slots.len().min(MAX_BATCH_ITEMS)];
             let mut agreed = self.request_agreed_results(batch).await?;
             if agreed.is_empty() {
                 // The members answered for different slots, or disagree.
                 let count = batch.partition_point(|(other, _)| *other == process);
-                agreed = self
-                    .request_result_page(process, first_slot, batch[count - 1].1)
-                    .await?
-                    .results;
+                let page =
+                    self.request_result_page(process, first_slot, batch[count - 1].1).await?;
+                agreed = page
+                    .attestations
+                    .chunk_by(|left, right| left.slot == right.slot)
+                    .map(Vec::from)
+                    .collect();
             }
-            agreed.sort_unstable_by_key(|result| (result.process, result.slot));
+            let byte_count = agreed.iter().map(|quorum| quorum[0].estimate_output_bytes()).sum();
+            budget.update(Ordering::Relaxed, Ordering::Relaxed, |rest| {
+                rest.saturating_sub(byte_count)
+            });
             slots.retain(|slot| {
-                agreed.binary_search_by_key(slot, |result| (result.process, result.slot)).is_err()
+                agreed.binary_search_by_key(slot, |quorum| get_slot(quorum)).is_err()
             });
             results.append(&mut agreed);
         }
         Ok(results)
     }
 
-    /// Asks the threshold of the committee once, and returns the results in which all of those agree.
+    /// Asks the threshold of the committee once, and returns in order the results in which those agree.
     async fn request_agreed_results(
         &self,
         slots: &[(ProcessId, Slot)],
-    ) -> Result<Vec<AttestedResult>> {
+    ) -> Result<Vec<Attestations>> {
         let (registry, shard) = (self.get_recent_registry().await, slots[0].0.shard());
         let list_members = || {
             self.refresh_old_registry();
@@ -339,13 +394,16 @@ impl Requester {
         }
         let current = self.registry();
         let find_agreed = |slot| {
-            let candidates = statements.remove(slot)?;
-            let first: &AttestedResult = candidates.first()?;
-            let has_signed = |unit| {
-                candidates.iter().any(|other| other.signer() == unit && other.agrees_with(first))
-            };
-            find_quorum(&current, shard, registry.version(), has_signed).map(|_| first.clone())
+            let mut candidates: Attestations = statements.remove(slot)?;
+            let first = candidates.first()?.clone();
+            candidates.retain(|other| other.agrees_with(&first));
+            let has_signed = |unit| candidates.iter().any(|other| other.signer() == unit);
+            find_quorum(&current, shard, registry.version(), has_signed).map(|_| candidates)
         };
         Ok(slots.iter().filter_map(find_agreed).collect())
     }
+}
+
+fn get_slot(quorum: &[AttestedResult]) -> (ProcessId, Slot) {
+    (quorum[0].process, quorum[0].slot)
 }

@@ -26,7 +26,7 @@ pub struct ResultPage {
     /// Absent in an empty page.
     pub link: Option<ResultLink>,
     /// The matching statements of every counted signer.
-    attestations: Vec<AttestedResult>,
+    pub(super) attestations: Vec<AttestedResult>,
 }
 
 /// With the slot and message id of a page's first result, the preimage of its log hash. It proves

@@ -6,6 +6,7 @@ mod log;
 mod messages;
 mod network;
 mod policy;
+mod process_feed;
 mod processes;
 mod reports;
 mod results;
@@ -62,6 +63,7 @@ pub(crate) fn create_routes() -> OpenApiRouter<Client> {
             LARGE_READS,
             log::get_log,
             results::get_results,
+            process_feed::get_feed_page,
             processes::search_processes,
             blobs::get_module,
             blobs::get_fraud_proof

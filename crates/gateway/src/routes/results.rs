@@ -17,7 +17,7 @@ use crate::limits::{run_serialization, serialize_response};
 use crate::view::SlotResultView;
 
 /// The size of a result's JSON and proof, without its outputs.
-const RESULT_OVERHEAD_BYTES: usize = 1_024;
+pub(super) const RESULT_OVERHEAD_BYTES: usize = 1_024;
 
 #[derive(Clone, Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]

@@ -36,6 +36,7 @@ import {
 import { getMessagePath, getProcessPath, validateId } from "./paths.js";
 import { defineMessageRule, defineReadRule } from "./refusals.js";
 import { changePolicy } from "./policy.js";
+import { type FeedItem, type FeedOptions, readProcessFeed } from "./process-feed.js";
 import {
   readResults,
   type ResultRange,
@@ -310,6 +311,14 @@ export class Client {
     options: ResultSubscription = {},
   ): AsyncGenerator<AttestedResult, void> {
     return subscribeResults(this.#connection, process, options);
+  }
+
+  /**
+   * Yields the attested results of every process of an owner or a module, those of one process in
+   * order. Which processes match, and that none is missing, is the gateway's word.
+   */
+  readProcessFeed(options: FeedOptions): AsyncGenerator<FeedItem, void> {
+    return readProcessFeed(this.#connection, options);
   }
 
   /** Yields the ids of the spawned processes that match `filter`, ascending. They are not verified. */

@@ -9,7 +9,7 @@ import { validateId } from "./paths.js";
 export interface ProcessFilter {
   /** The public key that spawned a process or its first ancestor. */
   owner?: Hex;
-  /** The hash of the module with which a process was spawned. */
+  /** The hash of the module that a process now runs. */
   module?: Hex;
 }
 

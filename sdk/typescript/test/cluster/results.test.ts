@@ -58,3 +58,23 @@ test("processes are listed by owner and module", async () => {
     assert.deepEqual(ids, expected);
   }
 });
+
+test("the feed of an owner has each slot once, from any cursor", async () => {
+  const owner = SecretKey.generate();
+  const expected = [];
+  for (let index = 0; index < 3; index++) {
+    const { process } = await client.spawnProcess(owner, await readModule("counter"));
+    await client.sendMessage(owner, process, "");
+    expected.push(`${process} 1`, `${process} 2`);
+  }
+  const readFeed = async (after?: string) => {
+    const items = [];
+    for await (const item of client.readProcessFeed({ owner: owner.publicKey, after }))
+      items.push({ name: `${item.process} ${item.slot}`, cursor: item.cursor });
+    return items;
+  };
+  const items = await readFeed();
+  const listNames = (items: { name: string }[]) => items.map(({ name }) => name).sort();
+  assert.deepEqual(listNames(items), expected.sort());
+  assert.deepEqual(listNames(await readFeed(items[2]?.cursor)), listNames(items.slice(3)));
+});
