@@ -178,6 +178,13 @@ impl Replica {
             .unwrap_or(0)
     }
 
+    /// On the leader, returns the time for which its oldest uncertified block has waited.
+    pub fn get_commit_wait(&self) -> u64 {
+        let oldest =
+            self.leadership.as_ref().and_then(|leadership| leadership.proposal_times.front());
+        oldest.map_or(0, |(_, proposed_at, _)| self.clock.get_elapsed(*proposed_at))
+    }
+
     fn get_last_block_time(&self) -> Timestamp {
         self.log().get_last_metadata().map_or(0, |previous| previous.time)
     }

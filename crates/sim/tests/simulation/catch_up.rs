@@ -33,8 +33,13 @@ fn returning_nodes_fetch_from_no_leader_and_relay_nothing() {
     let period = tier.run_load(2 * SECOND);
     let packets = tier.world.recorded_packets.take().unwrap();
     for node in &followers {
-        let lag = tier.world.get_gauge(*node, LaneId::CUTS, "replication_lag_blocks");
-        assert!(lag.is_some_and(|lag| lag < 8), "node {node} lags by {lag:?} cuts");
+        // A deferred follower can hear of a certificate before its batch of cuts arrives.
+        let sample_lag = |_| {
+            tier.run_load(10 * MILLISECOND);
+            tier.world.get_gauge(*node, LaneId::CUTS, "replication_lag_blocks").unwrap()
+        };
+        let lags = Vec::from_iter((0..5).map(sample_lag));
+        assert!(lags.contains(&0), "node {node} lags by {lags:?} cuts");
     }
     tier.assert_normal(period);
     assert_eq!(tier.count_generations(), (0, 0));

@@ -299,14 +299,14 @@ fn raft_leaders_move_to_nodes_without_other_roles() {
 }
 
 #[test]
-fn burst_that_saturates_the_tier_causes_no_rollback() {
+fn burst_that_saturates_the_tier_starts_no_generation() {
     let mut tier = Tier::with_layout(Layout::create_busy_tier(9, 4, 2 * MESSAGE_RATE));
     tier.message_rate *= 3;
     let period = tier.run_load(3 * SECOND);
     tier.message_rate = MESSAGE_RATE;
     assert!(tier.get_worst_latency(period) > 3 * tier.normal_latency);
     tier.assert_normal_after(4 * SECOND);
-    assert!(tier.count_generations() <= (0, 1), "{:?}", tier.count_generations());
+    assert_eq!(tier.count_generations(), (0, 0));
 }
 
 #[test]

@@ -6,7 +6,9 @@
 use std::{collections::VecDeque, iter};
 
 use veract_machine::{Instant, LatencyHistogram, TaskKind, define_histogram};
-use veract_protocol::{Bytes, Registry, admission::verify_scheduler_signatures, wire::CutPacket};
+use veract_protocol::{
+    Bytes, LaneId, Registry, admission::verify_scheduler_signatures, wire::CutPacket,
+};
 
 use crate::{
     Completion, Context,
@@ -28,7 +30,8 @@ const CHECK_TIME: LatencyHistogram = define_histogram!("stage_push_to_applied");
 pub struct BlockChecker {
     queue: VecDeque<(Instant, CutPacket)>,
     queued_bytes: usize,
-    task_count: usize,
+    /// The running tasks, each as the arrival time of its first packet and the lanes of all.
+    tasks: Vec<(Instant, Vec<LaneId>)>,
 }
 
 fn estimate_size(packet: &CutPacket) -> usize {
@@ -37,6 +40,14 @@ fn estimate_size(packet: &CutPacket) -> usize {
         _ => &[],
     };
     size_of::<CutPacket>() + size_of_val(blocks) + blocks.iter().map(Bytes::len).sum::<usize>()
+}
+
+fn get_lane(packet: &CutPacket) -> Option<LaneId> {
+    match packet {
+        CutPacket::Push { lane, .. } => Some(*lane),
+        CutPacket::Fetched { head, .. } => Some(head.lane),
+        _ => None,
+    }
 }
 
 /// Returns the blocks of the valid `packets`. An invalid one does not affect the others.
@@ -63,9 +74,10 @@ impl BlockChecker {
         }
     }
 
-    /// Whether packets wait for a free worker. A fetch would then only add to the work.
-    pub fn has_backlog(&self) -> bool {
-        !self.queue.is_empty()
+    /// Whether packets wait for a free worker, or one is checking blocks of `lane`. A fetch would then
+    /// only add to the work.
+    pub fn is_busy(&self, lane: LaneId) -> bool {
+        !self.queue.is_empty() || self.tasks.iter().any(|(_, lanes)| lanes.contains(&lane))
     }
 
     /// Checks the queued packets on this thread if they are few, and returns their valid blocks.
@@ -80,10 +92,10 @@ impl BlockChecker {
 
     /// Packets that arrive while all tasks run share the next.
     pub fn start_tasks(&mut self, context: &mut Context, kind: TaskKind) {
-        while self.task_count < MAX_CONCURRENT_TASKS && !self.queue.is_empty() {
+        while self.tasks.len() < MAX_CONCURRENT_TASKS && !self.queue.is_empty() {
             let ((arrival_times, packets), registry) =
                 (self.take_batch(), context.registry.clone());
-            self.task_count += 1;
+            self.tasks.push((arrival_times[0], packets.iter().filter_map(get_lane).collect()));
             context.count("storage_block_checks", 1);
             context.spawn(kind, move || {
                 let batches = check_packets(&registry, packets);
@@ -98,7 +110,9 @@ impl BlockChecker {
         context: &mut Context,
         result: CheckedBlocks,
     ) -> Vec<ReceivedBlocks> {
-        self.task_count -= 1;
+        // Tasks whose first packets arrived together may be confused, which only shifts a fetch.
+        let index = self.tasks.iter().position(|(time, _)| *time == result.arrival_times[0]);
+        self.tasks.swap_remove(index.expect("the task is running"));
         context.observe_latencies(&CHECK_TIME, result.arrival_times);
         result.batches
     }

@@ -216,7 +216,7 @@ impl Fetcher {
             if now < awaited_until {
                 fetch.request_at = awaited_until.min(now + PUSH_TIMEOUT);
             } else if has_enough
-                || block_checker.has_backlog()
+                || block_checker.is_busy(lane.id())
                 || !lane.is_current()
                 || !replica.can_write_blocks(true)
             {

@@ -13,8 +13,8 @@ use crate::{clock::Uptime, cuts::pusher::REPORT_INTERVAL};
 const RECONNECTION_TIMEOUT: u64 = 20 * MILLISECOND;
 /// A leader whose node answers has this long to start.
 const START_TIMEOUT: u64 = 3 * SECOND;
-/// The weight of the previous average in the delay, per tick.
-const DELAY_AVERAGE_WEIGHT: u64 = 24;
+/// The weight of the previous average in a moving average, per tick.
+pub const AVERAGE_WEIGHT: u64 = 24;
 
 pub struct LeaderMonitor {
     pub leader: Appointment,
@@ -163,8 +163,8 @@ impl LeaderMonitor {
     /// Adds the age of the latest report to its average. Call it in every tick.
     pub fn sample_age(&mut self, now: Instant) {
         if now >= self.excused_until {
-            self.average_age = (DELAY_AVERAGE_WEIGHT * self.average_age + (now - self.known_at))
-                / (DELAY_AVERAGE_WEIGHT + 1);
+            self.average_age =
+                (AVERAGE_WEIGHT * self.average_age + (now - self.known_at)) / (AVERAGE_WEIGHT + 1);
         }
     }
 

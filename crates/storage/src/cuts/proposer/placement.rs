@@ -8,14 +8,19 @@ use std::collections::{BTreeMap, BTreeSet};
 use veract_protocol::{Appointment, LaneId, MILLISECOND, NodeId, Registry, SECOND, SiteId};
 use veract_replication::Replica;
 
-use super::{appointments::appoint_leaders, backoff::Backoff, leader_monitor::LeaderMonitor};
+use super::{
+    appointments::appoint_leaders,
+    backoff::Backoff,
+    leader_monitor::{AVERAGE_WEIGHT, LeaderMonitor},
+};
 use crate::{Context, clock::Uptime, cuts::pusher::REPORT_INTERVAL};
 
 /// The silence after which a leader has failed. It doubles, up to `MAX_DOUBLING_COUNT` times, with
 /// each further leader of its lane that fails within `TRIAL_PERIOD`: the cause is then the lane's load.
 pub const LEADER_TIMEOUT: u64 = 7 * REPORT_INTERVAL;
 const MAX_DOUBLING_COUNT: u32 = 4;
-/// A leader is slow when its excess delay is above `SLOW_FACTOR * median + SLOW_MARGIN`.
+/// A leader is slow when its excess delay is above `SLOW_FACTOR * reference + SLOW_MARGIN`. The
+/// reference is the other leaders' median, or the queueing of the cuts if that is longer.
 const SLOW_FACTOR: u64 = 3;
 const SLOW_MARGIN: u64 = 50 * MILLISECOND;
 /// How long a leader must be slow, or out of reach of its workers, before its lane moves.
@@ -68,6 +73,8 @@ pub struct Placement {
     misplaced_lanes: (Vec<usize>, Uptime),
     /// Active after an optional move that the leaders did not complete.
     abandoned_moves: Backoff,
+    /// The moving average of the age of the oldest uncertified cut.
+    average_commit_wait: u64,
 }
 
 fn get_median(mut values: Vec<u64>) -> Option<u64> {
@@ -99,8 +106,11 @@ fn find_poor_lanes(
     registry: &Registry,
     replica: &Replica,
     monitors: &[LeaderMonitor],
+    commit_wait: u64,
 ) -> Vec<bool> {
     let round_trips = measure_sites(registry, replica);
+    // On a saturated tier, chance decides which leader falls behind, and a move only adds work.
+    let queueing = commit_wait.saturating_sub(round_trips.values().copied().max().unwrap_or(0));
     // Distance is no fault, and it varies among nodes that have no site.
     let get_excess = |monitor: &LeaderMonitor| {
         let round_trip = round_trips.get(&registry.get_site(monitor.leader.node));
@@ -110,7 +120,8 @@ fn find_poor_lanes(
         let peers = monitors.iter().filter(|other| other.leader.node != monitor.leader.node);
         let get_typical =
             |measure: &dyn Fn(_) -> u64| get_median(peers.clone().map(measure).collect());
-        get_excess(monitor) > SLOW_FACTOR * get_typical(&get_excess).unwrap_or(0) + SLOW_MARGIN
+        get_excess(monitor)
+            > SLOW_FACTOR * get_typical(&get_excess).unwrap_or(0).max(queueing) + SLOW_MARGIN
             || u64::from(monitor.unserved_shard_count)
                 > SLOW_FACTOR * get_typical(&|peer| peer.unserved_shard_count.into()).unwrap_or(0)
     };
@@ -163,7 +174,11 @@ impl Placement {
         replica: &mut Replica,
         monitors: &[LeaderMonitor],
     ) {
-        let poor_lanes = find_poor_lanes(&context.registry, replica, monitors);
+        self.average_commit_wait = (AVERAGE_WEIGHT * self.average_commit_wait
+            + replica.get_commit_wait())
+            / (AVERAGE_WEIGHT + 1);
+        let poor_lanes =
+            find_poor_lanes(&context.registry, replica, monitors, self.average_commit_wait);
         for ((history, monitor), is_poor) in self.histories.iter_mut().zip(monitors).zip(poor_lanes)
         {
             let leader = monitor.leader.node;
