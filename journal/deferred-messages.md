@@ -33,3 +33,8 @@ still keeps its queue, and pays a second slot for each message until it has one.
 A flag only delays, but an unchecked one would let a scheduler defer a message for ever while it appears in the log. The leader therefore checks flags against its own
 registry, if the proposal has that version, and a scheduler that is ahead of its leader waits. A proposal with an older version passes,
 which the lane allows for 2 s after each change of the registry. An omitted flag cannot be told from an earlier arrival.
+
+## Checks
+
+`pauses_and_upgrades_conserve_funds_under_faults` passed 150 seeds with faults during the pauses. On a local cluster of the `dev` profile, a paused ledger of
+1.5 million accounts was upgraded in 6.0 s. Its first message after `resume` took 4.8 s, because the units do not adopt the state that the read of the result computed.

@@ -27,6 +27,8 @@ JavaScript has only the `f64` of a number, so the rule for `f32` is stated on th
 | A lone surrogate in a TypeScript string or text payload | Signed as U+FFFD | Refused |
 | A `Map`, `Promise` or `Date` for a struct of options | Signed as all absent | Refused |
 | An array, `Uint16Array` or `ArrayBuffer` as a TypeScript payload | Signed modulo 256, or failed without a cause | Refused |
+| `encodeBid` of the market with −200, or with the string `"10"` | Signed a bid of 56, or of 16 | Refused |
+| A string of several lines in a scenario that was saved with CRLF | Had carriage returns | Has line feeds |
 | `expect_output` of a scenario | Was rounded before the comparison | Is read by its type |
 
 The gateway takes only signed bytes, so it converts nothing. TypeScript takes values and not text: a caller's own `JSON.parse` still drops a repeated key.

@@ -61,3 +61,22 @@ One 14-node cluster of the `dev` profile, at `nice 15` on 32 shared cores with a
 
 The market requests a failure reply only for the seller's credit, which is the one message whose loss destroyed funds. A request on the hops of a bid
 would cost an allocation on every node that decodes it.
+
+## Measured again on an idle machine
+
+Release builds of `c9b2b94`, which lacks these features, and `ad3391d` ran alternately, three times each, on an idle 32-vCPU AMD EPYC machine.
+
+| What | Without | With |
+| --- | --- | --- |
+| Fuel of the demo's bid, 12 messages | 63,050 | 63,146 |
+| `measure market`, 3 processes, µs per message | 1.64, 1.77, 1.62 | 1.68, 1.59, 1.76 |
+| 200,000 processes | 2.89, 2.55, 2.39 | 2.95, 2.97, 3.12 |
+| 8 threads with 25,000 each | 2.70, 2.86, 2.90 | 2.78, 2.78, 2.95 |
+| A spawn, 200,000 processes | 1.98, 2.14, 2.15 | 3.02, 3.06, 2.96 |
+
+So the VM alone is 0.4 µs slower per message on one thread with cold states, and 0.9 µs per spawn. That is not traced; the larger state record is the guess.
+The whole network spends about 300 µs of CPU per message.
+
+Upgrading 256 MiB took 0.62 to 1.34 s in nine runs. A neighbour's p50 was 11.0 to 14.9 ms against 10.3 to 11.9 before, and its maximum 15 to 28 ms against 14 to 17.
+The first guess was that the lane's thread frees the old state. It does not: no round of any node took more than 8.1 ms. The p50 rose with each successive
+upgrade whatever its duration, which points to the checkpoint uploads that follow them. That is not confirmed.

@@ -51,10 +51,17 @@ function encodeVarint(value: bigint): number[] {
     : [Number(value & 0x7fn) | 0x80, ...encodeVarint(value >> 7n)];
 }
 
+/** No field is wider than a `u64`. The bytes of any other number would mean another one. */
+function validateInteger(value: number | bigint): bigint {
+  const isExact = typeof value === "bigint" || Number.isSafeInteger(value);
+  if (isExact && BigInt.asUintN(64, BigInt(value)) === BigInt(value)) return BigInt(value);
+  throw new InvalidInputError(`${value} is not an integer from 0 to 2^64 - 1`);
+}
+
 function encodeFields(fields: Field[]): Uint8Array {
   return concatenateBytes(
     fields.map((field) =>
-      typeof field === "string" ? decodeHex(field) : encodeVarint(BigInt(field)),
+      typeof field === "string" ? decodeHex(field) : encodeVarint(validateInteger(field)),
     ),
   );
 }
@@ -65,7 +72,12 @@ function listOptionFields(value: Field | undefined): Field[] {
 
 /** Encodes a bid that `escrow` funds. The escrow agent's owner signs it. */
 export function encodeBid(escrow: Escrow, amount: bigint): Uint8Array {
-  return encodeFields([BID_TAG, amount, getShard(escrow.process), escrow.openingBalance]);
+  return encodeFields([
+    BID_TAG,
+    validateInteger(amount),
+    getShard(escrow.process),
+    escrow.openingBalance,
+  ]);
 }
 
 /** Returns the name that `payload` has as a message to the market module `moduleName`. */

@@ -58,6 +58,12 @@ test("values that have no exact encoding are refused", () => {
     assert.throws(() => encodePayload(payload as Payload), InvalidInputError);
 });
 
+test("a bid refuses an amount that its bytes would change", () => {
+  const escrow = { process: "00".repeat(24), openingBalance: 0n };
+  for (const amount of [-200n, 1n << 64n, 2 ** 53, "10"])
+    assert.throws(() => encodeBid(escrow, amount as bigint), InvalidInputError);
+});
+
 test("an upgrade names each incompatible difference", () => {
   const { upgrades } = vectors as unknown as {
     upgrades: { old: JsonValue; new: JsonValue; differences: string[] }[];
