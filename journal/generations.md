@@ -47,6 +47,11 @@ landed between, so its gain is not that of catch-up alone.
 
 A restart still costs more than 1.5 times the p99 of about 300 ms, for one second. Twice the rate got worse in the last column; the cause was not traced.
 
+| Later change, one run each | Before | After |
+| --- | --- | --- |
+| A leader is slow only beyond the queueing of the cuts, and no lane is fetched while a worker checks it; with other changes on main. Twice the rate: | 1,872 and a planned move | 707 and none |
+| New lane leaders get the certificate of their appointment at once. Before, only the old ones did, and with every cut. A lane leader is paused: | 1,040 | 822 |
+
 Each rule has a test of its own in `crates/sim/tests/simulation`, and `scripts/mutations/generations.toml` removes it. These run without CPU costs, on
 five to twelve storage nodes, where a cascade normally takes 13 ms.
 
@@ -85,6 +90,7 @@ settlement rose from 133 to 153 ms for 5 s. That run led to four more changes:
 - **Waiting 150 ms before each fetch** kept a returning replica 53 cuts behind for ever, so it never got pushes. The wait now runs from the last push.
 - **The time of a heavy push** was first measured as the gap between two reports, which misses the queue behind several pushes. It is now the age of the next report.
   With three nodes I then suspected the cut leader's heartbeats, but the cause was a second lane on the same uplink.
+- **Peers alone are no reference under a burst.** On nine saturated nodes, one leader fell 160 ms behind the others by chance, and lost its lane.
 - **Probes in every Raft log** exceeded the message budget of a lane with 100 replicas by a fifth. Only the cuts and the control lane probe, so under a
   `replication_factor` a data lane's leader is still judged by its fsync alone.
 
@@ -101,6 +107,6 @@ One history still waits: `remove-node --no-wait`, and the loss of the whole tier
 ## Not done
 
 - Three fetchers remain: Raft's refill, the repair of damaged blocks, and that of the cuts.
-- A paused lane leader costs about 930 ms on 1,000 nodes, of which 390 are the timeout. A shorter one would turn a single retransmission into a rollback.
+- A paused lane leader cost about 930 ms on 1,000 nodes before the last change, of which 390 are the timeout. A shorter one would turn a single retransmission into a rollback.
 - A cut leader that also leads a lane does not extend its lease for that lane's heavy pushes.
-- At three times the rate on nine saturated nodes, one leader was 160 ms behind its peers and lost its lane in a planned move.
+- In the busy tier, the return of a paused lane leader doubles the p99 for a second. The cause was not traced.

@@ -157,8 +157,11 @@ impl Replica {
         }
         if invalid_signers.is_empty() {
             self.adopt_certificate(&certificate);
+            let (height, mut is_awaited) = (certificate.vote.height, false);
             if let Some(leadership) = &mut self.leadership {
-                leadership.record_commit(context, self.clock.uptime, certificate.vote.height);
+                leadership.record_commit(context, self.clock.uptime, height);
+                is_awaited =
+                    leadership.awaited_height.take_if(|awaited| *awaited <= height).is_some();
             }
             if self.get_uncertified_count() == 0 {
                 self.end_lease_extension();
@@ -166,7 +169,7 @@ impl Replica {
             if self.membership.is_changing() {
                 // The last message to a removed replica tells it that its removal is committed.
                 self.announce_certificate(context);
-            } else {
+            } else if is_awaited {
                 let peers =
                     self.list_other_replicas().filter(|node| self.priority_peers.contains(node));
                 self.send_certificate(context, peers.collect());

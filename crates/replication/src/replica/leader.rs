@@ -68,6 +68,8 @@ pub(super) struct Leadership {
     /// When each uncertified block was proposed, and its size if it is large; otherwise 0.
     proposal_times: VecDeque<(Height, Uptime, usize)>,
     pub transfer_rate: TransferRate,
+    /// The block for whose certificate the priority peers wait.
+    pub awaited_height: Option<Height>,
     /// The moving average of the time from a block's proposal to its certificate.
     commit_latency: u64,
     base_commit_latency: BaseLatency,

@@ -59,9 +59,15 @@ impl Replica {
         self.membership.members.iter().copied()
     }
 
-    /// Names the peers for which others wait. They get each certificate at once, and never relay.
+    /// Names the peers for which others wait. They are not deferred, and are last to relay.
     pub fn set_priority_peers(&mut self, nodes: impl IntoIterator<Item = NodeId>) {
         self.priority_peers = nodes.into_iter().collect();
+    }
+
+    /// On the leader, sends the priority peers the certificate of the next block as soon as it exists.
+    pub fn expedite_next_certificate(&mut self) {
+        let height = self.log().get_last().height + 1;
+        self.leadership.iter_mut().for_each(|leadership| leadership.awaited_height = Some(height));
     }
 
     /// Sets what else this node leads. The leaders of shared logs avoid nodes with other roles.

@@ -169,6 +169,9 @@ impl Proposer {
         let Some(mut block) = replica.begin_block(context) else { return };
         let cut = match (next, log.last()) {
             (Some(next), _) => {
+                // All lanes wait until these have the certificate, and no later cut would carry it.
+                replica.set_priority_peers(next.leaders.iter().map(|leader| leader.node));
+                replica.expedite_next_certificate();
                 self.start_generation(context, log, lanes, &mut block, &base_heights, next)
             }
             (None, last) => {
