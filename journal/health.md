@@ -47,21 +47,66 @@ with an `error` event. Behind nginx, events waited in its buffer: every stream n
 - `network status` fell back to the local registry with a warning that its JSON lacked.
 - A subscription also ended silently when storage was unreachable.
 
+## Nodes that answer and still hold messages up
+
+A node whose fsync blocked for 30 s, or that ran for a sixth of the time, answered every survey. So the network was "healthy".
+
+| Symptom | Measurement | Rejected |
+| --- | --- | --- |
+| A blocked disk | The age of the oldest write or fsync, read without I/O | The store's health: the maintenance thread writes it, and blocks on the same disk. |
+| A starved host | A thread that sleeps 25 ms and adds up how late it wakes | The survey's round trip, which is one sample and also measures distance. The rounds' wall times, which also measure honest work. |
+| Slow commits | Each scheduler's mean per second, against its fastest second of about an hour | One absolute limit: 400 ms is normal across continents, and 80 times normal in one room. |
+| A unit without its feed | Its height against the lane leader's of 4 s ago | The present height, with which every idle lane's next block is a race. |
+| A scheduler that lost its shards | Its home shard has another holder while it runs | The lane leader's list of penalties, which is exact but needs labelled gauges in every machine's status. |
+
+The blame for slow commits goes to what all slow paths share: one scheduler, one lane's leader, or the leader of the cuts. Slow disks in
+every quorum look exactly like a slow leader of the cuts, so the fsync times are checked first. With traffic in one lane only, both
+leaders are named. A partition used to blame each node that dialed; now the node with the most broken links accounts for them.
+
+Slow client messages with fast commits are only a notice. One user's own flood or slow handlers cause them too, and must not fail
+`network status` for everyone.
+
+A node of another release refused the hello, and in one of seven answers the pipelined request broke the pipe before the version arrived.
+A failed answer is now followed by a plain handshake. A new node's "full in 10 minutes" was the allocation of its write-ahead log, divided
+by three seconds. Waiting for one period would only have divided it by thirty, so the first period is left out.
+
+In one network namespace, dropping the packets between a lane leader and two of four units moved the lane, and every sampled message
+settled. Dropping those to both schedulers moved it too, and the status named that leader after 6 s. `feed_lagging`, and the blame of a
+leader for slow commits, have been tested only on surveys that were built by hand.
+
 ## Measured
 
-One run of each fault on a local cluster of 2 schedulers, 4 compute units and 5 storage nodes, with the
-shipped Prometheus files. The machine had a load average of 75 to 110 on 32 cores. A script held each fault until
-`network status` named its nodes and an alert fired, and then healed it. The faults are those of the
-black-box test, applied by signal and without its load. Times are in seconds.
+`veract-blackbox alerts --executable veract --rate 300 --hot-rate 50 --processes 1000` gives each fault of the black-box test a standard
+cluster and a Prometheus with the shipped files. It holds the fault for 30 s, also those that otherwise restart their nodes at once. One run
+each, development profile, at a load average of 60 to 180 on 32 cores. Times are in seconds.
 
 | Fault | Named | Alert | Status clear | Alerts clear |
 | --- | --- | --- | --- | --- |
-| Kill a scheduler, a unit, two storage nodes or a lane leader | 0.1 to 0.3 | 12.1 to 15.0 | 0.5 to 3.2 | 4.8 to 9.9 |
-| Pause the same | 2.0 to 2.1 | 14.7 to 14.8 | 0.1 to 3.0 | 7.7 to 8.1 |
-| Return on an empty or old disk | 0.1 | 14.7 to 14.9 | 0.4 | 9.9 to 10.0 |
-| Kill every node | 2.1 | 14.9 | 0.8 | 3.1 |
-| Three of five storage nodes down | 5.1 | 15.0 | 0.6 | 9.8 |
-| The tier restarts without one member | 5.7 | 14.9 | 0.6 | 9.4 |
-| A real full disk, on tmpfs | 1.2 | not run | 1.3 | not run |
+| Kill a scheduler, a unit, two storage nodes or a lane leader | 0.3 to 0.7 | 15.1 to 19.7 | 0.4 to 3.1 | 4.1 to 9.4 |
+| Pause the same | 2.1 to 2.4 | 16.9 to 23.0 | 0.1 to 1.2 | 4.0 to 6.0 |
+| Return on an empty or old disk | 0.6 to 0.7 | 13.5 to 18.0 | 1.6 to 1.8 | 7.3 to 8.0 |
+| Kill every node, also with two lost disks | 2.2 to 4.4 | 13.5 to 14.2 | 0.9 to 2.1 | 4.9 to 5.5 |
+| Three of five down; an incomplete restart; an empty majority | 2.4 to 2.6 | 18.5 to 23.7 | 0.0 to 1.0 | 6.1 to 10.4 |
+| Lost uncertified blocks or proposals | 4.3 to 4.4 | 18.2 | 0.8 | 9.7 to 10.3 |
+| Equivocation, false execution, a hidden outbox; cleared by adding a node | 3.5 to 4.5 | 16.8 to 18.2 | 0.1 to 0.3 | 6.5 to 9.3 |
+| A scheduler ignores clients or deliveries | 6.0 to 7.8 | 22.1 to 23.6 | 3.1 to 5.2 | 17.2 to 20.0 |
+| A scheduler makes 1% of its proposals invalid | Never | None | | |
+| A unit omits its premises | Never | None | | |
 
-The cost of surveys at 1,000 nodes was not measured.
+The last two remain. Storage refuses those proposals, and the scheduler is never without its shards for long enough to be seen. An
+omitted premise has no effect, and leaves no trace, until a block is lost.
+
+The first run found three things, and the affected rows are from a second:
+
+- Without a quorum, naming took 8.0 to 10.2 s. The status spent 4 s looking for the control lane's leader, only to update its registry. It
+  now asks a storage node that has just answered.
+- Schedulers that ignored messages were merely "not ready", with no alert. They are now `displaced`.
+- Every dishonest node seemed to be named in 0.4 s. That was its restart.
+
+A real full disk on tmpfs was named in 1.2 s. The cost of surveys at 1,000 nodes was not measured.
+
+## Not done
+
+- The dashboard's queries run in a real Prometheus, but no Grafana has loaded it: neither Debian nor the available part of conda-forge has one.
+- `cargo install --git` still needs a flag for AVX-512. curve25519-dalek 5.1 selects that backend only by `--cfg` or by target features,
+  stable Cargo lets no package set either for a dependency, and `--git` reads no configuration of the repository. That leaves a fork of the crate.

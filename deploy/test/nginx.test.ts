@@ -5,7 +5,7 @@ import { chmod, mkdtemp, rm, writeFile } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { after, test } from "node:test";
-import { SecretKey, verifyProcess } from "@veract/sdk";
+import { formatCursor, SecretKey, verifyProcess } from "@veract/sdk";
 import { TestCluster } from "../../sdk/typescript/test/support/cluster.js";
 import { readModule } from "../../sdk/typescript/test/support/fixtures.js";
 import { findFreePort, startServer } from "./servers.js";
@@ -80,6 +80,6 @@ test("every accepted subscription gets its events, and one beyond the limit is r
   const refusal = await subscribe();
   assert.equal(refusal.status, 503);
   assert.match(await refusal.text(), /too many concurrent requests/);
-  await client.sendMessage(key, process, "second");
-  await Promise.all(responses.map((response) => readUntil(response, `id: ${slot + 1n}\n`)));
+  const cursor = formatCursor(await client.sendMessage(key, process, "second"));
+  await Promise.all(responses.map((response) => readUntil(response, `id: ${cursor}\n`)));
 });

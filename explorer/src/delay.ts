@@ -26,7 +26,7 @@ async function describeHold(client: Client, process: Hex): Promise<Content[]> {
   const [{ policy }, info] = [client.registry, await getProcessInfo(client, process)];
   if (!info) return [];
   const explainHold = (text: string) => [
-    createElement("p", {}, "Process", renderProcessLink(process, ` ${info.label}`), text),
+    createElement("p", {}, "Process ", renderProcessLink(process, info.label), text),
   ];
   if (isPaused(policy, process, info.owner))
     return explainHold(" is paused. Nothing is lost: the cascade continues when it is resumed.");

@@ -164,7 +164,7 @@ export async function renderMessagePage(
     return [
       renderHeading(name ? `Message: ${name}` : "Message", badge),
       delay ? renderNotice("warning", delay.title, ...delay.explanations) : "",
-      result || !delay ? renderOutcome(view.steps) : "",
+      delay !== UNKNOWN_OUTCOME || findBidOutcome(view.steps) ? renderOutcome(view.steps) : "",
       renderFields(fields),
     ];
   };
