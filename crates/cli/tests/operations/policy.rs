@@ -206,3 +206,31 @@ async fn bound_on_strangers_holds_against_escalation_and_costs_no_grant() {
         assert!(!metrics.contains("replaced_by_escalation"), "{metrics}");
     }
 }
+
+/// A gateway sends the messages of all its users through one client.
+#[tokio::test(flavor = "multi_thread")]
+async fn backlog_of_one_owner_does_not_delay_another_user_of_the_same_client() {
+    let cluster = start_cluster(SMALL_LAYOUT);
+    let client = Client::new(cluster.registry().clone());
+    let module = client.upload_module(veract_examples::STRESS.bytes).await.unwrap();
+    let [flooder, user] = [(); 2].map(|()| SecretKey::generate());
+    let slow_process = client.spawn(&flooder, module, None, "").await.unwrap();
+    let process = loop {
+        let process = client.spawn(&user, module, None, "").await.unwrap();
+        if process.shard() == slow_process.shard() {
+            break process;
+        }
+    };
+    // This exceeds the client's window and the scheduler's, and takes minutes to execute.
+    let flood = Vec::from_iter((0..9_000).map(|_| {
+        let (client, message) =
+            (client.clone(), client.sign_message(&flooder, slow_process, "spin 30000000"));
+        tokio::spawn(async move { client.settle(message).await })
+    }));
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    let client = client.with_timeout(Duration::from_secs(10));
+    for _ in 0..5 {
+        client.settle(client.sign_message(&user, process, "relay 3")).await.unwrap();
+    }
+    assert!(flood.iter().filter(|task| task.is_finished()).count() < 4_000);
+}

@@ -28,6 +28,10 @@ impl SendWindow {
         Self { size: MAX_WINDOW, paused_until: now, next_growth: now }
     }
 
+    pub fn size(&self) -> usize {
+        self.size
+    }
+
     /// Lets the window grow, and returns its size at `now`.
     pub fn update_size(&mut self, now: Instant, step_time: Duration) -> usize {
         if now >= self.next_growth {

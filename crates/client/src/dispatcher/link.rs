@@ -28,6 +28,8 @@ const MAX_SUBMIT_INTERVAL: Duration = Duration::from_millis(3);
 /// The scheduler checks one packet of a connection at a time, before it assigns any of its messages.
 /// A smaller packet would keep too few of its threads busy during a backlog.
 const MAX_MESSAGES_PER_PACKET: usize = 1_024;
+/// Keys below their share may exceed the window by one part in this many.
+const RESERVE_DIVISOR: usize = 8;
 
 type Submissions = HashMap<CascadeId, Box<Submission>>;
 
@@ -42,6 +44,8 @@ pub(super) struct Link {
     /// Sent messages, from the oldest that awaits its answer.
     unanswered: VecDeque<CascadeId>,
     pub window: SendWindow,
+    /// The number of messages at the front of `queue` that may pass a full window.
+    priority_count: usize,
     next_submit_at: Instant,
     task: AbortHandle,
 }
@@ -72,6 +76,7 @@ impl Link {
             finished_watches,
             unanswered: VecDeque::new(),
             window: SendWindow::new(Instant::now()),
+            priority_count: 0,
             next_submit_at: Instant::now(),
             task: task.abort_handle(),
         }
@@ -115,6 +120,7 @@ impl Link {
     pub fn end_watches(&mut self, submissions: &Submissions) {
         // One long cascade at the front must not keep completed ones in the window.
         self.unanswered.retain(|cascade| !is_answered(submissions, cascade));
+        self.promote_light_senders(submissions);
         let mut finished = std::mem::take(&mut self.finished_watches);
         finished.retain(|cascade| {
             submissions.get(cascade).is_none_or(|submission| submission.tracker.is_none())
@@ -122,6 +128,34 @@ impl Link {
         finished
             .chunks(MAX_BATCH_ITEMS)
             .for_each(|cascades| self.enqueue_packet(Packet::Unwatch(cascades.to_vec())));
+    }
+
+    /// Lets the keys below an equal share of a full window pass it, because a gateway's users share
+    /// its links. Each key's messages keep their order.
+    fn promote_light_senders(&mut self, submissions: &Submissions) {
+        self.priority_count = 0;
+        let (size, sent_count) = (self.window.size(), self.unanswered.len());
+        if self.queue.is_empty() || sent_count < size {
+            return;
+        }
+        let find_sender = |cascade: &CascadeId| Some(submissions.get(cascade)?.message.sender);
+        let mut counts = HashMap::<_, usize>::default();
+        for sender in self.unanswered.iter().filter_map(find_sender) {
+            *counts.entry(sender).or_default() += 1;
+        }
+        let share = size / (counts.len() + 1);
+        let capacity = (size + size / RESERVE_DIVISOR).saturating_sub(sent_count);
+        let mut promoted = Vec::new();
+        self.queue.retain(|cascade| {
+            let sender = (promoted.len() < capacity).then(|| find_sender(cascade)).flatten();
+            let count = sender.map(|sender| counts.entry(sender).or_default());
+            let Some(count) = count.filter(|count| **count < share) else { return true };
+            *count += 1;
+            promoted.push(*cascade);
+            false
+        });
+        self.priority_count = promoted.len();
+        promoted.into_iter().rev().for_each(|cascade| self.queue.push_front(cascade));
     }
 
     /// Takes the next run of unassigned messages that agree on `watch`.
@@ -133,7 +167,7 @@ impl Link {
         let (mut messages, mut byte_count, mut watch) = (Vec::new(), 0, None);
         while messages.len() < MAX_MESSAGES_PER_PACKET
             && byte_count < TARGET_BATCH_BYTES
-            && self.unanswered.len() < window_size
+            && (self.unanswered.len() < window_size || self.priority_count > 0)
             && let Some(cascade) = self.queue.front()
         {
             if let Some(submission) =
@@ -150,6 +184,7 @@ impl Link {
                 messages.push(submission.message.clone());
             }
             self.queue.pop_front();
+            self.priority_count = self.priority_count.saturating_sub(1);
         }
         Some(Packet::Submit { messages, watch: watch? })
     }
