@@ -1,11 +1,18 @@
 //! More load than the links between the storage nodes carry.
 
-use veract_protocol::{NodeRole, SECOND};
+use veract_protocol::{MILLISECOND, NodeRole, SECOND};
 use veract_sim::{CascadeLoad, Layout, World};
 
 const RATE: u64 = 500;
 /// About twice what each lane needs at that rate.
 const LINK_BYTES_PER_SECOND: u64 = 250_000;
+
+fn limit_links(world: &mut World, bytes_per_second: u64, delay: u64) {
+    let nodes = world.list_nodes(NodeRole::Storage);
+    for source in &nodes {
+        nodes.iter().for_each(|target| world.limit_link(*source, *target, bytes_per_second, delay));
+    }
+}
 
 /// Offers `factor` times the ordinary rate for 4 s. Requires that no proposal waits a second for its
 /// receipt, that nothing is voided, and that the latency is normal `recovery_time` after the burst.
@@ -16,12 +23,7 @@ fn run_burst(factor: u64, recovery_time: u64) -> Vec<u64> {
     let world = &mut World::new(1, layout);
     world.run_for(4 * SECOND);
     let mut load = CascadeLoad::spawn_processes(world);
-    let nodes = world.list_nodes(NodeRole::Storage);
-    for source in &nodes {
-        nodes
-            .iter()
-            .for_each(|target| world.limit_link(*source, *target, LINK_BYTES_PER_SECOND, 0));
-    }
+    limit_links(world, LINK_BYTES_PER_SECOND, 0);
     let generation_count = world.get_count("storage_generations");
     let [before, burst, _, after, _] =
         [(1, 2 * SECOND), (factor, 4 * SECOND), (1, recovery_time), (1, SECOND), (0, SECOND)]
@@ -49,4 +51,18 @@ fn larger_proposals_absorb_a_burst() {
 #[test]
 fn overload_waits_at_the_schedulers_and_not_in_storage() {
     run_burst(10, 6 * SECOND);
+}
+
+#[test]
+fn lag_that_no_load_causes_holds_no_client_message() {
+    let world = &mut World::new(1, Layout { storage_count: 3, ..Layout::default() });
+    world.run_for(4 * SECOND);
+    let mut load = CascadeLoad::spawn_processes(world);
+    load.run_load(world, RATE, 3 * SECOND);
+    for delay in (1..=8).map(|step| step.min(5) * 50 * MILLISECOND) {
+        limit_links(world, u64::MAX, delay);
+        load.run_load(world, RATE, SECOND / 2);
+    }
+    assert!(world.get_count("commit_bucket_9") > 0, "no commit took half a second");
+    assert_eq!(world.get_count("storage_client_credit_reductions"), 0);
 }

@@ -113,6 +113,8 @@ pub struct ProposalRate {
     /// The moving average of the lane's entries per second, while the budget is not reduced. It starts
     /// high, so that the backlog which a new leader meets is no burst.
     usual_entry_rate: u64,
+    /// The same over the last few periods, at any budget.
+    recent_entry_rate: u64,
     /// When the budget was last reduced during the current lag, and the lag at that time.
     last_reduction: Option<(Instant, u64)>,
 }
@@ -124,7 +126,8 @@ impl Default for ProposalRate {
             limit,
             budget,
             sustained_rate: 0,
-            usual_entry_rate: 16 * budget,
+            usual_entry_rate: 2 * budget,
+            recent_entry_rate: 0,
             last_reduction: None,
         }
     }
@@ -136,6 +139,11 @@ impl ProposalRate {
         let interval = (SECOND / self.limit).min(target / LAG_DIVISOR);
         let interval = interval.max(actual.saturating_sub(target) / LAG_DIVISOR);
         interval.clamp(Credit::FULL.proposal_interval, RATE_PERIOD)
+    }
+
+    /// Whether the lane's load has risen by half.
+    pub fn is_burst(&self) -> bool {
+        2 * self.recent_entry_rate > 3 * self.usual_entry_rate
     }
 
     /// Ends a period in which the grants had the proposal `rates`, and the lane `entry_rate`.
@@ -151,14 +159,15 @@ impl ProposalRate {
         let rates = rates.iter().map(|rate| limit.min(*rate));
         let total = rates.clone().sum();
         let min_limit = if actual > target { LAG_DIVISOR * SECOND / target } else { 1 };
+        self.recent_entry_rate = (2 * self.recent_entry_rate + entry_rate) / 3;
         // Otherwise a fault causes the lag, and a reduced budget would outlast it.
-        let is_burst = 3 * entry_rate > 4 * self.usual_entry_rate;
+        let is_burst = self.is_burst();
         if actual <= target {
             (self.sustained_rate, self.last_reduction) = (total, None);
             self.budget += 1 + self.budget * (target - actual) / target / 8;
             if !is_burst || self.budget >= max_budget {
                 self.budget = max_budget;
-                self.usual_entry_rate = (7 * self.usual_entry_rate + entry_rate) / 8;
+                self.usual_entry_rate = (15 * self.usual_entry_rate + entry_rate) / 16;
             }
         } else if is_burst && limit > min_limit
             // A stall thus reduces the budget once.

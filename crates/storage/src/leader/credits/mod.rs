@@ -33,7 +33,7 @@ const MAX_CLIENT_TARGET: u64 = SECOND;
 const MIN_WINDOW_BYTES: u64 = 1 << 20;
 /// One message.
 const MIN_CLIENT_WINDOW_BYTES: u64 = 256;
-/// The lag may rise for this many commits after a reduction, while the admitted cascades finish.
+/// The lag may rise for this many commits after a reduction, and at most 2 s, while the admitted cascades finish.
 const DRAIN_COMMIT_COUNT: u64 = 4;
 /// The leader holds the proposals of a grant at this many windows. An honest one uses one for
 /// deliveries, one for client messages, and some for evidence and for owners below their share.
@@ -239,7 +239,10 @@ impl Credits {
         let now = context.now;
         self.residual_lag = self.residual_lag.min(self.commit.last_latency.max(lag));
         let target = (self.commit.nominal_latency + CLIENT_LAG).min(MAX_CLIENT_TARGET);
-        let client_lag = Lag { actual: lag, target: target.max(2 * self.residual_lag) };
+        // In a quiet lane whose load has not risen, a fault causes the lag.
+        let is_loaded = self.nominal_latency_limit.is_some() || self.proposal_rate.is_burst();
+        let target = target.max(if is_loaded { 2 * self.residual_lag } else { lag });
+        let client_lag = Lag { actual: lag, target };
         let usages = self.usages.values().map(|usage| usage.client);
         match self.client_window.update_limit(now, client_lag, MIN_CLIENT_WINDOW_BYTES, usages) {
             None => {}
@@ -248,10 +251,10 @@ impl Credits {
                 context.count("storage_client_credit_reductions", 1);
                 let futile = self.futile_reductions.filter(|(_, last)| lag >= last - last / 8);
                 let start = futile.map_or(now, |(start, _)| start);
-                let drain_time = DRAIN_COMMIT_COUNT * self.get_lag();
+                let drain_time = DRAIN_COMMIT_COUNT * self.get_lag().min(MAX_CLIENT_TARGET / 2);
                 self.futile_reductions = (now < start + drain_time).then_some((start, lag));
                 if self.futile_reductions.is_none() {
-                    self.residual_lag = lag;
+                    (self.residual_lag, self.client_window) = (lag, Window::default());
                 }
             }
         }
