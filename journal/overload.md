@@ -56,5 +56,7 @@ after a leader change (`cascades_of_a_refused_proposal_are_not_open`).
 
 ## What remains
 
+The window is now shared by owner first, and [credits](credits.md) protect storage.
+
 Scheduling is not wholly independent of execution. While one committee is down and others work, its senders get one
 window per stall timeout: 1,280 messages/s at the smallest window and timeout, and less if other hops are slow.

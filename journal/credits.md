@@ -1,0 +1,81 @@
+# Credits between lane leaders and schedulers
+
+## Problem
+
+On 1,000 nodes, twice the ordinary rate for 10 s cost a p99 of 9.9 s. Nothing limited admission there: the [cascade window](overload.md) is at least
+512 per scheduler, which is 204,800 open cascades, or 40 s of bids. One unit could also stop a lane with cursors of 11 MiB, and one owner's deliveries
+or slow cascades filled queues that everybody shared.
+
+## Design
+
+The lane leader sends each scheduler a proposal interval and two byte windows. It has twenty times a scheduler's samples, can cut the largest grant first, and can enforce the bytes.
+
+| Choice | Alternative, and why not |
+| --- | --- |
+| An interval between proposals | A window of uncertified proposals. Receipts come with each cut, so a blocked scheduler would wait up to 20 ms and then send a burst. |
+| No cap at the ordinary load | At 117 proposals per second and grant, a cap of 95 makes nearly every message wait, by arithmetic 4 to 5 ms per hop. A gap of 5 ms saves 15% of the proposals for 1.4 ms per hop. |
+| A budget that falls as the message rate rises | A fixed 60,000 per second was built first. See the 1,000-node run below. |
+| Separate windows for deliveries and clients | With one window, either clients starve beside a flood of deliveries, or admitted cascades wait for new ones. |
+| Shares by the target's owner | A scheduler does not know the owner of a source in another shard. A gateway's users share a connection. |
+| First in, first out under overload | Newest first would make new bids quick at once after a burst, but it reorders an auction's bids. |
+
+## Measurements
+
+**1,000 nodes, one run of the first version** (`6794a14`, with other changes of that day). The figures are means of the schedulers' and leaders' histograms.
+
+| Messages/s | Proposals/s | Quorum to proposal | Block to certificate | Settlement |
+| --- | --- | --- | --- | --- |
+| 60,000 | 47,000 | Below 0.5 ms | 45 ms | 128 ms |
+| 120,000, in three periods of 5 s | 61,000; 55,000; 56,000 | 2; 3; 3 ms | 88; 127; 150 ms | 264; 347; 374 ms |
+
+Nothing collapsed, but the lag kept growing while the pacing stayed weak. The likely cause is that the nominal latency, twice the minimum of the last 5 to 10 s, followed the lag.
+It now rises by 0.5% per second in a busy lane, and the budget at 120,000 messages/s is 38,000.
+
+**The simulator's busy tier**, 40 storage nodes, `disturb triple-rate --rate 1000 --duration 5`, seed 1. The rows come from successive builds with a temporary switch. Before the burst, p99 is 320 to 400 ms.
+
+| Credits | Worst second's p99, ms | Messages assigned in the burst, of 15,000 | Unsettled 7 s after it |
+| --- | --- | --- | --- |
+| None, and no other spacing | 9,086 | 6,590 | 282 |
+| Proposals only | 945 | 13,895 | 0 |
+| With a client window from 150 ms above nominal | 1,409 | 13,486 | 0 |
+| **With a client window from 350 ms** | 873 | 14,047 | 0 |
+
+So larger proposals do the work, and the client window must be the last resort. Its own gain shows where batching cannot help: at ten times the rate on links of 250 kB/s
+(`overload_waits_at_the_schedulers_and_not_in_storage`), 170 proposals waited over a second for their receipt without it, and none with it. It costs there too: the worst p99 was 5.5 s instead of 3.6 s.
+
+| Other change | Alone |
+| --- | --- |
+| The budget stays reduced through a burst | Five times the rate on links of 500 kB/s: p99 by second 465, 605, 493, 195 ms, against 465, 605, 690, 569 with only the lag's own term |
+| A byte window | 48 MB/s of large messages into a lane that the cut leader leads: the other lanes' assignments take 30 ms at the median and 110 at most, against 70 and 540 when client messages ignore it |
+| A byte credit for units | Cursors of 480 KiB, 100 per second: the other lanes stay at 20 ms or less, with no generation. In the last release all lanes took 380 ms. |
+
+## Wrong guesses
+
+- **The age of the oldest block is the whole lag.** A saturated leader's queue formed before its blocks. The entries' timestamps show that wait for free.
+- **That wait should then throttle clients.** Nine tenths of a lane's entries come from other lanes' clients, so one slow leader starved its own clients for 8 s and gained nothing. It now counts in proportion to the clients' share.
+- **A window may change once per commit.** An increase at the maximum changed nothing but restarted that wait, so the first reduction came 1.6 s late. Only reductions delay a reduction.
+- **A new leader can start with the full credit.** The schedulers' backlog overloaded it at once, and it was replaced too. Schedulers now limit the growth of their client window.
+- **Escalations are rare.** Under overload every message is late, and 64 per 400 ms passed the window. A leader now tracks those of one packet at a time.
+- **Any lag should reduce the budget.** After a slow leader was replaced, p99 stayed at 24 ms instead of 13 for seconds. Only a lag with a risen message rate does.
+- **A reduction that does not help is soon undone.** When every link gained 300 ms at an unchanged load, p99 rose to 5.0 s instead of 1.0 s, because the window regrew by a seventh per commit.
+  It now returns at once, and a quiet lane whose load has not risen never reduces it. A busy lane still loses up to 2 s of admission to such a change.
+- **Small windows are safe.** With few messages admitted the lag fell, proposals became small, and the links filled again at a lower goodput. While clients are held, proposals stay 50 ms apart.
+
+## Mechanisms
+
+| In the scheduler and the lane leader | Before | After |
+| --- | --- | --- |
+| Estimators of the commit latency | 2 | 1, and one of the round trip |
+| Limits of a scheduler's proposals | Spacing by replica count (two formulas) and by its own lag; fixed bounds on bytes and time in flight | The credit; the same two bounds, as backstops |
+| Limits of client messages | The cascade window | That, and the credit |
+| Limits of a unit's records | None | One token bucket |
+| Constants that are durations, for this flow control | 2, and 2 per replica | 6, and none per replica |
+
+So the aim of one mechanism and fewer constants is missed. The cascade window stays, because it alone sees the compute units, and its minimum of 512 is too high to protect them on 1,000 nodes.
+
+## Not done
+
+- A leader enforces bytes, but not the interval. A dishonest scheduler can send small proposals until its bytes are used up.
+- Cascades to cold processes still share one flow with their owner's others.
+- Three of four heartbeats to the control lane's leader need no answer. That would save a quarter of its packets, but that node uses 1.5 cores, the fewest of the tier, and no bid waits for it.
+- Skipping the check of a third attestation saves, by arithmetic, under 1% of the network's CPU time. A scheduler's state machine takes a tenth of the time of its datagram thread.
