@@ -45,10 +45,11 @@ per entry, against 0.3 µs with blocks of 300. The cost is per fsync, so it fall
 ## Backlog
 
 Unsealed blocks are served from memory, so the log is read only at startup. The first version had no
-bound on them when blocks arrive faster than they are sealed, as in a refill. Now `sync` seals once a
-lane is four segments behind. That trades latency for memory: a 40 s run at 600,000 entries/s, with
+bound on them when blocks arrive faster than they are sealed, as in a refill. Then `sync` sealed once a
+lane was four segments behind. That trades latency for memory: a 40 s run at 600,000 entries/s, with
 one maintenance thread and a load average of 72, held 568,000/s with a commit p99 of 317 ms.
 Concurrent `run_maintenance` calls seal different lanes, which is the remedy at such rates.
+[Compact blocks](compact-blocks.md#sealing-delayed-commits) has what replaced this.
 
 ## Idle lanes
 
