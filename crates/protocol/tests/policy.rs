@@ -312,6 +312,14 @@ fn pause_admits_only_the_operations_of_a_controller() {
     for action in [Action::Upgrade(fixture.module), Action::SetController(None), Action::Retire] {
         assert_eq!(fixture.send_action("controller", action), Ok(()));
     }
+    let send_upgrade = |fixture: &mut Fixture, size| {
+        let message = fixture.network.sign_message(&derive_key("owner"), fixture.process, b"");
+        let body = Body::new(Action::Upgrade(fixture.module), vec![0; size]);
+        fixture.submit_message(ClientMessage { body, ..message }.into()).is_ok()
+    };
+    assert!(send_upgrade(&mut fixture, 1_025));
+    fixture.network.change_policy(ADMINISTRATOR, Pause(Scope::Process(fixture.process))).unwrap();
+    assert!(send_upgrade(&mut fixture, 1_024) && !send_upgrade(&mut fixture, 1_025));
 }
 
 #[test]

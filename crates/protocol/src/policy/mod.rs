@@ -85,6 +85,9 @@ pub struct ProcessPolicy {
     pub stranger_bounds: Option<StrangerBounds>,
 }
 
+/// The payload of a controller's operation during the administrator's pause.
+const MAX_PAUSED_PAYLOAD_BYTES: usize = 1 << 10;
+
 /// A pause that applies to a process.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Pause {
@@ -331,8 +334,13 @@ impl Policy {
                 )
             })
         };
-        // A pause is the time to fix the code.
-        let refusal = match self.find_pause(*target, Some(owner)).filter(|_| !body.is_control()) {
+        // A pause is the time to fix the code, but an owner must not fill the log past the administrator's.
+        let is_exempt = |pause: &Pause| {
+            body.is_control()
+                && (!pause.is_by_administrator || body.payload.len() <= MAX_PAUSED_PAYLOAD_BYTES)
+        };
+        let refusal = match self.find_pause(*target, Some(owner)).filter(|pause| !is_exempt(pause))
+        {
             Some(pause) => Some(pause.to_string()),
             None if body.spawn().is_some() => find_spawn_refusal(),
             None if self.can_replace_code(body) && !may_replace_code() => {
