@@ -21,10 +21,10 @@ fn start_simulation(layout: Layout) -> Simulation {
     simulation
 }
 
-/// Gives every storage node an uplink of 1 Gbit/s, in equal shares for the other replicas.
-fn limit_uplinks(world: &mut World) {
+/// Gives every storage node an uplink of `bytes_per_second`, in equal shares for the other replicas.
+fn limit_uplinks(world: &mut World, bytes_per_second: u64) {
     let nodes = world.list_nodes(NodeRole::Storage);
-    let rate = GIGABIT_BYTES_PER_SECOND / (nodes.len() as u64 - 1);
+    let rate = bytes_per_second / (nodes.len() as u64 - 1);
     for source in &nodes {
         let targets = nodes.iter().filter(|target| *target != source);
         targets.for_each(|target| world.limit_link(*source, *target, rate, 0));
@@ -38,7 +38,6 @@ fn check_other_lanes(
     duration: u64,
     mut add_load: impl FnMut(&mut Simulation, u64),
 ) -> Simulation {
-    limit_uplinks(&mut simulation.world);
     let mut cascades = CascadeLoad::spawn_processes(&mut simulation.world);
     let registry = simulation.world.oracle.registry().clone();
     let mut processes = simulation.workload.stress.clone();
@@ -74,6 +73,7 @@ fn append_cursors(
     byte_count: usize,
     tick_count: u64,
 ) -> usize {
+    limit_uplinks(&mut simulation.world, GIGABIT_BYTES_PER_SECOND);
     simulation.world.set_lie(unit, Lie::FloodAttestations);
     let cursor = Cursor { lane: LANE, is_full: false, data: vec![0; byte_count].into() };
     let cursor = Signed::new(&build_identity(simulation.world.oracle.registry(), unit), cursor);
@@ -110,8 +110,9 @@ fn unit_appends_nothing_to_a_lane_in_which_it_has_no_seat() {
     assert_eq!(append_cursors(simulation, unit.unwrap(), 100, 10), 0);
 }
 
-/// One client offers 48 MB/s to a process of the lane, whose links carry 31 MB/s.
-fn send_large_messages(simulation: Simulation) {
+/// One client offers 48 MB/s to a process of the lane, whose links carry 31 MB/s. Both are divided by `divisor`.
+fn send_large_messages(mut simulation: Simulation, divisor: u64) {
+    limit_uplinks(&mut simulation.world, GIGABIT_BYTES_PER_SECOND / divisor);
     let registry = simulation.world.oracle.registry().clone();
     let mut processes = simulation.workload.stress.iter().copied();
     let process = processes.find(|process| registry.get_lane(process.shard()) == LANE).unwrap();
@@ -119,7 +120,7 @@ fn send_large_messages(simulation: Simulation) {
     let simulation = check_other_lanes(simulation, 3 * SECOND, |simulation, _| {
         let Simulation { world, workload, .. } = simulation;
         let scheduler = world.oracle.get_grant(process.shard()).unwrap().scheduler;
-        let message = workload.sign_message(world, process, vec![b' '; 480_000]);
+        let message = workload.sign_message(world, process, vec![b' '; 480_000 / divisor as usize]);
         world.oracle.add_client_message(message.compute_id());
         let packet = Packet::Submit { messages: vec![message], watch: false };
         world.send_from_client(scheduler, LANE, packet);
@@ -130,7 +131,13 @@ fn send_large_messages(simulation: Simulation) {
 
 #[test]
 fn large_messages_of_one_client_delay_only_their_lane() {
-    send_large_messages(start_simulation(Layout::create_standard_size()));
+    send_large_messages(start_simulation(Layout::create_standard_size()), 1);
+}
+
+/// On these links even the smallest byte window takes 270 ms.
+#[test]
+fn blocks_whose_pushes_queue_are_not_executed_early() {
+    send_large_messages(start_simulation(Layout::create_standard_size()), 8);
 }
 
 /// The restart moves the lane to the cut leader, whose cuts then share the links with its pushes.
@@ -140,5 +147,5 @@ fn large_messages_of_one_client_delay_only_their_lane_after_a_restart_of_its_lea
     let leader = simulation.world.find_leader(LANE).unwrap();
     simulation.world.inject_fault(Fault::Kill(vec![leader]), SECOND);
     simulation.world.run_for(20 * SECOND);
-    send_large_messages(simulation);
+    send_large_messages(simulation, 1);
 }
