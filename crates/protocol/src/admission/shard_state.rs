@@ -1,6 +1,6 @@
 //! The admission rules that depend on a shard's log: continuity, time and deduplication.
 
-use std::{collections::BTreeMap, iter::empty};
+use std::{collections::BTreeMap, iter::empty, num::NonZeroU64};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -68,8 +68,9 @@ pub struct MessagePage {
 pub struct ShardState {
     network_id: NetworkId,
     heads: PartitionedMap<ProcessId, Head>,
-    /// The last admitted sequence number from each source process.
-    channels: PartitionedMap<ProcessId, u64>,
+    /// The last admitted sequence number from each source process. This table grows with the history,
+    /// and a nonzero value makes its buckets 32 bytes instead of 40.
+    channels: PartitionedMap<ProcessId, NonZeroU64>,
     /// Slot and expiry time of the client messages that have not expired.
     client_messages: PartitionedMap<MessageId, (Slot, Timestamp)>,
     /// The keys of `client_messages` by expiry second.
@@ -83,7 +84,7 @@ pub struct ShardState {
 /// A [`ShardState`] as of [`ShardState::begin_copy`].
 pub(super) struct ShardCopy {
     heads: MapCopy<ProcessId, Head>,
-    channels: MapCopy<ProcessId, u64>,
+    channels: MapCopy<ProcessId, NonZeroU64>,
     client_messages: MapCopy<MessageId, (Slot, Timestamp)>,
 }
 
@@ -105,9 +106,13 @@ fn copy_item<K: Copy, V: Copy>((key, value): (&K, &V)) -> (K, V) {
     (*key, *value)
 }
 
+fn export_channel((source, sequence): (ProcessId, NonZeroU64)) -> (ProcessId, u64) {
+    (source, sequence.get())
+}
+
 fn build_snapshot(
     heads: impl Iterator<Item = (ProcessId, Head)>,
-    channels: impl Iterator<Item = (ProcessId, u64)>,
+    channels: impl Iterator<Item = (ProcessId, NonZeroU64)>,
     client_messages: impl Iterator<Item = (MessageId, (Slot, Timestamp))>,
 ) -> Vec<ShardSnapshot> {
     fn split_items<T>(mut items: impl Iterator<Item = T>) -> impl Iterator<Item = Vec<T>> {
@@ -115,7 +120,7 @@ fn build_snapshot(
             .take_while(|part| !part.is_empty())
     }
     (split_items(heads).map(ShardSnapshot::Heads))
-        .chain(split_items(channels).map(ShardSnapshot::Channels))
+        .chain(split_items(channels.map(export_channel)).map(ShardSnapshot::Channels))
         .chain(split_items(client_messages).map(ShardSnapshot::ClientMessages))
         .collect()
 }
@@ -172,7 +177,14 @@ impl ShardState {
 
     /// Returns the last admitted sequence number from `source`, or 0.
     pub fn get_sequence(&self, source: ProcessId) -> u64 {
-        self.channels.get(&source).copied().unwrap_or(0)
+        self.channels.get(&source).map_or(0, |sequence| sequence.get())
+    }
+
+    fn set_sequence(&mut self, source: ProcessId, sequence: u64) {
+        match NonZeroU64::new(sequence) {
+            Some(sequence) => self.channels.insert(source, sequence),
+            None => self.channels.remove(&source),
+        };
     }
 
     /// Starts loading into the CPU cache what the admission of `message` reads.
@@ -276,9 +288,7 @@ impl ShardState {
                 self.new_message_count += 1;
                 self.insert_client_message(entry.message_id(), (entry.slot, message.expires_at))
             }
-            Message::Delivery(delivery) => {
-                _ = self.channels.insert(delivery.source, delivery.sequence)
-            }
+            Message::Delivery(delivery) => self.set_sequence(delivery.source, delivery.sequence),
             Message::Timer(timer) => head.timer_slot = timer.source_slot,
         }
         if let Some(owner) = find_new_owner(entry, &head) {
@@ -295,7 +305,7 @@ impl ShardState {
         match &entry.message {
             Message::Client(_) => _ = self.client_messages.remove(&entry.message_id()),
             Message::Delivery(delivery) => {
-                _ = self.channels.insert(delivery.source, delivery.sequence - 1)
+                self.set_sequence(delivery.source, delivery.sequence - 1)
             }
             Message::Timer(_) => {}
         }
@@ -346,7 +356,8 @@ impl ShardState {
         match index.checked_sub(self.heads.count_chunks(LOG_PART_PARTITIONS)) {
             None => ShardSnapshot::Heads(self.heads.copy_chunk(LOG_PART_PARTITIONS, index)),
             Some(index) => {
-                ShardSnapshot::Channels(self.channels.copy_chunk(LOG_PART_PARTITIONS, index))
+                let channels = self.channels.copy_chunk(LOG_PART_PARTITIONS, index);
+                ShardSnapshot::Channels(channels.into_iter().map(export_channel).collect())
             }
         }
     }
@@ -405,7 +416,9 @@ impl ShardState {
                 }
                 self.heads.extend(heads);
             }
-            ShardSnapshot::Channels(channels) => self.channels.extend(channels),
+            ShardSnapshot::Channels(channels) => channels
+                .into_iter()
+                .for_each(|(source, sequence)| self.set_sequence(source, sequence)),
             ShardSnapshot::ClientMessages(messages) => {
                 messages.into_iter().for_each(|(id, value)| self.insert_client_message(id, value));
             }
