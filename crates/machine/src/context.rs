@@ -51,6 +51,8 @@ pub enum TaskKind {
     Read,
     /// CPU work for which someone waits: verification, compilation.
     Compute,
+    /// The check of a replica's blocks. It leaves a quarter of the cores to the machines' threads.
+    BlockCheck,
     /// Guest code of the owner with this tag. No owner occupies the whole pool.
     Execution(u64),
     /// Work for which nobody waits: sealing, snapshots, checkpoints.

@@ -15,7 +15,7 @@ const MIN_BACKGROUND_THREADS: usize = 2;
 const SLOW_COMPILATION_THREADS: usize = 1;
 /// This many owners can run guest code at their limit before a further one waits for a thread.
 const CONCURRENT_OWNER_COUNT: usize = 8;
-pub(super) const POOL_COUNT: usize = 8;
+pub(super) const POOL_COUNT: usize = 9;
 /// The nice value that the threads of bulk work add to the node's.
 const LOW_PRIORITY_INCREMENT: i32 = 10;
 
@@ -36,13 +36,23 @@ impl Pools {
             Pool::new("expensive-read", thread_count.max(MIN_FOREGROUND_THREADS)),
             Pool::new("slow-compilation", SLOW_COMPILATION_THREADS),
             Pool::new("bulk", thread_count.max(MIN_BACKGROUND_THREADS)),
+            Pool::new("block-check", owner_limit),
             Pool::with_owner_limit("execution", CONCURRENT_OWNER_COUNT * owner_limit, owner_limit),
         ])
     }
 
     pub fn spawn_task(&self, kind: TaskKind, task: Task) {
-        let [sync, read, compute, background, expensive_read, slow_compilation, bulk, execution] =
-            &self.0;
+        let [
+            sync,
+            read,
+            compute,
+            background,
+            expensive_read,
+            slow_compilation,
+            bulk,
+            block_check,
+            execution,
+        ] = &self.0;
         let pool = match kind {
             TaskKind::Sync => sync,
             TaskKind::Read => read,
@@ -51,6 +61,7 @@ impl Pools {
             TaskKind::ExpensiveRead => expensive_read,
             TaskKind::SlowCompilation => slow_compilation,
             TaskKind::Bulk => bulk,
+            TaskKind::BlockCheck => block_check,
             TaskKind::Execution(owner) => return execution.spawn_owned_task(owner, task),
         };
         pool.spawn_task(task);

@@ -17,8 +17,10 @@ use crate::{
 
 /// Further packets are dropped. Their blocks are fetched when a cut needs them.
 const MAX_QUEUED_BYTES: usize = 64 << 20;
-/// This leaves a worker to the votes, also on four cores.
-const MAX_CONCURRENT_TASKS: usize = 3;
+/// From this many tasks on, packets wait until they fill one.
+const MAX_PARTIAL_TASKS: usize = 3;
+/// Tasks start only at the end of a round. The further ones keep the workers busy meanwhile.
+const MAX_CONCURRENT_TASKS: usize = 16;
 /// A task takes packets up to this size, whose blocks the machine then applies in one round.
 const TASK_BYTES: usize = 64 << 10;
 /// Up to this size, the machine checks packets sooner than it could hand them to a worker.
@@ -90,9 +92,15 @@ impl BlockChecker {
         check_packets(&context.registry, packets)
     }
 
-    /// Packets that arrive while all tasks run share the next.
+    pub fn has_tasks(&self) -> bool {
+        !self.tasks.is_empty()
+    }
+
     pub fn start_tasks(&mut self, context: &mut Context, kind: TaskKind) {
-        while self.tasks.len() < MAX_CONCURRENT_TASKS && !self.queue.is_empty() {
+        while !self.queue.is_empty()
+            && (self.tasks.len() < MAX_PARTIAL_TASKS
+                || (self.tasks.len() < MAX_CONCURRENT_TASKS && self.queued_bytes >= TASK_BYTES))
+        {
             let ((arrival_times, packets), registry) =
                 (self.take_batch(), context.registry.clone());
             self.tasks.push((arrival_times[0], packets.iter().filter_map(get_lane).collect()));

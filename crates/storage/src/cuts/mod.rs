@@ -210,9 +210,13 @@ impl Cuts {
         let has_low_priority = self.proposer.is_none()
             && 3 * lanes.len() <= replica.replicas().len()
             && lanes.iter().any(FollowedLane::has_active_leader);
-        let kind = if has_low_priority { TaskKind::Bulk } else { TaskKind::Compute };
+        let kind = if has_low_priority { TaskKind::Bulk } else { TaskKind::BlockCheck };
         self.block_checker.start_tasks(context, kind);
         has_blocks
+    }
+
+    pub fn is_checking_blocks(&self) -> bool {
+        self.block_checker.has_tasks()
     }
 
     /// Requests the blocks that pushes have not supplied, and reports the large ones that they have.
@@ -231,7 +235,7 @@ impl Cuts {
         let generation = self.log.last().map_or(0, |cut| cut.generation.number);
         self.fetcher.set_epoch((replica.get_term(), generation));
         let targets = match &self.proposer {
-            Some(proposer) => proposer.list_targets(),
+            Some(proposer) => proposer.list_targets(lanes),
             None => self.fetcher.list_follower_targets(replica, &self.log),
         };
         self.fetcher.request_blocks(

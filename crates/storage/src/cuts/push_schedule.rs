@@ -88,7 +88,7 @@ impl LanePace {
 }
 
 /// Returns the microseconds for which a cut at `block_time` should still wait for the latest pushes
-/// of the busy ones among `lanes`. A late push delays it by half an interval at most.
+/// of the busy ones among `lanes`. A late push delays it by three quarters of an interval at most.
 pub fn compute_cut_delay(
     mut lanes: impl Iterator<Item = LanePace>,
     block_time: Timestamp,
@@ -98,7 +98,7 @@ pub fn compute_cut_delay(
         let pushed_instant = lane.last_block_time.saturating_add(interval / 2) / interval;
         lane.average_gap < interval / 2 && pushed_instant + 1 == block_time / interval
     };
-    if lanes.any(is_awaited) { (interval / 2).saturating_sub(block_time % interval) } else { 0 }
+    if lanes.any(is_awaited) { (interval * 3 / 4).saturating_sub(block_time % interval) } else { 0 }
 }
 
 #[cfg(test)]
@@ -126,15 +126,15 @@ mod tests {
     }
 
     #[test]
-    fn cut_waits_only_for_a_busy_lane_and_only_for_half_an_interval() {
+    fn cut_waits_only_for_a_busy_lane_and_only_for_part_of_an_interval() {
         let build_pace = |gap: usize, end: u64| {
             let mut pace = LanePace::default();
             (0..end).step_by(gap).for_each(|time| pace.add_block(time));
             pace
         };
         let get_delay = |pace, time| compute_cut_delay([pace].into_iter(), time, INTERVAL);
-        assert_eq!(get_delay(build_pace(3_500, 980_000), 1_002_000), 8_000);
-        assert_eq!(get_delay(build_pace(3_500, 980_000), 1_011_000), 0);
+        assert_eq!(get_delay(build_pace(3_500, 980_000), 1_002_000), 13_000);
+        assert_eq!(get_delay(build_pace(3_500, 980_000), 1_016_000), 0);
         assert_eq!(get_delay(build_pace(3_500, 1_000_000), 1_002_000), 0);
         assert_eq!(get_delay(build_pace(35_000, 981_000), 1_002_000), 0);
     }

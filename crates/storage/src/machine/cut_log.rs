@@ -6,7 +6,7 @@ use parking_lot::Mutex;
 use rayon::prelude::*;
 use veract_machine::{Address, Instant, MachineStatus, Peer};
 use veract_protocol::{
-    HashedBlock, Height, LaneId, Registry, RegistryVersion, Result, wire::CutPacket,
+    HashedBlock, Height, LaneId, MILLISECOND, Registry, RegistryVersion, Result, wire::CutPacket,
 };
 use veract_replication::{Admission, Application, Replica};
 
@@ -20,6 +20,8 @@ use crate::{
 /// A round commits no further lane after this many block bytes. A certificate arrives with the next
 /// cut, whose fsync and vote must not wait for the commit of all lanes.
 const COMMITTED_BYTES_PER_ROUND: usize = 32 << 10;
+/// For this long, commits also yield to the blocks that workers are checking for the next cut.
+const MAX_COMMIT_DELAY: u64 = 15 * MILLISECOND;
 
 /// What the replica's log commits.
 struct Lanes {
@@ -50,6 +52,8 @@ pub struct CutMachine {
     registry_version: RegistryVersion,
     /// The lane at which the search for one to commit starts.
     next_lane_index: usize,
+    /// When commits stop yielding to checks; `None` while no lane has one to make.
+    commit_deadline: Option<Instant>,
 }
 
 impl CutMachine {
@@ -72,6 +76,7 @@ impl CutMachine {
             step_deadline: 0,
             registry_version: registry.version(),
             next_lane_index: 0,
+            commit_deadline: None,
         })
     }
 
@@ -125,7 +130,14 @@ impl CutMachine {
     }
 
     fn commit_lanes(&mut self, context: &mut Context) {
-        let (lanes, mut byte_count) = (&mut self.committed.lanes, 0);
+        let (Lanes { lanes, cuts }, mut byte_count) = (&mut self.committed, 0);
+        if !lanes.iter().any(|lane| lane.needs_flush) {
+            return;
+        }
+        let deadline = *self.commit_deadline.get_or_insert(context.now + MAX_COMMIT_DELAY);
+        if cuts.is_checking_blocks() && context.now < deadline {
+            return;
+        }
         for _ in 0..lanes.len() {
             let index = self.next_lane_index;
             self.next_lane_index = (index + 1) % lanes.len();
@@ -136,6 +148,7 @@ impl CutMachine {
                 break;
             }
         }
+        self.commit_deadline.take_if(|_| lanes.iter().all(|lane| !lane.needs_flush));
     }
 }
 
@@ -198,10 +211,9 @@ impl StorageJob for CutMachine {
     }
 
     fn get_deadline(&self) -> Option<Instant> {
-        match self.committed.lanes.iter().any(|lane| lane.needs_flush) {
-            true => Some(0),
-            false => Some(self.step_deadline).filter(|deadline| *deadline < Instant::MAX),
-        }
+        let is_yielding = self.committed.cuts.is_checking_blocks();
+        let commit = self.commit_deadline.map(|deadline| if is_yielding { deadline } else { 0 });
+        commit.into_iter().chain([self.step_deadline]).min().filter(|time| *time < Instant::MAX)
     }
 
     fn get_status(&self) -> MachineStatus {

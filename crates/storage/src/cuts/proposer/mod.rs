@@ -56,6 +56,8 @@ pub struct Proposer {
     adoption: Adoption,
     /// When the next cut stops waiting for pushes.
     delayed_until: Option<Instant>,
+    /// Whether the last call of `propose_cut` ran the supervisor's timers.
+    has_ticked: bool,
 }
 
 impl Proposer {
@@ -77,6 +79,7 @@ impl Proposer {
             closed_heights,
             adoption: Adoption::default(),
             delayed_until: None,
+            has_ticked: false,
         }
     }
 
@@ -118,9 +121,12 @@ impl Proposer {
     }
 
     /// Returns the blocks that this node lacks for its next cut, if their pushes were lost.
-    pub fn list_targets(&self) -> Vec<Target> {
+    pub fn list_targets(&self, lanes: &[FollowedLane]) -> Vec<Target> {
         let build_target = |monitor: &LeaderMonitor| {
-            let head = monitor.reported_head?;
+            // A comparison of roots costs a dozen hashes per lane, so it waits for a tick.
+            let is_behind =
+                |head: &LaneHead| lanes[usize::from(head.lane.0)].last_height() < head.height;
+            let head = monitor.reported_head.filter(|head| self.has_ticked || is_behind(head))?;
             Some(Target {
                 head,
                 required_height: head.height,
@@ -142,7 +148,8 @@ impl Proposer {
     ) {
         self.delayed_until = None;
         self.extend_closed_cut(context.now, replica, lanes);
-        if context.now >= self.supervisor.get_next_tick() {
+        self.has_ticked = context.now >= self.supervisor.get_next_tick();
+        if self.has_ticked {
             let is_certified = log.certified_generation() == self.supervisor.generation;
             self.supervisor.run_tick(context, replica, is_certified);
             self.check_premises(context, replica, lanes);
