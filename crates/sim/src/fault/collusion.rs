@@ -1,8 +1,10 @@
-//! Two members of a committee make a false checkpoint count, until a watcher refutes it.
+//! Two members of a committee make a false checkpoint count, until a watcher refutes it. They
+//! also attest a premise that does not exist.
 
 use veract_machine::Address;
 use veract_protocol::{
-    LaneId, NodeId, NodeRole, NodeStatus, Signed,
+    Attested, BlockId, Body, CascadeId, Delivery, Hash, Height, LaneId, Message, NodeId, NodeRole,
+    NodeStatus, Premise, ProcessId, Signed,
     testing::build_identity,
     wire::{Packet, Request},
 };
@@ -22,6 +24,36 @@ impl World {
         units.count() >= MIN_UNIT_COUNT
             && !self.client.has_control_requests()
             && self.find_liar(NodeRole::Compute).is_none()
+    }
+
+    /// Lets `units` send the scheduler of `target` the first message of the channel from `source`, on
+    /// condition of a block that never exists. It does nothing without cuts, a leader or a grant.
+    pub fn attest_false_premise(&mut self, units: &[NodeId], source: ProcessId, target: ProcessId) {
+        let registry = self.oracle.registry().clone();
+        let lane = registry.get_lane(target.shard());
+        let leader = self.find_leader(lane).filter(|_| registry.parameters().has_cuts());
+        let generation = leader.and_then(|leader| self.get_gauge(leader, lane, "replication_term"));
+        let scheduler = self.oracle.get_grant(target.shard()).map(|grant| grant.scheduler);
+        let (Some(generation), Some(scheduler)) = (generation, scheduler) else { return };
+        let block = BlockId { lane: LaneId(0), height: Height::MAX, hash: Hash::ZERO };
+        let message = Message::Delivery(Delivery {
+            source,
+            source_slot: 1,
+            outbox_index: 0,
+            target,
+            sequence: 1,
+            cascade: CascadeId([0; _]),
+            body: Body::from_payload("echo"),
+        });
+        let (leaves, premise) =
+            ([message.compute_id().into()], Some(Premise { block, generation }));
+        for unit in units {
+            let identity = build_identity(&registry, *unit);
+            let attested =
+                Attested::sign_with_premise(&identity, premise, vec![message.clone()], &leaves);
+            let [from, to] = [*unit, scheduler].map(|node| Address::for_node(node, lane));
+            self.send_packet(from, to, Packet::Deliver(attested));
+        }
     }
 
     /// Submits the forged checkpoint while its fault lasts, and afterwards the fraud proof.

@@ -187,6 +187,10 @@ impl World {
             Fault::ForgedCheckpoint(process, colluders) => {
                 colluders.into_iter().for_each(|unit| self.set_lie(unit, Lie::ForgeCheckpoint));
                 self.oracle.forge_checkpoint(process);
+                // No process of the shard has this id, so its channel is unused.
+                let mut source = process;
+                source.0[size_of::<ProcessId>() - 1] ^= 1;
+                self.attest_false_premise(&colluders, source, process);
             }
         }
         self.faults.insert(id, fault);
