@@ -79,6 +79,14 @@ settlement rose from 133 to 153 ms for 5 s. That run led to four more changes:
 | That rollback came after 1.3 s. Likely, followers that waited for blocks said nothing, which stopped the cut leader's clock. | They answer every 50 ms. |
 | Returned replicas let 8,000 reads per second expire, and the tier fetched 300 times per second without any fault. | A replica that is far behind refuses reads, and none fetches while its pushes flow. |
 
+In the next run, killing a tenth caused one rollback and the steady p99 was 200 to 245 ms. But a paused lane leader cost 1,045 ms, the restart of a tenth 1,464 ms
+for one second, and the loss and return of a region still more than 20 s. Four new leaders had not started 3 s after the region's loss, which caused a second rollback.
+Two causes follow from reading the code; their fixes were not measured at that size:
+
+- After each failure a replica asked the source with the next id, and a region's nodes have consecutive ids. It could try up to 33 dead or lagging nodes in turn, with growing timeouts.
+  The simulator deals nodes to its sites in turn, and so hid that. Each source is now a new draw among the nodes that answer probes.
+- The cut leader sent up to 512 cuts again at each heartbeat to a follower that was only waiting for blocks. The follower now says so.
+
 ## What failed
 
 - **A free node attracts roles.** A node that had just lost its lane for a slow uplink was the only one without a role, so both Raft leaders moved to it, and the

@@ -92,7 +92,10 @@ pub(crate) enum RaftBody {
         certificate: Option<Arc<Certificate>>,
         needs_response: bool,
     },
-    HeartbeatResponse,
+    /// The sender `is_waiting` if it has the next blocks, but its application defers them.
+    HeartbeatResponse {
+        is_waiting: bool,
+    },
     /// A large append follows, which may delay every later message by `duration` microseconds.
     LeaseExtension {
         duration: u32,

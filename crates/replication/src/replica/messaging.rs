@@ -182,7 +182,9 @@ impl Replica {
                 self.handle_acknowledgement(context, from, term, height, votes)
             }
             RaftBody::Rejection { height, hint } => self.handle_rejection(from, term, height, hint),
-            RaftBody::HeartbeatResponse => self.handle_heartbeat_response(from, term),
+            // Sending the blocks again would only load the leader.
+            RaftBody::HeartbeatResponse { is_waiting: true } => self.observe_term(term),
+            RaftBody::HeartbeatResponse { .. } => self.handle_heartbeat_response(from, term),
             RaftBody::BallotRequest { kind, last } => {
                 self.notify_removed_node(context, from);
                 self.handle_ballot_request(from, term, kind, last);
@@ -263,7 +265,9 @@ impl Replica {
                 height: message.index,
                 hint: Position { height: message.reject_hint, ..position },
             },
-            MsgHeartbeatResponse => RaftBody::HeartbeatResponse,
+            MsgHeartbeatResponse => {
+                RaftBody::HeartbeatResponse { is_waiting: self.deferred_blocks().next().is_some() }
+            }
             MsgRequestPreVote => {
                 RaftBody::BallotRequest { kind: CampaignKind::PreElection, last: position }
             }

@@ -23,8 +23,8 @@ pub(super) struct Prober {
     pub due_at: Option<Instant>,
     /// Selects the next peer.
     probe_count: usize,
-    /// The last round trip to each peer.
-    round_trips: BTreeMap<NodeId, u64>,
+    /// The last round trip to each peer, and when it ended.
+    round_trips: BTreeMap<NodeId, (u64, Instant)>,
     /// When the probes were sent that may still be answered in time.
     unanswered: VecDeque<Instant>,
     /// `None` stands for a lost probe: a majority then needs more distant peers.
@@ -39,7 +39,7 @@ impl Prober {
     /// Records the answer of `peer` to the probe of `sent_at`.
     pub fn add_answer(&mut self, now: Instant, peer: NodeId, sent_at: Instant) {
         self.unanswered.retain(|time| *time != sent_at);
-        self.round_trips.insert(peer, now - sent_at);
+        self.round_trips.insert(peer, (now - sent_at, now));
         self.add_sample(Some(now - sent_at));
     }
 
@@ -68,7 +68,14 @@ pub(super) fn send_probe_message<C>(context: &mut Context<C>, node: NodeId, body
 impl Replica {
     /// Returns the last round trip to `node` in microseconds, queues included.
     pub fn get_round_trip(&self, node: NodeId) -> Option<u64> {
-        self.prober.round_trips.get(&node).copied()
+        self.prober.round_trips.get(&node).map(|(round_trip, _)| *round_trip)
+    }
+
+    /// Returns whether `node` has answered one of the latest probes. On a large tier those reach only
+    /// a sample of the peers, which differs by replica.
+    pub fn is_known_alive(&self, now: Instant, node: NodeId) -> bool {
+        let window = SAMPLE_COUNT as u64 * HEARTBEAT_INTERVAL;
+        self.prober.round_trips.get(&node).is_some_and(|(_, ended_at)| now < ended_at + window)
     }
 
     /// Probes the next peer in each heartbeat interval. A node has many logs of single lanes, whose

@@ -123,3 +123,22 @@ fn replica_that_is_far_behind_refuses_reads_until_it_has_caught_up() {
     tier.run_load(3 * SECOND);
     assert_eq!(is_read_served(&mut tier), Some(true));
 }
+
+/// The nodes that are down have consecutive ids, as those of a site do.
+#[test]
+fn returning_nodes_catch_up_quickly_while_their_neighbors_are_down() {
+    let mut tier = Tier::start(24);
+    let mut leaders = tier.list_lane_leaders();
+    leaders.extend([LaneId::CUTS, LaneId::CONTROL].map(|lane| tier.get_leader(lane)));
+    let mut followers = tier.world.list_nodes(NodeRole::Storage);
+    followers.retain(|node| !leaders.contains(node));
+    let returning = [followers[8], followers[9], followers[17]];
+    let down = [&followers[..4], &followers[10..14]].concat();
+    tier.world.start_fault(Fault::PowerLoss(down));
+    tier.world.inject_fault(Fault::Kill(returning.to_vec()), SECOND);
+    tier.run_load(SECOND + 500 * MILLISECOND);
+    let get_height = |node| tier.world.get_gauge(node, LaneId::CUTS, "replication_last_height");
+    let heights = returning.map(|node| get_height(node).unwrap());
+    let expected = get_height(tier.get_leader(LaneId::CUTS)).unwrap();
+    assert!(heights.iter().all(|height| height + 24 >= expected), "{heights:?} of {expected}");
+}

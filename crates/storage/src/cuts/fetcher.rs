@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use veract_machine::Instant;
 use veract_protocol::{
-    Appointment, Cut, HashedBlock, Height, LaneHead, MILLISECOND, NodeId, Result, SECOND, ensure,
-    wire::CutPacket,
+    Appointment, Cut, HashedBlock, Height, LaneHead, MILLISECOND, NodeId, Result, SECOND, encode,
+    ensure, hash_object, wire::CutPacket,
 };
 use veract_replication::Replica;
 
@@ -40,7 +40,7 @@ pub struct Target {
     pub required_height: Height,
     /// The blocks up to it are known to be committed.
     pub committed_height: Height,
-    /// The replica to ask first, if a vote waits for the blocks. Otherwise no leader is asked.
+    /// The replica to ask first, if a vote or a lane waits for the blocks. Otherwise no leader is asked.
     pub source: Option<NodeId>,
 }
 
@@ -64,8 +64,8 @@ struct Fetch {
     source: Option<NodeId>,
     /// The failures since the last useful answer.
     failure_count: u32,
-    /// Selects among the replicas. It advances with each failure, so a good source is kept.
-    source_index: usize,
+    /// The replica whose last answer was useful, unless a vote waited for it.
+    good_source: Option<NodeId>,
     /// When the last request was sent, and the time until the last useful answer.
     sent_at: Instant,
     answer_time: u64,
@@ -141,15 +141,18 @@ impl Fetcher {
         let generation = newest.as_ref().map_or(&last.generation, |(_, cut)| &cut.generation);
         self.lane_leaders.clone_from(&generation.leaders);
         let is_same_generation = log.last().is_some_and(|cut| cut.generation == last.generation);
+        // All lanes wait for a node that has yet to learn of its appointment.
+        let is_appointed = generation.leaders.contains(&replica.get_appointment())
+            && log.last().is_some_and(|cut| cut.generation != *generation);
         let build_target = |(index, head): (usize, &_)| Target {
             head: *head,
             required_height: first.heads[index].height,
             committed_height: 0,
-            source: match is_same_generation {
+            source: match is_same_generation && !is_appointed {
                 true => Some(last.generation.leaders[index].node),
                 false => replica.get_leader(),
             }
-            .filter(|_| !is_certified),
+            .filter(|_| !is_certified || is_appointed),
         };
         last.heads.iter().enumerate().map(build_target).collect()
     }
@@ -184,7 +187,7 @@ impl Fetcher {
                         next_height: None,
                         source: None,
                         failure_count: 0,
-                        source_index: previous.as_ref().map_or(0, |fetch| fetch.source_index),
+                        good_source: previous.as_ref().and_then(|fetch| fetch.good_source),
                         sent_at: now,
                         answer_time: previous.as_ref().map_or(0, |fetch| fetch.answer_time),
                         request_at: previous.map_or(now + PUSH_TIMEOUT, |_| 0),
@@ -255,6 +258,7 @@ impl Fetcher {
         }
         lane.commit_blocks(last_height.min(fetch.target.committed_height));
         fetch.next_height = fetch.next_height.map(|_| last_height + 1);
+        fetch.good_source = fetch.source.filter(|_| fetch.target.source.is_none());
         (fetch.source, fetch.request_at, fetch.failure_count) = (None, 0, 0);
         fetch.answer_time = context.now - fetch.sent_at;
     }
@@ -276,7 +280,7 @@ impl Fetch {
         let delay = RETRY_DELAY * ((1 << self.failure_count.min(8)) / 2);
         (self.source, self.request_at) = (None, now + delay.min(MIN_REQUEST_TIMEOUT));
         self.failure_count += 1;
-        self.source_index += 1;
+        self.good_source = None;
     }
 
     fn send_request(
@@ -289,7 +293,7 @@ impl Fetch {
         if self.source.is_some() {
             self.record_failure(context.now);
         }
-        self.source = self.select_source(replica, lane_leaders);
+        self.source = self.select_source(context.now, replica, lane_leaders);
         let timeout =
             MIN_REQUEST_TIMEOUT.max(2 * self.answer_time) << (self.failure_count / 2).min(8);
         self.sent_at = context.now;
@@ -307,17 +311,23 @@ impl Fetch {
     /// For a vote, asks the target's source and then alternates between the cut leader and the others.
     /// Otherwise asks no leader, because each hop waits for their links, unless half of all lead
     /// or the others have all failed.
-    fn select_source(&self, replica: &Replica, lane_leaders: &[Appointment]) -> Option<NodeId> {
+    fn select_source(
+        &self,
+        now: Instant,
+        replica: &Replica,
+        lane_leaders: &[Appointment],
+    ) -> Option<NodeId> {
         let (node, cut_leader) = (replica.get_appointment().node, replica.get_leader());
         let mut others = Vec::from_iter(replica.members().filter(|other| *other != node));
-        let mut index = self.source_index;
         if let Some(source) = self.target.source {
             let alternate = cut_leader.filter(|leader| *leader != node);
             match self.failure_count {
                 0 if source != node => return Some(source),
                 count if count % 2 == 1 && alternate.is_some() => return alternate,
-                count => index = count as usize / if alternate.is_some() { 2 } else { 1 },
+                _ => {}
             }
+        } else if self.good_source.is_some() {
+            return self.good_source;
         } else if 2 * lane_leaders.len() + 2 < others.len()
             && (self.failure_count as usize) < others.len()
         {
@@ -326,8 +336,19 @@ impl Fetch {
                     && lane_leaders.iter().all(|leader| leader.node != *other)
             });
         }
-        // The first choice differs by node and by lane.
-        let offset = usize::from(node.0) + usize::from(self.target.head.lane.0);
-        Some(others[(offset + index).checked_rem(others.len())?])
+        // The nodes of a site fail together, and have consecutive ids. So each choice is a new draw,
+        // if possible among the nodes that are alive.
+        let alive = Vec::from_iter(
+            others.iter().copied().filter(|other| replica.is_known_alive(now, *other)),
+        );
+        let sources = if alive.is_empty() || self.failure_count as usize > others.len() {
+            others
+        } else {
+            alive
+        };
+        let draw = hash_object(&encode(&(node, self.target.head.lane, now))).0;
+        let index =
+            usize::from(u16::from_le_bytes([draw[0], draw[1]])).checked_rem(sources.len())?;
+        Some(sources[index])
     }
 }

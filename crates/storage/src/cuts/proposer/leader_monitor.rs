@@ -12,7 +12,7 @@ use crate::{clock::Uptime, cuts::pusher::REPORT_INTERVAL};
 /// A leader has this long to connect again.
 const RECONNECTION_TIMEOUT: u64 = 20 * MILLISECOND;
 /// A leader whose node answers has this long to start.
-const START_TIMEOUT: u64 = 3 * SECOND;
+const START_TIMEOUT: u64 = SECOND;
 /// The weight of the previous average in a moving average, per tick.
 pub const AVERAGE_WEIGHT: u64 = 24;
 
