@@ -12,6 +12,8 @@ const PUSH_INTERVAL_PER_REPLICA: u64 = 200;
 const MIN_PUSH_INTERVAL: u64 = 3 * MILLISECOND;
 /// The estimate of block time may fall by this fraction of the interval at each push.
 const DRIFT_DIVISOR: u64 = 128;
+/// A lane without a block for this long is idle, and not late.
+const MAX_LAG: u64 = 500 * MILLISECOND;
 
 /// Returns `per_replica` microseconds for each replica of the cuts, and at least `minimum`.
 pub fn scale_interval(registry: &Registry, per_replica: u64, minimum: u64) -> u64 {
@@ -87,18 +89,27 @@ impl LanePace {
     }
 }
 
-/// Returns the microseconds for which a cut at `block_time` should still wait for the latest pushes
-/// of the busy ones among `lanes`. A late push delays it by three quarters of an interval at most.
+/// Returns the microseconds for which a cut at `block_time` should still wait, after one at
+/// `last_cut_time`. It waits for the latest pushes of the busy ones among `lanes`, for three quarters
+/// of an interval at most. While older ones are missing too, there is one cut per interval: more
+/// would only add to the work of a tier that is behind.
 pub fn compute_cut_delay(
-    mut lanes: impl Iterator<Item = LanePace>,
-    block_time: Timestamp,
+    lanes: impl Iterator<Item = LanePace>,
+    (last_cut_time, block_time): (Timestamp, Timestamp),
     interval: u64,
 ) -> u64 {
-    let is_awaited = |lane: LanePace| {
-        let pushed_instant = lane.last_block_time.saturating_add(interval / 2) / interval;
-        lane.average_gap < interval / 2 && pushed_instant + 1 == block_time / interval
+    let (instant, phase) = (block_time / interval, block_time % interval);
+    let is_busy = |lane: &LanePace| {
+        lane.average_gap < interval / 2 && block_time < lane.last_block_time.saturating_add(MAX_LAG)
     };
-    if lanes.any(is_awaited) { (interval * 3 / 4).saturating_sub(block_time % interval) } else { 0 }
+    let get_delay = |lane: LanePace| match instant
+        .saturating_sub(lane.last_block_time.saturating_add(interval / 2) / interval)
+    {
+        1 => (interval * 3 / 4).saturating_sub(phase),
+        2.. if last_cut_time / interval == instant => interval - phase,
+        _ => 0,
+    };
+    lanes.filter(is_busy).map(get_delay).max().unwrap_or(0)
 }
 
 #[cfg(test)]
@@ -132,10 +143,20 @@ mod tests {
             (0..end).step_by(gap).for_each(|time| pace.add_block(time));
             pace
         };
-        let get_delay = |pace, time| compute_cut_delay([pace].into_iter(), time, INTERVAL);
+        let get_delay = |pace, time| compute_cut_delay([pace].into_iter(), (0, time), INTERVAL);
         assert_eq!(get_delay(build_pace(3_500, 980_000), 1_002_000), 13_000);
         assert_eq!(get_delay(build_pace(3_500, 980_000), 1_016_000), 0);
         assert_eq!(get_delay(build_pace(3_500, 1_000_000), 1_002_000), 0);
         assert_eq!(get_delay(build_pace(35_000, 981_000), 1_002_000), 0);
+    }
+
+    #[test]
+    fn late_lane_limits_cuts_to_one_per_interval_until_it_counts_as_idle() {
+        let mut pace = LanePace::default();
+        (0..900_000).step_by(3_500).for_each(|time| pace.add_block(time));
+        let get_delay = |times| compute_cut_delay([pace].into_iter(), times, INTERVAL);
+        assert_eq!(get_delay((999_000, 1_014_000)), 0);
+        assert_eq!(get_delay((1_000_000, 1_014_000)), 6_000);
+        assert_eq!(get_delay((2_000_000, 2_014_000)), 0);
     }
 }

@@ -15,7 +15,7 @@ use std::{
 
 use veract_machine::Instant;
 use veract_protocol::{
-    Block, Cut, Generation, HashedBlock, Height, LaneHead, NodeId, Result, SECOND,
+    Block, Cut, Generation, HashedBlock, Height, LaneHead, NodeId, Result, SECOND, Timestamp,
     extend_closed_heights, wire::CutPacket,
 };
 use veract_replication::Replica;
@@ -56,6 +56,7 @@ pub struct Proposer {
     adoption: Adoption,
     /// When the next cut stops waiting for pushes.
     delayed_until: Option<Instant>,
+    last_cut_time: Timestamp,
     /// Whether the last call of `propose_cut` ran the supervisor's timers.
     has_ticked: bool,
 }
@@ -79,6 +80,7 @@ impl Proposer {
             closed_heights,
             adoption: Adoption::default(),
             delayed_until: None,
+            last_cut_time: 0,
             has_ticked: false,
         }
     }
@@ -168,7 +170,11 @@ impl Proposer {
         }
         let (paces, interval) =
             (lanes.iter().map(|lane| lane.pace), get_push_interval(&context.registry));
-        let delay = compute_cut_delay(paces, replica.get_block_time(context), interval);
+        let delay = compute_cut_delay(
+            paces,
+            (self.last_cut_time, replica.get_block_time(context)),
+            interval,
+        );
         if delay > 0 && next.is_none() {
             self.delayed_until = Some(context.now + delay);
             return;
@@ -188,7 +194,7 @@ impl Proposer {
         };
         match cut {
             Ok(cut) => {
-                block.records = cut.to_records();
+                (block.records, self.last_cut_time) = (cut.to_records(), block.metadata.time);
                 log.record_own_cut(cut);
                 replica.propose(Arc::new(HashedBlock::new(block)));
             }
