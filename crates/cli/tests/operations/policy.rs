@@ -203,7 +203,12 @@ async fn bound_on_strangers_holds_against_escalation_and_costs_no_grant() {
     for node in client.registry().get_replicas(lane) {
         let url = format!("{}/metrics", client.registry().get_node(*node).unwrap().http_url);
         let metrics = ureq::get(url).call().unwrap().body_mut().read_to_string().unwrap();
-        assert!(!metrics.contains("replaced_by_escalation"), "{metrics}");
+        let is_sample = |line: &&str| line.starts_with("veract_storage_schedulers_replaced_by_esc");
+        let samples = Vec::from_iter(metrics.lines().filter(is_sample));
+        assert!(
+            !samples.is_empty() && samples.iter().all(|line| line.ends_with(" 0")),
+            "{metrics}"
+        );
     }
 }
 
