@@ -76,7 +76,7 @@ neighbours was not measured.
 This added eleven timeouts and intervals: four for failure detection, three for planning, three for standby and one for
 preloading. None is derived from a measured round trip; they are sized for 150 ms.
 
-## Stalled committees first, and quiet returns
+## Lost regions, and quiet returns
 
 On 1,000 nodes, a fifth of the bids never settled while a region was cut off, and one lane offered its shards 205 times in 10 s.
 The simulator did not show it, because its connections took no time. A first connection takes three round trips, so an offer to
@@ -91,16 +91,30 @@ nothing. That rule was removed again.
 
 | Change | Evidence | Gain |
 | --- | --- | --- |
-| After an urgent suspension, seats that no threshold needs wait 2 s | With two of five units lost, 24 seats loaded at once, and 4 committees were stalled | A sixth of the shards load at first. Not timed alone. |
 | Units return lane by lane | All 50 prepared together | On 1,000 nodes they returned in groups within 10 s. |
 | Loads leave a replica that lags | Each range that it lacked cost a proof from the lane's leader | No proofs in the test, against a timeout |
 | Polls leave such a replica, and a refused poll is not urgent | After a region returned: 298,000 retries and 41,000 expired reads in 5 s, and 50,000 polls/s instead of 18,000 | Tested, but not yet measured at that size |
 | A former member attests for 250 ms more | A cascade met a seat change, at which the scheduler still counted the old committee | 95 to 20 ms in the simulator |
 | A replay does not wait for a dead object holder | A substitute was not prepared after 10 s | It is, in the same run |
 
-- Postponing a seat at first ignored sites. A threshold then needed a remote member, and the longest cascade took 855 ms instead of 675.
 - I blamed the 95 ms on forks that a standby had withheld, and the unprepared substitute on false marks of lag. Both were possible and
   are fixed, but a trace of the packets showed the causes in the table.
 - Pausing between batches of preloads was considered and dropped: latency during a batch would be the same, and preparation twice as long.
 
-This added six timing constants: two for postponed seats, two for lag, the overlap of seats, and the delay of forwarded meter readings.
+### Loading stalled shards first: removed
+
+With two of five units lost, 24 seats load at once, but only 4 committees are stalled. `5344d52` postponed the other seats by 2 s.
+At first that ignored sites, so a threshold needed a remote member, and the longest simulated cascade took 855 ms instead of 675.
+With that fixed it still lost. `bench market` on an idle 32-core machine at 60,000 messages/s, the versions alternately; p99 in ms:
+
+| Fault | Second | `e729916` | `5344d52` |
+| --- | --- | --- | --- |
+| `kill-committee` | The first | 1,486; 1,492; 1,836 | 2,047; 2,108; 1,856 |
+| | The third | 66; 72; 88 | 206; 606; 542 |
+| | The worst after the restart | 163; 221; 181 | 210; 181; 212 |
+| `kill-compute` | The worst, while substitutes prepare | 801; 124; 124 | 113; 131; 124 |
+
+The postponed loads made a second peak, and the first did not shrink, so the other shards' loads are not what a stalled one waits for.
+That version also gave one owner's loads three threads instead of four. Both changes were undone.
+
+This added four timing constants: two for lag, the overlap of seats, and the delay of forwarded meter readings.

@@ -29,4 +29,12 @@ signatures and two checks, the backlog passed the benchmark's 65,536, and it cou
 
 A client could have joined a request in flight, but that may have pinned its slot before the call, which breaks reading one's own
 write. So calls share the next request. Sharing then grows with the backlog, which bounds the work by the number of distinct queries.
-A unit also repeats its signed answers, which helps across clients. The two were measured only together.
+A unit also repeats its signed answers, which helps across clients. The two were measured only together, with
+`bench market --processes 2000 --rate 6000 --duration 3 --query-rate 100000` on an idle 32-core machine, the versions alternately.
+
+| Version | Failed, of 300,000 | Queries' p99, ms | Bids' worst second, ms |
+| --- | --- | --- | --- |
+| `e729916` | 125,249; 121,132; 112,617 | Failed | 123; 115; 109 |
+| `5344d52` | 0; 0; 0 | 20; 22; 21 | 29; 33; 31 |
+
+One client sends all these queries. Many clients share only the units' answers, and 200,000 processes share less.

@@ -17,7 +17,6 @@ use crate::{
     execution::{ExecutionEvent, Executor},
     preload::{PreloadEvent, Preloader},
     reads::{FinishedRead, Reads},
-    spare_seats::SpareSeats,
     standby::Standby,
     subscription::Subscription,
     tasks::{Io, Tasks},
@@ -60,7 +59,6 @@ pub struct LaneUnit {
     /// Finished recoveries whose obligations the executor takes over in steps.
     recoveries: VecDeque<(u64, Recovery)>,
     standby: Standby,
-    spare_seats: SpareSeats,
     preloader: Preloader,
     tasks: Tasks,
     subscription: Subscription,
@@ -96,7 +94,6 @@ impl LaneUnit {
             join_count: 0,
             recoveries: VecDeque::new(),
             standby: Standby::new(io.identity.node_id),
-            spare_seats: SpareSeats::default(),
             preloader: Preloader::default(),
             tasks: Tasks::new(io.clone()),
             subscription: Subscription::new(io.clone(), seed),
@@ -217,7 +214,6 @@ impl LaneUnit {
             renewal.and(self.monitor.as_ref().map(|monitor| monitor.next_check)),
             self.tasks.get_deadline(),
             self.standby.get_deadline(),
-            self.spare_seats.get_deadline(),
             self.executor.outbox.get_deadline(),
             self.executor.get_eviction_deadline(),
             self.executor.get_policy_deadline(),
@@ -284,7 +280,6 @@ impl LaneUnit {
         }
         self.poll_tasks(context);
         self.preloader.flush(&self.io, &self.executor);
-        self.join_spare_shard(context.now);
     }
 
     fn poll_tasks(&mut self, context: &mut Context) {

@@ -14,7 +14,6 @@ mod reads;
 mod replay;
 mod replay_gate;
 mod role;
-mod spare_seats;
 mod standby;
 mod storage;
 mod subscription;

@@ -64,11 +64,7 @@ impl LaneUnit {
             }
         }
         self.executor.resend_forks(now, &new_seats);
-        let mut new_shards = served;
-        new_shards.retain(|shard| !followed.contains(shard));
-        let versions = (registry, previous_version.unwrap_or(version));
-        let needed = self.spare_seats.select_needed_shards(now, versions, unit, new_shards);
-        self.join_shards(needed);
+        self.join_shards(served);
         self.update_budget(registry);
         self.executor.outbox.update_poll_interval(registry);
         self.executor.apply_policy(registry.policy());
@@ -123,14 +119,6 @@ impl LaneUnit {
             registry.parameters().get_shards(self.io.lane).count(),
         )?;
         Ok(self.executor.list_states(shards, first_index))
-    }
-
-    pub(super) fn join_spare_shard(&mut self, now: Instant) {
-        let is_loading = !(self.recovering.is_empty() && self.preloader.is_idle());
-        if let Some(shard) = self.spare_seats.pop_due_shard(now, is_loading) {
-            self.io.count("compute_postponed_joins", 1);
-            self.join_shards(vec![shard]);
-        }
     }
 
     pub(super) fn leave_expired_shard(&mut self, context: &Context) {

@@ -26,8 +26,8 @@ pub(super) struct Pools([Arc<Pool>; POOL_COUNT]);
 
 impl Pools {
     pub fn new(thread_count: usize) -> Self {
-        // One owner leaves a quarter of the cores to the machines' threads.
-        let owner_limit = thread_count.max(MIN_FOREGROUND_THREADS) * 3 / 4;
+        // On a large machine, one owner leaves a quarter of the cores to the machines' threads.
+        let owner_limit = (thread_count * 3 / 4).max(MIN_FOREGROUND_THREADS);
         Self([
             Pool::new("sync", MAX_SYNC_THREADS),
             Pool::new("read", thread_count.max(MIN_FOREGROUND_THREADS)),

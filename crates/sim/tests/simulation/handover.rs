@@ -158,26 +158,6 @@ fn substitute_for_one_member_loads_no_state_after_it_gets_the_seat() {
 }
 
 #[test]
-fn stalled_committees_get_their_substitutes_before_the_others() {
-    let (mut traffic, _) = Traffic::start(10, build_local_layout());
-    let failed = traffic.select_members(2);
-    let world = &mut traffic.simulation.world;
-    let count_failed = |shard| {
-        let members = world.oracle.registry().get_committee(ShardId(shard)).iter();
-        members.filter(|member| failed.contains(member)).count() as u64
-    };
-    let stalled_count = (0..20).filter(|shard| count_failed(*shard) == 2).count() as u64;
-    let seat_count = (0..20).map(count_failed).sum::<u64>();
-    world.counters.clear();
-    world.start_fault(Fault::PowerLoss(failed));
-    for (duration, expected_count) in [(2 * SECOND, stalled_count), (3 * SECOND, seat_count)] {
-        traffic.run_for(duration);
-        assert_eq!(traffic.simulation.world.get_count("compute_recovered_shards"), expected_count);
-    }
-    traffic.simulation.heal_and_verify();
-}
-
-#[test]
 fn units_of_many_lanes_return_a_few_at_a_time() {
     let mut layout = Layout { compute_count: 60, ..Layout::default() };
     (layout.parameters.lane_count, layout.parameters.shard_count) = (6, 24);
