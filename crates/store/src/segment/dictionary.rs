@@ -154,12 +154,13 @@ mod tests {
         let dictionary = Dictionary { grants: vec![grant], processes: vec![process] };
         let (substitution, mut replaced, mut restored) =
             (Substitution::new(&dictionary), vec![], vec![]);
+        let mut similar = process.0;
+        similar[23] ^= 1;
         for length in 0..100 {
             let gap = Vec::from_iter((0..length).map(|_| random.random::<u8>()));
-            let frame =
-                [&gap, &process.0[..], &gap, &grant.0, &process.0[..23], &gap, &process.0].concat();
+            let frame = [&gap, &process.0[..], &gap, &grant.0, &similar, &gap, &process.0].concat();
             substitution.replace_values(&frame, &mut replaced).unwrap();
-            assert_eq!(replaced.len(), 3 * length + 23 + 4 + 3);
+            assert_eq!(replaced.len(), 3 * length + 24 + 4 + 3);
             dictionary.restore_values(&replaced, &mut restored).unwrap();
             assert_eq!(restored, frame);
         }
