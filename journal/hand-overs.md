@@ -93,13 +93,21 @@ nothing. That rule was removed again.
 | --- | --- | --- |
 | Units return lane by lane | All 50 prepared together | On 1,000 nodes they returned in groups within 10 s. |
 | Loads leave a replica that lags | Each range that it lacked cost a proof from the lane's leader | No proofs in the test, against a timeout |
-| Polls leave such a replica, and a refused poll is not urgent | After a region returned: 298,000 retries and 41,000 expired reads in 5 s, and 50,000 polls/s instead of 18,000 | Tested, but not yet measured at that size |
+| Polls leave such a replica, and a refused poll is not urgent | After a region returned: 298,000 retries and 41,000 expired reads in 5 s, and 50,000 polls/s instead of 18,000 | The first version failed at that size; see below |
 | A former member attests for 250 ms more | A cascade met a seat change, at which the scheduler still counted the old committee | 95 to 20 ms in the simulator |
 | A replay does not wait for a dead object holder | A substitute was not prepared after 10 s | It is, in the same run |
 
 - I blamed the 95 ms on forks that a standby had withheld, and the unprepared substitute on false marks of lag. Both were possible and
   are fixed, but a trace of the packets showed the causes in the table.
 - Pausing between batches of preloads was considered and dropped: latency during a batch would be the same, and preparation twice as long.
+
+### Judging lag by the age of blocks failed
+
+In the next run on 1,000 nodes commits took 1.7 s after the region's return, so every replica's new blocks were old. Units marked
+19,000 replicas as lagging, left their own sites, likely for the one that did lag, and 3,600 loads failed. Meanwhile all 165 returning
+units were declared prepared. Now an old block only starts a comparison with the lane leader's height, a suspended unit probes its
+site's replicas before each answer, and a return that is not prepared keeps the substitutes for 300 s instead of 30. The simulator
+shows that; it has not run on 1,000 nodes. A lost site still returns as a whole, because placement would give the first group all its lanes.
 
 ### Loading stalled shards first: removed
 
@@ -117,4 +125,4 @@ With that fixed it still lost. `bench market` on an idle 32-core machine at 60,0
 The postponed loads made a second peak, and the first did not shrink, so the other shards' loads are not what a stalled one waits for.
 That version also gave one owner's loads three threads instead of four. Both changes were undone.
 
-This added four timing constants: two for lag, the overlap of seats, and the delay of forwarded meter readings.
+This added five timing constants: two for lag, the timeout of a return, the overlap of seats, and the delay of forwarded meter readings.

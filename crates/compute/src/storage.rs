@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeMap, ops::RangeInclusive};
 
+use futures::future::join_all;
 use veract_machine::{Address, Instant, TaskKind};
 use veract_protocol::{
     Error, Feed, Hash, HashedEntry, Height, LaneId, MILLISECOND, NodeId, ProcessId, Registry,
@@ -56,12 +57,23 @@ pub struct ReplicaSelector {
     avoided_until: BTreeMap<(LaneId, NodeId), Instant>,
     /// The nodes that are catching up. They are avoided in every lane.
     lagging_until: BTreeMap<NodeId, Instant>,
+    is_checking_site: bool,
+    site_check_valid_until: Instant,
 }
 
 impl ReplicaSelector {
     pub fn new(unit: NodeId) -> Self {
         let (lane_leaders, avoided_until, lagging_until) = Default::default();
-        Self { unit, leader: None, lane_leaders, leader_height: 0, avoided_until, lagging_until }
+        Self {
+            unit,
+            leader: None,
+            lane_leaders,
+            leader_height: 0,
+            avoided_until,
+            lagging_until,
+            is_checking_site: false,
+            site_check_valid_until: 0,
+        }
     }
 
     /// Returns the remaining time for which `node` is avoided in `lane`.
@@ -71,7 +83,7 @@ impl ReplicaSelector {
     }
 
     /// Whether several nodes of this unit's site are catching up, as all do after its isolation.
-    pub fn is_site_lagging(&self, registry: &Registry, now: Instant) -> bool {
+    fn is_site_lagging(&self, registry: &Registry, now: Instant) -> bool {
         let site = registry.get_site(self.unit);
         let lagging = self.lagging_until.iter().filter(|(_, until)| now < **until);
         site.is_some() && lagging.filter(|(node, _)| registry.get_site(**node) == site).count() > 1
@@ -126,11 +138,33 @@ pub fn avoid_replica(io: &Io, lane: LaneId, node: NodeId) {
     selector.leader.take_if(|leader| lane == io.lane && *leader == node);
 }
 
-/// Records that `node` is catching up.
-pub fn avoid_lagging_replica(io: &Io, node: NodeId) {
-    let until = io.now() + AVOIDANCE_PERIOD;
-    io.count("compute_lagging_replicas", 1);
-    io.replicas.lock().lagging_until.insert(node, until);
+/// Avoids `node`, whose blocks of `lane` are old, if it is catching up. Slow commits make those of
+/// every replica old, so this compares it with the leader of the machine's lane where it can.
+pub fn check_lag(io: &Io, lane: LaneId, node: NodeId) {
+    match io.registry().get_replicas(io.lane).contains(&node) {
+        true => io.start_task(async move |io| _ = fetch_height(&io, node, 0).await),
+        false => avoid_replica(io, lane, node),
+    }
+}
+
+/// Returns whether this unit has no site, or a recent check shows that its replicas follow the lane.
+/// Starts the next check.
+pub fn check_site(io: &Io) -> bool {
+    let (registry, now) = (io.registry(), io.now());
+    let mut selector = io.replicas.lock();
+    let Some(site) = registry.get_site(selector.unit) else { return true };
+    if !std::mem::replace(&mut selector.is_checking_site, true) {
+        let replicas = selector.rotate_nodes(registry.get_replicas(io.lane));
+        let local = replicas.filter(|node| registry.get_site(*node) == Some(site));
+        let local = Vec::from_iter(local.take(LOAD_REPLICA_COUNT));
+        io.start_task(async move |io| {
+            join_all(local.into_iter().map(|node| fetch_height(&io, node, 0))).await;
+            let valid_until = io.now() + 2 * REQUEST_TIMEOUT;
+            let mut selector = io.replicas.lock();
+            (selector.is_checking_site, selector.site_check_valid_until) = (false, valid_until);
+        });
+    }
+    now < selector.site_check_valid_until && !selector.is_site_lagging(&registry, now)
 }
 
 /// Sends `request` once, and avoids `node` if it fails.
@@ -191,8 +225,13 @@ pub async fn fetch_height(io: &Io, replica: NodeId, required_height: Height) -> 
     let leader_height = io.replicas.lock().leader_height;
     let height = fetch_status(io, replica).await?.height;
     if height + MAX_REPLICA_LAG < leader_height {
-        avoid_lagging_replica(io, replica);
-    } else if height < required_height {
+        let until = io.now() + AVOIDANCE_PERIOD;
+        io.count("compute_lagging_replicas", 1);
+        io.replicas.lock().lagging_until.insert(replica, until);
+    } else {
+        io.replicas.lock().lagging_until.remove(&replica);
+    }
+    if height < required_height {
         avoid_replica(io, io.lane, replica);
     }
     let required_height = required_height.max(leader_height.saturating_sub(MAX_REPLICA_LAG));

@@ -224,7 +224,7 @@ impl Outbox {
         if let Ok(answer) = &answer {
             let route = &mut self.targets[usize::from(lane.0)].route;
             if route.detect_lag(context.now, context.wall_time, &answer.status) {
-                storage::avoid_lagging_replica(&self.io, answer.replica);
+                storage::check_lag(&self.io, lane, answer.replica);
             }
             confirmed = self.confirm_messages(context.now, lane, &channels, answer);
             self.handle_status(context, lane, &answer.status);

@@ -135,7 +135,7 @@ impl Route {
         changed
     }
 
-    /// Returns whether the replica that reports `status` at the wall clock `time` is catching up.
+    /// Returns whether the replica that reports `status` at the wall clock `time` may be catching up.
     pub fn detect_lag(&mut self, now: Instant, time: Timestamp, status: &LaneStatus) -> bool {
         // The first poll after an idle period or a stall finds old blocks too, but the next does not.
         let has_old_blocks =

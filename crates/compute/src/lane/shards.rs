@@ -16,6 +16,7 @@ use crate::{
     cursor::{Recovery, recover_shards},
     options::LaneBudget,
     role::{list_served_lanes, list_served_shards},
+    storage,
 };
 
 /// Taking over more obligations in one flush would delay the lane's other shards.
@@ -100,7 +101,7 @@ impl LaneUnit {
         // The lane's leader and schedulers follow the seats into this site, and would wait for its storage.
         let node = registry.get_node(self.io.identity.node_id);
         if node.is_ok_and(|node| node.status == NodeStatus::Suspended)
-            && self.io.replicas.lock().is_site_lagging(&registry, context.now)
+            && !(is_subscribed && storage::check_site(&self.io))
         {
             shards.clear();
         }

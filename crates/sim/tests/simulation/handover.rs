@@ -180,6 +180,29 @@ fn units_of_many_lanes_return_a_few_at_a_time() {
 }
 
 #[test]
+fn unit_gets_no_seat_back_while_the_storage_of_its_site_is_behind() {
+    let layout = Layout { storage_count: 9, ..Layout::create_standard_size() }.with_three_regions();
+    let site_nodes = layout.list_site_nodes(2);
+    let (mut traffic, _) = Traffic::start(12, layout);
+    let world = &mut traffic.simulation.world;
+    let [units, storage] = [NodeRole::Compute, NodeRole::Storage].map(|role| {
+        Vec::from_iter(world.list_nodes(role).into_iter().filter(|id| site_nodes.contains(id)))
+    });
+    let mut others = world.list_nodes(NodeRole::Storage);
+    others.retain(|node| !storage.contains(node));
+    let [sources, targets] = [storage, others].map(|ids| ids.into_iter().map(Peer::Node).collect());
+    let kind = CutKind::Drop;
+    let lag = world.start_fault(Fault::Partition { sources, targets, is_symmetric: true, kind });
+    world.inject_fault(Fault::Kill(units.clone()), 8 * SECOND);
+    // This is longer than the timeout of a suspension.
+    traffic.run_for(45 * SECOND);
+    assert_eq!(traffic.count_suspended_units(), units.len());
+    traffic.simulation.world.end_fault(lag);
+    traffic.run_for(10 * SECOND);
+    assert_eq!(traffic.count_suspended_units(), 0);
+}
+
+#[test]
 fn units_that_reach_no_scheduler_are_replaced_until_they_do() {
     let (mut traffic, normal_latency) = Traffic::start(3, build_local_layout());
     let to_peers = |nodes: Vec<NodeId>| BTreeSet::from_iter(nodes.into_iter().map(Peer::Node));
