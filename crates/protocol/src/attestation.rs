@@ -181,6 +181,22 @@ impl<T> Attested<T> {
         self.replace_batch(Pruned { leaf_count, items, proof })
     }
 
+    /// See [`Pruned::split`]. `hashes` holds the hash of each item's value, without its origin.
+    pub fn split<'a>(
+        &self,
+        hashes: &[Hash],
+        selections: impl Iterator<Item = &'a [usize]>,
+    ) -> Option<Vec<Self>>
+    where
+        T: Clone,
+    {
+        let bind_item =
+            |((index, _), hash): (&(u16, T), &Hash)| bind_origin(*hash, self.get_origin(*index));
+        let leaves = Vec::from_iter(self.batch.items.iter().zip(hashes).map(bind_item));
+        let parts = self.batch.split(&leaves, selections)?;
+        Some(parts.into_iter().map(|part| self.replace_batch(part)).collect())
+    }
+
     /// See [`Pruned::filter_map`]. `get_hash` returns the hash of a value, without its origin.
     pub fn filter_map<U>(
         &self,

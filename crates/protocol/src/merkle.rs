@@ -173,6 +173,76 @@ impl<T> Pruned<T> {
         narrow_proof(0..self.leaf_count.into(), &leaves, &mut self.proof.as_slice(), &mut proof)?;
         Some(Pruned { leaf_count: self.leaf_count, items, proof })
     }
+
+    /// Returns one part for each of `selections`, which hold ascending indexes into `items`. Unlike
+    /// repeated calls of [`Pruned::filter_map`], it hashes each node once. `leaves` holds the leaf
+    /// hash of each item. Returns `None` if the proof is too short.
+    pub fn split<'a>(
+        &self,
+        leaves: &[Hash],
+        selections: impl Iterator<Item = &'a [usize]>,
+    ) -> Option<Vec<Self>>
+    where
+        T: Clone,
+    {
+        let indexes = self.items.iter().map(|(index, _)| u64::from(*index));
+        let leaves = Vec::from_iter(indexes.zip(leaves.iter().copied()));
+        let mut tree = PartialTree(Vec::with_capacity(2 * leaves.len() + self.proof.len()));
+        let root =
+            tree.add_range(0..self.leaf_count.into(), &leaves, &mut self.proof.as_slice())?;
+        let build_part = |selection: &[usize]| {
+            let items = Vec::from_iter(selection.iter().map(|index| self.items[*index].clone()));
+            let mut proof = Vec::new();
+            tree.prove_items(root, &items, &mut proof);
+            Self { leaf_count: self.leaf_count, items, proof }
+        };
+        Some(selections.map(build_part).collect())
+    }
+}
+
+struct PartialNode {
+    hash: Hash,
+    /// The first leaf of the right child, and the indexes of both children, if they are known.
+    children: Option<(u64, [usize; 2])>,
+}
+
+/// The nodes that a pruned batch determines.
+struct PartialTree(Vec<PartialNode>);
+
+impl PartialTree {
+    /// Adds the subtree of `range`, and returns the index of its root.
+    fn add_range(
+        &mut self,
+        range: Range<u64>,
+        leaves: &[(u64, Hash)],
+        proof: &mut &[Hash],
+    ) -> Option<usize> {
+        let (hash, children) = match leaves {
+            [] => (*proof.split_off_first()?, None),
+            [(_, leaf), ..] if range.end - range.start <= 1 => (*leaf, None),
+            _ => {
+                let split = find_split(&range);
+                let (left, right) = leaves.split_at(leaves.partition_point(|leaf| leaf.0 < split));
+                let left = self.add_range(range.start..split, left, proof)?;
+                let right = self.add_range(split..range.end, right, proof)?;
+                (hash_node(&self.0[left].hash, &self.0[right].hash), Some((split, [left, right])))
+            }
+        };
+        self.0.push(PartialNode { hash, children });
+        Some(self.0.len() - 1)
+    }
+
+    fn prove_items<T>(&self, node: usize, items: &[(u16, T)], proof: &mut Vec<Hash>) {
+        match self.0[node] {
+            PartialNode { hash, .. } if items.is_empty() => proof.push(hash),
+            PartialNode { children: Some((split, [left, right])), .. } => {
+                let count = items.partition_point(|(index, _)| u64::from(*index) < split);
+                self.prove_items(left, &items[..count], proof);
+                self.prove_items(right, &items[count..], proof);
+            }
+            _ => {}
+        }
+    }
 }
 
 /// Appends to `output` the proof for the leaves of `range` that have no hash, and returns whether

@@ -50,3 +50,21 @@ fn malformed_proofs_are_refused() {
         assert!(compute_proven_root(leaf_count, &leaves, &vec![leaf; proof_length]).is_err());
     }
 }
+
+#[test]
+fn split_gives_the_parts_that_filtering_gives() {
+    let get_leaf = |value: &usize| hash_object(&value.to_le_bytes());
+    for (count, step) in (1..40).flat_map(|count| [(count, 1), (count, 3)]) {
+        let whole = Pruned::from_values(Vec::from_iter(0..count));
+        let batch =
+            whole.filter_map(get_leaf, |value| (value % step == 0).then_some(*value)).unwrap();
+        let leaves = Vec::from_iter(batch.values().map(get_leaf));
+        let selections = [1, 2, 5].map(|stride| Vec::from_iter((0..leaves.len()).step_by(stride)));
+        let expected = selections.iter().map(|selection| {
+            batch
+                .filter_map(get_leaf, |value| selection.contains(&(value / step)).then_some(*value))
+        });
+        let parts = batch.split(&leaves, selections.iter().map(Vec::as_slice));
+        assert_eq!(parts, expected.collect(), "{count} leaves, one in {step} present");
+    }
+}

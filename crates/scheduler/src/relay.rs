@@ -59,36 +59,28 @@ impl Relay {
         results: Attested<ExecutionResult>,
         urgencies: &[Urgency],
     ) -> Vec<(Peer, Urgency, Attested<ExecutionResult>)> {
-        let get_watchers = |result: &ExecutionResult| {
-            self.watchers.get(&result.cascade).map_or(&[][..], SmallVec::as_slice)
-        };
-        let mut result_counts = BTreeMap::<Peer, (usize, Urgency)>::new();
-        for (result, &urgency) in results.batch.values().zip(urgencies) {
-            for client in get_watchers(result) {
-                let (count, highest_urgency) = result_counts.entry(*client).or_default();
-                (*count, *highest_urgency) = (*count + 1, urgency.max(*highest_urgency));
+        let mut selections = BTreeMap::<Peer, (Vec<usize>, Urgency)>::new();
+        for (index, (result, &urgency)) in results.batch.values().zip(urgencies).enumerate() {
+            for client in self.watchers.get(&result.cascade).into_iter().flatten() {
+                let (indexes, highest_urgency) = selections.entry(*client).or_default();
+                indexes.push(index);
+                *highest_urgency = urgency.max(*highest_urgency);
             }
         }
 
-        match result_counts.first_key_value() {
+        match selections.first_key_value() {
             None => return Vec::new(),
             // Results are public, and forwarding the whole batch saves hashing it.
-            Some((client, (count, urgency)))
-                if result_counts.len() == 1 && 2 * count >= results.batch.items.len() =>
+            Some((client, (indexes, urgency)))
+                if selections.len() == 1 && 2 * indexes.len() >= results.batch.items.len() =>
             {
                 return vec![(*client, *urgency, results)];
             }
             Some(_) => {}
         }
         let leaves = ExecutionResult::compute_leaves(results.batch.values());
-        let indexed = results.to_item_indexes();
-        let select_results = |(client, (_, urgency))| {
-            let select = |index: &usize| {
-                let (_, result) = &results.batch.items[*index];
-                get_watchers(result).contains(&client).then(|| result.clone())
-            };
-            Some((client, urgency, indexed.filter_map(|index| leaves[*index], select)?))
-        };
-        result_counts.into_iter().filter_map(select_results).collect()
+        let parts = results.split(&leaves, selections.values().map(|(indexes, _)| &indexes[..]));
+        let parts = selections.iter().zip(parts.unwrap_or_default());
+        parts.map(|((client, (_, urgency)), part)| (*client, *urgency, part)).collect()
     }
 }
