@@ -26,7 +26,9 @@ const RECEIPT_STAGE: LatencyHistogram = define_histogram!("stage_proposal_to_rec
 /// No proposal is signed while those without a receipt have this size, which the leader can queue, or
 /// the first is this old.
 const MAX_BYTES_IN_FLIGHT: usize = 8 * TARGET_BATCH_BYTES;
-const MAX_TIME_IN_FLIGHT: u64 = 3 * SECOND;
+/// A leader whose blocks are 2 s old builds no others. A proposal that waited there would be refused
+/// for its timestamps, which costs its grant.
+const MAX_TIME_IN_FLIGHT: u64 = 3 * SECOND / 2;
 /// Bounds of the time without a receipt after which everything in flight is sent again. The leader
 /// verifies each copy, so the timeout is a multiple of the last receipt's latency, and grows with each resend.
 const MIN_RESEND_TIMEOUT: u64 = 200 * MILLISECOND;

@@ -2,8 +2,9 @@
 
 use std::ops::Range;
 
+use veract_machine::Peer;
 use veract_protocol::{LaneId, MILLISECOND, NodeId, NodeRole, Record, SECOND, ShardId};
-use veract_sim::{CascadeLoad, Fault, Layout, World};
+use veract_sim::{CascadeLoad, CutKind, Fault, Layout, World};
 
 const LANE: LaneId = LaneId(0);
 const SHARD: ShardId = ShardId(0);
@@ -162,4 +163,35 @@ fn returning_schedulers_get_their_shards_back_two_at_a_time() {
     });
     assert!(counts.windows(2).all(|pair| pair[1] - pair[0] <= 2), "offers: {counts:?}");
     assert_eq!(counts[99], 6);
+}
+
+#[test]
+fn no_scheduler_is_judged_while_the_commit_lags() {
+    let mut network = Network::new();
+    let home = network.home;
+    for node in network.world.list_nodes(NodeRole::Storage) {
+        network.world.start_fault(Fault::SlowTasks(node, 600 * MILLISECOND));
+    }
+    network.run_slowly(STARVED, 4500 * MILLISECOND, |_| home);
+    assert_eq!(network.world.get_count("storage_slow_scheduler_moves"), 0);
+}
+
+/// In a large network this looks the same as units whose route to the scheduler is stale.
+#[test]
+fn scheduler_that_hears_many_other_units_is_not_blamed_for_an_escalated_delivery() {
+    let mut layout = Layout { scheduler_count: 2, compute_count: 16, ..Layout::default() };
+    (layout.parameters.lane_count, layout.parameters.shard_count) = (1, 16);
+    let world = &mut World::new(1, layout);
+    world.run_for(4 * SECOND);
+    let mut load = CascadeLoad::spawn_processes(world);
+    let registry = world.oracle.registry().clone();
+    world.start_fault(Fault::Partition {
+        sources: registry.get_committee(SHARD).iter().copied().map(Peer::Node).collect(),
+        targets: registry.get_home(SHARD).into_iter().map(Peer::Node).collect(),
+        is_symmetric: false,
+        kind: CutKind::Drop,
+    });
+    load.run_load(world, MESSAGE_RATE, 5 * SECOND);
+    assert_eq!(world.get_count("storage_schedulers_replaced_by_escalation"), 0);
+    assert!(world.get_count("storage_escalations_forwarded") > 0);
 }

@@ -20,6 +20,9 @@ const FORWARD_INTERVAL: u64 = 500 * MILLISECOND;
 /// A delivery is forwarded only once the scheduler has shown that it hears the escalating units.
 /// If it shows nothing for this long, it is cut off from them, and forwarding would only hide that.
 const ISOLATION_DEADLINE: u64 = 1_500 * MILLISECOND;
+/// In a large network one unit seldom sends to one scheduler, and it may have a stale route. So the
+/// attestations of this many other units also show that the scheduler is not cut off.
+const MIN_HEARD_UNIT_COUNT: usize = 8;
 /// A delivery without the committee's threshold occupies its sender's quota only for this long.
 const ATTESTATION_TIMEOUT: u64 = 2 * SECOND;
 const RETENTION: u64 = 10 * SECOND;
@@ -41,6 +44,8 @@ struct Escalation {
     next_forward: u64,
     /// Whether `holder` has since used an attestation of one of the escalating units.
     is_holder_connected: bool,
+    /// The other units whose attestations it has used meanwhile.
+    heard_units: BTreeSet<NodeId>,
 }
 
 pub struct Escalations {
@@ -112,10 +117,15 @@ impl Escalations {
             .values_mut()
             .filter(|escalation| escalation.holder == Some(proposal.header.scheduler))
         {
-            escalation.is_holder_connected |= proposal
-                .evidence
-                .iter()
-                .any(|evidence| escalation.attestations.contains_key(&evidence.signer));
+            for evidence in &proposal.evidence {
+                if escalation.is_holder_connected {
+                    break;
+                }
+                escalation.heard_units.insert(evidence.signer);
+                escalation.is_holder_connected =
+                    escalation.attestations.contains_key(&evidence.signer)
+                        || escalation.heard_units.len() >= MIN_HEARD_UNIT_COUNT;
+            }
         }
     }
 
@@ -184,6 +194,7 @@ impl Escalations {
             elapsed: 0,
             next_forward: 0,
             is_holder_connected: false,
+            heard_units: BTreeSet::new(),
         }))
     }
 }
@@ -248,6 +259,7 @@ impl Escalation {
             .grant
             .scheduler;
         if self.holder.replace(holder) != Some(holder) {
+            self.heard_units.clear();
             (self.elapsed, self.next_forward, self.is_holder_connected) =
                 (0, 0, self.attestations.is_empty());
         }

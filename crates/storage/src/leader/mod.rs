@@ -420,6 +420,12 @@ impl Leader {
             return;
         }
         self.builder.credits.update_credit(context, self.clock.get_lag(context.now));
+        // Schedulers wait for a lagging commit too. Their deadlines still pass, since a flood can cause a lag.
+        let is_lagging = self.builder.credits.is_commit_lagging();
+        let elapsed = if is_lagging { elapsed / 2 } else { elapsed };
+        if is_lagging {
+            self.grants.service.discard_period();
+        }
         for scheduler in self.escalations.find_negligent_schedulers(
             context,
             ledger,

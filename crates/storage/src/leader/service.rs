@@ -20,6 +20,9 @@ const WAKEUP_MARGIN: u64 = 3 * MILLISECOND;
 const ROUND_TRIP_MARGIN: u64 = 10 * MILLISECOND;
 /// The microseconds by which each ordered entry may delay its scheduler's next heartbeat.
 const ENTRY_ALLOWANCE: u64 = 10;
+/// A scheduler that orders this many entries in a period, and twice those of any peer, is delayed by
+/// its load. A successor would be too.
+const MIN_HOT_ENTRY_COUNT: u64 = 4_500;
 /// A period's round trips count from this many proposals on, and up to a volume that no link delays.
 const MIN_PROPOSAL_COUNT: u64 = 5;
 const MAX_PERIOD_BYTES: usize = 2 << 20;
@@ -81,6 +84,7 @@ pub struct ServiceMonitor {
     /// The sum and the number of this leader's own timer delays in the period.
     own_delays: (u64, u64),
     period_end: Instant,
+    is_period_discarded: bool,
     trials: Vec<Trial>,
 }
 
@@ -119,6 +123,11 @@ impl ServiceMonitor {
     /// Counts this leader as a peer, for a lane with one scheduler and for nodes that share a machine.
     pub fn record_own_delay(&mut self, delay: u64) {
         self.own_delays = (self.own_delays.0 + delay, self.own_delays.1 + 1);
+    }
+
+    /// Leaves the scores as they are at the end of this period, in which storage has been slow.
+    pub fn discard_period(&mut self) {
+        self.is_period_discarded = true;
     }
 
     /// Whether `scheduler` must hand its shards over.
@@ -175,8 +184,13 @@ impl ServiceMonitor {
         let take_samples = |service: &mut SchedulerService| std::mem::take(&mut service.samples);
         let samples = Vec::from_iter(self.schedulers.values_mut().map(take_samples));
         let (sum, count) = std::mem::take(&mut self.own_delays);
-        for (index, service) in self.schedulers.values_mut().enumerate() {
+        let is_discarded = std::mem::take(&mut self.is_period_discarded);
+        for (index, service) in self.schedulers.values_mut().enumerate().filter(|_| !is_discarded) {
             let peers = || samples[..index].iter().chain(&samples[index + 1..]);
+            let peer_entry_count = peers().map(|samples| samples.entry_count).max();
+            let entry_count = samples[index].entry_count;
+            let is_hot = entry_count >= MIN_HOT_ENTRY_COUNT
+                && peer_entry_count.is_some_and(|count| entry_count >= 2 * count);
             let wakeup_delays =
                 peers().filter_map(Samples::get_wakeup_delay).chain(sum.checked_div(count));
             let round_trips = peers().filter_map(Samples::get_round_trip);
@@ -184,7 +198,7 @@ impl ServiceMonitor {
                 rate_delay(samples[index].get_wakeup_delay(), wakeup_delays, WAKEUP_MARGIN).max(
                     rate_delay(samples[index].get_round_trip(), round_trips, ROUND_TRIP_MARGIN),
                 );
-            service.score = match increase {
+            service.score = match if is_hot { 0 } else { increase } {
                 0 => service.score.saturating_sub(1),
                 _ => SLOW_SCORE.min(service.score + increase),
             };

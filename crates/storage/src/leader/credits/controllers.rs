@@ -12,7 +12,7 @@ pub const RATE_PERIOD: u64 = 100 * MILLISECOND;
 const MAX_LANE_PROPOSAL_RATE: u64 = 3_000;
 /// Those that a replica of all lanes handles, less one for each [`ENTRIES_PER_PROPOSAL_COST`] entries.
 const NETWORK_PROPOSAL_RATES: RangeInclusive<u64> = 20_000..=68_000;
-const ENTRIES_PER_PROPOSAL_COST: u64 = 4;
+const ENTRIES_PER_PROPOSAL_COST: u64 = 6;
 const MAX_GRANT_PROPOSAL_RATE: u64 = SECOND / Credit::FULL.proposal_interval;
 /// Proposals are spaced by this fraction of the lag beyond its target. A reduced budget spaces them by at
 /// most this fraction of the target, so a lag with another cause costs little.
@@ -75,7 +75,10 @@ impl Window {
             (self.peak_lag.max(actual), self.peak_usage.max(highest));
         // Only a block that was built after a change shows its effect.
         let last_change = if actual > target { self.reduced_at } else { self.changed_at };
-        if now < last_change + actual.max(RATE_PERIOD / 2) {
+        // What a client message causes shows only later, so a limit that binds grows slowly.
+        let is_binding = 2 * self.peak_usage >= self.limit;
+        let min_wait = if is_binding { 2 * RATE_PERIOD } else { RATE_PERIOD / 2 };
+        if now < last_change + actual.max(min_wait) {
             return None;
         }
         let limit = if actual > target {
@@ -83,8 +86,6 @@ impl Window {
             let reduced = (total * target / actual).clamp(total / 2, total - total / 8);
             find_fair_limit(usages, self.limit.min(highest), reduced)
         } else {
-            // What a client message causes shows only later, so a limit that binds grows slowly.
-            let is_binding = 2 * self.peak_usage >= self.limit;
             let min_lag = if is_binding { target * 7 / 8 } else { target / 4 };
             self.limit * target / self.peak_lag.clamp(min_lag, target)
         };
@@ -137,13 +138,20 @@ impl ProposalRate {
     /// The lag's own term drains a queue at once, and the budget keeps it from forming again.
     pub fn get_interval(&self, Lag { actual, target }: Lag) -> u64 {
         let interval = (SECOND / self.limit).min(target / LAG_DIVISOR);
-        let interval = interval.max(actual.saturating_sub(target) / LAG_DIVISOR);
+        // Without a burst, fewer proposals seldom reduce a moderate lag, and each hop pays for them.
+        let is_urgent = self.is_burst() || actual > 3 * target;
+        let divisor = if is_urgent { LAG_DIVISOR } else { 3 * LAG_DIVISOR };
+        let interval = interval.max(actual.saturating_sub(target) / divisor);
         interval.clamp(Credit::FULL.proposal_interval, RATE_PERIOD)
     }
 
     /// Whether the lane's load has risen by half.
     pub fn is_burst(&self) -> bool {
         2 * self.recent_entry_rate > 3 * self.usual_entry_rate
+    }
+
+    pub fn is_steep_burst(&self) -> bool {
+        2 * self.recent_entry_rate > 5 * self.usual_entry_rate
     }
 
     /// Ends a period in which the grants had the proposal `rates`, and the lane `entry_rate`.
@@ -167,7 +175,9 @@ impl ProposalRate {
             self.budget += 1 + self.budget * (target - actual) / target / 8;
             if !is_burst || self.budget >= max_budget {
                 self.budget = max_budget;
-                self.usual_entry_rate = (15 * self.usual_entry_rate + entry_rate) / 16;
+                let weight = if is_burst { 32 } else { 16 };
+                self.usual_entry_rate =
+                    ((weight - 1) * self.usual_entry_rate + entry_rate + weight / 2) / weight;
             }
         } else if is_burst && limit > min_limit
             // A stall thus reduces the budget once.
@@ -203,7 +213,7 @@ mod tests {
     #[test]
     fn lane_budget_spaces_proposals_only_above_the_ordinary_load() {
         let mut rate = ProposalRate::default();
-        for (demand, expected_interval) in [(117, 1_200), (234, SECOND / 95), (117, 1_200)] {
+        for (demand, expected_interval) in [(117, 1_200), (234, SECOND / 120), (117, 1_200)] {
             let max_budget = compute_max_budget(20, demand * 3_000 / 117);
             (0..30).for_each(|_| rate.update_rate(0, (0, max_budget), NO_LAG, vec![demand; 20]));
             assert_eq!(rate.get_interval(NO_LAG), expected_interval, "at {demand} per second");

@@ -22,8 +22,11 @@ use veract_protocol::{
 use crate::{Context, clock::CommitLag};
 
 /// The lags beyond the nominal latency at which the proposal rate and the client window shrink.
-const PROPOSAL_LAG: u64 = 40 * MILLISECOND;
+const PROPOSAL_LAG: u64 = 100 * MILLISECOND;
 const CLIENT_LAG: u64 = 350 * MILLISECOND;
+/// The same in a steep burst, whose queue grows fast.
+const STEEP_PROPOSAL_LAG: u64 = 40 * MILLISECOND;
+const STEEP_CLIENT_LAG: u64 = 220 * MILLISECOND;
 /// Under a lasting load no commit is unhindered, so the nominal latency would follow the lag. In a busy
 /// lane it therefore rises by only one part in this many per period.
 const NOMINAL_GROWTH_DIVISOR: u64 = 2_000;
@@ -126,7 +129,15 @@ impl Credits {
     }
 
     fn get_proposal_lag(&self) -> Lag {
-        Lag { actual: self.get_lag(), target: self.commit.nominal_latency + PROPOSAL_LAG }
+        let margin =
+            if self.proposal_rate.is_steep_burst() { STEEP_PROPOSAL_LAG } else { PROPOSAL_LAG };
+        // Across continents the latency varies by more than either margin.
+        let nominal_latency = self.commit.nominal_latency;
+        Lag { actual: self.get_lag(), target: nominal_latency + margin.max(nominal_latency / 2) }
+    }
+
+    pub fn is_commit_lagging(&self) -> bool {
+        self.commit.age > self.get_proposal_lag().target
     }
 
     /// Whether the next proposal of `grant` may enter a block.
@@ -238,7 +249,9 @@ impl Credits {
             self.commit.age + self.inbound_delay * client_bytes.min(total_bytes) / total_bytes;
         let now = context.now;
         self.residual_lag = self.residual_lag.min(self.commit.last_latency.max(lag));
-        let target = (self.commit.nominal_latency + CLIENT_LAG).min(MAX_CLIENT_TARGET);
+        let margin =
+            if self.proposal_rate.is_steep_burst() { STEEP_CLIENT_LAG } else { CLIENT_LAG };
+        let target = (self.commit.nominal_latency + margin).min(MAX_CLIENT_TARGET);
         // In a quiet lane whose load has not risen, a fault causes the lag.
         let is_loaded = self.nominal_latency_limit.is_some() || self.proposal_rate.is_burst();
         let target = target.max(if is_loaded { 2 * self.residual_lag } else { lag });
