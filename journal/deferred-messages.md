@@ -20,6 +20,26 @@ behind them. A first design had only a count. A second pause then sends some cop
 Senders share 256 queues, which bounds the root. One queue for all would never drain under steady load. A single sender without a gap of one hop
 still keeps its queue, and pays a second slot for each message until it has one.
 
+## Control actions and timers
+
+A review by reading found two orders that the first design had changed. A controlling process's retirement overtook its own deferred message, which then never
+ran. And the first slot after a pause fired every due timer, so a bid that had arrived before an auction's close was refused.
+
+| Option for control actions | Verdict |
+| --- | --- |
+| Wait if the sender's queue is present | Queues are shared, so a stranger's message would delay the upgrade and then run the faulty code. |
+| A separate queue for the controller | The controller can change while its copies are in flight. |
+| **Each queue records the end of the controller's messages** | Exact, except that a new controller waits for all that its queue already holds. |
+
+| Option for timers | Verdict |
+| --- | --- |
+| No timer fires while a queue is present | A sender without a gap would postpone timers for ever, and late bids would be accepted. |
+| One sequence for all copies | Exact, but by reasoning (not measured) one rotation of the copies multiplies every busy sender's slots until its traffic has a gap. |
+| **A copy carries its arrival time, and fires the timers due by then** | No further state. A new message waits while a timer is due, so it cannot overtake that timer. Inexact only across senders, after a copy is deferred again. |
+
+Copies of control actions needed two more changes: a proof lists the module of a deferred upgrade, and the admission policy does not
+take the copy for an upgrade by the paused process's owner.
+
 ## Other instances
 
 - Timers fire at the start of any slot, so the upgrade's own slot ran due timers with the old code. A flagged slot fires none.

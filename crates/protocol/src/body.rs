@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize, de::EnumExt};
 use bytes::Bytes;
 
 use crate::{
-    Controller, Creator, Hash, Payload, ProcessId, Result, Spawn, Status, ensure,
+    Controller, Creator, Hash, Payload, ProcessId, Result, Spawn, Status, Timestamp, ensure,
     limits::{
         MAX_ATTACHMENT_BYTES, MAX_FUEL_PER_MESSAGE, MAX_MEMORY_PAGES, MAX_PAYLOAD_BYTES,
         check_limit,
@@ -52,6 +52,8 @@ pub struct Deferral {
     pub sender: Controller,
     /// The message's position in its sender's queue of deferred messages.
     pub sequence: u64,
+    /// That of the original's slot. Only the timers that were due then fire before the copy.
+    pub timestamp: Timestamp,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -162,9 +164,9 @@ impl Body {
         if self.deferral().is_some() {
             ensure!(
                 matches!(creator, Creator::Process { process, .. } if process == target)
-                    && matches!(self.action(), Action::Message | Action::Reply { .. }),
+                    && self.spawn().is_none(),
                 Malformed,
-                "only a message or reply from a process to itself can be deferred"
+                "a deferred copy must be from a process to itself, and no spawn"
             );
         }
         if let Some(attachment) = self.attachment() {
@@ -263,7 +265,7 @@ mod tests {
     }
 
     fn add_deferral(mut body: Body) -> Body {
-        body.set_deferral(Deferral { sender: Controller::Key(KEY), sequence: 3 });
+        body.set_deferral(Deferral { sender: Controller::Key(KEY), sequence: 3, timestamp: 4 });
         body
     }
 
@@ -310,7 +312,8 @@ mod tests {
             (add_deferral(build_reply()), process, true),
             (add_deferral(Body::from_payload("")), client, false),
             (add_deferral(Body::from_payload("")), other_process, false),
-            (add_deferral(Body::new(Action::Retire, "")), process, false),
+            (add_deferral(Body::new(Action::Retire, "")), process, true),
+            (add_deferral(Body::new(Action::Retire, "")), other_process, false),
         ] {
             assert_eq!(body.validate(PROCESS, creator).is_ok(), is_valid, "{body:?} {creator:?}");
         }

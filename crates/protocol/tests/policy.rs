@@ -339,3 +339,16 @@ fn scheduler_can_neither_invent_a_pause_nor_withhold_the_limits_of_an_upgrade() 
     network.change_policy("owner", Pause(Scope::Process(process))).unwrap();
     assert!(check_entry(&mut network, Action::Message, EntryFlags::PAUSED));
 }
+
+#[test]
+fn deferred_upgrade_does_not_need_the_admission_of_its_target() {
+    let mut fixture = Fixture::new();
+    let owner = get_key("owner");
+    fixture.network.change_policy(ADMINISTRATOR, SetClosed(true)).unwrap();
+    let policy = fixture.network.registry.policy();
+    let mut upgrade = Body::new(Action::Upgrade(fixture.module), "");
+    assert!(policy.is_output_held(&owner, &upgrade));
+    let sender = Controller::Process(ProcessId([1; 24]));
+    upgrade.set_deferral(Deferral { sender, sequence: 0, timestamp: 0 });
+    assert!(!policy.is_output_held(&owner, &upgrade));
+}

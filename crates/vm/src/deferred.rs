@@ -16,6 +16,9 @@ struct SequenceRange {
     start: u64,
     /// The next message to defer.
     end: u64,
+    /// No message of the controller has this sequence number or a higher one. Senders share queues,
+    /// and the messages of others must not delay the controller's operations.
+    controller_end: u64,
 }
 
 impl DeferredQueues {
@@ -26,6 +29,7 @@ impl DeferredQueues {
     pub fn is_valid(&self) -> bool {
         self.0.is_sorted_by(|left, right| left.0 < right.0)
             && self.0.iter().all(|(_, range)| range.start < range.end && range.end < 1 << 56)
+            && self.0.iter().all(|(_, range)| range.controller_end <= range.end)
     }
 
     pub fn count_messages(&self) -> u64 {
@@ -36,18 +40,31 @@ impl DeferredQueues {
         self.find_queue(sender).is_ok()
     }
 
-    pub fn is_next(&self, Deferral { sender, sequence }: Deferral) -> bool {
+    pub fn has_controller_message(&self, controller: Controller) -> bool {
+        let range = self.find_queue(controller).map(|index| self.0[index].1);
+        range.is_ok_and(|range| range.start < range.controller_end)
+    }
+
+    /// Records that any message now in the queue of `controller` may be its own.
+    pub fn mark_controller_queue(&mut self, controller: Controller) {
+        let Ok(index) = self.find_queue(controller) else { return };
+        let range = &mut self.0[index].1;
+        range.controller_end = range.end;
+    }
+
+    pub fn is_next(&self, Deferral { sender, sequence, .. }: Deferral) -> bool {
         self.find_queue(sender).is_ok_and(|index| self.0[index].1.start == sequence)
     }
 
-    pub fn push_message(&mut self, sender: Controller) -> Deferral {
+    /// Returns the sequence number of the new message.
+    pub fn push_message(&mut self, sender: Controller) -> u64 {
         let index = self.find_queue(sender).unwrap_or_else(|index| {
             self.0.insert(index, (get_queue_id(sender), SequenceRange::default()));
             index
         });
         let range = &mut self.0[index].1;
         range.end += 1;
-        Deferral { sender, sequence: range.end - 1 }
+        range.end - 1
     }
 
     pub fn pop_message(&mut self, sender: Controller) {

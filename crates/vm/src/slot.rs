@@ -216,21 +216,20 @@ impl<'a> Executor<'a> {
         state: &mut Option<GuestState>,
         input: Option<(Controller, &Body)>,
     ) -> Result<Outcome, HostError> {
-        if self.flags.contains(EntryFlags::PAUSED) {
+        let Some(guest) = state.as_mut() else { return self.handle_input(state, input) };
+        let Some(cutoff) = self.find_timer_cutoff(guest, input.map(|(_, body)| body)) else {
             // The log admits each wake-up once, so one that fired nothing needs a successor.
-            if let (Some(guest), None) = (state.as_mut(), input) {
+            if input.is_none() {
                 guest.timers.update_wakeup(&self.context);
             }
             return self.handle_input(state, input);
-        }
-        let timestamp = self.context.timestamp;
-        let Some(guest) = state.as_ref().filter(|guest| guest.timers.has_due_timer(timestamp))
-        else {
-            return self.handle_input(state, input);
         };
+        if !guest.timers.has_due_timer(cutoff) {
+            return self.handle_input(state, input);
+        }
         // The transactions run on a fork, so that a host error in one undoes the earlier ones.
         let mut guest = guest.clone();
-        self.fire_timers(&mut guest)?;
+        self.fire_timers(&mut guest, cutoff)?;
         let mut next_state = Some(guest);
         let outcome = self.handle_input(&mut next_state, input)?;
         *state = next_state;

@@ -197,6 +197,8 @@ impl Policy {
     pub fn is_output_held(&self, owner: &PublicKey, body: &Body) -> bool {
         match body.spawn() {
             Some(_) => self.has_output_rules(owner),
+            // The policy has already applied to the sender of the original.
+            None if body.deferral().is_some() => false,
             None => !self.is_admitted(owner) && self.can_replace_code(body),
         }
     }

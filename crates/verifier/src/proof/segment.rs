@@ -131,6 +131,7 @@ fn list_modules<'a>(start: &Process, entries: impl Iterator<Item = &'a Entry>) -
             Message::Delivery(delivery) => (Controller::Process(delivery.source), &delivery.body),
             Message::Timer(_) => continue,
         };
+        let sender = body.deferral().map_or(sender, |deferral| deferral.sender);
         match *body.action() {
             Action::Spawn(ref spawn) if start.spawn().is_none() => {
                 modules.insert(spawn.module);
@@ -206,9 +207,37 @@ impl Verifier<'_> {
 
 #[cfg(test)]
 mod tests {
-    use veract_protocol::{decode, encode};
+    use veract_protocol::testing::{TestNetwork, derive_key};
+    use veract_protocol::{
+        Body, CascadeId, Deferral, Delivery, Parameters, ShardId, Spawn, decode, encode,
+    };
 
     use super::*;
+
+    #[test]
+    fn module_of_a_deferred_upgrade_is_listed() {
+        let mut network = TestNetwork::new(Parameters::default());
+        let modules = [b"old", b"new"].map(|module| network.upload_module(module));
+        let (key, sender) = (derive_key("owner"), Controller::Process(ProcessId([1; 24])));
+        let mut message = network.sign_spawn(&key, ShardId(0), modules[0], b"");
+        let spawn = Spawn { controller: Some(sender), ..Spawn::new(modules[0], key.public_key()) };
+        message.body = Body::from_spawn(spawn, "");
+        let (target, mut body) = (message.target, Body::new(Action::Upgrade(modules[1]), ""));
+        body.set_deferral(Deferral { sender, sequence: 0, timestamp: 0 });
+        let copy = Delivery {
+            source: target,
+            source_slot: 1,
+            outbox_index: 0,
+            target,
+            sequence: 1,
+            cascade: CascadeId([1; 16]),
+            body,
+        };
+        let entries = [message.into(), Message::Delivery(copy)]
+            .map(|message| network.build_entry(message).into_entry());
+        let start = Process::new(network.registry.network_id(), 1, target);
+        assert_eq!(list_modules(&start, entries.iter()), BTreeSet::from(modules));
+    }
 
     #[test]
     fn segment_with_more_objects_than_any_state_is_refused() {

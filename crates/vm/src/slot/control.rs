@@ -70,7 +70,12 @@ impl Executor<'_> {
             Action::Upgrade(module) => {
                 return self.upgrade_guest(guest, module, sender, &body.payload);
             }
-            Action::SetController(controller) => guest.spawn.controller = controller,
+            Action::SetController(controller) => {
+                guest.spawn.controller = controller;
+                if let (Some(queues), Some(controller)) = (&mut guest.deferred, controller) {
+                    queues.mark_controller_queue(controller);
+                }
+            }
             Action::Retire => {
                 let spawn = Spawn { controller: None, ..guest.spawn };
                 let upgrades = guest.upgrades.take();

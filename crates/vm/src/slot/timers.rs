@@ -1,7 +1,7 @@
 //! The timers that run at the start of a slot.
 
-use veract_protocol::FiredTimer;
 use veract_protocol::limits::{MAX_EVENTS_PER_CALL, MAX_SENDS_PER_MESSAGE};
+use veract_protocol::{FiredTimer, Timestamp};
 
 use super::Executor;
 use crate::HostError;
@@ -13,10 +13,14 @@ use crate::process::GuestState;
 const TRANSACTION_COST: u64 = 5_000;
 
 impl Executor<'_> {
-    /// Runs one transaction for each due timer, until the slot has done about one message's work.
-    pub(super) fn fire_timers(&mut self, guest: &mut GuestState) -> Result<(), HostError> {
+    /// Runs one transaction for each timer due at `cutoff`, until the slot has done about one message's work.
+    pub(super) fn fire_timers(
+        &mut self,
+        guest: &mut GuestState,
+        cutoff: Timestamp,
+    ) -> Result<(), HostError> {
         let mut result_bytes = 0;
-        for id in guest.timers.list_due_timers(self.context.timestamp) {
+        for id in guest.timers.list_due_timers(cutoff) {
             let Some(payload) = guest.timers.take_timer(id, &self.context) else { continue };
             if self.total_fuel + self.timers.len() as u64 * TRANSACTION_COST > self.fuel_budget {
                 return Err(HostError::BudgetExceeded);

@@ -96,7 +96,7 @@ const actionCodec = defineUnion({
   reply: defineStruct({ status: statusCodec, attachment: bytes }),
 });
 const replyRequestCodec = defineStruct({ isFailureOnly: bool, attachment: bytes });
-const deferralCodec = defineStruct({ sender: controllerCodec, sequence: u64 });
+const deferralCodec = defineStruct({ sender: controllerCodec, sequence: u64, timestamp: u64 });
 
 export type Deferral = Decoded<typeof deferralCodec>;
 export type Action = Exclude<Decoded<typeof actionCodec>, { kind: "message" | "spawn" }>;

@@ -177,9 +177,8 @@ export function checkWellFormed(message: Message, shardCount: number): void {
     ensureAtMost("source shard", getShard(message.source), shardCount - 1);
   const { spawn, payload, action, replyRequest, deferral } = message.body;
   ensure(
-    !deferral ||
-      (getSource(message) === message.target && !spawn && (!action || action.kind === "reply")),
-    "only a message or reply from a process to itself can be deferred",
+    !deferral || (getSource(message) === message.target && !spawn),
+    "a deferred copy must be from a process to itself, and no spawn",
   );
   ensureAtMost("payload size in bytes", payload.length, MAX_PAYLOAD_BYTES);
   const attachment = getAttachment(message.body);

@@ -18,7 +18,13 @@ import {
   type Outcome,
   type ProcessEvent,
 } from "../protocol/statements.js";
-import { deferMessage, type DeferredQueues, finishDeferral } from "./deferred.js";
+import {
+  deferMessage,
+  type DeferredQueues,
+  findTimerCutoff,
+  finishDeferral,
+  markControllerQueue,
+} from "./deferred.js";
 import { Guest } from "./guest.js";
 import {
   MAX_OUTBOX_MESSAGES,
@@ -105,20 +111,27 @@ export class Executor {
 
   /** Fires the due timers, then handles the message of `entry`. */
   async runSlot({ message, flags }: HashedEntry): Promise<Outcome> {
-    const isPaused = (flags & EntryFlag.paused) !== 0;
+    const { timestamp } = this.context;
     const wakeTime = this.state?.timers.findEarliestWakeTime() ?? null;
-    if (!isPaused && wakeTime !== null && wakeTime <= this.context.timestamp)
-      await this.#fireTimers();
+    const deferralContext = {
+      queues: this.state?.deferred ?? [],
+      controller: this.state?.spawn.controller,
+      timestamp,
+      isPaused: (flags & EntryFlag.paused) !== 0,
+      hasDueTimer: wakeTime !== null && wakeTime <= timestamp,
+    };
+    const deferral = message.kind === "timer" ? undefined : message.body.deferral;
+    const cutoff = findTimerCutoff(deferralContext, deferral);
+    if (cutoff !== null && wakeTime !== null && wakeTime <= cutoff) await this.#fireTimers(cutoff);
     if (message.kind === "timer") {
       // The log admits each wake-up once, so one that fired nothing needs a successor.
-      this.haveTimersChanged ||= isPaused;
+      this.haveTimersChanged ||= cutoff === null;
       return findPrincipalTimer(this.timers)?.outcome ?? createOutcome("success");
     }
-    const { payload, replyRequest, deferral } = message.body;
+    const { payload, replyRequest } = message.body;
     const sender =
       deferral?.sender ?? (message.kind === "client" ? message.sender : message.source);
-    const copy =
-      this.state?.guest && deferMessage(this.state.deferred, sender, message.body, isPaused);
+    const copy = this.state?.guest && deferMessage(deferralContext, sender, message.body);
     if (copy) {
       this.outbox.push({ target: this.context.process, body: copy });
       return createOutcome("deferred");
@@ -145,11 +158,11 @@ export class Executor {
       .outcome;
   }
 
-  async #fireTimers(): Promise<void> {
+  async #fireTimers(cutoff: bigint): Promise<void> {
     const { state } = this;
     if (!state || !isRunning(state)) return;
     let resultBytes = 0;
-    for (const id of state.timers.listDueTimers(this.context.timestamp)) {
+    for (const id of state.timers.listDueTimers(cutoff)) {
       const payload = state.timers.takeTimer(id);
       if (!payload) continue;
       this.haveTimersChanged = true;
@@ -212,6 +225,7 @@ export class Executor {
           });
     if (action.kind === "setController") {
       state.spawn = withController(spawn, action.controller);
+      if (action.controller) markControllerQueue(state.deferred, action.controller);
     } else {
       this.state = {
         spawn: withController(spawn, null),

@@ -2,8 +2,8 @@
 
 use rand::prelude::*;
 use veract_protocol::{
-    Action, Body, CascadeId, Delivery, Entry, EntryFlags, HashedEntry, Message, ProcessId,
-    ReplyRequest, Status,
+    Action, Body, CascadeId, Controller, Delivery, Entry, EntryFlags, HashedEntry, Message,
+    ProcessId, ReplyRequest, Status,
 };
 use veract_vm::Applied;
 
@@ -74,18 +74,22 @@ fn paused_slots_run_no_code_until_after_the_upgrade() {
     assert_eq!((upgrade.outcome.status, upgrade.timers.len()), (Status::Success, 0));
     assert_eq!(process.process.describe_code().deferred_count, 2);
 
-    // After the pause, a client's message does not wait, and the peer's waits behind its first.
-    let result = process.schedule_message(process.build_message(build_echo(3)), false).result;
-    assert_eq!((result.outcome.status, result.timers.len()), (Status::Success, 1));
+    // After the pause, the peer's message waits behind its first.
     let second =
         take_copy(process.schedule_message(process.build_delivery(PEER, build_echo(4)), false));
     let applied = process.schedule_message(first, false);
     assert_outcome(&applied.result.outcome, Status::Success, 1_u32.to_le_bytes());
+    assert_eq!(applied.result.timers.len(), 1);
     let (_, reply) = &applied.deliveries[0];
     let expected = Action::Reply { status: Status::Success, attachment: "a".into() };
     assert_eq!((reply.target, reply.body.action()), (PEER, &expected));
     let outcome = process.schedule_message(from_client, false).result.outcome;
     assert_outcome(&outcome, Status::Success, 2_u32.to_le_bytes());
+
+    // A client's message does not wait.
+    let outcome =
+        process.schedule_message(process.build_message(build_echo(3)), false).result.outcome;
+    assert_outcome(&outcome, Status::Success, 3_u32.to_le_bytes());
 
     // A second pause defers the copy again, and a retirement makes it fail.
     let second = take_copy(process.schedule_message(second, true));
@@ -128,11 +132,78 @@ fn each_sender_is_handled_once_and_in_order_through_any_pauses() {
 }
 
 #[test]
+fn control_action_waits_only_behind_the_messages_of_its_sender() {
+    let mut process = super::create_process(0, Some(Controller::Process(PEER)));
+    process.send_spawn(&[]);
+    // It shares the queue of `PEER`.
+    let successor = ProcessId([PEER.0[23]; 24]);
+    let build_transfer =
+        |target| Body::new(Action::SetController(Some(Controller::Process(target))), "");
+    let upgrade = process.build_upgrade(Script::default().add_call(WriteState, &[0, 1]));
+    let upgrade = upgrade.body().unwrap();
+    let deliver_body = |process: &mut TestProcess, source, body, is_paused| {
+        process.schedule_message(process.build_delivery(source, body), is_paused)
+    };
+    let mut copies = vec![take_copy(deliver_body(&mut process, successor, build_echo(1), true))];
+    for body in [upgrade.clone(), build_transfer(successor)] {
+        let outcome = deliver_body(&mut process, PEER, body, true).result.outcome;
+        assert_outcome(&outcome, Status::Success, "");
+    }
+    // The first message preceded its sender's control of the process.
+    copies.push(take_copy(deliver_body(&mut process, successor, build_transfer(PEER), true)));
+    copies.push(take_copy(deliver_body(&mut process, PEER, upgrade.clone(), true)));
+    for copy in copies {
+        assert_eq!(process.schedule_message(copy, false).result.outcome.status, Status::Success);
+    }
+    assert_eq!(process.process.upgrades().len(), 2);
+
+    let copies = [
+        (build_echo(2), true),
+        (upgrade.clone(), true),
+        (build_echo(3), false),
+        (Body::new(Action::Retire, ""), false),
+    ]
+    .map(|(body, is_paused)| take_copy(deliver_body(&mut process, PEER, body, is_paused)));
+    for (copy, output) in copies.into_iter().zip([&[2, 0, 0, 0][..], &[], &[3, 0, 0, 0], &[]]) {
+        let outcome = process.schedule_message(copy, false).result.outcome;
+        assert_outcome(&outcome, Status::Success, output);
+    }
+    assert_eq!((process.process.is_retired(), process.process.upgrades().len()), (true, 3));
+    process.check_golden_log_v2("deferred-control", 6);
+}
+
+#[test]
+fn timer_fires_between_the_messages_that_arrived_before_and_after_its_wake_time() {
+    let mut process = spawn_controlled();
+    process.run_calls(&Script::default().add_call(Output, &[0, 0]).defer_until(2_000, SCRATCH));
+    let defer_echo = |process: &mut TestProcess, is_paused| {
+        take_copy(process.schedule_message(process.build_delivery(PEER, build_echo(1)), is_paused))
+    };
+    let early_copies = [defer_echo(&mut process, true), defer_echo(&mut process, true)];
+    process.timestamp = 3_000;
+
+    // After the pause, the wake-up and a late client message both wait.
+    let wakeup = process.process.timer().unwrap();
+    assert!(process.schedule_message(Message::Timer(wakeup), false).result.timers.is_empty());
+    assert!(process.process.timer().unwrap().source_slot > wakeup.source_slot);
+    let late_copy =
+        take_copy(process.schedule_message(process.build_message(build_echo(2)), false));
+    // The peer's queue never empties, and that does not postpone the timer.
+    for (copy, timer_count) in early_copies.into_iter().chain([late_copy]).zip([0, 0, 1]) {
+        defer_echo(&mut process, false);
+        let result = process.schedule_message(copy, false).result;
+        assert_eq!((result.outcome.status, result.timers.len()), (Status::Success, timer_count));
+    }
+    process.check_golden_log_v2("deferred-timer", 6);
+}
+
+#[test]
 fn guest_cannot_forge_a_deferral() {
     let mut body = Body::new(Action::Retire, "");
     body.set_deferral(veract_protocol::Deferral {
-        sender: veract_protocol::Controller::Process(PEER),
+        sender: Controller::Process(PEER),
         sequence: 0,
+        timestamp: 0,
     });
     let body = veract_protocol::encode(&body);
     let script = Script::with_data([&PEER.0[..], &body].concat())
@@ -178,8 +249,7 @@ fn flagged_upgrade_has_fuel_in_proportion_to_the_memory() {
             .replace("LOCALS", &"i32 ".repeat(9_000)),
     );
     let module = crate::harness::SHARED_VM.load_module(&module.unwrap()).unwrap();
-    let mut process =
-        super::create_process(0, Some(veract_protocol::Controller::Key(crate::harness::OWNER)));
+    let mut process = super::create_process(0, Some(Controller::Key(crate::harness::OWNER)));
     (process.spawn.module, process.spawn.limits.memory_pages) = (module, 16);
     process.send_spawn(&[]);
     let upgrade = process.build_message(Body::new(Action::Upgrade(module), ""));
