@@ -56,14 +56,14 @@ lighten the replica's work but not the leader's.
 | Thread that a hop passes, busy | 75% | 27% |
 | An event's wait | 3.2 ms with its round | 0.26 ms, and a round of 0.10 ms |
 
-## Aligned pushes
+## Aligned pushes: built, and removed
 
 In that run a block waited 46.6 ms for its certificate: 9.8 ms for its push, 16 ms for the votes on its cut, and 21 ms between those. Its premises are in other
 lanes, so it waits for the slowest of their pushes, which is nearly a whole interval, and then half an interval for the next cut.
 
 If all lanes push at one instant, those pushes are closed, because a premise is a hop older than its block. Block time gives every replica the same instants
-without synchronized clocks. The cut then has to follow the last push: the cut leader waits for the lanes whose recent blocks were close together, for at most
-half an interval. Cuts may now be 150 µs per voter apart instead of 200, so that one late cut does not make the following ones late.
+without synchronized clocks. The cut then has to follow the last push: the cut leader waited for the lanes whose recent blocks were close together, for at most
+half an interval, and later three quarters. Cuts could be 150 µs per voter apart instead of 200, so that one late cut did not make the following ones late.
 
 Mean time from a block to its certificate in the simulator, without CPU costs, over 250 ms of load; in brackets the number of cuts. All have the new cut interval.
 
@@ -73,8 +73,19 @@ Mean time from a block to its certificate in the simulator, without CPU costs, o
 | 40, 4, 0.3 ms | 11.3 ms (54) | 10.6 ms (48) | 8.97 ms (36) |
 | 100, 10, 1.5 ms | 26.8 ms (19) | 24.4 ms (18) | 22.7 ms (14) |
 
-Half of the gain needs the waiting cut. An earlier experiment with aligned timers showed nothing, on a tier whose threads were saturated. The loss with five replicas is probably
-the simulator's delay of up to 1 ms for a worker: pushes that arrive together exceed the size that the machine checks itself.
+That gain did not survive CPU time. The commits are 2a69107 and 82d9111, and the last has the complete design.
+
+| Block to certificate, ms | Independent | Aligned |
+| --- | --- | --- |
+| 1,000 nodes, 60,000 messages/s; one run each, of builds that differ in more than this | 44 to 47 | 49 to 52 |
+| Simulator with costs, after the checker's fix below; 40 replicas: normal load, twice that, and afterwards | 36.5, 71, 55 | 35.5, 74, 44 |
+| The same with 100 replicas | 56, 73, 59 | 60, 88, 65 |
+| Its p99 of settlement in a normal second | 120 | 133 |
+
+The simulated rows are `disturb double-rate --duration 1 --cost-factor 0.7`, one seed each. A replica needs about 20 ms of CPU time for the pushes of one interval. With independent
+phases that work overlaps the wait for the slowest lane. With aligned ones it all starts at the end of the interval, at the cut leader first, and takes about as long as the wait that it saves. The estimate
+had allowed 7 ms for it, and the first simulations had no CPU time at all. An earlier experiment with aligned timers had also shown nothing, which was wrongly put down to saturated threads. Alignment
+may pay once a replica's work per interval is a few milliseconds.
 
 ## The follower's thread
 
@@ -85,13 +96,20 @@ It was busy 52% of the time by the clock, and used 0.33 cores, in 1,230 rounds a
 - Checks ran at low priority on every replica, the cut leader included. Only a lane leader's node has a reason for that.
 - Pushes that wait for a worker share one batch of signatures. If it fails, each is checked alone.
 
-These four were not measured separately.
+These four were not measured separately. Together, with aligned pushes and a cheaper ledger in the same build, the median follower's thread was busy 38 to 42% of the time instead of 48 to 52%, and at 120,000
+messages/s 56% instead of 80%. There an event waited 0.55 ms instead of 2.2, and a lane leader's node fetched no blocks instead of up to 78 batches a second. The thread's own CPU time fell from 0.33 to 0.18 cores,
+but part of that moved: short rounds now run on the worker that delivers a result.
+
+**A window that was too small.** That build allowed three tasks, to leave a worker of the shared pool to the votes. A task starts only at the end of a round, so the checker's throughput was three batches per round trip
+through the machine. The cut leader's thread also handles 5,600 votes a second and was 70 to 90% busy, which made that about 24 MB/s: just the load. Its pushes waited 6.5 ms at 60,000 messages/s, 40 to 100 ms at 120,000,
+and 100 to 170 ms across three regions, while a follower's waited 3 to 4. The p99 at 120,000 messages/s rose from 0.9 s to between 4 and 5 s. Now checks have a pool of their own, and up to 16 full batches queue in it.
+Commits yield to running checks, and the cut leader compares the reported roots once per tick instead of in each of 2,000 rounds a second. This fix had not run on 1,000 nodes when this was written.
 
 | Tried or considered | Outcome |
 | --- | --- |
-| Hold pushes for up to 2.5 ms, or until a cut needs them, to make larger batches | Built and removed before it was committed. Aligned pushes arrive together anyway, and the last ones would be checked only after the cut's arrival. |
+| Hold pushes for up to 2.5 ms, or until a cut needs them, to make larger batches | Built and removed before it was committed. The last pushes before a cut would be checked only after its arrival. So batches form only when workers are busy: 1.8 pushes on average at 60,000 messages/s, with aligned pushes. |
 | Workers for every push, however small | It adds two hand-offs to an idle commit at the cut leader and two at each voter. Up to 4 KiB is now checked in the round. |
-| Apply blocks on the workers, under a second kind of lease | Not built. With aligned pushes, checks take 4 ms on three cores and applying 6 ms on one, in a pipeline. Both on three cores would take 6 ms instead of 7.5. A worker of low priority could also hold the write-ahead log's lock against a lane leader. |
+| Apply blocks on the workers, under a second kind of lease | Not built. It saves no CPU time, but would take about a third of the work off the cut leader's thread, which is the next limit. A worker of low priority could hold the write-ahead log's lock against a lane leader. |
 | Free committed blocks on a worker | Not built. It saves no CPU time, and the commit no longer precedes a vote. |
 
 ## Reads while nothing is certified
@@ -105,5 +123,5 @@ map of its own. Further reads use that map until the lane commits again.
 - The split published the control lane's registry only when a block was committed, and so not after a replay. One seed in a hundred found it; the 32 that ran before landing did not.
 - The request machines appeared in a node's status as ready lanes, also behind the restart gate.
 - A failover test slowed the workers of "a follower", which was by chance the cut leader. That had been harmless while small tiers checked blocks on their connections' threads. A cut leader whose
-  workers stall now stalls the cuts at every size, until it is replaced.
+  workers stall now stalls the cuts at every size. It is replaced after 3 s if its fsync or its probes are slow too, which has a test. A stall of only the checking workers is not detected.
 - The test harness first copied each broadcast for every recipient, which made one test three times slower. It looked like a regression of the product.

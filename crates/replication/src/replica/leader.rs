@@ -42,9 +42,8 @@ const INTERVAL_PER_VOTER: u64 = 100;
 /// so that an overloaded tier gets fewer blocks.
 const WIDE_LATENCY_PERCENT: u64 = 95;
 const MAX_INTERVAL_FACTOR: u64 = 3;
-/// The same for cuts, each of which also costs every compute unit a certificate to verify. It is
-/// shorter than that of the pushes, so that a late cut does not delay the next.
-const CUT_INTERVAL_PER_VOTER: u64 = 150;
+/// The same for cuts, each of which also costs every compute unit a certificate to verify.
+const CUT_INTERVAL_PER_VOTER: u64 = 200;
 const UNPACED_VOTER_COUNT: usize = 9;
 /// How long a new certificate waits for an append that can carry it: this, or two commits.
 const MIN_ANNOUNCEMENT_DELAY: u64 = MILLISECOND;

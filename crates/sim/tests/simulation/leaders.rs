@@ -356,3 +356,13 @@ fn lanes_return_to_their_site_together_and_spread_over_its_nodes() {
     );
     assert_eq!(tier.count_generations(), (1, 1));
 }
+
+/// It checks its pushes on workers, so no cut covers them until it has handed over.
+#[test]
+fn cut_leader_whose_workers_stall_is_replaced_within_five_seconds() {
+    let mut tier = Tier::start(5);
+    let cut_leader = tier.get_leader(LaneId::CUTS);
+    tier.world.start_fault(Fault::SlowTasks(cut_leader, SECOND));
+    tier.assert_normal_after(5 * SECOND);
+    assert_ne!(tier.get_leader(LaneId::CUTS), cut_leader);
+}

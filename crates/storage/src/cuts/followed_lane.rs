@@ -11,7 +11,6 @@ use veract_protocol::{
 };
 use veract_store::LaneLog;
 
-use super::push_schedule::LanePace;
 use crate::{
     Completion, Context,
     commits::{commit_ledger, notify_waiting_machines},
@@ -35,7 +34,6 @@ pub struct FollowedLane {
     pub shared: Arc<SharedLane>,
     /// Whether [`FollowedLane::flush`] is due.
     pub needs_flush: bool,
-    pub pace: LanePace,
     leadership: Leadership,
     last: BlockMetadata,
     committed: BlockMetadata,
@@ -55,7 +53,6 @@ impl FollowedLane {
             log: shared.log.clone(),
             shared: shared.clone(),
             needs_flush: true,
-            pace: LanePace::default(),
             leadership: Leadership::Absent,
             last: *ledger.committed(),
             committed: *ledger.committed(),
@@ -276,7 +273,6 @@ impl FollowedLane {
 
     fn push_block(&mut self, block: Arc<HashedBlock>) {
         self.last = block.metadata;
-        self.pace.add_block(self.last.time);
         self.highest_term = self.highest_term.max(self.last.term);
         self.tail_bytes += block.bytes().len();
         let premises = block.list_premises();

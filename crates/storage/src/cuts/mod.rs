@@ -10,7 +10,6 @@ mod fetcher;
 mod followed_lane;
 mod log;
 mod proposer;
-mod push_schedule;
 mod pusher;
 
 use std::collections::BTreeSet;

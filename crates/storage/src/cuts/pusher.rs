@@ -11,7 +11,6 @@ use veract_protocol::{
 };
 use veract_replication::read_batch;
 
-use super::push_schedule::{PushSchedule, get_push_interval, scale_interval};
 use crate::{
     Completion, Context,
     cut_packets::send_packet,
@@ -27,6 +26,9 @@ const MAX_UNCERTIFIED_TIME: u64 = 2 * SECOND;
 /// an entry in it, and a larger network has more of those.
 const BLOCK_INTERVAL_PER_REPLICA: u64 = 35;
 const MIN_BLOCK_INTERVAL: u64 = MILLISECOND / 2;
+/// The least average time between pushes, for each replica. Packets, not bytes, limit a large tier.
+const PUSH_INTERVAL_PER_REPLICA: u64 = 200;
+const MIN_PUSH_INTERVAL: u64 = 3 * MILLISECOND;
 pub const REPORT_INTERVAL: u64 = 50 * MILLISECOND;
 
 /// From the building of a block until its push, and until its leader has its certificate.
@@ -45,7 +47,8 @@ pub struct Pusher {
     /// When each uncertified block was built, oldest first.
     build_times: VecDeque<Instant>,
     pushed_height: Height,
-    push_schedule: PushSchedule,
+    push_pacer: Pacer,
+    has_unpushed_blocks: bool,
     /// The receivers of pushes, in groups whose first member relays to the others. Until the first
     /// instruction it is empty, and every replica gets them directly.
     groups: Vec<Vec<NodeId>>,
@@ -68,7 +71,8 @@ impl Pusher {
             next_block_at: None,
             build_times: VecDeque::new(),
             pushed_height: height,
-            push_schedule: PushSchedule::default(),
+            push_pacer: Pacer::default(),
+            has_unpushed_blocks: false,
             groups: Vec::new(),
             next_report: 0,
             cut_leader: None,
@@ -82,7 +86,7 @@ impl Pusher {
     }
 
     pub fn get_deadline(&self) -> Instant {
-        let push = self.push_schedule.due_at();
+        let push = self.has_unpushed_blocks.then_some(self.push_pacer.next_batch_at());
         self.next_block_at.into_iter().chain(push).fold(self.next_report, Instant::min)
     }
 
@@ -121,16 +125,14 @@ impl Pusher {
     }
 
     pub fn record_block(&mut self, context: &Context, ledger: &Ledger, block: &HashedBlock) {
-        let mut interval =
-            scale_interval(&context.registry, BLOCK_INTERVAL_PER_REPLICA, MIN_BLOCK_INTERVAL);
+        let mut interval = scale_interval(context, BLOCK_INTERVAL_PER_REPLICA, MIN_BLOCK_INTERVAL);
         if ledger.log.is_sealing_behind() {
             interval =
                 interval.max(block.bytes().len() as u64 * SECOND / BACKLOGGED_BYTES_PER_SECOND);
         }
         self.block_pacer.record_batch(context.now, interval);
         self.build_times.push_back(context.now);
-        let push_interval = get_push_interval(&context.registry);
-        self.push_schedule.add_block(context.now, block.metadata.time, push_interval);
+        self.has_unpushed_blocks = true;
     }
 
     /// Ignores an `instruction` that is older than the last one. A stop is confirmed at once.
@@ -142,7 +144,7 @@ impl Pusher {
         }
         if instruction.is_stop_requested && !self.is_stopped {
             self.next_report = now;
-            self.push_schedule.skip_delay();
+            self.push_pacer = Pacer::default();
         }
         self.instruction = Some((instruction.id, now));
         self.is_stopped = instruction.is_stop_requested;
@@ -160,7 +162,7 @@ impl Pusher {
     pub fn push_blocks(&mut self, context: &mut Context, lane: &Lane, ledger: &Ledger) {
         let now = context.now;
         self.next_block_at.take_if(|deadline| now >= *deadline);
-        let is_due = self.push_schedule.due_at().is_some_and(|due_at| now >= due_at);
+        let is_due = self.has_unpushed_blocks && now >= self.push_pacer.next_batch_at();
         let unpushed_count = if is_due { ledger.last_height() - self.pushed_height } else { 0 };
         let mut blocks = Vec::from_iter(ledger.tail().rev().take(unpushed_count as usize).cloned());
         blocks.reverse();
@@ -170,7 +172,9 @@ impl Pusher {
         if !is_due {
             return;
         }
-        self.push_schedule.record_push(now, get_push_interval(&context.registry));
+        self.has_unpushed_blocks = false;
+        let interval = scale_interval(context, PUSH_INTERVAL_PER_REPLICA, MIN_PUSH_INTERVAL);
+        self.push_pacer.record_batch(now, interval);
         context.observe_latencies(
             &PUSH_WAIT,
             self.build_times.iter().rev().take(blocks.len()).copied(),
@@ -246,4 +250,9 @@ impl Pusher {
             .into_iter()
             .for_each(|(relay, others)| send_packet(context, relay, build_push(others)));
     }
+}
+
+/// Returns `per_replica` microseconds for each replica of the cuts, and at least `minimum`.
+fn scale_interval(context: &Context, per_replica: u64, minimum: u64) -> u64 {
+    (context.registry.get_replicas(LaneId::CUTS).len() as u64 * per_replica).max(minimum)
 }

@@ -15,7 +15,7 @@ use std::{
 
 use veract_machine::Instant;
 use veract_protocol::{
-    Block, Cut, Generation, HashedBlock, Height, LaneHead, NodeId, Result, SECOND, Timestamp,
+    Block, Cut, Generation, HashedBlock, Height, LaneHead, NodeId, Result, SECOND,
     extend_closed_heights, wire::CutPacket,
 };
 use veract_replication::Replica;
@@ -30,7 +30,6 @@ use super::{
     fetcher::Target,
     followed_lane::FollowedLane,
     log::{CutLog, LedgerGraph},
-    push_schedule::{compute_cut_delay, get_push_interval},
 };
 use crate::{Context, reader::convert_store_error};
 
@@ -54,9 +53,6 @@ pub struct Proposer {
     /// The largest closed cut that is known.
     closed_heights: Vec<Height>,
     adoption: Adoption,
-    /// When the next cut stops waiting for pushes.
-    delayed_until: Option<Instant>,
-    last_cut_time: Timestamp,
     /// Whether the last call of `propose_cut` ran the supervisor's timers.
     has_ticked: bool,
 }
@@ -79,8 +75,6 @@ impl Proposer {
             backlogs,
             closed_heights,
             adoption: Adoption::default(),
-            delayed_until: None,
-            last_cut_time: 0,
             has_ticked: false,
         }
     }
@@ -90,7 +84,7 @@ impl Proposer {
     }
 
     pub fn get_deadline(&self) -> Instant {
-        self.supervisor.get_next_tick().min(self.delayed_until.unwrap_or(Instant::MAX))
+        self.supervisor.get_next_tick()
     }
 
     pub fn handle_packet(
@@ -148,7 +142,6 @@ impl Proposer {
         log: &mut CutLog,
         lanes: &mut [FollowedLane],
     ) {
-        self.delayed_until = None;
         self.extend_closed_cut(context.now, replica, lanes);
         self.has_ticked = context.now >= self.supervisor.get_next_tick();
         if self.has_ticked {
@@ -168,17 +161,6 @@ impl Proposer {
         if !has_new_blocks && next.is_none() {
             return;
         }
-        let (paces, interval) =
-            (lanes.iter().map(|lane| lane.pace), get_push_interval(&context.registry));
-        let delay = compute_cut_delay(
-            paces,
-            (self.last_cut_time, replica.get_block_time(context)),
-            interval,
-        );
-        if delay > 0 && next.is_none() {
-            self.delayed_until = Some(context.now + delay);
-            return;
-        }
         let Some(mut block) = replica.begin_block(context) else { return };
         let cut = match (next, log.last()) {
             (Some(next), _) => {
@@ -194,7 +176,7 @@ impl Proposer {
         };
         match cut {
             Ok(cut) => {
-                (block.records, self.last_cut_time) = (cut.to_records(), block.metadata.time);
+                block.records = cut.to_records();
                 log.record_own_cut(cut);
                 replica.propose(Arc::new(HashedBlock::new(block)));
             }
