@@ -124,4 +124,5 @@ map of its own. Further reads use that map until the lane commits again.
 - The request machines appeared in a node's status as ready lanes, also behind the restart gate.
 - A failover test slowed the workers of "a follower", which was by chance the cut leader. That had been harmless while small tiers checked blocks on their connections' threads. A cut leader whose
   workers stall now stalls the cuts at every size. It is replaced after 3 s if its fsync or its probes are slow too, which has a test. A stall of only the checking workers is not detected.
+- Removing the alignment made a test of recovery miss by 0.5 ms. The stage histograms put the tail at the schedulers: a proposal into an empty pipeline passes its pacer but was charged to it, so a debt of seconds outlasted each reduced credit.
 - The test harness first copied each broadcast for every recipient, which made one test three times slower. It looked like a regression of the product.

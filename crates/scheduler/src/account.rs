@@ -60,8 +60,12 @@ impl CreditAccount {
         self.shares[1].has_capacity(owner, self.credit.client_bytes.max(1))
     }
 
+    /// A proposal into an empty pipeline may be early. It adds no debt, which would otherwise grow
+    /// for as long as the credit is reduced, and delay proposals for seconds afterwards.
     pub fn record_proposal(&mut self, now: Instant) {
-        self.pacer.record_batch(now, self.credit.proposal_interval);
+        if now >= self.next_proposal_at() {
+            self.pacer.record_batch(now, self.credit.proposal_interval);
+        }
     }
 
     /// Takes `charge`, and adds it to the `charges` of its proposal.
@@ -92,5 +96,18 @@ impl CreditAccount {
     /// Forgets all proposals, which a new generation has certified or voided.
     pub fn release_all(&mut self) {
         *self = Self { credit: self.credit, ..Self::default() };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn early_proposals_do_not_delay_those_after_a_reduced_credit() {
+        let mut account = CreditAccount::default();
+        account.credit.proposal_interval = 50_000;
+        (0..1_000_000).step_by(5_000).for_each(|now| account.record_proposal(now));
+        assert!(account.next_proposal_at() <= 1_050_000, "{}", account.next_proposal_at());
     }
 }
