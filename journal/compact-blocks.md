@@ -3,7 +3,8 @@
 ## Problem
 
 At 1,000 nodes and 60,000 messages/s, every storage node used 2.6 of its 4 cores. A message took 500 bytes on the wire and 425 on
-each disk. The targets were 1.5 cores and 300 bytes. **The replay below reaches 344 bytes, so that target is missed.**
+each disk. The targets were 1.5 cores and 300 bytes. **Both are missed.** On 1,000 nodes at `4006f76`, which lacks the dictionary below, the median follower used 1.9 to 2.2
+cores, and a message took 328 bytes of disk at 120,000/s. The replay below reaches 344 bytes at 60,000/s.
 
 ## Method
 
@@ -89,7 +90,8 @@ false premises.
 
 **Page cache.** On 1,000 nodes, clearing new cache pages took 0.16 of the 0.22 cores of a follower's background work, because a VM's host supplies
 each page at its first touch. The replay showed between 0 and 1 µs of that, depending on what the machine had freed before, and in the one
-pair that was run it was absent: 2.05 against 2.04 µs. So the gain rests on that profile. An uncached frame takes 84 µs to read instead of 2.6.
+pair that was run it was absent: 2.05 against 2.04 µs. On 1,000 nodes the background threads then took 0.18 to 0.20 cores instead of 0.22. Clearing took 0.02 to 0.10 on three machines, so the
+gain is smaller than expected; the remaining clearing was not traced. An uncached frame takes 84 µs to read instead of 2.6.
 With five replicas, a restart reads most of the log from each, so they keep the cache. `O_DIRECT` would also save a copy of 0.05 µs,
 but needs aligned buffers and a fallback. The write-ahead log stays cached, since a commit must not allocate pages.
 
@@ -148,8 +150,18 @@ Nodes grew by 0.3 GB a minute. A counting allocator in the replay, with the 4 la
 | Everything else, without unsealed blocks, MB | 63 | 69 | 67 | 71 | 73 | 68 |
 | Channels, thousands | 518 | 790 | 991 | 1,157 | 1,300 | 1,426 |
 
-Only the channels grow: one sequence number for each source and target shard that have ever met, at about 77 bytes. Five storage nodes and the schedulers
-each hold them, which explains about 0.08 GB a minute here. The replay has no readers, so it does not show caches filling, or what the allocator retains.
+Only the channels grow: one sequence number for each source and target shard that have ever met, at about 77 bytes, of which a later change took a fifth by arithmetic. Five storage nodes and the schedulers
+each hold them, which explains about 0.08 GB a minute here. The real nodes grow faster. This is the resident memory of one run at `3f0ae4e` on an idle machine, in GB:
+
+| Seconds | 30 | 60 | 90 | 120 | 150 |
+| --- | --- | --- | --- | --- | --- |
+| Five storage nodes | 2.9 | 3.8 | 4.3 | 4.6 | 4.9 |
+| Five compute units | 4.4 | 5.2 | 5.6 | 5.8 | 6.0 |
+| Four schedulers | 0.5 | 0.6 | 0.6 | 0.6 | 0.6 |
+
+So a storage node holds three times what is live in the replay. The replay has no readers and one thread, so the rest is probably caches that fill, and freed
+segments and snapshot copies that the allocator keeps for up to 30 minutes. That was not traced.
+
 **Memory is not flat.** Exactly-once delivery needs every channel, so a cure moves cold channels to the disk's index and looks them up before admission,
 in schedulers too. That was not built. With 800 shards nearly every new pair of a bidder and an auction adds channels, so it matters more at 1,000 nodes.
 
@@ -157,6 +169,21 @@ in schedulers too. That was not built. With 800 shards nearly every new pair of 
 
 Each of 20 lanes replayed up to 32 MiB beyond its share by state. The lanes now share 128 MiB, and a replay or a catch-up reads each
 frame once instead of two or three times. The first table has the effect of both; the earlier snapshots cost 0.3 µs per message.
+
+On one machine at `3f0ae4e`, all 14 nodes were killed after 155 s at 60,000 messages/s and restarted 1 s later. Bids waited up to 16 s, and
+were normal 26 s after the restart, against a target of 10 s. The shares of storage and of the units' loads were not traced.
+
+## One machine
+
+Five replicas share large proposals, so little of this applies. The versions ran alternately on an idle 32-core VM, without an audit.
+The later one has all other changes of its time too.
+
+| | `e729916` | `3f0ae4e` |
+| --- | --- | --- |
+| 60,000/s for 12 s: p50 / p99, ms | 33 / 42, 29 / 36, 33 / 46 | 29 / 36, 30 / 38, 31 / 38 |
+| Its µs per message | 331, 318, 338 | 325, 328, 334 |
+| 400,000/s offered for 4 s: thousands/s | 293, 290, 270 | 297, 259, 276 |
+| Its µs per message | 78, 79, 84 | 79, 91, 85 |
 
 ## Wrong guesses
 
