@@ -29,7 +29,24 @@ The lane leader sends each scheduler a proposal interval and two byte windows. I
 | 120,000, in three periods of 5 s | 61,000; 55,000; 56,000 | 2; 3; 3 ms | 88; 127; 150 ms | 264; 347; 374 ms |
 
 Nothing collapsed, but the lag kept growing while the pacing stayed weak. The likely cause is that the nominal latency, twice the minimum of the last 5 to 10 s, followed the lag.
-It now rises by 0.5% per second in a busy lane, and the budget at 120,000 messages/s is 38,000.
+It now rises by 0.5% per second in a busy lane.
+
+**A second run** (`4006f76`) had that, a budget of 38,000 at 120,000 messages/s, and spacing from 40 ms above nominal. It was no better.
+
+| Network | Proposals/s | Quorum to proposal | Block to certificate | Settlement |
+| --- | --- | --- | --- | --- |
+| 120,000 messages/s | 40,000; 38,000; 28,000 | 5; 6; 9 ms | 93; 105; 153 ms | 267; 345; 494 ms |
+| Three regions at 60,000, without a fault | 36,000; 42,000 | 7; 2 ms, against 1 in the first run | 157; 249 ms | 631; 654 ms |
+
+Storage nodes used 2.45 cores instead of 2.8, but the lag grew just the same. So **the guess that proposals cause that lag was wrong**, and its cause is not traced. The p99 rose from 0.9 s to over 4 s,
+because the hot scheduler's thread saturated: it used 0.5 cores and waited for the CPU as long again. By the code, it rebuilt a result batch's Merkle tree for each of 16 clients, and paced proposals made those batches larger.
+
+| Change after that run; none is measured on 1,000 nodes | Reason |
+| --- | --- |
+| A result batch is hashed once for all clients | Above |
+| The budget at 120,000 messages/s is 48,000, and spacing starts 100 ms above nominal unless the load has risen 2.5 times | Spacing cost 5 to 9 ms per hop and gained no time |
+| A scheduler stops signing after 1.5 s without a receipt instead of 3 s | When a region returned, proposals waited over 2 s for a block, and 538 grants were refused |
+| A window that binds grows once per 200 ms instead of 50 | It overshot before the cascades' load arrived: with 50 ms the test below failed on four seeds of four, and with 200 ms on none |
 
 **The simulator's busy tier**, 40 storage nodes, `disturb triple-rate --rate 1000 --duration 5`, seed 1. The rows come from successive builds with a temporary switch. Before the burst, p99 is 320 to 400 ms.
 
@@ -69,7 +86,7 @@ So larger proposals do the work, and the client window must be the last resort. 
 | Limits of a scheduler's proposals | Spacing by replica count (two formulas) and by its own lag; fixed bounds on bytes and time in flight | The credit; the same two bounds, as backstops |
 | Limits of client messages | The cascade window | That, and the credit |
 | Limits of a unit's records | None | One token bucket |
-| Constants that are durations, for this flow control | 2, and 2 per replica | 6, and none per replica |
+| Constants that are durations, for this flow control | 2, and 2 per replica | 8, and none per replica |
 
 So the aim of one mechanism and fewer constants is missed. The cascade window stays, because it alone sees the compute units, and its minimum of 512 is too high to protect them on 1,000 nodes.
 

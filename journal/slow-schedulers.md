@@ -44,6 +44,14 @@ Simulator, eight schedulers in one lane, ten-hop cascades, seed 1. Cells are p99
 On 1,000 nodes (`6794a14`), no scheduler was moved in a run at 60,000 messages/s with kills and restarts. At 120,000, three were moved within 6 s: numbers 289 to 291, by three different
 leaders. One was moved in three regions. Its own gain in p99 was not measured there.
 
+A second run (`4006f76`) showed three false verdicts. Their fixes are not measured on 1,000 nodes.
+
+| Verdict | Fix |
+| --- | --- |
+| The hot scheduler, saturated at 6,000 messages/s, was moved. Its successor was no faster and the shards returned, but both moves hurt. | One with 4,500 entries per second and twice any peer's is not judged. So a hot scheduler on a starved host stays, above that rate. |
+| 19 schedulers were moved while storage lagged after a region's return. | Such periods do not count, and the deadlines of escalations run at half speed. |
+| 132 schedulers were replaced by escalation. By arithmetic a scheduler uses one unit's attestation every 1.7 s there, so a unit with a stale route made it look cut off after 1.5 s. | Attestations of eight other units also count. The cost: a scheduler that is cut off from only one committee keeps its shards, and those deliveries take the slow path through the leader. |
+
 ## Mechanisms
 
 One detector is new, with four durations: its period, two margins and the immunity. The hand-over and the doubling exclusion are reused. Returns, which were all at once, are now two

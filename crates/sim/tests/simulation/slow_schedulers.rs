@@ -179,8 +179,9 @@ fn no_scheduler_is_judged_while_the_commit_lags() {
 /// In a large network this looks the same as units whose route to the scheduler is stale.
 #[test]
 fn scheduler_that_hears_many_other_units_is_not_blamed_for_an_escalated_delivery() {
-    let mut layout = Layout { scheduler_count: 2, compute_count: 16, ..Layout::default() };
-    (layout.parameters.lane_count, layout.parameters.shard_count) = (1, 16);
+    // The committees are disjoint, so no other delivery shows the scheduler these units.
+    let mut layout = Layout { scheduler_count: 2, compute_count: 15, ..Layout::default() };
+    (layout.parameters.lane_count, layout.parameters.shard_count) = (1, 5);
     let world = &mut World::new(1, layout);
     world.run_for(4 * SECOND);
     let mut load = CascadeLoad::spawn_processes(world);
