@@ -32,6 +32,9 @@ pub struct Cluster {
     children: Mutex<HashMap<String, Child>>,
     /// Nodes that are not expected to be ready: removed ones, and those stopped or paused here.
     inactive_nodes: Mutex<HashSet<String>>,
+    /// Nodes that already ran when they were to be started. A killed process holds its pid file until
+    /// it has exited, so [`Cluster::wait_until_ready`] starts each of these once if it disappears.
+    adopted_nodes: Mutex<HashSet<String>>,
     pub(crate) stopped_cpu_time: Mutex<Duration>,
     temporary_directory: Option<TemporaryDirectory>,
 }
@@ -54,6 +57,7 @@ impl Cluster {
             executable: executable.to_owned(),
             nodes: Mutex::new(nodes.filter_map(Result::transpose).collect::<Result<_>>()?),
             children: Mutex::default(),
+            adopted_nodes: Mutex::default(),
             inactive_nodes: Mutex::new(removed_nodes.map(|node| node.name.clone()).collect()),
             stopped_cpu_time: Mutex::default(),
             temporary_directory: None,
@@ -137,7 +141,9 @@ impl Cluster {
     pub fn start_node(&self, name: &str) -> Result<()> {
         let node = self.find_node(name)?;
         self.inactive_nodes.lock().remove(name);
-        if !self.is_running(&node) {
+        if self.is_running(&node) {
+            self.adopted_nodes.lock().insert(node.name);
+        } else {
             let child = node.spawn_process(&self.executable, self.temporary_directory.is_some())?;
             self.children.lock().insert(node.name, child);
         }
@@ -209,7 +215,11 @@ impl Cluster {
         for node in &nodes {
             while let Some(reason) = self.probe_unready_reason(node) {
                 if let Some(exited_node) = nodes.iter().find(|node| !self.is_running(node)) {
-                    return Err(exited_node.describe_exit());
+                    if !self.adopted_nodes.lock().remove(&exited_node.name) {
+                        return Err(exited_node.describe_exit());
+                    }
+                    self.check_ports_free(std::slice::from_ref(exited_node))?;
+                    self.start_node(&exited_node.name)?;
                 }
                 if start_time.elapsed() >= timeout {
                     return Err(ClusterError::NotReady {

@@ -108,3 +108,13 @@ fn temporary_cluster_and_its_files_end_with_a_killed_parent() {
     wait_until("the nodes exit", || !nodes.iter().any(is_listening));
     wait_until("the directory is deleted", || !nodes[0].config.exists());
 }
+
+#[test]
+fn node_that_was_still_exiting_when_its_cluster_started_is_started_again() {
+    let directory = ClusterDirectory::new();
+    run_json(directory.path(), "cluster up --dir . --schedulers 1 --compute 3 --storage 1");
+    let [starter, killer] = [(); 2].map(|()| directory.open_cluster().unwrap());
+    starter.start_all_nodes().unwrap();
+    killer.kill_node("storage-0").unwrap();
+    starter.wait_until_ready(TEST_TIMEOUT).unwrap();
+}
