@@ -5,7 +5,7 @@
 A guest that sent itself two messages wrote 60 MiB/s, and one whose `init` spawned two children made 1.2 million
 processes in 34 s. Both resumed after a restart. Nobody could stop them, and nothing limited an owner.
 
-All timings below are from the dev profile, on a 32-core machine with a load average of 60 to 200 from other builds.
+Unless a section says otherwise, timings are from the dev profile, on a 32-core machine with a load average of 60 to 200 from other builds.
 They show what works, not how fast. `scripts/measure-runaways.sh` repeats the latency measurement.
 
 ## Where a process is held
@@ -114,6 +114,85 @@ Of those 19.5 s, storage took 7 s to open, and a unit 9 s to recover 310,000 obl
 | --- | --- |
 | `pause --owner` of an unthrottled fork bomb and doubling loop, three times | No entry later than 0.2 s after the command started |
 | Both throttled, for 30 s | A storage node received 12.5 kB/s, no node used more than 7% of a core, and no delivery was assisted |
+
+## Release builds on a quiet machine
+
+`e729916` and `24bbc53` ran alternately, three times each, on an idle 32-core AMD EPYC virtual machine. The test was that of
+`scripts/measure-runaways.sh`, with phases of 8, 20 and 8 s and without its audit. No bid stayed unsettled.
+
+| Measured | `e729916` | `24bbc53` |
+| --- | --- | --- |
+| p99 alone, ms | 31, 31, 31 | 30, 32, 32 |
+| From the start of the runaways | 149, 184, 190 | 72, 99, 130 |
+| Its first second | 281, 308, 353 | 192, 237, 283 |
+| Its later seconds | 48 to 78 | 47 to 85 |
+| A market that starts once they are throttled | 118, 94, 101 | 84, 83, 173 |
+| Its first second | 197, 193, 146 | 125, 140, 224 |
+| Its later seconds | 43 to 71 | 40 to 58 |
+| Entries after the pause | None | None |
+| Ready after a restart, s | 4.2, 5.1, 4.8 | 2.0, 2.0, 1.8 |
+
+**The target of twice the normal p99 is missed in every run,** mostly by each market's first second. Of the later seconds, 47 of 57
+meet it before the throttle, and all 21 after it. An earlier run met it after the throttle, with a 20 s phase and a normal p99 of 45 ms.
+
+The counters of `24bbc53`, over all nodes and owners:
+
+| Counter | Alone | Seconds 0 to 4 of the runaways | Seconds 4 to 20 |
+| --- | --- | --- | --- |
+| Mean `proposal_to_receipt`, ms | 5.0 to 5.5 | 10.7 to 15.1 | 5.9 to 6.2 |
+| Mean `block_to_certificate`, ms | 4.0 to 4.4 | 4.6 to 5.0 | 4.5 to 4.8 |
+| Rounds above 5 ms, per second | 0.6 to 0.8 | 23 to 33 | 4 to 8 |
+| Executed slots per second | 60,000 | 75,000 | 66,000 |
+
+The nodes used at most 16 cores, and there was no generation, credit reduction or round above 25 ms. So the commit keeps its
+speed, and the wait lies between it and the schedulers. The likely cause is the traffic that is not paced yet: a cascade's first
+2 MiB in each shard, each bucket's burst of one second, and the client spam that runs at full speed until the market's first 500
+messages. The last would explain the third phase, where the runaways are already throttled. No run isolated one offender or changed
+those sizes, so that is not confirmed.
+
+## Faults, their tests, and a check on real nodes
+
+A model that wrote none of the fixes repeated these faults on local clusters with four schedulers, three units and three storage
+nodes, unless the row says otherwise. Builds were of `4006f76` (release) and `bff61f3` (dev). The load average was 35 to 135 on
+32 cores, so only orders of magnitude count. The victim runs 20 ten-hop cascades per second, or single messages.
+The named tests were not run again for this check, on either version.
+
+| Fault | Test, and where it runs | On real nodes |
+| --- | --- | --- |
+| A stream continues silently after a restore | `restored_network_ends_every_stream_and_refuses_every_lost_cursor`; cluster | Not repeated |
+| An upgrade turns `Some(None)` into `None` | `nested_options_and_units_are_kept`; unit | The value is kept. |
+| Signed JSON differs from the typed text | `numbers_in_text_are_encoded_exactly`, `text_that_a_json_parser_would_change_is_refused`; unit | Not repeated |
+| An upgrade swaps a payload's variants | `incompatible_upgrade_is_refused_by_default_and_names_the_difference`; cluster | Not repeated |
+| Evidence hides what it does not cover | `explorer/test/coverage.test.ts`; browser | Not repeated |
+| A network that lost a storage node under `c9b2b94` does not open | `network_opens_without_the_nodes_that_have_left`; harness | With five storage nodes, less one: it opens, settles and passes the audit. |
+| A revoked key adds code | `revoked_owner_neither_upgrades_nor_spawns_and_still_pauses`; cluster | Upgrade, spawn and `set-controller` are refused. Its process's spawns wait for a new admission. It can pause. |
+| A backup is complete before it is synced | `commands_sync_their_files_and_directories_before_they_report_success`; cluster | Not repeated |
+| A fork bomb over all shards; a broadcast | `spawn_counts_as_several_messages`, `delivery_waits_neither_behind_nor_for_the_credit_of_another_owner`; harness. None bounds the victim's latency. | **Still delays the victim;** see below. |
+| One connection pipelines listings | `flood_of_listings_has_short_rounds_and_takes_turns_with_other_clients`; harness | With 1,000 in flight and 20,000 processes: p99 22 ms, against 37 alone, and no rollback. |
+| A unit floods a lane with cursors | `cursors_of_one_unit_are_limited_in_size_and_rate`; simulator | Not repeated: it needs a dishonest unit. |
+| The target of retries is throttled | `requester_pays_for_failure_replies`; harness | With a cascade limit of 16 MiB for both, only the requester is throttled and named. The target answers within 0.4 s, also under default limits. |
+| One backlog blocks a gateway's other users | `backlog_of_one_owner_does_not_delay_another_user_of_the_same_client`; cluster | Beside 12,288 slow messages over HTTP, 24 of 24 requests succeed, within 70 ms. |
+| 1 MiB messages delay all lanes | `sync_never_seals_and_the_fullest_lane_is_told_before_the_store_is_full`; harness. `large_messages_of_one_client_delay_only_their_lane`; simulator | At 47 a second and 20 ms per `fdatasync`: **p99 680 ms,** against 120 alone. It was up to 11 s. |
+| One owner's loops take every worker | `long_tasks_of_one_owner_delay_neither_another_owner_nor_other_work`; unit | Beside 20 loops a slow message takes 60 to 200 ms, against 70 to 100 alone. |
+| Timers' fan-out and checkpoints are not metered | `timer_pays_for_its_fan_out_in_another_lane`, `loop_pays_for_its_checkpoints_and_a_single_message_does_not`; harness | Both are throttled within 17 s. Storage grows for up to 25 s more, by 60 and 300 MB, and then stops. |
+| Two units attest a premise that never exists | `false_premises_of_one_committee_cause_one_short_rollback`; simulator | Not repeated: it needs dishonest units. |
+| An unread standard error stops a node | `nodes_serve_and_stop_while_their_standard_error_is_full`; cluster | Not repeated |
+| A total of commands blocks a remedy | `command_totals_start_a_rate_limit_and_block_no_key`; unit | After 2,100 commands, `pause` and `resume` succeed, each within 20 s. |
+
+The fork bomb and the broadcast ran alternately on both versions, twice each, at a load average of 35 to 63:
+
+| Measured | `e729916`, release | `bff61f3`, dev |
+| --- | --- | --- |
+| The bomb is throttled after | 7 s, 6 s | 2 s, 1 s |
+| The victim's worst second | 2.5 s, 1.6 s | 2.5 s, 1.0 s |
+| Its seconds with a p99 above 0.5 s | 6, 5 | 3, 3 |
+| Its worst second during broadcasts to 65,000 children | 0.53 s, 0.40 s | 0.63 s, 0.61 s |
+
+The earlier throttle shortens the bomb's harm, but turns by owner did not lower its peak, or that of a broadcast. At a load average of 130
+the victim waited 3.5 s. Then the mean `proposal_to_receipt` rose from 20 ms to between 110 and 380, and `attestation_to_quorum` from
+2 ms to 270, while `submission_to_proposal` stayed below 10. So the bomb slows stages that all owners share, and a cascade has ten hops.
+Pacing does not apply, since this victim sends fewer than 500 messages/s. Pacing beside any other owner, with an allowance
+per cascade instead of per shard, is the next thing to try.
 
 ## Left open
 
