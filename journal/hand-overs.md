@@ -106,8 +106,9 @@ nothing. That rule was removed again.
 In the next run on 1,000 nodes commits took 1.7 s after the region's return, so every replica's new blocks were old. Units marked
 19,000 replicas as lagging, left their own sites, likely for the one that did lag, and 3,600 loads failed. Meanwhile all 165 returning
 units were declared prepared. Now an old block only starts a comparison with the lane leader's height, a suspended unit probes its
-site's replicas before each answer, and a return that is not prepared keeps the substitutes for 300 s instead of 30. The simulator
-shows that; it has not run on 1,000 nodes. A lost site still returns as a whole, because placement would give the first group all its lanes.
+site's replicas before each answer, and a return that was not prepared kept the substitutes for 300 s instead of 30. On 1,000
+nodes the return was no quicker for it, and the longer timeout was taken back: in 35 of 10,639 seeds a unit was still suspended 120 s after
+the faults had ended. A lost site still returns as a whole, because placement would give the first group all its lanes.
 
 ### Loading stalled shards first: removed
 
@@ -125,4 +126,4 @@ With that fixed it still lost. `bench market` on an idle 32-core machine at 60,0
 The postponed loads made a second peak, and the first did not shrink, so the other shards' loads are not what a stalled one waits for.
 That version also gave one owner's loads three threads instead of four. Both changes were undone.
 
-This added five timing constants: two for lag, the timeout of a return, the overlap of seats, and the delay of forwarded meter readings.
+This added four timing constants: two for lag, the overlap of seats, and the delay of forwarded meter readings.

@@ -194,8 +194,8 @@ fn unit_gets_no_seat_back_while_the_storage_of_its_site_is_behind() {
     let kind = CutKind::Drop;
     let lag = world.start_fault(Fault::Partition { sources, targets, is_symmetric: true, kind });
     world.inject_fault(Fault::Kill(units.clone()), 8 * SECOND);
-    // This is longer than the timeout of a suspension.
-    traffic.run_for(45 * SECOND);
+    // An unprepared return takes effect after 30 s.
+    traffic.run_for(30 * SECOND);
     assert_eq!(traffic.count_suspended_units(), units.len());
     traffic.simulation.world.end_fault(lag);
     traffic.run_for(10 * SECOND);

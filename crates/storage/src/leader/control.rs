@@ -285,7 +285,7 @@ impl ControlLeader {
         if !list_failed(SUSPENSION_TIMEOUT).is_empty() {
             change.suspended = list_failed(MAX_HEARTBEAT_GAP);
         }
-        self.handover.prepare_change(context, now, &mut change).then_some(change)
+        self.handover.prepare_change(context, now, &change).then_some(change)
     }
 }
 

@@ -14,10 +14,8 @@ use veract_protocol::{
 use crate::Context;
 use crate::clock::Uptime;
 
-/// A suspension takes effect after this long even if a unit is not prepared.
+/// A change takes effect after this long even if a unit is not prepared.
 const PREPARATION_TIMEOUT: u64 = 30 * SECOND;
-/// The same for a return. The substitutes work meanwhile, so it only keeps one unit from blocking others.
-const RETURN_TIMEOUT: u64 = 300 * SECOND;
 /// Several intervals between requests.
 const READINESS_VALIDITY: u64 = SECOND;
 /// About one in this many compute units loads states for its return at a time.
@@ -103,7 +101,7 @@ struct Plan {
     registry_version: RegistryVersion,
     /// The seats that each unit gains.
     new_seats: BTreeMap<(NodeId, LaneId), Vec<ShardId>>,
-    /// A plan inherits this from the one that it replaces, unless only one of them suspends.
+    /// A plan inherits this from the one that it replaces.
     started_at: Uptime,
 }
 
@@ -121,13 +119,12 @@ impl Handover {
         }
     }
 
-    /// Asks the units that gain seats through `change` to prepare. Returns whether it may take effect,
-    /// which after a timeout only its suspensions do.
+    /// Asks the units that gain seats through `change` to prepare. Returns whether it may take effect.
     pub fn prepare_change(
         &mut self,
         context: &mut Context,
         now: Uptime,
-        change: &mut LivenessChange,
+        change: &LivenessChange,
     ) -> bool {
         let registry = context.registry.clone();
         if *change == LivenessChange::default() {
@@ -136,10 +133,7 @@ impl Handover {
         }
         let is_current =
             |plan: &mut Plan| plan.change == *change && plan.registry_version == registry.version();
-        let is_return = change.suspended.is_empty();
-        let replaced =
-            self.plan.as_ref().filter(|plan| plan.change.suspended.is_empty() == is_return);
-        let started_at = replaced.map_or(now, |plan| plan.started_at);
+        let started_at = self.plan.as_ref().map_or(now, |plan| plan.started_at);
         let plan = self.plan.take_if(is_current).unwrap_or_else(|| Plan {
             change: change.clone(),
             registry_version: registry.version(),
@@ -154,10 +148,8 @@ impl Handover {
                 is_prepared &= prepared_at > 0 && now < prepared_at + READINESS_VALIDITY;
             }
         }
-        let timeout = if is_return { RETURN_TIMEOUT } else { PREPARATION_TIMEOUT };
-        if is_prepared || now >= plan.started_at + timeout {
+        if is_prepared || now >= plan.started_at + PREPARATION_TIMEOUT {
             if !is_prepared {
-                change.resumed.retain(|_| is_return);
                 tracing::warn!(?change, "moving seats to compute units that are not prepared");
             }
             *self = Self::default();
