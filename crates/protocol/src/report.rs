@@ -162,7 +162,9 @@ impl ReportQuorum {
                     lifetime,
                     MAX_TTL,
                 );
-                check.err().map(Refusal::Temporary)
+                // The reported clocks lag the sender's, which may have chosen exactly the limit.
+                let is_certain = lifetime > MAX_TTL + MAX_TIMESTAMP_SKEW;
+                check.err().filter(|_| is_certain).map(Refusal::Temporary)
             }
         }
     }

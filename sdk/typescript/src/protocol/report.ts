@@ -109,7 +109,8 @@ export class ReportQuorum {
       return { cause: `process ${target} is already spawned`, isPermanent: true };
     if (!body.spawn && !isSpawned)
       return { cause: `unknown process ${target}`, isPermanent: false };
-    if (expiresAt - time <= MAX_TTL) return undefined;
+    // The reported clocks lag the sender's, which may have chosen exactly the limit.
+    if (expiresAt - time <= MAX_TTL + MAX_TIMESTAMP_SKEW) return undefined;
     const cause = `time to expiry in microseconds by the network's clock is ${expiresAt - time}, above the limit of ${MAX_TTL}`;
     return { cause, isPermanent: false };
   }
