@@ -68,7 +68,7 @@ that a result takes under 200 ms, and fell to its minimum. It now scales with th
 
 ## 1,000 nodes
 
-[Scale](../docs/scale.md) has the set-up. Each row is one run, of 10 to 54 s and without an audit.
+[The last section](#the-figures-of-the-first-release-with-cuts) has the set-up. Each row is one run, of 10 to 54 s and without an audit.
 
 | Version | Messages/s | Assignment p50, ms | Settlement p50 / p99, ms | Observation |
 | --- | --- | --- | --- | --- |
@@ -112,7 +112,7 @@ cut, so they do that only on a wide tier, where that weakness remains.
 
 ## Failures
 
-[Scale](../docs/scale.md#failures) has the figures. The plot shows the worst generator.
+[Worst seconds](#worst-seconds) has the figures. The plot shows the worst generator.
 
 ![Settlement p99 by second](cuts-failures.svg)
 
@@ -130,3 +130,66 @@ leaders, from 13.5 to 4.8 s, is within the difference between runs.
 - A thread of its own for each led lane, or leaders that store only their own lane promptly.
 - Pushes of all lanes at the same instants, which should shorten the wait for a closed cut by about half an interval.
 - A cut leader in the region that is nearest to a quorum.
+
+## The figures of the first release with cuts
+
+At 1,000 nodes and 60,000 messages/s, a bid settles in 190 to 265 ms at p50, against 490 to 580 ms in release 0.1.0. Its p99
+was 452 ms against 740 ms in the best run of each. **The targets at that size, and most recovery targets, are missed.**
+
+### Set-up
+
+| Item | 1,000 nodes | 14 nodes |
+| --- | --- | --- |
+| Storage | 100 nodes, each on its own 4-core AMD EPYC virtual machine | 5, likewise |
+| Schedulers and compute units | 400 and 500, with 4 and 5 on each of 100 such machines | 4 and 5, each on its own |
+| Load | `veract bench market` on 16 more machines | On one with 8 cores |
+| Build | Release, `274774b`; † adds the choice of fetch sources in `19790e9` | Release, `570831c` |
+
+Settings are the defaults; release 0.1.0 had `send_datagrams = true` at 1,000 nodes. The round trip is 2 ms when idle. *Three regions*
+puts a third of the nodes in each of three [sites](../docs/operations.md#sites), with round trips of 60, 80 and 140 ms.
+
+Traffic passes through user-space tunnels, which cost about 100 µs of a machine's CPU time per packet. Hosts are shared, and their
+speed varies by a factor of two. A percentile is the median generator's, and includes the first seconds of load.
+
+### Latency
+
+Cells give p50 / p99 in ms for every run, of 15 to 25 s. Every bid settled. The runs marked * were audited, and passed.
+
+| Network | Release 0.1.0 | With cuts | Target | Result |
+| --- | --- | --- | --- | --- |
+| 1,000 nodes | 490 / 740, 582 / 8,807 | 190 / 452*; in the 14 s before a fault, 197 to 242 / 407 to 613 by second † | 120 / 200 | **Missed** |
+| The same, assignment | 50 / 108, 57 / 1,513 | 77 / 151 | p99 100 | **Missed** |
+| 1,000 nodes in three regions | 2,420 / 3,720, on another day | 836 / 2,845 | 700 / 1,300 | **Missed** |
+| 14 nodes, alternately | 105 / 134, 95 / 125, 99 / 126 | 87 / 118, 82 / 118, 97 / 135 | 80 / 120 | **p50 missed**; p99 met in two of three |
+| 14 nodes in three regions | 1,565 / 3,093, on another day | 644 / 967* | 700 / 1,200 | Met |
+
+| At 1,000 nodes: median (worst) machine | Storage | Schedulers and compute units |
+| --- | --- | --- |
+| Cores in use | 2.5 (3.3) | 1.8 (2.9) |
+| Sent, MB/s | 34 (58) | 2.5 (16) |
+| Disk growth, MB/s | 27; release 0.1.0 had 25 | None |
+
+### Worst seconds
+
+Each figure is the worst second's p99, from one run at 60,000 messages/s; the region's is at 12,000. The runs without † were audited, and passed.
+[Failures](#failures) plots them.
+
+| Event | Worst second | Normal again after | Target | Result |
+| --- | --- | --- | --- | --- |
+| 1,000 nodes: the cut leader is killed | 676 ms | Stays normal | 800 ms; 2 s | Met |
+| A lane leader is paused | 1,251 ms | 2 s | The same | **Missed** |
+| The hot scheduler is killed | 975 ms | 2 s | The same | **Missed** |
+| Every tenth node of each role is killed, which includes all schedulers and units of two lanes | 2.4 s; 2.5 s † | 8 s; 6 s † | 2 s; 5 s | **Missed** |
+| They restart 12 s later | 13.5 s; 4.8 s † | Over 15 s; 5 s † | Stays normal | **Missed** |
+| 14 nodes in three regions: one is cut off | 4.9 s | 5 s | 3.5 s | **Missed** |
+| It returns | 5.4 s | Over 12 s | Stays normal | **Missed** |
+
+### Causes of the misses
+
+| Miss | Cause |
+| --- | --- |
+| Latency at 1,000 nodes | A hop takes 12 ms, and the one commit 60 ms. Nearly every message has a proposal of its own, and decoding and verifying them costs each replica a core. A lane leader also sends 10,000 packets/s, and its state machine is busy 73% of the time, so each hop queues there. Pushes and cuts are 20 ms apart to leave it that much. |
+| p99 in three regions | The hot process's units executed only 57% of its slots before their certificate. By the code, they dropped a backlog that exceeded one round's fuel. They now keep it, which has not been measured at 1,000 nodes. |
+| p50 on 14 nodes | A commit takes 4 ms there, so little is gained. A hop is three trips through busy tunnels: 7 ms, against 3.7 ms when idle. |
+| A paused lane leader; a tenth; a lost region | Timeouts of 350 ms for a leader and 750 ms for a committee precede the rollback and the hand-over. The rest is not traced. |
+| Returns | Replicas that catch up fetched from leaders, which † avoids. Units get their seats back before their lane's leader, and a returning leader failed once more. The shares of these are not traced. |

@@ -1,6 +1,6 @@
 # From one machine to 1,000 nodes
 
-[docs/scale.md](../docs/scale.md) has the machines and the final figures. Every comparison here is one
+[The last section](#the-figures-of-release-010) has the machines and the final figures. Every comparison here is one
 run per side, not three, on hosts whose noise alone moved p50 by about a factor of two. Packet counts
 are more reliable than latencies.
 
@@ -185,3 +185,20 @@ median generator's for the bids of one second. In the first four seconds, p99 wa
 | Recovery from losing a tenth | By arithmetic, 3% of the committees lose two members. Their shards wait 5 s for the suspension, and then for substitutes to load their states. |
 | Latency with five replicas † | Ten hops take 80 ms on an idle network with this round trip. Batches hold about one message, so each message costs the schedulers and compute units 15 packets, and the hot auction's machines set the tail. |
 | 600,000 messages/s † | The generators' machines were saturated, and those of schedulers and compute units had a median of 3.2 of 4 cores. Storage still committed in 5 ms. |
+
+### Throughput
+
+![Settled messages per second at three sizes](scale.svg)
+
+Saturation has not been measured with cuts. `scripts/plot-scale.py` draws this from [scale.csv](scale.csv). Roles are 4 : 5 : 1 at each size, on
+the same kind of machine. All rows but the fifth are of [an earlier build](#the-figures-of-release-010). A rate is the messages of a run
+divided by the time until the last one settled. The fifth was sustained and is no maximum; the others are overloads.
+
+| Nodes | Replication | Offered messages/s | Settled messages/s | Settlement p50 | Audit |
+| --- | --- | --- | --- | --- | --- |
+| 100 | Full | 90,000 for 5 s | 71,000 | 1.4 s | Passed |
+| 100 | 5 | 90,000 for 5 s | 64,000 | 2.1 s | Passed |
+| 300 | Full | 180,000 for 5 s | 51,000 | 6.1 s | Interrupted by the shutdown |
+| 300 | 5 | 180,000 for 5 s | 99,000 | 3.6 s | Passed |
+| 1,000 | Full | 60,000 for 180 s | 59,500 | 0.5 s | Passed |
+| 1,000 | 5 | 600,000 for 8 s | 248,000 | 8.0 s | Passed |

@@ -78,3 +78,37 @@ The set-up is that of [Scale](../docs/scale.md). Each cell is one run without an
   had replayed. The 16 seeds of the test suite missed it, and 4,700 on twelve machines found it 42 times.
 - Loads that start at a tentative block made storage serve uncertified entries, which the oracle caught in 2% of the seeds. The first
   reaction was to teach the oracle that case. That was reverted, and storage now serves only certified entries.
+
+## Final runs
+
+[Scale](../docs/scale.md) has the figures of `4d126dd`. The previous release ran for 20 s on the same machines, without an audit.
+
+| 60,000 messages/s | Previous release | `4d126dd` | Target |
+| --- | --- | --- | --- |
+| Settlement p50 / p99, ms | 243 / 616 | 154 / 439 over 30 s; 140 / 290 over 10 s | 160 / 260: **p99 missed** |
+| Assignment p50, ms | 106 | 62; 54 | 65 |
+| Median follower, cores | 2.41 | 1.99 | 1.5: **missed** |
+| Received by it, MB/s | 29 | 23 | |
+
+![Settlement p99 by second](storage-capacity.svg)
+
+| Run | Events, by second |
+| --- | --- |
+| Faults | 32: the cut leader is killed. 42: a lane leader is paused. 52 and 56: the hot scheduler is killed and restarts. 62: a lane leader is starved. 80 and 95: a tenth is killed and restarts. |
+| Twice the rate | From 5 |
+| Three times the rate | From 10 to 20 |
+| Three regions, bids of the two that stay | 22.6: one is cut off. 37.6: it returns. |
+
+| Miss | Stages and profile | Attempts |
+| --- | --- | --- |
+| Steady p99 | In the 30 s run several workers lost over a core to their hosts, one of them in the hot process's committee. Its last 10 s had 149 / 300, and its quietest seconds 210 to 230. That the steal time causes the tail is an inference. | Moving shards off slow schedulers; pushes aligned with cuts, which gained nothing and was removed |
+| 1.5 cores | Block checks 0.72 cores, background work 0.17, connections 0.17, cuts 0.12, kernel and tunnel about 0.8 | Chained proposals; batched checks; direct I/O |
+| 300 bytes | 370 at 60,000 messages/s and 305 at 120,000. Signatures and client keys alone are 176. | The compact encoding; a dictionary per segment |
+| Twice the rate | A certificate takes 70 to 230 ms, and the hot scheduler's inbox 11 ms. A follower's profile: block checks 19%, cuts 11%, tunnel 10%, background 6%, requests 5%, idle 23%. | Credits with earlier batching; a wider window for checks, from 5.6 to 1.2 s |
+| Three times the rate | Normal after 5 s instead of 3. Not profiled. | The same |
+| A tenth restarts | 1,951 ms for one second, with no rollback. Not traced. | Paced catch-up; returns that are prepared before they take effect |
+| Three regions | The cut leader's inbox waits 12 ms and a push 44 ms, so a certificate takes 190 to 340 ms. After a return a push waits 530 ms, while that node also serves reads with 0.65 cores. | Paced catch-up; the wider window for checks |
+
+- Not tried: a thread of its own for the votes on cuts, and keeping a returning region's reads away from the cut leader.
+- One rollback occurred during an idle start-up, for a leader that sent no reports.
+- These runs let an unprepared return wait 300 s. That left a unit suspended in 35 of 10,639 seeds, so the limit is 30 s again.

@@ -1,10 +1,10 @@
-"""The layout and output that the plots in docs/ share."""
+"""The layout and output that the plots in docs/ and journal/ share."""
 
 import csv
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
-DOCS_DIRECTORY = Path(__file__).resolve().parent.parent / "docs"
+REPOSITORY_DIRECTORY = Path(__file__).resolve().parent.parent
 WIDTH, HEIGHT = 640, 360
 LEFT, RIGHT, TOP, BOTTOM = 70, 620, 60, 320
 
@@ -14,9 +14,9 @@ def format_text(x: float, y: float, text: str, anchor: str = "middle", color: st
 
 
 def write_chart(name: str, draw_elements: Callable[[list[dict[str, str]]], Iterator[str]]) -> None:
-    """Writes docs/NAME.svg with the elements for the rows of docs/NAME.csv."""
-    with open(DOCS_DIRECTORY / f"{name}.csv", newline="", encoding="utf-8") as file:
-        write_svg(DOCS_DIRECTORY / f"{name}.svg", draw_elements(list(csv.DictReader(file))))
+    """Writes NAME.svg with the elements for the rows of NAME.csv; `name` is relative to the repository."""
+    with open(REPOSITORY_DIRECTORY / f"{name}.csv", newline="", encoding="utf-8") as file:
+        write_svg(REPOSITORY_DIRECTORY / f"{name}.svg", draw_elements(list(csv.DictReader(file))))
 
 
 def write_svg(path: Path, element_iterator: Iterator[str]) -> None:
