@@ -38,7 +38,7 @@ its virtual CPUs waited 270 s for the host, which coincided with eight of its 20
 **The targets of 50 ms, of 1 ms per round and of level memory are missed.** In the second half, compute units
 grew by 0.1 GB and storage nodes by 0.9 GB. A slow second recurred every 61 s, which is about the computed
 interval of ledger snapshots. `9e011bc` therefore streams snapshots and gives each replica its own interval;
-the [ten-minute runs](../docs/performance.md#ten-minutes-with-queries) since then show no such period. With a purge every 20 s, memory was 9.2 GB after three minutes, not 11.
+the [ten-minute runs](one-machine.md#ten-minutes-with-queries) since then show no such period. With a purge every 20 s, memory was 9.2 GB after three minutes, not 11.
 
 `veract bench market --duration 8 ARGUMENTS` at `9e011bc`, in turn, three times:
 

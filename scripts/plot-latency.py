@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Draws docs/latency.svg from docs/latency.csv, with a logarithmic latency axis."""
+"""Draws journal/latency.svg from journal/latency.csv, with a logarithmic latency axis."""
 
 import math
 from collections.abc import Iterator

@@ -1,0 +1,152 @@
+# Runs on one machine
+
+[Performance](../docs/performance.md) has the current figures and their method. This page has the comparisons and the targets.
+
+## With chained proposals and compact blocks
+
+`e729916` and `4d126dd` ran alternately on one idle VM, whose CPUs waited 1 to 7 s for the host in each round of all rows.
+The earlier version ran only the first three loads. Times are in ms.
+
+| Figure | `e729916` | `4d126dd` | Target | Result |
+| --- | --- | --- | --- | --- |
+| 60,000/s: settlement p50 | 34, 32, 32 | 31, 32, 31 | | |
+| Its p99 | 46, 41, 40 | 38, 40, 39 | No worse; 30 | No worse; 30 is **missed** |
+| Its p99.9 | 51, 47, 48 | 47, 45, 45 | 60 | Met |
+| Its µs per message | 345, 338, 335 | 339, 346, 341 | 150 | **Missed** |
+| Its stored bytes per message, with the write-ahead log's files | 378, 394, 420 | 451, 457, 477 | | Higher; not traced. Runs of 12 s gave 535 to 543 against 446 to 460 at `3f0ae4e`, so preallocated files dominate a short run. |
+| 400,000/s offered: thousands/s | 246, 276, 276 | 259, 259, 272 | 310 | **Missed** |
+| Its µs per message | 93, 83, 83 | 91, 91, 87 | 45 | **Missed** |
+| Its stored bytes per message | 246, 247, 249 | 240, 233, 237 | | |
+| 20 ms per fsync: settlement p50 / p99 | 59 / 75, 61 / 79, 61 / 121 | 59 / 76, 60 / 79, 60 / 81 | | |
+| `kill-scheduler`: worst second's p99 | | 145, 135, 131 | 200 | Met |
+| `pause-scheduler` | | 458, 477, 449 | 400 | **Missed** |
+| `kill-storage` | | 130, 131, 155 | 400 | Met |
+| `kill-compute` | | 132, 139, 121 | 100 | **Missed** |
+| Bursts: p99 without the hot process | | 137, 202, 136 | 100 | **Missed** |
+| 100,000 queries/s beside 60,000 messages/s: failed | | 21%, 18%, 15% | None | **Missed** |
+
+These misses were not profiled again. The changes aimed at a hundred replicas and small proposals, and one machine has five and large ones.
+The figures of memory and of the restart are from one run at `3f0ae4e`: see [compact blocks](compact-blocks.md#memory).
+
+## With cuts, and release 0.1.0
+
+At the exchange's load a bid settles in 35 to 41 ms at p50 and 44 to 54 ms at p99. With an fsync of 20 ms it takes 62 ms
+at p50, against 400 ms in release 0.1.0. **The throughput target is missed, and so is a p99 of 40 ms.**
+
+### Method
+
+The machine is a 32-vCPU AMD EPYC virtual machine with 125 GiB of memory and one virtual disk. It runs only the 14 nodes
+and the load generator, from `cargo build --release -p veract`. The first section compares commit `570831c` with release 0.1.0. **The later
+sections measured only that release**, at `3c8743b`. Every run has default settings, a new
+seed and no warm-up. Every load run settled all its bids, and passed the audit unless it skipped it. [Benchmarks](../docs/benchmarks.md) defines the
+workloads and the figures. Cells list every run in order.
+
+The host has other tenants, and latency follows their load. **Steal** is the time for which the virtual CPUs waited
+for the host during a command, summed over all of them.
+
+### The standard load
+
+`veract bench market --duration 15`: 200,000 processes and 60,000 messages/s, of which 3,000 go to one process.
+The two versions ran alternately, with 2 to 6 s of steal for each round of all rows. Times are in ms.
+
+| Figure | Release 0.1.0 | This version | Target | Result |
+| --- | --- | --- | --- | --- |
+| Settlement p50 | 44, 40, 44 | 35, 41, 35 | ≤ 37 | **Met in two of three** |
+| Settlement p99 | 63, 57, 66 | 44, 54, 44 | ≤ 40 | **Missed** |
+| Settlement p99.9 | 76, 72, 107 | 49, 62, 49 | ≤ 100 | Met |
+| Assignment p99 | 13, 13, 13 | 15, 17, 15 | ≤ 10 | **Missed**: pushes are 3 ms apart |
+| CPU time per message, µs | 329, 313, 319 | 347, 349, 345 | | |
+| Stored bytes per message, with the write-ahead log | 320, 360, 318 | 407, 385, 389 | | |
+| Node memory, GB | 7.3, 7.2, 7.3 | 7.6, 7.6, 7.7 | | |
+| With 20 ms added to each fsync, `--processes 20000 --rate 6000 --duration 8`: assignment p50 | 65, 69, 72 | 45, 47, 46 | | |
+| The same: settlement p50 | 378, 400, 424 | 60, 65, 62 | ≤ 2.5 assignments | Met |
+| The same: CPU time per message, µs | 322, 324, 333 | 1,036, 1,180, 1,065 | | Batches no longer grow during a commit. |
+| `--fault kill-storage --duration 10 --skip-audit`: worst second's p99 | 222, 293, 226 | 176, 180, 199 | ≤ 400 | Met |
+| `--fault kill-compute --duration 14 --skip-audit`: the same | 147, 239, 180 | 187, 178, 307 | ≤ 100 | **Missed**; not traced |
+
+### Latency against load
+
+![Settlement time against offered load](latency.svg)
+
+`scripts/plot-latency.py` draws this from [latency.csv](latency.csv). Each point is one run of
+`veract bench market --rate R --duration 10`. At 1,000 and 60,000 it is the median of [three](baseline.md#release-010-against-the-baseline).
+
+| Command | Measured | Target | Result |
+| --- | --- | --- | --- |
+| `market --rate 300000 --duration 10` | p99 144 ms at 70 µs per message | | |
+| `market --rate 600000 --duration 20` | 327,000 messages/s, p99 17 s, 67 µs and 202 stored bytes per message, 17.9 GB | 600,000/s, p99 ≤ 250 ms, ≤ 45 µs, ≤ 300 bytes | **Missed**, except for stored bytes |
+| `single --rate 100000 --duration 10` | 99,893, 99,803 and 99,902 messages/s, including the last settlement; p99 66, 95 and 60 ms | 100,000/s | Met: it keeps up |
+
+### Ten minutes with queries
+
+`veract bench market --duration 600 --query-rate 5000`: 36 million messages, with 247 and 334 s of steal.
+
+| Figure | First run | Second run | Target | Result |
+| --- | --- | --- | --- | --- |
+| Settlement p50 / p99 / p99.9 / maximum, ms | 49 / 96 / 131 / 311 | 49 / 96 / 152 / 276 | p99 ≤ 50 | **Missed** |
+| Assignment p50 / p99, ms | 6.9 / 18 | 7.2 / 18 | | |
+| Query p50 / p99, ms; none of 3 million failed | 6.0 / 26 | 6.2 / 21 | | |
+| CPU time and stored bytes per message | 315 µs, 212 | 314 µs, 210 | | |
+| Scheduler failovers and leader changes | Not counted | 0 | 0 | Met |
+| Node memory at the end, GB | 14.3 | 14.0 | Levels off | **Missed**: it still grows 0.3 GB a minute |
+
+| Minute of the first run | 0 | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Median second's settlement p99, ms | 91 | 55 | 49 | 46 | 54 | 82 | 76 | 72 | 65 | 64 |
+| Worst second's settlement p99, ms | 232 | 92 | 154 | 80 | 107 | 129 | 115 | 119 | 139 | 110 |
+| Median memory of all nodes, GB | 8.1 | 11.1 | 11.8 | 12.3 | 12.6 | 13.0 | 13.4 | 13.7 | 13.9 | 14.2 |
+
+### Faults
+
+`veract bench market --duration 14 --fault F`. Steal was 3 to 25 s, but 40 s in the first run of `kill-storage`
+and 108 s in the first of `kill-compute`.
+
+| Fault | Settlement p99, ms | Hot assignment gap, ms | Worst second's p99, ms | Target | Result |
+| --- | --- | --- | --- | --- | --- |
+| `kill-scheduler` | 61, 86, 72 | 96, 87, 107 | 148, 144, 152 | ≤ 1,200 | Met |
+| `pause-scheduler` | 274, 331, 312 | 217, 224, 220 | 425, 471, 450 | ≤ 1,200 | Met |
+| `kill-storage` | 146, 196, 86 | 116, 138, 127 | 226, 288, 189 | ≤ 1,200 | Met |
+| `kill-compute` | 254, 135, 143 | 28, 32, 80 | 369, 206, 221 | ≤ 100 | **Missed** |
+
+After the first three faults, p99 is normal within 2 s; the target is 3 s. (In the first run of `kill-storage` it was
+normal, and then rose again.) Killing a compute unit has no visible effect at
+first. Its worst second comes 5 s later, when [substitutes take over](substitutes.md) its shards.
+On [separate machines](independent-check.md#pauses-of-the-hot-process) the pauses are longer.
+
+### Other traffic
+
+`veract bench market --duration 10 ARGUMENTS`. The figures exclude the bids sent to the hot process; their target is a p99 of 100 ms.
+
+| Arguments | Steal, s | Settlement p99, ms | Result |
+| --- | --- | --- | --- |
+| `--burst-factor 3` | 11, 3, 27 | 156, 125, 127 | **Missed** |
+| `--hot-set-interval 2` | 13, 14, 41 | 66, 85, 106 | **Met in two of three** |
+| `--neighbor slow` | 13, 6, 27 | 92, 60, 93 | Met |
+| `--neighbor large` | 28, 7, 14 | 90, 67, 70 | Met |
+
+`veract bench chain --duration 10` has a p50 of 40 ms and a p99 of 57 ms (one run).
+
+### Causes of the misses
+
+| Miss | Roofline | Cause | Profile and attempts |
+| --- | --- | --- | --- |
+| Latency at 1,000 and 60,000 messages/s, and over ten minutes | 13 ms for ten idle hops; the best p50 is 1.05 and 2.2 times that | Each hop wakes several threads, and each wake-up waits for the host. The cluster keeps 20 virtual CPUs busy with costs per batch. | [The fixed cost of a batch](batch-overhead.md), [speculation](speculation.md), [pauses](pauses.md) |
+| Memory | | Mostly storage nodes. They keep a counter for each process and shard that it has sent to, up to 4 million here, and a busy node returns freed memory only every 30 minutes. The share of each is not measured. | [Pauses](pauses.md), [channels](channels.md) |
+| Bursts | As for latency | A burst offers 180,000 messages/s, at which p99 is 136 ms even in a steady state. | [CPU per message](cpu-per-message.md) |
+| Throughput | 15 µs per message, against 67 | Cache misses, signatures, sockets and queues; no stage takes a quarter. | [CPU per message](cpu-per-message.md), [a lazy third executor](lazy-third-executor.md) |
+| `kill-compute` | No effect, since two members remain | Substitutes take over 59,000 processes on the threads that also serve their other shards. | [Substitutes](substitutes.md) |
+
+### Reads and verification of a long log
+
+`veract bench replay --slots N`, one run each, with no violations. The page cache is warm.
+[Verification](../docs/verification.md) has the verifier's other figures.
+
+| Figure | 2 million slots | 20 million slots | Target | Result |
+| --- | --- | --- | --- | --- |
+| First read on an empty compute unit | 43 ms | 144 ms | ≤ 1,000 ms | Met |
+| Slowest historical read | 110 ms | 154 ms | ≤ 1,000 ms | Met |
+| Slowest segment verification | 205 ms | 404 ms | ≤ 1,000 ms | Met |
+| Full verification | 1.2 s | 8.5 s | ≤ 30 s | Met |
+| Verifier's peak memory | 1.1 GB | 2.5 GB | | |
+| Writing the log | 21 s | 205 s | | |
+| Restarting every node | 3.6 s | 7.3 s | | |
