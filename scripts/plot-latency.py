@@ -39,4 +39,4 @@ def draw_elements(rows: list[dict[str, str]]) -> Iterator[str]:
 
 
 if __name__ == "__main__":
-    write_chart("docs/latency", draw_elements)
+    write_chart("journal/latency", draw_elements)
