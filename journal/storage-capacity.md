@@ -106,7 +106,7 @@ The set-up is that of [Scale](../docs/scale.md). Each cell is one run without an
 | 300 bytes | 370 at 60,000 messages/s and 305 at 120,000. Signatures and client keys alone are 176. | The compact encoding; a dictionary per segment |
 | Twice the rate | A certificate takes 70 to 230 ms, and the hot scheduler's inbox 11 ms. A follower's profile: block checks 19%, cuts 11%, tunnel 10%, background 6%, requests 5%, idle 23%. | Credits with earlier batching; a wider window for checks, from 5.6 to 1.2 s |
 | Three times the rate | Normal after 5 s instead of 3. Lane leaders use 3.2 cores, a push waits 37 to 53 ms on leaders, and a certificate takes 146 ms. Submissions wait at the schedulers, for 121 ms on average and seconds at p99, while credits are reduced. | The same |
-| A tenth restarts | 1,951 ms for one second, with no rollback; one block was discarded as a conflicting tail. In those 5 s a certificate takes 55 ms instead of 44, 40 grants return home, and units recover 234 shards by replaying 1.1 million slots. Which of these causes the tail is not established. | Paced catch-up; returns that are prepared before they take effect |
+| A tenth restarts | 1,951 ms for one second, with no rollback; one block was discarded as a conflicting tail. In those 5 s a certificate takes 55 ms instead of 44, 40 grants are offered to their home schedulers, and units recover 234 shards by replaying 1.1 million slots. Which of these causes the tail is not established. | Paced catch-up; returns that are prepared before they take effect |
 | Three regions | The cut leader's inbox waits 12 ms and a push 44 ms, so a certificate takes 190 to 340 ms. After a return a push waits 530 ms, while that node also serves reads with 0.65 cores. | Paced catch-up; the wider window for checks |
 
 - Not tried: a thread of its own for the votes on cuts, and keeping a returning region's reads away from the cut leader.
