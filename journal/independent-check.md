@@ -4,6 +4,9 @@
 of four minutes at 12,000. That is 42.5 minutes and 84 million slots. Neither the checker nor the audit found a violation,
 no fraud proof named an honest node, and no node exited by itself. Several [pauses](#pauses-of-the-hot-process) miss their targets.
 
+**On `4d126dd` and `19a614d`, 40 of 42 runs passed**, with 104 million slots, and two ended without a verdict. See
+[the check after the split of the storage machine](#after-the-split-of-the-storage-machine).
+
 ## Problem
 
 The simulator and `veract audit` share the product's admission rules and verifier, and the simulator has no
@@ -273,3 +276,112 @@ does. They do not check the results feed, upgrades, pauses, origins or the TypeS
 
 The checker found three replaced tests weaker than before. The relay test accepts a copy to any other client. The cascade tests
 slow only fsyncs, and no longer every task of a storage node. One counter is exempt from the simulator's coverage rule.
+
+## After the split of the storage machine
+
+A model that wrote none of the code reviewed the changes since `e729916` and made these runs. All verdicts on tests and code are
+model-labelled. No run found a violation of P1 to P5, and no fraud proof named an honest node.
+
+### Runs
+
+Each `local` run had a VM of 8 cores, release builds, and `--resubmission-rate 100` at the default 10,000 messages/s. A full plan has
+15 kinds of fault, with a dishonest scheduler and unit. Settlement times include the outages, and are ranges over the runs.
+
+| Commit | Faults | Seeds | Result | Settlement p50, s | p99 | Maximum |
+| --- | --- | --- | --- | --- | --- | --- |
+| `4d126dd` | Full plan | 9000 to 9007, 9100 to 9107 | 15 passed; **9100 has no verdict** | 0.11 to 0.20 | 9.4 to 20.1 | 33.1 |
+| `4d126dd` | `--faults 41 --fault-interval 4` | 9008, 9009, 9108, 9109 | 4 passed | 0.20 to 0.53 | 12.1 to 16.5 | 23.9 |
+| `4d126dd` | `--leader-faults` | 9010 to 9013, 9110 to 9113 | 8 passed | 0.11 to 0.19 | 3.3 to 4.7 | 6.5 |
+| `4d126dd` | Separate machines, 5 storage nodes, 12,000 messages/s | 9201 | Passed | 0.21 | 17.2 | 21.0 |
+| `4d126dd` | Separate machines, 36 storage nodes, 6,000 messages/s | 9202 | Passed | 0.10 | 12.5 | 15.7 |
+| `19a614d` | Full plan | 9371 to 9379 | 8 passed; **9373 has no verdict** | 0.10 to 0.24 | 9.5 to 27.0 | 41.9 |
+| `19a614d` | `--leader-faults` | 9380 to 9382 | 3 passed | 0.10 to 0.14 | 3.2 to 3.9 | 5.4 |
+
+On `19a614d` the clients, the checker and the dishonest nodes were still those of `4d126dd`, so no run has that commit's change to clients'
+refusals. No run was repeated or left out.
+
+The two `external` runs lasted 235 s, with 2 cores per storage node. The wide one had 7 lanes, 10 schedulers and 10 units, and is the first
+with relays. Both had power losses that drop unsynced writes: on single machines, on the storage tier, and on every node. Their
+leaders of lanes or cuts were killed and paused, and they had a partition, a one-way partition, empty disks, and a dishonest scheduler and unit. The
+narrow one also had an old disk.
+
+| Other runs | Result |
+| --- | --- |
+| `24bbc53` on a busy shared machine, 3,000 messages/s, faults 6 s apart | Seed 8001 (full plan) and 8003 (leader faults) passed. **8002** (leader faults) **has no verdict.** |
+| The simulator at `19a614d` | Seeds 0 to 9,999 passed, and 0 to 639 with `--three-regions`. They ran in slices of at most 500, so the rule that every counter is reached did not apply. |
+
+**The three runs without a verdict** stopped because a killed node could not listen again: `Address already in use`. A local cluster takes
+ports from 12,000 to 31,999, and assumes that the kernel's ephemeral range is above those. On the VMs it is 16,384 to 32,767, so an
+outgoing connection probably held the port. That assumption is a defect of `crates/cluster`, and is not fixed. Seed 8002 ran with its own temporary directory,
+which probably hid its reservations from the machine's other clusters. The histories of these runs were not checked.
+
+Two observations break no promise, and were not traced:
+
+- A power loss on the storage tier paused the hot process for 9.7 to 11.0 s, of which the nodes were down for about 4 to 5. On `3c8743b`, outages of 3 to 4 s
+  cost 4.6 to 9.9 s. The versions were not compared alternately.
+- Units logged "checkpoint is unusable" 963 times in the 42 runs, which include empty disks. Every state that a client read still equalled replay.
+
+### What the runs verify
+
+| Promise | Evidence in the 40 runs |
+| --- | --- |
+| P1 | 38.5 million assignments equal the final logs, and every replica has every head. A sixteenth have their votes verified and, since proposals are chained, also their own scheduler signature. |
+| P2 | 103.6 million slots, which passed through the compact encoding |
+| P3 | 534,000 states and queries, 46,000 checkpoints and 36.8 million settlements equal replay |
+| P4 | 64.9 million deliveries, 170,000 timer entries and 712,000 unwatched cascades. Units discarded at least 101,000 speculations. |
+| P5 | 1.04 million heads and pages, and 1.8 million messages that were sent while storage had no valid majority |
+| A retry returns the original assignment | 1.1 million resubmissions |
+| Liars are convicted; faults cost only time; anyone can audit | 38 convicted nodes, all dishonest. Every message completed within the limit, and all 40 audits were complete and clean. |
+
+**The black-box checker does not verify** these promises, besides [those above](#promises-and-evidence). Only their authors' tests do.
+
+| Area | Promises |
+| --- | --- |
+| Pauses and upgrades | Deferred messages and their order, scaled limits, compatibility checks, revocation |
+| Reads | Cursors that name their history, the results feeds, signed answers about a process's code, the TypeScript client and the explorer |
+| Run-ahead | Slow handlers on workers, and spawns. The workload's handlers are cheap. |
+| Roles and load | That a planned move voids nothing, that slow leaders and schedulers are replaced, credits, fairness and metering. Some of this code ran, but no check measures it. |
+| Operations | Data of earlier releases, durable backups, health reports and regions |
+| Scale | More than 12,000 messages/s, 20,000 processes or 36 storage nodes |
+
+### Changed tests
+
+Every test that existed at `e729916` is as strict as before, or was deleted with the code that it tested.
+
+| Change | Verdict |
+| --- | --- |
+| The lagging replica of `paused_scheduler_with_a_lagging_replica_…` is no longer the cut leader | As strict. The case that failed got its own test, `cut_leader_whose_workers_stall_…`. |
+| A forged push is not refused at its arrival | As strict: it must still stay out of the log. |
+| `unsealed_blocks_stay_bounded_…` became `sync_never_seals_…` | As strict for the new design, in which writers must respect `is_full`. |
+| `lanes_prefer_different_leaders` uses a replication factor | As strict, with `raft_leaders_move_to_nodes_without_other_roles` for cuts. |
+| The ranking test moved; the mutation patches became switches | As strict: both bounds and all seven mutations remain. |
+| Wire, log and description versions, cursors as event ids, "outcome unknown", a counter that starts at 0 | Expected values follow the intended behaviour. |
+| The tests of SIMD hashing and key tables | Deleted with that code. The comparison with `ed25519-zebra` remains. |
+| The oracle accepted uncertified entries in a load (`90e6cd3`) | Weaker, and reverted in `222b83b`. |
+
+Several tests that are newer than `e729916` were loosened:
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `larger_proposals_absorb_a_burst` | After it failed: p99 from 250 to 1,000 ms, and recovery from 2 to 3 s | **Weaker.** Its author reported this, which preceded its first commit. |
+| `leader_slows_its_lane_…` | After it failed: from 13 to 15 messages | **Weaker**, likewise. The new bound follows from the byte limit. |
+| `unit_gets_no_seat_back_while_…` | From 45 to 30 s | **Weaker**, like its rule, whose timeout returned to that of `e729916`. |
+| `slow_scheduler_gives_up_its_shards_…` | A throttled scheduler may also lose its shard for silence | Weaker on the cause, and stricter on the number of moves |
+| `returning_nodes_fetch_from_no_leader_…` | From a lag below 8 cuts to a lag of 0 in one of five samples | Comparable |
+| Five windows and a burst in `leaders.rs` | Changed before their first commit | Not reviewable |
+
+Two simulations failed on `6794a14` and pass on `4d126dd`. Neither failure came from the oracle: `region_is_cut_off_and_returns` missed a latency limit, and
+`lanes_that_move_with_their_cuts_…` had 6 of 11 slots in time. Their causes were not found.
+
+### Code review
+
+The review was by reading. It covered the fence and the shared ledger, reads in steps, a leader's start, truncation and fetching, proposal chains, the
+signature verifier, the compact codec, the store's fsync order, speculative workers, early loads and deferred messages. It did not cover the supervisor's and the credits' policies, the guest SDK's
+state codec, or the clients. Catch-up without signature checks and direct I/O were not built.
+
+It found two wrong orders, which `2bc40ab` fixes:
+
+- A controlling process sends a paused process a message, and then retires it. The message was deferred and the retirement was not, so the state was discarded before the message ran.
+- A message that arrived during a pause, before a timer's wake time, ran after that timer. A bid in time then met a closed auction.
+
+One change remains for programs of earlier releases, and [is documented](../docs/upgrades.md#fixing-a-live-process): a deferred message sees the timestamp of its second slot.
