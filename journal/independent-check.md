@@ -312,7 +312,7 @@ narrow one also had an old disk.
 
 **The three runs without a verdict** stopped because a killed node could not listen again: `Address already in use`. A local cluster takes
 ports from 12,000 to 31,999, and assumes that the kernel's ephemeral range is above those. On the VMs it is 16,384 to 32,767, so an
-outgoing connection probably held the port. That assumption is a defect of `crates/cluster`, and is not fixed. Seed 8002 ran with its own temporary directory,
+outgoing connection probably held the port. `crates/cluster` now reads that range and prefers other ports; the runs were not repeated. Seed 8002 ran with its own temporary directory,
 which probably hid its reservations from the machine's other clusters. The histories of these runs were not checked.
 
 Two observations break no promise, and were not traced:

@@ -57,7 +57,7 @@ The set-up is that of [Scale](../docs/scale.md). Each cell is one run without an
 
 | | `6794a14` | `4006f76` |
 | --- | --- | --- |
-| Adds | Threads, chaining, compact blocks, credits, planned moves, run-ahead | Paced catch-up, aligned pushes, batched checks, direct I/O, earlier batching |
+| Adds | Threads, chaining, compact blocks, credits, planned moves, run-ahead | Paced catch-up, aligned pushes, batched checks, less use of the page cache, earlier batching |
 | Mean settlement at the schedulers | 128 ms | 124 ms |
 | p50; p99 by second | Lost; 220 to 270 at one generator | 143; 180 to 255 |
 | Block to certificate | 47 ms | 52 ms |
@@ -102,7 +102,7 @@ The set-up is that of [Scale](../docs/scale.md). Each cell is one run without an
 | Miss | Stages and profile | Attempts |
 | --- | --- | --- |
 | Steady p99 | In the 30 s run several workers lost over a core to their hosts, one of them in the hot process's committee. Its last 10 s had 149 / 300, and its quietest seconds 210 to 230. That the steal time causes the tail is an inference. | Moving shards off slow schedulers; pushes aligned with cuts, which gained nothing and was removed |
-| 1.5 cores | Block checks 0.72 cores, background work 0.17, connections 0.17, cuts 0.12, kernel and tunnel about 0.8 | Chained proposals; batched checks; direct I/O |
+| 1.5 cores | Block checks 0.72 cores, background work 0.17, connections 0.17, cuts 0.12, kernel and tunnel about 0.8 | Chained proposals; batched checks; less use of the page cache |
 | 300 bytes | 370 at 60,000 messages/s and 305 at 120,000. Signatures and client keys alone are 176. | The compact encoding; a dictionary per segment |
 | Twice the rate | A certificate takes 70 to 230 ms, and the hot scheduler's inbox 11 ms. A follower's profile: block checks 19%, cuts 11%, tunnel 10%, background 6%, requests 5%, idle 23%. | Credits with earlier batching; a wider window for checks, from 5.6 to 1.2 s |
 | Three times the rate | Normal after 5 s instead of 3. Lane leaders use 3.2 cores, a push waits 37 to 53 ms on leaders, and a certificate takes 146 ms. Submissions wait at the schedulers, for 121 ms on average and seconds at p99, while credits are reduced. | The same |

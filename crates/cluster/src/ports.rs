@@ -1,13 +1,14 @@
 //! Loopback ports that stay free while their node is down.
 //!
-//! A node's port is in the genesis file, so it cannot change. Ports come from below the kernel's
-//! ephemeral range, where no outgoing connection takes them. A cluster reserves blocks of them with
-//! symbolic links to its directory, so a reservation ends when the directory is deleted.
+//! A node's port is in the genesis file, so it cannot change. Ports outside the kernel's ephemeral
+//! range come first, because no outgoing connection takes them. A cluster reserves blocks of them
+//! with symbolic links to its directory, so a reservation ends when the directory is deleted.
 
 use std::fs::{self, DirBuilder, File};
 use std::io;
 use std::net::{Ipv4Addr, TcpListener};
 use std::num::NonZeroU16;
+use std::ops::RangeInclusive;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, symlink};
 use std::path::Path;
 
@@ -41,8 +42,8 @@ fn reserve_blocks(
 ) -> io::Result<Option<Vec<u16>>> {
     let _lock = lock_reservations(reservations)?;
     let get_link = |first_port: u16| reservations.join(first_port.to_string());
-    let mut candidates: Vec<u16> = PORT_RANGE.step_by(PORTS_PER_BLOCK.into()).collect();
-    candidates.shuffle(&mut rand::rng());
+    let setting = fs::read_to_string("/proc/sys/net/ipv4/ip_local_port_range").unwrap_or_default();
+    let candidates = list_candidate_blocks(parse_port_range(&setting));
     let is_free = |&first_port: &u16| !get_link(first_port).exists() && can_bind_block(first_port);
     let blocks: Vec<u16> = candidates.into_iter().filter(is_free).take(block_count).collect();
     if blocks.len() < block_count {
@@ -55,6 +56,23 @@ fn reserve_blocks(
         symlink(cluster_directory, link)?;
     }
     Ok(Some(blocks))
+}
+
+fn parse_port_range(setting: &str) -> Option<RangeInclusive<u16>> {
+    let mut ports = setting.split_whitespace();
+    Some(ports.next()?.parse().ok()?..=ports.next()?.parse().ok()?)
+}
+
+/// Returns the first port of every block in random order, those that overlap `ephemeral_range` last.
+fn list_candidate_blocks(ephemeral_range: Option<RangeInclusive<u16>>) -> Vec<u16> {
+    let mut candidates: Vec<u16> = PORT_RANGE.step_by(PORTS_PER_BLOCK.into()).collect();
+    candidates.shuffle(&mut rand::rng());
+    if let Some(range) = ephemeral_range {
+        candidates.sort_by_key(|&first_port| {
+            (first_port..first_port + PORTS_PER_BLOCK).any(|port| range.contains(&port))
+        });
+    }
+    candidates
 }
 
 fn lock_reservations(directory: &Path) -> io::Result<File> {
@@ -77,6 +95,14 @@ mod tests {
     use std::collections::BTreeSet;
 
     use super::*;
+
+    #[test]
+    fn blocks_outside_the_ephemeral_range_come_first() {
+        let candidates = list_candidate_blocks(parse_port_range("16387\t32767\n"));
+        let (outside, overlapping) = candidates.split_at((16_384 - 12_000) / 8);
+        assert!(outside.iter().all(|&first_port| first_port < 16_384));
+        assert_eq!(overlapping.len(), (32_000 - 16_384) / 8);
+    }
 
     #[test]
     fn concurrent_clusters_get_distinct_ports_without_listening() {
