@@ -6,7 +6,7 @@ mod restore;
 use std::sync::Arc;
 
 use futures::{channel::oneshot, future::Shared};
-pub use publish::{Waiter, publish_checkpoint, publish_without_objects};
+pub use publish::{CheckpointCounted, Waiter, publish_checkpoint, publish_without_objects};
 pub use restore::restore_latest;
 use veract_machine::TaskKind;
 use veract_protocol::{

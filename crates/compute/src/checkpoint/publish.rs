@@ -34,6 +34,14 @@ pub enum Waiter {
     Replay,
 }
 
+/// The event that storage has counted the checkpoint `parent` of `process`.
+pub struct CheckpointCounted {
+    pub process: ProcessId,
+    pub parent: Parent,
+    /// The checkpoint at which its chain starts.
+    pub restored: Option<Parent>,
+}
+
 /// Stores the checkpoint `state`, which follows `link`, and starts its submission.
 pub async fn publish_checkpoint(
     io: &Io,
@@ -201,11 +209,9 @@ async fn submit_checkpoint(
             && is_unrevoked(io, checkpoint).await
         {
             io.count("compute_checkpoints_counted", 1);
-            return io.emit_event(ExecutionEvent::CheckpointCounted {
-                process: checkpoint.process,
-                parent: to_parent(&checkpoint),
-                restored,
-            });
+            let (process, parent) = (checkpoint.process, to_parent(&checkpoint));
+            let counted = CheckpointCounted { process, parent, restored };
+            return io.emit_event(ExecutionEvent::CheckpointCounted(counted));
         }
         io.sleep(delay).await;
         delay = MAX_SUBMISSION_DELAY.min(2 * delay);

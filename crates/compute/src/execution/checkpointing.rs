@@ -1,13 +1,15 @@
 //! Hands the states at checkpoint slots to background tasks, one at a time for each process.
 
 use veract_machine::Instant;
-use veract_protocol::{Parent, ProcessId, Slot};
+use veract_protocol::{ProcessId, Slot};
 
 use super::{
     ExecutionEvent, Executor, ProcessKey,
     record::{Activity, CheckpointQueue},
 };
-use crate::checkpoint::{ChainLink, Waiter, publish_checkpoint, publish_without_objects};
+use crate::checkpoint::{
+    ChainLink, CheckpointCounted, Waiter, publish_checkpoint, publish_without_objects,
+};
 
 /// A checkpoint with this many later ones waiting is not stored, so that slow object holders do
 /// not throttle execution.
@@ -66,14 +68,10 @@ impl Executor {
         }
     }
 
-    /// Makes a counted checkpoint the parent of later statements about `process`. Its chain starts at
-    /// `restored`; the state follows from it only if the state's own chain does too.
-    pub(super) fn set_counted_parent(
-        &mut self,
-        process: ProcessId,
-        parent: Parent,
-        restored: Option<Parent>,
-    ) {
+    /// Makes a counted checkpoint the parent of later statements about its process. The state follows
+    /// from it only if both chains start at the same checkpoint.
+    pub fn set_counted_parent(&mut self, counted: CheckpointCounted) {
+        let CheckpointCounted { process, parent, restored } = counted;
         if let Some(record) = self.keys.get(&process).map(|key| &mut self.records[*key])
             && record.checkpoints.as_ref().is_some_and(|queue| queue.restored == restored)
             && let Some(snapshot) = &mut record.snapshot

@@ -16,7 +16,7 @@ use veract_vm::Applied;
 use super::{
     Executor, ProcessKey,
     metering::Charges,
-    record::{Activity, ProcessRecord},
+    record::{Activity, Hold, ProcessRecord, Quota},
 };
 
 /// What a process pays for its release, in advance of what it sends. It bounds how many are released
@@ -29,24 +29,6 @@ const BULK_BYTES_PER_SECOND: u64 = 1 << 20;
 /// Bulk traffic also waits while its owner has this much unconfirmed. At equal rates, a member that is
 /// ahead of the others would otherwise stay ahead, and retry everything that it sends.
 const MAX_BULK_UNCONFIRMED_BYTES: usize = 512 << 10;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Quota {
-    /// For the slots of throttled runaways.
-    Runaways,
-    /// The administrator's limit, for all slots.
-    Bytes,
-    /// For the slots of large cascades, while other owners contend.
-    Bulk,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Hold {
-    Pause,
-    /// The next slot sends a spawn or an upgrade that the policy does not allow its owner.
-    Output,
-    Quota(Quota),
-}
 
 /// One quota of one owner in one shard. Every member of the committee has the same.
 #[derive(Default)]

@@ -3,13 +3,37 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use foldhash::HashMap;
+use veract_protocol::{Hash, HashedEntry, ProcessId, Slot};
 
-use super::{OwnerKey, ProcessKey, loading::Load};
+use super::{OwnerKey, ProcessKey};
 
 /// One in this many loads goes to recovery while live traffic also waits.
 const RECOVERY_LOAD_PERIOD: usize = 4;
 /// An owner may run this many loads although other owners have reached the concurrency limit.
 const RESERVED_LOADS_PER_OWNER: usize = 4;
+
+/// Fetches the state before `next_slot` if `needs_state`, and a prefix of `next_slot..=gap_end`.
+pub struct Load {
+    pub key: ProcessKey,
+    /// The owner in whose turn it runs.
+    pub owner: OwnerKey,
+    pub process: ProcessId,
+    pub needs_state: bool,
+    pub next_slot: Slot,
+    pub gap_end: Slot,
+    /// The certified log hash at `gap_end`, if it is known.
+    pub end_hash: Option<Hash>,
+    /// Whether `end_hash` comes from a tentative entry instead.
+    pub is_tentative: bool,
+    /// The log up to `gap_end`, if it was prefetched.
+    pub entries: Vec<HashedEntry>,
+}
+
+impl Load {
+    pub fn estimate_size(&self) -> usize {
+        self.entries.iter().map(|entry| entry.message.estimate_size()).sum()
+    }
+}
 
 /// The items of one owner.
 pub trait Backlog: Default {

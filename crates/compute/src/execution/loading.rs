@@ -3,15 +3,14 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use veract_machine::TaskKind;
-use veract_protocol::{Hash, HashedEntry, ProcessId, Result, Slot};
+use veract_protocol::{Hash, HashedEntry, Result};
 
 use super::{
     ExecutionEvent, Executor, OwnerKey, ProcessKey,
-    holding::Hold,
-    load_queue::{Backlog, LoadPool, OwnerCounts, TurnQueue, WaitingLoads},
+    load_queue::{Backlog, Load, LoadPool, OwnerCounts, TurnQueue, WaitingLoads},
     owner_lookup::OwnerLookups,
     prefetch::Prefetcher,
-    record::CheckpointQueue,
+    record::{CheckpointQueue, Hold},
 };
 use crate::{
     checkpoint::ChainLink,
@@ -33,29 +32,6 @@ const MAX_FETCHED_BYTES: usize = 8 << 20;
 /// An owner with fewer planned loads than this may exceed those three limits by `RESERVE_FACTOR`.
 const RESERVED_PLANNED_LOADS: usize = 128;
 const RESERVE_FACTOR: usize = 8;
-
-/// Fetches the state before `next_slot` if `needs_state`, and a prefix of `next_slot..=gap_end`.
-pub struct Load {
-    key: ProcessKey,
-    /// The owner in whose turn it runs.
-    pub owner: OwnerKey,
-    pub process: ProcessId,
-    pub needs_state: bool,
-    pub next_slot: Slot,
-    pub gap_end: Slot,
-    /// The certified log hash at `gap_end`, if it is known.
-    pub end_hash: Option<Hash>,
-    /// Whether `end_hash` comes from a tentative entry instead.
-    pub is_tentative: bool,
-    /// The log up to `gap_end`, if it was prefetched.
-    pub entries: Vec<HashedEntry>,
-}
-
-impl Load {
-    pub fn estimate_size(&self) -> usize {
-        self.entries.iter().map(|entry| entry.message.estimate_size()).sum()
-    }
-}
 
 /// Identifies a load that has started.
 #[derive(Clone, Copy)]

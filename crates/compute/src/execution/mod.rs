@@ -6,6 +6,7 @@ mod early_load;
 mod eviction;
 mod forks;
 mod holding;
+mod keys;
 mod load_queue;
 mod loading;
 mod metering;
@@ -27,14 +28,14 @@ use std::collections::VecDeque;
 
 use cache_hints::RECORD_PREFETCH_COUNT;
 use foldhash::HashSet;
-use holding::{Hold, Quota, QuotaQueues};
-use loading::{Load, LoadTicket, Loaded, Loader};
+use holding::QuotaQueues;
+pub use keys::{OwnerKey, ProcessKey};
+use load_queue::Load;
+use loading::{LoadTicket, Loaded, Loader};
 use metering::Meters;
 use owner_lookup::OwnerLookup;
-pub use owners::OwnerKey;
 use owners::Owners;
-pub use record::ProcessKey;
-use record::{Activity, ProcessRecord};
+use record::{Activity, Hold, ProcessRecord, Quota};
 use running::WorkerOutput;
 pub use slice::{SliceEnd, SliceLimits, run_slice};
 use slotmap::SlotMap;
@@ -48,7 +49,7 @@ use veract_protocol::{
 
 use crate::{
     ComputeOptions, Context,
-    checkpoint::ChainLink,
+    checkpoint::{ChainLink, CheckpointCounted},
     delivery::{Outbox, Poll},
     options::LaneBudget,
     replay::Snapshot,
@@ -73,11 +74,7 @@ pub enum ExecutionEvent {
     /// The delay after a host failure has passed.
     RetryDue(ProcessKey),
     CheckpointPublished(ProcessKey, ChainLink),
-    CheckpointCounted {
-        process: ProcessId,
-        parent: Parent,
-        restored: Option<Parent>,
-    },
+    CheckpointCounted(CheckpointCounted),
     Polled(Poll),
     UsageReported,
 }
@@ -274,16 +271,28 @@ impl Executor {
                 self.account_checkpoint(context.now, key, link.stored_bytes);
                 self.continue_checkpoints(key, link)
             }
-            ExecutionEvent::CheckpointCounted { process, parent, restored } => {
-                self.set_counted_parent(process, parent, restored)
-            }
+            ExecutionEvent::CheckpointCounted(counted) => self.set_counted_parent(counted),
             ExecutionEvent::Polled(poll) => {
-                let is_throttled = self.owners.has_throttled() || self.quotas.has_waiting();
-                let confirmed = self.outbox.handle_poll(context, poll, is_throttled);
-                confirmed.iter().for_each(|(key, _)| self.prefetch_record(Some(*key)));
-                for (key, byte_count) in confirmed {
-                    self.release_deliveries(key, byte_count);
-                }
+                let confirmed = self.outbox.handle_poll(context, poll, self.has_throttled());
+                self.confirm_deliveries(confirmed);
+            }
+        }
+    }
+
+    /// Whether unconfirmed deliveries or a quota keep a process from running.
+    pub fn has_throttled(&self) -> bool {
+        self.owners.has_throttled() || self.quotas.has_waiting()
+    }
+
+    /// Accounts for the deliveries that storage has confirmed: their sources, each with their size.
+    pub fn confirm_deliveries(&mut self, confirmed: Vec<(ProcessKey, usize)>) {
+        confirmed.iter().for_each(|(key, _)| self.prefetch_record(Some(*key)));
+        for (key, byte_count) in confirmed {
+            let record = &mut self.records[key];
+            record.unconfirmed_bytes -= byte_count;
+            self.owners.remove_unconfirmed(record.owner, byte_count);
+            if record.activity == Activity::Throttled {
+                self.schedule_process(key);
             }
         }
     }
@@ -378,15 +387,5 @@ impl Executor {
             self.owners.push_ready(record.owner, key);
             Activity::Ready
         };
-    }
-
-    /// Accounts for `byte_count` of deliveries that storage has confirmed.
-    fn release_deliveries(&mut self, key: ProcessKey, byte_count: usize) {
-        let record = &mut self.records[key];
-        record.unconfirmed_bytes -= byte_count;
-        self.owners.remove_unconfirmed(record.owner, byte_count);
-        if record.activity == Activity::Throttled {
-            self.schedule_process(key);
-        }
     }
 }

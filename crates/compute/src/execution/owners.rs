@@ -7,17 +7,13 @@ use slotmap::SlotMap;
 use veract_machine::TaskKind;
 use veract_protocol::PublicKey;
 
-use super::{ProcessKey, record::ProcessRecord};
+use super::{OwnerKey, ProcessKey, record::ProcessRecord};
 use crate::replay_gate::OwnerGate;
 
 /// The processes of an owner with more unconfirmed deliveries than this are not executed.
 const MAX_UNCONFIRMED_BYTES: usize = 8 << 20;
 /// The same limit while the lane uses more than half of its delivery budget.
 const MAX_UNCONFIRMED_BYTES_UNDER_PRESSURE: usize = 64 << 10;
-
-slotmap::new_key_type! {
-    pub struct OwnerKey;
-}
 
 #[derive(Default)]
 struct Owner {

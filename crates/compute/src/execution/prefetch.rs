@@ -6,7 +6,7 @@
 use veract_machine::TaskKind;
 use veract_protocol::{Slot, wire::EntryRange};
 
-use super::{ExecutionEvent, loading::Load};
+use super::{ExecutionEvent, load_queue::Load};
 use crate::{storage, tasks::Io};
 
 /// A longer log may have a checkpoint, and its round trip is a small part of its cost.

@@ -9,7 +9,7 @@ use veract_protocol::{
 };
 use veract_vm::Process;
 
-use super::{forks::SpeculativeFork, holding::Hold, owners::OwnerKey};
+use super::{OwnerKey, forks::SpeculativeFork};
 use crate::{checkpoint::ChainLink, cursor::Obligation, replay::Snapshot};
 
 /// A process with this many bytes of unconfirmed deliveries is not executed.
@@ -17,9 +17,22 @@ const MAX_UNCONFIRMED_BYTES: usize = 4 << 20;
 /// A process with this many unhashed checkpoints is not executed.
 const MAX_WAITING_CHECKPOINTS: usize = 64;
 
-slotmap::new_key_type! {
-    /// Identifies a record. Work that finishes after the record's removal finds nothing under it.
-    pub struct ProcessKey;
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Quota {
+    /// For the slots of throttled runaways.
+    Runaways,
+    /// The administrator's limit, for all slots.
+    Bytes,
+    /// For the slots of large cascades, while other owners contend.
+    Bulk,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Hold {
+    Pause,
+    /// The next slot sends a spawn or an upgrade that the policy does not allow its owner.
+    Output,
+    Quota(Quota),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -7,9 +7,8 @@ use veract_protocol::{HashedEntry, Height, Parent, SECOND, Slot};
 use veract_vm::{Applied, HostError, Process};
 
 use super::{
-    ExecutionEvent, ExecutionLog, Executor, ProcessKey,
+    ExecutionEvent, ExecutionLog, Executor, OwnerKey, ProcessKey,
     forks::SpeculativeFork,
-    owners::OwnerKey,
     record::{Activity, ProcessRecord, SpeculativeWorker, TentativeSource},
     slice::{Slice, SliceEnd, SliceLimits, run_slice},
     slot_usage::SliceUsage,
