@@ -14,7 +14,6 @@ use veract_protocol::{
 };
 
 use crate::limits::{HOST_CALL_FUEL, MAX_ABORT_TEXT_BYTES, MAX_EVENT_BYTES, MAX_EVENT_TAG_BYTES};
-use crate::process::GuestState;
 use crate::timers::TimerChanges;
 
 const CONTEXT_BYTES: usize = 80;
@@ -125,13 +124,14 @@ impl Transaction {
     pub fn new(
         context: SlotContext,
         call: Call,
-        guest: &GuestState,
+        spawn: Spawn,
+        timers: TimerChanges,
         first_outbox_index: usize,
     ) -> Self {
         Self {
             context,
             call,
-            spawn: guest.spawn.clone(),
+            spawn,
             first_outbox_index,
             host_fuel: 0,
             outbox: Vec::new(),
@@ -139,7 +139,7 @@ impl Transaction {
             output: Vec::new(),
             events: Vec::new(),
             event_bytes: 0,
-            timers: guest.timers.begin_changes(),
+            timers,
             failure: None,
         }
     }

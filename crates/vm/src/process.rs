@@ -4,21 +4,18 @@ use std::fmt;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use smallvec::SmallVec;
 use veract_protocol::{
     Controller, Hash, NetworkId, ProcessId, PublicKey, ShardId, Slot, Spawn, Timer, Timestamp,
     Upgrade, compute_initial_log_hash, prefetch_value,
 };
 
+use crate::HostError;
 use crate::deferred::DeferredQueues;
-use crate::engine::{MAX_SMALL_CHUNK_COUNT, Residence};
+use crate::engine::{CompiledModule, Globals, MAX_SMALL_CHUNK_COUNT, Residence};
 use crate::limits::PAGE_BYTES;
 use crate::memory::CHUNK_BYTES;
 use crate::packed::ProcessMemory;
 use crate::timers::{TimerQueue, Timers};
-
-/// The bits of a guest's mutable globals, in index order.
-pub(crate) type Globals = SmallVec<[u64; 2]>;
 
 /// The part of the state that every slot advances, whatever its outcome.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -85,6 +82,25 @@ impl GuestState {
             memory,
             residence,
         }
+    }
+
+    /// Returns the state in which the init transaction starts.
+    pub fn from_module(spawn: Spawn, module: &CompiledModule) -> Self {
+        Self::new(spawn, module.initial_page_count, module.initial_globals.clone())
+    }
+
+    /// Checks the properties of a restored state that depend on its module.
+    pub fn check_against_module(&self, module: &CompiledModule) -> Result<(), HostError> {
+        let page_range = module.initial_page_count..=module.get_page_limit(&self.spawn);
+        let (global_count, expected_count) = (self.globals.len(), module.initial_globals.len());
+        let reason = if !page_range.contains(&self.page_count) {
+            format!("page_count is {}, expected {page_range:?}", self.page_count)
+        } else if global_count != expected_count {
+            format!("global count is {global_count}, expected {expected_count}")
+        } else {
+            return Ok(());
+        };
+        Err(HostError::InconsistentState { module: self.spawn.module, reason })
     }
 
     /// Makes a process that is no longer small eligible for an instance of its own.

@@ -315,7 +315,8 @@ impl<'a> Executor<'a> {
 
     /// Returns the state of a new instance of the module of `spawn`.
     fn create_guest(&self, spawn: Spawn) -> Result<Result<GuestState, Failure>, HostError> {
-        let guest = self.vm.get_module(spawn.module)?.create_state(spawn);
+        let module = self.vm.get_module(spawn.module)?;
+        let guest = GuestState::from_module(spawn, &module);
         let fits = guest.page_count <= guest.spawn.limits.memory_pages;
         Ok(if fits { Ok(guest) } else { Err(Failure::from_limit("initial memory too large")) })
     }
@@ -365,7 +366,8 @@ impl<'a> Executor<'a> {
         };
         let available_fuel = fuel_limit.min(self.fuel_budget / divisor);
         let mut instance = self.vm.acquire_instance(guest, self.fuel_budget)?;
-        let transaction = Transaction::new(self.context, call, guest, self.outbox.len());
+        let (spawn, timers) = (guest.spawn.clone(), guest.timers.begin_changes());
+        let transaction = Transaction::new(self.context, call, spawn, timers, self.outbox.len());
         let (mut transaction, fuel_used) =
             instance.run_transaction(guest, transaction, available_fuel)?;
         self.written_chunk_count += instance.count_dirty_chunks() as u64;

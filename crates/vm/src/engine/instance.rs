@@ -117,7 +117,7 @@ impl Instance {
 
     /// Makes the memory, its size and the globals equal to those of `guest`.
     pub fn load_state(&mut self, guest: &GuestState) -> Result<(), HostError> {
-        self.module.check_state(guest)?;
+        guest.check_against_module(&self.module)?;
         let larger_page_count = self.get_page_count().max(guest.page_count);
         GuestMemory::resize(self.store.as_context_mut(), larger_page_count)?;
         self.view.load_memory(&guest.memory, &self.module.image, access_chunks(&mut self.store));

@@ -16,5 +16,5 @@ mod view;
 
 pub use compile_plan::{CompileClass, classify_module};
 pub use instance::Instance;
-pub use module::{CompiledModule, Compiler};
+pub use module::{CompiledModule, Compiler, Globals};
 pub use pool::{InstanceCache, MAX_SMALL_CHUNK_COUNT, Residence};

@@ -5,6 +5,7 @@ use std::num::NonZero;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use smallvec::SmallVec;
 use veract_protocol::{Hash, Spawn};
 use wasmtime::{Config, Engine, InstancePre, Linker, Module, OptLevel, Strategy};
 
@@ -14,9 +15,11 @@ use super::stack::MAX_GUEST_STACK_BYTES;
 use crate::error::{HostError, LoadError};
 use crate::limits::STACK_UNIT_LIMIT;
 use crate::memory::{CHUNK_BYTES, Chunk};
-use crate::process::{Globals, GuestState};
 use crate::rewrite::{Target, analyze_module, encode_module};
 use crate::trace::{ModuleTracer, TraceBuffer};
+
+/// The bits of a guest's mutable globals, in index order.
+pub type Globals = SmallVec<[u64; 2]>;
 
 /// A pointer, and the function reference that it points to.
 const BYTES_PER_TABLE_ELEMENT: usize = 40;
@@ -63,7 +66,7 @@ impl MemoryImage {
 pub struct CompiledModule {
     pub instance_template: InstancePre<StoreData>,
     pub image: MemoryImage,
-    initial_globals: Globals,
+    pub initial_globals: Globals,
     pub initial_page_count: u32,
     max_page_count: u32,
     /// The memory that the table takes in each instance once all its elements were called.
@@ -81,25 +84,6 @@ impl CompiledModule {
     /// Returns the page count that a process with the parameters `spawn` may reach.
     pub fn get_page_limit(&self, spawn: &Spawn) -> u32 {
         self.max_page_count.min(spawn.limits.memory_pages)
-    }
-
-    /// Returns the state in which the init transaction starts.
-    pub fn create_state(&self, spawn: Spawn) -> GuestState {
-        GuestState::new(spawn, self.initial_page_count, self.initial_globals.clone())
-    }
-
-    /// Checks the properties of a restored state that depend on its module.
-    pub fn check_state(&self, guest: &GuestState) -> Result<(), HostError> {
-        let page_range = self.initial_page_count..=self.get_page_limit(&guest.spawn);
-        let (global_count, expected_count) = (guest.globals.len(), self.initial_globals.len());
-        let reason = if !page_range.contains(&guest.page_count) {
-            format!("page_count is {}, expected {page_range:?}", guest.page_count)
-        } else if global_count != expected_count {
-            format!("global count is {global_count}, expected {expected_count}")
-        } else {
-            return Ok(());
-        };
-        Err(HostError::InconsistentState { module: guest.spawn.module, reason })
     }
 }
 

@@ -9,10 +9,10 @@ use wasmparser::{
 
 use super::error::{ModuleError, check_limit, truncate_text};
 use super::exports;
+use super::hook::LogFunctions;
 use super::import_advice::advise_on_imports;
 use super::limits::*;
 use super::profile::{FunctionProfile, profile_function};
-use super::tracing::LogFunctions;
 
 const MODULE_HEADER: &[u8] = b"\0asm\x01\0\0\0";
 

@@ -8,7 +8,8 @@
 use wasm_encoder::{BlockType, InstructionSink, MemArg};
 
 use super::ModuleInfo;
-use super::helpers::{Helper, Layout, emit_global_read, emit_global_write, emit_trap_if};
+use super::helper_types::Helper;
+use super::helpers::{Layout, emit_global_read, emit_global_write, emit_trap_if};
 use super::limits::{MAX_GLOBAL_COUNT, MAX_PAGE_COUNT, PAGE_BYTES, STACK_UNIT_LIMIT};
 use crate::host::CallKind;
 use crate::memory::CHUNK_BYTES;

@@ -3,7 +3,7 @@
 use wasm_encoder::ValType;
 use wasmparser::Operator;
 
-use super::helpers::Helper;
+use super::helper_types::Helper;
 
 /// Whether `operator` is the last instruction of a metered run: a sequence that control flow
 /// enters only at its first instruction and that is charged as a whole on entry.

@@ -7,7 +7,8 @@ use wasm_encoder::{
 use wasmparser::BinaryReader;
 
 use super::body::instrument_function;
-use super::helpers::{Helper, Layout};
+use super::helper_types::Helper;
+use super::helpers::Layout;
 use super::locals::convert_type;
 use super::{ModuleError, ModuleInfo, Target, exports, node_local, tracing};
 

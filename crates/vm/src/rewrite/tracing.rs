@@ -3,12 +3,12 @@
 //! Each function has counters after the rest of the control memory. Log output and a refused
 //! `memory.grow` reach the host through the second element of the resize table.
 
-use std::collections::BTreeMap;
-
 use wasm_encoder::InstructionSink;
 
 use super::ModuleInfo;
-use super::helpers::{Helper, Layout};
+use super::helper_types::Helper;
+use super::helpers::Layout;
+use super::hook::HookEvent;
 use super::limits::PAGE_BYTES;
 use super::node_local::{CONTROL_PAGE_COUNT, address_control_memory, get_resize_table_index};
 
@@ -28,22 +28,6 @@ pub enum Counter {
 }
 
 pub const COUNTER_COUNT: usize = 4;
-
-/// The first argument of the host's hook.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum HookEvent {
-    /// The address and length of one line.
-    LogLine,
-    /// The address and length of text that may hold any number of line breaks.
-    PrintText,
-    /// Any value, and a Unicode scalar value.
-    PrintCharacter,
-    /// The requested page count and the current one.
-    RefusedGrowth,
-}
-
-/// The functions whose last two arguments are log output, by function index.
-pub type LogFunctions = BTreeMap<u32, HookEvent>;
 
 pub(super) fn count_counter_pages(info: &ModuleInfo) -> usize {
     (info.function_types.len() * COUNTER_COUNT * 8).div_ceil(PAGE_BYTES)

@@ -7,9 +7,10 @@ use veract_protocol::{
 
 use super::{Executor, build_outcome};
 use crate::HostError;
+use crate::engine::Globals;
 use crate::host::{Call, CallKind, Failure, Sender, StateTransfer, TransferLimits};
 use crate::limits::{MAX_LISTED_UPGRADE_COUNT, PAGE_BYTES};
-use crate::process::{Globals, GuestState};
+use crate::process::GuestState;
 
 /// The fuel that each call of an upgrade gets for each byte of the old memory.
 const TRANSFER_FUEL_PER_BYTE: u64 = 1_024;

@@ -11,7 +11,8 @@ use super::{CallTrace, FailureTrace, Frame, FunctionFuel, MAX_LOG_BYTES, TraceBu
 use crate::host::{CallKind, Transaction};
 use crate::limits::{PAGE_BYTES, STACK_UNIT_LIMIT};
 use crate::rewrite::ModuleInfo;
-use crate::rewrite::tracing::{COUNTER_COUNT, COUNTERS_OFFSET, HookEvent};
+use crate::rewrite::hook::HookEvent;
+use crate::rewrite::tracing::{COUNTER_COUNT, COUNTERS_OFFSET};
 
 const MAX_FRAME_COUNT: usize = 64;
 const HOST_CALLS_ROW: (u32, &str) = (0, "(host calls)");

@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 
 use wasmparser::{ExternalKind, KnownCustom, Name, Parser, Payload, ValType};
 
-use crate::rewrite::tracing::{HookEvent, LogFunctions};
+use crate::rewrite::hook::{HookEvent, LogFunctions};
 use crate::rewrite::{ModuleInfo, truncate_text};
 
 /// A guest in any language logs a line by calling its own function of this name.
