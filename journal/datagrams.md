@@ -26,7 +26,7 @@ Eight cores carried no more packets, and keeping idle cores spinning did not sho
 | --- | --- |
 | Open all connections at start-up | Not built: it moves the handshakes and keeps the acknowledgements. |
 | Pass deliveries through lane leaders | Not built: one more trip per hop, on the busiest machines. For results it [lost](scale.md). |
-| QUIC | Not built: it also has a handshake and acknowledgements per pair. |
+| QUIC | It also has a handshake and acknowledgements per pair: see [below](#against-quinn). |
 | UDP with keys from the registry | Chosen |
 
 The packets in question were already retried or fetched after a loss, and the simulator already loses,
@@ -65,7 +65,7 @@ cause: a sender never learned that its datagrams were lost.
 
 | Option | Verdict |
 | --- | --- |
-| `quinn` with unreliable datagrams | Not built or measured. It brings encryption, path validation and congestion control. But it needs a handshake per pair, and acknowledges datagrams, which are the two costs that the table above shows this protocol to save. It would need the same fallback to TCP. |
+| `quinn` with unreliable datagrams | [Measured later](#against-quinn). It brings encryption, path validation and congestion control. But it needs a handshake per pair, and acknowledges datagrams, which are the two costs that the table above shows this protocol to save. It would need the same fallback to TCP. |
 | Resolve every second | 200,000 look-ups per second at 1,000 nodes, and no help against a firewall. |
 | Use a path only once it is acknowledged | Every pair would first open a connection. |
 | Assume that it works, request an acknowledgement every 2 s, and use the connection after 500 ms without one | Chosen. By arithmetic, a pair with two frames per second sends a quarter more packets; TCP doubles them. |
@@ -86,3 +86,21 @@ path for 16 KiB, so every retry was lost again until the sender escalated.
 
 A rate estimator per pair would have almost no samples at two frames per second. So a fixed window of 64 KiB between acknowledgements bounds
 what ignores congestion, and the rest of a heavy or queued flow moves to TCP by itself.
+
+## Against quinn
+
+`experiments/quinn` in commit `e1a98fe` ran 100 senders and 80 receivers in one process on loopback. Each pair exchanged one 500-byte frame a second, at random
+times: 8,000 frames/s. `quinn` 0.11 sent unreliable datagrams, with Ed25519 certificates and without MTU discovery. The variants alternated three times. The machine was
+busy, so the packet counts are the reliable figures.
+
+| Per frame, sender and receiver together | TCP | This protocol | `quinn` | `quinn`, asking for one acknowledgement in 8 s |
+| --- | --- | --- | --- | --- |
+| Packets, seconds 5 to 20 | 2.03, 2.03, 2.03 | 1.13, 1.13, 1.13 | 2.07, 1.98, 2.18 | 2.10, 1.98, 2.01 |
+| CPU time then, µs | 60, 81, 74 | 75, 60, 66 | 135, 144, 137 | 143, 145, 130 |
+| Packets, first 5 s | 4.1, 4.2, 4.3 | 1.3, 1.3, 1.3 | 3.9, 3.5, 5.9 | 9.3, 3.6, 4.6 |
+| One-way p99 then, ms | 1,693, 1,476, 594 | 4.0, 0.5, 2.3 | 3,046, 1,597, 4,288 | 4,555, 2,749, 3,942 |
+| Memory for 8,000 pairs, MB | 219 | 39 | 754 to 798 | 781 to 819 |
+
+The datagram protocol stays. `quinn` needs as many packets as TCP, and twice its CPU time. The hope was that the acknowledgement-frequency extension would remove
+the second packet, but `quinn` limits the requested delay to the greater of the round trip and 25 ms. On loopback a packet is cheap, so TCP and datagrams cost the
+same CPU time there; on the 1,000-node machines each packet costs about 100 µs more.
