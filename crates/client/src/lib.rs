@@ -30,6 +30,7 @@ mod progress;
 mod pruning;
 mod request;
 mod stream;
+mod submitter;
 mod timing;
 
 pub use attestation::AttestedResult;
@@ -42,7 +43,6 @@ pub use request::{
     ProcessFeed, ProcessFilter, ProcessPage, Requester, ResultFilter, ResultLink, ResultPage,
     ResultReader,
 };
-pub use stream::{
-    AssignedMessage, Completion, Event, EventKind, EventReceiver, StreamOptions, Submitter,
-};
+pub use stream::{AssignedMessage, Completion, Event, EventKind, StreamOptions};
+pub use submitter::{EventReceiver, Submitter};
 pub use veract_verifier::{Cursor, HistoryChange, LogDivergence};

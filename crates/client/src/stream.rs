@@ -1,16 +1,13 @@
-//! The streaming API: many signed messages in flight, with an event for each step of each.
+//! The options and events of a stream: many signed messages in flight, with an event for each step of each.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
-use veract_protocol::{Assignment, ClientMessage, HashedEntry, MessageId, ProposalSlice, Slot};
+use tokio::sync::{OwnedSemaphorePermit, mpsc};
+use veract_protocol::{Assignment, HashedEntry, MessageId, ProposalSlice, Slot};
 
 use crate::pruning::prune_batches;
-use crate::{Cascade, Client, ClientError};
-
-/// A message uses one more unit of a stream's capacity for each this many payload bytes.
-const BYTES_PER_CAPACITY_UNIT: usize = 4 << 10;
+use crate::{Cascade, ClientError};
 
 /// The step after which the client stops following a message.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -87,7 +84,7 @@ impl AssignedMessage {
 
 #[derive(Debug)]
 pub struct Event {
-    /// The value given to [`Submitter::submit`].
+    /// The value given to [`crate::Submitter::submit`].
     pub tag: u64,
     pub message_id: MessageId,
     /// When the client finished verifying this step.
@@ -104,7 +101,7 @@ pub enum EventKind {
 }
 
 /// A message's last event carries its share of the capacity, which bounds the event queue.
-type QueuedEvent = (Event, Option<OwnedSemaphorePermit>);
+pub(crate) type QueuedEvent = (Event, Option<OwnedSemaphorePermit>);
 
 /// Where the events of one submitted message go.
 pub(crate) struct Subscriber {
@@ -112,9 +109,9 @@ pub(crate) struct Subscriber {
     pub submitted_at: Instant,
     pub timeout: Duration,
     pub message_id: MessageId,
-    tag: u64,
-    events: mpsc::UnboundedSender<QueuedEvent>,
-    permit: OwnedSemaphorePermit,
+    pub tag: u64,
+    pub events: mpsc::UnboundedSender<QueuedEvent>,
+    pub permit: OwnedSemaphorePermit,
 }
 
 impl Subscriber {
@@ -133,63 +130,5 @@ impl Subscriber {
 
     fn build_event(&self, kind: EventKind) -> Event {
         Event { tag: self.tag, message_id: self.message_id, verified_at: Instant::now(), kind }
-    }
-}
-
-/// The sending half of a stream. Clones share its capacity and its receiver.
-#[derive(Clone)]
-pub struct Submitter {
-    client: Client,
-    options: StreamOptions,
-    capacity: Arc<Semaphore>,
-    events: mpsc::UnboundedSender<QueuedEvent>,
-}
-
-impl Submitter {
-    /// Submits `message`, whose events carry `tag`. Concurrent messages may take slots in any order.
-    ///
-    /// This waits while the stream is full, so another task must be receiving the events.
-    pub async fn submit(&self, message: ClientMessage, tag: u64) -> MessageId {
-        let message_id = message.compute_id();
-        let StreamOptions { completion, capacity, timeout } = self.options;
-        let unit_count =
-            (1 + message.body.payload.len() / BYTES_PER_CAPACITY_UNIT).min(capacity as usize);
-        let permit = self.capacity.clone().acquire_many_owned(unit_count as u32).await;
-        if completion == Completion::Settled {
-            // The registry at submission decides which committees count.
-            self.client.prepare_submission(message.target.shard()).await;
-        }
-        let subscriber = Subscriber {
-            completion,
-            submitted_at: Instant::now(),
-            timeout,
-            message_id,
-            tag,
-            events: self.events.clone(),
-            permit: permit.expect("the semaphore is never closed"),
-        };
-        self.client.dispatch_message(message, subscriber);
-        message_id
-    }
-}
-
-/// The receiving half of a stream. Dropping it stops the retries of the stream's messages.
-pub struct EventReceiver(mpsc::UnboundedReceiver<QueuedEvent>);
-
-impl EventReceiver {
-    /// Returns `None` once every [`Submitter`] is dropped and every message has had its last event.
-    /// Cancelling the future loses nothing.
-    pub async fn receive(&mut self) -> Option<Event> {
-        self.0.recv().await.map(|(event, _)| event)
-    }
-}
-
-impl Client {
-    /// Opens a stream. All streams of a client share its connections and batches.
-    pub fn open_stream(&self, mut options: StreamOptions) -> (Submitter, EventReceiver) {
-        options.capacity = options.capacity.max(1);
-        let (events, receiver) = mpsc::unbounded_channel();
-        let capacity = Arc::new(Semaphore::new(options.capacity as usize));
-        (Submitter { client: self.clone(), options, capacity, events }, EventReceiver(receiver))
     }
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Instant;
 
-use veract_protocol::{CascadeId, ClientMessage, Error, MessageId, Slot, prefetch_value};
+use veract_protocol::{CascadeId, ClientMessage, Error, MessageId, NodeId, Slot, prefetch_value};
 
 use super::resolution::{Resolution, resolve_message};
 use super::submission::{ResolutionState, Submission};
@@ -158,7 +158,13 @@ impl Dispatcher {
         }
     }
 
-    pub(super) fn handle_rejection(&mut self, message_id: MessageId, error: Error, now: Instant) {
+    pub(super) fn handle_rejection(
+        &mut self,
+        scheduler: NodeId,
+        message_id: MessageId,
+        error: Error,
+        now: Instant,
+    ) {
         let shards = self.registry.parameters().get_shards(self.lane);
         let mut candidates = shards.map(|shard| CascadeId::from_shard(shard, message_id));
         let Some(cascade) = candidates.find(|cascade| self.submissions.contains_key(cascade))
@@ -168,10 +174,15 @@ impl Dispatcher {
         // Just after an upload, a scheduler's registry may lack the module.
         let is_retryable = error.is_retryable()
             || matches!(error, Error::UnknownModule(module) if self.requester.registry().has_module(module));
+        let is_replaced = self.get_holder(cascade.shard()) != Some(scheduler);
         let Some(submission) = self.find_unassigned(cascade, message_id) else { return };
+        submission.rejection_count += 1;
+        if is_replaced && is_retryable {
+            // The change of holder has queued the message for the successor, which has refused nothing.
+            return;
+        }
         let is_congested = matches!(error, Error::Overloaded(_) | Error::NotHolder(_));
         submission.rejection = Some(error);
-        submission.rejection_count += 1;
         if is_retryable {
             submission.schedule_retry(now);
             let step_time = self.pacing.step_time;

@@ -232,7 +232,7 @@ async fn read_packets(
             Packet::Assigned(assignment) => reserve_memory(Content::Assignment(assignment)),
             Packet::Results(results) => reserve_memory(Content::Results(results)),
             Packet::Rejected(rejections) if frame.len() <= TARGET_BATCH_BYTES => {
-                Some(Input::Rejected(rejections))
+                Some(Input::Rejected(scheduler, rejections))
             }
             _ => None,
         };

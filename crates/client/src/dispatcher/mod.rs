@@ -52,7 +52,7 @@ enum Input {
     Connected(NodeId, FrameSender),
     Disconnected(NodeId, Error),
     Pushed(Unverified),
-    Rejected(Vec<(MessageId, Error)>),
+    Rejected(NodeId, Vec<(MessageId, Error)>),
     Status(Result<LaneStatus>),
     /// Slots that storage reports for overdue messages.
     Located(Vec<(CascadeId, MessageId, Slot)>),
@@ -186,12 +186,14 @@ impl Dispatcher {
         match input {
             Input::Expected(shard) => self.prepare_route(shard, now),
             Input::Connected(scheduler, sender) => self.handle_connected(scheduler, sender, now),
-            Input::Disconnected(scheduler, error) => self.handle_disconnected(scheduler, &error),
+            Input::Disconnected(scheduler, error) => {
+                self.handle_disconnected(scheduler, &error, now)
+            }
             Input::Pushed(packet) => self.unverified.push(packet),
-            Input::Rejected(rejections) => {
-                rejections
-                    .into_iter()
-                    .for_each(|(message_id, error)| self.handle_rejection(message_id, error, now));
+            Input::Rejected(scheduler, rejections) => {
+                rejections.into_iter().for_each(|(message_id, error)| {
+                    self.handle_rejection(scheduler, message_id, error, now)
+                });
             }
             Input::Status(status) => self.handle_status(status, now),
             Input::Located(slots) => {

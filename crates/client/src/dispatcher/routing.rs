@@ -76,13 +76,15 @@ impl Dispatcher {
         self.resend_shards(&held, true, now);
     }
 
-    pub(super) fn handle_disconnected(&mut self, scheduler: NodeId, error: &Error) {
+    /// While a holder refuses connections, each attempt thus also asks for its successor.
+    pub(super) fn handle_disconnected(&mut self, scheduler: NodeId, error: &Error, now: Instant) {
         tracing::debug!(%scheduler, %error, "scheduler connection ended");
         self.links.remove(&scheduler);
         let mut shards = self.submissions.keys().map(CascadeId::shard);
         if shards.any(|shard| self.get_holder(shard) == Some(scheduler)) {
             self.routing_error = Some(format!("scheduler {scheduler} is {error}"));
             self.connect_scheduler(scheduler, self.pacing.step_time);
+            self.poll_status(self.pacing.step_time, now);
         }
     }
 
@@ -118,7 +120,7 @@ impl Dispatcher {
         self.links.get_mut(&self.get_holder(shard)?)
     }
 
-    fn get_holder(&self, shard: ShardId) -> Option<NodeId> {
+    pub(super) fn get_holder(&self, shard: ShardId) -> Option<NodeId> {
         self.holders[self.registry.parameters().get_shard_index(shard)]
             .map(|holder| holder.scheduler)
     }
@@ -156,12 +158,11 @@ impl Dispatcher {
                 unassigned.push((submission.submitted_at, *cascade));
             } else if is_connection_new {
                 submission.record_loss(now);
-                watched.push((submission.submitted_at, *cascade));
+                watched.push(*cascade);
             }
         }
         unassigned.sort_unstable();
         unassigned.into_iter().for_each(|(_, cascade)| self.queue_message(cascade));
-        watched.iter().for_each(|(_, cascade)| self.start_watch(*cascade));
-        self.pull_overdue(watched, now);
+        watched.into_iter().for_each(|cascade| self.start_watch(cascade));
     }
 }

@@ -77,7 +77,7 @@ impl Dispatcher {
     }
 
     /// Asks storage about as many of the `overdue` submissions as the budget allows.
-    pub(super) fn pull_overdue(&mut self, overdue: Vec<(Instant, CascadeId)>, now: Instant) {
+    fn pull_overdue(&mut self, overdue: Vec<(Instant, CascadeId)>, now: Instant) {
         let count = self.pull_budget.take_tokens(now, overdue.len());
         for cascade in select_earliest(overdue, count) {
             if let Some(submission) = self.submissions.get_mut(&cascade) {
