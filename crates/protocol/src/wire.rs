@@ -189,6 +189,11 @@ pub enum Packet {
     /// Lane leader to scheduler, with each status while there are any: the compute units whose
     /// attestations count only without a premise.
     DistrustedUnits(Vec<NodeId>),
+    /// Scheduler to the holder of their cascades' shard: results that compute units have sent to it instead.
+    ForwardedResults(
+        #[borsh(deserialize_with = "deserialize_list::<MAX_BATCH_ITEMS, _>")]
+        Vec<Attested<ExecutionResult>>,
+    ),
 }
 
 /// The record of a scheduler that has ignored escalated messages.
