@@ -47,7 +47,8 @@ pub fn find_segment(file: &mut ProofFile) -> Option<&mut Compressed> {
     match &mut file.proof {
         Proof::Bundle(bundle) => Some(&mut bundle.segment),
         Proof::Fraud(proof) => match &mut **proof {
-            FraudProof::FalseExecution { segment, .. } | FraudProof::FalseOrigin { segment, .. } => Some(segment),
+            FraudProof::FalseExecution { segment, .. }
+            | FraudProof::FalseOrigin { segment, .. } => Some(segment),
             _ => None,
         },
         Proof::Cascade(cascade) => cascade.bundles.first_mut().map(|bundle| &mut bundle.segment),
