@@ -13,6 +13,9 @@ const INPUT_COST: f64 = 2.0;
 const SEND_COST: f64 = 10.0;
 const PACKET_COST: f64 = 50.0;
 const BYTE_COST: f64 = 0.011;
+/// Each side's part of a new connection.
+pub(crate) const HANDSHAKE_COST: f64 = 500.0;
+pub(crate) const TRANSACTION_COST: f64 = 15.0;
 const OPERATION_COSTS: [(Operation, f64); 5] = [
     (Operation::Signing, 15.0),
     (Operation::SignatureBatch, 25.0),
@@ -27,6 +30,8 @@ pub struct Costs {
     /// Multiplies the storage nodes' costs per record, signature and byte, so that they are as busy
     /// at a rate that is this many times lower. Costs per round, batch and packet stay.
     pub storage_scale: f64,
+    /// Multiplies the cost of each guest transaction, replayed ones included.
+    pub execution_scale: f64,
 }
 
 /// Returns the cost of this thread's operations since the last call.

@@ -12,6 +12,9 @@ const WIDE_LANE_REPLICA_COUNT: usize = 37;
 /// Proposals per second at which the costs give the latency and CPU time that 1,000 real nodes have at
 /// 60,000 messages/s (journal/simulator.md). A simulated proposal has about one message.
 const BUSY_RECORD_RATE: f64 = 36_000.0;
+/// It gives 36 storage nodes and 10 lanes the p50 and CPU time of today's 1,000 nodes.
+const BUSY_NETWORK_COST_FACTOR: f64 = 0.75;
+const FULL_SIZE_MESSAGE_RATE: u64 = 60_000;
 
 #[derive(Clone, Debug)]
 pub struct Layout {
@@ -33,6 +36,8 @@ pub struct Layout {
     pub site_round_trips: Vec<Vec<u64>>,
     /// Whether the administrator records each node's site in the registry.
     pub has_registered_sites: bool,
+    /// Whether a connection takes a handshake, and closes when its peer is silent.
+    pub has_connections: bool,
     /// Without costs, work takes no CPU time.
     pub costs: Option<Costs>,
 }
@@ -57,6 +62,7 @@ impl Default for Layout {
             round_delay: 200,
             site_round_trips: Vec::new(),
             has_registered_sites: false,
+            has_connections: false,
             costs: None,
         }
     }
@@ -140,9 +146,23 @@ impl Layout {
             costs: Some(Costs {
                 core_count: 4,
                 storage_scale: BUSY_RECORD_RATE / message_rate as f64,
+                execution_scale: 0.0,
             }),
             ..default
         }
+    }
+
+    /// Returns a [busy tier](Self::create_busy_tier) whose executions, replays and connections also
+    /// take as long as those of the 1,000-node network.
+    pub fn create_busy_network(storage_count: usize, lane_count: u16, message_rate: u64) -> Self {
+        let mut layout = Self::create_busy_tier(storage_count, lane_count, message_rate);
+        let scale = FULL_SIZE_MESSAGE_RATE.div_ceil(message_rate);
+        if let Some(costs) = &mut layout.costs {
+            costs.execution_scale = scale as f64;
+            costs.storage_scale *= BUSY_NETWORK_COST_FACTOR;
+        }
+        layout.parameters.checkpoint_slots /= scale;
+        Self { has_connections: true, ..layout }
     }
 
     /// Puts a third of the nodes into each of three registered sites, with round trips of 60, 80

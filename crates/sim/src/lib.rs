@@ -16,22 +16,27 @@ mod network;
 mod oracle;
 mod pause_scenario;
 mod scenario;
+mod trace;
 mod virtual_machines;
 mod workload;
 mod world;
 
-pub use client::{Client, QUERY};
+pub use client::Client;
 pub use costs::Costs;
 pub use dishonest::Lie;
 pub use fault::{DiskDamage, Fault, FaultId};
 pub use layout::Layout;
-pub use load::CascadeLoad;
+pub use load::{CascadeLoad, LoadShape};
 pub use network::{Conditions, CutKind};
 pub use oracle::Oracle;
 pub use pause_scenario::run_pause_scenario;
 pub use scenario::{Report, list_unreached_counters, run_scenario};
+pub use trace::Tracer;
 pub use workload::Workload;
 pub use world::World;
+
+/// The payload of every query.
+pub const QUERY: &[u8] = veract_examples::market::STATUS_QUERY;
 
 /// Event counts by name.
 pub type Counters = std::collections::BTreeMap<&'static str, u64>;

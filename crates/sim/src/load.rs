@@ -10,15 +10,26 @@ use veract_protocol::{
     testing::derive_key,
 };
 
-use crate::{World, workload::MESSAGE_TTL};
+use crate::{Tracer, World, workload::MESSAGE_TTL};
 
-const HOP_COUNT: usize = 10;
+pub(crate) const HOP_COUNT: usize = 10;
+/// The hops of a hot cascade at the hot process, as in a bid.
+const HOT_HOPS: [usize; 4] = [0, 2, 5, 8];
 const PROCESSES_PER_SHARD: u64 = 2;
+const SPAWN_BATCH_SIZE: usize = 500;
+
+/// The load of [`CascadeLoad::spawn_traced_processes`].
+#[derive(Clone, Copy)]
+pub struct LoadShape {
+    pub process_count: u64,
+    /// The share of cascades that start at the hot process, which is in shard 0.
+    pub hot_fraction: f64,
+}
 
 struct Cascade {
     sent_at: Instant,
     certified_count: usize,
-    /// When its last message was certified.
+    /// When its last message was certified or, with a tracer, the client had all results.
     settled_at: Option<Instant>,
 }
 
@@ -28,25 +39,50 @@ pub struct CascadeLoad {
     cascades: BTreeMap<CascadeId, Cascade>,
     /// The number of each lane's blocks that have been scanned.
     block_counts: BTreeMap<LaneId, usize>,
+    signed_count: u64,
+    hot_fraction: f64,
+    pub tracer: Option<Tracer>,
 }
 
 impl CascadeLoad {
     /// Spawns the processes, and waits until they have run.
     pub fn spawn_processes(world: &mut World) -> Self {
+        Self::spawn(world, PROCESSES_PER_SHARD * u64::from(world.layout.parameters.shard_count))
+    }
+
+    /// Like [`Self::spawn_processes`], but a cascade ends when the client holds two results of each
+    /// hop. It takes over [`World::recorded_packets`].
+    pub fn spawn_traced_processes(world: &mut World, shape: LoadShape) -> Self {
+        let load = Self::spawn(world, shape.process_count);
+        (world.client.is_watching, world.recorded_packets) = (true, Some(Vec::new()));
+        Self { hot_fraction: shape.hot_fraction, tracer: Some(Tracer::default()), ..load }
+    }
+
+    fn spawn(world: &mut World, process_count: u64) -> Self {
         let key = derive_key("cascade-load");
         let shard_count = u64::from(world.layout.parameters.shard_count);
         let plan_process = |index| {
             chain::plan_process(key.public_key(), ShardId((index % shard_count) as u16), index)
         };
-        let processes = Vec::from_iter((0..PROCESSES_PER_SHARD * shard_count).map(plan_process));
+        let processes = Vec::from_iter((0..process_count).map(plan_process));
         let (network_id, expires_at) =
             (world.oracle.registry().network_id(), world.get_time() + MESSAGE_TTL);
-        world.submit_messages(
-            processes.iter().map(|spawn| spawn.sign(network_id, &key, expires_at)),
-        );
-        world.wait_until("spawning", 30 * SECOND, |world| world.client.is_idle());
+        for spawns in processes.chunks(SPAWN_BATCH_SIZE) {
+            world.submit_messages(
+                spawns.iter().map(|spawn| spawn.sign(network_id, &key, expires_at)),
+            );
+            world.wait_until("spawning", 30 * SECOND, |world| world.client.is_idle());
+        }
         world.run_for(SECOND);
-        Self { key, processes, cascades: BTreeMap::new(), block_counts: BTreeMap::new() }
+        Self {
+            key,
+            processes,
+            cascades: BTreeMap::new(),
+            block_counts: BTreeMap::new(),
+            signed_count: 0,
+            hot_fraction: 0.0,
+            tracer: None,
+        }
     }
 
     /// Runs `world` for `duration`, with cascades of `message_rate` messages per second in all.
@@ -69,8 +105,21 @@ impl CascadeLoad {
             }
             world.run_for(MILLISECOND);
             self.scan_blocks(world);
+            let settled = self.tracer.iter_mut().flat_map(|tracer| tracer.observe_packets(world));
+            for id in Vec::from_iter(settled) {
+                self.cascades
+                    .entry(id)
+                    .and_modify(|cascade| cascade.settled_at = Some(world.now()));
+            }
         }
         start..world.now()
+    }
+
+    /// Sends cascades of `message_count` messages in all at once. No figure includes them.
+    pub fn send_unmeasured_burst(&mut self, world: &mut World, message_count: u64) {
+        let messages = (0..message_count / HOP_COUNT as u64).map(|_| self.sign_message(world));
+        let messages = Vec::from_iter(messages);
+        world.submit_messages(messages);
     }
 
     /// Returns a percentile of the milliseconds until the last message of a cascade is certified,
@@ -99,21 +148,29 @@ impl CascadeLoad {
         self.cascades.values().filter(|cascade| cascade.settled_at.is_none()).count()
     }
 
-    fn sign_cascade(&mut self, world: &mut World) -> ClientMessage {
-        let route = [(); HOP_COUNT]
+    fn sign_message(&mut self, world: &mut World) -> ClientMessage {
+        let mut route = [(); HOP_COUNT]
             .map(|()| &self.processes[world.random.random_range(0..self.processes.len())]);
-        let message = ClientMessage::sign(
+        if self.hot_fraction > 0.0 && world.random.random_bool(self.hot_fraction) {
+            HOT_HOPS.into_iter().for_each(|hop| route[hop] = &self.processes[0]);
+        }
+        self.signed_count += 1;
+        ClientMessage::sign(
             world.oracle.registry().network_id(),
             &self.key,
             route[0].process,
-            self.cascades.len() as u64,
+            self.signed_count - 1,
             world.get_time() + MESSAGE_TTL,
             Body::from_payload(chain::encode_route(route[1..].iter().copied())),
-        );
-        self.cascades.insert(
-            CascadeId::new(message.target, message.compute_id()),
-            Cascade { sent_at: world.now(), certified_count: 0, settled_at: None },
-        );
+        )
+    }
+
+    fn sign_cascade(&mut self, world: &mut World) -> ClientMessage {
+        let message = self.sign_message(world);
+        let id = CascadeId::new(message.target, message.compute_id());
+        self.cascades
+            .insert(id, Cascade { sent_at: world.now(), certified_count: 0, settled_at: None });
+        self.tracer.iter_mut().for_each(|tracer| tracer.add_cascade(id, world.now()));
         message
     }
 
@@ -124,6 +181,10 @@ impl CascadeLoad {
             for entry in blocks[known_count..].iter().flat_map(|block| block.entries()) {
                 let id = entry.message.get_cascade(entry.message_id());
                 let Some(cascade) = self.cascades.get_mut(&id) else { continue };
+                if let Some(tracer) = &mut self.tracer {
+                    tracer.observe_certification(world, entry);
+                    continue;
+                }
                 cascade.certified_count += 1;
                 cascade.settled_at = (cascade.certified_count >= HOP_COUNT).then_some(world.now());
             }

@@ -11,6 +11,7 @@ use crate::{HostError, Vm};
 pub(crate) struct InjectedFailures {
     /// Bit `n` is set if the transaction after the next `n` fails.
     transaction_mask: AtomicU64,
+    transaction_count: AtomicU64,
     refused_module: Mutex<Option<Hash>>,
 }
 
@@ -25,6 +26,7 @@ impl InjectedFailures {
 
     /// Consumes the bit of one transaction.
     pub fn check_transaction(&self) -> Result<(), HostError> {
+        self.transaction_count.fetch_add(1, Relaxed);
         match self
             .transaction_mask
             .fetch_update(Relaxed, Relaxed, |mask| (mask != 0).then_some(mask >> 1))
@@ -39,6 +41,11 @@ impl Vm {
     /// Fails those of the next 64 transactions whose bit in `mask` is set, lowest bit first.
     pub fn inject_failures(&self, mask: u64) {
         self.injected_failures.transaction_mask.store(mask, Relaxed);
+    }
+
+    /// Returns the number of transactions since the last call.
+    pub fn take_transaction_count(&self) -> u64 {
+        self.injected_failures.transaction_count.swap(0, Relaxed)
     }
 
     /// Makes the engine refuse `module`, and accept the one that it refused before.

@@ -14,10 +14,8 @@ use veract_protocol::{
     wire::{LaneStatus, Packet, Request},
 };
 
-use crate::{World, layout::choose_value, world::Event};
+use crate::{QUERY, World, layout::choose_value, world::Event};
 
-/// The payload of every query.
-pub const QUERY: &[u8] = veract_examples::market::STATUS_QUERY;
 pub(crate) const CONNECTION_COUNT: u64 = 2;
 const TICK_INTERVAL: u64 = 50 * MILLISECOND;
 const RETRY_INTERVAL: u64 = 300 * MILLISECOND;
@@ -35,6 +33,8 @@ pub struct Client {
     pub assignments: BTreeMap<MessageId, Slot>,
     /// Whether the client turns a false statement into a fraud proof.
     pub submits_fraud_proofs: bool,
+    /// Whether the client watches every cascade, and retries as late as the client library.
+    pub(crate) is_watching: bool,
     pub probes: probes::Probes,
     submissions: BTreeMap<MessageId, Submission>,
     /// Repeated until the registry shows their effect.
@@ -183,10 +183,17 @@ impl World {
         }
     }
 
+    /// Returns how long a watching client waits for an assignment or a result before it asks again.
+    pub(crate) fn get_pull_delay(&self) -> u64 {
+        RETRY_INTERVAL + 3 * self.layout.site_round_trips.iter().flatten().max().unwrap_or(&0)
+    }
+
     fn send_due_submissions(&mut self) {
         let parameters = self.layout.parameters;
         let mut batches = BTreeMap::<_, Vec<_>>::new();
         let mut lookups = Vec::new();
+        let retry_interval =
+            if self.client.is_watching { self.get_pull_delay() } else { RETRY_INTERVAL };
         for (message_id, submission) in self
             .client
             .submissions
@@ -197,7 +204,7 @@ impl World {
             let lane = parameters.get_lane(process.shard());
             let Some(status) = self.client.statuses.get(&lane) else { continue };
             submission.retry_at =
-                self.now + (RETRY_INTERVAL << (submission.attempt_count / 2).min(2));
+                self.now + (retry_interval << (submission.attempt_count / 2).min(2));
             submission.attempt_count += 1;
             let holder = status.holders[parameters.get_shard_index(process.shard())]
                 .map(|holder| holder.scheduler);
@@ -214,7 +221,7 @@ impl World {
             }
         }
         for ((node, lane), messages) in batches {
-            let watch = self.random.random_bool(0.2);
+            let watch = self.client.is_watching || self.random.random_bool(0.2);
             for messages in messages.chunks(MAX_BATCH_ITEMS).map(Vec::from) {
                 self.send_from_client(node, lane, Packet::Submit { messages, watch });
             }

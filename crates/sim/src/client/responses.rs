@@ -7,8 +7,7 @@ use veract_protocol::{
 };
 use veract_verifier::{ComputeStatement, Cosigned, Refutation};
 
-use super::QUERY;
-use crate::World;
+use crate::{QUERY, World};
 
 impl World {
     pub(crate) fn handle_client_packet(&mut self, from: Address, packet: Packet) {

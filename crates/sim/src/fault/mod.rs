@@ -40,6 +40,8 @@ pub enum Fault {
     ClockJump(NodeId, i64),
     /// Each worker task, fsync included, takes up to this many more microseconds.
     SlowTasks(NodeId, u64),
+    /// The node's cores are this many times slower. It requires [`Layout::costs`](crate::Layout::costs).
+    SlowCores(NodeId, f64),
     /// The node is down, and returns with a damaged disk.
     DiskDamage(NodeId, DiskDamage),
     /// Bits flip in the sealed files of a running node.
@@ -84,6 +86,7 @@ impl Fault {
             Self::Network(_) => "fault_loss_delay_duplication_reordering",
             Self::ClockJump(..) => "fault_clock_jump",
             Self::SlowTasks(..) => "fault_slow_tasks",
+            Self::SlowCores(..) => "fault_slow_cores",
             Self::DiskDamage(_, DiskDamage::Empty) => "fault_empty_disk",
             Self::DiskDamage(_, DiskDamage::Rollback) => "fault_disk_rollback",
             Self::DiskDamage(..) | Self::BitRot(_) => "fault_disk_corruption",
@@ -162,6 +165,7 @@ impl World {
             Fault::Network(conditions) => _ = self.network.conditions.insert(id, conditions),
             Fault::ClockJump(node, offset) => self.get_node_mut(node).clock_offset += offset,
             Fault::SlowTasks(node, delay) => self.get_node_mut(node).extra_task_delay += delay,
+            Fault::SlowCores(node, factor) => self.set_cpu_speed(node, factor.recip()),
             Fault::DiskDamage(node, damage) => self.damage_disk(node, damage),
             Fault::BitRot(node) => {
                 for name_filter in ["segments/", "index/", "objects/"] {
@@ -219,6 +223,7 @@ impl World {
             Fault::Network(_) => _ = self.network.conditions.remove(&id),
             Fault::ClockJump(node, offset) => self.get_node_mut(node).clock_offset -= offset,
             Fault::SlowTasks(node, delay) => self.get_node_mut(node).extra_task_delay -= delay,
+            Fault::SlowCores(node, _) => self.set_cpu_speed(node, 1.0),
             Fault::BitRot(_)
             | Fault::InvalidVotes(_)
             | Fault::ReplicationLoss(..)

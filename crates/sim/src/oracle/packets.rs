@@ -10,7 +10,7 @@ use veract_protocol::{
 use veract_vm::Process;
 
 use super::Oracle;
-use crate::client::QUERY;
+use crate::QUERY;
 
 /// An error names the promise and describes the violation.
 pub(super) type Verdict = Result<(), String>;

@@ -5,6 +5,7 @@ use veract_protocol::{LaneId, NodeId, NodeRole};
 
 use super::{Event, World};
 use crate::{
+    costs::TRANSACTION_COST,
     cpu::Thread,
     host::{Completion, Input},
 };
@@ -36,6 +37,12 @@ impl World {
     pub(super) fn get_cost_scale(&self, id: NodeId) -> Option<f64> {
         let costs = self.layout.costs?;
         Some(if self.nodes[&id].role == NodeRole::Storage { costs.storage_scale } else { 1.0 })
+    }
+
+    /// Returns the cost of the units' transactions since the last call.
+    pub(super) fn take_execution_cost(&self) -> f64 {
+        let scale = self.layout.costs.map_or(0.0, |costs| costs.execution_scale);
+        self.virtual_machines.units.take_transaction_count() as f64 * TRANSACTION_COST * scale
     }
 
     pub(super) fn get_connection_thread(&self, peer: Peer) -> Thread {

@@ -1,5 +1,6 @@
 //! The event loop.
 
+mod connections;
 mod jobs;
 mod node;
 mod transport;
@@ -33,6 +34,8 @@ pub(crate) enum Event {
         node: NodeId,
         peer: Peer,
     },
+    /// The connection from the first node to the second may have been silent for its timeout.
+    StallTimeout(NodeId, NodeId),
     /// Dropped unless `node` is still in `generation`.
     Lane {
         node: NodeId,
@@ -195,6 +198,7 @@ impl World {
                     self.run_lane_event(node, lane, event);
                 }
             }
+            Event::StallTimeout(node, peer) => self.close_stalled_connection(node, peer),
             Event::Cpu(node) => self.finish_jobs(node),
             Event::ClientTick => self.run_client_tick(),
             Event::FaultEnd(fault) => self.end_fault(fault),

@@ -180,6 +180,7 @@ impl World {
         if node.process.take().is_some() && closes_connections {
             self.close_connections(id);
         }
+        self.network.connections.retain(|(first, second), _| *first != id && *second != id);
     }
 
     /// Starts the machines that the node's registry requires, and flushes all its machines.
@@ -249,7 +250,8 @@ impl World {
         };
         take_operation_cost(scale);
         let job = Job::Input(lane, Input::Completion(task()));
-        let cost = compute_round_cost(0, 0) + take_operation_cost(scale);
+        let cost =
+            compute_round_cost(0, 0) + take_operation_cost(scale) + self.take_execution_cost();
         let thread =
             Thread::Worker { id: self.event_count, has_low_priority: kind == TaskKind::Bulk };
         self.add_job(id, thread, cost, job);
@@ -327,7 +329,7 @@ impl World {
         {
             self.observe_commit(id, lane, &store);
         }
-        match cost {
+        match cost.map(|cost| cost + self.take_execution_cost()) {
             Some(cost) => self.add_job(id, Thread::Machine(lane), cost, Job::Round(lane, effects)),
             None => self.finish_round(id, lane, effects),
         }
