@@ -6,19 +6,19 @@ use std::collections::{BTreeMap, VecDeque};
 
 use veract_machine::{Address, Instant, LatencyHistogram, MachineStatus, Peer, define_histogram};
 use veract_protocol::{
-    Feed, HashedEntry, Height, MILLISECOND, Premise, RegistryVersion, ShardId,
+    HashedEntry, Height, MILLISECOND, Premise, RegistryVersion, ShardId,
     wire::{Packet, Request},
 };
 
 use crate::{
     ComputeOptions, Context,
-    cursor::{CursorWriter, PeerMonitor, Recovery},
+    cursor::{CursorAppended, CursorWriter, PeerMonitor, Recovery},
     delivery::ResultSender,
-    execution::{ExecutionEvent, Executor},
-    preload::{PreloadEvent, Preloader},
+    execution::Executor,
+    preload::Preloader,
     reads::{FinishedRead, Reads},
     standby::Standby,
-    subscription::Subscription,
+    subscription::{GapRead, Subscription},
     tasks::{Io, Tasks},
 };
 
@@ -28,23 +28,9 @@ const MAX_DEFERRAL: u64 = MILLISECOND;
 /// From the round that receives a tentative block to the round that sends the outbox of its entry.
 const OUTBOX_STAGE: LatencyHistogram = define_histogram!("stage_unit_outbox");
 
-/// What tasks report to their machine.
+/// What reads report to their machine.
 pub enum Event {
-    Execution(ExecutionEvent),
-    /// A read of missing blocks has ended; `None` if it failed.
-    GapRead(Option<Feed>),
-    /// The recovery of the shards that were joined under this number has ended.
-    Recovered(u64, Recovery),
-    Preload(PreloadEvent),
-    CursorAppended,
-    PeersChecked(PeerMonitor),
     ReadFinished(Box<FinishedRead>),
-}
-
-impl From<ExecutionEvent> for Event {
-    fn from(event: ExecutionEvent) -> Self {
-        Self::Execution(event)
-    }
 }
 
 pub struct LaneUnit {
@@ -284,22 +270,42 @@ impl LaneUnit {
 
     fn poll_tasks(&mut self, context: &mut Context) {
         for event in self.tasks.poll_tasks(context) {
-            match event {
-                Event::Execution(event) => self.executor.handle_event(context, event),
-                Event::GapRead(feed) => {
-                    self.subscription.handle_gap_read(
-                        feed,
-                        &mut build_sink(context.now, &mut self.executor, &mut self.cursors),
-                    );
-                }
-                Event::Recovered(number, recovery) => self.recoveries.push_back((number, recovery)),
-                Event::Preload(event) => self.preloader.handle_event(&mut self.executor, event),
-                Event::CursorAppended => self.cursors.finish_append(context.now),
-                Event::PeersChecked(monitor) => self.monitor = Some(monitor),
-                Event::ReadFinished(read) => {
-                    self.reads.finish_read(context, &mut self.executor.outbox, *read)
-                }
-            }
+            let result = (event.dispatch(|event| self.executor.handle_event(context, event)))
+                .or_else(|event| event.dispatch(|event| self.executor.set_counted_parent(event)))
+                .or_else(|event| {
+                    event.dispatch(|poll| {
+                        let is_throttled = self.executor.has_throttled();
+                        let confirmed =
+                            self.executor.outbox.handle_poll(context, poll, is_throttled);
+                        self.executor.confirm_deliveries(confirmed)
+                    })
+                })
+                .or_else(|event| {
+                    event.dispatch(|read: FinishedRead| {
+                        self.reads.finish_read(context, &mut self.executor.outbox, read)
+                    })
+                })
+                .or_else(|event| {
+                    event.dispatch(|Event::ReadFinished(read)| {
+                        self.reads.finish_read(context, &mut self.executor.outbox, *read)
+                    })
+                })
+                .or_else(|event| {
+                    event.dispatch(|GapRead(feed)| {
+                        let mut sink =
+                            build_sink(context.now, &mut self.executor, &mut self.cursors);
+                        self.subscription.handle_gap_read(feed, &mut sink)
+                    })
+                })
+                .or_else(|event| event.dispatch(|recovery| self.recoveries.push_back(recovery)))
+                .or_else(|event| {
+                    event.dispatch(|event| self.preloader.handle_event(&mut self.executor, event))
+                })
+                .or_else(|event| {
+                    event.dispatch(|CursorAppended| self.cursors.finish_append(context.now))
+                })
+                .or_else(|event| event.dispatch(|monitor| self.monitor = Some(monitor)));
+            assert!(result.is_ok(), "a task emitted an event of a type that has no handler");
         }
     }
 }

@@ -15,7 +15,6 @@ use veract_protocol::{
 use crate::{
     checkpoint::ChainLink,
     execution::Executor,
-    lane::Event,
     replay::{Replay, Snapshot},
     storage::{self, REQUEST_TIMEOUT, unpack_response},
     tasks::Io,
@@ -137,7 +136,7 @@ async fn list_hints(io: Io, shards: Vec<ShardId>) {
     let threshold = registry.threshold();
     let hints =
         io.run_on_worker(TaskKind::Background, move |_| merge_heads(lists, threshold)).await;
-    io.emit_event(Event::Preload(PreloadEvent::Listed(hints)));
+    io.emit_event(PreloadEvent::Listed(hints));
 }
 
 type Heads = Vec<(ProcessId, Slot, Hash)>;
@@ -201,7 +200,7 @@ async fn load_batch(io: Io, mut hints: Vec<Hint>) {
     let results: Vec<_> =
         stream::iter(loads).buffer_unordered(MAX_CONCURRENT_REPLAYS).collect().await;
     let failure_count = results.iter().filter(|result| result.is_err()).count();
-    io.emit_event(Event::Preload(PreloadEvent::BatchFinished { failure_count }));
+    io.emit_event(PreloadEvent::BatchFinished { failure_count });
 }
 
 async fn load_state(io: &Io, hint: Hint, entries: Vec<HashedEntry>) -> Result<()> {
@@ -212,7 +211,7 @@ async fn load_state(io: &Io, hint: Hint, entries: Vec<HashedEntry>) -> Result<()
     replay.advance_to(io, hint.slot, hint.slot).await?;
     let conviction_count = registry.convictions().len();
     let state = PreloadedState { snapshot: replay.snapshot, link: replay.link, conviction_count };
-    io.emit_event(Event::Preload(PreloadEvent::Loaded(Box::new(state))));
+    io.emit_event(PreloadEvent::Loaded(Box::new(state)));
     Ok(())
 }
 

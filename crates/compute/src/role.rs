@@ -3,12 +3,14 @@
 use std::sync::{Arc, OnceLock};
 
 use veract_machine::{Address, Instant, Machine, MachineStatus, Peer, RegistryFollower, Role};
-use veract_protocol::{
-    Error, Identity, LaneId, NodeId, NodeRole, Registry, Result, ShardId, wire::Packet,
-};
+use veract_protocol::{Error, Identity, LaneId, NodeRole, Registry, Result, wire::Packet};
 use veract_vm::Vm;
 
-use crate::{Completion, ComputeOptions, Context, lane::LaneUnit, modules::ModuleCache, tasks::Io};
+pub(crate) use crate::seats::list_served_shards;
+use crate::{
+    Completion, ComputeOptions, Context, lane::LaneUnit, modules::ModuleCache,
+    seats::list_served_lanes, tasks::Io,
+};
 
 pub struct ComputeRole {
     identity: Identity,
@@ -25,18 +27,6 @@ impl ComputeRole {
     pub fn with_vm(identity: Identity, options: ComputeOptions, vm: Arc<Vm>) -> Self {
         Self { identity, options, modules: Ok(Arc::new(ModuleCache::new(vm))).into() }
     }
-}
-
-/// Returns the shards of `lane` whose current committee includes `unit`, in ascending order.
-pub(crate) fn list_served_shards(registry: &Registry, unit: NodeId, lane: LaneId) -> Vec<ShardId> {
-    let shards = registry.parameters().get_shards(lane);
-    shards.filter(|shard| registry.get_committee(*shard).contains(&unit)).collect()
-}
-
-/// Returns the lanes in which `unit` is a committee member.
-pub(crate) fn list_served_lanes(registry: &Registry, unit: NodeId) -> Vec<LaneId> {
-    let lanes = registry.parameters().lanes();
-    lanes.filter(|lane| !list_served_shards(registry, unit, *lane).is_empty()).collect()
 }
 
 impl Role for ComputeRole {

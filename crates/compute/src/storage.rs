@@ -1,12 +1,12 @@
-//! Requests to storage nodes: choice of replica, retries and verification.
+//! Requests to storage nodes: retries and verification.
 
-use std::{collections::BTreeMap, ops::RangeInclusive};
+use std::ops::RangeInclusive;
 
 use futures::future::join_all;
-use veract_machine::{Address, Instant, TaskKind};
+use veract_machine::{Address, TaskKind};
 use veract_protocol::{
-    Error, Feed, Hash, HashedEntry, Height, LaneId, MILLISECOND, NodeId, ProcessId, Registry,
-    Result, SECOND, ShardId, Slot, ensure, verify_entries,
+    Error, Feed, Hash, HashedEntry, Height, LaneId, MILLISECOND, NodeId, ProcessId, Result, SECOND,
+    ShardId, Slot, ensure, verify_entries,
     wire::{EntryRange, LaneStatus, Request, Response},
 };
 
@@ -17,8 +17,6 @@ pub const REQUEST_TIMEOUT: u64 = SECOND;
 /// Time before a failed operation is started again.
 pub const RETRY_DELAY: u64 = 100 * MILLISECOND;
 const MAX_ATTEMPT_COUNT: u32 = 4;
-/// Time for which other replicas are preferred to one that failed.
-const AVOIDANCE_PERIOD: u64 = 10 * SECOND;
 /// Limits the memory and the worker time of one log page.
 const MAX_PAGE_SLOTS: u64 = 8_192;
 /// The replicas from which one unit loads processes.
@@ -26,8 +24,6 @@ const LOAD_REPLICA_COUNT: usize = 5;
 
 /// A replica that is this many blocks behind its lane is catching up.
 const MAX_REPLICA_LAG: Height = 64;
-/// Lane leaders are spared if they are at most one in this many replicas.
-const MIN_REPLICAS_PER_LEADER: usize = 3;
 
 /// Evaluates to `Ok($value)` if `$response` matches `$pattern`, and otherwise to an error.
 macro_rules! unpack_response {
@@ -42,65 +38,7 @@ macro_rules! unpack_response {
 }
 pub(crate) use unpack_response;
 
-/// Chooses the storage node for a request.
-///
-/// A unit prefers the same node in all lanes, which keeps connections few, and different units
-/// prefer different nodes, which spreads their load over the tier and not only over its leaders.
-pub struct ReplicaSelector {
-    unit: NodeId,
-    /// The last known leader of the machine's own lane.
-    pub leader: Option<NodeId>,
-    /// The last reported leader of each lane that the machine polls.
-    pub lane_leaders: BTreeMap<LaneId, NodeId>,
-    /// The certified height in the last status of the machine's lane leader.
-    pub leader_height: Height,
-    avoided_until: BTreeMap<(LaneId, NodeId), Instant>,
-    /// The nodes that are catching up. They are avoided in every lane.
-    lagging_until: BTreeMap<NodeId, Instant>,
-    is_checking_site: bool,
-    site_check_valid_until: Instant,
-}
-
-impl ReplicaSelector {
-    pub fn new(unit: NodeId) -> Self {
-        let (lane_leaders, avoided_until, lagging_until) = Default::default();
-        Self {
-            unit,
-            leader: None,
-            lane_leaders,
-            leader_height: 0,
-            avoided_until,
-            lagging_until,
-            is_checking_site: false,
-            site_check_valid_until: 0,
-        }
-    }
-
-    /// Returns the remaining time for which `node` is avoided in `lane`.
-    pub fn get_penalty(&self, lane: LaneId, node: NodeId, now: Instant) -> u64 {
-        let until = self.avoided_until.get(&(lane, node)).max(self.lagging_until.get(&node));
-        until.map_or(0, |until| until.saturating_sub(now))
-    }
-
-    /// Whether several nodes of this unit's site are catching up, as all do after its isolation.
-    fn is_site_lagging(&self, registry: &Registry, now: Instant) -> bool {
-        let site = registry.get_site(self.unit);
-        let lagging = self.lagging_until.iter().filter(|(_, until)| now < **until);
-        site.is_some() && lagging.filter(|(node, _)| registry.get_site(**node) == site).count() > 1
-    }
-
-    /// Iterates over `nodes` in this unit's order of preference, without regard to failures.
-    pub fn rotate_nodes<'a>(
-        &self,
-        nodes: &'a [NodeId],
-    ) -> impl Iterator<Item = NodeId> + Clone + use<'a> {
-        let (front, back) = nodes.split_at(usize::from(self.unit.0) % nodes.len().max(1));
-        back.iter().chain(front).copied()
-    }
-}
-
-/// Returns the preferred replica of `lane`: if possible no lane's leader, and in this unit's site unless
-/// that lags. If all have failed, it is the one that failed first.
+/// Returns this unit's preferred replica of `lane`.
 pub fn select_replica(io: &Io, lane: LaneId) -> Result<NodeId> {
     select_replica_from(io, lane, 0)
 }
@@ -108,19 +46,8 @@ pub fn select_replica(io: &Io, lane: LaneId) -> Result<NodeId> {
 /// Like [`select_replica`], but starts `offset` positions into the order of preference.
 fn select_replica_from(io: &Io, lane: LaneId, offset: usize) -> Result<NodeId> {
     let (registry, now) = (io.registry(), io.now());
-    let selector = io.replicas.lock();
-    let list_replicas = || selector.rotate_nodes(registry.get_replicas(lane));
-    let replicas = list_replicas().skip(offset).chain(list_replicas().take(offset));
-    let prefers_site = !selector.is_site_lagging(&registry, now);
-    let is_misplaced =
-        |node| (registry.get_site(node) == registry.get_site(selector.unit)) != prefers_site;
-    let spares_leaders =
-        registry.get_replicas(lane).len() >= MIN_REPLICAS_PER_LEADER * selector.lane_leaders.len();
-    let is_leader = |node| spares_leaders && selector.lane_leaders.values().any(|id| *id == node);
-    let get_rank =
-        |node| (selector.get_penalty(lane, node, now), is_misplaced(node), is_leader(node));
-    let replica = (replicas.clone().find(|node| get_rank(*node) == (0, false, false)))
-        .or_else(|| replicas.min_by_key(|node| get_rank(*node)));
+    let replicas = io.replicas.lock().list_preferred(&registry, lane, now);
+    let replica = replicas.iter().cycle().nth(offset).copied();
     replica.ok_or_else(|| Error::Malformed(format!("lane {lane} does not exist")))
 }
 
@@ -132,9 +59,9 @@ pub fn select_leader(io: &Io) -> Result<NodeId> {
 
 /// Records that `node` failed or is stale in `lane`.
 pub fn avoid_replica(io: &Io, lane: LaneId, node: NodeId) {
-    let until = io.now() + AVOIDANCE_PERIOD;
+    let now = io.now();
     let mut selector = io.replicas.lock();
-    selector.avoided_until.insert((lane, node), until);
+    selector.avoid_node(lane, node, now);
     selector.leader.take_if(|leader| lane == io.lane && *leader == node);
 }
 
@@ -152,7 +79,7 @@ pub fn check_lag(io: &Io, lane: LaneId, node: NodeId) {
 pub fn check_site(io: &Io) -> bool {
     let (registry, now) = (io.registry(), io.now());
     let mut selector = io.replicas.lock();
-    let Some(site) = registry.get_site(selector.unit) else { return true };
+    let Some(site) = registry.get_site(io.identity.node_id) else { return true };
     if !std::mem::replace(&mut selector.is_checking_site, true) {
         let replicas = selector.rotate_nodes(registry.get_replicas(io.lane));
         let local = replicas.filter(|node| registry.get_site(*node) == Some(site));
@@ -224,13 +151,9 @@ async fn fetch_status(io: &Io, replica: NodeId) -> Result<LaneStatus> {
 pub async fn fetch_height(io: &Io, replica: NodeId, required_height: Height) -> Result<Height> {
     let leader_height = io.replicas.lock().leader_height;
     let height = fetch_status(io, replica).await?.height;
-    if height + MAX_REPLICA_LAG < leader_height {
-        let until = io.now() + AVOIDANCE_PERIOD;
-        io.count("compute_lagging_replicas", 1);
-        io.replicas.lock().lagging_until.insert(replica, until);
-    } else {
-        io.replicas.lock().lagging_until.remove(&replica);
-    }
+    let (is_lagging, now) = (height + MAX_REPLICA_LAG < leader_height, io.now());
+    io.count("compute_lagging_replicas", is_lagging.into());
+    io.replicas.lock().set_lagging(replica, is_lagging, now);
     if height < required_height {
         avoid_replica(io, io.lane, replica);
     }

@@ -8,7 +8,7 @@ use veract_protocol::{
     wire::{LaneStatus, Packet},
 };
 
-use crate::{Context, lane::Event, storage, tasks::Io, tentative_blocks::TentativeBlocks};
+use crate::{Context, storage, tasks::Io, tentative_blocks::TentativeBlocks};
 
 /// Renewals also detect a silent leader and a lost feed packet.
 const RENEWAL_INTERVAL: u64 = 100 * MILLISECOND;
@@ -18,6 +18,9 @@ const PROBE_INTERVAL: u64 = 25 * MILLISECOND;
 const MAX_LEADER_GAP: Height = 1_024;
 /// Limit of the pushed feeds that wait for a gap to be filled.
 const MAX_BUFFERED_BYTES: usize = 32 << 20;
+
+/// The end of a read of missing blocks; `None` if it failed.
+pub struct GapRead(pub Option<Feed>);
 
 pub struct Subscription {
     io: Io,
@@ -231,7 +234,7 @@ impl Subscription {
             if feed.is_none() {
                 io.sleep(PROBE_INTERVAL).await;
             }
-            io.emit_event(Event::GapRead(feed));
+            io.emit_event(GapRead(feed));
         });
     }
 

@@ -11,4 +11,4 @@ mod writer;
 pub use format::Obligation;
 pub use monitor::PeerMonitor;
 pub use recovery::{Recovery, recover_shards};
-pub use writer::CursorWriter;
+pub use writer::{CursorAppended, CursorWriter};

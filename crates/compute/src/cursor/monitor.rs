@@ -8,7 +8,7 @@ use veract_protocol::{
 };
 
 use super::{format::CursorReader, recovery::fetch_cursors};
-use crate::{lane::Event, storage, tasks::Io};
+use crate::{storage, tasks::Io};
 
 /// Time that a member has to log a cursor that covers an entry.
 const PROGRESS_TIMEOUT: u64 = 20 * SECOND;
@@ -32,7 +32,7 @@ pub struct PeerMonitor {
 
 impl PeerMonitor {
     /// Reports the peers that are behind the last sample. If there are none, `entry_heights` become
-    /// the next sample. The monitor returns in [`Event::PeersChecked`].
+    /// the next sample. The monitor then emits itself as an event.
     pub async fn check_peers(mut self, io: Io, entry_heights: BTreeMap<ShardId, Height>) {
         let registry_version = io.registry().version();
         let delay = match self.report_lagging_peers(&io).await {
@@ -43,7 +43,7 @@ impl PeerMonitor {
             _ => REPORT_INTERVAL,
         };
         self.next_check = io.now() + delay;
-        io.emit_event(Event::PeersChecked(self));
+        io.emit_event(self);
     }
 
     /// Returns the number of reports sent.

@@ -9,7 +9,7 @@ use veract_machine::Instant;
 use veract_protocol::{Cursor, Height, MILLISECOND, SECOND, ShardId, Signed, wire::Request};
 
 use super::format::{CursorUpdate, SeriesPosition, ShardCursor};
-use crate::{execution::Executor, lane::Event, storage, subscription::Subscription, tasks::Io};
+use crate::{execution::Executor, storage, subscription::Subscription, tasks::Io};
 
 const WRITE_INTERVAL: u64 = SECOND;
 /// A cursor names the heights of this long ago. Nearly all deliveries from below them are
@@ -23,6 +23,9 @@ const MAX_SERIES_RECORDS: u32 = 300;
 const MAX_SERIES_GROWTH_BYTES: usize = 1 << 20;
 /// Time for which full cursors repeat the last cursor of a shard that the unit no longer serves.
 const FORMER_SHARD_RETENTION: u64 = 600 * SECOND;
+
+/// Storage has certified the records of the last update.
+pub struct CursorAppended;
 
 enum Phase {
     /// Waiting to sample the heights.
@@ -170,5 +173,5 @@ async fn append_records(io: Io, records: Vec<Cursor>) {
         }
         io.count("compute_cursor_records", 1);
     }
-    io.emit_event(Event::CursorAppended);
+    io.emit_event(CursorAppended);
 }

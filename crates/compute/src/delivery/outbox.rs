@@ -57,6 +57,7 @@ pub struct Outbox {
     /// The holders whose connection failed since the last resend to them.
     disconnected: BTreeSet<NodeId>,
     next_reconnect: Instant,
+    route_change_count: u64,
 }
 
 impl Outbox {
@@ -80,6 +81,7 @@ impl Outbox {
             poll_interval: compute_poll_interval(&registry),
             disconnected: BTreeSet::new(),
             next_reconnect: 0,
+            route_change_count: 0,
         }
     }
 
@@ -89,6 +91,12 @@ impl Outbox {
 
     pub(super) fn find_channel(&self, id @ (_, shard): ChannelId) -> Option<&Channel> {
         self.targets.get(usize::from(self.parameters.get_lane(shard).0))?.channels.get(&id)
+    }
+
+    /// Returns the number of statuses that have changed a holder.
+    #[allow(dead_code, reason = "its caller follows in the next commit")]
+    pub fn count_route_changes(&self) -> u64 {
+        self.route_change_count
     }
 
     pub fn count_channels(&self) -> usize {
@@ -196,6 +204,7 @@ impl Outbox {
         let (was_known, changed) = (route.is_known(), route.update_holders(context.now, status));
         self.io.replicas.lock().lane_leaders.extend(status.leader.map(|leader| (lane, leader)));
         if !changed.is_empty() {
+            self.route_change_count += 1;
             context.count("compute_route_changes", was_known.into());
             self.resend_to_shards(lane, Some(Backoff::new(context.now)), &changed);
         }

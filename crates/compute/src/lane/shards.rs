@@ -9,13 +9,13 @@ use veract_protocol::{
     wire::{Packet, Response, UnitReport},
 };
 
-use super::{Event, LaneUnit, build_sink};
+use super::{LaneUnit, build_sink};
 use crate::{
     Context,
     checkpoint::rebuild_checkpoints,
     cursor::{Recovery, recover_shards},
     options::LaneBudget,
-    role::{list_served_lanes, list_served_shards},
+    seats::{list_served_lanes, list_served_shards},
     storage,
 };
 
@@ -196,7 +196,7 @@ impl LaneUnit {
         }
         self.io.start_task(async move |io| {
             let recovery = recover_shards(&io, &shards).await;
-            io.emit_event(Event::Recovered(number, recovery));
+            io.emit_event((number, recovery));
         });
     }
 

@@ -1,0 +1,182 @@
+//! Chooses the storage node for a request.
+
+use std::{
+    collections::BTreeMap,
+    hash::{BuildHasher, Hash},
+};
+
+use foldhash::quality::FixedState;
+use veract_machine::Instant;
+use veract_protocol::{Height, LaneId, NodeId, NodeStatus, Registry, SECOND};
+
+/// Time for which other replicas are preferred to one that failed.
+const AVOIDANCE_PERIOD: u64 = 10 * SECOND;
+/// Leaders are spared if they are at most one in this many replicas.
+const MIN_REPLICAS_PER_LEADER: usize = 3;
+
+/// A unit prefers the same node in all lanes, which keeps connections few. Each unit has its own
+/// order of the nodes, so that the units spread evenly over whichever nodes are eligible.
+pub struct ReplicaSelector {
+    unit: NodeId,
+    /// The last known leader of the machine's own lane.
+    pub leader: Option<NodeId>,
+    /// The last reported leader of each lane that the machine polls.
+    pub lane_leaders: BTreeMap<LaneId, NodeId>,
+    /// The certified height in the last status of the machine's lane leader.
+    pub leader_height: Height,
+    avoided_until: BTreeMap<(LaneId, NodeId), Instant>,
+    /// The nodes that are catching up. They are avoided in every lane.
+    lagging_until: BTreeMap<NodeId, Instant>,
+    pub is_checking_site: bool,
+    pub site_check_valid_until: Instant,
+}
+
+impl ReplicaSelector {
+    pub fn new(unit: NodeId) -> Self {
+        let (lane_leaders, avoided_until, lagging_until) = Default::default();
+        Self {
+            unit,
+            leader: None,
+            lane_leaders,
+            leader_height: 0,
+            avoided_until,
+            lagging_until,
+            is_checking_site: false,
+            site_check_valid_until: 0,
+        }
+    }
+
+    /// Returns the remaining time for which `node` is avoided in `lane`.
+    pub fn get_penalty(&self, lane: LaneId, node: NodeId, now: Instant) -> u64 {
+        let until = self.avoided_until.get(&(lane, node)).max(self.lagging_until.get(&node));
+        until.map_or(0, |until| until.saturating_sub(now))
+    }
+
+    pub fn avoid_node(&mut self, lane: LaneId, node: NodeId, now: Instant) {
+        self.avoided_until.insert((lane, node), now + AVOIDANCE_PERIOD);
+    }
+
+    pub fn set_lagging(&mut self, node: NodeId, is_lagging: bool, now: Instant) {
+        match is_lagging {
+            true => self.lagging_until.insert(node, now + AVOIDANCE_PERIOD),
+            false => self.lagging_until.remove(&node),
+        };
+    }
+
+    /// Whether several nodes of this unit's site are catching up, as all do after its isolation.
+    pub fn is_site_lagging(&self, registry: &Registry, now: Instant) -> bool {
+        let site = registry.get_site(self.unit);
+        let lagging = self.lagging_until.iter().filter(|(_, until)| now < **until);
+        site.is_some() && lagging.filter(|(node, _)| registry.get_site(**node) == site).count() > 1
+    }
+
+    /// Iterates over `nodes` from a position that depends on this unit, without regard to failures.
+    pub fn rotate_nodes<'a>(
+        &self,
+        nodes: &'a [NodeId],
+    ) -> impl Iterator<Item = NodeId> + Clone + use<'a> {
+        let (front, back) = nodes.split_at(usize::from(self.unit.0) % nodes.len().max(1));
+        back.iter().chain(front).copied()
+    }
+
+    /// Returns the replicas of `lane` that have the best rank, in this unit's order.
+    ///
+    /// The best have not failed, are in this unit's site unless that lags, and lead no lane. If all have
+    /// failed, the best is the one that failed first. A suspended unit stays in a site that lags: no
+    /// message waits for it, and its reads would slow the sites that work.
+    pub fn list_preferred(&self, registry: &Registry, lane: LaneId, now: Instant) -> Vec<NodeId> {
+        let replicas = registry.get_replicas(lane);
+        let is_suspended =
+            registry.get_node(self.unit).is_ok_and(|node| node.status == NodeStatus::Suspended);
+        let (site, is_site_lagging) =
+            (registry.get_site(self.unit), self.is_site_lagging(registry, now));
+        let spares_leaders = replicas.len() >= MIN_REPLICAS_PER_LEADER * self.lane_leaders.len();
+        let get_rank = |node: NodeId| {
+            let is_remote = registry.get_site(node) != site;
+            (
+                is_suspended && is_site_lagging && is_remote,
+                self.get_penalty(lane, node, now),
+                is_remote != is_site_lagging,
+                spares_leaders && self.lane_leaders.values().any(|leader| *leader == node),
+            )
+        };
+        let ranked = Vec::from_iter(replicas.iter().map(|node| (get_rank(*node), *node)));
+        let best_rank = ranked.iter().map(|(rank, _)| *rank).min();
+        let best = ranked.into_iter().filter(|(rank, _)| Some(*rank) == best_rank);
+        let mut nodes = Vec::from_iter(best.map(|(_, node)| node));
+        nodes.sort_by_cached_key(|node| compute_score((self.unit, *node)));
+        nodes
+    }
+}
+
+/// The rendezvous score of `pair`. No other node needs to compute the same.
+fn compute_score(pair: impl Hash) -> u64 {
+    FixedState::default().hash_one(pair)
+}
+
+#[cfg(test)]
+mod tests {
+    use veract_protocol::{
+        AdministratorCommand, MembershipChange, NodeRole, Parameters, RegistryChange,
+        SiteAssignment,
+        testing::{build_genesis, derive_key},
+    };
+
+    use super::*;
+
+    const LANE: LaneId = LaneId(0);
+
+    fn list_nodes(registry: &Registry, role: NodeRole) -> Vec<NodeId> {
+        registry.nodes().iter().filter(|node| node.role == role).map(|node| node.id).collect()
+    }
+
+    fn apply_change(registry: &Registry, change: RegistryChange) -> Registry {
+        registry.apply_record(&registry.build_record(change)).unwrap()
+    }
+
+    /// Each of the three sites has consecutive ids: 160 compute units and 32 storage nodes.
+    fn build_registry() -> Registry {
+        let registry = Registry::new(build_genesis(Parameters::default(), 3, 480, 96)).unwrap();
+        let roles = [NodeRole::Scheduler, NodeRole::Compute, NodeRole::Storage];
+        let roles = roles.map(|role| list_nodes(&registry, role));
+        let assignments = (0..3).map(|site| SiteAssignment {
+            site: Some(format!("site-{site}")),
+            nodes: (roles.iter())
+                .flat_map(|nodes| nodes.chunks(nodes.len() / 3).nth(site).unwrap().to_vec())
+                .collect(),
+        });
+        let (key, change) =
+            (derive_key("administrator"), MembershipChange::SetSites(assignments.collect()));
+        let command = AdministratorCommand::sign(registry.network_id(), &key, 0, change);
+        apply_change(&registry, RegistryChange::Membership(command))
+    }
+
+    #[test]
+    fn units_spread_evenly_over_the_replicas_of_their_site() {
+        let (registry, mut unit_counts) = (build_registry(), BTreeMap::<_, usize>::new());
+        for unit in list_nodes(&registry, NodeRole::Compute) {
+            let replica = ReplicaSelector::new(unit).list_preferred(&registry, LANE, 0)[0];
+            assert_eq!(registry.get_site(replica), registry.get_site(unit));
+            *unit_counts.entry(replica).or_default() += 1;
+        }
+        let max_count = *unit_counts.values().max().unwrap();
+        assert!(max_count <= 15, "one replica serves {max_count} units, and the mean is 5");
+    }
+
+    #[test]
+    fn only_a_suspended_unit_stays_in_a_site_that_lags() {
+        let registry = build_registry();
+        let unit = list_nodes(&registry, NodeRole::Compute)[0];
+        let mut selector = ReplicaSelector::new(unit);
+        for replica in selector.list_preferred(&registry, LANE, 0) {
+            selector.set_lagging(replica, true, 0);
+        }
+        let is_local = |registry: &Registry| {
+            registry.get_site(selector.list_preferred(registry, LANE, 0)[0])
+                == registry.get_site(unit)
+        };
+        assert!(!is_local(&registry));
+        let suspension = RegistryChange::Liveness { suspended: vec![unit], resumed: Vec::new() };
+        assert!(is_local(&apply_change(&registry, suspension)));
+    }
+}
