@@ -29,6 +29,7 @@ const MAX_DEFERRAL: u64 = MILLISECOND;
 const OUTBOX_STAGE: LatencyHistogram = define_histogram!("stage_unit_outbox");
 
 /// What reads report to their machine.
+#[allow(dead_code, reason = "reads are about to emit their own type")]
 pub enum Event {
     ReadFinished(Box<FinishedRead>),
 }

@@ -8,7 +8,6 @@ use veract_protocol::{
 };
 
 use crate::{
-    execution::ExecutionEvent,
     storage::{self, unpack_response},
     tasks::Io,
 };
@@ -188,7 +187,7 @@ impl Route {
         io.count("compute_polls", 1);
         io.start_task(async move |io| {
             let answer = fetch_sequences(&io, lane, &channels, timeout).await;
-            io.emit_event(ExecutionEvent::Polled(Poll { lane, channels, answer }));
+            io.emit_event(Poll { lane, channels, answer });
         });
     }
 
