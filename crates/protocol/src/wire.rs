@@ -1,12 +1,14 @@
 //! What nodes and clients send each other. Any packet may be lost, so senders retry.
 
 mod credit;
+mod units;
 
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 pub use credit::Credit;
+pub use units::*;
 
 pub use crate::cut_wire::*;
 use crate::{
@@ -239,19 +241,6 @@ pub const PROCESS_PAGE_SIZE: usize = 1_024;
 /// Time for which a replica holds a [`Request::WaitForSlot`].
 pub const MAX_SLOT_WAIT: u64 = crate::SECOND / 2;
 
-/// The longest list in [`UnitReport::Isolated`].
-pub const MAX_UNANSWERED_SCHEDULERS: usize = 12;
-
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub enum UnitReport {
-    /// The unit follows these shards, and has loaded their active states.
-    Prepared(#[borsh(deserialize_with = "deserialize_list::<65_536, _>")] Vec<ShardId>),
-    /// Sent with each heartbeat while no scheduler answers the unit. These are the last that it tried.
-    Isolated(
-        #[borsh(deserialize_with = "deserialize_list::<MAX_UNANSWERED_SCHEDULERS, _>")] Vec<NodeId>,
-    ),
-}
-
 /// The current grant of a shard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, serde::Serialize)]
 pub struct Holder {
@@ -367,6 +356,9 @@ pub enum Request {
     FindProcesses { first: ProcessId, owner: Option<PublicKey> },
     /// To any compute unit. `State`, with the [`crate::ProcessCode`].
     ReadCode { process: ProcessId, slot: Slot },
+    /// To any replica, about the lanes that one Raft log commits. `ChannelAnswers`: one for each query,
+    /// unless the replica cannot serve its lane.
+    PollChannels(Vec<ChannelQuery>),
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -407,4 +399,5 @@ pub enum Response {
         next_index: Option<u32>,
     },
     Denial(Box<Signed<crate::OriginDenial>>),
+    ChannelAnswers(Vec<Option<ChannelAnswer>>),
 }
