@@ -50,6 +50,19 @@ def summarize_second(second: int, bids: Bids) -> dict[str, float | None]:
     }
 
 
+def merge_audits(reports: list[dict[str, Any]]) -> dict[str, Any]:
+    """A bid may be absent from the logs only if its generator got no assignment for it."""
+    absent, unassigned = (
+        {nonce for report in reports for nonce in report.get(key, [])} for key in ("absent_nonces", "unassigned_nonces")
+    )
+    violations = [violation for report in reports for violation in report["violations"]]
+    if lost := sorted(absent - unassigned):
+        violations.append(f"{len(lost)} bids are in no log, and no report lists them as unassigned: {lost[:100]}")
+    is_audited = any(report["audit"] != "skipped" for report in reports)
+    audit = "failed" if violations else "passed" if is_audited else "skipped"
+    return {"audit": audit, "violations": violations, "absent_count": len(absent)}
+
+
 def merge_reports(reports: list[dict[str, Any]], period: range | None) -> dict[str, Any]:
     total = Bids()
     seconds: dict[int, Bids] = {}
@@ -64,8 +77,7 @@ def merge_reports(reports: list[dict[str, Any]], period: range | None) -> dict[s
         "first_error": next((report["first_error"] for report in reports if report["first_error"]), None),
         "assignment_ms": compute_percentiles(total.assignment_us, total.count),
         "settlement_ms": compute_percentiles(total.settlement_us, total.count),
-        "audit": next((report["audit"] for report in reports if report["audit"] != "skipped"), "skipped"),
-        "violations": [violation for report in reports for violation in report["violations"]],
+        **merge_audits(reports),
         "seconds": [summarize_second(second, seconds[second]) for second in sorted(seconds)],
     }
 

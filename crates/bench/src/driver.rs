@@ -1,6 +1,6 @@
 //! Signs requests ahead of time, submits them on schedule and records their events.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::sync::mpsc;
 use std::thread;
 use std::time::{Duration, Instant};
@@ -11,7 +11,9 @@ use veract_client::{
     get_wall_time,
 };
 use veract_examples::PlannedSpawn;
-use veract_protocol::{Body, ClientMessage, Entry, Message, ProcessId, SecretKey, Slot, Timestamp};
+use veract_protocol::{
+    Body, ClientMessage, Entry, Message, MessageId, ProcessId, SecretKey, Slot, Timestamp,
+};
 
 use crate::latency::{Interval, Series};
 use crate::network::Network;
@@ -24,6 +26,8 @@ const ESTIMATED_SIGNING_TIME: Duration = Duration::from_micros(25);
 const OPEN_LOOP_CAPACITY: u32 = 1 << 19;
 const CLOSED_LOOP_CAPACITY: u32 = 1 << 14;
 const CLOSED_LOOP_TIMEOUT: Duration = Duration::from_secs(60);
+
+pub type Nonces = BTreeSet<u64>;
 
 /// An unsigned client message.
 pub struct Request<'a> {
@@ -112,6 +116,8 @@ pub struct Recording {
     pub message_count: u64,
     pub trap_count: u64,
     pub assigned_slots: Vec<AssignedSlot>,
+    /// The requests that got a slot, and did not settle in time.
+    pub overdue_messages: Vec<MessageId>,
     pub last_event_us: u64,
     pub first_error: Option<ClientError>,
 }
@@ -123,6 +129,13 @@ impl Recording {
 
     pub fn get_settled_count(&self) -> u64 {
         self.depth_counts.values().sum()
+    }
+
+    /// Returns those of the sent `nonces` that got no assignment.
+    pub fn list_unassigned(&self, nonces: impl Iterator<Item = u64>) -> Nonces {
+        let assigned: HashSet<_> =
+            self.assigned_slots.iter().map(|assigned| assigned.nonce).collect();
+        nonces.filter(|nonce| !assigned.contains(nonce)).collect()
     }
 
     fn record_event(&mut self, clock: Clock, event: Event) {
@@ -154,6 +167,9 @@ impl Recording {
                 self.record_cascade(&cascade);
             }
             EventKind::Failed(error) => {
+                if let ClientError::Unsettled { message_id, .. } = error {
+                    self.overdue_messages.push(message_id);
+                }
                 self.first_error.get_or_insert(error);
             }
         }

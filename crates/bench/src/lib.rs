@@ -5,6 +5,7 @@
 
 mod admission;
 mod audit;
+mod cold;
 mod driver;
 mod error;
 mod fault;
@@ -25,7 +26,9 @@ pub use error::{BenchError, Result};
 pub use fault_report::{FaultReport, PhaseReport};
 pub use latency::Percentiles;
 pub use load::{run_chain, run_market, run_single};
-pub use options::{Fault, LoadOptions, MarketOptions, Neighbor, ReplayOptions, SingleOptions};
+pub use options::{
+    Fault, LoadOptions, MarketOptions, Neighbor, Phase, ReplayOptions, SingleOptions,
+};
 pub use replay::{ReplayReport, run_replay};
 pub use report::{AuditStatus, LoadReport, SecondReport, SideLoadReport};
 

@@ -5,9 +5,10 @@ use std::time::{Duration, Instant};
 
 use veract_client::get_wall_time;
 use veract_cluster::{Cluster, Layout};
-use veract_protocol::{SECOND, Timestamp};
+use veract_protocol::{MessageId, SECOND, Timestamp};
 
-use crate::audit::audit_run;
+use crate::audit::{Findings, audit_run, check_overdue_messages};
+use crate::cold::ColdAuctions;
 use crate::driver::{Clock, Request, estimate_presigning_time, run_open_loop, run_setup};
 use crate::fault_report::{FaultReport, InjectedFault};
 use crate::neighbor::NeighborProcess;
@@ -77,7 +78,9 @@ impl<'a> Run<'a> {
         let start_time = options.start_at.map(|seconds| u64::from(seconds) * SECOND);
         start_time.map(get_time_until_start).transpose()?;
         // A spawn is about twice the size of another message.
-        let message_count = message_count + 2 * options.get_process_count() as u64;
+        let message_count = message_count
+            + 2 * options.get_process_count() as u64
+            + ColdAuctions::MESSAGES_PER_AUCTION * u64::from(options.cold_auctions.unwrap_or(0));
         let network = match &environment.network_file {
             Some(file) => Network::open_existing(environment, file, message_count)?,
             None => Network::start_cluster(
@@ -94,6 +97,8 @@ impl<'a> Run<'a> {
 
     fn measure_workload(&self, mut workload: impl Workload) -> Result<LoadReport> {
         self.options.get_fault_offsets_us(workload.get_duration_us())?;
+        let spawn_cold = |count| ColdAuctions::spawn(&self.network, &self.identity, count as usize);
+        let cold_auctions = self.options.cold_auctions.map(spawn_cold).transpose()?;
         let (clock, neighbor) = self.set_up_processes(&mut workload)?;
         let setup_s = self.setup_start.elapsed().as_secs_f64();
         let process_count = workload.spawns().count();
@@ -109,16 +114,28 @@ impl<'a> Run<'a> {
             self.environment
                 .report_progress(format!("the hot process {hot_process} is on {}", home.name));
         }
-        let report =
-            self.measure_resources(|| self.run_load(&workload, neighbor.as_ref(), clock))?;
+        let mut overdue_messages = Vec::new();
+        let report = self.measure_resources(|| {
+            let report;
+            (report, overdue_messages) =
+                self.run_load(&workload, neighbor.as_ref(), cold_auctions.as_ref(), clock)?;
+            Ok(report)
+        })?;
         let mut report = LoadReport { seed: self.identity.seed, process_count, setup_s, ..report };
-        if !self.options.skip_audit && self.options.generator_index == 0 {
+        if !self.options.skip_audit {
             // The measurements are worth reporting even if the network has failed since.
-            let violations = self.check_network(&workload, clock, report.fault_period.as_ref());
-            report.set_violations(
-                violations
-                    .unwrap_or_else(|error| vec![format!("the audit did not finish: {error}")]),
-            );
+            let findings = self
+                .check_network(&workload, clock, report.fault_period.as_ref(), &overdue_messages)
+                .unwrap_or_else(|error| Findings {
+                    violations: vec![format!("the audit did not finish: {error}")],
+                    ..Findings::default()
+                });
+            let LoadOptions { generator_index, generator_count, .. } = *self.options;
+            if generator_index == 0 || !findings.violations.is_empty() {
+                report.set_findings(findings, |nonce| {
+                    nonce as usize % generator_count == generator_index
+                });
+            }
         }
         Ok(report)
     }
@@ -184,12 +201,14 @@ impl<'a> Run<'a> {
         Ok(report)
     }
 
+    /// Also returns the messages that got a slot, and did not settle in time.
     fn run_load(
         &self,
         workload: &impl Workload,
         neighbor: Option<&NeighborProcess>,
+        cold_auctions: Option<&ColdAuctions>,
         clock: Clock,
-    ) -> Result<LoadReport> {
+    ) -> Result<(LoadReport, Vec<MessageId>)> {
         let (network, duration_us) = (&self.network, workload.get_duration_us());
         let timeout = Duration::from_secs(self.options.timeout);
         thread::scope(|scope| {
@@ -207,14 +226,23 @@ impl<'a> Run<'a> {
                     .into(),
                 )
             });
+            let cold_auctions = scope.spawn(move || {
+                let period_us = u64::from(self.options.cold_duration) * SECOND;
+                let requests = cold_auctions?.generate_requests(duration_us / 2, period_us);
+                Some(run_open_loop(network, clock, timeout, requests).into())
+            });
             let requests = self.options.select_share(workload.generate_requests());
-            let recording = run_open_loop(network, clock, timeout, requests);
+            let mut recording = run_open_loop(network, clock, timeout, requests);
+            let overdue_messages = std::mem::take(&mut recording.overdue_messages);
+            let nonces = self.options.select_share(0..workload.get_request_count());
             clock.sleep_until(duration_us);
             let mut report = LoadReport {
                 accepted_bid_count: workload.count_accepted(&recording),
                 fault: self.options.fault,
                 queries: join_thread(queries),
                 neighbor: join_thread(neighbor),
+                cold_auctions: join_thread(cold_auctions),
+                unassigned_nonces: recording.list_unassigned(nonces),
                 ..LoadReport::from_recording(recording, duration_us, self.options.with_samples)
             };
             if let Some(fault) = join_thread(fault)? {
@@ -224,7 +252,7 @@ impl<'a> Run<'a> {
             for (second, bytes) in report.seconds.iter_mut().zip(join_thread(memory_samples)) {
                 second.node_memory_bytes = Some(bytes);
             }
-            Ok(report)
+            Ok((report, overdue_messages))
         })
     }
 
@@ -283,7 +311,8 @@ impl<'a> Run<'a> {
         workload: &impl Workload,
         clock: Clock,
         period: Option<&FaultReport>,
-    ) -> Result<Vec<String>> {
+        overdue_messages: &[MessageId],
+    ) -> Result<Findings> {
         if let (Some(fault), Some(cluster), Some(period)) =
             (self.options.fault, &self.network.cluster, period)
         {
@@ -293,9 +322,15 @@ impl<'a> Run<'a> {
             }
             cluster.wait_until_ready(Cluster::DEFAULT_READY_TIMEOUT)?;
         }
-        self.environment.report_progress("auditing the logs and invariants");
-        let end_time = clock.start_time + workload.get_duration_us();
-        audit_run(&self.network, workload, end_time, Duration::from_secs(self.options.timeout))
+        let (mut findings, timeout) =
+            (Findings::default(), Duration::from_secs(self.options.timeout));
+        let violations = check_overdue_messages(&self.network, overdue_messages, timeout);
+        if self.options.generator_index == 0 {
+            self.environment.report_progress("auditing the logs and invariants");
+            findings = audit_run(&self.network, workload, clock.start_time, timeout)?;
+        }
+        findings.violations.extend(violations);
+        Ok(findings)
     }
 }
 

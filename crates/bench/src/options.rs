@@ -64,6 +64,15 @@ pub struct LoadOptions {
     /// Length of a burst
     #[arg(long, help_heading = "Uneven traffic", value_name = "SECONDS", default_value_t = 1)]
     pub burst_duration: u32,
+    /// Rates that follow each other, such as 60000:20,120000:60; the hot process keeps its share of --rate
+    #[arg(
+        long,
+        help_heading = "Uneven traffic",
+        value_name = "RATE:SECONDS",
+        value_delimiter = ','
+    )]
+    #[arg(value_parser = parse_phase, conflicts_with_all = ["duration", "burst_factor"])]
+    pub phases: Vec<Phase>,
     /// Move the hot process and all popularity ranks to other processes at this interval
     #[arg(long, help_heading = "Uneven traffic", value_name = "SECONDS")]
     #[arg(value_parser = value_parser!(u32).range(1..))]
@@ -75,6 +84,14 @@ pub struct LoadOptions {
     #[arg(long, help_heading = "Uneven traffic", value_name = "RATE", default_value_t = 0)]
     #[arg(value_parser = value_parser!(u32).range(..=1_000_000))]
     pub query_rate: u32,
+    /// Halfway, also bid once on each of this many auctions that no compute unit has loaded
+    #[arg(long, help_heading = "Uneven traffic", value_name = "N")]
+    #[arg(value_parser = value_parser!(u32).range(1..=1_000_000))]
+    pub cold_auctions: Option<u32>,
+    /// Time over which those bids are spread
+    #[arg(long, help_heading = "Uneven traffic", value_name = "SECONDS", default_value_t = 4)]
+    #[arg(requires = "cold_auctions", value_parser = value_parser!(u32).range(..=3_600))]
+    pub cold_duration: u32,
 
     /// Number of generators that share this run, all with the same workload options
     #[arg(long, help_heading = "Several generators", value_name = "N", default_value_t = 1)]
@@ -90,11 +107,18 @@ pub struct LoadOptions {
     pub with_samples: bool,
 }
 
+/// A period of the load with one rate.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Phase {
+    pub rate: f64,
+    pub duration_s: u32,
+}
+
 /// The options of `market`.
 #[derive(Args, Clone, Debug)]
 pub struct MarketOptions {
     /// Replay the bids of a CSV file with the header time_us,bidder,auction,amount
-    #[arg(long, value_name = "FILE", conflicts_with_all = ["burst_factor", "hot_set_interval"])]
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["burst_factor", "hot_set_interval", "phases"])]
     pub trace: Option<PathBuf>,
     /// Replay the trace this many times faster than it was recorded
     #[arg(long, value_name = "FACTOR", default_value_t = 1.0, requires = "trace")]
@@ -172,7 +196,9 @@ impl LoadOptions {
     }
 
     pub(crate) fn get_duration_us(&self) -> u64 {
-        (self.duration.unwrap_or(DEFAULT_DURATION_SECONDS) * SECOND as f64) as u64
+        let phase_seconds = self.phases.iter().map(|phase| f64::from(phase.duration_s));
+        let seconds = self.duration.or(phase_seconds.reduce(|total, seconds| total + seconds));
+        (seconds.unwrap_or(DEFAULT_DURATION_SECONDS) * SECOND as f64) as u64
     }
 
     /// Returns the offsets of the fault's start and end in a load of `duration_us`.
@@ -208,7 +234,10 @@ impl LoadOptions {
                 "--rate and --burst-factor give {peak_rate} messages/s, above the limit of {MAX_PEAK_RATE}"
             )
         } else if self.get_duration_us() > MAX_DURATION_US {
-            format!("--duration exceeds the limit of {} seconds", MAX_DURATION_US / SECOND)
+            format!(
+                "--duration or --phases exceeds the limit of {} seconds",
+                MAX_DURATION_US / SECOND
+            )
         } else if generator_index >= generator_count {
             format!(
                 "--generator-index {generator_index} must be below --generator-count {generator_count}"
@@ -219,6 +248,8 @@ impl LoadOptions {
             format!("--generator-count {generator_count} requires --network, --seed and --start-at")
         } else if self.fault.is_some() && has_network {
             "--fault applies only to a cluster that the benchmark starts: omit --network and VERACT_NETWORK".to_owned()
+        } else if self.cold_auctions.is_some() && has_network {
+            "--cold-auctions restarts the compute units of a cluster that the benchmark starts: omit --network and VERACT_NETWORK".to_owned()
         } else if self.fault == Some(Fault::KillAll) && self.fault_duration.is_none() {
             "--fault kill-all requires --fault-duration".to_owned()
         } else {
@@ -231,6 +262,18 @@ impl LoadOptions {
 fn parse_positive_number(text: &str) -> Result<f64, &'static str> {
     let number = text.parse().ok().filter(|number: &f64| number.is_finite() && *number > 0.0);
     number.ok_or("expected a positive number")
+}
+
+fn parse_phase(text: &str) -> Result<Phase, String> {
+    let parse = |(rate, seconds): (&str, &str)| {
+        let rate = parse_positive_number(rate).ok().filter(|rate| *rate <= MAX_PEAK_RATE)?;
+        Some(Phase { rate, duration_s: seconds.parse().ok().filter(|seconds| *seconds > 0)? })
+    };
+    text.split_once(':').and_then(parse).ok_or_else(|| {
+        format!(
+            "expected RATE:SECONDS, with a positive rate up to {MAX_PEAK_RATE} and whole seconds"
+        )
+    })
 }
 
 #[cfg(test)]

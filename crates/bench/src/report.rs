@@ -5,7 +5,8 @@ use std::fmt;
 use serde::Serialize;
 use veract_protocol::SECOND;
 
-use crate::driver::Recording;
+use crate::audit::Findings;
+use crate::driver::{Nonces, Recording};
 use crate::latency::{convert_to_ms, find_longest_gap_us};
 use crate::{Fault, FaultReport, Percentiles};
 
@@ -40,8 +41,13 @@ pub struct LoadReport {
     pub fault_period: Option<FaultReport>,
     pub queries: Option<SideLoadReport>,
     pub neighbor: Option<SideLoadReport>,
+    pub cold_auctions: Option<SideLoadReport>,
     pub audit: AuditStatus,
     pub violations: Vec<String>,
+    /// This generator's bids that got no assignment.
+    pub unassigned_nonces: Nonces,
+    /// The bids of all generators that the audit found in no log.
+    pub absent_nonces: Nonces,
     pub seconds: Vec<SecondReport>,
 }
 
@@ -52,6 +58,8 @@ pub enum AuditStatus {
     #[default]
     Skipped,
     Passed,
+    /// It passes if no other generator holds an assignment for an absent bid.
+    Conditional,
     Failed,
 }
 
@@ -139,8 +147,20 @@ impl LoadReport {
         }
     }
 
-    pub(crate) fn set_violations(&mut self, mut violations: Vec<String>) {
-        self.audit = if violations.is_empty() { AuditStatus::Passed } else { AuditStatus::Failed };
+    /// `is_own` tells whether this generator sent the bid with a nonce.
+    pub(crate) fn set_findings(&mut self, findings: Findings, is_own: impl Fn(u64) -> bool) {
+        let Findings { mut violations, absent_nonces } = findings;
+        let unexplained = absent_nonces.difference(&self.unassigned_nonces);
+        let (lost, foreign): (Vec<u64>, Vec<u64>) = unexplained.partition(|nonce| is_own(**nonce));
+        violations.extend(
+            lost.iter().map(|nonce| format!("bid {nonce} has an assignment, but is in no log")),
+        );
+        self.audit = match (violations.is_empty(), foreign.is_empty()) {
+            (false, _) => AuditStatus::Failed,
+            (true, false) => AuditStatus::Conditional,
+            (true, true) => AuditStatus::Passed,
+        };
+        self.absent_nonces = absent_nonces;
         if violations.len() > MAX_REPORTED_VIOLATIONS {
             let omitted_count = violations.drain(MAX_REPORTED_VIOLATIONS..).len();
             violations.push(format!("{omitted_count} more violations are omitted"));
@@ -159,6 +179,11 @@ impl LoadReport {
             ))
         } else if let Some(violation) = self.violations.first() {
             Some(format!("the audit failed: {violation}"))
+        } else if self.audit == AuditStatus::Conditional {
+            Some(format!(
+                "{} bids are in no log; merge-reports.py checks that their generators hold no assignment",
+                self.absent_nonces.len()
+            ))
         } else {
             side_failure.map(|(name, load)| {
                 format!("{name}: {} of {} requests failed", load.failed_count, load.count)
@@ -167,7 +192,11 @@ impl LoadReport {
     }
 
     fn list_side_loads(&self) -> impl Iterator<Item = (&str, &SideLoadReport)> {
-        let loads = [("queries", &self.queries), ("neighbor", &self.neighbor)];
+        let loads = [
+            ("queries", &self.queries),
+            ("neighbor", &self.neighbor),
+            ("cold auctions", &self.cold_auctions),
+        ];
         loads.into_iter().filter_map(|(name, load)| Some((name, load.as_ref()?)))
     }
 }
@@ -265,4 +294,28 @@ fn find_median_depth(recording: &Recording) -> usize {
         .iter()
         .flat_map(|(&depth, &count)| std::iter::repeat_n(depth, count as usize));
     depths.nth(recording.get_settled_count() as usize / 2).unwrap_or(0)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn absent_bid_passes_only_if_its_generator_holds_no_assignment() {
+        // This generator sent the even nonces, and got no assignment for 2 and 4.
+        for (absent, expected) in [
+            (vec![], AuditStatus::Passed),
+            (vec![2], AuditStatus::Passed),
+            (vec![2, 3], AuditStatus::Conditional),
+            (vec![2, 3, 6], AuditStatus::Failed),
+        ] {
+            let mut report =
+                LoadReport { unassigned_nonces: [2, 4].into(), ..LoadReport::default() };
+            let findings =
+                Findings { absent_nonces: Nonces::from_iter(absent), ..Findings::default() };
+            report.set_findings(findings, |nonce| nonce % 2 == 0);
+            assert_eq!(report.audit, expected, "{:?}", report.absent_nonces);
+            assert_eq!(report.find_failure().is_none(), expected == AuditStatus::Passed);
+        }
+    }
 }

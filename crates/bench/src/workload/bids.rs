@@ -50,8 +50,8 @@ impl BidModel {
         let max_share = if hot_share > 0.0 { hot_share } else { 1.0 };
         Self {
             identity: *identity,
-            arrivals,
             closing_offsets: choose_closing_offsets(identity, auction_count, arrivals.duration_us),
+            arrivals,
             auction_popularity: Popularity::new(auction_count, hot_share, max_share),
             bidder_popularity: Popularity::new(bidder_count, 0.0, max_share * BIDDER_CAP_FRACTION),
             rotation: Rotation {

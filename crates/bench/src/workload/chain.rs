@@ -8,7 +8,7 @@ use super::popularity::Rotation;
 use super::single::check_count;
 use super::{Arrivals, CLIENT_KEY_COUNT, Popularity, RunIdentity, Workload};
 use crate::LoadOptions;
-use crate::driver::{Recording, Request};
+use crate::driver::{Nonces, Recording, Request};
 
 const CHAIN_LENGTH: usize = 10;
 
@@ -100,10 +100,17 @@ impl Workload for ChainWorkload {
         recording.depth_counts.get(&CHAIN_LENGTH).copied().unwrap_or(0)
     }
 
-    fn check_invariants(&self, outputs: &[Bytes], _end_time: Timestamp) -> Vec<String> {
+    fn check_invariants(
+        &self,
+        outputs: &[Bytes],
+        _end_time: Timestamp,
+        absent: &Nonces,
+    ) -> Vec<String> {
         let mut expected_counts = vec![0; self.processes.len()];
-        self.generate_routes()
-            .flat_map(|(_, route)| route)
+        (0..)
+            .zip(self.generate_routes())
+            .filter(|(nonce, _)| !absent.contains(nonce))
+            .flat_map(|(_, (_, route))| route)
             .for_each(|index| expected_counts[index] += 1);
         let processes = self.processes.iter().zip(outputs).zip(expected_counts);
         processes

@@ -7,7 +7,7 @@ use veract_protocol::{Body, Bytes, ProcessId, SecretKey, Timestamp};
 use super::bids::{Bid, BidModel, CLOSING_PERIOD_US};
 use super::{Random, RunIdentity, Trace, Workload};
 use crate::LoadOptions;
-use crate::driver::{AssignedSlot, Recording, Request};
+use crate::driver::{AssignedSlot, Nonces, Recording, Request};
 use crate::options::MAX_DURATION_US;
 
 /// More than a synthetic bidder can ever have on hold.
@@ -141,11 +141,12 @@ impl MarketWorkload {
         }
     }
 
-    /// Each auction received exactly the bids that were sent, and the highest leads.
-    fn check_bids(&self, snapshot: &MarketSnapshot) -> Vec<String> {
+    /// Each auction received exactly the bids that are not `absent`, and the highest leads.
+    fn check_bids(&self, snapshot: &MarketSnapshot, absent: &Nonces) -> Vec<String> {
         let mut expected = vec![(0, 0); snapshot.auctions.len()];
         // A bid of 0 traps, and so leaves no trace in the state.
-        for bid in self.generate_bids().filter(|bid| bid.amount > 0) {
+        let bids = (0..).zip(self.generate_bids());
+        for (_, bid) in bids.filter(|(nonce, bid)| bid.amount > 0 && !absent.contains(nonce)) {
             let (bid_count, highest_amount) = &mut expected[self.market_indexes[bid.auction_index]];
             *bid_count += 1;
             *highest_amount = bid.amount.max(*highest_amount);
@@ -242,12 +243,18 @@ impl Workload for MarketWorkload {
         accepted_count
     }
 
-    fn check_invariants(&self, outputs: &[Bytes], end_time: Timestamp) -> Vec<String> {
+    fn check_invariants(
+        &self,
+        outputs: &[Bytes],
+        end_time: Timestamp,
+        absent: &Nonces,
+    ) -> Vec<String> {
         match self.market.decode_snapshot(outputs) {
-            Ok(snapshot) => {
-                [self.market.check_invariants(&snapshot, end_time), self.check_bids(&snapshot)]
-                    .concat()
-            }
+            Ok(snapshot) => [
+                self.market.check_invariants(&snapshot, end_time),
+                self.check_bids(&snapshot, absent),
+            ]
+            .concat(),
             Err(error) => vec![format!("a process has no valid status: {error}")],
         }
     }

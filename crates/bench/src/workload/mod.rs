@@ -24,7 +24,7 @@ use veract_protocol::{
     Bytes, Parameters, ProcessId, SecretKey, ShardId, Timestamp, encode, hash_object,
 };
 
-use crate::driver::{Recording, Request};
+use crate::driver::{Nonces, Recording, Request};
 
 /// Enough keys that a batch of signatures rarely repeats one, which would make it cheaper to verify.
 pub const CLIENT_KEY_COUNT: usize = 10_000;
@@ -44,7 +44,8 @@ pub trait Workload: Sync {
 
     fn get_request_count(&self) -> u64;
 
-    /// Returns the requests of all generators, in the order of their intended send times.
+    /// Returns the requests of all generators, in the order of their intended send times. Each
+    /// nonce is its request's index.
     fn generate_requests(&self) -> impl Iterator<Item = Request<'_>> + Send;
 
     fn get_hot_process(&self, offset_us: u64) -> ProcessId;
@@ -55,8 +56,14 @@ pub trait Workload: Sync {
     /// Returns the report's `accepted_bid_count`.
     fn count_accepted(&self, recording: &Recording) -> u64;
 
-    /// Returns the violations in the final status query `outputs`, which follow [`Self::spawns`].
-    fn check_invariants(&self, outputs: &[Bytes], end_time: Timestamp) -> Vec<String>;
+    /// Returns the violations in the final status query `outputs`, which follow [`Self::spawns`],
+    /// if exactly the requests without the `absent` nonces have a slot.
+    fn check_invariants(
+        &self,
+        outputs: &[Bytes],
+        end_time: Timestamp,
+        absent: &Nonces,
+    ) -> Vec<String>;
 }
 
 /// What the generators of one run agree on.
@@ -98,7 +105,7 @@ impl RunIdentity {
         ShardId(random.random_range(0..self.shard_count))
     }
 
-    fn derive_key(&self, index: u64) -> SecretKey {
+    pub fn derive_key(&self, index: u64) -> SecretKey {
         SecretKey::from_seed(hash_object(&encode(&(self.seed, self.time, index))).0)
     }
 }

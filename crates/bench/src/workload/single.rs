@@ -6,7 +6,7 @@ use veract_protocol::{Body, Bytes, ProcessId, SecretKey, Timestamp};
 
 use super::{Arrivals, CLIENT_KEY_COUNT, RunIdentity, Workload};
 use crate::LoadOptions;
-use crate::driver::{Recording, Request};
+use crate::driver::{Nonces, Recording, Request};
 
 pub struct SingleWorkload {
     identity: RunIdentity,
@@ -74,8 +74,14 @@ impl Workload for SingleWorkload {
         recording.message_count - recording.trap_count
     }
 
-    fn check_invariants(&self, outputs: &[Bytes], _end_time: Timestamp) -> Vec<String> {
-        Vec::from_iter(check_count(&self.spawn, &outputs[0], self.get_request_count()))
+    fn check_invariants(
+        &self,
+        outputs: &[Bytes],
+        _end_time: Timestamp,
+        absent: &Nonces,
+    ) -> Vec<String> {
+        let expected = self.get_request_count() - absent.len() as u64;
+        Vec::from_iter(check_count(&self.spawn, &outputs[0], expected))
     }
 }
 

@@ -52,6 +52,29 @@ fn market_measures_the_end_of_a_fault() {
 }
 
 #[test]
+fn cold_auctions_are_reported_beside_the_phases() {
+    let report = run_standalone(
+        "bench market --processes 200 --rate 600 --phases 600:1,1200:1 --cold-auctions 30 --cold-duration 1",
+    );
+    assert_fields(&report, json!({"bid_count": 150, "message_count": 1800, "audit": "passed"}));
+    assert_fields(&report["cold_auctions"], json!({"count": 30, "failed_count": 0}));
+}
+
+#[test]
+fn bids_that_expire_in_an_outage_are_unsettled_but_no_violation() {
+    let directory = tempfile::tempdir().unwrap();
+    let arguments = "bench market --processes 200 --rate 120 --duration 15 --timeout 10 --json --dir . \
+        --fault kill-all --fault-at 1 --fault-duration 14";
+    let output =
+        build_command(directory.path(), arguments).env_remove("VERACT_NETWORK").output().unwrap();
+    let report: Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert_fields(&report, json!({"bid_count": 150, "audit": "passed"}));
+    let absent_count = report["absent_nonces"].as_array().unwrap().len() as u64;
+    assert!((1..=report["unsettled_count"].as_u64().unwrap()).contains(&absent_count), "{report}");
+    assert_eq!(output.status.code(), Some(1));
+}
+
+#[test]
 fn generators_share_one_chain_run() {
     let cluster = start_cluster(SMALL_LAYOUT);
     let directory = &cluster.directory().0;
