@@ -11,7 +11,7 @@ use veract_protocol::{
     ensure,
     limits::{MAX_BATCH_ITEMS, MAX_BLOB_BYTES, MAX_MODULE_BYTES, MAX_PROPOSAL_BYTES, check_limit},
     policy::MeterReading,
-    wire::{CutPacket, Packet, Penalty, Request, Response},
+    wire::{CutPacket, MAX_POLLED_CHANNELS, Packet, Penalty, Request, Response},
 };
 use veract_replication::{Prepared, Replica};
 
@@ -193,6 +193,18 @@ fn check_request(registry: &Registry, lane: LaneId, peer: Peer, request: &Reques
         Request::GetHeads(items) => check_item_count(items.len()),
         Request::CountProcesses(items) => check_item_count(items.len()),
         Request::GetChannels(items) => check_item_count(items.len()),
+        Request::PollChannels(queries) => {
+            let lane_count = registry.parameters().lane_count;
+            ensure!(
+                queries.is_sorted_by(|left, right| left.lane < right.lane)
+                    && queries.iter().all(|query| query.lane.0 < lane_count),
+                Malformed,
+                "the lanes of the queries must be ascending and below {lane_count}"
+            );
+            let counts = queries.iter().map(|query| query.channels.len());
+            check_limit("polled channel count", counts.clone().sum(), MAX_POLLED_CHANNELS)?;
+            check_item_count(counts.max().unwrap_or(0))
+        }
         Request::ReadEntries(items) => check_item_count(items.len()),
         Request::FindSlots(items) => check_item_count(items.len()),
         Request::GetObjects(items) => check_item_count(items.len()),

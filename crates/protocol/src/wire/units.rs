@@ -30,6 +30,15 @@ pub struct ChannelQuery {
     pub channels: Vec<(ProcessId, ShardId)>,
 }
 
+impl ChannelQuery {
+    pub fn build_answer(&self, sequences: Vec<u64>, mut status: LaneStatus) -> ChannelAnswer {
+        if compute_holder_digest(&status.holders) == self.holder_digest {
+            status.holders = Vec::new();
+        }
+        ChannelAnswer { sequences, status }
+    }
+}
+
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct ChannelAnswer {
     /// The last certified sequence number of each channel of the query.

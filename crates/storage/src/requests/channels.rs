@@ -1,0 +1,60 @@
+//! Answers a compute unit's poll of its channels into several lanes.
+
+use veract_machine::Instant;
+use veract_protocol::{
+    Message, ProcessId, Registry, Result, ShardId,
+    wire::{ChannelAnswer, ChannelQuery, Response},
+};
+
+use crate::{shared_lane::SharedNode, state_reader::StateReader};
+
+/// Returns the answers to `queries`, and adds the number of visited items to `item_count`.
+pub fn answer_queries(
+    queries: &[ChannelQuery],
+    registry: &Registry,
+    now: Instant,
+    node: &SharedNode,
+    item_count: &mut usize,
+) -> Response {
+    let answer_query = |query: &ChannelQuery| {
+        let lane = node.get_lane(query.lane)?;
+        lane.check_lag()?;
+        let mut state = StateReader::new(&lane, None);
+        let answer = read_answer(query, registry, now, &mut state);
+        *item_count += state.item_count;
+        answer
+    };
+    Response::ChannelAnswers(queries.iter().map(answer_query).map(Result::ok).collect())
+}
+
+/// The answer reflects the committed blocks. The search of the uncommitted ones needs no lock.
+fn read_answer(
+    query: &ChannelQuery,
+    registry: &Registry,
+    now: Instant,
+    state: &mut StateReader,
+) -> Result<ChannelAnswer> {
+    let (lane, channels) = (state.lane, &query.channels);
+    let (latest, tail, status) = state.read(1 + channels.len(), |ledger| {
+        lane.get_reader(ledger)?;
+        for (source, shard) in channels {
+            ledger.state.get_shard(*shard)?.prefetch_channel(*source);
+        }
+        let get_sequence = |(source, shard): &(ProcessId, ShardId)| {
+            Ok(ledger.state.get_shard(*shard)?.get_sequence(*source))
+        };
+        let latest = channels.iter().map(get_sequence).collect::<Result<Vec<_>>>()?;
+        let tail = Vec::from_iter(ledger.tail().filter(|_| !channels.is_empty()).cloned());
+        Ok((latest, tail, lane.build_status(ledger, registry, now)))
+    })?;
+    let mut sequences = foldhash::HashMap::from_iter(channels.iter().copied().zip(latest));
+    for entry in tail.iter().flat_map(|block| block.entries()) {
+        state.item_count += 1;
+        if let Message::Delivery(delivery) = &entry.message
+            && let Some(sequence) = sequences.get_mut(&(delivery.source, delivery.target.shard()))
+        {
+            *sequence = (delivery.sequence - 1).min(*sequence);
+        }
+    }
+    Ok(query.build_answer(channels.iter().map(|channel| sequences[channel]).collect(), status))
+}
