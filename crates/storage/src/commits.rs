@@ -7,6 +7,28 @@ use veract_protocol::{HashedBlock, Height};
 
 use crate::{Completion, Context, ledger::Ledger, shared_lane::SharedLane};
 
+/// The part of a lane's commit that the machine of the cuts leaves to a worker.
+pub struct LaneCommit {
+    pub lane: Arc<SharedLane>,
+    /// `None` if the lane's leader commits the ledger.
+    pub height: Option<Height>,
+    pub byte_count: usize,
+}
+
+impl LaneCommit {
+    pub fn run(self, context: &mut Context) {
+        let mut blocks = Vec::new();
+        if let Some(height) = self.height {
+            let mut ledger = self.lane.ledger.write();
+            // A leader that has started meanwhile announces each block as it commits it.
+            if ledger.leader_generation.is_none() {
+                blocks = commit_ledger(context, &mut ledger, height);
+            }
+        }
+        notify_waiting_machines(context, &self.lane, &blocks);
+    }
+}
+
 /// Makes the blocks up to `height` irreversible, advances the snapshot, and returns the blocks that
 /// were uncommitted.
 pub fn commit_ledger(

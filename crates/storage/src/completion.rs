@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use veract_machine::{Address, TaskKind};
+use veract_machine::{Address, Effect, TaskKind};
 use veract_protocol::{
     Conviction, HashedBlock, LaneId, NodeId, RegistryVersion, Result,
     wire::{CutPacket, LaneBase},
@@ -26,6 +26,8 @@ pub enum Completion {
     },
     BlocksRead(NodeId, CutPacket),
     BlocksChecked(CheckedBlocks),
+    /// With the effects of the commits.
+    LanesCommitted(Vec<Effect<Completion>>),
     ConvictionChecked(Conviction, Result<()>),
     Maintenance(veract_store::Result<()>),
     Snapshot(veract_store::Result<()>),

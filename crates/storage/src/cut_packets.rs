@@ -18,8 +18,8 @@ pub enum ReceivedBlocks {
 
 /// The result of a task that checks packets with blocks.
 pub struct CheckedBlocks {
-    /// Those of the valid packets.
-    pub batches: Vec<ReceivedBlocks>,
+    /// The valid answers to fetches.
+    pub answers: Vec<FetchedBlocks>,
     pub arrival_times: Vec<Instant>,
 }
 
@@ -61,6 +61,13 @@ pub fn check_packet(registry: &Registry, mut packet: CutPacket) -> Result<CutPac
 }
 
 impl ReceivedBlocks {
+    pub fn lane(&self) -> LaneId {
+        match self {
+            Self::Pushed(lane, _) => *lane,
+            Self::Fetched(fetched) => fetched.head.lane,
+        }
+    }
+
     pub fn blocks(&self) -> &[Arc<HashedBlock>] {
         let (Self::Pushed(_, blocks) | Self::Fetched(FetchedBlocks { blocks, .. })) = self;
         blocks

@@ -163,6 +163,7 @@ impl LaneRequests {
         // Objects are on few nodes, and do not depend on the log.
         if !matches!(request, Request::GetObjects(_) | Request::PutObjects(_)) {
             self.shared.check_lag()?;
+            self.node.check_spare_capacity(&registry, &self.shared, caller.address.peer)?;
         }
         let step = match request {
             Request::ListProcesses { count } => {

@@ -10,7 +10,7 @@ use rayon::prelude::*;
 use veract_protocol::{
     BlockMetadata, Hash, HashedBlock, Height, LaneId, NodeId, Registry, Result,
     admission::{BlockUndo, LaneCopy, LaneSnapshot, LaneState, ShardState},
-    decode,
+    decode, ensure,
 };
 use veract_store::LaneLog;
 
@@ -230,6 +230,18 @@ impl Ledger {
         {
             self.begin_snapshot();
         }
+    }
+
+    /// Removes the blocks above `height` of a lane under cuts, unless one of them is committed.
+    pub fn truncate_after(&mut self, height: Height) -> Result<()> {
+        // The lane's leader may have had a certificate since the caller's check.
+        let committed_height = self.log.get_committed_height();
+        ensure!(height >= committed_height, Inadmissible, "block {committed_height} is committed");
+        if height < self.log.get_last_height() {
+            self.log.truncate_after(height);
+            self.revert_after(height);
+        }
+        Ok(())
     }
 
     /// Checks the next `block` of a lane under cuts, and appends it to the log.

@@ -13,6 +13,11 @@ pub struct NodeRoles {
 }
 
 impl NodeRoles {
+    /// Whether the node leads the log of cuts or the control lane.
+    pub fn leads_shared_log(&self) -> bool {
+        self.leads_cuts.load(Relaxed) || self.leads_control.load(Relaxed)
+    }
+
     /// Publishes the roles of the `replica` of the cuts, and gives it that of the control lane.
     pub fn exchange_for_cuts(&self, replica: &mut Replica, leads_lane: bool) {
         self.leads_lane.store(leads_lane, Relaxed);

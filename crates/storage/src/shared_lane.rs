@@ -6,10 +6,10 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use parking_lot::{Mutex, RwLock};
-use veract_machine::{Context, Instant, MachineStatus};
+use veract_machine::{Context, Instant, MachineStatus, Peer};
 use veract_protocol::{
-    Error, Height, Identity, LaneCertificate, LaneId, NodeId, Registry, RegistryUpdate,
-    RegistryVersion, Result, Timestamp,
+    Error, Height, Identity, LaneCertificate, LaneId, NodeId, NodeRole, Registry, RegistryUpdate,
+    RegistryVersion, Result, Timestamp, ensure,
     wire::{Holder, LaneStatus},
 };
 use veract_replication::{DEFAULT_MAX_FAN_OUT, Replica};
@@ -56,6 +56,28 @@ impl SharedNode {
         let lane = Arc::new(SharedLane { id, log, ledger, view, replica, node_id });
         self.lanes.write().insert(id, lane.clone());
         Ok(lane)
+    }
+
+    /// Refuses a compute unit's read of a data lane while this node leads a log for which all lanes
+    /// wait, if the tier is wide enough for relays. The unit then asks another replica.
+    pub fn check_spare_capacity(
+        &self,
+        registry: &Registry,
+        lane: &SharedLane,
+        peer: Peer,
+    ) -> Result<()> {
+        let is_reserved = lane.id != LaneId::CONTROL
+            && self.roles.leads_shared_log()
+            && registry.get_replicas(lane.id).len() > self.max_fan_out
+            && peer.require_role(registry, NodeRole::Compute).is_ok()
+            && lane.view.lock().backlog_bytes.is_none();
+        ensure!(
+            !is_reserved,
+            Unavailable,
+            "the leader of a shared log serves no reads of lane {}",
+            lane.id
+        );
+        Ok(())
     }
 
     pub fn get_lane(&self, id: LaneId) -> Result<Arc<SharedLane>> {

@@ -24,6 +24,9 @@ use crate::{
 pub const DEFAULT_MAX_FAN_OUT: usize = 32;
 /// A follower with more unacknowledged blocks may be cut off from its relay.
 const MAX_RELAYED_LAG: u64 = 24;
+/// A follower that lacks more cuts gets no pushes, because its buffer could not keep them until it
+/// needs them. Any other must fetch only a gap, and not keep pace with the load by fetching.
+const MAX_PUSHED_LAG: u64 = 256;
 /// The followers that are not deferred, as a percentage of a quorum.
 const IMMEDIATE_QUORUM_PERCENT: usize = 135;
 /// Limits of a batch for deferred followers.
@@ -72,7 +75,7 @@ fn send_enclosed<C>(
 }
 
 impl Replica {
-    /// On the leader, divides the replicas that keep up into groups, whose first members relay the
+    /// On the leader, divides the replicas that can use pushes into groups, whose first members relay the
     /// pushes of `lane` to the others.
     pub fn list_relay_groups(&self, lane: LaneId) -> Vec<Vec<NodeId>> {
         let Some(Leadership { relay_plan: plan, .. }) = &self.leadership else {
@@ -82,7 +85,7 @@ impl Replica {
         let is_term_new = self.is_term_new();
         let mut groups = BTreeMap::<RelayGroup, Vec<NodeId>>::new();
         for (node, group) in &self.membership.relay_groups {
-            if is_term_new || self.is_relay_eligible(*node) {
+            if is_term_new || self.can_use_pushes(*node) {
                 groups.entry(*group).or_default().push(*node);
             }
         }
@@ -91,7 +94,12 @@ impl Replica {
             let compute_cost = |node: &NodeId| {
                 let is_fit = plan.average_latencies.contains_key(node) && !plan.slow.contains(node);
                 let is_leader = self.priority_peers.contains(node);
-                (!self.is_relay_eligible(*node), !is_fit, is_leader)
+                (
+                    !self.has_answered_recently(*node),
+                    !self.is_relay_eligible(*node),
+                    !is_fit,
+                    is_leader,
+                )
             };
             members.sort_by_cached_key(compute_cost);
             let lowest_cost = compute_cost(&members[0]);
@@ -176,6 +184,15 @@ impl Replica {
     fn is_term_new(&self) -> bool {
         let started_at = self.leadership.as_ref().map_or(0, |leadership| leadership.started_at);
         self.clock.get_elapsed(started_at) < RESPONSE_TIMEOUT
+    }
+
+    fn can_use_pushes(&self, node: NodeId) -> bool {
+        self.get_responsive_peer(node).is_some_and(|peer| {
+            // A follower that waits for blocks has acknowledged nothing in a new term.
+            let uncertified_count =
+                self.log().get_last().height.saturating_sub(peer.header.certified_height);
+            self.get_peer_lag(node).min(uncertified_count) <= MAX_PUSHED_LAG
+        })
     }
 
     /// Returns whether `node` responds and needs only the newest blocks.

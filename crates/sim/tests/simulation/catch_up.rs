@@ -142,3 +142,67 @@ fn returning_nodes_catch_up_quickly_while_their_neighbors_are_down() {
     let expected = get_height(tier.get_leader(LaneId::CUTS)).unwrap();
     assert!(heights.iter().all(|height| height + 24 >= expected), "{heights:?} of {expected}");
 }
+
+/// Only the cut leader reaches the replica, so its lag grows.
+#[test]
+fn replica_that_lags_remains_a_receiver_of_pushes() {
+    let layout = Layout::create_standard_size();
+    let mut tier =
+        Tier::with_layout(Layout { storage_count: STORAGE_COUNT, max_fan_out: 2, ..layout });
+    let (cut_leader, mut nodes) =
+        (tier.get_leader(LaneId::CUTS), tier.world.list_nodes(NodeRole::Storage));
+    let leaders = tier.list_lane_leaders();
+    nodes.retain(|node| *node != cut_leader);
+    let node = *nodes.iter().rfind(|node| !leaders.contains(node)).unwrap();
+    let get_height = |tier: &Tier, node| {
+        tier.world.get_gauge(node, LaneId::CUTS, "replication_last_height").unwrap()
+    };
+    let fault = tier.world.start_fault(Fault::Partition {
+        sources: nodes.into_iter().filter(|other| *other != node).map(Peer::Node).collect(),
+        targets: [Peer::Node(node)].into(),
+        is_symmetric: false,
+        kind: CutKind::Drop,
+    });
+    tier.world.recorded_packets = Some(Vec::new());
+    let mut lag = 0;
+    while lag < 100 {
+        tier.run_load(50 * MILLISECOND);
+        lag = get_height(&tier, cut_leader) - get_height(&tier, node);
+    }
+    let packets = tier.world.recorded_packets.take().unwrap();
+    let groups = packets.into_iter().rev().find_map(|(.., packet)| match packet {
+        Packet::Cuts(CutPacket::Instruction(instruction)) => Some(instruction.relay_groups),
+        _ => None,
+    });
+    let is_receiver = |group: &Vec<NodeId>| group[1..].contains(&node);
+    assert!(
+        groups.unwrap().iter().any(is_receiver),
+        "node {node} lags by {lag} cuts, and gets no pushes"
+    );
+    tier.world.end_fault(fault);
+    tier.run_load(500 * MILLISECOND);
+    assert!(get_height(&tier, cut_leader) - get_height(&tier, node) <= 24);
+}
+
+#[test]
+fn leaders_of_the_shared_logs_leave_the_reads_of_units_to_other_replicas() {
+    let layout = Layout::create_standard_size();
+    let mut tier =
+        Tier::with_layout(Layout { storage_count: STORAGE_COUNT, max_fan_out: 2, ..layout });
+    let unit = Address::for_node(tier.world.list_nodes(NodeRole::Compute)[0], LANE);
+    let nodes = tier.world.list_nodes(NodeRole::Storage);
+    tier.world.recorded_packets = Some(Vec::new());
+    for node in &nodes {
+        let request = Packet::Request { id: u64::MAX, request: Request::GetStatus.into() };
+        tier.world.send_packet(unit, Address::for_node(*node, LANE), request);
+    }
+    tier.run_load(10 * MILLISECOND);
+    let packets = tier.world.recorded_packets.take().unwrap().into_iter();
+    let responses = packets.filter_map(|(from, _, packet)| match packet {
+        Packet::Response { id: u64::MAX, response } => Some((from.peer, response.is_ok())),
+        _ => None,
+    });
+    let leaders = [LaneId::CUTS, LaneId::CONTROL].map(|lane| tier.get_leader(lane));
+    let expected = nodes.iter().map(|node| (Peer::Node(*node), !leaders.contains(node)));
+    assert_eq!(BTreeMap::from_iter(responses), BTreeMap::from_iter(expected));
+}

@@ -1,18 +1,19 @@
-//! Decodes pushed and fetched blocks, and verifies their signatures, on workers.
+//! Decodes pushed and fetched blocks, verifies their signatures and appends them, on workers.
 //!
 //! That is most of a replica's CPU time. A task takes several packets, so that they share one batch
 //! of signatures, one wake-up of a worker and one round of the machine.
 
-use std::{collections::VecDeque, iter};
+use std::{collections::VecDeque, iter, sync::Arc};
 
 use veract_machine::{Instant, LatencyHistogram, TaskKind, define_histogram};
 use veract_protocol::{
     Bytes, LaneId, Registry, admission::verify_scheduler_signatures, wire::CutPacket,
 };
 
+use super::{block_appender::BlockAppender, followed_lane::FollowedLane};
 use crate::{
     Completion, Context,
-    cut_packets::{CheckedBlocks, ReceivedBlocks},
+    cut_packets::{CheckedBlocks, FetchedBlocks, ReceivedBlocks},
 };
 
 /// Further packets are dropped. Their blocks are fetched when a cut needs them.
@@ -21,15 +22,16 @@ const MAX_QUEUED_BYTES: usize = 64 << 20;
 const MAX_PARTIAL_TASKS: usize = 3;
 /// Tasks start only at the end of a round. The further ones keep the workers busy meanwhile.
 const MAX_CONCURRENT_TASKS: usize = 16;
-/// A task takes packets up to this size, whose blocks the machine then applies in one round.
+/// A task takes packets up to this size.
 const TASK_BYTES: usize = 64 << 10;
-/// Up to this size, the machine checks packets sooner than it could hand them to a worker.
-const MAX_INLINE_BYTES: usize = 4 << 10;
-/// From the round that receives a push or a fetched batch until the one that applies it.
+/// Up to this size, the machine checks or commits blocks sooner than it could hand them to a worker.
+pub const MAX_INLINE_BYTES: usize = 4 << 10;
+/// From the round that receives a push or a fetched batch until the one that learns of its append.
 const CHECK_TIME: LatencyHistogram = define_histogram!("stage_push_to_applied");
 
-#[derive(Default)]
 pub struct BlockChecker {
+    /// Indexed by lane.
+    appenders: Arc<[Arc<BlockAppender>]>,
     queue: VecDeque<(Instant, CutPacket)>,
     queued_bytes: usize,
     /// The running tasks, each as the arrival time of its first packet and the lanes of all.
@@ -68,7 +70,26 @@ fn check_packets(registry: &Registry, packets: Vec<CutPacket>) -> Vec<ReceivedBl
     batches
 }
 
+/// Appends the blocks of `batches` that continue `generation`, and returns the answers to fetches.
+fn append_batches(
+    appenders: &[Arc<BlockAppender>],
+    generation: Option<u64>,
+    batches: Vec<ReceivedBlocks>,
+) -> Vec<FetchedBlocks> {
+    let append_batch = |batch: ReceivedBlocks| {
+        let is_pushed = matches!(batch, ReceivedBlocks::Pushed(..));
+        appenders[usize::from(batch.lane().0)].add_blocks(generation, batch.blocks(), is_pushed);
+        if let ReceivedBlocks::Fetched(answer) = batch { Some(answer) } else { None }
+    };
+    batches.into_iter().filter_map(append_batch).collect()
+}
+
 impl BlockChecker {
+    pub fn new(lanes: &[FollowedLane]) -> Self {
+        let appenders = lanes.iter().map(|lane| lane.appender.clone()).collect();
+        Self { appenders, queue: VecDeque::new(), queued_bytes: 0, tasks: Vec::new() }
+    }
+
     pub fn add_packet(&mut self, now: Instant, packet: CutPacket) {
         if self.queued_bytes < MAX_QUEUED_BYTES {
             self.queued_bytes += estimate_size(&packet);
@@ -82,21 +103,26 @@ impl BlockChecker {
         !self.queue.is_empty() || self.tasks.iter().any(|(_, lanes)| lanes.contains(&lane))
     }
 
-    /// Checks the queued packets on this thread if they are few, and returns their valid blocks.
-    pub fn check_small_queue(&mut self, context: &mut Context) -> Vec<ReceivedBlocks> {
+    /// Does the work of a task on this thread if the queued packets are few; otherwise returns `None`.
+    pub fn check_small_queue(
+        &mut self,
+        context: &mut Context,
+        generation: Option<u64>,
+    ) -> Option<Vec<FetchedBlocks>> {
         if self.queue.is_empty() || self.queued_bytes > MAX_INLINE_BYTES {
-            return Vec::new();
+            return None;
         }
         let (arrival_times, packets) = self.take_batch();
         context.observe_latencies(&CHECK_TIME, arrival_times);
-        check_packets(&context.registry, packets)
+        Some(append_batches(&self.appenders, generation, check_packets(&context.registry, packets)))
     }
 
     pub fn has_tasks(&self) -> bool {
         !self.tasks.is_empty()
     }
 
-    pub fn start_tasks(&mut self, context: &mut Context, kind: TaskKind) {
+    /// The tasks append the blocks that continue `generation`.
+    pub fn start_tasks(&mut self, context: &mut Context, kind: TaskKind, generation: Option<u64>) {
         while !self.queue.is_empty()
             && (self.tasks.len() < MAX_PARTIAL_TASKS
                 || (self.tasks.len() < MAX_CONCURRENT_TASKS && self.queued_bytes >= TASK_BYTES))
@@ -105,24 +131,26 @@ impl BlockChecker {
                 (self.take_batch(), context.registry.clone());
             self.tasks.push((arrival_times[0], packets.iter().filter_map(get_lane).collect()));
             context.count("storage_block_checks", 1);
+            let appenders = self.appenders.clone();
             context.spawn(kind, move || {
-                let batches = check_packets(&registry, packets);
-                Completion::BlocksChecked(CheckedBlocks { batches, arrival_times })
+                let answers =
+                    append_batches(&appenders, generation, check_packets(&registry, packets));
+                Completion::BlocksChecked(CheckedBlocks { answers, arrival_times })
             });
         }
     }
 
-    /// Returns the blocks whose schedulers have signed them.
+    /// Returns the answers to fetches whose schedulers have signed their blocks.
     pub fn finish_task(
         &mut self,
         context: &mut Context,
         result: CheckedBlocks,
-    ) -> Vec<ReceivedBlocks> {
+    ) -> Vec<FetchedBlocks> {
         // Tasks whose first packets arrived together may be confused, which only shifts a fetch.
         let index = self.tasks.iter().position(|(time, _)| *time == result.arrival_times[0]);
         self.tasks.swap_remove(index.expect("the task is running"));
         context.observe_latencies(&CHECK_TIME, result.arrival_times);
-        result.batches
+        result.answers
     }
 
     fn take_batch(&mut self) -> (Vec<Instant>, Vec<CutPacket>) {

@@ -75,7 +75,7 @@ struct Fetch {
 pub struct Fetcher {
     /// Indexed by lane.
     fetches: Vec<Option<Fetch>>,
-    /// Indexed by lane: [`CutLog::get_pushed_count`], and when it last rose.
+    /// Indexed by lane: [`FollowedLane::pushed_count`], and when it last rose.
     last_pushes: Vec<(u64, Instant)>,
     /// The Raft term and the generation, within which a target stays valid.
     epoch: (u64, u64),
@@ -162,7 +162,6 @@ impl Fetcher {
         &mut self,
         context: &mut Context,
         replica: &Replica,
-        log: &CutLog,
         block_checker: &BlockChecker,
         lanes: &[FollowedLane],
         targets: Vec<Target>,
@@ -172,8 +171,6 @@ impl Fetcher {
         for target in targets {
             let lane = target.head.lane;
             let slot = &mut self.fetches[usize::from(lane.0)];
-            // A lane that only fetches supply goes on at once.
-            let is_catching_up = |fetch: &Fetch| fetch.request_at == 0;
             let previous = slot.take_if(|fetch| !is_missing(&fetch.target.head));
             match slot {
                 Some(fetch) => {
@@ -181,7 +178,8 @@ impl Fetcher {
                     fetch.target.source = target.source;
                 }
                 None if is_missing(&target.head) => {
-                    let previous = previous.filter(is_catching_up);
+                    let previous =
+                        previous.filter(|fetch| fetch.is_continuing() || fetch.source.is_some());
                     *slot = Some(Fetch {
                         target,
                         next_height: None,
@@ -198,7 +196,7 @@ impl Fetcher {
         }
         let slots = self.fetches.iter_mut().zip(&mut self.last_pushes);
         for ((slot, (pushed_count, pushed_at)), lane) in slots.zip(lanes) {
-            if std::mem::replace(pushed_count, log.get_pushed_count(lane.id())) != *pushed_count {
+            if std::mem::replace(pushed_count, lane.pushed_count) != *pushed_count {
                 *pushed_at = now;
             }
             let Some(fetch) = slot.as_mut().filter(|fetch| fetch.request_at <= now) else {
@@ -219,7 +217,7 @@ impl Fetcher {
             if now < awaited_until {
                 fetch.request_at = awaited_until.min(now + PUSH_TIMEOUT);
             } else if has_enough
-                || block_checker.is_busy(lane.id())
+                || (!fetch.is_continuing() && block_checker.is_busy(lane.id()))
                 || !lane.is_current()
                 || !replica.can_write_blocks(true)
             {
@@ -265,17 +263,21 @@ impl Fetcher {
 }
 
 fn store_blocks(lane: &mut FollowedLane, floor: Height, fetched: FetchedBlocks) -> Result<()> {
-    for (height, block) in (fetched.first_height..).zip(fetched.blocks) {
-        if lane.log.read_block_hash(height) != Ok(block.hash()) {
-            ensure!(height > floor, Inadmissible, "block {height} contradicts a cut in the log");
-            lane.truncate_after(height - 1)?;
-            lane.append_block(block)?;
-        }
-    }
-    Ok(())
+    let mut blocks = (fetched.first_height..).zip(&fetched.blocks);
+    let Some((height, _)) = blocks.find(|(height, block)| !lane.has_block(*height, block.hash()))
+    else {
+        return Ok(());
+    };
+    ensure!(height > floor, Inadmissible, "block {height} contradicts a cut in the log");
+    lane.replace_blocks(&fetched.blocks[(height - fetched.first_height) as usize..])
 }
 
 impl Fetch {
+    /// Whether the last answer was useful and no push has followed, so that the next request is due.
+    fn is_continuing(&self) -> bool {
+        self.request_at == 0
+    }
+
     fn record_failure(&mut self, now: Instant) {
         let delay = RETRY_DELAY * ((1 << self.failure_count.min(8)) / 2);
         (self.source, self.request_at) = (None, now + delay.min(MIN_REQUEST_TIMEOUT));

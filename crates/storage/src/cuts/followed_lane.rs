@@ -1,19 +1,20 @@
 //! One data lane as the machine of the cuts sees it.
 //!
-//! It keeps its own list of the uncommitted blocks. So it locks the ledger of a lane that this node
-//! leads only when a generation starts or ends, and neither machine waits for the other's rounds.
+//! It keeps its own list of the uncommitted blocks, which workers or this node's leader have appended.
+//! So it locks the ledger only to start a generation, to end its leader or to replace a block.
 
 use std::{collections::VecDeque, mem, sync::Arc};
 
 use veract_protocol::{
-    BlockId, BlockMetadata, HashedBlock, Height, LaneCertificate, LaneId, NodeId, Result,
-    Timestamp, ensure, wire::LaneBase,
+    BlockId, BlockMetadata, Hash, HashedBlock, Height, LaneCertificate, LaneId, NodeId, Result,
+    Timestamp, wire::LaneBase,
 };
 use veract_store::LaneLog;
 
+use super::block_appender::{AppendedBlock, BlockAppender};
 use crate::{
     Completion, Context,
-    commits::{commit_ledger, notify_waiting_machines},
+    commits::LaneCommit,
     completion::LeaderCommand,
     ledger::{HEAVY_BLOCK_BYTES, Ledger},
     shared_lane::SharedLane,
@@ -32,8 +33,11 @@ enum Leadership {
 pub struct FollowedLane {
     pub log: LaneLog,
     pub shared: Arc<SharedLane>,
-    /// Whether [`FollowedLane::flush`] is due.
-    pub needs_flush: bool,
+    pub appender: Arc<BlockAppender>,
+    /// Whether [`FollowedLane::take_commit`] is due.
+    pub needs_commit: bool,
+    /// The number of pushed blocks that were appended.
+    pub pushed_count: u64,
     leadership: Leadership,
     last: BlockMetadata,
     committed: BlockMetadata,
@@ -47,12 +51,14 @@ pub struct FollowedLane {
 }
 
 impl FollowedLane {
-    pub fn new(shared: Arc<SharedLane>) -> Self {
+    pub fn new(shared: Arc<SharedLane>, lane_count: usize) -> Self {
         let ledger = shared.ledger.read();
         let mut lane = Self {
             log: shared.log.clone(),
             shared: shared.clone(),
-            needs_flush: true,
+            appender: Arc::new(BlockAppender::new(shared.clone(), lane_count)),
+            needs_commit: true,
+            pushed_count: 0,
             leadership: Leadership::Absent,
             last: *ledger.committed(),
             committed: *ledger.committed(),
@@ -115,30 +121,35 @@ impl FollowedLane {
         }
     }
 
-    /// Checks the next `block`, and appends it to the log.
-    pub fn append_block(&mut self, block: Arc<HashedBlock>) -> Result<()> {
-        self.fence_leader();
-        self.shared.ledger.write().append_block(block.clone())?;
-        if self.is_current {
-            self.push_block(block);
+    /// Whether the block at `height` has `hash`.
+    pub fn has_block(&self, height: Height, hash: Hash) -> bool {
+        let index = height.checked_sub(self.committed.height + 1);
+        match index.and_then(|index| self.tail.get(index as usize)) {
+            Some((block, _)) => block.hash() == hash,
+            None => self.log.read_block_hash(height) == Ok(hash),
         }
-        Ok(())
     }
 
-    /// Removes the blocks above `height`, unless one of them is committed.
-    pub fn truncate_after(&mut self, height: Height) -> Result<()> {
-        self.fence_leader();
-        // The leader may have had a certificate since the caller's check.
-        let committed_height = self.log.get_committed_height();
-        ensure!(height >= committed_height, Inadmissible, "block {committed_height} is committed");
-        if height < self.log.get_last_height() {
-            let shared = self.shared.clone();
-            let mut ledger = shared.ledger.write();
-            self.log.truncate_after(height);
-            ledger.revert_after(height);
-            self.copy_tail(&ledger);
+    /// Lists the blocks that the appender has added. Returns their size, and the last heavy one's height.
+    pub fn collect_blocks(&mut self) -> (usize, Option<Height>) {
+        let (initial_bytes, mut heavy_height) = (self.tail_bytes, None);
+        for AppendedBlock { block, premises, is_pushed } in self.appender.take_appended_blocks() {
+            if block.bytes().len() >= HEAVY_BLOCK_BYTES {
+                heavy_height = Some(block.height());
+            }
+            self.pushed_count += u64::from(is_pushed);
+            self.push_block(block, premises);
         }
-        Ok(())
+        (self.tail_bytes - initial_bytes, heavy_height)
+    }
+
+    /// Checks the consecutive `blocks`, and stores them in place of the log's from their height on.
+    pub fn replace_blocks(&mut self, blocks: &[Arc<HashedBlock>]) -> Result<()> {
+        let Some(first) = blocks.first() else { return Ok(()) };
+        self.edit_ledger(|ledger| {
+            ledger.truncate_after(first.height() - 1)?;
+            blocks.iter().try_for_each(|block| ledger.append_block(block.clone()))
+        })
     }
 
     /// Replaces the blocks above `base_height` by the first block of `generation`. Returns their number.
@@ -148,11 +159,12 @@ impl FollowedLane {
         generation: u64,
         time: Timestamp,
     ) -> Result<u64> {
-        self.fence_leader();
-        let voided_count = self.last.height - base_height;
-        self.truncate_after(base_height)?;
-        let block = self.shared.ledger.read().state.build_start_block(generation, time);
-        self.append_block(Arc::new(HashedBlock::new(block))).map(|()| voided_count)
+        self.edit_ledger(|ledger| {
+            let voided_count = ledger.last_height() - base_height;
+            ledger.truncate_after(base_height)?;
+            let block = ledger.state.build_start_block(generation, time);
+            ledger.append_block(Arc::new(HashedBlock::new(block))).map(|()| voided_count)
+        })
     }
 
     /// Lists the `blocks` that this node's leader has appended and pushed.
@@ -162,7 +174,8 @@ impl FollowedLane {
             if self.has_active_leader()
                 && (block.metadata.term, block.height()) == (self.last.term, self.last.height + 1)
             {
-                self.push_block(block);
+                let premises = block.list_premises();
+                self.push_block(block, premises);
             }
         }
     }
@@ -172,10 +185,7 @@ impl FollowedLane {
         if self.is_current {
             return false;
         }
-        let shared = self.shared.clone();
-        let mut ledger = shared.ledger.write();
-        _ = ledger.replay_log();
-        self.copy_tail(&ledger);
+        _ = self.edit_ledger(Ledger::replay_log);
         self.is_current
     }
 
@@ -183,13 +193,13 @@ impl FollowedLane {
     pub fn commit_blocks(&mut self, height: Height) {
         if height > self.committed.height {
             self.log.set_committed_height(height);
-            self.needs_flush = true;
+            self.needs_commit = true;
         }
     }
 
     pub fn set_certificate(&mut self, context: &mut Context, certificate: LaneCertificate) {
         if self.shared.set_certificate(certificate) {
-            self.needs_flush = true;
+            self.needs_commit = true;
             if self.leadership != Leadership::Absent {
                 self.send_command(context, LeaderCommand::Commit);
             }
@@ -215,27 +225,28 @@ impl FollowedLane {
 
     /// Ends the duties of this node's leader, if it has any.
     pub fn stop_leader(&mut self, context: &mut Context) {
-        self.fence_leader();
+        if self.has_active_leader() {
+            self.edit_ledger(|_| ());
+        }
         if mem::replace(&mut self.leadership, Leadership::Absent) != Leadership::Absent {
-            self.needs_flush = true;
+            self.needs_commit = true;
             self.send_command(context, LeaderCommand::Stop);
         }
     }
 
-    /// Acts on newly committed blocks, and returns their size.
-    pub fn flush(&mut self, context: &mut Context) -> usize {
-        self.needs_flush = false;
+    /// Forgets the newly committed blocks, and returns what remains to be done for them.
+    pub fn take_commit(&mut self) -> LaneCommit {
+        self.needs_commit = false;
         let (height, initial_bytes) = (self.log.get_committed_height(), self.tail_bytes);
         while let Some((block, _)) = self.tail.pop_front_if(|(block, _)| block.height() <= height) {
             self.tail_bytes -= block.bytes().len();
             self.committed = block.metadata;
         }
-        let blocks = match self.leadership {
-            Leadership::Absent => commit_ledger(context, &mut self.shared.ledger.write(), height),
-            _ => Vec::new(),
-        };
-        notify_waiting_machines(context, &self.shared, &blocks);
-        initial_bytes - self.tail_bytes
+        LaneCommit {
+            lane: self.shared.clone(),
+            height: (self.leadership == Leadership::Absent).then_some(height),
+            byte_count: initial_bytes - self.tail_bytes,
+        }
     }
 
     /// Returns the gauges in which the lane differs from the replica of the cuts.
@@ -250,14 +261,16 @@ impl FollowedLane {
         ]
     }
 
-    /// Ends the appends of an active leader. It waits for that leader's current round.
-    fn fence_leader(&mut self) {
+    /// Ends the appends of an active leader, for whose current round it waits, and runs `edit`.
+    fn edit_ledger<T>(&mut self, edit: impl FnOnce(&mut Ledger) -> T) -> T {
+        let shared = self.shared.clone();
+        let mut ledger = shared.ledger.write();
         if self.has_active_leader() {
-            let shared = self.shared.clone();
-            let mut ledger = shared.ledger.write();
             (ledger.leader_generation, self.leadership) = (None, Leadership::Fenced);
-            self.copy_tail(&ledger);
         }
+        let result = edit(&mut ledger);
+        self.copy_tail(&ledger);
+        result
     }
 
     fn send_command(&self, context: &mut Context, command: LeaderCommand) {
@@ -268,14 +281,20 @@ impl FollowedLane {
         (self.committed, self.last) = (*ledger.committed(), *ledger.committed());
         (self.tail_bytes, self.is_current) = (0, ledger.is_current());
         self.tail.clear();
-        ledger.tail().for_each(|block| self.push_block(block.clone()));
+        self.appender.take_appended_blocks();
+        ledger.tail().for_each(|block| self.push_block(block.clone(), block.list_premises()));
     }
 
-    fn push_block(&mut self, block: Arc<HashedBlock>) {
+    fn push_block(&mut self, block: Arc<HashedBlock>, premises: Vec<BlockId>) {
+        assert_eq!(
+            block.height(),
+            self.last.height + 1,
+            "the tail of lane {} has a gap",
+            self.id()
+        );
         self.last = block.metadata;
         self.highest_term = self.highest_term.max(self.last.term);
         self.tail_bytes += block.bytes().len();
-        let premises = block.list_premises();
         self.tail.push_back((block, premises));
     }
 }

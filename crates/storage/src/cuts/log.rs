@@ -3,7 +3,7 @@
 //! A cut enters the log only after its blocks, so one fsync covers both. Blocks above the last cut
 //! count for nothing, and only the blocks of a leader's cut replace them.
 
-use std::{collections::BTreeMap, mem, sync::Arc};
+use std::{mem, sync::Arc};
 
 use veract_machine::Address;
 use veract_protocol::{
@@ -14,31 +14,11 @@ use veract_protocol::{
 use veract_replication::{Admission, Replica};
 use veract_store::{LaneLog, Store};
 
-use super::{followed_lane::FollowedLane, pusher::MAX_UNCERTIFIED_BYTES};
-use crate::{Context, ledger::HEAVY_BLOCK_BYTES, reader::convert_store_error};
+use super::followed_lane::FollowedLane;
+use crate::{Context, reader::convert_store_error};
 
-/// The pushed blocks of all lanes that may wait for a predecessor.
-const MAX_BUFFERED_BYTES: usize = 128 << 20;
 /// The replica learns of the lanes' writes in steps of this size. Each step starts an fsync.
 const WRITE_ACCOUNTING_BYTES: usize = 2 << 20;
-
-/// The pushed blocks of one lane that do not follow its log yet, by generation and height.
-#[derive(Default)]
-struct PushBuffer {
-    blocks: BTreeMap<(u64, Height), Arc<HashedBlock>>,
-    byte_count: usize,
-}
-
-impl PushBuffer {
-    fn pop_first_if(
-        &mut self,
-        is_match: impl Fn((u64, Height)) -> bool,
-    ) -> Option<Arc<HashedBlock>> {
-        let block = self.blocks.first_entry().filter(|first| is_match(*first.key()))?.remove();
-        self.byte_count -= block.bytes().len();
-        Some(block)
-    }
-}
 
 pub struct CutLog {
     log: LaneLog,
@@ -46,9 +26,6 @@ pub struct CutLog {
     last: Option<Cut>,
     /// Whether `last` is known, and the ledgers hold its blocks. Only damage makes it false.
     is_complete: bool,
-    buffers: Vec<PushBuffer>,
-    /// Indexed by lane: the number of pushed blocks that were appended.
-    pushed_counts: Vec<u64>,
     holdings: Vec<CutPacket>,
     can_write: bool,
     unaccounted_bytes: usize,
@@ -69,7 +46,7 @@ impl BlockGraph for LedgerGraph<'_> {
 
     fn has_block(&self, id: &BlockId) -> bool {
         let lane = self.0.get(usize::from(id.lane.0));
-        lane.is_some_and(|lane| lane.log.read_block_hash(id.height) == Ok(id.hash))
+        lane.is_some_and(|lane| lane.has_block(id.height, id.hash))
     }
 }
 
@@ -117,8 +94,6 @@ impl CutLog {
             log,
             last: None,
             is_complete: false,
-            buffers: (0..lane_count).map(|_| PushBuffer::default()).collect(),
-            pushed_counts: vec![0; lane_count],
             holdings: Vec::new(),
             can_write: true,
             unaccounted_bytes: 0,
@@ -141,8 +116,10 @@ impl CutLog {
         self.certified_generation
     }
 
-    pub fn get_pushed_count(&self, lane: LaneId) -> u64 {
-        self.pushed_counts[usize::from(lane.0)]
+    /// Returns the generation whose blocks may be appended now, if there is one.
+    pub fn get_open_generation(&self) -> Option<u64> {
+        let cut = self.last.as_ref().filter(|_| self.is_complete && self.can_write)?;
+        Some(cut.generation.number)
     }
 
     /// Returns the height up to which the blocks of `lane` are never replaced while the log stands.
@@ -157,46 +134,27 @@ impl CutLog {
         mem::take(&mut self.holdings)
     }
 
-    /// Appends the pushed `blocks` to `lane`, or keeps them until they follow it.
-    pub fn add_blocks(&mut self, lane: &mut FollowedLane, blocks: Vec<Arc<HashedBlock>>) {
-        let max_bytes = (MAX_BUFFERED_BYTES / self.buffers.len()).max(HEAVY_BLOCK_BYTES);
-        let index = usize::from(lane.id().0);
-        let buffer = &mut self.buffers[index];
-        for block in blocks {
-            buffer.byte_count += block.bytes().len();
-            let replaced = buffer.blocks.insert((block.metadata.term, block.height()), block);
-            buffer.byte_count -= replaced.map_or(0, |block| block.bytes().len());
-        }
-        self.append_buffered_blocks(lane);
-        // A replica that catches up needs the latest blocks when it arrives.
-        while self.buffers[index].byte_count > max_bytes {
-            self.buffers[index].pop_first_if(|_| true);
-        }
+    /// Notes the blocks that the appender of `lane` has stored.
+    pub fn collect_blocks(&mut self, lane: &mut FollowedLane) {
+        let (byte_count, heavy_height) = lane.collect_blocks();
+        self.unaccounted_bytes += byte_count;
+        let (id, generation) = (lane.id(), lane.metadata().term);
+        self.holdings.extend(heavy_height.map(|height| CutPacket::Holding {
+            lane: id,
+            generation,
+            height,
+        }));
     }
 
-    /// Appends the buffered blocks that continue the generation of the last cut.
-    pub fn append_buffered_blocks(&mut self, lane: &mut FollowedLane) {
-        let Some(cut) = self.last.as_ref().filter(|_| self.is_complete) else { return };
-        let (generation, id) = (cut.generation.number, lane.id());
-        let buffer = &mut self.buffers[usize::from(id.0)];
-        while buffer.pop_first_if(|key| key <= (generation, lane.log.get_last_height())).is_some() {
-        }
-        while self.can_write
-            && lane.metadata().term == generation
-            && lane.tail_bytes() < 2 * MAX_UNCERTIFIED_BYTES
-            && let Some(block) =
-                buffer.pop_first_if(|key| key == (generation, lane.last_height() + 1))
+    /// Appends the pushed blocks that have waited for this machine, or for space on the disk.
+    fn append_buffered_blocks(&mut self, lane: &mut FollowedLane) {
+        let generation = self.get_open_generation();
+        if generation
+            .is_some_and(|number| lane.appender.has_buffered_block(number, lane.last_height() + 1))
         {
-            let (height, byte_count) = (block.height(), block.bytes().len());
-            if let Err(error) = lane.append_block(block) {
-                return tracing::error!(lane = %id, height, %error, "refused a pushed block");
-            }
-            self.unaccounted_bytes += byte_count;
-            self.pushed_counts[usize::from(id.0)] += 1;
-            if byte_count >= HEAVY_BLOCK_BYTES {
-                self.holdings.push(CutPacket::Holding { lane: id, generation, height });
-            }
+            lane.appender.add_blocks(generation, &[], true);
         }
+        self.collect_blocks(lane);
     }
 
     /// Notes the `blocks` that this node's leader has stored and pushed.
@@ -238,7 +196,9 @@ impl CutLog {
             {
                 self.start_generation(lane, base_height, generation, block.metadata.time)?;
             }
-            self.append_buffered_blocks(lane);
+            if lane.last_height() < head.height {
+                self.append_buffered_blocks(lane);
+            }
             has_every_head &= head.height <= lane.last_height();
         }
         let is_held = |(lane, head): (&FollowedLane, &LaneHead)| has_head(&lane.log, head);

@@ -4,6 +4,7 @@
 //! blocks that it holds, and a replica appends a cut once it holds them too.
 
 mod adoption;
+mod block_appender;
 mod block_checker;
 mod block_server;
 mod fetcher;
@@ -15,7 +16,7 @@ mod pusher;
 use std::collections::BTreeSet;
 
 pub use adoption::seed_cut_log;
-use block_checker::BlockChecker;
+use block_checker::{BlockChecker, MAX_INLINE_BYTES};
 use block_server::{BlockRequest, BlockServer};
 use fetcher::Fetcher;
 pub use followed_lane::FollowedLane;
@@ -30,8 +31,8 @@ use veract_protocol::{
 use veract_replication::Replica;
 
 use crate::{
-    Context,
-    cut_packets::{CheckedBlocks, ReceivedBlocks, send_packet},
+    Completion, Context,
+    cut_packets::{CheckedBlocks, FetchedBlocks, send_packet},
 };
 
 /// A lane leader that knows no cut leader for this long resigns, so that its schedulers and units
@@ -43,6 +44,8 @@ pub struct Cuts {
     pub fetcher: Fetcher,
     pub block_server: BlockServer,
     block_checker: BlockChecker,
+    /// Whether a worker is committing ledgers.
+    pub is_committing: bool,
     /// Present while this node leads the lane of cuts.
     proposer: Option<Proposer>,
     /// The last generation whose certification this node has acted on. It leads in each at most once.
@@ -53,12 +56,13 @@ pub struct Cuts {
 }
 
 impl Cuts {
-    pub fn new(log: CutLog, lane_count: usize) -> Self {
+    pub fn new(log: CutLog, lanes: &[FollowedLane]) -> Self {
         Self {
             log,
-            fetcher: Fetcher::new(lane_count),
+            fetcher: Fetcher::new(lanes.len()),
             block_server: BlockServer::default(),
-            block_checker: BlockChecker::default(),
+            block_checker: BlockChecker::new(lanes),
+            is_committing: false,
             proposer: None,
             started_generation: 0,
             leaderless_since: None,
@@ -111,25 +115,19 @@ impl Cuts {
         lanes: &mut [FollowedLane],
         checked: CheckedBlocks,
     ) {
-        let batches = self.block_checker.finish_task(context, checked);
-        self.add_blocks(context, lanes, batches);
+        let answers = self.block_checker.finish_task(context, checked);
+        self.add_blocks(context, lanes, answers);
     }
 
     fn add_blocks(
         &mut self,
         context: &mut Context,
         lanes: &mut [FollowedLane],
-        batches: Vec<ReceivedBlocks>,
+        answers: Vec<FetchedBlocks>,
     ) {
-        for batch in batches {
-            match batch {
-                ReceivedBlocks::Pushed(lane, blocks) => {
-                    self.log.add_blocks(&mut lanes[usize::from(lane.0)], blocks)
-                }
-                ReceivedBlocks::Fetched(fetched) => {
-                    self.fetcher.add_blocks(context, &self.log, lanes, fetched)
-                }
-            }
+        lanes.iter_mut().for_each(|lane| self.log.collect_blocks(lane));
+        for answer in answers {
+            self.fetcher.add_blocks(context, &self.log, lanes, answer);
         }
     }
 
@@ -202,20 +200,48 @@ impl Cuts {
         replica: &Replica,
         lanes: &mut [FollowedLane],
     ) -> bool {
-        let batches = self.block_checker.check_small_queue(context);
-        let has_blocks = !batches.is_empty();
-        self.add_blocks(context, lanes, batches);
-        // A lane's leader needs the cores more than a quorum needs its node, if most nodes lead none.
+        let generation = self.log.get_open_generation();
+        let Some(answers) = self.block_checker.check_small_queue(context, generation) else {
+            let kind = self.select_task_kind(replica, lanes);
+            self.block_checker.start_tasks(context, kind, generation);
+            return false;
+        };
+        self.add_blocks(context, lanes, answers);
+        true
+    }
+
+    /// Commits the ledgers of the lanes that have a later certificate, or starts a task that does.
+    pub fn commit_lanes(
+        &mut self,
+        context: &mut Context,
+        replica: &Replica,
+        lanes: &mut [FollowedLane],
+    ) {
+        if self.is_committing {
+            return;
+        }
+        let due_lanes = lanes.iter_mut().filter(|lane| lane.needs_commit);
+        let commits = Vec::from_iter(due_lanes.map(FollowedLane::take_commit));
+        let byte_count: usize = commits.iter().map(|commit| commit.byte_count).sum();
+        // A worker that appends holds its ledger's lock.
+        if commits.is_empty() || byte_count <= MAX_INLINE_BYTES && !self.block_checker.has_tasks() {
+            return commits.into_iter().for_each(|commit| commit.run(context));
+        }
+        self.is_committing = true;
+        let mut task_context =
+            Context::new(context.now, context.wall_time, context.registry.clone());
+        context.spawn(self.select_task_kind(replica, lanes), move || {
+            commits.into_iter().for_each(|commit| commit.run(&mut task_context));
+            Completion::LanesCommitted(task_context.effects)
+        });
+    }
+
+    /// A lane's leader needs the cores more than a quorum needs its node, if most nodes lead none.
+    fn select_task_kind(&self, replica: &Replica, lanes: &[FollowedLane]) -> TaskKind {
         let has_low_priority = self.proposer.is_none()
             && 3 * lanes.len() <= replica.replicas().len()
             && lanes.iter().any(FollowedLane::has_active_leader);
-        let kind = if has_low_priority { TaskKind::Bulk } else { TaskKind::BlockCheck };
-        self.block_checker.start_tasks(context, kind);
-        has_blocks
-    }
-
-    pub fn is_checking_blocks(&self) -> bool {
-        self.block_checker.has_tasks()
+        if has_low_priority { TaskKind::Bulk } else { TaskKind::BlockCheck }
     }
 
     /// Requests the blocks that pushes have not supplied, and reports the large ones that they have.
@@ -237,14 +263,7 @@ impl Cuts {
             Some(proposer) => proposer.list_targets(lanes),
             None => self.fetcher.list_follower_targets(replica, &self.log),
         };
-        self.fetcher.request_blocks(
-            context,
-            replica,
-            &self.log,
-            &self.block_checker,
-            lanes,
-            targets,
-        );
+        self.fetcher.request_blocks(context, replica, &self.block_checker, lanes, targets);
     }
 
     pub fn get_deadline(&self) -> Option<Instant> {

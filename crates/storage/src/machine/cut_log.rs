@@ -6,7 +6,7 @@ use parking_lot::Mutex;
 use rayon::prelude::*;
 use veract_machine::{Address, Instant, MachineStatus, Peer};
 use veract_protocol::{
-    HashedBlock, Height, LaneId, MILLISECOND, Registry, RegistryVersion, Result, wire::CutPacket,
+    HashedBlock, Height, LaneId, Registry, RegistryVersion, Result, wire::CutPacket,
 };
 use veract_replication::{Admission, Application, Replica};
 
@@ -16,12 +16,6 @@ use crate::{
     cuts::{CutLog, Cuts, FollowedLane, seed_cut_log},
     shared_lane::{ReplicaState, SharedNode},
 };
-
-/// A round commits no further lane after this many block bytes. A certificate arrives with the next
-/// cut, whose fsync and vote must not wait for the commit of all lanes.
-const COMMITTED_BYTES_PER_ROUND: usize = 32 << 10;
-/// For this long, commits also yield to the blocks that workers are checking for the next cut.
-const MAX_COMMIT_DELAY: u64 = 15 * MILLISECOND;
 
 /// What the replica's log commits.
 struct Lanes {
@@ -50,10 +44,6 @@ pub struct CutMachine {
     step_deadline: Instant,
     /// That of the last step.
     registry_version: RegistryVersion,
-    /// The lane at which the search for one to commit starts.
-    next_lane_index: usize,
-    /// When commits stop yielding to checks; `None` while no lane has one to make.
-    commit_deadline: Option<Instant>,
 }
 
 impl CutMachine {
@@ -63,20 +53,20 @@ impl CutMachine {
         seed_cut_log(&store);
         let ids = Vec::from_iter(registry.parameters().lanes());
         let mut log = CutLog::open(&store, ids.len());
-        let open_lane =
-            |id| node.open_lane(registry, id, Arc::clone(&replica_state)).map(FollowedLane::new);
-        let lanes = ids.into_par_iter().map(open_lane).collect::<Result<Vec<_>>>()?;
+        let open_lane = |id: &LaneId| {
+            let shared = node.open_lane(registry, *id, Arc::clone(&replica_state))?;
+            Ok(FollowedLane::new(shared, ids.len()))
+        };
+        let lanes = ids.par_iter().map(open_lane).collect::<Result<Vec<_>>>()?;
         log.reload(&lanes);
         Ok(Self {
             replica: node.open_replica(registry, LaneId::CUTS, seed),
             node: node.clone(),
             replica_state,
-            committed: Lanes { cuts: Cuts::new(log, lanes.len()), lanes },
+            committed: Lanes { cuts: Cuts::new(log, &lanes), lanes },
             maintenance: Maintenance::new(store, false),
             step_deadline: 0,
             registry_version: registry.version(),
-            next_lane_index: 0,
-            commit_deadline: None,
         })
     }
 
@@ -84,7 +74,7 @@ impl CutMachine {
     fn poll_lanes(&mut self, context: &mut Context) {
         let Lanes { lanes, cuts } = &mut self.committed;
         for lane in lanes.iter_mut() {
-            lane.needs_flush = true;
+            lane.needs_commit = true;
             if lane.retry_replay() {
                 context.count("storage_replays_after_repair", 1);
             }
@@ -128,28 +118,6 @@ impl CutMachine {
             .flatten()
             .min()
     }
-
-    fn commit_lanes(&mut self, context: &mut Context) {
-        let (Lanes { lanes, cuts }, mut byte_count) = (&mut self.committed, 0);
-        if !lanes.iter().any(|lane| lane.needs_flush) {
-            return;
-        }
-        let deadline = *self.commit_deadline.get_or_insert(context.now + MAX_COMMIT_DELAY);
-        if cuts.is_checking_blocks() && context.now < deadline {
-            return;
-        }
-        for _ in 0..lanes.len() {
-            let index = self.next_lane_index;
-            self.next_lane_index = (index + 1) % lanes.len();
-            if lanes[index].needs_flush {
-                byte_count += lanes[index].flush(context);
-            }
-            if byte_count >= COMMITTED_BYTES_PER_ROUND {
-                break;
-            }
-        }
-        self.commit_deadline.take_if(|_| lanes.iter().all(|lane| !lane.needs_flush));
-    }
 }
 
 impl StorageJob for CutMachine {
@@ -171,9 +139,15 @@ impl StorageJob for CutMachine {
     }
 
     fn handle_completion(&mut self, context: &mut Context, completion: Completion) {
-        self.step_deadline = 0;
+        if !matches!(completion, Completion::LanesCommitted(_)) {
+            self.step_deadline = 0;
+        }
         let Lanes { lanes, cuts } = &mut self.committed;
         match completion {
+            Completion::LanesCommitted(effects) => {
+                cuts.is_committing = false;
+                context.effects.extend(effects);
+            }
             Completion::Replication(completion) => {
                 self.replica.handle_completion(context, &mut self.committed, completion)
             }
@@ -207,13 +181,12 @@ impl StorageJob for CutMachine {
             self.step_deadline = self.compute_step_deadline().unwrap_or(Instant::MAX);
             self.registry_version = context.registry.version();
         }
-        self.commit_lanes(context);
+        let Lanes { lanes, cuts } = &mut self.committed;
+        cuts.commit_lanes(context, &self.replica, lanes);
     }
 
     fn get_deadline(&self) -> Option<Instant> {
-        let is_yielding = self.committed.cuts.is_checking_blocks();
-        let commit = self.commit_deadline.map(|deadline| if is_yielding { deadline } else { 0 });
-        commit.into_iter().chain([self.step_deadline]).min().filter(|time| *time < Instant::MAX)
+        Some(self.step_deadline).filter(|time| *time < Instant::MAX)
     }
 
     fn get_status(&self) -> MachineStatus {
