@@ -8,7 +8,7 @@ use veract_protocol::{
     Certificate, HashedBlock, Height, NodeId, Result, SECOND, ensure, get_encoded_size,
 };
 
-use super::{Replica, leader::HEARTBEAT_INTERVAL};
+use super::{HEARTBEAT_INTERVAL, Replica};
 use crate::{Admission, Application, clock::Uptime, log::Position};
 
 /// Later blocks are dropped, and the leader sends them again.

@@ -12,14 +12,13 @@ use veract_protocol::{
 };
 
 use super::{
-    Completion, Replica, balancing::Transfer, certification::Tally, messaging::Peer,
-    progress::MIN_LARGE_APPEND_BYTES, relay::RelayPlan,
+    Completion, HEARTBEAT_INTERVAL, Replica, balancing::Transfer, certification::Tally,
+    messaging::Peer, progress::MIN_LARGE_APPEND_BYTES, relay::RelayPlan,
 };
 use crate::{
     Admission, Application, TransferRate, clock::Uptime, sync_queue::WriteOffset, wire::RaftBody,
 };
 
-pub(super) const HEARTBEAT_INTERVAL: u64 = 50 * MILLISECOND;
 /// A leader that hears no quorum for this long steps down.
 const QUORUM_TIMEOUT: u64 = 700 * MILLISECOND;
 /// Blocks in the pipeline. Beyond it, proposals wait and the next block grows.

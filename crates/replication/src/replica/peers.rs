@@ -2,7 +2,7 @@
 
 use veract_protocol::{Appointment, Height, NodeId};
 
-use super::{Replica, leader::HEARTBEAT_INTERVAL};
+use super::{HEARTBEAT_INTERVAL, Replica};
 use crate::OtherRoles;
 
 impl Replica {

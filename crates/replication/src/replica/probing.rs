@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 use veract_machine::{Context, Instant};
 use veract_protocol::{MILLISECOND, NodeId, wire::Packet};
 
-use super::{Replica, leader::HEARTBEAT_INTERVAL};
+use super::{HEARTBEAT_INTERVAL, Replica};
 use crate::wire::{Body, Header, encode_message};
 
 /// The number of round trips in the median.

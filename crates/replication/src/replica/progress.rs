@@ -4,7 +4,7 @@ use raft::eraftpb::{Message, MessageType};
 use veract_machine::Context;
 use veract_protocol::{Height, MILLISECOND, NodeId, Signature};
 
-use super::{Completion, Replica, leader::HEARTBEAT_INTERVAL, to_raft_id};
+use super::{Completion, HEARTBEAT_INTERVAL, Replica, to_raft_id};
 use crate::{log::Position, wire::RaftBody};
 
 /// Unacknowledged appends count as lost after this long.

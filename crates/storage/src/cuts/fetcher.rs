@@ -24,7 +24,8 @@ use crate::{
 const PUSH_TIMEOUT: u64 = 30 * MILLISECOND;
 /// The same while no vote waits for the blocks, and the most that the queues add.
 const CERTIFIED_PUSH_TIMEOUT: u64 = 150 * MILLISECOND;
-/// The timeout is twice the time of the last answer, and doubles with every second failure.
+/// The timeout is twice the time of the last answer. It doubles when a source that answers probes
+/// misses it: the link is then slow, while the silence of other sources says nothing about it.
 const MIN_REQUEST_TIMEOUT: u64 = 250 * MILLISECOND;
 const MAX_REQUEST_TIMEOUT: u64 = 2 * SECOND;
 /// The delay after a second useless answer in a row. It doubles with each further one.
@@ -66,9 +67,9 @@ struct Fetch {
     failure_count: u32,
     /// The replica whose last answer was useful, unless a vote waited for it.
     good_source: Option<NodeId>,
-    /// When the last request was sent, and the time until the last useful answer.
+    /// When the last request was sent.
     sent_at: Instant,
-    answer_time: u64,
+    timeout: u64,
     request_at: Instant,
 }
 
@@ -187,7 +188,9 @@ impl Fetcher {
                         failure_count: 0,
                         good_source: previous.as_ref().and_then(|fetch| fetch.good_source),
                         sent_at: now,
-                        answer_time: previous.as_ref().map_or(0, |fetch| fetch.answer_time),
+                        timeout: previous
+                            .as_ref()
+                            .map_or(MIN_REQUEST_TIMEOUT, |fetch| fetch.timeout),
                         request_at: previous.map_or(now + PUSH_TIMEOUT, |_| 0),
                     });
                 }
@@ -258,7 +261,8 @@ impl Fetcher {
         fetch.next_height = fetch.next_height.map(|_| last_height + 1);
         fetch.good_source = fetch.source.filter(|_| fetch.target.source.is_none());
         (fetch.source, fetch.request_at, fetch.failure_count) = (None, 0, 0);
-        fetch.answer_time = context.now - fetch.sent_at;
+        fetch.timeout =
+            (2 * (context.now - fetch.sent_at)).clamp(MIN_REQUEST_TIMEOUT, MAX_REQUEST_TIMEOUT);
     }
 }
 
@@ -292,14 +296,15 @@ impl Fetch {
         lane: &FollowedLane,
         lane_leaders: &[Appointment],
     ) {
-        if self.source.is_some() {
+        if let Some(source) = self.source {
+            if replica.is_known_alive(context.now, source) {
+                self.timeout = (2 * self.timeout).min(MAX_REQUEST_TIMEOUT);
+            }
             self.record_failure(context.now);
         }
         self.source = self.select_source(context.now, replica, lane_leaders);
-        let timeout =
-            MIN_REQUEST_TIMEOUT.max(2 * self.answer_time) << (self.failure_count / 2).min(8);
         self.sent_at = context.now;
-        self.request_at = context.now + timeout.min(MAX_REQUEST_TIMEOUT);
+        self.request_at = context.now + self.timeout;
         let head = self.target.head;
         let first_height =
             self.next_height.unwrap_or(Height::MAX).min(lane.last_height() + 1).min(head.height);

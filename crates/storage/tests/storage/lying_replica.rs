@@ -1,6 +1,6 @@
 //! One of three replicas starts with a block that no honest leader admitted.
 
-use veract_machine::Peer;
+use veract_machine::Address;
 use veract_protocol::{
     testing::{TestNetwork, build_genesis, derive_key},
     *,
@@ -8,7 +8,8 @@ use veract_protocol::{
 use veract_verifier::{FraudProof, Proof, ProofFile};
 
 use crate::{
-    harness::{Harness, LANE, build_store},
+    cluster::Cluster,
+    harness::{LANE, build_store},
     premises::TwoLanes,
     replicas::run_replicas,
 };
@@ -40,8 +41,8 @@ fn is_last_block_certified(honest: &TestNetwork, network: &TestNetwork, lane: La
 
 /// Pushes the next block of the running generation to a replica.
 fn is_pushed_block_stored(is_altered: bool) -> bool {
-    let (mut network, process) = crate::harness::build_network();
-    let mut harness = Harness::new(&mut network, LANE);
+    let mut cluster = Cluster::start();
+    let (network, process) = (&mut cluster.network, cluster.process);
     network.generation = network.lanes[&LANE].last().unwrap().metadata.term;
     network.time = network.lanes[&LANE].last().unwrap().metadata.time;
     let message = network.sign_message(&derive_key("client"), process, b"");
@@ -51,14 +52,15 @@ fn is_pushed_block_stored(is_altered: bool) -> bool {
     entry.timestamp += u64::from(is_altered);
     proposal.entries.push(HashedEntry::new(entry));
     network.append_proposal(proposal);
-    let block = network.lanes[&LANE].last().unwrap();
+    let block = network.lanes[&LANE].last().unwrap().clone();
     let blocks = vec![block.bytes().clone()];
-    let push = wire::CutPacket::Push { lane: LANE, blocks, forward_to: Vec::new() };
-    harness.lane = LaneId::CUTS;
-    let sender = Peer::Node(network.registry.get_replicas(LANE)[0]);
-    harness.send_packet(sender, wire::Packet::Cuts(push)).unwrap();
-    harness.run_for(5 * MILLISECOND);
-    harness.store.open_lane(LANE).read_block_hash(block.height()) == Ok(block.hash())
+    let push =
+        wire::Packet::Cuts(wire::CutPacket::Push { lane: LANE, blocks, forward_to: Vec::new() });
+    let from = Address::for_node(cluster.nodes[cluster.leader_index].id, LaneId::CUTS);
+    let index = cluster.cut_leader_index;
+    cluster.nodes[index].receive_packet(from, LaneId::CUTS, push).unwrap();
+    cluster.run_for(5 * MILLISECOND, |_| true);
+    cluster.open_log(index).read_block_hash(block.height()) == Ok(block.hash())
 }
 
 #[test]
