@@ -44,7 +44,10 @@ async function renderDisconnection(answerTime: number): Promise<Content> {
   );
 }
 
-/** Returns the element that reports a disconnection. Volatile content is removed meanwhile. */
+/**
+ * Returns the element that reports a disconnection. Volatile content is hidden for exactly as long,
+ * also if it loads before the next probe ends.
+ */
 export function watchServingNode(): HTMLElement {
   const element = createElement("div", { class: "connection", role: "alert" });
   let answerTime = Date.now();
@@ -52,9 +55,9 @@ export function watchServingNode(): HTMLElement {
     if (!document.hidden) {
       const isConnected = await probeNode();
       if (isConnected) answerTime = Date.now();
+      updateChildren(element, isConnected ? [] : [await renderDisconnection(answerTime)]);
       document.body.classList.toggle("disconnected", !isConnected);
       if (!isConnected) expireVolatileContent();
-      updateChildren(element, isConnected ? [] : [await renderDisconnection(answerTime)]);
     }
     setTimeout(() => void updateNotice(), PROBE_INTERVAL_MS);
   };

@@ -71,6 +71,27 @@ test("a frozen node's page stops being healthy within 5 s, and links to the othe
   assert.equal(await notice.innerText(), "");
 });
 
+test("a page shows no health while its probes fail, although other requests succeed", async (context) => {
+  const page = await openPage(context, browser, url);
+  const healthy = page.getByRole("heading", { name: "healthy" });
+  await healthy.waitFor();
+  await page.route(`${url}health`, (route) => route.abort());
+  await page.getByText("This node does not answer").waitFor();
+  // The observer runs after each change, so it also sees a heading that a later probe removes.
+  const isShown = await page.evaluate(
+    () =>
+      new Promise((resolve) => {
+        new MutationObserver(() => {
+          const heading = document.querySelector("h1");
+          if (heading) resolve(heading.checkVisibility());
+        }).observe(document.body, { childList: true, subtree: true });
+      }),
+  );
+  assert.equal(isShown, false);
+  await page.unroute(`${url}health`);
+  await healthy.waitFor();
+});
+
 test("a page is not healthy beside a lane without a leader", async (context) => {
   const page = await openPage(context, browser, url);
   await page.getByRole("heading", { name: "healthy" }).waitFor();
