@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Builds a new project with an interface description, as docs/interfaces.md says, and checks that the
-# SDK's derive is the one in use. VERACT_BINARY names the executable.
+# SDK's derives refuse what an interface cannot describe, or an upgrade could lose. VERACT_BINARY names the executable.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 veract=$(realpath "${VERACT_BINARY:-target/debug/veract}")
@@ -21,11 +21,38 @@ struct Command<T> {
 }
 
 veract_guest::export_interface! { message: Command<u64>, }
+
+#[derive(Serialize, Deserialize, Lossless, Clone)]
+enum Tree<T> {
+    Branch(Vec<Tree<T>>),
+    Leaf(T),
+}
+
+#[derive(Serialize, Deserialize, Lossless)]
+#[allow(dead_code)]
+struct Index {
+    tree: Tree<(ProcessId, [u8; 4])>,
+    #[lossless(unchecked)]
+    #[serde(skip)]
+    cache: std::cell::OnceCell<u64>,
+}
 RUST
 cargo build --quiet --release
 "$veract" interface target/wasm32-unknown-unknown/release/described.wasm |
   grep --fixed-strings '{"limits": map [[char, u64], ...]}'
 
-perl -pi -e 's/^    #\[serde\(default\)\]/    #[serde(skip)]/' src/lib.rs
-cargo build --quiet --release 2> errors && { echo "a skipped field must not compile" >&2; exit 1; }
-grep --fixed-strings '#[serde(skip)]` changes the encoding' errors
+cp src/lib.rs valid.rs
+
+# Applies a Perl substitution to the valid source, and requires an error that contains the text.
+expect_compile_error() {
+  perl -p -e "$1" valid.rs > src/lib.rs
+  cargo check --quiet --release 2> errors && { echo "this must not compile: $1" >&2; exit 1; }
+  grep --fixed-strings -- "$2" errors
+}
+
+expect_compile_error 's/^    #\[serde\(default\)\]/#[serde(skip)]/' '#[serde(skip)]` changes the encoding'
+expect_compile_error 's/^    total: u64/#[serde(skip)] $&/' '#[serde(skip)]` can lose a value'
+expect_compile_error 's/^    Leaf/#[serde(untagged)] $&/' '#[serde(untagged)]` can lose a value'
+expect_compile_error 's/^    tree/#[serde(flatten)] $&/' '#[serde(flatten)]` can lose a value'
+expect_compile_error 's/Deserialize, Lossless, Clone/Deserialize/' 'could lose a part of `Tree<'
+expect_compile_error 's/Deserialize, Lossless\)/Deserialize)/' 'could lose a part of `Tally`'

@@ -15,13 +15,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use veract_guest::{
-    Context, Process, ProcessId, PublicKey, Reply, Result, StateReader, StateWriter, bail, ensure,
-    export_process,
+    Context, Lossless, Process, ProcessId, PublicKey, Reply, Result, StateReader, StateWriter,
+    bail, ensure, export_process,
 };
 
 /// Amounts are `u64` and sums `u128`, so no credit overflows.
-#[derive(Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
+#[derive(Serialize, Deserialize, Lossless)]
 struct Ledger {
     operator: PublicKey,
     trusted: BTreeSet<ProcessId>,
@@ -29,8 +28,7 @@ struct Ledger {
     totals: Totals,
 }
 
-#[derive(Default, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
+#[derive(Default, Serialize, Deserialize, Lossless)]
 struct Totals {
     /// Transfers without a reply.
     in_flight: u128,
@@ -118,11 +116,11 @@ impl Process for Ledger {
     }
 
     fn export_state(&self, writer: &mut StateWriter) -> Result {
-        writer.serialize(self)
+        writer.write_value(self)
     }
 
     fn migrate(_context: &Context, reader: &mut StateReader, _payload: &[u8]) -> Result<Self> {
-        reader.deserialize()
+        reader.read_value()
     }
 }
 

@@ -52,7 +52,11 @@ pub use context::Context;
 pub use derive_id::SpawnParameters;
 pub use error::{Error, Result};
 pub use ids::{ModuleHash, ProcessId, PublicKey, Sender, TimerId};
+#[cfg(feature = "serde")]
+pub use postcard_derive::Lossless;
 pub use replies::{Failure, Reply};
+#[cfg(any(feature = "serde", test))]
+pub use state::Lossless;
 pub use upgrade::{StateReader, StateWriter};
 
 /// The state and handlers of a process. Each call is one atomic transaction.

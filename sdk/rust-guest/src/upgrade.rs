@@ -31,12 +31,6 @@ impl StateWriter {
         Ok(())
     }
 
-    /// Writes `value` with field and variant names, so that a later version can add to them.
-    #[cfg(any(feature = "serde", test))]
-    pub fn serialize(&mut self, value: &impl serde::Serialize) -> Result {
-        Ok(crate::state::encode_value(self, value)?)
-    }
-
     pub(crate) fn count_bytes(&self) -> u64 {
         self.flushed_length + self.buffered_length as u64
     }
@@ -129,13 +123,6 @@ impl StateReader {
     pub fn read_array<const LENGTH: usize>(&mut self) -> Result<[u8; LENGTH]> {
         let mut bytes = [0; LENGTH];
         self.read_bytes(&mut bytes).map(|()| bytes)
-    }
-
-    /// Reads a value of [`StateWriter::serialize`], and fails if `T` cannot hold all of it. Mark a
-    /// new field `#[serde(default)]`. To discard a field, give it the type `serde::de::IgnoredAny`.
-    #[cfg(any(feature = "serde", test))]
-    pub fn deserialize<T: serde::de::DeserializeOwned>(&mut self) -> Result<T> {
-        Ok(crate::state::decode_value(self)?)
     }
 
     /// Discards the unread bytes.

@@ -12,13 +12,41 @@
 mod decode;
 mod encode;
 mod items;
+mod lossless;
 #[cfg(test)]
 pub(crate) mod tests;
 
 use std::fmt::{self, Display};
 
-pub(crate) use decode::decode_value;
-pub(crate) use encode::encode_value;
+pub use lossless::Lossless;
+use serde::{Serialize, de::DeserializeOwned};
+
+use crate::{StateReader, StateWriter};
+
+impl StateWriter {
+    /// Writes `value` with field and variant names, so that a later version can add to them.
+    pub fn write_value(&mut self, value: &(impl Serialize + Lossless)) -> crate::Result {
+        self.serialize(value)
+    }
+
+    /// Like [`Self::write_value`], for any type. Its own Serde code may drop values without an error.
+    pub fn serialize(&mut self, value: &impl Serialize) -> crate::Result {
+        Ok(encode::encode_value(self, value)?)
+    }
+}
+
+impl StateReader {
+    /// Reads a value of [`StateWriter::write_value`], and fails if `T` cannot hold all of it. Mark a
+    /// new field `#[serde(default)]`. To discard a field, give it the type `serde::de::IgnoredAny`.
+    pub fn read_value<T: DeserializeOwned + Lossless>(&mut self) -> crate::Result<T> {
+        self.deserialize()
+    }
+
+    /// Like [`Self::read_value`], for any type. Its own Serde code may drop values without an error.
+    pub fn deserialize<T: DeserializeOwned>(&mut self) -> crate::Result<T> {
+        Ok(decode::decode_value(self)?)
+    }
+}
 
 const FIXED_MAP: u8 = 0x80;
 const FIXED_ARRAY: u8 = 0x90;
