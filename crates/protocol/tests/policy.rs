@@ -289,19 +289,44 @@ fn command_totals_start_a_rate_limit_and_block_no_key() {
     let mut lane = ControlLane { registry, limiter: RecordLimiter::default(), now: 0 };
     let keys = Vec::from_iter((0..10).map(|index| derive_key(&format!("flooder {index}"))));
     let counts = Vec::from_iter(keys.iter().map(|key| lane.exhaust_commands(key)));
-    assert_eq!(counts[..9], [2_100; 9]);
+    // Of the commands after a total, the 100 resumptions are charged, and the pauses are not.
+    assert_eq!(counts[..9], [2_200; 9]);
     // The last key has also emptied the bucket that unlisted keys share.
-    assert_eq!(counts[9], 20_000 - 9 * 2_100 + 100);
+    assert_eq!(counts[9], 20_000 - 9 * 2_200 + 200);
     let [administrator, owner, admitted] = [ADMINISTRATOR, "owner", "admitted"].map(derive_key);
     lane.apply_action(&administrator, SetAdmitted(admitted.public_key(), true)).unwrap();
-    assert_eq!(lane.exhaust_commands(&admitted), 100);
-    let refusal = lane.apply_action(&owner, Pause(Scope::Owner(owner.public_key())));
+    assert_eq!(lane.exhaust_commands(&admitted), 200);
+    let refusal = lane.apply_action(&owner, Resume(Scope::Owner(owner.public_key())));
     assert!(refusal.unwrap_err().is_retryable());
     lane.now += 20 * SECOND;
-    assert_eq!([&keys[0], &owner, &admitted].map(|key| lane.exhaust_commands(key)), [1; 3]);
+    assert_eq!([&keys[0], &owner, &admitted].map(|key| lane.exhaust_commands(key)), [2; 3]);
     lane.apply_action(&administrator, Pause(Scope::Owner(keys[1].public_key()))).unwrap();
     let pause = Pause(Scope::Owner(keys[1].public_key()));
     assert_error(lane.apply_action(&keys[1], pause), "signs no others");
+}
+
+#[test]
+fn rate_limit_delays_no_pause_until_a_key_has_thousands() {
+    let registry = TestNetwork::new(Parameters::default()).registry;
+    let mut lane = ControlLane { registry, limiter: RecordLimiter::default(), now: 0 };
+    let key = derive_key("owner");
+    let get_scope = |index: u16| {
+        let mut id = [0; 24];
+        id[22..].copy_from_slice(&index.to_be_bytes());
+        Scope::Process(ProcessId(id))
+    };
+    while lane.apply_action(&key, Resume(get_scope(0))).is_ok() {}
+    lane.apply_action(&key, Pause(get_scope(0))).unwrap();
+    assert!(lane.apply_action(&key, Pause(get_scope(0))).unwrap_err().is_retryable());
+    let is_paused = |index: &u16| lane.apply_action(&key, Pause(get_scope(*index))).is_ok();
+    assert_eq!((1..3_000).take_while(is_paused).last(), Some(1_999));
+
+    let pause_all = Pause(Scope::Owner(key.public_key()));
+    lane.apply_action(&key, pause_all).unwrap();
+    assert!(lane.apply_action(&key, pause_all).unwrap_err().is_retryable());
+    lane.now += 20 * SECOND;
+    lane.apply_action(&key, Resume(get_scope(0))).unwrap();
+    lane.apply_action(&key, Pause(get_scope(2_000))).unwrap();
 }
 
 #[test]

@@ -58,6 +58,8 @@ pub struct OwnerPolicy {
     pub shard_count: u16,
     /// The `sequence` of this key's next command.
     pub command_count: u64,
+    /// The processes that this key has paused one by one, and not yet resumed.
+    paused_process_count: u64,
     last_signature: Option<Signature>,
 }
 

@@ -1,11 +1,15 @@
 //! Limits how fast owners grow the registry, which every proof file holds.
 //!
 //! The control lane's leader applies it. A lifetime total would let anyone use up the pauses and
-//! uploads with which others repair their processes, so totals only start a rate limit.
+//! uploads with which others repair their processes, so totals only start a rate limit. A pause must not
+//! wait for that either. Only a `resume` makes room for another, so pauses at most double the rate.
 
 use std::collections::BTreeMap;
 
-use super::{UNPACED_COMMAND_COUNT_PER_OWNER, UNPACED_OWNER_COMMAND_COUNT};
+use super::{
+    OwnerPolicy, Policy, PolicyAction, PolicyCommand, Scope, UNPACED_COMMAND_COUNT_PER_OWNER,
+    UNPACED_OWNER_COMMAND_COUNT,
+};
 use crate::{
     PublicKey, Registry, RegistryChange, Result, SECOND, ensure,
     limits::{MAX_MODULE_COUNT, check_limit},
@@ -35,22 +39,21 @@ impl RecordLimiter {
             || check_limit("module count", registry.module_count() + 1, MAX_MODULE_COUNT);
         let bucket = match change {
             RegistryChange::Policy(command) if command.signer != policy.administrator => {
-                let rules = policy.find_owner(&command.signer);
-                if command.sequence >= UNPACED_COMMAND_COUNT_PER_OWNER {
+                if is_exempt_pause(policy, command) {
+                    return Ok(());
+                } else if command.sequence >= UNPACED_COMMAND_COUNT_PER_OWNER {
                     Some(command.signer)
                 } else if policy.owner_command_count < UNPACED_OWNER_COMMAND_COUNT {
                     return Ok(());
                 } else {
-                    rules
-                        .filter(|rules| rules.is_admitted || rules.is_revoked)
-                        .map(|_| command.signer)
+                    is_listed(policy.find_owner(&command.signer)).then_some(command.signer)
                 }
             }
             RegistryChange::Module(_) => return check_module_count(),
             RegistryChange::OwnedModule(_, owner) if *owner != policy.administrator => {
-                let is_listed = policy.find_owner(owner).is_some_and(|rules| rules.is_admitted);
+                let is_admitted = policy.find_owner(owner).is_some_and(|rules| rules.is_admitted);
                 match check_module_count() {
-                    Err(_) if is_listed => Some(*owner),
+                    Err(_) if is_admitted => Some(*owner),
                     result => return result,
                 }
             }
@@ -70,4 +73,25 @@ impl RecordLimiter {
         *full_at += RECORD_INTERVAL;
         Ok(())
     }
+}
+
+fn is_listed(rules: Option<&OwnerPolicy>) -> bool {
+    rules.is_some_and(|rules| rules.is_admitted || rules.is_revoked)
+}
+
+/// Whether `command` pauses what its signer has not paused yet, within the bounds on standing pauses.
+fn is_exempt_pause(policy: &Policy, command: &PolicyCommand) -> bool {
+    let (signer, rules) = (command.signer, policy.find_owner(&command.signer));
+    let is_new = match command.action {
+        PolicyAction::Pause(Scope::Owner(_)) => rules.is_none_or(|rules| !rules.is_paused_by_owner),
+        // The registry cannot check that the process exists.
+        PolicyAction::Pause(Scope::Process(process)) => {
+            rules.is_none_or(|rules| rules.paused_process_count < UNPACED_COMMAND_COUNT_PER_OWNER)
+                && policy.processes.get(&(process, signer)).is_none_or(|rules| !rules.is_paused)
+        }
+        _ => false,
+    };
+    // Keys that the administrator has not listed cost nothing, so their pauses share a bound.
+    let rule_count = policy.restricted_owners.len() + policy.processes.len();
+    is_new && (is_listed(rules) || (rule_count as u64) < UNPACED_OWNER_COMMAND_COUNT)
 }

@@ -1,6 +1,6 @@
 //! Transfers the administrator's rules to a new key.
 
-use super::Policy;
+use super::{Policy, ProcessPolicy};
 use crate::{PublicKey, RegistryVersion};
 
 impl Policy {
@@ -13,10 +13,11 @@ impl Policy {
         let previous = std::mem::replace(&mut self.administrator, key);
         let rules = Vec::from_iter(self.processes().filter(|(_, signer, _)| *signer == previous));
         for (process, _, rule) in rules {
-            self.processes.remove(&(process, previous));
-            let merged = self.processes.entry((process, key)).or_default();
-            merged.is_paused |= rule.is_paused;
-            merged.stranger_bounds = rule.stranger_bounds.or(merged.stranger_bounds);
+            self.update_process(process, previous, |moved| *moved = ProcessPolicy::default());
+            self.update_process(process, key, |merged| {
+                merged.is_paused |= rule.is_paused;
+                merged.stranger_bounds = rule.stranger_bounds.or(merged.stranger_bounds);
+            });
         }
         if previous != key && !self.find_owner(&previous).is_some_and(|policy| policy.is_admitted) {
             self.set_admitted(previous, false);

@@ -208,14 +208,19 @@ impl Policy {
         };
     }
 
-    fn update_process(
+    pub(super) fn update_process(
         &mut self,
         process: ProcessId,
         signer: PublicKey,
         update: impl FnOnce(&mut ProcessPolicy),
     ) {
         let mut policy = self.processes.remove(&(process, signer)).unwrap_or_default();
+        let was_paused = policy.is_paused;
         update(&mut policy);
+        self.update_owner(signer, |rules| {
+            rules.paused_process_count += u64::from(policy.is_paused);
+            rules.paused_process_count -= u64::from(was_paused);
+        });
         if policy != ProcessPolicy::default() {
             self.processes.insert((process, signer), policy);
         }
