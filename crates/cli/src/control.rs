@@ -43,14 +43,9 @@ impl FromStr for ControllerArgument {
     }
 }
 
-/// Warns if a process with a controller would run `module` for ever.
-pub fn warn_of_final_module(options: &GlobalOptions, module: &[u8]) {
-    if !veract_interface::can_export_state(module) {
-        options.output.print_progress(format_args!(
-            "warning: the module does not export its state, so a process that runs it can be \
-             retired, but can never be upgraded; implement `export_state` with a current SDK"
-        ));
-    }
+/// Refuses a `module` that a process with a controller would run for ever.
+pub fn check_upgradable(module: &[u8]) -> CommandResult {
+    suggest_override(Client::check_upgradable(module), "--allow-final accepts that")
 }
 
 /// Adds `remedy` to the error of a check that refused the input.

@@ -25,7 +25,7 @@ impl Client {
     }
 
     /// Replaces the code of `process` by the uploaded `module`, whose migration receives `payload`.
-    /// It first calls [`Self::check_upgrade`].
+    /// It first calls [`Self::check_upgradable`] and [`Self::check_upgrade`].
     pub async fn upgrade_process(
         &self,
         key: &SecretKey,
@@ -36,9 +36,19 @@ impl Client {
         if self.get_recent_registry().await.has_module(module)
             || self.refresh_registry().await?.has_module(module)
         {
-            self.check_upgrade(process, &self.get_blob(module).await?).await?;
+            let module = self.get_blob(module).await?;
+            Self::check_upgradable(&module)?;
+            self.check_upgrade(process, &module).await?;
         }
         self.upgrade_process_unchecked(key, process, module, payload).await
+    }
+
+    /// Refuses a `module` that no upgrade could replace.
+    pub fn check_upgradable(module: &[u8]) -> Result<()> {
+        let cause = "a process that runs this module can never be upgraded, because it does not \
+                     implement `export_state`";
+        let refusal = || ClientError::Rejected(Error::Refused(cause.to_owned()));
+        veract_interface::can_export_state(module).then_some(()).ok_or_else(refusal)
     }
 
     /// Refuses `module` as the next code of `process` if its interface changes the meaning of a payload.
@@ -51,7 +61,7 @@ impl Client {
             .map_err(|error| ClientError::Rejected(Error::Refused(error.to_string())))
     }
 
-    /// Like [`Self::upgrade_process`], also if the two interfaces are incompatible.
+    /// Like [`Self::upgrade_process`], without its checks.
     pub async fn upgrade_process_unchecked(
         &self,
         key: &SecretKey,

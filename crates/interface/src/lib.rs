@@ -49,12 +49,17 @@ impl InterfaceError {
     }
 }
 
-/// Whether `module` imports the host function with which an upgrade takes its state.
+/// Whether an upgrade can take the state of `module`. It must import the host function for that. The
+/// guest SDK always does, but links the error text of its default `export_state` only if that is used.
 pub fn can_export_state(module: &[u8]) -> bool {
-    Parser::new(0).parse_all(module).map_while(std::result::Result::ok).any(|payload| {
-        let Payload::ImportSection(section) = payload else { return false };
-        section.into_imports().flatten().any(|import| import.name == "write_state")
-    })
+    const DEFAULT_EXPORT_ERROR: &[u8] = b"this process does not implement export_state";
+    let has_import =
+        Parser::new(0).parse_all(module).map_while(std::result::Result::ok).any(|payload| {
+            let Payload::ImportSection(section) = payload else { return false };
+            section.into_imports().flatten().any(|import| import.name == "write_state")
+        });
+    has_import
+        && !module.windows(DEFAULT_EXPORT_ERROR.len()).any(|bytes| bytes == DEFAULT_EXPORT_ERROR)
 }
 
 /// What a payload is for.

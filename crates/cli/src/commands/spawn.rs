@@ -10,7 +10,7 @@ use veract_protocol::limits::{MAX_FUEL_PER_MESSAGE, MAX_MEMORY_PAGES, MAX_MODULE
 use veract_protocol::{Body, Bytes, Creator, ProcessLimits, Spawn, Status};
 
 use crate::connection::TimeoutArguments;
-use crate::control::{ControllerArgument, warn_of_final_module};
+use crate::control::{ControllerArgument, check_upgradable, suggest_override};
 use crate::display::format_outcome;
 use crate::failure::{Classify, CommandResult, Failure};
 use crate::input::{KeyArguments, PayloadArguments, read_limited_file};
@@ -38,6 +38,12 @@ pub struct Arguments {
     /// Who may upgrade or retire the process: `self` (the signing key), a public key or a process id
     #[arg(long, value_name = "self|KEY", default_value = "none")]
     controller: ControllerArgument,
+    /// Accept a controller for a module that cannot export its state: it can only retire the process
+    #[arg(long)]
+    allow_final: bool,
+    /// Accept a controlling process that does not exist yet
+    #[arg(long)]
+    allow_missing: bool,
     /// Memory limit in pages of 64 KiB
     #[arg(long, value_name = "COUNT", default_value_t = ProcessLimits::default().memory_pages,
         value_parser = clap::value_parser!(u32).range(1..=i64::from(MAX_MEMORY_PAGES)))]
@@ -63,18 +69,16 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> CommandResult {
         let shard = client.resolve_shard(arguments.scheduler.as_deref(), nonce).await?;
         let limits = ProcessLimits { memory_pages, fuel_per_message };
         let controller = arguments.controller.resolve(key.public_key());
-        if controller.is_some() {
-            warn_of_final_module(options, &module);
+        if !arguments.allow_missing {
+            let check = client.check_controller(controller).await;
+            suggest_override(check, "--allow-missing spawns nevertheless")?;
         }
-        // The id of a controlling process can be derived before its spawn, so this is no refusal.
-        if let Err(error) = client.check_controller(controller).await {
-            options.output.print_progress(format_args!("warning: {error}"));
+        let hash = client.upload_module_as(&key, module.clone()).await?;
+        // After the upload, whose error says more about an invalid module.
+        if controller.is_some() && !arguments.allow_final {
+            check_upgradable(&module)?;
         }
-        let spawn = Spawn {
-            limits,
-            controller,
-            ..Spawn::new(client.upload_module_as(&key, module).await?, key.public_key())
-        };
+        let spawn = Spawn { limits, controller, ..Spawn::new(hash, key.public_key()) };
         let process =
             spawn.derive_process_id(shard, Creator::Key { key: spawn.owner, nonce }, &payload);
         let body = Body::from_spawn(spawn, payload);

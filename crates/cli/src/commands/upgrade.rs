@@ -5,7 +5,7 @@ use std::path::Path;
 use veract_protocol::{Action, Body, ProcessId};
 
 use super::spawn::read_module;
-use crate::control::{ControlArguments, suggest_override, warn_of_final_module};
+use crate::control::{ControlArguments, check_upgradable, suggest_override};
 use crate::failure::CommandResult;
 use crate::input::PayloadArguments;
 use crate::options::GlobalOptions;
@@ -30,6 +30,9 @@ pub struct Arguments {
     /// Upgrade also if the new module's interface changes the meaning of a payload
     #[arg(long)]
     allow_incompatible: bool,
+    /// Upgrade also to a module that cannot export its state, and so can never be replaced
+    #[arg(long)]
+    allow_final: bool,
     #[command(flatten)]
     payload: PayloadArguments,
     #[command(flatten)]
@@ -37,7 +40,7 @@ pub struct Arguments {
 }
 
 pub fn run(
-    Arguments { process, module, allow_incompatible, payload, control }: Arguments,
+    Arguments { process, module, allow_incompatible, allow_final, payload, control }: Arguments,
     options: &GlobalOptions,
 ) -> CommandResult {
     let (module, payload) = (read_module(Path::new(""), &module)?, payload.read_payload()?);
@@ -46,7 +49,11 @@ pub fn run(
             let check = client.check_upgrade(process, &module).await;
             suggest_override(check, "--allow-incompatible upgrades nevertheless")?;
         }
-        warn_of_final_module(options, &module);
-        Ok(Body::new(Action::Upgrade(client.upload_module_as(key, module).await?), payload))
+        let hash = client.upload_module_as(key, module.clone()).await?;
+        // After the upload, whose error says more about an invalid module.
+        if !allow_final {
+            check_upgradable(&module)?;
+        }
+        Ok(Body::new(Action::Upgrade(hash), payload))
     })
 }

@@ -64,18 +64,23 @@ async fn only_the_controller_changes_a_process_and_failures_change_nothing() {
 #[tokio::test]
 async fn control_is_not_lost_silently() {
     let fixture = Fixture::start();
-    let spawn_with_warnings = |module| {
-        let arguments = ["spawn", module, "--controller", "self", "--wait", "--json"];
-        let output = fixture.build_command(&arguments).output().unwrap();
-        let receipt: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
-        (receipt["process"].as_str().unwrap().to_owned(), String::from_utf8(output.stderr).unwrap())
+    let spawn_process = |arguments: &[&str]| {
+        let arguments = [&["spawn", "--controller", "self", "--wait"], arguments].concat();
+        fixture.run_json(&arguments)["process"].as_str().unwrap().to_owned()
     };
-    let (process, warnings) = spawn_with_warnings("example:counter");
-    assert_eq!(warnings, "");
-    let (other, warnings) = spawn_with_warnings("example:key-value");
-    assert!(warnings.contains("can never be upgraded"), "{warnings}");
+    let process = spawn_process(&["example:counter"]);
+    // The first lacks the import. The second has the guest SDK's default `export_state`.
+    for module in ["example:key-value", "example:chain"] {
+        let cause = "can never be upgraded";
+        fixture.assert_failure(&["spawn", module, "--controller", "self"], 2, cause);
+        fixture.assert_failure(&["upgrade", &process, module], 2, cause);
+    }
+    let other = spawn_process(&["example:key-value", "--allow-final"]);
 
     let missing = "0".repeat(48);
+    let spawn = ["spawn", "example:counter", "--controller", &missing];
+    fixture.assert_failure(&spawn, 2, "does not exist");
+    fixture.run_text(&[&spawn[..], &["--allow-missing"]].concat());
     fixture.assert_failure(&["set-controller", &process, &missing], 2, "does not exist");
     let id = process.parse().unwrap();
     let error = fixture.client.set_controller(&fixture.key, id, missing.parse().ok()).await;
