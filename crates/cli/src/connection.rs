@@ -24,6 +24,9 @@ async fn connect_client_for(
     let path = options.find_network_file()?;
     let client = Client::new(veract_config::read_registry(&path).or_invalid_input()?);
     let state = client.load_network_state(target).await;
+    if let Err(error @ ClientError::InvalidAnswer(_)) = state {
+        return Err(error.into());
+    }
     let state = state.with_context(|| format!("cannot reach the network of {}", path.display()));
     match state.or_unavailable() {
         Ok(()) => Ok(client),

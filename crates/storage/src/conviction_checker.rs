@@ -13,7 +13,7 @@ use veract_protocol::{
 use veract_replication::Prepared;
 use veract_vm::Vm;
 
-use crate::{Completion, Context};
+use crate::{Completion, Context, registry_log::RegistryLog};
 
 /// Verdicts that are kept. An append that needs more passes once its convictions are certified.
 const MAX_VERDICT_COUNT: usize = 4_096;
@@ -31,6 +31,7 @@ impl ConvictionChecker {
     pub fn filter_message(
         &mut self,
         context: &mut Context,
+        registry_log: RegistryLog,
         sender: NodeId,
         message: Prepared,
     ) -> Option<Prepared> {
@@ -46,8 +47,12 @@ impl ConvictionChecker {
         let Some((conviction, block)) = unchecked else { return Some(message) };
         if self.held_message.is_none() {
             let (conviction, blobs) = (conviction.clone(), list_blobs(block));
+            let appended =
+                Vec::from_iter(message.appended_blocks().flat_map(list_records).cloned());
             context.spawn(TaskKind::Compute, move || {
-                let result = check_conviction(registry.genesis(), &conviction, &blobs);
+                let committed = registry_log.get_records_after(0).iter().map(|item| &item.record);
+                let records = committed.chain(&appended);
+                let result = check_conviction(registry.genesis(), records, &conviction, &blobs);
                 Completion::ConvictionChecked(conviction, result)
             });
             self.held_message = Some((sender, message));
@@ -72,11 +77,16 @@ impl ConvictionChecker {
     }
 }
 
+fn list_records(block: &HashedBlock) -> impl Iterator<Item = &RegistryRecord> {
+    block.records.iter().filter_map(|record| match record {
+        Record::Registry(record) => Some(record),
+        _ => None,
+    })
+}
+
 fn list_convictions(block: &HashedBlock) -> impl Iterator<Item = (&Conviction, &HashedBlock)> {
-    block.records.iter().filter_map(move |record| match record {
-        Record::Registry(RegistryRecord {
-            change: RegistryChange::Conviction(conviction), ..
-        }) => Some((conviction, block)),
+    list_records(block).filter_map(move |record| match &record.change {
+        RegistryChange::Conviction(conviction) => Some((conviction, block)),
         _ => None,
     })
 }
@@ -87,13 +97,18 @@ fn list_blobs(block: &HashedBlock) -> Vec<Bytes> {
     block.records.iter().filter_map(select_blob).collect()
 }
 
-/// Checks that one of `blobs` is the proof of exactly `conviction`.
-fn check_conviction(genesis: &Genesis, conviction: &Conviction, blobs: &[Bytes]) -> Result<()> {
+/// Checks that one of `blobs` is the proof of exactly `conviction`. `records` are the registry's.
+fn check_conviction<'a>(
+    genesis: &Genesis,
+    records: impl Iterator<Item = &'a RegistryRecord>,
+    conviction: &Conviction,
+    blobs: &[Bytes],
+) -> Result<()> {
     let proof = blobs.iter().find(|blob| hash_object(blob) == conviction.proof);
     let proof =
         proof.ok_or_else(|| Error::InvalidProof("the block lacks the fraud proof".to_owned()))?;
     let vm = Vm::new(&genesis.parameters).map_err(|error| Error::Unavailable(error.to_string()))?;
-    let expected = veract_verifier::verify_published_proof(genesis, &vm, proof)?;
+    let expected = veract_verifier::verify_published_proof(genesis, records, &vm, proof)?;
     ensure!(*conviction == expected, InvalidProof, "found {conviction:?}, expected {expected:?}");
     Ok(())
 }

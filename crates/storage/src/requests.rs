@@ -197,13 +197,19 @@ fn plan_control_request(
             command.verify_signature(registry.network_id())?;
             Append::Registry(RegistryChange::Policy(command), None).into()
         }
-        Request::SubmitFraudProof(proof) => Step::Validate(Box::new(move || {
-            // A VM of its own frees the proof's module afterwards.
-            let vm = veract_vm::Vm::new(registry.parameters())
-                .map_err(|error| Error::Unavailable(error.to_string()))?;
-            let conviction = veract_verifier::verify_fraud_proof(&registry, &vm, &proof)?;
-            Ok(Append::Registry(RegistryChange::Conviction(conviction), Some(proof)).into())
-        })),
+        Request::SubmitFraudProof(proof) => {
+            let registry_log = state.read(1, |ledger| Ok(ledger.registry_log.clone()))?;
+            Step::Validate(Box::new(move || {
+                // A VM of its own frees the proof's module afterwards.
+                let vm = veract_vm::Vm::new(registry.parameters())
+                    .map_err(|error| Error::Unavailable(error.to_string()))?;
+                let records =
+                    registry_log.get_records_after(0).iter().map(|located| &located.record);
+                let conviction =
+                    veract_verifier::verify_fraud_proof(&registry, records, &vm, &proof)?;
+                Ok(Append::Registry(RegistryChange::Conviction(conviction), Some(proof)).into())
+            }))
+        }
         Request::ChangeMembership(command) => Step::Validate(Box::new(move || {
             let change = RegistryChange::Membership(command);
             registry.apply_record(&registry.build_record(change.clone()))?;

@@ -6,12 +6,14 @@ use anyhow::anyhow;
 use serde_json::json;
 use veract_client::Client;
 use veract_protocol::{Hash, MessageId, NodeId, NodeRole, ProcessId, Registry, Slot, hash_object};
-use veract_verifier::{Divergence, Investigation, Level, Proof, ReplayOptions, Verdict, Verifier};
+use veract_verifier::{
+    Divergence, Investigation, Level, Proof, ReplayOptions, Verdict, Verifier, abridge_proof,
+};
 
 use super::block_on;
 use crate::connection::connect_client;
 use crate::evidence::{Account, WithEvidence};
-use crate::failure::{CommandResult, Failure};
+use crate::failure::{Classify, CommandResult, Failure};
 use crate::options::GlobalOptions;
 use crate::output::{Output, format_table};
 use crate::output_file::write_file;
@@ -296,8 +298,9 @@ async fn refute_message(
 }
 
 async fn submit_proof(client: &Client, path: &Path, output: Output) -> CommandResult {
-    let file = read_proof_file(path)?;
-    let (proof, version) = (hash_object(&file), client.submit_fraud_proof(file).await?);
+    let blob = abridge_proof(read_proof_file(path)?.into(), client.registry().network_id());
+    let blob = blob.or_invalid_input()?;
+    let (proof, version) = (hash_object(&blob), client.submit_fraud_proof(blob).await?);
     let result = json!({ "proof": proof, "registry_version": version });
     output.print_result(&result, || {
         format!("fraud proof {proof} is accepted as of registry version {version}")
@@ -328,7 +331,7 @@ async fn list_proofs(client: &Client, output: Output) -> CommandResult {
 }
 
 async fn fetch_proof(client: &Client, proof: Hash, path: &Path, output: Output) -> CommandResult {
-    let file = client.get_blob(proof).await?;
+    let file = client.get_fraud_proof(proof).await?;
     write_file(path, &file)?;
     output.print_result(&json!({ "proof": proof, "size": file.len() }), || {
         format!("wrote {}, {} bytes", path.display(), file.len())

@@ -43,8 +43,15 @@ fn network_restored_from_a_backup_taken_under_load_passes_the_audit() {
     // The backup lacks these changes.
     let lost_send = spawn_counter(path);
     run_json(path, "network remove-node scheduler-1 --no-wait");
+    let lost_registry = fs::read(path.join("network.registry")).unwrap();
 
     run_documented_commands(path, "### Restoring the whole network");
+    fs::write(path.join("network.registry"), lost_registry).unwrap();
+    assert_failure(path, "policy show", 1, "delete every network.registry");
+    let status = build_command(path, "network status").output().unwrap();
+    let status = String::from_utf8_lossy(&status.stdout);
+    assert!(status.contains("but that of this program has later records"), "{status}");
+    fs::remove_file(path.join("network.registry")).unwrap();
     assert_failure(path, &lost_send, 2, "unknown process");
     assert_eq!(run_json(path, &spawn_counter(path))["slot"], 2);
     assert!(run_json(path, "audit")["slot_count"].as_u64().unwrap() > 20);

@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use veract_protocol::wire::Request;
 use veract_protocol::{
-    Error, LaneId, NodeId, ProcessId, Registry, ReportCollector, ReportQuery, ReportQuorum, Slot,
+    Error, LaneId, NodeId, ProcessId, RESTORE_REMEDY, Registry, ReportCollector, ReportQuery,
+    ReportQuorum, Slot,
 };
 
 use super::failover::Failover;
@@ -48,7 +49,15 @@ impl Requester {
     /// [`Self::refresh_registry`], it needs a majority of the storage nodes.
     pub async fn get_current_registry(&self) -> Result<Arc<Registry>> {
         let query = ReportQuery { nonce: rand::random(), process: None, message_id: None };
-        self.wait_for_registry(self.read_reports(query).await?.get_registry_version()).await
+        let known_version = self.registry().version();
+        let stored_version = self.read_reports(query).await?.get_registry_version();
+        if stored_version < known_version {
+            return Err(ClientError::InvalidAnswer(Error::InvalidProof(format!(
+                "the network's registry ends at version {stored_version}, and this program has \
+                 version {known_version}; {RESTORE_REMEDY}"
+            ))));
+        }
+        self.wait_for_registry(stored_version).await
     }
 
     /// Checks one replica's claim that the log of `process` ends at `last_slot`, before `slot`.

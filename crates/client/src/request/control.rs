@@ -6,13 +6,14 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use parking_lot::{Mutex, RwLock};
-use veract_protocol::limits::{MAX_BATCH_ITEMS, MAX_BLOB_BYTES, MAX_MODULE_BYTES, check_limit};
+use veract_protocol::limits::{MAX_BATCH_ITEMS, MAX_MODULE_BYTES, check_limit};
 use veract_protocol::policy::UploadSignature;
 use veract_protocol::wire::{Request, Response};
 use veract_protocol::{
     AdministratorCommand, Error, Hash, LaneId, ProcessId, PublicKey, Registry, RegistryChange,
     RegistryRecord, RegistryUpdate, RegistryVersion, SecretKey, ensure, hash_object,
 };
+use veract_verifier::{abridge_proof, restore_proof};
 
 use super::{Requester, expect_response};
 use crate::{ClientError, Result};
@@ -82,11 +83,31 @@ impl Requester {
             Ok((status, _)) => {
                 self.wait_for_registry(status.registry_version).await?;
                 self.check_clock(status.time).await;
+                // A storage node's version may come from the same cached file as this client's first.
+                let is_first = self.shared.registry.refreshed_at.lock().is_none();
+                if is_first || status.registry_version < after_version {
+                    requester.check_stored_version(after_version).await?;
+                }
             }
             Err(_) => drop(self.refresh_registry().await?),
         }
         *self.shared.registry.refreshed_at.lock() = Some(Instant::now());
         Ok(())
+    }
+
+    /// Fails if a restore has lost `version`, which this client's registry has reached, or replaced
+    /// its last record. An unreachable network is no failure.
+    async fn check_stored_version(&self, version: RegistryVersion) -> Result<()> {
+        let Some(previous_version) = version.checked_sub(1) else { return Ok(()) };
+        let outcome = match self.get_registry_update(previous_version).await {
+            // That replica may only lag.
+            Ok(None) => self.get_current_registry().await.map(drop),
+            outcome => outcome.map(drop),
+        };
+        match outcome {
+            Err(error @ ClientError::InvalidAnswer(_)) => Err(error),
+            _ => Ok(()),
+        }
     }
 
     pub(crate) fn has_recent_registry(&self) -> bool {
@@ -204,10 +225,17 @@ impl Requester {
 
     /// Publishes a fraud proof file, and returns the registry version that convicts its culprits.
     pub async fn submit_fraud_proof(&self, file: impl Into<Bytes>) -> Result<RegistryVersion> {
-        let file = file.into();
-        check_limit("fraud proof size in bytes", file.len(), MAX_BLOB_BYTES)
-            .map_err(ClientError::Rejected)?;
-        self.change_registry(Request::SubmitFraudProof(file)).await
+        let blob = abridge_proof(file.into(), self.registry().network_id());
+        self.change_registry(Request::SubmitFraudProof(blob.map_err(ClientError::Rejected)?)).await
+    }
+
+    /// Returns the file of the published fraud proof `hash`, with all its registry records.
+    pub async fn get_fraud_proof(&self, hash: Hash) -> Result<Vec<u8>> {
+        let blob = self.get_blob(hash).await?;
+        let registry = self.refresh_registry().await?;
+        let updates = self.get_registry_history(registry.version()).await?;
+        let records = updates.iter().flat_map(|update| &update.records);
+        restore_proof(&blob, registry.network_id(), records).map_err(ClientError::Rejected)
     }
 
     /// Applies `command`, and returns the registry version that includes it. Repeating the call is safe.

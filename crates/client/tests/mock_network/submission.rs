@@ -154,6 +154,7 @@ async fn uncertified_assignment_is_refused_and_yields_a_fraud_proof() {
     };
     let conviction = verify_fraud_proof(
         &client.registry(),
+        [],
         &Vm::new(client.registry().parameters()).unwrap(),
         &network.update(find_proof).unwrap(),
     );

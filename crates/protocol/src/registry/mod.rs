@@ -19,6 +19,10 @@ use crate::{
     policy::Policy,
 };
 
+/// What to do about a registry whose records the network no longer has.
+pub const RESTORE_REMEDY: &str = "if the network was restored from a backup, delete every \
+                                  network.registry and restart this program";
+
 /// Number of storage nodes that hold the checkpoint objects of one process.
 const OBJECT_REPLICA_COUNT: usize = 3;
 

@@ -3,8 +3,8 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use super::{
-    AdministratorCommand, MembershipChange, Node, NodeStatus, Placement, Registry, RegistryChange,
-    RegistryRecord, RegistryUpdate,
+    AdministratorCommand, MembershipChange, Node, NodeStatus, Placement, RESTORE_REMEDY, Registry,
+    RegistryChange, RegistryRecord, RegistryUpdate,
 };
 use crate::{
     Genesis, Hash, LaneId, NodeDescriptor, NodeId, NodeRole, PublicKey, Record, Result, ensure,
@@ -52,8 +52,7 @@ impl Registry {
         ensure!(
             record.previous == self.last_record_hash,
             InvalidProof,
-            "registry record does not follow version {}; if the network was restored from a backup, \
-             delete any cached network.registry and restart this program",
+            "registry record does not follow version {}; {RESTORE_REMEDY}",
             self.version
         );
         let mut next = self.clone();
@@ -96,7 +95,16 @@ impl Registry {
     /// Verifies `update`, which may overlap this version, and returns the resulting registry.
     pub fn apply_update(&self, update: &RegistryUpdate) -> Result<Self> {
         self.check_version(update.base_version)?;
-        let mut records = update.records.iter().skip((self.version - update.base_version) as usize);
+        let known_count = (self.version - update.base_version) as usize;
+        if let Some(last) = known_count.checked_sub(1).and_then(|index| update.records.get(index)) {
+            ensure!(
+                Record::Registry(last.clone()).compute_hash() == self.last_record_hash,
+                InvalidProof,
+                "registry update has another record at version {}; {RESTORE_REMEDY}",
+                self.version
+            );
+        }
+        let mut records = update.records.iter().skip(known_count);
         let next =
             records.try_fold(self.clone(), |registry, record| registry.apply_record(record))?;
         if next.version > self.version {

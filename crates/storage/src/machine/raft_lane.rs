@@ -63,7 +63,10 @@ impl RaftLaneMachine {
 
     fn handle_replication(&mut self, context: &mut Context, node: NodeId, message: Prepared) {
         let message = match self.is_control_lane() {
-            true => self.conviction_checker.filter_message(context, node, message),
+            true => {
+                let registry_log = self.lane.shared.ledger.read().registry_log.clone();
+                self.conviction_checker.filter_message(context, registry_log, node, message)
+            }
             false => Some(message),
         };
         if let Some(message) = message {

@@ -4,6 +4,7 @@ mod bundle;
 mod cascade;
 mod compressed;
 mod fraud;
+mod publication;
 mod segment;
 mod start;
 mod statement;
@@ -11,9 +12,8 @@ mod statement;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
 use veract_protocol::{
-    self as protocol, Assignment, Conviction, Genesis, Hash, MessageId, NetworkId, ProcessId,
-    Registry, RegistryUpdate, Slot, encode, ensure, hash_object,
-    limits::{MAX_BLOB_BYTES, check_limit},
+    self as protocol, Assignment, Genesis, Hash, MessageId, NetworkId, ProcessId, Registry,
+    RegistryUpdate, Slot, encode, ensure, limits::check_limit,
 };
 use veract_vm::Vm;
 
@@ -22,6 +22,7 @@ pub use self::{
     cascade::{CascadeBundle, CascadeVerdict, MAX_CASCADE_BUNDLES},
     compressed::{Compressed, MAX_EXPANDED_BYTES},
     fraud::{FraudProof, FraudVerdict},
+    publication::{abridge_proof, restore_proof, verify_fraud_proof, verify_published_proof},
     segment::Segment,
     start::{BundleStart, TrustedState},
     statement::{ComputeStatement, Cosigned},
@@ -116,35 +117,16 @@ impl ProofFile {
         })?)
     }
 
-    /// Verifies this fraud proof, whose object hash is `hash`, within the limits for publication.
-    fn derive_conviction(
-        &self,
-        registry: &Registry,
-        vm: &Vm,
-        hash: Hash,
-    ) -> protocol::Result<Conviction> {
-        const MAX_SUBMITTED_EXPANDED_BYTES: u64 = 512 << 20;
-        let Proof::Fraud(proof) = &self.proof else {
-            return Err(protocol::Error::Malformed("the file is not a fraud proof".into()));
-        };
-        let max_fuel = registry.parameters().checkpoint_fuel.saturating_mul(2);
-        let verdict = proof.verify(Context {
-            registry,
-            vm,
-            max_fuel,
-            max_expanded_bytes: MAX_SUBMITTED_EXPANDED_BYTES,
-        })?;
-        let revoked_checkpoint =
-            verdict.revokes_checkpoint.then_some((verdict.process, verdict.slot));
-        Ok(Conviction { proof: hash, culprits: verdict.culprits, revoked_checkpoint })
-    }
-
     fn build_registry(&self, genesis: &Genesis) -> Result<Registry> {
         let registry = Registry::new(genesis.clone())?;
-        Ok(match &self.registry_update {
-            Some(update) => registry.apply_update(update)?,
-            None => registry,
-        })
+        let Some(update) = &self.registry_update else { return Ok(registry) };
+        ensure!(
+            update.base_version == 0,
+            Malformed,
+            "the file omits the first {} registry records; `veract dispute fetch` adds them",
+            update.base_version
+        );
+        Ok(registry.apply_update(update)?)
     }
 }
 
@@ -181,49 +163,6 @@ fn verify_assignment(registry: &Registry, assignment: &Assignment) -> Result<Ver
         log_hash: entry.log_hash(),
     });
     Ok(Verdict::Assignment { entries: entries.collect() })
-}
-
-/// Verifies an anonymous fraud proof file for publication under the network's current `registry`.
-///
-/// Signatures are checked before anything is decompressed, and the replay is limited to two
-/// checkpoint intervals of fuel. A file that passes also passes [`verify_file`].
-pub fn verify_fraud_proof(
-    registry: &Registry,
-    vm: &Vm,
-    bytes: &[u8],
-) -> protocol::Result<Conviction> {
-    check_limit("fraud proof size in bytes", bytes.len(), MAX_BLOB_BYTES)?;
-    let file = ProofFile::decode(bytes, registry.network_id())?;
-    registry.check_version(
-        file.registry_update.as_ref().map_or(0, |update| update.records.len() as u64),
-    )?;
-    let conviction = file.derive_conviction(registry, vm, hash_object(bytes))?;
-    // Rebuilding a registry is costly, so only a valid proof gets this far.
-    let file_registry = &file.build_registry(registry.genesis())?;
-    if file_registry.version() < registry.version() {
-        let offline =
-            file.derive_conviction(file_registry, vm, conviction.proof).map_err(|error| {
-                protocol::Error::InvalidProof(format!(
-                    "the file's registry update does not support it: {error}"
-                ))
-            })?;
-        ensure!(
-            offline == conviction,
-            InvalidProof,
-            "the file's registry update gives another verdict"
-        );
-    }
-    Ok(conviction)
-}
-
-/// Returns the conviction that [`verify_fraud_proof`] returned for `bytes`, at whatever registry version.
-pub fn verify_published_proof(
-    genesis: &Genesis,
-    vm: &Vm,
-    bytes: &[u8],
-) -> protocol::Result<Conviction> {
-    let file = ProofFile::decode(bytes, genesis.compute_network_id())?;
-    file.derive_conviction(&file.build_registry(genesis)?, vm, hash_object(bytes))
 }
 
 impl Verifier<'_> {

@@ -254,6 +254,41 @@ fn revoked_checkpoint_starts_no_proof() {
 }
 
 #[test]
+fn proof_is_published_although_the_registry_exceeds_a_blob() {
+    let (mut network, process) = build_network();
+    // A conviction that repeats its culprit is the largest record that needs no signature.
+    let [unit, _, other_unit] = network.get_committee(process);
+    let culprits = vec![other_unit; 1 << 19];
+    for index in 0..4_096 + 25 {
+        let change = match index {
+            0..25 => RegistryChange::Conviction(Conviction {
+                proof: Hash([0; 32]),
+                culprits: culprits.clone(),
+                revoked_checkpoint: None,
+            }),
+            _ => RegistryChange::Module(Hash([0; 32])),
+        };
+        network.chain.change_registry(change, None);
+    }
+    let statement = build_false_log_hash(&network, process, unit);
+    let file = refute_statement(&network, statement).unwrap().file;
+    assert_error(network.publish_proof(&file), "fraud proof size");
+
+    let (registry, network_id) = (network.registry(), network.registry().network_id());
+    let records = ProofFile::decode(&file, network_id).unwrap().registry_update.unwrap().records;
+    let blob = veract_verifier::abridge_proof(file.clone().into(), network_id).unwrap();
+    let vm = veract_verifier::Vm::new(registry.parameters()).unwrap();
+    let conviction = veract_verifier::verify_fraud_proof(registry, &records, &vm, &blob).unwrap();
+    assert_eq!((conviction.proof, &conviction.culprits[..]), (hash_object(&blob), &[unit][..]));
+    let verify_published = |records: Vec<_>| {
+        veract_verifier::verify_published_proof(registry.genesis(), &records, &vm, &blob)
+    };
+    assert_eq!(verify_published([&records[..9], &records[3..]].concat()), Ok(conviction));
+    assert_error(verify_published(records[..9].to_vec()), "omits the first");
+    assert!(veract_verifier::restore_proof(&blob, network_id, &records).unwrap() == file);
+}
+
+#[test]
 fn control_lane_refuses_what_would_not_verify_offline() {
     let (mut network, process) = build_network();
     let [(_, statement), ..] =

@@ -285,7 +285,7 @@ impl Network {
     /// Checks `file` as the control lane does, with a fresh VM, and records the conviction.
     pub fn publish_proof(&mut self, file: &[u8]) -> Result<Conviction> {
         let vm = Vm::new(self.registry().parameters()).unwrap();
-        let conviction = veract_verifier::verify_fraud_proof(self.registry(), &vm, file)?;
+        let conviction = veract_verifier::verify_fraud_proof(self.registry(), [], &vm, file)?;
         self.chain.change_registry(
             RegistryChange::Conviction(conviction.clone()),
             Some(file.to_vec().into()),

@@ -1,0 +1,136 @@
+//! Fraud proofs as blobs of the control lane.
+//!
+//! A blob has a size limit, and the registry has none. So a file that is too large is **abridged**:
+//! it omits its older registry records, which its first one identifies by hash. Each `records` argument
+//! supplies the registry's records from version 1 on, and needs no verification.
+
+use veract_protocol::{
+    self as protocol, Bytes, Conviction, Genesis, Hash, NetworkId, Record, Registry,
+    RegistryRecord, RegistryUpdate, ensure, hash_object,
+    limits::{MAX_BATCH_ITEMS, MAX_BLOB_BYTES, check_limit},
+};
+use veract_vm::Vm;
+
+use super::{Context, Proof, ProofFile};
+
+/// The last records stay in an abridged file, for a replica that has not committed them yet.
+const KEPT_RECORD_COUNT: usize = MAX_BATCH_ITEMS;
+
+impl ProofFile {
+    /// Verifies this fraud proof, whose object hash is `hash`, within the limits for publication.
+    fn derive_conviction(
+        &self,
+        registry: &Registry,
+        vm: &Vm,
+        hash: Hash,
+    ) -> protocol::Result<Conviction> {
+        const MAX_SUBMITTED_EXPANDED_BYTES: u64 = 512 << 20;
+        let Proof::Fraud(proof) = &self.proof else {
+            return Err(protocol::Error::Malformed("the file is not a fraud proof".into()));
+        };
+        let max_fuel = registry.parameters().checkpoint_fuel.saturating_mul(2);
+        let verdict = proof.verify(Context {
+            registry,
+            vm,
+            max_fuel,
+            max_expanded_bytes: MAX_SUBMITTED_EXPANDED_BYTES,
+        })?;
+        let revoked_checkpoint =
+            verdict.revokes_checkpoint.then_some((verdict.process, verdict.slot));
+        Ok(Conviction { proof: hash, culprits: verdict.culprits, revoked_checkpoint })
+    }
+
+    /// Adds the records that an abridged file omits, if `records` has them. Those that do not continue
+    /// the hash chain are skipped, so it may repeat some.
+    fn restore_registry<'a>(&mut self, records: impl IntoIterator<Item = &'a RegistryRecord>) {
+        let Some(update) = &mut self.registry_update else { return };
+        let mut last_hash = Hash(self.network_id.0);
+        let chain = records.into_iter().filter(|record| {
+            let is_next = record.previous == last_hash;
+            if is_next {
+                last_hash = Record::Registry((*record).clone()).compute_hash();
+            }
+            is_next
+        });
+        let omitted = Vec::from_iter(chain.take(update.base_version as usize).cloned());
+        if omitted.len() as u64 == update.base_version {
+            update.records.splice(..0, omitted);
+            update.base_version = 0;
+        }
+    }
+}
+
+/// Returns the blob that publishes the fraud proof file `bytes`. It is the file itself if that fits.
+pub fn abridge_proof(bytes: Bytes, network_id: NetworkId) -> protocol::Result<Bytes> {
+    if bytes.len() <= MAX_BLOB_BYTES {
+        return Ok(bytes);
+    }
+    let mut file = ProofFile::decode(&bytes, network_id)?;
+    if let Some(update) = &mut file.registry_update {
+        let omitted_count = update.records.len().saturating_sub(KEPT_RECORD_COUNT);
+        update.records.drain(..omitted_count);
+        update.base_version = update.base_version.saturating_add(omitted_count as u64);
+    }
+    let blob = file.encode();
+    check_limit("fraud proof size in bytes", blob.len(), MAX_BLOB_BYTES)?;
+    Ok(blob.into())
+}
+
+/// Reverses [`abridge_proof`].
+pub fn restore_proof<'a>(
+    blob: &[u8],
+    network_id: NetworkId,
+    records: impl IntoIterator<Item = &'a RegistryRecord>,
+) -> protocol::Result<Vec<u8>> {
+    let mut file = ProofFile::decode(blob, network_id)?;
+    file.restore_registry(records);
+    Ok(file.encode())
+}
+
+/// Verifies an anonymous fraud proof file for publication under the network's current `registry`.
+///
+/// Signatures are checked before anything is decompressed, and the replay is limited to two
+/// checkpoint intervals of fuel. A file that passes also passes [`crate::verify_file`] after
+/// [`restore_proof`] with the same `records`.
+pub fn verify_fraud_proof<'a>(
+    registry: &Registry,
+    records: impl IntoIterator<Item = &'a RegistryRecord>,
+    vm: &Vm,
+    bytes: &[u8],
+) -> protocol::Result<Conviction> {
+    check_limit("fraud proof size in bytes", bytes.len(), MAX_BLOB_BYTES)?;
+    let mut file = ProofFile::decode(bytes, registry.network_id())?;
+    let get_version =
+        |update: &RegistryUpdate| update.base_version.saturating_add(update.records.len() as u64);
+    registry.check_version(file.registry_update.as_ref().map_or(0, get_version))?;
+    let conviction = file.derive_conviction(registry, vm, hash_object(bytes))?;
+    // Rebuilding a registry is costly, so only a valid proof gets this far.
+    file.restore_registry(records);
+    let file_registry = &file.build_registry(registry.genesis())?;
+    if file_registry.version() < registry.version() {
+        let offline =
+            file.derive_conviction(file_registry, vm, conviction.proof).map_err(|error| {
+                protocol::Error::InvalidProof(format!(
+                    "the file's registry update does not support it: {error}"
+                ))
+            })?;
+        ensure!(
+            offline == conviction,
+            InvalidProof,
+            "the file's registry update gives another verdict"
+        );
+    }
+    Ok(conviction)
+}
+
+/// Returns the conviction that [`verify_fraud_proof`] returned for `bytes`, at whatever registry version.
+pub fn verify_published_proof<'a>(
+    genesis: &Genesis,
+    records: impl IntoIterator<Item = &'a RegistryRecord>,
+    vm: &Vm,
+    bytes: &[u8],
+) -> protocol::Result<Conviction> {
+    let mut file = ProofFile::decode(bytes, genesis.compute_network_id())?;
+    file.restore_registry(records);
+    file.derive_conviction(&file.build_registry(genesis)?, vm, hash_object(bytes))
+}
