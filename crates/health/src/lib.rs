@@ -6,11 +6,13 @@
 
 mod assessment;
 mod assessor;
+mod conduct_rules;
 mod counters;
 mod latency_rules;
 mod node_rules;
 mod observation;
 mod policy_rules;
+mod rules;
 mod settlement_rules;
 mod survey;
 
@@ -18,5 +20,5 @@ pub use assessment::{Assessment, Problem, ProblemKind, Severity};
 pub use assessor::{Assessor, fetch_assessment};
 pub use counters::DISTURBANCE_COUNTERS;
 pub use node_rules::list_local_problems;
-pub use observation::{Disks, LaneLatencies, Latency, Observation, Volume};
+pub use observation::{Disks, LaneLatencies, Latency, Misconduct, Observation, Volume};
 pub use survey::{Answer, Survey, fetch_answer, is_version_mismatch};

@@ -191,6 +191,7 @@ pub(crate) fn list_problems(survey: &Survey) -> Vec<Problem> {
     }
     problems.extend(list_partitions(survey));
     problems.extend(list_duplicates(survey));
+    problems.extend(describe_lost_registry(survey));
     problems.extend(list_clock_problems(survey));
     problems
 }
@@ -343,6 +344,26 @@ fn list_duplicates(survey: &Survey) -> Vec<Problem> {
     let nodes: BTreeMap<_, _> =
         peers.filter_map(|id| Some((*id, survey.registry.get_node(*id).ok()?))).collect();
     nodes.into_values().map(describe_duplicate).collect()
+}
+
+fn describe_lost_registry(survey: &Survey) -> Option<Problem> {
+    let version = survey.truncated_version?;
+    let answers = survey.list_answers();
+    let ahead = answers.filter(|(_, answer)| answer.observation.report.registry_version > version);
+    let nodes = Vec::from_iter(ahead.map(|(node, _)| node.name.clone()));
+    let holders = if nodes.is_empty() { "this program".to_owned() } else { format_list(&nodes) };
+    Some(Problem {
+        severity: Degraded,
+        kind: RegistryAhead,
+        cause: format!(
+            "the network's registry ends at version {version}, but that of {holders} has later \
+             records, which a restore has lost"
+        ),
+        remedy: "Delete every network.registry, beside the genesis file and in the data \
+                 directories, and restart the programs that have read one."
+            .to_owned(),
+        nodes,
+    })
 }
 
 /// Compares clocks and block times with the median clock of the storage nodes.

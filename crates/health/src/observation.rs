@@ -30,6 +30,16 @@ pub struct Observation {
     pub earlier_heights: Vec<(LaneId, Height)>,
     /// The share of the last seconds in which the operating system did not run this process.
     pub stalled_percent: u8,
+    /// What this node has repeatedly seen other nodes do in the last seconds.
+    pub accusations: Vec<(Misconduct, NodeId)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Misconduct {
+    /// A lane leader ended the scheduler's grant, because a proposal was inadmissible.
+    InvalidProposals,
+    /// A scheduler got the unit's attestation without a premise, and a later one with a premise from its peer.
+    OmittedPremises,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -92,7 +102,7 @@ impl Observation {
     /// Returns the observation of a node that has nothing to add to `report`.
     pub fn from_report(report: NodeReport, instance_id: u64, time: u64) -> Self {
         let (disks, duplicated_peers, unreachable_peers, stalled_lanes) = Default::default();
-        let (latencies, earlier_heights, stalled_percent) = Default::default();
+        let (latencies, earlier_heights, stalled_percent, accusations) = Default::default();
         Self {
             report,
             instance_id,
@@ -105,6 +115,7 @@ impl Observation {
             latencies,
             earlier_heights,
             stalled_percent,
+            accusations,
         }
     }
 }

@@ -9,11 +9,13 @@ use futures::future::join_all;
 use serde::de::DeserializeOwned;
 use veract_client::{Client, get_wall_time};
 use veract_protocol::wire::{LaneStatus, Request, Response};
-use veract_protocol::{Error, LaneId, Node, NodeId, NodeRole, Registry};
+use veract_protocol::{
+    Error, LaneId, Node, NodeId, NodeRole, Registry, RegistryVersion, ReportQuery,
+};
 use veract_transport::{Connector, TransportError};
 
+use crate::Observation;
 use crate::assessment::sanitize_text;
-use crate::{Assessment, Observation, latency_rules, node_rules, policy_rules, settlement_rules};
 
 /// It covers a handshake and a request across continents. Killed nodes fail at once.
 pub(crate) const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
@@ -34,6 +36,8 @@ pub struct Survey {
     pub answers: BTreeMap<NodeId, Result<Answer, String>>,
     /// The status from the leader of each lane that has one.
     pub lanes: BTreeMap<LaneId, LaneStatus>,
+    /// The control lane's last registry version, if the caller or a node has a later one.
+    pub truncated_version: Option<RegistryVersion>,
     /// The caller's wall clock at the end of the survey.
     pub time: u64,
 }
@@ -51,7 +55,21 @@ impl Survey {
         }
         let mut survey = Self { registry: registry.clone(), ..survey };
         survey.answers.retain(|id, _| registry.get_node(*id).is_ok_and(Node::can_connect));
+        survey.truncated_version = survey.find_truncated_version(client).await;
         survey
+    }
+
+    /// Every version in the survey was certified before this call, so only a restore can have lost it.
+    async fn find_truncated_version(&self, client: &Client) -> Option<RegistryVersion> {
+        let version = self.get_reported_version().max(self.registry.version());
+        let leader = self.lanes.get(&LaneId::CONTROL)?.leader?;
+        let request = Request::GetRegistry { after_version: version.checked_sub(1)? };
+        let answer = client.request_node(leader, LaneId::CONTROL, request).await;
+        let Ok(Response::Registry(None)) = answer else { return None };
+        // That node may have been deposed.
+        let query = ReportQuery { nonce: rand::random(), process: None, message_id: None };
+        let stored_version = client.read_reports(query).await.ok()?.get_registry_version();
+        (stored_version < version).then_some(stored_version)
     }
 
     /// Asks the storage nodes that reported a later version. A search for the control lane's leader
@@ -90,7 +108,8 @@ impl Survey {
             join_all(registry.parameters().lanes().chain([LaneId::CONTROL]).map(ask_lane)),
         );
         let lanes = lanes.into_iter().flatten().collect();
-        Self { registry, answers: answers.into_iter().collect(), lanes, time: get_wall_time() }
+        let answers = answers.into_iter().collect();
+        Self { registry, answers, lanes, truncated_version: None, time: get_wall_time() }
     }
 
     /// Returns the latest registry version that any node reports.
@@ -98,18 +117,6 @@ impl Survey {
         let versions =
             self.list_answers().map(|(_, answer)| answer.observation.report.registry_version);
         versions.max().unwrap_or(0)
-    }
-
-    pub fn assess(&self) -> Assessment {
-        let shard_count = self.registry.parameters().shard_count.into();
-        if let Some(problem) = node_rules::describe_foreign_release(self) {
-            return Assessment::new(vec![problem], shard_count, shard_count, 0);
-        }
-        let (mut problems, blocked_shard_count) = settlement_rules::list_problems(self);
-        problems.extend(node_rules::list_problems(self));
-        problems.extend(latency_rules::list_problems(self));
-        problems.extend(policy_rules::list_problems(&self.registry));
-        Assessment::new(problems, shard_count, blocked_shard_count, self.list_answers().count())
     }
 
     /// Returns the nodes that answered.

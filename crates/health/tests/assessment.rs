@@ -4,7 +4,8 @@ use veract_config::{LaneReport, NodeReport};
 use veract_health::ProblemKind::*;
 use veract_health::Severity::*;
 use veract_health::{
-    Answer, Assessment, LaneLatencies, Latency, Observation, ProblemKind, Severity, Survey, Volume,
+    Answer, Assessment, LaneLatencies, Latency, Misconduct, Observation, ProblemKind, Severity,
+    Survey, Volume,
 };
 use veract_protocol::testing::{build_descriptor, build_genesis, derive_key};
 use veract_protocol::wire::{Holder, LaneStatus};
@@ -50,6 +51,7 @@ fn build_survey(compute_count: usize) -> Survey {
         answers: answers.collect(),
         lanes: registry.parameters().lanes().chain([LaneId::CONTROL]).map(build_status).collect(),
         registry: registry.into(),
+        truncated_version: None,
         time: TIME,
     }
 }
@@ -376,4 +378,24 @@ fn running_scheduler_whose_shards_were_moved_is_displaced() {
     );
     get_answer(&mut survey, "scheduler-1").observation.report.uptime_ms = 1_000;
     assert_problems(&survey, &[(Degraded, NodeUnready)]);
+}
+
+#[test]
+fn accusation_counts_only_from_the_role_that_can_observe_it() {
+    let mut survey = build_survey(3);
+    let accusations = vec![
+        (Misconduct::InvalidProposals, find_id(&survey, "scheduler-1")),
+        (Misconduct::OmittedPremises, find_id(&survey, "compute-2")),
+        (Misconduct::OmittedPremises, NodeId(999)),
+    ];
+    for (reporter, expected) in [
+        ("compute-0", &[][..]),
+        ("storage-0", &[(Degraded, InvalidProposals)]),
+        ("scheduler-0", &[(Degraded, InvalidProposals), (Degraded, OmittedPremises)]),
+    ] {
+        get_answer(&mut survey, reporter).observation.accusations = accusations.clone();
+        assert_problems(&survey, expected);
+    }
+    let nodes = survey.assess().problems.into_iter().flat_map(|problem| problem.nodes);
+    assert_eq!(Vec::from_iter(nodes), ["scheduler-1", "compute-2"]);
 }

@@ -1,5 +1,6 @@
 //! A node's view of itself and of the network, for operators.
 
+mod conduct;
 mod disks;
 mod history;
 mod latency;
@@ -23,6 +24,7 @@ use veract_protocol::{Error, NodeId, Result};
 use veract_store::{DirectoryDisk, Store};
 use veract_transport::Endpoint;
 
+use self::conduct::ConductTracker;
 use self::disks::observe_disks;
 use self::history::History;
 use self::latency::LatencyTracker;
@@ -72,6 +74,8 @@ impl LocalState {
                 && !LOCAL_KINDS.contains(&problem.kind)
                 // Its gateway still works, and taking it out of service would not speed up any commit.
                 && problem.kind != ProblemKind::SlowCommits
+                // An untrusted scheduler must not be able to take gateways out of service.
+                && problem.kind != ProblemKind::OmittedPremises
         };
         // A partial outage leaves nodes ready, or a load balancer would make it a total one.
         let is_total = assessment.blocked_shard_count == assessment.shard_count;
@@ -101,6 +105,7 @@ pub(crate) struct Monitor {
     storage: Option<(Arc<Store>, Arc<DirectoryDisk>)>,
     history: Mutex<History>,
     latencies: Mutex<LatencyTracker>,
+    conduct: Mutex<ConductTracker>,
     stall_meter: StallMeter,
     is_duplicate: AtomicBool,
 }
@@ -126,6 +131,7 @@ impl Monitor {
             storage: store.zip(disk),
             history: Mutex::default(),
             latencies: Mutex::default(),
+            conduct: Mutex::default(),
             stall_meter: StallMeter::start(),
             is_duplicate: AtomicBool::new(false),
         });
@@ -177,6 +183,7 @@ impl Monitor {
             earlier_heights: history.list_earlier_heights(),
             latencies: self.latencies.lock().list_latencies(),
             stalled_percent: self.stall_meter.get_stalled_percent(),
+            accusations: self.conduct.lock().list_accusations(),
             ..Observation::from_report(snapshot.report.clone(), self.instance_id, 0)
         };
         let registry = self.client.registry();
@@ -222,6 +229,7 @@ impl Monitor {
                 .lock()
                 .record_sample(&state.snapshot, &self.endpoint.list_link_histories());
             self.latencies.lock().record_sample(&state.snapshot.report);
+            self.conduct.lock().record_sample(&state.snapshot.report.lanes);
             tokio::time::sleep(SAMPLE_INTERVAL).await;
             self.check_identity(&state).await;
             logged_state = Some(state);

@@ -1,0 +1,46 @@
+//! Nodes that deviate from the protocol in ways that the others tolerate, and that no proof shows.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use veract_protocol::{NodeId, NodeRole};
+
+use crate::assessment::format_list;
+use crate::{Misconduct, Problem, ProblemKind, Severity, Survey};
+
+pub(crate) fn list_problems(survey: &Survey) -> Vec<Problem> {
+    let mut reporters = BTreeMap::<(Misconduct, NodeId), BTreeSet<&str>>::new();
+    for (reporter, answer) in survey.list_answers() {
+        for &(misconduct, accused) in &answer.observation.accusations {
+            let (reporter_role, accused_role) = match misconduct {
+                Misconduct::InvalidProposals => (NodeRole::Storage, NodeRole::Scheduler),
+                Misconduct::OmittedPremises => (NodeRole::Scheduler, NodeRole::Compute),
+            };
+            if reporter.role == reporter_role
+                && survey.registry.get_key(accused, accused_role).is_ok()
+            {
+                reporters.entry((misconduct, accused)).or_default().insert(&reporter.name);
+            }
+        }
+    }
+    let describe_accusation = |((misconduct, accused), reporters)| {
+        let (name, reporters) = (survey.get_name(accused), format_list(reporters));
+        let (kind, cause, remedy) = match misconduct {
+            Misconduct::InvalidProposals => (
+                ProblemKind::InvalidProposals,
+                format!("{name} keeps losing its grant, because {reporters} refused its proposals"),
+                "An honest proposal is refused only if it is seconds late. Check that scheduler's \
+                 load and links, and remove it if they are normal.",
+            ),
+            Misconduct::OmittedPremises => (
+                ProblemKind::OmittedPremises,
+                format!(
+                    "{name} attests uncertified blocks without a premise, according to {reporters}"
+                ),
+                "Alone it can do no harm, but its committees tolerate no second such unit. Remove it.",
+            ),
+        };
+        let (nodes, remedy) = (vec![name], remedy.to_owned());
+        Problem { severity: Severity::Degraded, kind, nodes, cause, remedy }
+    };
+    reporters.into_iter().map(describe_accusation).collect()
+}

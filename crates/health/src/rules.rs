@@ -1,0 +1,20 @@
+//! Applies all rules to a survey.
+
+use crate::{
+    Assessment, Survey, conduct_rules, latency_rules, node_rules, policy_rules, settlement_rules,
+};
+
+impl Survey {
+    pub fn assess(&self) -> Assessment {
+        let shard_count = self.registry.parameters().shard_count.into();
+        if let Some(problem) = node_rules::describe_foreign_release(self) {
+            return Assessment::new(vec![problem], shard_count, shard_count, 0);
+        }
+        let (mut problems, blocked_shard_count) = settlement_rules::list_problems(self);
+        problems.extend(node_rules::list_problems(self));
+        problems.extend(conduct_rules::list_problems(self));
+        problems.extend(latency_rules::list_problems(self));
+        problems.extend(policy_rules::list_problems(&self.registry));
+        Assessment::new(problems, shard_count, blocked_shard_count, self.list_answers().count())
+    }
+}
