@@ -23,7 +23,14 @@ import { encodeMessage, fetchBatchAnswer } from "./batch.js";
 import { type AttestedResult, buildCascade, type Cascade, checkResults } from "./cascade.js";
 import { Connection, type ConnectOptions, type RefusalRule } from "./connection.js";
 import { checkCursor, type Cursor, HistoryChangedError, parseCursor } from "./cursor.js";
-import { checkController, checkUpgrade, settleControl } from "./control.js";
+import {
+  checkController,
+  checkSpawn,
+  checkUpgradable,
+  checkUpgrade,
+  settleControl,
+  type SpawnOverrides,
+} from "./control.js";
 import { decodeField, type GatewayRequest } from "./gateway.js";
 import { fetchHealth, type Health } from "./health.js";
 import {
@@ -33,6 +40,7 @@ import {
   subscribeLog,
   type SubscribeOptions,
 } from "./log.js";
+import { restoreProof } from "./published-proof.js";
 import { getMessagePath, getProcessPath, validateId } from "./paths.js";
 import { defineMessageRule, defineReadRule } from "./refusals.js";
 import { changePolicy } from "./policy.js";
@@ -131,9 +139,10 @@ export class Client {
   async spawnProcess(
     key: SecretKey,
     module: Uint8Array | Hex,
-    options?: SpawnOptions,
+    options?: SpawnOptions & SpawnOverrides,
   ): Promise<{ process: Hex; outcome: Outcome }> {
     const hash = typeof module === "string" ? module : await this.uploadModule(module, key);
+    await checkSpawn(this, module, options);
     const { entry, outcome } = await this.settleSigned(
       await signSpawn(this.registry, key, hash, await this.#addSigningTime(options)),
     );
@@ -148,10 +157,11 @@ export class Client {
     key: SecretKey,
     process: Hex,
     module: Uint8Array | Hex,
-    options?: ControlOptions & { allowIncompatible?: boolean },
+    options?: ControlOptions & { allowIncompatible?: boolean; allowFinal?: boolean },
   ): Promise<Cascade & { outcome: Outcome }> {
     if (!options?.allowIncompatible) await checkUpgrade(this, process, module);
     const hash = typeof module === "string" ? module : await this.uploadModule(module, key);
+    if (!options?.allowFinal) await checkUpgradable(this, module);
     return settleControl(
       this,
       await signControl(
@@ -383,8 +393,8 @@ export class Client {
   }
 
   /** Downloads the file of a conviction in the registry. `verifyProofFile` checks its content. */
-  downloadFraudProof(hash: Hex): Promise<Uint8Array> {
-    return this.#downloadObject("fraud-proofs", hash);
+  async downloadFraudProof(hash: Hex): Promise<Uint8Array> {
+    return restoreProof(this.#connection.pool, await this.#downloadObject("fraud-proofs", hash));
   }
 
   /** Downloads a dispute bundle without verifying it. `verifyProofFile` does that. */

@@ -13,6 +13,14 @@ import { readInterface } from "./interface.js";
 import { getProcessPath } from "./paths.js";
 
 const PROCESS_ID_DIGITS = 48;
+const DEFAULT_EXPORT_ERROR = "this process does not implement export_state";
+
+export interface SpawnOverrides {
+  /** Accepts a controller for a module that cannot export its state. It can only retire the process. */
+  allowFinal?: boolean;
+  /** Accepts a controlling process that does not exist yet. */
+  allowMissing?: boolean;
+}
 
 /** Refuses to replace the code of `process` by `module` if that changes the meaning of a payload. */
 export async function checkUpgrade(
@@ -56,4 +64,26 @@ export async function settleControl(
   const outcome = cascade.messages[0]?.result?.outcome;
   if (outcome) return { ...cascade, outcome };
   throw new UnavailableError(`message ${messageId} has slot ${slot}, but no result yet`);
+}
+
+/** Refuses a `module` that no upgrade could replace. */
+export async function checkUpgradable(client: Client, module: Uint8Array | Hex): Promise<void> {
+  const bytes = typeof module === "string" ? await client.downloadModule(module) : module;
+  const text = new TextDecoder("latin1").decode(bytes);
+  // The guest SDK always has the import, and links the error text only with its default method.
+  if (!text.includes("\x06veract\x0bwrite_state") || text.includes(DEFAULT_EXPORT_ERROR))
+    throw new InvalidInputError(
+      "a process that runs this module can never be upgraded, because it does not implement export_state; allowFinal accepts that",
+    );
+}
+
+/** Refuses a spawn whose `controller` could never upgrade the process. */
+export async function checkSpawn(
+  client: Client,
+  module: Uint8Array | Hex,
+  { controller, allowFinal, allowMissing }: SpawnOverrides & { controller?: Hex } = {},
+): Promise<void> {
+  if (!controller) return;
+  if (!allowMissing) await checkController(client, controller);
+  if (!allowFinal) await checkUpgradable(client, module);
 }

@@ -80,6 +80,16 @@ test("an incompatible upgrade and a missing controller are refused before signin
   assert.deepEqual([slot, module, controller], [2n, hashObject(signed), key.publicKey]);
 });
 
+test("a controller is refused for a module that can never be upgraded", async () => {
+  const controller = key.publicKey;
+  const { process } = await client.spawnProcess(key, await readModule("counter"), { controller });
+  for (const module of [await readModule("key-value"), await readModule("chain")]) {
+    await assert.rejects(client.spawnProcess(key, module, { controller }), /never be upgraded/);
+    await assert.rejects(client.upgradeProcess(key, process, module), /never be upgraded/);
+    await client.spawnProcess(key, module, { controller, allowFinal: true });
+  }
+});
+
 test("a message that arrives in a pause is handled after the upgrade, and replay agrees", async () => {
   const [counter, stress] = [await readModule("counter"), await readModule("stress")];
   const { process } = await client.spawnProcess(key, counter, { controller: key.publicKey });
