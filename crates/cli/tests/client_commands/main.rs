@@ -14,6 +14,7 @@ mod refusals;
 mod results;
 mod scale;
 mod timer_outcomes;
+mod untrusted_text;
 mod upgrades;
 mod verification;
 
