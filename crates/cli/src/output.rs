@@ -104,9 +104,10 @@ fn escape_lines(text: &str) -> String {
     text.split('\n').map(escape_text).collect::<Vec<_>>().join("\n")
 }
 
-/// C0 and C1 controls, line separators and bidirectional overrides.
+/// C0 and C1 controls, line separators and bidirectional controls.
 fn is_terminal_control(character: char) -> bool {
-    character.is_control() || matches!(character, '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}')
+    character.is_control()
+        || matches!(character, '\u{61c}' | '\u{200e}' | '\u{200f}' | '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}')
 }
 
 fn print_json<T: Serialize>(value: &T) {

@@ -1,5 +1,7 @@
 //! Translates each request into the steps that answer it.
 
+mod channels;
+
 use std::sync::Arc;
 
 use veract_machine::Instant;
@@ -52,6 +54,9 @@ pub fn plan_request(
     let lane = state.lane;
     let build_status = |ledger: &Ledger| lane.build_status(ledger, &registry, now);
     Ok(match request {
+        Request::PollChannels(queries) => {
+            channels::answer_queries(&queries, &registry, now, node, &mut state.item_count).into()
+        }
         Request::GetStatus => {
             Response::Status(state.read(1, |ledger| Ok(build_status(ledger)))?).into()
         }
