@@ -25,7 +25,7 @@ impl Client {
     }
 
     /// Replaces the code of `process` by the uploaded `module`, whose migration receives `payload`.
-    /// It first calls [`Self::check_upgradable`] and [`Self::check_upgrade`].
+    /// It first calls [`Self::check_upgrade`], and [`Self::check_upgradable`] unless the migration must fail.
     pub async fn upgrade_process(
         &self,
         key: &SecretKey,
@@ -37,7 +37,9 @@ impl Client {
             || self.refresh_registry().await?.has_module(module)
         {
             let module = self.get_blob(module).await?;
-            Self::check_upgradable(&module)?;
+            if veract_interface::can_migrate(&module) {
+                Self::check_upgradable(&module)?;
+            }
             self.check_upgrade(process, &module).await?;
         }
         self.upgrade_process_unchecked(key, process, module, payload).await

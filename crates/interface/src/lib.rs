@@ -49,17 +49,26 @@ impl InterfaceError {
     }
 }
 
-/// Whether an upgrade can take the state of `module`. It must import the host function for that. The
-/// guest SDK always does, but links the error text of its default `export_state` only if that is used.
+/// Whether an upgrade can take the state of `module`.
 pub fn can_export_state(module: &[u8]) -> bool {
-    const DEFAULT_EXPORT_ERROR: &[u8] = b"this process does not implement export_state";
+    implements_method(module, "export_state", "write_state")
+}
+
+/// Whether an upgrade to `module` can succeed.
+pub fn can_migrate(module: &[u8]) -> bool {
+    implements_method(module, "migrate", "read_state_size")
+}
+
+/// Whether `module` imports the `host_function` that `method` needs. The guest SDK always does, but it
+/// links the error text of a default method only if that is used.
+fn implements_method(module: &[u8], method: &str, host_function: &str) -> bool {
     let has_import =
         Parser::new(0).parse_all(module).map_while(std::result::Result::ok).any(|payload| {
             let Payload::ImportSection(section) = payload else { return false };
-            section.into_imports().flatten().any(|import| import.name == "write_state")
+            section.into_imports().flatten().any(|import| import.name == host_function)
         });
-    has_import
-        && !module.windows(DEFAULT_EXPORT_ERROR.len()).any(|bytes| bytes == DEFAULT_EXPORT_ERROR)
+    let error = format!("this process does not implement {method}");
+    has_import && !module.windows(error.len()).any(|bytes| bytes == error.as_bytes())
 }
 
 /// What a payload is for.

@@ -49,11 +49,9 @@ pub fn run(
             let check = client.check_upgrade(process, &module).await;
             suggest_override(check, "--allow-incompatible upgrades nevertheless")?;
         }
-        let hash = client.upload_module_as(key, module.clone()).await?;
-        // After the upload, whose error says more about an invalid module.
-        if !allow_final {
+        if !allow_final && veract_interface::can_migrate(&module) {
             check_upgradable(&module)?;
         }
-        Ok(Body::new(Action::Upgrade(hash), payload))
+        Ok(Body::new(Action::Upgrade(client.upload_module_as(key, module).await?), payload))
     })
 }

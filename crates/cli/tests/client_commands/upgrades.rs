@@ -71,10 +71,14 @@ async fn control_is_not_lost_silently() {
     let process = spawn_process(&["example:counter"]);
     // The first lacks the import. The second has the guest SDK's default `export_state`.
     for module in ["example:key-value", "example:chain"] {
-        let cause = "can never be upgraded";
-        fixture.assert_failure(&["spawn", module, "--controller", "self"], 2, cause);
-        fixture.assert_failure(&["upgrade", &process, module], 2, cause);
+        fixture.assert_failure(&["spawn", module, "--controller", "self"], 2, "never be upgraded");
     }
+    let final_module = r#"(module
+      (import "veract" "read_state_size" (func (param i32)))
+      (memory (export "memory") 1)
+      (func (export "veract_handle") (param i32 i32)))"#;
+    fixture.write_file("final", &wat::parse_str(final_module).unwrap());
+    fixture.assert_failure(&["upgrade", &process, "final"], 2, "never be upgraded");
     let other = spawn_process(&["example:key-value", "--allow-final"]);
 
     let missing = "0".repeat(48);

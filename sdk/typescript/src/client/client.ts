@@ -161,7 +161,7 @@ export class Client {
   ): Promise<Cascade & { outcome: Outcome }> {
     if (!options?.allowIncompatible) await checkUpgrade(this, process, module);
     const hash = typeof module === "string" ? module : await this.uploadModule(module, key);
-    if (!options?.allowFinal) await checkUpgradable(this, module);
+    if (!options?.allowFinal) await checkUpgradable(this, module, { isUpgrade: true });
     return settleControl(
       this,
       await signControl(
@@ -325,7 +325,7 @@ export class Client {
 
   /**
    * Yields the attested results of every process of an owner or a module, those of one process in
-   * order. Which processes match, and that none is missing, is the gateway's word.
+   * order. The committees sign that none is missing.
    */
   readProcessFeed(options: FeedOptions): AsyncGenerator<FeedItem, void> {
     return readProcessFeed(this.#connection, options);

@@ -13,7 +13,6 @@ import { readInterface } from "./interface.js";
 import { getProcessPath } from "./paths.js";
 
 const PROCESS_ID_DIGITS = 48;
-const DEFAULT_EXPORT_ERROR = "this process does not implement export_state";
 
 export interface SpawnOverrides {
   /** Accepts a controller for a module that cannot export its state. It can only retire the process. */
@@ -66,12 +65,23 @@ export async function settleControl(
   throw new UnavailableError(`message ${messageId} has slot ${slot}, but no result yet`);
 }
 
-/** Refuses a `module` that no upgrade could replace. */
-export async function checkUpgradable(client: Client, module: Uint8Array | Hex): Promise<void> {
+/**
+ * Refuses a `module` that no upgrade could replace. If `isUpgrade`, one without a migration passes,
+ * because that upgrade fails by itself.
+ */
+export async function checkUpgradable(
+  client: Client,
+  module: Uint8Array | Hex,
+  { isUpgrade = false } = {},
+): Promise<void> {
   const bytes = typeof module === "string" ? await client.downloadModule(module) : module;
   const text = new TextDecoder("latin1").decode(bytes);
-  // The guest SDK always has the import, and links the error text only with its default method.
-  if (!text.includes("\x06veract\x0bwrite_state") || text.includes(DEFAULT_EXPORT_ERROR))
+  // The guest SDK has every import, and links the error text of a default method only if that is used.
+  const hasMethod = (method: string, hostFunction: string) =>
+    text.includes(`veract${String.fromCharCode(hostFunction.length)}${hostFunction}`) &&
+    !text.includes(`this process does not implement ${method}`);
+  if (isUpgrade && !hasMethod("migrate", "read_state_size")) return;
+  if (!hasMethod("export_state", "write_state"))
     throw new InvalidInputError(
       "a process that runs this module can never be upgraded, because it does not implement export_state; allowFinal accepts that",
     );

@@ -85,9 +85,13 @@ test("a controller is refused for a module that can never be upgraded", async ()
   const { process } = await client.spawnProcess(key, await readModule("counter"), { controller });
   for (const module of [await readModule("key-value"), await readModule("chain")]) {
     await assert.rejects(client.spawnProcess(key, module, { controller }), /never be upgraded/);
-    await assert.rejects(client.upgradeProcess(key, process, module), /never be upgraded/);
     await client.spawnProcess(key, module, { controller, allowFinal: true });
   }
+  const section = Buffer.from("\x01xthis process does not implement export_state");
+  const last = Uint8Array.from([...(await readModule("counter")), 0, section.length, ...section]);
+  await assert.rejects(client.upgradeProcess(key, process, last), /never be upgraded/);
+  const { outcome } = await client.upgradeProcess(key, process, last, { allowFinal: true });
+  assert.equal(outcome.status, "success");
 });
 
 test("a message that arrives in a pause is handled after the upgrade, and replay agrees", async () => {
