@@ -39,9 +39,10 @@ pub(crate) fn build_invalid_proof(cause: impl Into<String>) -> Error {
 impl From<HostError> for Error {
     fn from(error: HostError) -> Self {
         match error {
-            HostError::Engine(_) | HostError::BudgetExceeded | HostError::ModuleNotLoaded(_) => {
-                Self::Host(error.to_string())
-            }
+            HostError::Engine(_)
+            | HostError::BudgetExceeded
+            | HostError::GrowthExceeded
+            | HostError::ModuleNotLoaded(_) => Self::Host(error.to_string()),
             HostError::CompilationFailed { reason, .. } => Self::Compilation(reason),
             _ => build_invalid_proof(error.to_string()),
         }

@@ -13,6 +13,9 @@ pub enum HostError {
     /// Retry with a larger budget, or without one.
     #[error("execution exceeded the node-local fuel budget")]
     BudgetExceeded,
+    /// Retry with a larger `max_growth_bytes`.
+    #[error("a transaction grew its memory beyond the node-local limit")]
+    GrowthExceeded,
     #[error("entry targets process {actual}, expected {expected}")]
     WrongProcess { expected: ProcessId, actual: ProcessId },
     #[error("entry has slot {actual}, expected {expected}")]
@@ -34,7 +37,7 @@ pub enum HostError {
 
 impl From<wasmtime::Error> for HostError {
     fn from(error: wasmtime::Error) -> Self {
-        Self::Engine(format!("{error:#}"))
+        error.downcast().unwrap_or_else(|error| Self::Engine(format!("{error:#}")))
     }
 }
 

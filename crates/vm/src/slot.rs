@@ -50,10 +50,11 @@ pub(crate) fn apply_entry(
     process: &mut Process,
     entry: &HashedEntry,
     fuel_budget: u64,
+    max_growth_bytes: usize,
 ) -> Result<(Applied, u64), HostError> {
     check_continuity(&process.record, entry)?;
     let mut executor = Executor::new(vm, &process.record, entry.slot, entry.timestamp, fuel_budget);
-    executor.flags = entry.flags;
+    (executor.flags, executor.max_growth_bytes) = (entry.flags, max_growth_bytes);
     let input = match &entry.message {
         Message::Client(message) => Some((Controller::Key(message.sender), &message.body)),
         Message::Delivery(delivery) => Some((Controller::Process(delivery.source), &delivery.body)),
@@ -171,6 +172,7 @@ struct Executor<'a> {
     vm: &'a Vm,
     context: SlotContext,
     fuel_budget: u64,
+    max_growth_bytes: usize,
     /// Those of the slot's entry.
     flags: EntryFlags,
     outbox: Vec<(ProcessId, Body)>,
@@ -200,6 +202,7 @@ impl<'a> Executor<'a> {
             vm,
             context,
             fuel_budget,
+            max_growth_bytes: usize::MAX,
             flags: EntryFlags::default(),
             outbox: Vec::new(),
             timers: Vec::new(),
@@ -369,7 +372,7 @@ impl<'a> Executor<'a> {
         let (spawn, timers) = (guest.spawn.clone(), guest.timers.begin_changes());
         let transaction = Transaction::new(self.context, call, spawn, timers, self.outbox.len());
         let (mut transaction, fuel_used) =
-            instance.run_transaction(guest, transaction, available_fuel)?;
+            instance.run_transaction(guest, transaction, available_fuel, self.max_growth_bytes)?;
         self.written_chunk_count += instance.count_dirty_chunks() as u64;
         self.total_fuel = self.total_fuel.saturating_add(fuel_used.min(fuel_limit));
         let result = match transaction

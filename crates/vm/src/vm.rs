@@ -125,7 +125,19 @@ impl Vm {
         entry: &HashedEntry,
         fuel_budget: u64,
     ) -> Result<(Applied, u64), HostError> {
-        slot::apply_entry(self, process, entry, fuel_budget)
+        self.apply_with_limits(process, entry, fuel_budget, usize::MAX)
+    }
+
+    /// Like [`Vm::apply_with_budget`], but also fails, with [`HostError::GrowthExceeded`], before a
+    /// transaction grows its memory by more than `max_growth_bytes`. That never changes a result either.
+    pub fn apply_with_limits(
+        &self,
+        process: &mut Process,
+        entry: &HashedEntry,
+        fuel_budget: u64,
+        max_growth_bytes: usize,
+    ) -> Result<(Applied, u64), HostError> {
+        slot::apply_entry(self, process, entry, fuel_budget, max_growth_bytes)
     }
 
     /// Runs the guest's query handler on the state of `process`, and discards all its effects.

@@ -4,6 +4,7 @@ use wasmtime::{AsContextMut, Caller, Linker, Memory, Result, Trap};
 
 use super::cards;
 use super::guest_memory::GuestMemory;
+use crate::error::HostError;
 use crate::host::{HostCallResult, Transaction};
 use crate::trace::{CallRecorder, handle_hook_event};
 
@@ -17,6 +18,8 @@ pub struct StoreData {
     /// Present while guest code runs.
     pub transaction: Option<Transaction>,
     pub fuel_limit: u64,
+    /// The node-local bound on the page count in this transaction.
+    pub max_page_count: usize,
     /// Stays empty unless the module is traced.
     pub recorder: CallRecorder,
 }
@@ -61,6 +64,9 @@ pub fn define_imports(linker: &mut Linker<StoreData>) -> Result<()> {
 
 /// Implements the node-local `memory.grow`. Its error is a host failure, never a trap.
 pub fn resize_guest_memory(mut caller: HostCaller, page_count: u32) -> Result<u32> {
+    if page_count as usize > caller.data().max_page_count {
+        return Err(HostError::GrowthExceeded.into());
+    }
     GuestMemory::resize(caller.as_context_mut(), page_count)?;
     Ok(page_count)
 }

@@ -14,6 +14,7 @@ use super::view::MemoryView;
 use crate::error::HostError;
 use crate::exports;
 use crate::host::Transaction;
+use crate::limits::PAGE_BYTES;
 use crate::memory::{CHUNKS_PER_PAGE, Chunk, SparseMemory, Version};
 use crate::packed::ProcessMemory;
 use crate::process::GuestState;
@@ -135,6 +136,7 @@ impl Instance {
         guest: &GuestState,
         transaction: Transaction,
         fuel_limit: u64,
+        max_growth_bytes: usize,
     ) -> Result<(Transaction, u64), HostError> {
         let (kind, payload_length) =
             (transaction.call.kind as u32, transaction.call.payload.len() as u32);
@@ -142,6 +144,8 @@ impl Instance {
         let page_limit = self.module.get_page_limit(&guest.spawn);
         let arguments = (kind, payload_length, initial_fuel, guest.page_count, page_limit);
         self.store.data_mut().fuel_limit = fuel_limit;
+        self.store.data_mut().max_page_count =
+            guest.page_count as usize + max_growth_bytes / PAGE_BYTES;
         self.store.data_mut().transaction = Some(transaction);
         let result = run_on_guest_stack(|| self.enter.call(&mut self.store, arguments))?;
         let mut transaction = self.store.data_mut().transaction.take().expect("it was set above");

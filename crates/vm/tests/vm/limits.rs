@@ -130,6 +130,19 @@ fn large_memory_gets_a_smaller_part_of_the_node_local_budget() {
 }
 
 #[test]
+fn growth_beyond_the_node_local_limit_changes_nothing() {
+    let mut process = TestProcess::spawn_large_script();
+    let entry = process.build_script_entry(&[Grow(8), Grow(8)]);
+    let mut fork = process.process.fork();
+    let result = SHARED_VM.apply_with_limits(&mut fork, &entry, u64::MAX, MIB as usize - 1);
+    assert_eq!(result.map(drop), Err(HostError::GrowthExceeded));
+    assert_eq!(fork.memory_bytes(), process.process.memory_bytes());
+    let (applied, _) =
+        SHARED_VM.apply_with_limits(&mut fork, &entry, u64::MAX, MIB as usize).unwrap();
+    assert_eq!(applied, process.apply_entry(entry));
+}
+
+#[test]
 fn growth_beyond_the_memory_limit_of_the_host_is_not_a_result() {
     let vm = Vm::new(&PARAMETERS).unwrap().with_memory_limit(2 << 20);
     vm.load_module(&SCRIPT_MODULE).unwrap();
