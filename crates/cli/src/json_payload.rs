@@ -1,12 +1,15 @@
 //! Payloads that are given and shown as JSON, through the interface description of their module.
 
+use std::collections::HashMap;
+
 use anyhow::{Context, anyhow};
 use serde::Serialize;
 use serde_json::Value;
-use veract_client::Client;
+use veract_client::{Client, FeedRow};
 use veract_interface::{Interface, JsonText, Role};
 use veract_protocol::{
-    Action, Bytes, ExecutionResult, HashedEntry, Outcome, ProcessEvent, ProcessId, Slot, Status,
+    Action, Bytes, ExecutionResult, Hash, HashedEntry, Outcome, ProcessEvent, ProcessId, Slot,
+    Status,
 };
 
 use crate::failure::{Classify, CommandResult, Failure};
@@ -158,28 +161,22 @@ impl<'a> LogDecoder<'a> {
         Ok(decoded)
     }
 
-    pub async fn decode_result(
+    async fn decode_result(
         &mut self,
         entry: &HashedEntry,
         result: &ExecutionResult,
     ) -> DecodedEffects {
-        let ExecutionResult { process, slot, outcome, timers, events, .. } = result;
-        let (mut old_events, mut new_events) = (Vec::new(), &events[..]);
+        let &ExecutionResult { process, slot, .. } = result;
+        let mut old_events = Vec::new();
         if entry.message.module().is_some() {
-            // The timers in an upgrade's slot ran the old module, and the migration the new one.
-            let count = timers.iter().map(|timer| usize::from(timer.event_count)).sum();
-            if let Some(timer_events @ [_, ..]) = new_events.split_off(..count) {
+            if let timer_events @ [_, ..] = get_timer_events(result) {
                 old_events =
-                    decode_events(self.get_interface(*process, slot - 1).await, timer_events);
+                    decode_events(self.get_interface(process, slot - 1).await, timer_events);
             }
             self.is_stale = true;
         }
-        let interface = self.get_interface(*process, *slot).await;
-        let mut effects = DecodedEffects::new(interface, Role::Output, outcome, new_events);
-        effects.events.splice(..0, old_events);
         let is_message = entry.message.body().is_some_and(|body| *body.action() == Action::Message);
-        effects.output.take_if(|_| !is_message);
-        effects
+        decode_slot(self.get_interface(process, slot).await, result, is_message, old_events)
     }
 
     /// Returns the interface after `slot`. It is read again only if `is_stale`.
@@ -195,6 +192,63 @@ impl<'a> LogDecoder<'a> {
         }
         self.interface.as_ref()
     }
+}
+
+/// Decodes the results of many processes, with the modules that they name.
+pub struct FeedDecoder<'a> {
+    client: &'a Client,
+    output: Output,
+    interfaces: HashMap<Hash, Option<Interface>>,
+}
+
+impl<'a> FeedDecoder<'a> {
+    pub fn new(client: &'a Client, output: Output) -> Self {
+        Self { client, output, interfaces: HashMap::new() }
+    }
+
+    pub async fn decode_row(&mut self, row: &FeedRow) -> DecodedEffects {
+        let mut old_events = Vec::new();
+        if let Some(module) = row.previous_module {
+            old_events =
+                decode_events(self.get_interface(module).await, get_timer_events(&row.result));
+        }
+        decode_slot(self.get_interface(row.module).await, &row.result, row.is_message, old_events)
+    }
+
+    async fn get_interface(&mut self, module: Hash) -> Option<&Interface> {
+        if !self.interfaces.contains_key(&module) {
+            let bytes = self.client.get_blob(module).await.map_err(anyhow::Error::from);
+            let interface = bytes.and_then(|bytes| Ok(Interface::from_module(&bytes)?));
+            let interface = interface.unwrap_or_else(|error| {
+                self.output.print_progress(format_args!(
+                    "warning: the results of module {module} are not decoded: {error}"
+                ));
+                None
+            });
+            self.interfaces.insert(module, interface);
+        }
+        self.interfaces[&module].as_ref()
+    }
+}
+
+/// The timers in an upgrade's slot ran the old module, and the migration the new one.
+fn get_timer_events(result: &ExecutionResult) -> &[ProcessEvent] {
+    let count = result.timers.iter().map(|timer| usize::from(timer.event_count)).sum();
+    result.events.get(..count).unwrap_or_default()
+}
+
+/// `old_events` are the first events of `result`, which another module has emitted.
+fn decode_slot(
+    interface: Option<&Interface>,
+    result: &ExecutionResult,
+    is_message: bool,
+    old_events: Vec<(String, Option<Value>)>,
+) -> DecodedEffects {
+    let new_events = &result.events[old_events.len()..];
+    let mut effects = DecodedEffects::new(interface, Role::Output, &result.outcome, new_events);
+    effects.events.splice(..0, old_events);
+    effects.output.take_if(|_| !is_message);
+    effects
 }
 
 fn decode_events(

@@ -22,7 +22,7 @@ pub enum ClientError {
     /// The same for a feed of many processes, whose cursor names blocks.
     #[error(
         "lane {lane} no longer has the block at height {height} that the cursor names: the network \
-         was restored from a backup, or the cursor is of another network"
+         was restored from a backup. Discard what was read, and start again without a cursor"
     )]
     LaneHistoryChanged { lane: LaneId, height: Height },
     /// The nodes asked do not have the item. It may exist nevertheless.

@@ -40,9 +40,9 @@ pub use client::{Client, get_wall_time};
 pub use error::{ClientError, ErrorKind, Result};
 pub use request::{
     Answer, DEFAULT_TIMEOUT, DryRun, FeedCursor, FeedItem, LogEntries, LogReader, NetworkSource,
-    ProcessFeed, ProcessFilter, ProcessPage, Requester, ResultFilter, ResultLink, ResultPage,
-    ResultReader,
+    ProcessFeed, ProcessPage, Requester, ResultLink, ResultPage, ResultReader,
 };
 pub use stream::{AssignedMessage, Completion, Event, EventKind, StreamOptions};
 pub use submitter::{EventReceiver, Submitter};
+pub use veract_protocol::wire::{FeedRow, ProcessFilter, ResultFilter};
 pub use veract_verifier::{Cursor, HistoryChange, LogDivergence};

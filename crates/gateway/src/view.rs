@@ -249,14 +249,22 @@ impl From<&ExecutionResult> for SlotResultView {
 pub struct FeedItemView {
     #[schema(value_type = String)]
     process: ProcessId,
+    /// The module of the process after the slot, or that of a failed spawn.
+    #[schema(value_type = String)]
+    module: Hash,
+    /// In the slot of a successful upgrade, the replaced module. It ran the slot's timers.
+    #[schema(value_type = Option<String>)]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    previous_module: Option<Hash>,
     #[serde(flatten)]
     result: SlotResultView,
 }
 
 impl From<&veract_client::FeedItem> for FeedItemView {
     fn from(item: &veract_client::FeedItem) -> Self {
-        let result = SlotResultView { cursor: item.cursor.to_string(), ..item.result().into() };
-        Self { process: item.result().process, result }
+        let veract_client::FeedRow { module, previous_module, ref result, .. } = item.row;
+        let view = SlotResultView { cursor: item.build_cursor().to_string(), ..result.into() };
+        Self { process: result.process, module, previous_module, result: view }
     }
 }
 

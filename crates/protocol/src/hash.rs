@@ -48,6 +48,7 @@ pub enum Domain {
     DryRun = 33,
     Origin = 34,
     OriginDenial = 35,
+    FeedPage = 36,
     LaneReport = 40,
     PolicyCommand = 80,
     ModuleUpload = 81,

@@ -1,6 +1,7 @@
 //! What nodes and clients send each other. Any packet may be lost, so senders retry.
 
 mod credit;
+mod result_feed;
 mod units;
 
 use std::sync::Arc;
@@ -8,6 +9,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 pub use credit::Credit;
+pub use result_feed::*;
 pub use units::*;
 
 pub use crate::cut_wire::*;
@@ -359,6 +361,8 @@ pub enum Request {
     /// To any replica, about the lanes that one Raft log commits. `ChannelAnswers`: one for each query,
     /// unless the replica cannot serve its lane.
     PollChannels(Vec<ChannelQuery>),
+    /// To any compute unit. `FeedPage`.
+    ReadFeedPage(PageQuery),
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -400,4 +404,5 @@ pub enum Response {
     },
     Denial(Box<Signed<crate::OriginDenial>>),
     ChannelAnswers(Vec<Option<ChannelAnswer>>),
+    FeedPage(FeedPage),
 }

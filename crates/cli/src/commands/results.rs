@@ -1,6 +1,5 @@
 //! `veract results`.
 
-use std::collections::HashMap;
 use std::fmt::Display;
 use std::str::FromStr;
 
@@ -13,7 +12,7 @@ use super::processes::FilterArguments;
 use crate::connection::TimeoutArguments;
 use crate::display::format_effects;
 use crate::failure::{Classify, CommandResult};
-use crate::json_payload::{DecodedEffects, LogDecoder};
+use crate::json_payload::{DecodedEffects, FeedDecoder, LogDecoder};
 use crate::options::GlobalOptions;
 use crate::output::Output;
 
@@ -66,8 +65,8 @@ pub fn run(
     let Some(process) = process else {
         let (processes, after) = (processes.resolve_filter()?, parse_cursor(after)?);
         return timeout.run_client(options, async |client| {
-            let feed = client.open_process_feed(processes, after)?;
-            print_feed(options.output, feed, &filter, follow, decode.then_some(client)).await
+            let feed = client.open_process_feed(processes, filter, after)?;
+            print_feed(options.output, feed, follow, decode.then_some(client)).await
         });
     };
     let after: Option<Cursor> = parse_cursor(after)?;
@@ -107,11 +106,10 @@ fn parse_cursor<T: FromStr<Err: Display>>(text: Option<String>) -> CommandResult
 async fn print_feed(
     output: Output,
     mut feed: ProcessFeed,
-    filter: &ResultFilter,
     follow: bool,
     decoding_client: Option<&Client>,
 ) -> CommandResult {
-    let mut decoders = HashMap::new();
+    let mut decoder = decoding_client.map(|client| FeedDecoder::new(client, output));
     loop {
         let items = match if follow {
             feed.wait_for_page().await.map(Some)
@@ -126,26 +124,24 @@ async fn print_feed(
             }
             Err(error) => return Err(error.into()),
         };
-        let mut rows = Vec::with_capacity(items.len());
-        for item in items {
-            let mut decoded = DecodedEffects::default();
-            if let Some(client) = decoding_client {
-                let decoder = decoders
-                    .entry(item.result().process)
-                    .or_insert_with(|| LogDecoder::new(client, output));
-                decoded = decoder.decode_result(&item.entry, item.result()).await;
-            }
-            rows.extend(filter.is_match(item.result()).then_some((item, decoded)));
-        }
-        let build_view = |(item, decoded): &(FeedItem, DecodedEffects)| {
-            decoded.annotate(&FeedItemView::from(item))
+        let format_item = |item: &FeedItem, decoded: &DecodedEffects| {
+            let result = &item.row.result;
+            format!("{}  {}", result.process, format_decoded_result(result, decoded))
         };
-        if !rows.is_empty() {
-            output.print_lines(&rows, build_view, |(item, decoded)| {
-                let result = item.result();
-                format!("{}  {}", result.process, format_decoded_result(result, decoded))
-            });
+        let Some(decoder) = &mut decoder else {
+            let format_item = |item: &FeedItem| format_item(item, &DecodedEffects::default());
+            output.print_lines(&items, |item| FeedItemView::from(item), format_item);
+            continue;
+        };
+        let mut rows = Vec::with_capacity(items.len());
+        for item in &items {
+            rows.push((item, decoder.decode_row(&item.row).await));
         }
+        output.print_lines(
+            &rows,
+            |(item, decoded)| decoded.annotate(&FeedItemView::from(*item)),
+            |(item, decoded)| format_item(item, decoded),
+        );
     }
 }
 

@@ -14,6 +14,10 @@ fn parse_lines(text: &str) -> Vec<Value> {
 }
 
 pub fn run_indexer(fixture: &Fixture, ledger: &str) -> Output {
+    build_indexer(fixture, &[ledger]).output().unwrap()
+}
+
+pub fn build_indexer(fixture: &Fixture, arguments: &[&str]) -> Command {
     let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/indexer/index_ledger.py");
     let path = format!(
         "{}:{}",
@@ -21,9 +25,9 @@ pub fn run_indexer(fixture: &Fixture, ledger: &str) -> Output {
         std::env::var("PATH").unwrap()
     );
     let mut indexer = Command::new("python3");
-    indexer.args([script, "index.sqlite", ledger]).current_dir(&fixture.home_directory);
+    indexer.args([script, "index.sqlite"]).args(arguments).current_dir(&fixture.home_directory);
     indexer.env("PATH", &path).env("VERACT_NETWORK", fixture.cluster.network_file());
-    indexer.output().unwrap()
+    indexer
 }
 
 #[test]

@@ -42,6 +42,7 @@ impl TrafficClass {
         match request {
             Request::ReadLog { .. }
             | Request::ReadFeed { .. }
+            | Request::ReadFeedPage(_)
             | Request::ReadBlocks { .. }
             | Request::GetCursors { .. }
             | Request::GetBlob(_)

@@ -1,135 +1,129 @@
 //! The attested results of every process of an owner or a module.
 //!
-//! It follows the lanes' certified blocks, so no node can omit a slot, and a position is one block
-//! of each lane however many processes there are.
+//! A feed advances in rounds. A round covers a range of blocks in each lane, with one or more pages of
+//! each shard. Nothing is requested until the caller asks, which is the feed's backpressure.
 
-use std::fmt;
-use std::str::FromStr;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 
-use foldhash::HashMap;
 use futures::future::try_join_all;
-use futures::stream::{self, StreamExt, TryStreamExt};
-use veract_protocol::limits::MAX_BATCH_ITEMS;
-use veract_protocol::wire::Request;
-use veract_protocol::{
-    Error, ExecutionResult, FeedBlock, HashedEntry, Height, LaneId, ProcessId, Registry, Slot,
-    Timestamp,
+use tokio::task::JoinSet;
+use veract_protocol::limits::{TARGET_BATCH_BYTES, check_limit};
+use veract_protocol::wire::{
+    FeedPage, FeedRow, LanePosition, MAX_FILTER_BYTES, PageQuery, ProcessFilter, Request,
+    ResultFilter,
 };
+use veract_protocol::{Height, LaneId, Registry, ShardId, Timestamp, get_encoded_size};
 
-use super::failover::Failover;
-use super::search::MAX_CONCURRENT_READS;
-use super::{ProcessFilter, Requester, expect_response};
-use crate::attestation::find_quorum;
-use crate::{AttestedResult, ClientError, Result};
+use super::feed_cursor::FeedCursor;
+use super::feed_page::VerifiedPage;
+use super::{Requester, expect_response};
+use crate::{ClientError, Result};
 
-const POLL_INTERVAL: Duration = Duration::from_millis(50);
-/// A page takes further blocks of a lane until it has this many entries or blocks.
-const TARGET_PAGE_ITEMS: usize = 4_096;
-const TARGET_LANE_BYTES: usize = 4 << 20;
-/// A page whose results are larger is read again with fewer entries.
-const MAX_RESULT_BYTES: usize = 32 << 20;
-
-/// The first `entry_count` entries of the block at `height`, and all earlier ones.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-struct LanePosition {
-    height: Height,
-    /// That block's time, in which a block that replaces it after a restore differs.
-    time: Timestamp,
-    entry_count: u64,
-}
-
-/// A position of a [`ProcessFeed`].
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct FeedCursor(Vec<LanePosition>);
-
-impl fmt::Display for FeedCursor {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.0.iter().enumerate().try_for_each(|(index, position)| {
-            let (LanePosition { height, time, entry_count }, separator) =
-                (position, if index > 0 { "." } else { "" });
-            write!(formatter, "{separator}{height:x}-{time:x}-{entry_count:x}")
-        })
-    }
-}
-
-impl FromStr for FeedCursor {
-    type Err = Error;
-
-    fn from_str(text: &str) -> Result<Self, Error> {
-        let parse_position = |text: &str| {
-            let numbers = text.split('-').map(|digits| u64::from_str_radix(digits, 16).ok());
-            let [height, time, entry_count] =
-                numbers.collect::<Option<Vec<_>>>()?.try_into().ok()?;
-            Some(LanePosition { height, time, entry_count })
-        };
-        let positions = text.trim().split('.').map(parse_position).collect::<Option<_>>();
-        positions.map(Self).ok_or_else(|| {
-            Error::Malformed("expected the cursor of a feed of an owner or a module".to_owned())
-        })
-    }
-}
+/// The time between rounds at the end of the feed. Each costs every shard's committee two signatures.
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+const MAX_ROUND_BLOCKS: Height = 256;
+const DEFAULT_BUFFER_BYTES: usize = 128 << 20;
 
 #[derive(Clone, Debug)]
 pub struct FeedItem {
-    pub entry: HashedEntry,
-    /// The matching statements of a quorum.
-    pub attestations: Attestations,
-    /// The position after this item.
-    pub cursor: FeedCursor,
+    pub row: FeedRow,
+    lane: LaneId,
+    /// The position in the other lanes.
+    base: Arc<FeedCursor>,
 }
 
 impl FeedItem {
-    pub fn result(&self) -> &ExecutionResult {
-        &self.attestations[0]
+    /// Returns the position of the whole feed after this item.
+    pub fn build_cursor(&self) -> FeedCursor {
+        let mut cursor = FeedCursor::clone(&self.base);
+        cursor.positions[usize::from(self.lane.0)] = self.row.position;
+        cursor
     }
 }
 
-type Attestations = Vec<AttestedResult>;
+struct ShardProgress {
+    shard: ShardId,
+    /// The pages so far cover the shard up to here.
+    end: LanePosition,
+    /// The rows that wait for the other shards of the lane.
+    rows: VecDeque<FeedRow>,
+    is_requested: bool,
+}
+
+struct LaneRound {
+    last_height: Height,
+    /// From the first page. The others must have the same history.
+    last_time: Option<Timestamp>,
+    /// The height of the lane when the round began.
+    certified_height: Height,
+    shards: Vec<ShardProgress>,
+}
+
+impl LaneRound {
+    fn is_complete(&self) -> bool {
+        self.shards.iter().all(|shard| shard.is_requested && shard.end.has_passed(self.last_height))
+    }
+}
 
 /// Returns each slot of the selected processes once, and those of one process in order. A failed or
 /// cancelled call leaves the position unchanged.
 pub struct ProcessFeed {
     requester: Requester,
-    filter: ProcessFilter,
+    processes: ProcessFilter,
+    results: ResultFilter,
     cursor: FeedCursor,
-    /// For [`Self::read_page`], each lane's height when it was first called.
-    end_heights: Option<Vec<Height>>,
-    /// Whether each spawned process that has been seen matches `filter`.
-    matches: HashMap<ProcessId, bool>,
-}
-
-/// The entries that follow a position, each with the position after it.
-#[derive(Default)]
-struct LanePage {
-    entries: Vec<(HashedEntry, LanePosition)>,
-    end: LanePosition,
-    certified_height: Height,
+    /// Indexed by lane. Empty between rounds.
+    rounds: Vec<LaneRound>,
+    /// The height of each lane when the first round began.
+    end_heights: Vec<Height>,
+    /// Whether the last round ended at the lanes' heights.
+    is_current: bool,
+    /// Each timeout halves the pages a further three times, and each round doubles them again.
+    shrink_count: u32,
+    buffer_bytes: usize,
+    nonce: u64,
+    /// Present if the caller collects them.
+    proofs: Option<Vec<FeedPage>>,
 }
 
 impl ProcessFeed {
+    /// Limits the pages that the feed holds, one of each shard. Each may exceed its share by one result.
+    pub fn set_buffer_bytes(&mut self, byte_count: usize) {
+        self.buffer_bytes = byte_count;
+    }
+
+    /// Keeps the signed pages for [`Self::take_proofs`], and has them repeat another client's `nonce`.
+    pub fn collect_proofs(&mut self, nonce: u64) {
+        (self.nonce, self.proofs) = (nonce, Some(Vec::new()));
+    }
+
+    /// Returns the pages since the last call, from which another client can verify the items.
+    pub fn take_proofs(&mut self) -> Vec<FeedPage> {
+        self.proofs.as_mut().map(std::mem::take).unwrap_or_default()
+    }
+
     /// Returns the next items, or `None` after those that were certified before the first call.
     pub async fn read_page(&mut self) -> Result<Option<Vec<FeedItem>>> {
-        loop {
-            if self.is_at_end() {
-                return Ok(None);
-            }
+        while !self.is_at_end() {
             let items = self.advance().await?;
             if !items.is_empty() {
                 return Ok(Some(items));
             }
         }
+        Ok(None)
     }
 
     /// Like [`Self::read_page`], but waits for further slots.
     pub async fn wait_for_page(&mut self) -> Result<Vec<FeedItem>> {
         loop {
-            let (previous, items) = (self.cursor.clone(), self.advance().await?);
+            if self.is_current {
+                tokio::time::sleep(POLL_INTERVAL).await;
+            }
+            let items = self.advance().await?;
             if !items.is_empty() {
                 return Ok(items);
-            } else if self.cursor == previous {
-                tokio::time::sleep(POLL_INTERVAL).await;
             }
         }
     }
@@ -139,271 +133,169 @@ impl ProcessFeed {
         &self.cursor
     }
 
-    /// Whether the feed has passed every block that was certified before its first read.
-    pub fn is_at_end(&self) -> bool {
-        let has_passed = |(position, end): (&LanePosition, &Height)| {
-            *end == 0 || (position.height, position.entry_count) >= (*end, u64::MAX)
-        };
-        self.end_heights.as_ref().is_some_and(|ends| self.cursor.0.iter().zip(ends).all(has_passed))
+    /// The height of each lane at the first read.
+    pub fn end_heights(&self) -> &[Height] {
+        &self.end_heights
     }
 
-    /// Reads a bounded part of each lane, and returns its items, which may be none.
+    /// Whether the feed has passed every block that was certified before its first read.
+    pub fn is_at_end(&self) -> bool {
+        let mut lanes = self.cursor.positions.iter().zip(&self.end_heights);
+        !self.end_heights.is_empty()
+            && !self.is_within_round()
+            && lanes.all(|(position, height)| position.has_passed(*height))
+    }
+
+    /// Whether the next call continues a range of blocks.
+    pub fn is_within_round(&self) -> bool {
+        !self.rounds.is_empty()
+    }
+
+    /// Requests at most one page of each shard, and returns the items that this completes.
     pub async fn advance(&mut self) -> Result<Vec<FeedItem>> {
-        let positions = (0..).map(LaneId).zip(&self.cursor.0);
-        let reads =
-            positions.map(|(lane, position)| self.requester.read_lane_page(lane, *position));
-        let mut pages = try_join_all(reads).await?;
-        self.classify_processes(&pages).await?;
-        for page in &mut pages {
-            page.entries.retain(|(entry, _)| self.matches.get(&entry.process()) == Some(&true));
+        if self.rounds.is_empty() {
+            self.start_round().await?;
         }
-        let mut results = self.requester.read_page_results(&mut pages).await?;
-        let (mut cursor, mut items) = (self.cursor.clone(), Vec::new());
-        let certified_heights = pages.iter().map(|page| page.certified_height).collect();
-        for (index, page) in pages.into_iter().enumerate() {
-            for (entry, position) in page.entries {
-                let (process, slot) = (entry.process(), entry.slot);
-                let result = results
-                    .remove(&(process, slot))
-                    .filter(|quorum| quorum[0].log_hash == entry.log_hash());
-                let attestations = result.ok_or_else(|| {
-                    let cause = format!(
-                        "the committee signed another log for slot {slot} of process {process}"
-                    );
-                    ClientError::InvalidAnswer(Error::InvalidProof(cause))
-                })?;
-                cursor.0[index] = position;
-                items.push(FeedItem { entry, attestations, cursor: cursor.clone() });
+        self.fetch_pages().await.inspect_err(|error| {
+            if matches!(error, ClientError::Timeout { .. }) {
+                self.shrink_count = (self.shrink_count + 3).min(TARGET_BATCH_BYTES.ilog2());
             }
-            cursor.0[index] = page.end;
+        })?;
+        let mut items = Vec::new();
+        for (index, round) in self.rounds.iter_mut().enumerate() {
+            let end = round.shards.iter().map(|shard| shard.end).min().expect("a lane has shards");
+            let (lane, base) = (LaneId(index as u16), Arc::new(self.cursor.clone()));
+            while let Some(shard) = (round.shards.iter_mut())
+                .filter(|shard| shard.rows.front().is_some_and(|row| row.position <= end))
+                .min_by_key(|shard| shard.rows[0].position)
+            {
+                // The rows of one shard in one block are adjacent in the lane's order.
+                let last =
+                    end.min(LanePosition { entry_count: u32::MAX, ..shard.rows[0].position });
+                while let Some(row) = shard.rows.pop_front_if(|row| row.position <= last) {
+                    items.push(FeedItem { row, lane, base: base.clone() });
+                }
+            }
+            self.cursor.positions[index] = end;
         }
-        self.cursor = cursor;
-        self.end_heights.get_or_insert(certified_heights);
+        if self.rounds.iter().all(LaneRound::is_complete) {
+            self.is_current =
+                self.rounds.drain(..).all(|round| round.last_height >= round.certified_height);
+            self.shrink_count = self.shrink_count.saturating_sub(1);
+        }
         Ok(items)
     }
 
-    /// Updates `matches` for the processes in `pages`.
-    async fn classify_processes(&mut self, pages: &[LanePage]) -> Result<()> {
-        let ProcessFilter { owner, module } = self.filter;
-        let mut unknown = HashMap::default();
-        for (entry, _) in pages.iter().flat_map(|page| &page.entries) {
-            let process = entry.process();
-            if !self.matches.contains_key(&process) || entry.message.module().is_some() {
-                // The spawn names the module of immutable code, which saves a read.
-                let spawn = entry.message.spawn().filter(|_| process.is_immutable());
-                let known_module: &mut Option<_> = unknown.entry(process).or_default();
-                *known_module = known_module.or(spawn.map(|spawn| spawn.module));
+    async fn start_round(&mut self) -> Result<()> {
+        let (requester, parameters) = (&self.requester, *self.requester.registry().parameters());
+        let plan_round = async |(lane, start): (LaneId, LanePosition)| {
+            let verify = |_: &Registry, response| expect_response!(response, Status);
+            let status = requester.request_leader_first(lane, Request::GetStatus, verify).await?;
+            let last_height =
+                status.height.clamp(start.height, start.height.saturating_add(MAX_ROUND_BLOCKS));
+            // Without new blocks, one committee suffices to confirm the history and the height.
+            let shard_count = if start.has_passed(last_height) { 1 } else { usize::MAX };
+            let build_progress = |shard| ShardProgress {
+                shard,
+                end: start,
+                rows: VecDeque::new(),
+                is_requested: false,
+            };
+            let shards =
+                parameters.get_shards(lane).take(shard_count).map(build_progress).collect();
+            let certified_height = status.height;
+            Ok::<_, ClientError>(LaneRound {
+                last_height,
+                last_time: None,
+                certified_height,
+                shards,
+            })
+        };
+        let starts = parameters.lanes().zip(self.cursor.positions.iter().copied());
+        self.rounds = try_join_all(Vec::from_iter(starts.map(plan_round))).await?;
+        if self.end_heights.is_empty() {
+            self.end_heights = self.rounds.iter().map(|round| round.certified_height).collect();
+        }
+        self.is_current = false;
+        Ok(())
+    }
+
+    /// Adds a page to each shard that has no rows, and is not at the end of its round.
+    async fn fetch_pages(&mut self) -> Result<()> {
+        let shard_count = usize::from(self.requester.registry().parameters().shard_count);
+        let max_bytes = TARGET_BATCH_BYTES.min(self.buffer_bytes / shard_count);
+        // Each page is hashed and decoded on its own task.
+        let mut requests = JoinSet::new();
+        for (lane_index, round) in self.rounds.iter().enumerate() {
+            for (shard_index, progress) in round.shards.iter().enumerate() {
+                let is_complete =
+                    progress.is_requested && progress.end.has_passed(round.last_height);
+                if is_complete || !progress.rows.is_empty() {
+                    continue;
+                }
+                let query = PageQuery {
+                    shard: progress.shard,
+                    after: progress.end,
+                    last_height: round.last_height,
+                    processes: self.processes,
+                    results: self.results.clone(),
+                    max_bytes: (max_bytes >> self.shrink_count) as u32,
+                    nonce: self.nonce,
+                };
+                let requester = self.requester.clone();
+                requests.spawn(async move {
+                    (lane_index, shard_index, requester.request_feed_page(&query).await)
+                });
             }
         }
-        let processes: Vec<_> = unknown.keys().copied().collect();
-        let heads = self.requester.get_heads(&processes).await?;
-        let (requester, unknown) = (&self.requester, &unknown);
-        let classify = |(process, mut head): (ProcessId, veract_protocol::admission::Head)| async move {
-            if head.owner.is_none() {
-                // The replica may lag behind the one that served the block.
-                let slots = pages.iter().flat_map(|page| &page.entries).map(|(entry, _)| entry);
-                let last_slot =
-                    slots.filter(|entry| entry.process() == process).map(|entry| entry.slot).max();
-                head = requester.get_head_from(process, last_slot.unwrap_or(1)).await?;
+        while let Some(outcome) = requests.join_next().await {
+            let (lane_index, shard_index, page) = outcome.expect("a request does not panic");
+            let round = &mut self.rounds[lane_index];
+            let height = self.cursor.positions[lane_index].height;
+            let history_error =
+                ClientError::LaneHistoryChanged { lane: LaneId(lane_index as u16), height };
+            let VerifiedPage { proof, rows, end, last_time } = match page? {
+                Ok(page) => page,
+                Err(proof) => {
+                    self.proofs.iter_mut().for_each(|proofs| *proofs = vec![proof.clone()]);
+                    return Err(history_error);
+                }
+            };
+            if *round.last_time.get_or_insert(last_time) != last_time {
+                return Err(history_error);
             }
-            let Some(actual_owner) = head.owner else { return Ok(None) };
-            let is_match = owner.is_none_or(|owner| owner == actual_owner)
-                && match (module, unknown[&process]) {
-                    (None, _) => true,
-                    (Some(_), known @ Some(_)) => known == module,
-                    (Some(_), None) => requester.find_module(process, None).await? == module,
-                };
-            Ok::<_, ClientError>(Some((process, is_match)))
-        };
-        let verdicts = stream::iter(Vec::from_iter(processes.into_iter().zip(heads).map(classify)));
-        let verdicts: Vec<_> =
-            verdicts.buffer_unordered(MAX_CONCURRENT_READS).try_collect().await?;
-        self.matches.extend(verdicts.into_iter().flatten());
+            let progress = &mut round.shards[shard_index];
+            (progress.end, progress.rows, progress.is_requested) = (end, rows.into(), true);
+            self.proofs.iter_mut().for_each(|proofs| proofs.push(proof.clone()));
+        }
         Ok(())
     }
 }
 
 impl Requester {
-    /// Returns the feed of the processes that match `filter`, from their first slots or `after` a
-    /// cursor. A process counts with the module that it has when the feed reaches a slot of it.
+    /// Returns the feed of the `results` of `processes`, from their spawns or `after` a cursor.
     pub fn open_process_feed(
         &self,
-        filter: ProcessFilter,
+        processes: ProcessFilter,
+        results: ResultFilter,
         after: Option<FeedCursor>,
     ) -> Result<ProcessFeed> {
-        let lane_count = usize::from(self.registry().parameters().lane_count);
-        let cursor = after.unwrap_or_else(|| FeedCursor(vec![LanePosition::default(); lane_count]));
-        if cursor.0.len() != lane_count {
-            let cause =
-                format!("the cursor has {} lanes, and the network {lane_count}", cursor.0.len());
-            return Err(ClientError::Rejected(Error::Malformed(cause)));
-        }
-        let (requester, matches) = (self.clone(), HashMap::default());
-        Ok(ProcessFeed { requester, filter, cursor, end_heights: None, matches })
+        let start = FeedCursor::new(&self.registry(), processes);
+        check_limit("size of the tags in bytes", get_encoded_size(&results), MAX_FILTER_BYTES)
+            .and_then(|()| after.iter().try_for_each(|cursor| cursor.check_feed(&start)))
+            .map_err(ClientError::Rejected)?;
+        Ok(ProcessFeed {
+            requester: self.clone(),
+            processes,
+            results,
+            cursor: after.unwrap_or(start),
+            rounds: Vec::new(),
+            end_heights: Vec::new(),
+            is_current: false,
+            shrink_count: 0,
+            buffer_bytes: DEFAULT_BUFFER_BYTES,
+            nonce: 0,
+            proofs: None,
+        })
     }
-
-    async fn read_lane_page(&self, lane: LaneId, start: LanePosition) -> Result<LanePage> {
-        let history_error = ClientError::LaneHistoryChanged { lane, height: start.height };
-        let verify = |_: &Registry, response| {
-            let status = expect_response!(response, Status)?;
-            // A replica that lags has no later time either.
-            let is_lagging = status.height < start.height && status.certified_time <= start.time;
-            if is_lagging {
-                Err(Error::Unavailable(format!("replica lacks block {}", start.height)))
-            } else {
-                Ok(status)
-            }
-        };
-        let status = self.request_leader_first(lane, Request::GetStatus, verify).await?;
-        if status.height < start.height {
-            return Err(history_error);
-        }
-        let mut page =
-            LanePage { end: start, certified_height: status.height, ..LanePage::default() };
-        let is_consumed = start.entry_count == u64::MAX || start.height == 0;
-        if is_consumed && (status.height, status.certified_time) == (start.height, start.time) {
-            return Ok(page);
-        }
-        let shards: Vec<_> = self.registry().parameters().get_shards(lane).collect();
-        // The first block is read again, because it shows whether the history is the same.
-        let first_height = start.height.max(1);
-        let (mut next_height, mut byte_count) = (first_height, 0);
-        while next_height <= status.height
-            && (page.end.height <= start.height
-                || (page.entries.len().max((next_height - first_height) as usize)
-                    < TARGET_PAGE_ITEMS
-                    && byte_count < TARGET_LANE_BYTES))
-        {
-            let feed = self.read_feed(lane, &shards, next_height..=status.height).await?;
-            let feed = feed.ok_or_else(|| {
-                ClientError::NotFound(format!("block {next_height} of lane {lane}"))
-            })?;
-            next_height = feed.last_height() + 1;
-            byte_count += feed.blocks.iter().map(FeedBlock::estimate_size).sum::<usize>();
-            for FeedBlock { header, entries } in feed.blocks {
-                let (height, time) = (header.metadata.height, header.metadata.time);
-                if height == start.height && time != start.time {
-                    return Err(history_error);
-                }
-                let consumed_count = if height == start.height { start.entry_count } else { 0 };
-                let entries =
-                    entries.into_iter().zip(1..).filter(|(_, count)| *count > consumed_count);
-                page.entries.extend(entries.map(|(entry, entry_count)| {
-                    (entry, LanePosition { height, time, entry_count })
-                }));
-                page.end = LanePosition { height, time, entry_count: u64::MAX };
-            }
-        }
-        Ok(page)
-    }
-
-    /// Returns the results of the entries in `pages`, which it shortens if those are too large.
-    async fn read_page_results(
-        &self,
-        pages: &mut [LanePage],
-    ) -> Result<HashMap<(ProcessId, Slot), Attestations>> {
-        loop {
-            let mut slots_by_shard = HashMap::<_, Vec<_>>::default();
-            for (entry, _) in pages.iter().flat_map(|page| &page.entries) {
-                let slots = slots_by_shard.entry(entry.process().shard()).or_default();
-                slots.push((entry.process(), entry.slot));
-            }
-            let max_count = pages.iter().map(|page| page.entries.len()).max().unwrap_or(0);
-            let budget =
-                AtomicUsize::new(if max_count > 1 { MAX_RESULT_BYTES } else { usize::MAX });
-            let reads: Vec<_> = slots_by_shard
-                .into_values()
-                .map(|slots| self.read_shard_results(slots, &budget))
-                .collect();
-            let results =
-                stream::iter(reads).buffer_unordered(MAX_CONCURRENT_READS).try_concat().await?;
-            if budget.into_inner() > 0 {
-                return Ok(results.into_iter().map(|quorum| (get_slot(&quorum), quorum)).collect());
-            }
-            let kept_count = max_count.div_ceil(8);
-            for page in pages.iter_mut().filter(|page| page.entries.len() > kept_count) {
-                page.entries.truncate(kept_count);
-                page.end = page.entries[kept_count - 1].1;
-            }
-        }
-    }
-
-    /// Returns the result of each of `slots`, which are certified and in one shard. It stops early
-    /// once the results have used up `budget`, which is in bytes.
-    async fn read_shard_results(
-        &self,
-        mut slots: Vec<(ProcessId, Slot)>,
-        budget: &AtomicUsize,
-    ) -> Result<Vec<Attestations>> {
-        slots.sort_unstable();
-        let mut results = Vec::with_capacity(slots.len());
-        while let Some(&(process, first_slot)) = slots.first()
-            && budget.load(Ordering::Relaxed) > 0
-        {
-            let batch = &slots[..slots.len().min(MAX_BATCH_ITEMS)];
-            let mut agreed = self.request_agreed_results(batch).await?;
-            if agreed.is_empty() {
-                // The members answered for different slots, or disagree.
-                let count = batch.partition_point(|(other, _)| *other == process);
-                let page =
-                    self.request_result_page(process, first_slot, batch[count - 1].1).await?;
-                agreed = page
-                    .attestations
-                    .chunk_by(|left, right| left.slot == right.slot)
-                    .map(Vec::from)
-                    .collect();
-            }
-            let byte_count = agreed.iter().map(|quorum| quorum[0].estimate_output_bytes()).sum();
-            budget.update(Ordering::Relaxed, Ordering::Relaxed, |rest| {
-                rest.saturating_sub(byte_count)
-            });
-            slots.retain(|slot| {
-                agreed.binary_search_by_key(slot, |quorum| get_slot(quorum)).is_err()
-            });
-            results.append(&mut agreed);
-        }
-        Ok(results)
-    }
-
-    /// Asks the threshold of the committee once, and returns in order the results in which those agree.
-    async fn request_agreed_results(
-        &self,
-        slots: &[(ProcessId, Slot)],
-    ) -> Result<Vec<Attestations>> {
-        let (registry, shard) = (self.get_recent_registry().await, slots[0].0.shard());
-        let list_members = || {
-            self.refresh_old_registry();
-            self.peers().order_nodes(self.registry().get_committee(shard), shard.0.into())
-        };
-        let (request, threshold) = (Request::GetResults(slots.to_vec()), registry.threshold());
-        let mut failover =
-            Failover::new(self, registry.get_lane(shard), request, threshold, list_members);
-        let (mut statements, mut reply_count) = (HashMap::<_, Vec<_>>::default(), 0);
-        while reply_count < threshold {
-            let (member, response) = failover.receive_response().await?;
-            match response.and_then(|response| self.verify_results(response, slots)) {
-                Ok(batch) => {
-                    failover.record_success(member);
-                    reply_count += 1;
-                    for result in batch.results() {
-                        statements.entry((result.process, result.slot)).or_default().push(result);
-                    }
-                }
-                Err(error) => failover.record_failure(member, error),
-            }
-        }
-        let current = self.registry();
-        let find_agreed = |slot| {
-            let mut candidates: Attestations = statements.remove(slot)?;
-            let first = candidates.first()?.clone();
-            candidates.retain(|other| other.agrees_with(&first));
-            let has_signed = |unit| candidates.iter().any(|other| other.signer() == unit);
-            find_quorum(&current, shard, registry.version(), has_signed).map(|_| candidates)
-        };
-        Ok(slots.iter().filter_map(find_agreed).collect())
-    }
-}
-
-fn get_slot(quorum: &[AttestedResult]) -> (ProcessId, Slot) {
-    (quorum[0].process, quorum[0].slot)
 }

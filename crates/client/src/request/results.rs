@@ -45,22 +45,6 @@ impl ResultPage {
     }
 }
 
-/// Selects results after they are verified, so that no node can omit a match. The default selects all.
-#[derive(Clone, Debug, Default)]
-pub struct ResultFilter {
-    /// If there are any, a result needs an event with one of them.
-    pub tags: Vec<String>,
-    /// Whether a result needs a failed message or timer.
-    pub is_failure_only: bool,
-}
-
-impl ResultFilter {
-    pub fn is_match(&self, result: &ExecutionResult) -> bool {
-        (self.tags.is_empty() || result.events.iter().any(|event| self.tags.contains(&event.tag)))
-            && (!self.is_failure_only || result.has_failure())
-    }
-}
-
 /// Reads consecutive pages of results, and checks that each continues the history of the previous
 /// one. A failed or cancelled call leaves the position unchanged.
 pub struct ResultReader {
@@ -158,7 +142,7 @@ impl Requester {
     }
 
     /// Returns the results of a non-empty prefix of the certified slots `first_slot..=last_slot`.
-    pub(super) async fn request_result_page(
+    async fn request_result_page(
         &self,
         process: ProcessId,
         first_slot: Slot,

@@ -2,22 +2,14 @@
 
 use futures::stream::{self, StreamExt, TryStreamExt};
 use veract_protocol::admission::Head;
-use veract_protocol::wire::{PROCESS_PAGE_SIZE, Request};
+use veract_protocol::wire::{PROCESS_PAGE_SIZE, ProcessFilter, Request};
 use veract_protocol::{Hash, ProcessId, PublicKey, Registry, ShardId, ensure};
 
 use super::{Requester, expect_response};
 use crate::Result;
 
 /// Processes whose modules are read concurrently.
-pub(super) const MAX_CONCURRENT_READS: usize = 32;
-
-/// The default selects every spawned process.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct ProcessFilter {
-    pub owner: Option<PublicKey>,
-    /// The current module. It costs one read per process of `owner`.
-    pub module: Option<Hash>,
-}
+const MAX_CONCURRENT_READS: usize = 32;
 
 #[derive(Clone, Debug, Default)]
 pub struct ProcessPage {
@@ -29,6 +21,7 @@ pub struct ProcessPage {
 
 impl Requester {
     /// Returns a page of the processes that match `filter`, from the id `first` or else the lowest on.
+    /// Its module is the current one, which costs one read per process of its owner.
     pub async fn find_processes(
         &self,
         filter: ProcessFilter,

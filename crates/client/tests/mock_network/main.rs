@@ -1,5 +1,6 @@
 //! The client against mock nodes that fail, stall and lie.
 
+mod feed;
 mod model;
 mod proxy;
 mod reads;

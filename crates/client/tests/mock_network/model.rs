@@ -8,7 +8,7 @@ use veract_client::get_wall_time;
 use veract_machine::Peer;
 use veract_protocol::admission::Head;
 use veract_protocol::testing::{TestNetwork, derive_key};
-use veract_protocol::wire::{Holder, LaneStatus, Packet, Request, Response};
+use veract_protocol::wire::*;
 use veract_protocol::*;
 
 /// The first storage node.
@@ -16,6 +16,9 @@ pub const INITIAL_LEADER: NodeId = NodeId(9);
 
 /// A node, its connection to a client, and a lane.
 pub type Route = (NodeId, Peer, LaneId);
+
+/// Changes the rows and the end of a feed's page.
+pub type PageAlteration = fn(&mut Vec<FeedRow>, &mut LanePosition);
 
 #[derive(Clone)]
 pub enum SchedulerBehavior {
@@ -42,6 +45,10 @@ pub struct Model {
     pub stale_nodes: HashSet<NodeId>,
     /// Compute units that attest empty outboxes and a false state root.
     pub liars: HashSet<NodeId>,
+    /// What `liars` do to a feed's page before they sign it.
+    pub alter_page: PageAlteration,
+    /// The time that a shard's committee states for each block.
+    pub get_block_time: fn(ShardId) -> Timestamp,
     /// Microseconds by which the clock of each listed node is fast.
     pub clock_errors: HashMap<NodeId, i64>,
     /// The output of every message.
@@ -77,6 +84,8 @@ impl Model {
             ignored_packet_count: 0,
             stale_nodes: HashSet::new(),
             liars: HashSet::new(),
+            alter_page: |_, _| {},
+            get_block_time: |_| 1,
             clock_errors: HashMap::new(),
             output: Bytes::new(),
             is_relayed: |_| true,
@@ -234,6 +243,28 @@ impl Model {
         Head { slot, log_hash, timestamp: 0, timer_slot: 0, is_spawned: slot > 0, owner: None }
     }
 
+    /// Puts all results of the shard into the last block of `query`.
+    fn build_page(&self, unit: NodeId, query: PageQuery) -> FeedPage {
+        let (shard, last_time) = (query.shard, (self.get_block_time)(query.shard));
+        let mut end = LanePosition::after_block(query.last_height, last_time);
+        let results = self.results.values().filter(|result| result.process.shard() == shard);
+        let mut rows = Vec::from_iter(results.map(|result| FeedRow {
+            position: LanePosition { shard, entry_count: result.slot as u32, ..end },
+            module: Hash::ZERO,
+            previous_module: None,
+            is_message: true,
+            result: result.clone(),
+        }));
+        rows.sort_by_key(|row| row.position);
+        if self.liars.contains(&unit) {
+            (self.alter_page)(&mut rows, &mut end);
+        }
+        let rows = Bytes::from(encode(&rows));
+        let outcome = PageOutcome::Rows { end, last_time, hash: hash_object(&rows) };
+        let statement = PageStatement { certified_height: query.last_height, query, outcome };
+        FeedPage { statements: vec![Signed::new(&self.ledger.get_identity(unit), statement)], rows }
+    }
+
     fn answer_request(&self, node: NodeId, lane: LaneId, request: Request) -> Result<Response> {
         let time =
             get_wall_time().saturating_add_signed(*self.clock_errors.get(&node).unwrap_or(&0));
@@ -300,6 +331,7 @@ impl Model {
                     StateAnswer { process, slot, log_hash, parent: None, value },
                 ))
             }
+            Request::ReadFeedPage(query) => Response::FeedPage(self.build_page(node, query)),
             Request::SubmitFraudProof(_) => Response::Registered(0),
             _ => return Err(not_found()),
         })

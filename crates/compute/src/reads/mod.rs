@@ -3,6 +3,7 @@
 mod active;
 mod answer;
 mod answers;
+mod feed;
 mod plan;
 mod recent;
 mod replayed;
@@ -13,6 +14,7 @@ use std::collections::VecDeque;
 use active::{ActiveReads, ReplaySpan};
 use answer::{ReadOutcome, ReadOutput, execute_plan};
 use answers::AnswerCache;
+use feed::FeedReads;
 use plan::{Question, ReadPlan, ReadRequest, ReadSources};
 use recent::RecentSlots;
 use replayed::ReplayedResults;
@@ -26,8 +28,8 @@ use veract_protocol::{
 };
 
 use crate::{
-    Context, delivery::Outbox, execution::Executor, lane::Event, options::LaneBudget,
-    replay::Snapshot, tasks::Io,
+    Context, delivery::Outbox, execution::Executor, options::LaneBudget, replay::Snapshot,
+    tasks::Io,
 };
 
 /// Reads of one class that run concurrently in a lane.
@@ -43,6 +45,8 @@ const MAX_EXECUTION_WAIT: u64 = 50 * MILLISECOND;
 /// An expensive read that has not started after this is refused. Its caller has asked another unit or
 /// has gone, which a gateway's connection does not show.
 const MAX_QUEUE_DELAY: u64 = 2 * SECOND;
+/// The replays of feeds may use this part of the budget for states, besides it.
+const FEED_STATE_DIVISOR: usize = 8;
 const MAX_POSTPONED_READS: usize = 256;
 const MAX_POSTPONED_READ_BYTES: usize = 16 << 10;
 
@@ -105,6 +109,7 @@ pub struct Reads {
     postponed: VecDeque<(Instant, Read)>,
     active: ActiveReads,
     answers: AnswerCache,
+    feed: FeedReads,
     recent: RecentSlots,
     replayed: ReplayedResults,
     snapshots: SnapshotCache,
@@ -118,6 +123,7 @@ impl Reads {
             |_| ReadQueue { waiting: FairQueue::new(MAX_WAITING_BYTES_PER_PEER), active_count: 0 };
         let (active, answers, recent, replayed, snapshots) = Default::default();
         Self {
+            feed: FeedReads::new(io.clone()),
             io,
             queues: std::array::from_fn(create_queue),
             postponed: VecDeque::new(),
@@ -133,12 +139,14 @@ impl Reads {
     pub fn set_budget(&mut self, budget: LaneBudget) {
         (self.recent.budget, self.snapshots.budget) = (budget.recent_slots, budget.snapshots);
         self.replayed.budget = budget.replayed_results;
+        self.feed.state_budget = budget.states / FEED_STATE_DIVISOR;
     }
 
-    pub fn list_gauges(&self) -> [(&'static str, u64); 2] {
+    pub fn list_gauges(&self) -> [(&'static str, u64); 3] {
         let active_count = self.queues.iter().map(|queue| queue.active_count as u64).sum();
         [
             ("compute_active_reads", active_count),
+            ("compute_feed_state_bytes", self.feed.count_state_bytes() as u64),
             ("compute_snapshot_bytes", self.snapshots.byte_count as u64),
         ]
     }
@@ -162,6 +170,7 @@ impl Reads {
         self.recent.remove_process(process);
         self.replayed.remove_process(process);
         self.snapshots.remove_process(process);
+        self.feed.discard_states();
         self.revocation_count += 1;
     }
 
@@ -172,6 +181,10 @@ impl Reads {
         id: u64,
         request: Request,
     ) {
+        if let Request::ReadFeedPage(query) = request {
+            let outcome = self.feed.enqueue_page(context, from, id, query);
+            return outcome.unwrap_or_else(|error| refuse_read(context, from, id, error));
+        }
         match ReadRequest::from_request(&context.registry, self.io.lane, request) {
             Ok(request) => {
                 let read = Read { from, id, request, received_at: context.now };
@@ -199,14 +212,16 @@ impl Reads {
         self.queues.iter_mut().for_each(|queue| queue.waiting.remove_peer(peer));
         self.postponed.retain(|(_, read)| read.from.peer != peer);
         self.active.cancel_reads(peer);
+        self.feed.handle_disconnect(peer);
     }
 
     pub fn can_start_read(&self) -> bool {
-        self.queues.iter().any(ReadQueue::can_start_read)
+        self.queues.iter().any(ReadQueue::can_start_read) || self.feed.has_work()
     }
 
     pub fn get_deadline(&self) -> Option<Instant> {
-        self.postponed.front().map(|(deadline, _)| *deadline)
+        let postponed = self.postponed.front().map(|(deadline, _)| *deadline);
+        postponed.into_iter().chain(self.feed.get_deadline()).min()
     }
 
     pub fn start_reads(&mut self, context: &mut Context, executor: &Executor) {
@@ -216,6 +231,12 @@ impl Reads {
             .snapshots
             .update_fork_weights(context.now, |process| executor.get_snapshot(process));
         self.free_snapshots(removed);
+        let Self { feed, recent, replayed, snapshots, .. } = self;
+        let registry = &context.registry.clone();
+        let sources = ReadSources { registry, executor, recent, replayed, snapshots };
+        for snapshot in feed.flush(context, &sources) {
+            self.cache_snapshot(Origin::Read, snapshot);
+        }
         for class in [ReadClass::Cheap, ReadClass::Expensive] {
             for _ in self.queues[class as usize].active_count..MAX_ACTIVE_READS {
                 let Some(read) = self.queues[class as usize].waiting.pop() else { break };
@@ -378,13 +399,7 @@ impl Reads {
         self.io.count(counter, 1);
         self.io.start_task(async move |io| {
             let output = execute_plan(&io, plan, kind, query_fuel).await;
-            io.emit_event(Event::ReadFinished(Box::new(FinishedRead {
-                number,
-                read,
-                class,
-                output,
-                revocation_count,
-            })));
+            io.emit_event(FinishedRead { number, read, class, output, revocation_count });
         });
     }
 }

@@ -26,7 +26,7 @@ const MAX_COPIED_ENTRIES: usize = 2_048;
 const MAX_COPIED_PAYLOAD_BYTES: usize = 4 << 20;
 /// The slots that one request for attestations covers after its first.
 const MAX_ATTESTED_SLOTS: u64 = 1_024;
-const REQUEST_OVERHEAD_BYTES: usize = 1_024;
+pub const REQUEST_OVERHEAD_BYTES: usize = 1_024;
 
 /// What a reader asks about one state.
 #[derive(Clone)]
@@ -198,7 +198,7 @@ impl ReadSources<'_> {
     }
 
     /// Prepares a replay up to `last_slot` from the latest state in memory at or before `base_limit`.
-    fn plan_replay(&self, process: ProcessId, base_limit: Slot, last_slot: Slot) -> Replay {
+    pub fn plan_replay(&self, process: ProcessId, base_limit: Slot, last_slot: Slot) -> Replay {
         let live =
             self.executor.get_snapshot(process).filter(|snapshot| snapshot.slot() <= base_limit);
         let candidates = self.snapshots.find_snapshot(process, base_limit).into_iter().chain(live);

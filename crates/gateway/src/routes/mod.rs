@@ -25,6 +25,8 @@ const SMALL_READS: RouteClass =
     RouteClass { max_body_bytes: MAX_PAYLOAD_BYTES, overhead_bytes: 256 << 10 };
 const LARGE_READS: RouteClass = RouteClass { max_body_bytes: 0, overhead_bytes: 8 << 20 };
 const SUBSCRIPTIONS: RouteClass = RouteClass { max_body_bytes: 0, overhead_bytes: 512 << 10 };
+const FEEDS: RouteClass =
+    RouteClass { max_body_bytes: 0, overhead_bytes: process_feed::FEED_BUFFER_BYTES };
 const MESSAGES: RouteClass = RouteClass { max_body_bytes: 8 << 20, overhead_bytes: 64 << 10 };
 const DRY_RUNS: RouteClass =
     RouteClass { max_body_bytes: MAX_PAYLOAD_BYTES, overhead_bytes: MAX_OUTBOX_BYTES };
@@ -63,13 +65,14 @@ pub(crate) fn create_routes() -> OpenApiRouter<Client> {
             LARGE_READS,
             log::get_log,
             results::get_results,
-            process_feed::get_feed_page,
             processes::search_processes,
             blobs::get_module,
             blobs::get_fraud_proof
         ),
         define_class!(LARGE_READS, bundle::get_bundle, bundle::get_cascade_bundle),
         define_class!(SUBSCRIPTIONS, log::subscribe_log, results::subscribe_results),
+        define_class!(FEEDS, process_feed::get_feed_page),
+        define_class!(FEEDS, process_feed::subscribe_feed),
         define_class!(SUBSCRIPTIONS, messages::get_cascade),
         define_class!(MESSAGES, messages::submit_message, messages::submit_batch),
         define_class!(DRY_RUNS, processes::run_dry_run),

@@ -56,7 +56,16 @@ export function findQuorum(
   sinceVersion: bigint,
   signers: ReadonlySet<number>,
 ): number[] | undefined {
-  const committees = registry.listCommittees(getShard(process));
+  return findShardQuorum(registry, getShard(process), sinceVersion, signers);
+}
+
+export function findShardQuorum(
+  registry: Registry,
+  shard: number,
+  sinceVersion: bigint,
+  signers: ReadonlySet<number>,
+): number[] | undefined {
+  const committees = registry.listCommittees(shard);
   const isCounted = (unit: number) =>
     signers.has(unit) && registry.getNode(unit).status !== "convicted";
   return committees

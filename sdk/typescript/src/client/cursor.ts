@@ -26,10 +26,8 @@ export interface Start {
 export class HistoryChangedError extends VerificationError {
   override name = "HistoryChangedError";
 
-  constructor(process: Hex, cursor: Cursor, divergence: string) {
-    super(
-      `history changed: cursor ${formatCursor(cursor)} is not in the log of process ${process}, which ${divergence}. The network was restored from a backup, or the cursor belongs to another process or network. Discard what was read, and start again from slot 1`,
-    );
+  constructor(cause: string) {
+    super(`history changed: ${cause}`);
   }
 }
 
@@ -94,5 +92,9 @@ export async function checkCursor(
     if (lastSlot < cursor.slot) return `ends at slot ${lastSlot}`;
     throw new UnavailableError(`gateway ${gateway.url} lacks slot ${cursor.slot}`);
   });
-  if (divergence) throw new HistoryChangedError(process, cursor, divergence);
+  if (divergence) {
+    throw new HistoryChangedError(
+      `cursor ${formatCursor(cursor)} is not in the log of process ${process}, which ${divergence}. The network was restored from a backup, or the cursor belongs to another process or network. Discard what was read, and start again from slot 1`,
+    );
+  }
 }

@@ -1,64 +1,155 @@
 /** The attested results of every process of an owner or a module. */
 
-import { ensure } from "../errors.js";
-import type { Hex } from "../protocol/bytes.js";
-import { type AttestedResult, checkResults } from "./cascade.js";
+import { ensure, InvalidInputError, StaleAnswerError } from "../errors.js";
+import { type Hex, isUnicodeText } from "../protocol/bytes.js";
+import { encode } from "../protocol/codec.js";
+import {
+  comparePositions,
+  type FeedFilter,
+  feedFilterCodec,
+  feedPagesCodec,
+  hasPassed,
+  type LanePosition,
+} from "../protocol/feed-page.js";
+import type { AttestedResult } from "./cascade.js";
 import type { Connection } from "./connection.js";
-import { getField } from "./gateway.js";
+import { HistoryChangedError } from "./cursor.js";
+import { formatPosition, formatScope, parseFeedCursor } from "./feed-cursor.js";
+import { checkLanePages, type LaneProgress } from "./feed-proof.js";
+import { raceWithTimeout } from "./gateway-pool.js";
+import { decodeField, getField } from "./gateway.js";
 import { validateId } from "./paths.js";
 import { defineReadRule } from "./refusals.js";
 import type { ProcessFilter } from "./search.js";
+import { generateNonce } from "./signing.js";
 
-const POLL_INTERVAL_MS = 200;
+const POLL_INTERVAL_MS = 100;
+const MAX_FILTER_BYTES = 16 << 10;
 
 export interface FeedOptions extends ProcessFilter {
   /** The `cursor` of an earlier item. */
   after?: string;
+  /** Yield only the results that have an event with one of these tags. */
+  tags?: string[];
+  /** Yield only the results in which the message or a timer failed. */
+  failed?: boolean;
   /** Wait for further results at the end. */
   follow?: boolean;
   signal?: AbortSignal;
 }
 
-export type FeedItem = AttestedResult & { cursor: string };
+export interface FeedItem extends AttestedResult {
+  /** The module of the process after the slot, or that of a failed spawn. */
+  module: Hex;
+  /** In the slot of a successful upgrade, the replaced module. It ran the slot's timers. */
+  previousModule: Hex | null;
+  /** The time of the slot's block, in microseconds since the Unix epoch. */
+  blockTime: bigint;
+  cursor: string;
+}
+
+interface LaneState {
+  position: LanePosition;
+  /** A height that the committees have signed. The next response must advance towards it. */
+  knownHeight: bigint;
+}
+
+function validateFilter({ owner, module, tags = [], failed = false }: FeedOptions): FeedFilter {
+  if (!Array.isArray(tags) || !tags.every(isUnicodeText))
+    throw new InvalidInputError("tags must be an array of strings without lone surrogates");
+  const filter = {
+    owner: owner === undefined ? null : validateId("owner", owner),
+    module: module === undefined ? null : validateId("module", module),
+    tags,
+    isFailureOnly: failed,
+  };
+  const size = encode(feedFilterCodec, filter).length;
+  if (size > MAX_FILTER_BYTES)
+    throw new InvalidInputError(`the filter has ${size} bytes, above ${MAX_FILTER_BYTES}`);
+  return filter;
+}
+
+/** Returns the progress of each lane, with the heights that the gateway claims. */
+async function fetchProgress(
+  connection: Connection,
+  filter: FeedFilter,
+  lanes: LaneState[],
+  after: string,
+): Promise<{ progress: LaneProgress[]; claimedHeights: bigint[] }> {
+  const nonce = generateNonce();
+  const query = {
+    owner: filter.owner ?? undefined,
+    module: filter.module ?? undefined,
+    tags: JSON.stringify(filter.tags),
+    failed: filter.isFailureOnly,
+    after,
+    nonce,
+  };
+  const rule = defineReadRule(connection, {});
+  const outcome = await connection.fetchVerified(
+    { path: "results", query },
+    rule,
+    (context, json, sinceVersion) => {
+      const pages = decodeField(feedPagesCodec, json);
+      const progress = [];
+      for (const [lane, { position }] of lanes.entries()) {
+        const request = { filter, nonce, sinceVersion };
+        const next = checkLanePages(context, pages, request, lane, position);
+        if (!next) return { changedLane: lane, height: position.height };
+        progress.push(next);
+      }
+      for (const [lane, { position, knownHeight }] of lanes.entries()) {
+        const { end = position, certifiedHeight } = progress[lane] ?? {};
+        ensure(certifiedHeight !== undefined, `the response has no page of lane ${lane}`);
+        if (comparePositions(end, position) === 0 && !hasPassed(position, knownHeight)) {
+          throw new StaleAnswerError(
+            `the gateway withholds lane ${lane} from height ${position.height} to ${knownHeight}`,
+          );
+        }
+      }
+      const heights = getField(json, "heights");
+      ensure(Array.isArray(heights) && heights.every(Number.isSafeInteger), "invalid heights");
+      return { progress, claimedHeights: heights.map((height) => BigInt(height as number)) };
+    },
+  );
+  if (outcome.progress) return outcome;
+  throw new HistoryChangedError(
+    `lane ${outcome.changedLane} no longer has the block at height ${outcome.height} that the cursor names. The network was restored from a backup. Discard what was read, and start again without a cursor`,
+  );
+}
 
 export async function* readProcessFeed(
   connection: Connection,
-  { after, follow = false, signal, ...filter }: FeedOptions,
+  options: FeedOptions,
 ): AsyncGenerator<FeedItem, void> {
-  const owner = filter.owner === undefined ? undefined : validateId("owner", filter.owner);
-  const module = filter.module === undefined ? undefined : validateId("module", filter.module);
-  const lastSlots = new Map<Hex, bigint>();
+  const { after, follow = false, signal } = options;
+  const filter = validateFilter(options);
+  const scope = formatScope(connection.registry, filter);
+  const positions = parseFeedCursor(after, scope, connection.registry.parameters.laneCount);
+  const lanes = positions.map((position) => ({ position, knownHeight: 0n }));
+  const cursorParts = [...positions.map(formatPosition), scope];
+  let endHeights: bigint[] | undefined;
   while (!signal?.aborted) {
-    const request = { path: "results", query: { owner, module, after } };
-    const rule = defineReadRule(connection, {});
-    const page = await connection.fetchVerified(request, rule, (context, json, sinceVersion) => {
-      const [results, views] = [
-        checkResults(context, json, sinceVersion),
-        getField(json, "results"),
-      ];
-      ensure(Array.isArray(views), "expected a list of results");
-      const slots = new Map<Hex, bigint>();
-      const items = views.map((view): FeedItem => {
-        const result = results.get(String(getField(view, "message_id")));
-        ensure(result, "a result of the page is not attested");
-        const { process, slot } = result;
-        const lastSlot = slots.get(process) ?? lastSlots.get(process);
-        // A process may leave the module of the feed and return to it.
-        ensure(
-          lastSlot === undefined || slot === lastSlot + 1n || (module && slot > lastSlot),
-          () => `slot ${slot} of ${process} does not follow slot ${lastSlot}`,
-        );
-        slots.set(process, slot);
-        return { ...result, cursor: String(getField(view, "cursor")) };
-      });
-      return { items, cursor: String(getField(json, "cursor")), isAtEnd: getField(json, "at_end") };
-    });
-    for (const item of page.items) {
-      lastSlots.set(item.process, item.slot);
-      yield item;
+    const response = await fetchProgress(connection, filter, lanes, cursorParts.join("."));
+    for (const [lane, { rows, end, certifiedHeight = 0n }] of response.progress.entries()) {
+      for (const { row, signers } of rows) {
+        if (signal?.aborted) return;
+        const { result, module, previousModule, position } = row;
+        cursorParts[lane] = formatPosition(position);
+        const cursor = cursorParts.join(".");
+        yield { ...result, signers, module, previousModule, blockTime: position.time, cursor };
+      }
+      cursorParts[lane] = formatPosition(end);
+      lanes[lane] = { position: end, knownHeight: certifiedHeight };
     }
-    after = page.cursor;
-    if (page.isAtEnd && !follow) return;
-    if (page.isAtEnd) await new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MS));
+    const hasReached = (heights: bigint[]) =>
+      lanes.every(({ position }, lane) => hasPassed(position, heights[lane] ?? 0n));
+    // Neither the gateway nor one unit can lower the end alone.
+    endHeights ??= lanes.map(({ knownHeight }, lane) => {
+      const claimedHeight = response.claimedHeights[lane] ?? 0n;
+      return claimedHeight > knownHeight ? claimedHeight : knownHeight;
+    });
+    if (!follow && hasReached(endHeights)) return;
+    if (follow && hasReached(response.claimedHeights)) await raceWithTimeout([], POLL_INTERVAL_MS);
   }
 }

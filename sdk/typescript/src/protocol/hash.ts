@@ -31,6 +31,7 @@ export const HashTag = {
   dryRun: 33,
   origin: 34,
   originDenial: 35,
+  feedPage: 36,
   laneReport: 40,
   policyCommand: 80,
   moduleUpload: 81,

@@ -1,0 +1,113 @@
+//! Reads the entries that a page covers from storage.
+
+use std::{collections::VecDeque, ops::RangeInclusive};
+
+use veract_machine::TaskKind;
+use veract_protocol::{
+    Error, Feed, HashedEntry, Height, MILLISECOND, Result, ShardId, Timestamp, ensure,
+    wire::{LanePosition, PageQuery, Request, Response},
+};
+
+use crate::{
+    storage::{self, REQUEST_TIMEOUT, unpack_response},
+    tasks::Io,
+};
+
+/// A page ends with the block at which its entries reach this size.
+const MAX_ENTRY_BYTES: usize = 4 << 20;
+/// The first wait for a replica or an execution that lags. It doubles with each of the attempts.
+pub const INITIAL_WAIT: u64 = 2 * MILLISECOND;
+pub const MAX_WAIT_COUNT: u32 = 5;
+
+/// An entry, and the point after it.
+pub type PositionedEntry = (LanePosition, HashedEntry);
+
+pub struct PageEntries {
+    pub entries: VecDeque<PositionedEntry>,
+    /// `entries` are all of the shard up to here.
+    pub end: LanePosition,
+    pub last_time: Timestamp,
+    pub certified_height: Height,
+}
+
+/// Returns `None` if the lane does not contain the start of `query`.
+pub async fn read_page_entries(io: &Io, query: &PageQuery) -> Result<Option<PageEntries>> {
+    let &PageQuery { shard, after, last_height, .. } = query;
+    let certified_height = io.replicas.lock().leader_height;
+    let mut page =
+        PageEntries { entries: VecDeque::new(), end: after, last_time: 0, certified_height };
+    // The block of `after` is read again, because it shows whether the history is the same.
+    let (mut next_height, mut byte_count) = (after.height.max(1), 0);
+    while next_height <= last_height && byte_count < MAX_ENTRY_BYTES {
+        let Some(feed) = read_blocks(io, vec![shard], next_height..=last_height, after).await?
+        else {
+            return Ok(None);
+        };
+        page.certified_height = page.certified_height.max(feed.proof.certificate.head().height);
+        for block in feed.blocks {
+            if byte_count >= MAX_ENTRY_BYTES {
+                break;
+            }
+            page.end = LanePosition::from_header(&block.header);
+            if page.end.height == after.height && page.end.time != after.time {
+                return Ok(None);
+            }
+            for (entry, entry_count) in block.entries.into_iter().zip(1..) {
+                let position = LanePosition { shard, entry_count, ..page.end };
+                if position > after {
+                    byte_count += entry.message.estimate_size();
+                    page.entries.push_back((position, entry));
+                }
+            }
+        }
+        next_height = page.end.height + 1;
+    }
+    page.last_time = page.end.time;
+    if page.end.height < last_height {
+        let feed = read_blocks(io, Vec::new(), last_height..=last_height, after).await?;
+        let Some(feed) = feed else { return Ok(None) };
+        page.last_time = feed.blocks[0].header.metadata.time;
+    }
+    Ok(Some(page))
+}
+
+/// Returns a verified, non-empty prefix of `heights`, or `None` if the lane has lost the block of `after`.
+async fn read_blocks(
+    io: &Io,
+    shards: Vec<ShardId>,
+    heights: RangeInclusive<Height>,
+    after: LanePosition,
+) -> Result<Option<Feed>> {
+    let (first_height, last_height) = heights.into_inner();
+    let request = Request::ReadFeed { shards: shards.clone(), first_height, last_height };
+    for attempt in 0..MAX_WAIT_COUNT {
+        let response = storage::request_from_replicas(io, io.lane, request.clone()).await?;
+        let Some(feed) = unpack_response!(response, Response::Feed(feed) => feed)? else {
+            // The caller has learned of the block from the leader, which is a little ahead.
+            io.sleep(INITIAL_WAIT << attempt).await;
+            continue;
+        };
+        let is_expected = feed.shards == shards
+            && feed.first_height() == first_height
+            && feed.last_height() <= last_height;
+        ensure!(
+            is_expected,
+            Unavailable,
+            "storage sent other blocks than {first_height} and later"
+        );
+        let (registry, lane) = (io.registry(), io.lane);
+        let verify_feed = move |_: &Io| feed.verify(&registry, lane).map(|()| Some(feed));
+        return io.run_on_worker(TaskKind::Read, verify_feed).await;
+    }
+    let replica = storage::select_replica(io, io.lane)?;
+    let response =
+        storage::request_from_node(io, io.lane, replica, Request::GetStatus, REQUEST_TIMEOUT);
+    let status = unpack_response!(response.await?, Response::Status(status) => status)?;
+    // A replica that merely lags has no later time either.
+    if status.height < after.height && status.certified_time > after.time {
+        return Ok(None);
+    }
+    // A caller chooses `first_height`, so the replica is judged by the leader's height alone.
+    storage::fetch_height(io, replica, 0).await?;
+    Err(Error::Unavailable(format!("block {first_height} of lane {} is not certified", io.lane)))
+}

@@ -1,0 +1,154 @@
+//! Turns the entries of a chunk into rows, on a worker.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use borsh::BorshSerialize;
+use parking_lot::Mutex;
+use veract_protocol::{
+    Action, Bytes, ExecutionResult, HashedEntry, ProcessId, get_encoded_size,
+    wire::{FeedRow, LanePosition, PageQuery},
+};
+use veract_vm::{HostError, Vm};
+
+use super::{
+    blocks::PositionedEntry,
+    lookup::{Base, SlotCode, Step},
+    states::StateCache,
+};
+use crate::replay_gate::{MAX_SMALL_ENTRY_FUEL, MAX_SMALL_REPLAY_BYTES};
+
+/// See [`PageQuery::max_bytes`].
+const FUEL_PER_BYTE: u64 = 1_024;
+
+/// Why [`RowWriter::run_steps`] has returned.
+pub enum Stop {
+    Done,
+    /// The page has reached its size with the entry before this point.
+    Full(LanePosition),
+    /// The states have grown too large to be held together.
+    Memory,
+    /// The base of the next step has to be replayed outside this worker.
+    NeedsBase(ProcessId),
+    Failed(HostError),
+}
+
+pub struct RowWriter {
+    pub query: PageQuery,
+    pub steps: VecDeque<(PositionedEntry, Step)>,
+    pub bases: BTreeMap<ProcessId, Base>,
+    pub replayed_slot_count: u64,
+    /// Starts with room for `row_count`.
+    bytes: Vec<u8>,
+    row_count: u32,
+    /// What counts towards the query's `max_bytes`.
+    cost: u64,
+    /// The size by which the states in `bases` have grown.
+    grown_bytes: usize,
+}
+
+impl RowWriter {
+    pub fn new(query: PageQuery) -> Self {
+        let (steps, bases, replayed_slot_count, row_count, cost, grown_bytes) = Default::default();
+        Self {
+            query,
+            steps,
+            bases,
+            replayed_slot_count,
+            bytes: vec![0; 4],
+            row_count,
+            cost,
+            grown_bytes,
+        }
+    }
+
+    pub fn into_rows(mut self) -> (PageQuery, Bytes) {
+        self.bytes[..4].copy_from_slice(&self.row_count.to_le_bytes());
+        (self.query, self.bytes.into())
+    }
+
+    /// Consumes `steps` in order.
+    pub fn run_steps(&mut self, vm: &Vm) -> Stop {
+        while let Some(((position, entry), step)) = self.steps.pop_front() {
+            let (code, result) = match step {
+                Step::Executed(executed) => (Some(executed.0), executed.1),
+                Step::Replay => match self.replay_entry(vm, &entry) {
+                    Ok(replayed) => replayed,
+                    Err(stop) => {
+                        self.steps.push_front(((position, entry), Step::Replay));
+                        return stop;
+                    }
+                },
+            };
+            let Some(code) = code.filter(|code| code.is_match(self.query.processes)) else {
+                continue;
+            };
+            let SlotCode { module, previous_module, .. } = code;
+            let is_message =
+                entry.message.body().is_some_and(|body| *body.action() == Action::Message);
+            self.add_row(FeedRow { position, module, previous_module, is_message, result });
+            if self.cost >= self.query.max_bytes.into() {
+                return Stop::Full(position);
+            }
+        }
+        Stop::Done
+    }
+
+    /// Moves the states of `bases` to `cache`.
+    pub fn release_states(&mut self, cache: &Mutex<StateCache>) {
+        self.grown_bytes = 0;
+        for base in std::mem::take(&mut self.bases).into_values() {
+            let snapshot = match base {
+                Base::Ready(snapshot) => snapshot,
+                Base::Behind { replay, slot, .. } if replay.snapshot.slot() == slot => {
+                    replay.snapshot.into()
+                }
+                Base::Behind { .. } => continue,
+            };
+            let displaced = cache.lock().insert_state(snapshot);
+            drop(displaced);
+        }
+    }
+
+    fn add_row(&mut self, row: FeedRow) {
+        let fuel: u64 = row.result.outcomes().map(|outcome| outcome.fuel_used).sum();
+        self.cost += get_encoded_size(&row) as u64 + fuel / FUEL_PER_BYTE;
+        if self.query.results.is_match(&row.result) {
+            row.serialize(&mut self.bytes).expect("writing to a vector cannot fail");
+            self.row_count += 1;
+        }
+    }
+
+    fn replay_entry(
+        &mut self,
+        vm: &Vm,
+        entry: &HashedEntry,
+    ) -> Result<(Option<SlotCode>, ExecutionResult), Stop> {
+        if self.grown_bytes > MAX_SMALL_REPLAY_BYTES {
+            return Err(Stop::Memory);
+        }
+        let process = entry.process();
+        let base = self.bases.get_mut(&process).expect("a look-up adds the base of each replay");
+        if let Base::Behind { replay, slot, .. } = base {
+            // A short log of cheap entries needs no round trip through the machine.
+            let (state, mut fuel) = (&mut replay.snapshot.state, MAX_SMALL_ENTRY_FUEL);
+            while state.slot() < *slot {
+                let earlier = replay.entries.front().ok_or(Stop::NeedsBase(process))?;
+                match vm.apply_with_budget(state, earlier, fuel) {
+                    Ok((_, cost)) => fuel = fuel.saturating_sub(cost),
+                    Err(HostError::BudgetExceeded) => return Err(Stop::NeedsBase(process)),
+                    Err(error) => return Err(Stop::Failed(error)),
+                }
+                replay.entries.pop_front();
+                self.replayed_slot_count += 1;
+            }
+            self.grown_bytes += state.resident_bytes();
+            *base = Base::Ready(replay.snapshot.clone().into());
+        }
+        let Base::Ready(snapshot) = base else { unreachable!("the base was just made ready") };
+        let initial_bytes = snapshot.state.resident_bytes();
+        let result = vm.apply(&mut snapshot.state, entry).map_err(Stop::Failed)?.result;
+        self.grown_bytes += snapshot.state.resident_bytes().saturating_sub(initial_bytes);
+        self.replayed_slot_count += 1;
+        Ok((SlotCode::find(entry, result.outcome.status, &snapshot.state), result))
+    }
+}
