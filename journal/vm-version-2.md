@@ -74,8 +74,19 @@ Release builds of `c9b2b94`, which lacks these features, and `ad3391d` ran alter
 | 8 threads with 25,000 each | 2.70, 2.86, 2.90 | 2.78, 2.78, 2.95 |
 | A spawn, 200,000 processes | 1.98, 2.14, 2.15 | 3.02, 3.06, 2.96 |
 
-So the VM alone is 0.4 µs slower per message on one thread with cold states, and 0.9 µs per spawn. That is not traced; the larger state record is the guess.
-The whole network spends about 300 µs of CPU per message.
+So the VM alone is 0.4 µs slower per message on one thread with cold states, and 0.9 µs per spawn. A profile of the whole suite, with
+both versions running side by side on a busy machine, had 516,000 samples without the features and 531,000 with them:
+
+| Function | Without | With |
+| --- | --- | --- |
+| The kernel clearing new pages | 97,600 | 104,400 |
+| `apply_entry`, which first touches the state record and builds the result | 24,000 | 27,900 |
+| `memmove` | 18,900 | 21,200 |
+| `load_memory` | 86,600 | 88,900 |
+
+These four make up the whole difference. All are memory traffic, which fits the larger state record and result, and explains why three warm processes show none.
+The timer queue, the upgrade list and the deferred messages are already behind pointers. Three executions add at most 1.2 µs to the 300 µs that the network
+spends per message, which `bench market` cannot resolve, so nothing more was changed.
 
 Upgrading 256 MiB took 0.62 to 1.34 s in nine runs. A neighbour's p50 was 11.0 to 14.9 ms against 10.3 to 11.9 before, and its maximum 15 to 28 ms against 14 to 17.
 The first guess was that the lane's thread frees the old state. It does not: no round of any node took more than 8.1 ms. The p50 rose with each successive
