@@ -2,7 +2,11 @@
 
 use std::sync::Arc;
 
-use veract_protocol::{MILLISECOND, limits::MAX_PAYLOAD_BYTES, testing::derive_key};
+use veract_protocol::{
+    MILLISECOND,
+    limits::{MAX_PAYLOAD_BYTES, TARGET_BATCH_BYTES},
+    testing::derive_key,
+};
 use veract_store::{MemoryDisk, Store, StoreOptions};
 
 use crate::harness::{Harness, LANE, SCHEDULER, build_network, build_proposal};
@@ -27,11 +31,17 @@ fn count_stored_messages(max_backlog_bytes: u64) -> usize {
     store.open_lane(LANE).read_entries(process, 2, 21, usize::MAX).unwrap().len()
 }
 
-/// The messages fill no segment, so nothing is sealed.
+/// The messages fill no segment, so nothing is sealed. All sizes are in MiB, which is one message.
 #[test]
 fn leader_slows_its_lane_before_the_store_is_full() {
+    const LIMIT: usize = 16;
+    // The lane is behind above a third of the limit, and is paced from its next block on.
+    const UNPACED_COUNT: usize = LIMIT / 3 + 1;
+    // The pacer admits four blocks at once, and 4 MiB/s while the remaining messages are offered.
+    const BURST_COUNT: usize = 4 * (TARGET_BATCH_BYTES >> 20);
+    const PACED_COUNT: usize = 4 * (20 - UNPACED_COUNT) * 20 / 1_000;
     assert_eq!(count_stored_messages(512 << 20), 20);
-    let count = count_stored_messages(16 << 20);
-    // The lane is behind above a third of the limit.
-    assert!((6..16).contains(&count), "{count} messages are stored");
+    let count = count_stored_messages((LIMIT as u64) << 20);
+    let expected_counts = UNPACED_COUNT..=UNPACED_COUNT + BURST_COUNT + PACED_COUNT;
+    assert!(expected_counts.contains(&count), "{count} messages are stored");
 }
