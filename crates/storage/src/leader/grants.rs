@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use veract_machine::Address;
 use veract_protocol::{
-    Grant, Hash, Height, MILLISECOND, NodeId, NodeStatus, Registry, SECOND, ShardId,
+    Grant, Hash, Height, LaneId, MILLISECOND, NodeId, NodeStatus, Registry, SECOND, ShardId,
     admission::{ActiveGrant, LaneState},
     wire::{Packet, SCHEDULER_HEARTBEAT_INTERVAL},
 };
@@ -18,6 +18,9 @@ use crate::{Context, clock::Uptime, penalties::Penalties};
 const GRANT_TIMEOUT: u64 = 6 * SCHEDULER_HEARTBEAT_INTERVAL;
 /// Time that a scheduler has to find a new leader, or to load the state of a new grant.
 const GRACE_PERIOD: u64 = SECOND;
+/// Heartbeats and requests queue behind proposals on their way in, some far longer than the median. So
+/// grants and offers time out later by this multiple of that queue's delay.
+const INBOUND_DELAY_FACTOR: u64 = 4;
 const OFFER_TIMEOUT: u64 = 400 * MILLISECOND;
 /// A scheduler's backoff starts again from its minimum after this long without a fault.
 const FAULT_MEMORY: u64 = 60 * SECOND;
@@ -68,6 +71,8 @@ pub struct GrantManager {
     expired_offers: Vec<Offer>,
     /// The working grants that their scheduler has not confirmed yet.
     unconfirmed: BTreeSet<Hash>,
+    /// The scheduler whose grant a refusal ended last, and how many of its grants in a row.
+    pub last_refusals: Option<(NodeId, u64)>,
     pub service: ServiceMonitor,
 }
 
@@ -172,6 +177,8 @@ impl GrantManager {
     pub fn handle_refusal(&mut self, now: Uptime, grant: Hash, scheduler: NodeId) {
         if self.deadlines.insert(grant, None).flatten().is_some() {
             self.schedulers.entry(scheduler).or_default().suspected_until = now + FAULT_MEMORY;
+            let earlier = self.last_refusals.filter(|(last, _)| *last == scheduler);
+            self.last_refusals = Some((scheduler, earlier.map_or(1, |(_, count)| count + 1)));
         }
     }
 
@@ -189,13 +196,14 @@ impl GrantManager {
     pub fn send_offers(
         &mut self,
         context: &mut Context,
-        now: Uptime,
+        (now, inbound_delay): (Uptime, u64),
         state: &LaneState,
         penalties: &mut Penalties,
     ) {
         let (registry, lane) = (context.registry.clone(), state.metadata().lane);
-        self.expire_offers(now, state);
-        let holders = self.find_working_holders(&registry, now, state);
+        let margin = INBOUND_DELAY_FACTOR * inbound_delay;
+        self.expire_offers(now, margin, state);
+        let holders = self.find_working_holders(&registry, now, margin, state);
         self.expired_offers.retain(|offer| {
             now < offer.expires_at + GRACE_PERIOD
                 && !offer.shards.iter().any(|shard| holders.contains_key(shard))
@@ -210,6 +218,7 @@ impl GrantManager {
                 .saturating_sub(now)
                 .max(penalties.get_remaining_exclusion(context.now, *scheduler))
                 .max(self.service.is_unfit(context.now, *scheduler).into())
+                .max(self.is_in_lost_site(&registry, now, lane, *scheduler).into())
         };
         let is_in_site = |node: &NodeId| {
             registry.get_lane_site(lane).is_none_or(|site| registry.get_site(*node) == Some(site))
@@ -278,8 +287,22 @@ impl GrantManager {
             .is_some_and(|health| (health.live_since + duration..health.live_until).contains(&now))
     }
 
-    fn expire_offers(&mut self, now: Uptime, state: &LaneState) {
-        while let Some(offer) = self.offers.iter().find(|offer| now >= offer.expires_at) {
+    /// Whether `scheduler` is silent, and `lane` has left its site because the compute units there are too.
+    fn is_in_lost_site(
+        &self,
+        registry: &Registry,
+        now: Uptime,
+        lane: LaneId,
+        scheduler: NodeId,
+    ) -> bool {
+        let home_site = registry.list_lane_sites(lane).last();
+        home_site != registry.get_lane_site(lane)
+            && home_site == registry.get_site(scheduler)
+            && !self.is_live_for(now, scheduler, 0)
+    }
+
+    fn expire_offers(&mut self, now: Uptime, margin: u64, state: &LaneState) {
+        while let Some(offer) = self.offers.iter().find(|offer| now >= offer.expires_at + margin) {
             let scheduler = offer.scheduler;
             let is_unanswered =
                 |offer: &mut Offer| offer.scheduler == scheduler && !offer.is_accepted;
@@ -288,22 +311,28 @@ impl GrantManager {
         }
     }
 
-    /// Ends the grants that have timed out, and returns the holders under the others.
+    /// Ends the grants that timed out `margin` ago, and returns the holders under the others.
     fn find_working_holders(
         &mut self,
         registry: &Registry,
         now: Uptime,
+        margin: u64,
         state: &LaneState,
     ) -> BTreeMap<ShardId, NodeId> {
         self.deadlines.retain(|hash, _| state.grants().contains_key(hash));
         self.unconfirmed.retain(|hash| self.deadlines.get(hash).is_some_and(Option::is_some));
         let mut holders = BTreeMap::new();
         for (hash, active) in state.grants() {
-            let Grant { scheduler, shards, .. } = &active.grant;
+            let Grant { lane, scheduler, shards, .. } = &active.grant;
             let is_active =
                 registry.get_node(*scheduler).is_ok_and(|node| node.status == NodeStatus::Active);
+            // A new leader gives no grace period to a scheduler that the registry shows as lost.
+            let is_lost = !self.schedulers.contains_key(scheduler)
+                && self.is_in_lost_site(registry, now, *lane, *scheduler);
             let deadline = self.deadlines.entry(*hash).or_insert(Some(GRACE_PERIOD));
-            let has_ended = deadline.take_if(|deadline| !is_active || now >= *deadline).is_some();
+            let has_ended = deadline
+                .take_if(|deadline| !is_active || is_lost || now >= *deadline + margin)
+                .is_some();
             if deadline.is_some() {
                 holders.extend(shards.iter().map(|shard| (*shard, *scheduler)));
             } else if has_ended && !self.is_live_for(now, *scheduler, 0) {

@@ -161,6 +161,14 @@ impl Leader {
         (ledger.state.shards().len() - served.count()) as u32
     }
 
+    #[allow(dead_code)]
+    pub fn list_gauges(&self) -> Vec<(&'static str, u64)> {
+        let list_gauges = |(scheduler, count): (NodeId, u64)| {
+            [("storage_refused_scheduler", scheduler.0.into()), ("storage_refused_grants", count)]
+        };
+        self.grants.last_refusals.into_iter().flat_map(list_gauges).collect()
+    }
+
     pub fn queued_bytes(&self) -> usize {
         self.builder.queued_bytes()
     }
@@ -438,7 +446,8 @@ impl Leader {
             self.grants.revoke_grants(self.clock.uptime(), &ledger.state, scheduler);
         }
         penalties.announce_penalties(context, self.lane);
-        self.grants.send_offers(context, self.clock.uptime(), &ledger.state, penalties);
+        let times = (self.clock.uptime(), self.builder.credits.inbound_delay());
+        self.grants.send_offers(context, times, &ledger.state, penalties);
     }
 
     /// Returns the nodes to which a changed status is due. A new leader's is due to every committee.

@@ -124,6 +124,10 @@ impl Credits {
         }
     }
 
+    pub fn inbound_delay(&self) -> u64 {
+        self.inbound_delay
+    }
+
     fn get_lag(&self) -> u64 {
         self.inbound_delay + self.commit.age
     }
