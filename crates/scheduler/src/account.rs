@@ -1,17 +1,27 @@
 //! Spends a grant's [`Credit`], and shares it between the owners of the target processes.
 
+use std::hash::Hash;
+
 use foldhash::HashMap;
 use veract_machine::{Instant, Pacer};
-use veract_protocol::{PublicKey, wire::Credit};
+use veract_protocol::{CascadeId, PublicKey, SECOND, wire::Credit};
 
 /// The size of a message without payload. An owner's share is never smaller.
 const MIN_SHARE_BYTES: u64 = 256;
 
-/// The size of consecutive entries of one kind and owner.
+/// Turns end at the signature: other owners' proposals then queue behind a broadcast's all the way to
+/// the compute units. So one cascade's uncertified deliveries are limited to this number, or to this
+/// rate for the time of an unhindered commit.
+const MIN_CASCADE_DELIVERY_LIMIT: u64 = 512;
+const CASCADE_DELIVERIES_PER_SECOND: u64 = 50_000;
+
+/// Consecutive entries of one owner and cascade.
 #[derive(Clone, Copy)]
 pub struct Charge {
     pub owner: PublicKey,
-    pub is_client: bool,
+    /// That of deliveries; `None` for client messages.
+    pub cascade: Option<CascadeId>,
+    pub entry_count: u64,
     pub byte_count: u64,
 }
 
@@ -38,8 +48,17 @@ impl Shares {
 pub struct CreditAccount {
     pub credit: Credit,
     pacer: Pacer,
-    /// Indexed by `Charge::is_client`.
+    /// Those of deliveries, and of client messages.
     shares: [Shares; 2],
+    /// The number of uncertified deliveries of each cascade that has any.
+    cascades: HashMap<CascadeId, u64>,
+}
+
+fn reduce_usage<K: Eq + Hash>(usages: &mut HashMap<K, u64>, key: &K, amount: u64) {
+    match usages.get_mut(key) {
+        Some(used) if *used > amount => *used -= amount,
+        _ => _ = usages.remove(key),
+    }
 }
 
 impl CreditAccount {
@@ -52,8 +71,12 @@ impl CreditAccount {
         (self.credit.client_bytes..Credit::FULL.client_bytes).contains(&self.shares[1].total)
     }
 
-    pub fn has_delivery_capacity(&self, owner: &PublicKey) -> bool {
+    pub fn has_delivery_capacity(&self, owner: &PublicKey, cascade: &CascadeId) -> bool {
+        let rate_limit =
+            CASCADE_DELIVERIES_PER_SECOND.saturating_mul(self.credit.commit_latency) / SECOND;
+        let cascade_limit = rate_limit.max(MIN_CASCADE_DELIVERY_LIMIT);
         self.shares[0].has_capacity(owner, self.credit.delivery_bytes.max(1))
+            && self.cascades.get(cascade).is_none_or(|used| *used < cascade_limit)
     }
 
     pub fn has_client_capacity(&self, owner: &PublicKey) -> bool {
@@ -70,12 +93,16 @@ impl CreditAccount {
 
     /// Takes `charge`, and adds it to the `charges` of its proposal.
     pub fn add_charge(&mut self, charges: &mut Vec<Charge>, charge: Charge) {
-        let shares = &mut self.shares[usize::from(charge.is_client)];
+        let shares = &mut self.shares[usize::from(charge.cascade.is_none())];
         shares.total += charge.byte_count;
         *shares.owners.entry(charge.owner).or_default() += charge.byte_count;
+        if let Some(cascade) = charge.cascade {
+            *self.cascades.entry(cascade).or_default() += charge.entry_count;
+        }
         match charges.last_mut() {
-            Some(last) if (last.owner, last.is_client) == (charge.owner, charge.is_client) => {
-                last.byte_count += charge.byte_count
+            Some(last) if (last.owner, last.cascade) == (charge.owner, charge.cascade) => {
+                last.entry_count += charge.entry_count;
+                last.byte_count += charge.byte_count;
             }
             _ => charges.push(charge),
         }
@@ -83,13 +110,11 @@ impl CreditAccount {
 
     /// Returns the `charges` of a certified proposal.
     pub fn release_charges(&mut self, charges: &[Charge]) {
-        for Charge { owner, is_client, byte_count } in charges {
-            let shares = &mut self.shares[usize::from(*is_client)];
+        for Charge { owner, cascade, entry_count, byte_count } in charges {
+            let shares = &mut self.shares[usize::from(cascade.is_none())];
             shares.total -= byte_count;
-            match shares.owners.get_mut(owner) {
-                Some(used) if *used > *byte_count => *used -= byte_count,
-                _ => _ = shares.owners.remove(owner),
-            }
+            reduce_usage(&mut shares.owners, owner, *byte_count);
+            cascade.iter().for_each(|id| reduce_usage(&mut self.cascades, id, *entry_count));
         }
     }
 

@@ -12,8 +12,8 @@ use foldhash::HashMap;
 use smallvec::SmallVec;
 use veract_machine::{FairQueue, Instant};
 use veract_protocol::{
-    Attested, ChannelPosition, Evidence, Hash, Message, MessageId, NodeId, Premise, PublicKey,
-    SECOND, wire::LaneBase,
+    Attested, CascadeId, ChannelPosition, Evidence, Hash, Message, MessageId, NodeId, Premise,
+    PublicKey, SECOND, wire::LaneBase,
 };
 
 /// Messages that are not scheduled within this time are dropped; their senders retry.
@@ -65,8 +65,12 @@ impl Attestation {
         self.batch.received_at
     }
 
+    fn get_premise(&self) -> &Option<Premise> {
+        &self.batch.attested.premise
+    }
+
     fn get_claim(&self) -> (MessageId, &Option<Premise>) {
-        (self.message_id(), &self.batch.attested.premise)
+        (self.message_id(), self.get_premise())
     }
 
     fn signer(&self) -> NodeId {
@@ -110,11 +114,14 @@ pub struct DeliveryPool {
     /// Positions that may be ready. A channel's next position joins at the back, so channels alternate.
     candidates: VecDeque<ChannelPosition>,
     /// The candidates whose target's owner has been looked up. Owners alternate.
-    owner_queues: FairQueue<ChannelPosition, PublicKey>,
+    owner_queues: FairQueue<(ChannelPosition, CascadeId), PublicKey>,
     /// Candidates that precede all others, and need no credit.
     escalated: VecDeque<ChannelPosition>,
     signer_usage: BTreeMap<NodeId, Arc<AtomicUsize>>,
     batch_count: u64,
+    /// For each signer, the messages that it attested without a premise before another member did with
+    /// one, since its own last premise.
+    omitted_premise_counts: BTreeMap<NodeId, u64>,
 }
 
 impl DeliveryPool {
@@ -122,10 +129,15 @@ impl DeliveryPool {
         self.positions.len()
     }
 
+    /// Returns the number of omitted premises of each signer that has any.
+    pub fn list_omitted_premises(&self) -> impl Iterator<Item = (u64, NodeId)> {
+        self.omitted_premise_counts.iter().map(|(signer, count)| (*count, *signer))
+    }
+
     /// Whether [`Self::pop_candidate`] may return a position.
-    pub fn has_candidates(&self, has_capacity: impl Fn(&PublicKey) -> bool) -> bool {
+    pub fn has_candidates(&self, has_capacity: impl Fn(&PublicKey, &CascadeId) -> bool) -> bool {
         !(self.candidates.is_empty() && self.escalated.is_empty())
-            || self.owner_queues.heads().any(|(owner, _)| has_capacity(&owner))
+            || self.owner_queues.heads().any(|(owner, (_, cascade))| has_capacity(&owner, cascade))
     }
 
     /// Adds the messages of a verified batch that are `is_needed`. Returns false if the signer is over quota.
@@ -144,6 +156,9 @@ impl DeliveryPool {
         let is_early = self.filter.is_early(attested.premise);
         let is_needed = |position: &ChannelPosition| is_early || is_needed(position);
         let signer = attested.signer;
+        if attested.premise.is_some() {
+            self.omitted_premise_counts.remove(&signer);
+        }
         let signer_usage = self.signer_usage.entry(signer).or_default().clone();
         let byte_count = attested.batch.values().map(Message::estimate_size).sum();
         let is_within_quota = signer_usage.fetch_add(byte_count, Relaxed) < MAX_BYTES_PER_SIGNER;
@@ -166,6 +181,11 @@ impl DeliveryPool {
             };
             let attestations = self.positions.entry(position).or_default();
             attestations.retain(|attestation| attestation.signer() != signer);
+            if batch.attested.premise.is_some() {
+                for other in attestations.iter().filter(|other| other.get_premise().is_none()) {
+                    *self.omitted_premise_counts.entry(other.signer()).or_default() += 1;
+                }
+            }
             attestations.push(Attestation { batch: batch.clone(), item_index });
             if is_escalated {
                 self.escalated.push_back(position);
@@ -203,17 +223,20 @@ impl DeliveryPool {
     pub fn pop_candidate(
         &mut self,
         find_owner: impl Fn(&Message) -> PublicKey,
-        has_capacity: impl Fn(&PublicKey) -> bool,
+        has_capacity: impl Fn(&PublicKey, &CascadeId) -> bool,
     ) -> Option<ChannelPosition> {
         for position in self.candidates.drain(..) {
             if let Some(attestations) = self.positions.get(&position) {
-                let owner = find_owner(attestations[0].message());
-                self.owner_queues.push_unlimited(owner, 0, position);
+                let (message, message_id) =
+                    (attestations[0].message(), attestations[0].message_id());
+                let item = (position, message.get_cascade(message_id));
+                self.owner_queues.push_unlimited(find_owner(message), 0, item);
             }
         }
+        let is_eligible = |owner, (_, cascade): &(_, _)| has_capacity(&owner, cascade);
         self.escalated
             .pop_front()
-            .or_else(|| Some(self.owner_queues.pop_eligible(|owner, _| has_capacity(&owner))?.1))
+            .or_else(|| Some(self.owner_queues.pop_eligible(is_eligible)?.1.0))
     }
 
     /// Makes `position` a candidate again if it has any attestation.

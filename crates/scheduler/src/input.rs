@@ -22,6 +22,8 @@ pub enum Input {
     Unwatch(Vec<CascadeId>),
     /// Relayed unverified: the clients verify results.
     Results(Attested<ExecutionResult>),
+    /// From this scheduler, to which the units have sent them.
+    ForwardedResults(NodeId, Vec<Attested<ExecutionResult>>),
     Deliver(VerifiedDeliveries),
     /// From a compute unit.
     Ping,
@@ -54,6 +56,10 @@ impl Input {
                 require_signer(results.signer)?;
                 Self::Results(results)
             }
+            Packet::ForwardedResults(batches) => Self::ForwardedResults(
+                from.peer.require_role(registry, NodeRole::Scheduler)?,
+                batches,
+            ),
             Packet::Deliver(deliveries) => {
                 let is_escalated = from.peer.require_role(registry, NodeRole::Compute).is_err();
                 if is_escalated {

@@ -27,6 +27,8 @@ const ACTIVATION_TIMEOUT: u64 = 4 * SECOND;
 const STATUS_TIMEOUT: u64 = SECOND;
 /// Time after a status from the leader during which a replica that contradicts it counts as deposed.
 const LEADER_LEASE: u64 = 2 * SCHEDULER_HEARTBEAT_INTERVAL;
+/// An honest unit's batch has several holders only after a hand-over.
+const MAX_FORWARDED_COPIES: usize = 4;
 const CLEANUP_INTERVAL: u64 = SECOND;
 
 pub struct LaneScheduler {
@@ -92,7 +94,13 @@ impl LaneScheduler {
             Input::Unwatch(cascades) => {
                 cascades.into_iter().for_each(|cascade| self.relay.remove_watch(from.peer, cascade))
             }
-            Input::Results(results) => self.relay_results(context, results),
+            Input::Results(results) => {
+                self.forward_results(context, &results);
+                self.relay_results(context, results.signer, results)
+            }
+            Input::ForwardedResults(forwarder, batches) => batches
+                .into_iter()
+                .for_each(|results| self.relay_results(context, forwarder, results)),
             Input::Deliver(deliveries) => self.route_deliveries(context, deliveries),
             Input::Storage(replica, packet) => self.handle_storage_packet(context, replica, packet),
         }
@@ -121,8 +129,11 @@ impl LaneScheduler {
                 );
             }
         }
-        for (peer, results) in self.result_buffer.take_due(context.now) {
-            context.send(Address { peer, lane: self.lane }, Packet::Results(results));
+        for (client, results) in self.relay.early_results.take_due(context.now) {
+            self.send_results(context, client, vec![results]);
+        }
+        for (peer, batches) in self.result_buffer.take_due(context.now) {
+            self.send_results(context, peer, batches);
         }
         if context.now >= self.next_heartbeat {
             self.next_heartbeat = context.now + SCHEDULER_HEARTBEAT_INTERVAL;
@@ -163,7 +174,7 @@ impl LaneScheduler {
             .iter()
             .find(|shard| !active().any(|sequencer| sequencer.has_shard(**shard)));
         let sum = |measure: fn(&Sequencer) -> usize| active().map(measure).sum::<usize>() as u64;
-        MachineStatus {
+        let mut status = MachineStatus {
             unready_reason: missing.map(|shard| format!("waiting for the grant of shard {shard}")),
             gauges: vec![
                 ("scheduler_held_shards", sum(|sequencer| sequencer.shards().count())),
@@ -179,7 +190,15 @@ impl LaneScheduler {
                 ),
                 ("scheduler_watched_cascades", self.relay.cascade_count() as u64),
             ],
+        };
+        let omissions = active().flat_map(|sequencer| sequencer.pool.list_omitted_premises());
+        if let Some((count, unit)) = omissions.max() {
+            status.gauges.extend([
+                ("scheduler_premise_omitter", unit.0.into()),
+                ("scheduler_omitted_premises", count),
+            ]);
         }
+        status
     }
 
     fn get_lane_view(&self, context: &Context) -> Option<LaneView> {
@@ -213,10 +232,56 @@ impl LaneScheduler {
         Ok(())
     }
 
-    fn relay_results(&mut self, context: &mut Context, results: Attested<ExecutionResult>) {
+    /// Passes `results` on to the other schedulers that hold the shards of their cascades. Units send
+    /// them here to relieve a hot shard's holder, or because they do not know it yet.
+    fn forward_results(&mut self, context: &mut Context, results: &Attested<ExecutionResult>) {
+        let Some((status, _)) = &self.status else { return };
+        let parameters = *context.registry.parameters();
+        let find_holder = |result: &ExecutionResult| {
+            let shard =
+                Some(result.cascade.shard()).filter(|id| parameters.get_lane(*id) == self.lane)?;
+            Some((*status.holders.get(parameters.get_shard_index(shard))?)?.scheduler)
+        };
+        let holders = results.batch.values().filter_map(find_holder);
+        let others = holders.filter(|holder| *holder != self.identity.node_id);
+        for peer in
+            BTreeSet::from_iter(others.map(Peer::Node)).into_iter().take(MAX_FORWARDED_COPIES)
+        {
+            let batches = self.result_buffer.push_results(
+                context.now,
+                peer,
+                Urgency::Forwarded,
+                results.clone(),
+            );
+            self.send_results(context, peer, batches);
+        }
+    }
+
+    fn send_results(
+        &self,
+        context: &mut Context,
+        peer: Peer,
+        batches: Vec<Attested<ExecutionResult>>,
+    ) {
+        let address = Address { peer, lane: self.lane };
+        if !matches!(peer, Peer::Node(_)) {
+            batches.into_iter().for_each(|results| context.send(address, Packet::Results(results)));
+        } else if !batches.is_empty() {
+            context.count("scheduler_forwarded_result_batches", batches.len() as u64);
+            context.send(address, Packet::ForwardedResults(batches));
+        }
+    }
+
+    /// `sender` is the node on whose word the window counts `results`.
+    fn relay_results(
+        &mut self,
+        context: &mut Context,
+        sender: NodeId,
+        results: Attested<ExecutionResult>,
+    ) {
         let (now, threshold) = (context.now, context.registry.threshold());
         let add_report = |result: &ExecutionResult| {
-            let report = Report::new(results.signer, result);
+            let report = Report::new(sender, result);
             self.window
                 .add_report(now, result.cascade, report, threshold)
                 .unwrap_or(Urgency::Untracked)
@@ -226,10 +291,9 @@ impl LaneScheduler {
             &veract_machine::SETTLEMENT_LATENCY,
             self.window.finished_open_times.drain(..),
         );
-        for (peer, urgency, results) in self.relay.split_results(results, &urgencies) {
-            for results in self.result_buffer.push_results(context.now, peer, urgency, results) {
-                context.send(Address { peer, lane: self.lane }, Packet::Results(results));
-            }
+        for (peer, urgency, results) in self.relay.split_results(now, results, &urgencies) {
+            let batches = self.result_buffer.push_results(now, peer, urgency, results);
+            self.send_results(context, peer, batches);
         }
     }
 
@@ -268,6 +332,7 @@ impl LaneScheduler {
                 self.abandon_sequencers(|sequencer| {
                     shards.iter().any(|shard| sequencer.has_shard(*shard))
                 });
+                self.relay.early_results.begin_retention(context.now);
                 let nonce =
                     self.random.random::<u128>() & !veract_protocol::Grant::DERIVED_NONCE_BIT;
                 self.sequencers.push(Sequencer::new(

@@ -30,7 +30,7 @@ const MAX_BYTES_IN_FLIGHT: usize = 8 * TARGET_BATCH_BYTES;
 /// for its timestamps, which costs its grant.
 const MAX_TIME_IN_FLIGHT: u64 = 3 * SECOND / 2;
 /// Bounds of the time without a receipt after which everything in flight is sent again. The leader
-/// verifies each copy, so the timeout is a multiple of the last receipt's latency, and grows with each resend.
+/// verifies each copy, so the timeout is a multiple of the commit latency, and grows with the wait.
 const MIN_RESEND_TIMEOUT: u64 = 200 * MILLISECOND;
 const MAX_RESEND_TIMEOUT: u64 = 1_000 * MILLISECOND;
 const RESEND_LATENCY_FACTOR: u64 = 4;
@@ -74,8 +74,9 @@ pub struct Pipeline {
     /// To the proposal before `next_sequence`.
     last_link: Option<ProposalLink>,
     pub account: CreditAccount,
+    /// Whether the first of `pending` was [`MAX_TIME_IN_FLIGHT`] old at the last flush.
+    is_stalled: bool,
     resend_at: Instant,
-    receipt_latency: u64,
 }
 
 impl Pipeline {
@@ -102,12 +103,16 @@ impl Pipeline {
 
     /// Returns when the next proposal may be signed; `None` while the window is full.
     pub fn get_next_proposal_time(&self) -> Option<Instant> {
-        let Some((first, last)) = self.pending.front().zip(self.pending.back()) else {
+        if self.pending.is_empty() {
             return Some(0);
-        };
-        (self.byte_count < MAX_BYTES_IN_FLIGHT
-            && last.signed_at < first.signed_at + MAX_TIME_IN_FLIGHT)
+        }
+        (self.byte_count < MAX_BYTES_IN_FLIGHT && !self.is_stalled)
             .then_some(self.account.next_proposal_at())
+    }
+
+    pub fn update_stall(&mut self, now: Instant) {
+        let first = self.pending.front();
+        self.is_stalled = first.is_some_and(|first| now >= first.signed_at + MAX_TIME_IN_FLIGHT);
     }
 
     /// Starts at sequence 0 of a successor that keeps `kept_count` proposals, and returns the others.
@@ -164,7 +169,6 @@ impl Pipeline {
         }
         self.confirm_proposals(context, sequence);
         let Some(pending) = self.pop_certified(context) else { return };
-        self.receipt_latency = context.now - pending.signed_at;
         self.schedule_resend(context.now);
         context.observe_latencies(&COMMIT_LATENCY, [pending.signed_at]);
         context.observe_latencies(&ASSIGNMENT_LATENCY, pending.received_times.iter().copied());
@@ -200,7 +204,8 @@ impl Pipeline {
 
     fn schedule_resend(&mut self, now: Instant) {
         let oldest_wait = self.pending.front().map_or(0, |oldest| now - oldest.signed_at);
-        let timeout = oldest_wait.max(RESEND_LATENCY_FACTOR * self.receipt_latency);
+        let timeout = oldest_wait
+            .max(RESEND_LATENCY_FACTOR.saturating_mul(self.account.credit.commit_latency));
         self.resend_at = now + timeout.clamp(MIN_RESEND_TIMEOUT, MAX_RESEND_TIMEOUT);
     }
 }

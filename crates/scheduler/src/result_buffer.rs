@@ -1,4 +1,4 @@
-//! Coalesces the results that are relayed to a client.
+//! Coalesces the results that are relayed to a client, or forwarded to another scheduler.
 //!
 //! Results wait for one that completes a cascade, and share its network packet (journal/scale.md).
 
@@ -13,6 +13,8 @@ use crate::window::Urgency;
 const MAX_RESULT_DELAY: u64 = 50 * MILLISECOND;
 /// Most untracked results are a third member's, which a client needs only if another was false.
 const UNTRACKED_RESULT_DELAY: u64 = 5 * MILLISECOND;
+/// Units send their results together, after each commit.
+const FORWARDING_DELAY: u64 = 2 * MILLISECOND;
 /// Bounds the signatures that a client has yet to verify when a cascade completes.
 const MAX_BUFFERED_BATCHES_PER_CLIENT: usize = 16;
 const MAX_BUFFERED_BYTES_PER_CLIENT: usize = 32 << 10;
@@ -45,6 +47,7 @@ impl ResultBuffer {
         let deadline = match urgency {
             Urgency::Incomplete => now + MAX_RESULT_DELAY,
             Urgency::Untracked => now + UNTRACKED_RESULT_DELAY,
+            Urgency::Forwarded => now + FORWARDING_DELAY,
             Urgency::Completing => now,
         };
         let empty = ClientBuffer { batches: Vec::new(), byte_count: 0, deadline };
@@ -69,14 +72,12 @@ impl ResultBuffer {
     }
 
     /// Removes the batches whose wait has ended.
-    pub fn take_due(&mut self, now: Instant) -> Vec<(Peer, Results)> {
+    pub fn take_due(&mut self, now: Instant) -> Vec<(Peer, Vec<Results>)> {
         if self.deadline.is_none_or(|deadline| now < deadline) {
             return Vec::new();
         }
-        let mut due = Vec::new();
-        for (client, buffer) in self.clients.extract_if(.., |_, buffer| now >= buffer.deadline) {
-            due.extend(buffer.batches.into_iter().map(|results| (client, results)));
-        }
+        let due = self.clients.extract_if(.., |_, buffer| now >= buffer.deadline);
+        let due = due.map(|(client, buffer)| (client, buffer.batches)).collect();
         self.deadline = self.clients.values().map(|buffer| buffer.deadline).min();
         due
     }

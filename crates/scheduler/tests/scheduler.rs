@@ -317,3 +317,40 @@ fn backlog_of_client_messages_is_released_gradually() {
     assert_eq!(list_targets(&harness.run_round([(Peer::Client(0), submission)])).len(), 30);
     assert_eq!(list_targets(&harness.send_credit(Credit::FULL)).len(), 5);
 }
+
+/// A later proposal could wait so long that the leader refuses its timestamps, which ends the grant.
+#[test]
+fn nothing_is_signed_while_a_proposal_has_had_no_receipt_for_one_and_a_half_seconds() {
+    let mut harness = Harness::with_active_grant();
+    let (_, ProposalHeader { grant, .. }) = harness.spawn_neighbor();
+    for (index, now, expected_count) in [(0, 1_499, 1), (1, 1_500, 0), (2, 2_000, 0)] {
+        harness.now = now * MILLISECOND;
+        let mut inputs = harness.attest_deliveries(index..index + 1, harness.process);
+        inputs.push((Peer::Client(0), harness.build_submission(1)));
+        assert_eq!(
+            list_targets(&harness.run_round(inputs)).len(),
+            2 * expected_count,
+            "at {now} ms"
+        );
+        assert!(harness.machine.get_deadline() > Some(harness.now));
+    }
+    let receipt = Packet::Receipt { grant, sequence: 0, proof: None };
+    assert_eq!(list_targets(&harness.run_round([(harness.leader, receipt)])).len(), 4);
+}
+
+#[test]
+fn broadcast_has_a_bounded_size_in_flight_and_does_not_hold_another_owner() {
+    let mut harness = Harness::with_active_grant();
+    let (neighbor, ProposalHeader { grant, .. }) = harness.spawn_neighbor();
+    let inputs = harness.attest_deliveries(0..4_000, harness.process);
+    assert_eq!(list_targets(&harness.run_round(inputs)).len(), 512);
+    let message = harness.network.sign_message(&derive_key("client"), neighbor, b"");
+    let submission = Packet::Submit { messages: vec![message], watch: false };
+    assert_eq!(list_targets(&harness.run_round([(Peer::Client(0), submission)])), [neighbor]);
+    let receipt = Packet::Receipt { grant, sequence: 1, proof: None };
+    assert_eq!(list_targets(&harness.run_round([(harness.leader, receipt)])).len(), 512);
+    // Across regions the limit is higher, so that the rate stays the same.
+    harness.now += 10 * MILLISECOND;
+    let credit = Credit { commit_latency: 60 * MILLISECOND, ..Credit::FULL };
+    assert_eq!(list_targets(&harness.send_credit(credit)).len(), 3_000 - 512);
+}

@@ -1,6 +1,12 @@
 //! Sends execution results to the schedulers that relay them to clients.
 
-use veract_machine::{Address, Instant, LatencyHistogram, Pacer, define_histogram};
+mod routes;
+
+use std::collections::VecDeque;
+
+use foldhash::HashSet;
+use routes::{ResultRoute, ResultRoutes};
+use veract_machine::{Instant, LatencyHistogram, Pacer, define_histogram};
 use veract_protocol::{
     Attestable, Attested, ExecutionResult, Identity, MILLISECOND, Origins, Parent, bind_origin,
     compute_attestation_digest,
@@ -17,12 +23,24 @@ const MIN_BATCH_INTERVAL: u64 = 2 * MILLISECOND;
 /// Time between attempts to send results whose lane has not reported its holders.
 const ROUTE_WAIT_INTERVAL: u64 = 5 * MILLISECOND;
 const MAX_ROUTE_WAIT: u64 = 1_000 * MILLISECOND;
+/// Results are sent again if their holder is replaced within this time. It covers the timeout of a
+/// silent scheduler and the next poll. One unit's results of that time usually fit in a datagram.
+const RETENTION: u64 = 750 * MILLISECOND;
+const MAX_RETAINED_BYTES: usize = 2 << 20;
+const ROUTE_CHECK_INTERVAL: u64 = 20 * MILLISECOND;
 
 /// From the round that receives the certificate of a process's entries to the round that sends their results.
 const RESULT_STAGE: LatencyHistogram = define_histogram!("stage_unit_result");
 
 /// A result with its origin.
 type PendingResult = (ExecutionResult, Option<Parent>);
+
+/// The results of one flush, each with its route.
+struct SentResults {
+    sent_at: Instant,
+    byte_count: usize,
+    results: Vec<(ResultRoute, PendingResult)>,
+}
 
 /// Results are best effort: a client asks for those that it misses.
 #[derive(Default)]
@@ -34,10 +52,18 @@ pub struct ResultSender {
     next_batch: Instant,
     /// When results first waited for the holders of a lane.
     unrouted_since: Option<Instant>,
+    routes: ResultRoutes,
+    /// Oldest first.
+    sent: VecDeque<SentResults>,
+    sent_bytes: usize,
+    /// At least the routes in `sent`.
+    used_routes: HashSet<ResultRoute>,
+    next_route_check: Instant,
 }
 
 impl ResultSender {
     pub fn push_result(&mut self, result: ExecutionResult, origin: Option<Parent>) {
+        self.routes.count_result(&result);
         self.pending.push((result, origin));
     }
 
@@ -46,49 +72,90 @@ impl ResultSender {
     }
 
     pub fn get_deadline(&self) -> Option<Instant> {
-        (!self.pending.is_empty()).then_some(self.next_batch)
+        let route_check = (!self.sent.is_empty()).then_some(self.next_route_check);
+        (!self.pending.is_empty()).then_some(self.next_batch).into_iter().chain(route_check).min()
     }
 
     pub fn flush(&mut self, context: &mut Context, identity: &Identity, outbox: &mut Outbox) {
         let now = context.now;
-        if self.get_deadline().is_none_or(|deadline| now < deadline) {
+        if now >= self.next_route_check {
+            self.next_route_check = now + ROUTE_CHECK_INTERVAL;
+            self.requeue_misrouted(context, outbox);
+            self.routes.update_hot_shards(&context.registry, now);
+        }
+        if self.pending.is_empty() || now < self.next_batch {
             return;
         }
         context.observe_latencies(&RESULT_STAGE, self.start_times.drain(..));
         let may_wait = self.unrouted_since.is_none_or(|since| now < since + MAX_ROUTE_WAIT);
-        let (mut routed, mut unrouted_bytes) = (Vec::with_capacity(self.pending.len()), 0);
-        let mut unrouted = Vec::new();
-        for pending @ (result, _) in &self.pending {
-            let shard = result.cascade.shard();
-            if let Some(holder) = outbox.find_holder(now, shard) {
-                routed.push((holder, pending));
+        let (mut routed, mut byte_count) = (Vec::with_capacity(self.pending.len()), 0);
+        let (mut unrouted, mut unrouted_bytes) = (Vec::new(), 0);
+        for pending in self.pending.drain(..) {
+            let (shard, size) = (pending.0.cascade.shard(), estimate_result_size(&pending.0));
+            let view = (&*context.registry, now);
+            if let Some(route) = self.routes.find_route(view, outbox, identity.node_id, &pending.0)
+            {
+                byte_count += size;
+                routed.push((route, pending));
             } else if may_wait
                 && unrouted_bytes < TARGET_BATCH_BYTES
                 && !outbox.is_route_known(shard)
             {
-                unrouted_bytes += estimate_result_size(result);
-                unrouted.push(pending.clone());
+                unrouted_bytes += size;
+                unrouted.push(pending);
             }
         }
+        self.pending.shrink_to(MAX_BATCH_ITEMS);
         self.unrouted_since = (!unrouted.is_empty()).then(|| self.unrouted_since.unwrap_or(now));
-        self.next_batch = if routed.is_empty() {
-            now + ROUTE_WAIT_INTERVAL
-        } else {
-            self.pacer.record_batch(now, MIN_BATCH_INTERVAL);
-            self.pacer.next_batch_at()
-        };
-        routed.sort_by_key(|(holder, _)| *holder);
-        for batch in split_batches(routed, |(_, (result, _))| estimate_result_size(result)) {
+        self.pending.append(&mut unrouted);
+        if routed.is_empty() {
+            self.next_batch = now + ROUTE_WAIT_INTERVAL;
+            return;
+        }
+        self.pacer.record_batch(now, MIN_BATCH_INTERVAL);
+        self.next_batch = self.pacer.next_batch_at();
+        let mut sorted = Vec::from_iter(routed.iter().map(|(route, pending)| (*route, pending)));
+        sorted.sort_by_key(|(route, _)| *route);
+        self.used_routes
+            .extend(sorted.chunk_by(|left, right| left.0 == right.0).map(|run| run[0].0));
+        for batch in split_batches(sorted, |(_, (result, _))| estimate_result_size(result)) {
             send_batch(context, identity, &batch);
         }
-        self.pending.clear();
-        self.pending.shrink_to(MAX_BATCH_ITEMS);
-        self.pending.append(&mut unrouted);
+        self.sent_bytes += byte_count;
+        self.sent.push_back(SentResults { sent_at: now, byte_count, results: routed });
+        self.remove_expired(now);
+    }
+
+    fn remove_expired(&mut self, now: Instant) {
+        while let Some(sent) = self.sent.pop_front_if(|sent| {
+            now >= sent.sent_at + RETENTION || self.sent_bytes > MAX_RETAINED_BYTES
+        }) {
+            self.sent_bytes -= sent.byte_count;
+        }
+        if self.sent.is_empty() {
+            self.used_routes.clear();
+        }
+    }
+
+    /// Makes the retained results pending again whose holder or forwarder has been replaced.
+    fn requeue_misrouted(&mut self, context: &mut Context, outbox: &mut Outbox) {
+        self.remove_expired(context.now);
+        let outdated = self.used_routes.extract_if(|route| route.is_outdated(context.now, outbox));
+        let outdated = HashSet::from_iter(outdated);
+        if outdated.is_empty() {
+            return;
+        }
+        let initial_count = self.pending.len();
+        for sent in &mut self.sent {
+            let misrouted = sent.results.extract_if(.., |(route, _)| outdated.contains(route));
+            self.pending.extend(misrouted.map(|(_, pending)| pending));
+        }
+        context.count("compute_resent_results", (self.pending.len() - initial_count) as u64);
     }
 }
 
-/// Signs `batch`, which is sorted by holder, once, and sends each holder its part.
-fn send_batch(context: &mut Context, identity: &Identity, batch: &[(Address, &PendingResult)]) {
+/// Signs `batch`, which is sorted by route, once, and sends each route's part.
+fn send_batch(context: &mut Context, identity: &Identity, batch: &[(ResultRoute, &PendingResult)]) {
     let mut leaves = ExecutionResult::compute_leaves(batch.iter().map(|(_, (result, _))| result));
     let origins: Origins = (0..).zip(batch.iter().map(|(_, (_, origin))| *origin)).collect();
     for (leaf, (_, (_, origin))) in leaves.iter_mut().zip(batch) {
@@ -98,12 +165,12 @@ fn send_batch(context: &mut Context, identity: &Identity, batch: &[(Address, &Pe
     let signature =
         identity.sign(compute_attestation_digest(true, None, batch.len() as u16, tree.root()));
     let mut indexes = 0..;
-    for part in batch.chunk_by(|left, right| left.0 == right.0) {
+    for part in batch.chunk_by(|left, right| left.0.shares_packet(&right.0)) {
         let items =
             part.iter().zip(&mut indexes).map(|((_, (result, _)), index)| (index, result.clone()));
-        let (holder, batch) = (part[0].0, tree.prune(items.collect()));
+        let (receiver, batch) = (part[0].0.get_receiver(), tree.prune(items.collect()));
         let origins = Some(origins.select(&batch));
         let attested = Attested { signer, signature, origins, premise: None, batch };
-        context.send(holder, Packet::Results(attested));
+        context.send(receiver, Packet::Results(attested));
     }
 }

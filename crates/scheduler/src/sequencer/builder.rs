@@ -82,7 +82,7 @@ impl Sequencer {
         while draft.has_capacity(1)
             && let Some(position) = self.pool.pop_candidate(
                 |message| find_owner(&self.shards, message),
-                |owner| self.pipeline.account.has_delivery_capacity(owner),
+                |owner, cascade| self.pipeline.account.has_delivery_capacity(owner, cascade),
             )
         {
             self.append_delivery(registry, view, &mut draft, position);
@@ -226,8 +226,8 @@ impl Sequencer {
         let flags = veract_protocol::EntryFlags::new(&message, is_module_missing, is_paused);
         self.limiter.record_message(registry.policy(), draft.signed_at, &head, &message);
         let (owner, byte_count) = (select_owner(head.owner, &message), message.estimate_size());
-        let is_client = message.source().is_none();
-        let charge = Charge { owner, is_client, byte_count: byte_count as u64 };
+        let cascade = message.source().map(|_| message.get_cascade(message_id));
+        let charge = Charge { owner, cascade, entry_count: 1, byte_count: byte_count as u64 };
         self.pipeline.account.add_charge(&mut draft.charges, charge);
         draft.byte_count += byte_count;
         let (previous, slot, timestamp) =

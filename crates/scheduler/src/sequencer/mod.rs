@@ -219,8 +219,9 @@ impl Sequencer {
 
     /// Returns when a proposal is next due.
     pub fn get_deadline(&self, window: &CascadeWindow) -> Option<Instant> {
-        let has_deliveries =
-            self.pool.has_candidates(|owner| self.pipeline.account.has_delivery_capacity(owner));
+        let has_deliveries = self.pool.has_candidates(|owner, cascade| {
+            self.pipeline.account.has_delivery_capacity(owner, cascade)
+        });
         let work_time = if has_deliveries { 0 } else { self.get_admission_time(window)? };
         let proposal_time = self.pipeline.get_next_proposal_time()?;
         self.is_active().then_some(proposal_time.max(work_time))
@@ -244,6 +245,7 @@ impl Sequencer {
         window: &mut CascadeWindow,
         rejections: &mut Rejections,
     ) {
+        self.pipeline.update_stall(context.now);
         while self.get_deadline(window).is_some_and(|deadline| deadline <= context.now) {
             if let Some(pending) = self.build_proposal(context, identity, view, window, rejections)
             {

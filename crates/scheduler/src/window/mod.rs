@@ -34,6 +34,8 @@ pub enum Urgency {
     Incomplete,
     /// The cascade counted as finished before, or did not start under this grant.
     Untracked,
+    /// Another scheduler tracks the cascade.
+    Forwarded,
     Completing,
 }
 

@@ -1,5 +1,8 @@
 //! Scheduler failover, failback and escalation.
 
+mod results;
+mod timeouts;
+
 use std::collections::BTreeSet;
 
 use veract_machine::Peer;

@@ -1,7 +1,9 @@
 //! More load than the links between the storage nodes carry.
 
-use veract_protocol::{MILLISECOND, NodeRole, SECOND};
-use veract_sim::{CascadeLoad, Layout, World};
+use veract_examples::chain;
+use veract_machine::{Address, Peer};
+use veract_protocol::{MILLISECOND, NodeRole, SECOND, wire::Packet};
+use veract_sim::{CascadeLoad, CutKind, Fault, Layout, Workload, World};
 
 const RATE: u64 = 500;
 /// About twice what each lane needs at that rate.
@@ -65,4 +67,46 @@ fn lag_that_no_load_causes_holds_no_client_message() {
     }
     assert!(world.get_count("commit_bucket_9") > 0, "no commit took half a second");
     assert_eq!(world.get_count("storage_client_credit_reductions"), 0);
+}
+
+/// The links carry about 2,000 messages/s in large proposals.
+#[test]
+fn latency_is_normal_soon_after_a_flooding_client_has_exited() {
+    const FLOODER: Peer = Peer::Client(9);
+    const STEP: u64 = 100 * MILLISECOND;
+    let mut layout = Layout { storage_count: 3, ..Layout::default() };
+    layout.parameters.checkpoint_slots = 10_000;
+    let world = &mut World::new(1, layout);
+    world.run_for(4 * SECOND);
+    let (mut workload, mut load) =
+        (Workload::spawn_processes(world), CascadeLoad::spawn_processes(world));
+    limit_links(world, LINK_BYTES_PER_SECOND, 0);
+    let before = load.run_load(world, RATE, 2 * SECOND);
+    let route = chain::encode_route(workload.chain.iter().cycle().skip(1).take(9));
+    let target = workload.chain[0].process;
+    let (lane, holder) = (
+        world.oracle.registry().get_lane(target.shard()),
+        world.oracle.get_grant(target.shard()).unwrap().scheduler,
+    );
+    for _ in 0..4 * SECOND / STEP {
+        let sign_message = |_| workload.sign_message(world, target, route.clone());
+        let messages = Vec::from_iter((0..100).map(sign_message));
+        messages.iter().for_each(|message| world.oracle.add_client_message(message.compute_id()));
+        let (from, to) = (Address { peer: FLOODER, lane }, Address::for_node(holder, lane));
+        world.send_packet(from, to, Packet::Submit { messages, watch: false });
+        load.run_load(world, RATE, STEP);
+    }
+    // The scheduler notices the closed connection when it next sends on it.
+    let (sources, targets) = ([FLOODER].into(), world.list_peers());
+    world.start_fault(Fault::Partition {
+        sources,
+        targets,
+        is_symmetric: true,
+        kind: CutKind::Reset,
+    });
+    let [_, after, _] = [(RATE, 5 * SECOND), (RATE, SECOND), (0, SECOND)]
+        .map(|(rate, duration)| load.run_load(world, rate, duration));
+    println!("p99 by second: {:?} ms", load.list_p99_by_second(world, before.start..after.end));
+    let [before, after] = [before, after].map(|period| load.get_percentile(world, period, 99));
+    assert!(after <= before * 3 / 2, "p99 went from {before} to {after} ms");
 }

@@ -1,10 +1,13 @@
 //! Relays attested results to the clients that watch their cascades.
 
+mod early_results;
+
 use std::collections::BTreeMap;
 
+use early_results::EarlyResults;
 use foldhash::{HashMap, HashSet};
 use smallvec::SmallVec;
-use veract_machine::Peer;
+use veract_machine::{Instant, Peer};
 use veract_protocol::{Attestable, Attested, CascadeId, ExecutionResult};
 
 use crate::window::Urgency;
@@ -18,6 +21,7 @@ const MAX_WATCHERS_PER_CASCADE: usize = 8;
 pub struct Relay {
     watchers: HashMap<CascadeId, SmallVec<[Peer; 1]>>,
     cascades: BTreeMap<Peer, HashSet<CascadeId>>,
+    pub early_results: EarlyResults,
 }
 
 impl Relay {
@@ -31,6 +35,7 @@ impl Relay {
             let watchers = &mut self.watchers.entry(cascade).or_default();
             if watchers.len() < MAX_WATCHERS_PER_CASCADE && cascades.insert(cascade) {
                 watchers.push(client);
+                self.early_results.add_watch(client, cascade);
             }
         }
     }
@@ -55,10 +60,12 @@ impl Relay {
 
     /// Returns each watching client's part of `results`, with the highest of that part's `urgencies`.
     pub fn split_results(
-        &self,
+        &mut self,
+        now: Instant,
         results: Attested<ExecutionResult>,
         urgencies: &[Urgency],
     ) -> Vec<(Peer, Urgency, Attested<ExecutionResult>)> {
+        self.early_results.add_results(now, &results, |id| !self.watchers.contains_key(id));
         let mut selections = BTreeMap::<Peer, (Vec<usize>, Urgency)>::new();
         for (index, (result, &urgency)) in results.batch.values().zip(urgencies).enumerate() {
             for client in self.watchers.get(&result.cascade).into_iter().flatten() {
@@ -78,9 +85,17 @@ impl Relay {
             }
             Some(_) => {}
         }
-        let leaves = ExecutionResult::compute_leaves(results.batch.values());
-        let parts = results.split(&leaves, selections.values().map(|(indexes, _)| &indexes[..]));
-        let parts = selections.iter().zip(parts.unwrap_or_default());
+        let parts = split_batch(&results, selections.values().map(|(indexes, _)| &indexes[..]));
+        let parts = selections.iter().zip(parts);
         parts.map(|((client, (_, urgency)), part)| (*client, *urgency, part)).collect()
     }
+}
+
+/// Returns one part of `results` for each list of ascending item indexes; none if the batch is malformed.
+fn split_batch<'a>(
+    results: &Attested<ExecutionResult>,
+    selections: impl Iterator<Item = &'a [usize]>,
+) -> Vec<Attested<ExecutionResult>> {
+    let leaves = ExecutionResult::compute_leaves(results.batch.values());
+    results.split(&leaves, selections).unwrap_or_default()
 }
