@@ -2,6 +2,7 @@
 
 mod blocks;
 mod entries;
+mod fingerprint_index;
 mod lookup;
 mod manifest;
 mod operation;

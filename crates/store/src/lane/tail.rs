@@ -1,7 +1,4 @@
 //! A lane's unsealed blocks, in memory.
-//!
-//! Lookups scan dense arrays of 32-bit fingerprints, one per entry. That takes tens of microseconds
-//! for a full tail, and spares every append two hash table updates.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
@@ -9,21 +6,19 @@ use std::sync::Arc;
 
 use veract_protocol::{Height, MessageId, ProcessId, RecordKey, Slot};
 
+use super::fingerprint_index::FingerprintIndex;
 use crate::segment::{IndexedBlock, get_message_prefix};
 use crate::wal::WalPosition;
 
 /// Counted for each block on top of its encoding, so that many small blocks are sealed too.
 const BLOCK_OVERHEAD_BYTES: u64 = 256;
 
-/// Fingerprints are compared in chunks without an early exit, which the compiler vectorizes.
-const SCAN_CHUNK_LENGTH: usize = 64;
-
 #[derive(Default)]
 pub(super) struct Tail {
     pub records: BTreeSet<(RecordKey, Height)>,
     blocks: VecDeque<TailBlock>,
-    process_fingerprints: Vec<u32>,
-    message_fingerprints: Vec<u32>,
+    process_fingerprints: FingerprintIndex,
+    message_fingerprints: FingerprintIndex,
     /// Totals of the blocks that sealing has removed.
     removed: Totals,
 }
@@ -65,8 +60,8 @@ impl Tail {
     /// Removes the first `block_count` blocks.
     pub fn remove_sealed(&mut self, block_count: usize) {
         let entry_count = self.count_entries(block_count);
-        self.process_fingerprints.drain(..entry_count);
-        self.message_fingerprints.drain(..entry_count);
+        self.process_fingerprints.remove_prefix(entry_count);
+        self.message_fingerprints.remove_prefix(entry_count);
         self.removed = self.get_totals(block_count);
         remove_records(&mut self.records, self.blocks.drain(..block_count));
     }
@@ -113,16 +108,14 @@ impl Tail {
         slots: &RangeInclusive<Slot>,
     ) -> (Vec<Arc<IndexedBlock>>, bool) {
         let (mut blocks, mut has_first_slot) = (Vec::<Arc<IndexedBlock>>::new(), false);
-        let mut end = self.process_fingerprints.len();
-        while !has_first_slot
-            && let Some(index) =
-                find_last(&self.process_fingerprints[..end], get_fingerprint(process))
-        {
+        let mut indexes = self.process_fingerprints.find_indexes(get_fingerprint(process));
+        let mut end = usize::MAX;
+        while !has_first_slot && let Some(index) = indexes.find(|index| *index < end) {
             let (block, entry_index) = self.locate_entry(index);
             let entry = &block.entries[entry_index];
             end = index;
             if entry.process == process {
-                // This is the block's last entry of the process, so the scan skips the others.
+                // This is the block's last entry of the process, so the search skips the others.
                 end -= entry_index;
                 has_first_slot = entry.slot <= *slots.start();
                 let min_slot = entry.slot.saturating_sub(entry_index as u64);
@@ -138,8 +131,7 @@ impl Tail {
     /// Returns the heights of the blocks with a message whose id starts like `message_id`.
     pub fn find_message_heights(&self, message_id: MessageId) -> Vec<Height> {
         let prefix = get_message_prefix(message_id);
-        let find_before = |end: usize| find_last(&self.message_fingerprints[..end], prefix as u32);
-        std::iter::successors(find_before(self.message_fingerprints.len()), |end| find_before(*end))
+        (self.message_fingerprints.find_indexes(prefix as u32))
             .map(|index| self.locate_entry(index))
             .filter(|(block, entry_index)| block.entries[*entry_index].message_prefix == prefix)
             .map(|(block, _)| block.height)
@@ -151,16 +143,11 @@ impl Tail {
         &self,
         messages: &[(ProcessId, MessageId)],
     ) -> Vec<(Arc<IndexedBlock>, usize)> {
-        let expected: foldhash::HashSet<u32> =
-            messages.iter().map(|(_, message_id)| get_message_prefix(*message_id) as u32).collect();
-        // The scan holds the lane's lock, and this table rejects several times faster than the set.
-        let mut has_low_bits = vec![false; 1 << u16::BITS];
-        expected.iter().for_each(|value| has_low_bits[usize::from(*value as u16)] = true);
-        (self.message_fingerprints.iter().enumerate())
-            .filter(|(_, value)| {
-                has_low_bits[usize::from(**value as u16)] && expected.contains(value)
-            })
-            .map(|(index, _)| self.locate_entry(index))
+        let fingerprints = messages.iter().map(|(_, id)| get_message_prefix(*id) as u32);
+        let indexes = (BTreeSet::from_iter(fingerprints).into_iter())
+            .flat_map(|fingerprint| self.message_fingerprints.find_indexes(fingerprint));
+        (BTreeSet::from_iter(indexes).into_iter())
+            .map(|index| self.locate_entry(index))
             .map(|(block, entry_index)| (block.clone(), entry_index))
             .collect()
     }
@@ -180,16 +167,6 @@ impl Tail {
 fn get_fingerprint(process: ProcessId) -> u32 {
     // The first bytes hold the shard, which many processes share.
     u32::from_le_bytes(process.0.as_chunks().0[1])
-}
-
-fn find_last(fingerprints: &[u32], expected: u32) -> Option<usize> {
-    let (remainder, chunks) = fingerprints.as_rchunks::<SCAN_CHUNK_LENGTH>();
-    let has_match = |chunk: &[u32; SCAN_CHUNK_LENGTH]| {
-        chunk.iter().fold(false, |found, fingerprint| found | (*fingerprint == expected))
-    };
-    let chunk_count = chunks.iter().rposition(has_match).map_or(0, |index| index + 1);
-    let candidates = &fingerprints[..remainder.len() + chunk_count * SCAN_CHUNK_LENGTH];
-    candidates.iter().rposition(|fingerprint| *fingerprint == expected)
 }
 
 fn remove_records(
