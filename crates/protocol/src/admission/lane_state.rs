@@ -8,8 +8,8 @@ use super::{
     Head, ShardSnapshot, ShardState, partitioned_map::PARTITION_ITEM_COUNT, shard_state::ShardCopy,
 };
 use crate::{
-    Block, BlockMetadata, Error, Grant, Hash, HashedEntry, LaneId, Parameters, Proposal, Record,
-    Registry, Result, ShardId, Timestamp, ensure,
+    Block, BlockMetadata, Error, Grant, Hash, HashedEntry, LaneId, Message, Parameters, ProcessId,
+    Proposal, Record, Registry, Result, ShardId, Timestamp, ensure,
     work::{Operation, record_work},
 };
 
@@ -26,28 +26,28 @@ pub struct ActiveGrant {
 
 type Grants = BTreeMap<Hash, ActiveGrant>;
 
-#[derive(Debug)]
-enum RecordUndo {
-    /// The head that each entry of a proposal replaced.
-    Heads(Vec<Head>),
-    Grants(Grants),
-    Nothing,
-}
-
 /// What [`LaneState::revert_block`] needs to undo one block.
 #[derive(Debug)]
 pub struct BlockUndo {
     previous: BlockMetadata,
-    records: Vec<RecordUndo>,
+    /// The number of admitted records.
+    record_count: usize,
+    heads: Vec<Head>,
+    deliveries: Vec<(ProcessId, ShardId, u64)>,
+    /// The grants before each grant record.
+    grants: Vec<Grants>,
 }
 
 impl BlockUndo {
     /// Returns the head that each entry of the block replaced, in the order of the entries.
     pub fn replaced_heads(&self) -> impl Iterator<Item = &Head> {
-        self.records.iter().flat_map(|record| match record {
-            RecordUndo::Heads(heads) => heads.as_slice(),
-            _ => &[],
-        })
+        self.heads.iter()
+    }
+
+    /// The source, target shard and sequence number of each delivery in the block. Unlike the
+    /// block's entries, they are contiguous in memory.
+    pub fn deliveries(&self) -> &[(ProcessId, ShardId, u64)] {
+        &self.deliveries
     }
 }
 
@@ -149,7 +149,9 @@ impl LaneState {
     /// Checks and applies the next block. An error leaves the state unchanged.
     pub fn apply_block(&mut self, block: &Block) -> Result<BlockUndo> {
         let mut undo = self.begin_block(block.metadata)?;
-        undo.records.reserve_exact(block.records.len());
+        let entry_count = block.proposals().map(|(_, proposal)| proposal.entries.len()).sum();
+        undo.heads.reserve_exact(entry_count);
+        undo.deliveries.reserve_exact(entry_count);
         let admit_records = |records: &[Record]| {
             // A wide tier's proposals have one or two entries, too few to overlap their cache misses.
             for record in records {
@@ -185,28 +187,41 @@ impl LaneState {
             "block {metadata:?} does not follow {previous:?}"
         );
         self.metadata = metadata;
-        Ok(BlockUndo { previous, records: Vec::new() })
+        let (heads, deliveries, grants) = Default::default();
+        Ok(BlockUndo { previous, record_count: 0, heads, deliveries, grants })
     }
 
     /// Checks and applies `record`, whole or not at all.
     pub fn admit_record(&mut self, record: &Record, undo: &mut BlockUndo) -> Result<()> {
         record_work(Operation::RecordAdmission, 1);
-        undo.records.push(match record {
-            Record::Proposal(proposal) => RecordUndo::Heads(self.admit_proposal(proposal)?),
-            Record::Grant(grant) => RecordUndo::Grants(self.admit_grant(grant)?),
-            _ => RecordUndo::Nothing,
-        });
+        match record {
+            Record::Proposal(proposal) => {
+                self.admit_proposal(proposal, &mut undo.heads)?;
+                for entry in &proposal.entries {
+                    if let Message::Delivery(delivery) = &entry.message {
+                        let shard = delivery.target.shard();
+                        undo.deliveries.push((delivery.source, shard, delivery.sequence));
+                    }
+                }
+            }
+            Record::Grant(grant) => undo.grants.push(self.admit_grant(grant)?),
+            _ => {}
+        }
+        undo.record_count += 1;
         Ok(())
     }
 
     /// Undoes the last block.
-    pub fn revert_block(&mut self, block: &Block, undo: BlockUndo) {
-        for (record, record_undo) in block.records.iter().zip(undo.records).rev() {
-            match (record, record_undo) {
-                (Record::Proposal(proposal), RecordUndo::Heads(heads)) => {
-                    self.revert_proposal(proposal, heads)
+    pub fn revert_block(&mut self, block: &Block, mut undo: BlockUndo) {
+        for record in block.records[..undo.record_count].iter().rev() {
+            match record {
+                Record::Proposal(proposal) => {
+                    let first_index = undo.heads.len() - proposal.entries.len();
+                    self.revert_proposal(proposal, undo.heads.drain(first_index..));
                 }
-                (_, RecordUndo::Grants(grants)) => self.grants = grants,
+                Record::Grant(_) => {
+                    self.grants = undo.grants.pop().expect("each grant record has saved the grants")
+                }
                 _ => {}
             }
         }
@@ -265,7 +280,8 @@ impl LaneState {
         Ok(previous)
     }
 
-    fn admit_proposal(&mut self, proposal: &Proposal) -> Result<Vec<Head>> {
+    /// Appends to `heads` the head that each entry replaces.
+    fn admit_proposal(&mut self, proposal: &Proposal, heads: &mut Vec<Head>) -> Result<()> {
         let (header, metadata) = (&proposal.header, self.metadata);
         let active = self
             .grants
@@ -291,13 +307,13 @@ impl LaneState {
             metadata.registry_version
         );
         *next_sequence += 1;
-        let mut heads = Vec::with_capacity(proposal.entries.len());
-        let admission = proposal.entries.iter().try_for_each(|entry| {
-            if heads.len().is_multiple_of(PREFETCHED_ENTRY_COUNT) {
+        let first_index = heads.len();
+        let admission = proposal.entries.iter().enumerate().try_for_each(|(index, entry)| {
+            if index.is_multiple_of(PREFETCHED_ENTRY_COUNT) {
                 prefetch_entries(
                     &self.parameters,
                     &self.shards,
-                    &proposal.entries[heads.len()..],
+                    &proposal.entries[index..],
                     PREFETCHED_ENTRY_COUNT,
                 );
             }
@@ -313,16 +329,11 @@ impl LaneState {
             );
             Ok(())
         });
-        match admission {
-            Ok(()) => Ok(heads),
-            Err(error) => {
-                self.revert_proposal(proposal, heads);
-                Err(error)
-            }
-        }
+        admission.inspect_err(|_| self.revert_proposal(proposal, heads.drain(first_index..)))
     }
 
-    fn revert_proposal(&mut self, proposal: &Proposal, heads: Vec<Head>) {
+    /// Undoes the first entries of `proposal`, which replaced `heads`.
+    fn revert_proposal(&mut self, proposal: &Proposal, heads: std::vec::Drain<Head>) {
         for (entry, head) in proposal.entries.iter().zip(heads).rev() {
             self.shards[self.parameters.get_shard_index(entry.process().shard())]
                 .revert_entry(entry, head);
