@@ -10,6 +10,7 @@ use veract_protocol::wire::{Envelope, Packet, Request, Response};
 
 use super::inbox::Event;
 use super::lane::Lane;
+use super::pool::get_nice_increment;
 
 type Completion<R> = <<R as Role>::Machine as Machine>::Completion;
 
@@ -95,8 +96,8 @@ impl<R: Role> Lane<R> {
         let lane = self.clone();
         let run_task = move || {
             lane.push_event(Event::Completion(task()));
-            // A round must not run at the priority of bulk work.
-            if matches!(kind, TaskKind::Bulk) { lane.wake_thread() } else { lane.run_or_wake() }
+            // A round must not run at a lowered priority.
+            if get_nice_increment(kind) > 0 { lane.wake_thread() } else { lane.run_or_wake() }
         };
         self.host.pools.spawn_task(kind, Box::new(run_task));
     }

@@ -1,6 +1,7 @@
 //! Worker threads for machines' tasks. They start on demand, so an idle node has none.
 
 use std::collections::{HashMap, VecDeque, hash_map::Entry};
+use std::mem::discriminant;
 use std::sync::Arc;
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
@@ -16,8 +17,9 @@ const SLOW_COMPILATION_THREADS: usize = 1;
 /// This many owners can run guest code at their limit before a further one waits for a thread.
 const CONCURRENT_OWNER_COUNT: usize = 8;
 pub(super) const POOL_COUNT: usize = 9;
-/// The nice value that the threads of bulk work add to the node's.
-const LOW_PRIORITY_INCREMENT: i32 = 10;
+/// The nice values that the threads of bulk work and of background work add to the node's.
+const BULK_NICE_INCREMENT: i32 = 10;
+const BACKGROUND_NICE_INCREMENT: i32 = 5;
 
 type Task = Box<dyn FnOnce() + Send>;
 
@@ -28,43 +30,37 @@ impl Pools {
     pub fn new(thread_count: usize) -> Self {
         // On a large machine, one owner leaves a quarter of the cores to the machines' threads.
         let owner_limit = (thread_count * 3 / 4).max(MIN_FOREGROUND_THREADS);
+        let foreground_count = thread_count.max(MIN_FOREGROUND_THREADS);
+        let create_pool = |name, kind, count| Pool::new(name, kind, count, count);
         Self([
-            Pool::new("sync", MAX_SYNC_THREADS),
-            Pool::new("read", thread_count.max(MIN_FOREGROUND_THREADS)),
-            Pool::new("compute", thread_count.max(MIN_FOREGROUND_THREADS)),
-            Pool::new("background", (thread_count / 2).max(MIN_BACKGROUND_THREADS)),
-            Pool::new("expensive-read", thread_count.max(MIN_FOREGROUND_THREADS)),
-            Pool::new("slow-compilation", SLOW_COMPILATION_THREADS),
-            Pool::new("bulk", thread_count.max(MIN_BACKGROUND_THREADS)),
-            Pool::new("block-check", owner_limit),
-            Pool::with_owner_limit("execution", CONCURRENT_OWNER_COUNT * owner_limit, owner_limit),
+            create_pool("sync", TaskKind::Sync, MAX_SYNC_THREADS),
+            create_pool("read", TaskKind::Read, foreground_count),
+            create_pool("compute", TaskKind::Compute, foreground_count),
+            create_pool(
+                "background",
+                TaskKind::Background,
+                (thread_count / 2).max(MIN_BACKGROUND_THREADS),
+            ),
+            create_pool("expensive-read", TaskKind::ExpensiveRead, foreground_count),
+            create_pool("slow-compilation", TaskKind::SlowCompilation, SLOW_COMPILATION_THREADS),
+            create_pool("bulk", TaskKind::Bulk, thread_count.max(MIN_BACKGROUND_THREADS)),
+            create_pool("block-check", TaskKind::BlockCheck, owner_limit),
+            Pool::new(
+                "execution",
+                TaskKind::Execution(0),
+                CONCURRENT_OWNER_COUNT * owner_limit,
+                owner_limit,
+            ),
         ])
     }
 
     pub fn spawn_task(&self, kind: TaskKind, task: Task) {
-        let [
-            sync,
-            read,
-            compute,
-            background,
-            expensive_read,
-            slow_compilation,
-            bulk,
-            block_check,
-            execution,
-        ] = &self.0;
-        let pool = match kind {
-            TaskKind::Sync => sync,
-            TaskKind::Read => read,
-            TaskKind::Compute => compute,
-            TaskKind::Background => background,
-            TaskKind::ExpensiveRead => expensive_read,
-            TaskKind::SlowCompilation => slow_compilation,
-            TaskKind::Bulk => bulk,
-            TaskKind::BlockCheck => block_check,
-            TaskKind::Execution(owner) => return execution.spawn_owned_task(owner, task),
-        };
-        pool.spawn_task(task);
+        let pool = self.0.iter().find(|pool| discriminant(&pool.kind) == discriminant(&kind));
+        let pool = pool.expect("each kind has a pool");
+        match kind {
+            TaskKind::Execution(owner) => pool.spawn_owned_task(owner, task),
+            _ => pool.spawn_task(task),
+        }
     }
 
     /// Returns each pool's name and the number of tasks that wait for a thread.
@@ -76,6 +72,7 @@ impl Pools {
 /// Runs tasks in arrival order. Idle threads block instead of spinning: nodes share cores.
 struct Pool {
     name: &'static str,
+    kind: TaskKind,
     max_thread_count: usize,
     /// The tasks of one owner that may be running or in `PoolState::tasks`.
     owner_limit: usize,
@@ -99,17 +96,14 @@ struct OwnerTasks {
 }
 
 impl Pool {
-    fn new(name: &'static str, max_thread_count: usize) -> Arc<Self> {
-        Self::with_owner_limit(name, max_thread_count, max_thread_count)
-    }
-
-    fn with_owner_limit(
+    fn new(
         name: &'static str,
+        kind: TaskKind,
         max_thread_count: usize,
         owner_limit: usize,
     ) -> Arc<Self> {
         let (state, task_available) = Default::default();
-        Arc::new(Self { name, max_thread_count, owner_limit, state, task_available })
+        Arc::new(Self { name, kind, max_thread_count, owner_limit, state, task_available })
     }
 
     fn count_queued_tasks(&self) -> usize {
@@ -156,7 +150,11 @@ impl Pool {
     }
 
     fn run_tasks(&self) {
-        let _own_pool = (self.name == "bulk").then(lower_thread_priority);
+        // Only Linux has a nice value per thread.
+        if cfg!(target_os = "linux") {
+            _ = rustix::process::nice(get_nice_increment(self.kind));
+        }
+        let _own_pool = (self.kind == TaskKind::Bulk).then(create_single_thread_pool);
         let mut state = self.state.lock();
         loop {
             match state.tasks.pop_front() {
@@ -167,12 +165,17 @@ impl Pool {
     }
 }
 
-/// Returns a pool of only this thread, which keeps its parallel iterators from using others.
-fn lower_thread_priority() -> Option<rayon::ThreadPool> {
-    // Only Linux has a nice value per thread.
-    if cfg!(target_os = "linux") {
-        _ = rustix::process::nice(LOW_PRIORITY_INCREMENT);
+/// Returns how much lower than the machines' threads the priority of tasks of `kind` is.
+pub(super) fn get_nice_increment(kind: TaskKind) -> i32 {
+    match kind {
+        TaskKind::Bulk => BULK_NICE_INCREMENT,
+        TaskKind::Background => BACKGROUND_NICE_INCREMENT,
+        _ => 0,
     }
+}
+
+/// Returns a pool of only this thread, which keeps its parallel iterators from using others.
+fn create_single_thread_pool() -> Option<rayon::ThreadPool> {
     rayon::ThreadPoolBuilder::new().num_threads(1).use_current_thread().build().ok()
 }
 
