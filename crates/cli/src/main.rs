@@ -35,7 +35,6 @@ struct Cli {
 }
 
 fn main() -> ExitCode {
-    allocator::start_purge_thread();
     let Cli { options, command } = Cli::parse();
     match command.run(&options) {
         Ok(()) => ExitCode::SUCCESS,

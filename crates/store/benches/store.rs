@@ -18,7 +18,7 @@ use workload::{NETWORK_ID, Workload};
 
 /// The allocator of the `veract` binary.
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 const LANE_COUNT: u16 = 4;
 const PROCESSES_PER_LANE: u32 = 50_000;

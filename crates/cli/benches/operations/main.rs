@@ -21,7 +21,7 @@ use crate::interfaces::{EXECUTABLE, Interfaces};
 use crate::throughput::CONCURRENT_QUERY_COUNT;
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 fn main() -> Result<()> {
     let cluster =

@@ -20,7 +20,7 @@ use crate::market::{BLOCK_INTERVAL, Market};
 
 /// The allocator of the `veract` binary.
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 const LANE_COUNT: u16 = 20;
 const SHARD_COUNT: u16 = 800;
