@@ -22,8 +22,12 @@ fn is_datagram_packet(packet: &Packet) -> bool {
         | Packet::TentativeBlock { .. }
         | Packet::Results(_)
         | Packet::UnorderedReplication(_) => true,
-        Packet::Request { request, .. } => matches!(**request, Request::GetChannels(_)),
-        Packet::Response { response, .. } => matches!(**response, Ok(Response::Channels { .. })),
+        Packet::Request { request, .. } => {
+            matches!(**request, Request::GetChannels(_) | Request::PollChannels(_))
+        }
+        Packet::Response { response, .. } => {
+            matches!(**response, Ok(Response::Channels { .. } | Response::ChannelAnswers(_)))
+        }
         _ => false,
     }
 }

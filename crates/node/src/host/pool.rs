@@ -154,7 +154,8 @@ impl Pool {
         if cfg!(target_os = "linux") {
             _ = rustix::process::nice(get_nice_increment(self.kind));
         }
-        let _own_pool = (self.kind == TaskKind::Bulk).then(create_single_thread_pool);
+        let _own_pool = matches!(self.kind, TaskKind::Bulk | TaskKind::BlockCheck)
+            .then(create_single_thread_pool);
         let mut state = self.state.lock();
         loop {
             match state.tasks.pop_front() {
