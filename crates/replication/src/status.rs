@@ -70,6 +70,8 @@ pub struct Status {
     pub is_changing_membership: bool,
     pub damaged_range_count: usize,
     pub is_disk_full: bool,
+    /// Whether it gets no role for now, because it was slow in its last one.
+    pub is_demoted: bool,
     /// The recent time from the start of an fsync until the lane handles its result, in microseconds.
     pub sync_latency: u32,
 }
@@ -81,6 +83,7 @@ impl From<Status> for MachineStatus {
         let gauges = vec![
             ("replication_term", status.term),
             ("replication_is_leader", status.is_leader.into()),
+            ("replication_is_demoted", status.is_demoted.into()),
             ("replication_is_gated", is_gated.into()),
             ("replication_last_height", status.last_height),
             ("replication_certified_height", status.certified_height),

@@ -5,7 +5,7 @@
 use veract_machine::Context;
 use veract_protocol::{LaneId, MILLISECOND, NodeId, SECOND};
 
-use super::Replica;
+use super::{HEARTBEAT_INTERVAL, Replica};
 use crate::{clock::Uptime, wire::RaftBody};
 
 /// How long a leader must be slow, or a better replica eligible, and a term must last, before a transfer.
@@ -33,16 +33,22 @@ pub(super) struct Balancer {
     /// The last latency of the previous leader. If this replica is no worse as leader, the cause is
     /// the load and not the machine, and another transfer would gain nothing.
     pub predecessor_latency: u64,
-    /// The last times at which this replica led without being slow, and slower than its peers.
-    last_fast_at: Uptime,
+    /// The time for which this replica has been slow as leader. At `n` times the limit, that of its
+    /// threads and links counts `n`-fold. A stall of its disk does not, because no quorum needs it.
+    slow_time: u64,
+    /// The last time at which it was slower than its peers.
     last_slow_at: Uptime,
     demoted_until: Uptime,
     excluded_until: Uptime,
     transfer_retry_at: Uptime,
 }
 
+fn compute_limit(reference: u64) -> u64 {
+    reference.saturating_mul(SLOW_FACTOR).saturating_add(SLOW_MARGIN)
+}
+
 fn is_slow(latency: u64, reference: u64) -> bool {
-    latency > reference.saturating_mul(SLOW_FACTOR).saturating_add(SLOW_MARGIN)
+    latency > compute_limit(reference)
 }
 
 impl Replica {
@@ -52,6 +58,10 @@ impl Replica {
             && self.can_campaign()
             && !self.is_disk_full()
             && self.clock.uptime >= self.balancer.demoted_until
+    }
+
+    pub(super) fn is_demoted(&self) -> bool {
+        self.clock.uptime < self.balancer.demoted_until.max(self.balancer.excluded_until)
     }
 
     /// Makes `node` count as excluded for `duration`. It remembers that for the next leaders.
@@ -97,11 +107,11 @@ impl Replica {
         } else if now - self.balancer.last_slow_at.max(started_at) >= STABILITY_PERIOD {
             self.balancer.predecessor_latency = 0;
         }
-        if !is_slow(latency, median_latency.max(self.balancer.predecessor_latency / 2)) {
-            self.balancer.last_fast_at = now;
-        } else if now - self.balancer.last_fast_at.max(started_at) >= STABILITY_PERIOD
-            && self.can_lead()
-        {
+        let limit = compute_limit(median_latency.max(self.balancer.predecessor_latency / 2));
+        let weight = (u64::from(self.prober.get_delay()) / limit).max(1);
+        let slow_time = self.balancer.slow_time + weight * HEARTBEAT_INTERVAL;
+        self.balancer.slow_time = if latency > limit && now > started_at { slow_time } else { 0 };
+        if self.balancer.slow_time >= STABILITY_PERIOD && self.can_lead() {
             context.count("replication_slow_leader_demotions", 1);
             self.balancer.demoted_until = now + DEMOTION_PERIOD;
         }

@@ -397,6 +397,7 @@ impl Replica {
                 && (self.membership.is_changing() || self.membership.next_set.is_some()),
             damaged_range_count: self.log().lane_log.get_damaged_ranges().len(),
             is_disk_full: self.is_disk_full(),
+            is_demoted: self.is_demoted(),
             sync_latency: self.sync_queue.get_latency(self.clock.uptime),
         }
     }

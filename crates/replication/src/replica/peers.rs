@@ -37,6 +37,16 @@ impl Replica {
             })
     }
 
+    /// On the leader, returns the microseconds since `process` last said that it could lead.
+    pub fn get_candidate_silence(&self, process: Appointment) -> u64 {
+        if process == self.get_appointment() && self.can_lead() {
+            return 0;
+        }
+        let peer = self.peers.get(&process.node).filter(|peer| peer.header.can_lead);
+        peer.filter(|_| self.build_appointment(process.node) == process)
+            .map_or(u64::MAX, |peer| self.clock.get_elapsed(peer.received_at))
+    }
+
     pub fn has_recent_quorum(&self) -> bool {
         self.membership.has_quorum(|node| self.has_answered_recently(node))
     }

@@ -33,6 +33,8 @@ pub(super) struct Prober {
     /// The moving average of the time by which the probes were late. A node that is starved of CPU
     /// time measures short round trips whenever it runs.
     average_stall: u64,
+    /// For how long the owner's oldest work has waited for another thread. It counts as a stall.
+    application_delay: u64,
 }
 
 impl Prober {
@@ -66,6 +68,16 @@ pub(super) fn send_probe_message<C>(context: &mut Context<C>, node: NodeId, body
 }
 
 impl Replica {
+    /// Sets the microseconds for which the owner's oldest work for the next block has waited.
+    pub fn set_application_delay(&mut self, delay: u64) {
+        self.prober.application_delay = delay;
+    }
+
+    /// Returns the microseconds by which the disk or the owner delays a block on this replica.
+    pub fn get_local_delay(&self) -> u64 {
+        self.get_sync_latency().max(self.prober.application_delay)
+    }
+
     /// Returns the last round trip to `node` in microseconds, queues included.
     pub fn get_round_trip(&self, node: NodeId) -> Option<u64> {
         self.prober.round_trips.get(&node).map(|(round_trip, _)| *round_trip)
@@ -86,6 +98,7 @@ impl Replica {
         let is_probing = self.is_member() && self.membership.is_shared_log;
         self.prober.due_at = is_probing.then_some(now + HEARTBEAT_INTERVAL);
         let prober = &mut self.prober;
+        let stall = stall.max(prober.application_delay);
         prober.average_stall = (7 * prober.average_stall + stall.min(MAX_STALL_SAMPLE)) / 8;
         while prober.unanswered.pop_front_if(|sent_at| now >= *sent_at + PROBE_TIMEOUT).is_some() {
             prober.add_sample(None);

@@ -3,7 +3,7 @@
 //! That is most of a replica's CPU time. A task takes several packets, so that they share one batch
 //! of signatures, one wake-up of a worker and one round of the machine.
 
-use std::{collections::VecDeque, iter, sync::Arc};
+use std::sync::Arc;
 
 use veract_machine::{Instant, LatencyHistogram, TaskKind, define_histogram};
 use veract_protocol::{
@@ -22,8 +22,9 @@ const MAX_QUEUED_BYTES: usize = 64 << 20;
 const MAX_PARTIAL_TASKS: usize = 3;
 /// Tasks start only at the end of a round. The further ones keep the workers busy meanwhile.
 const MAX_CONCURRENT_TASKS: usize = 16;
-/// A task takes packets up to this size.
+/// A task takes further lanes up to the first size, and further packets of one lane up to the second.
 const TASK_BYTES: usize = 64 << 10;
+const MAX_TASK_BYTES: usize = 4 * TASK_BYTES;
 /// Up to this size, the machine checks or commits blocks sooner than it could hand them to a worker.
 pub const MAX_INLINE_BYTES: usize = 4 << 10;
 /// From the round that receives a push or a fetched batch until the one that learns of its append.
@@ -32,7 +33,7 @@ const CHECK_TIME: LatencyHistogram = define_histogram!("stage_push_to_applied");
 pub struct BlockChecker {
     /// Indexed by lane.
     appenders: Arc<[Arc<BlockAppender>]>,
-    queue: VecDeque<(Instant, CutPacket)>,
+    queue: Vec<(Instant, CutPacket)>,
     queued_bytes: usize,
     /// The running tasks, each as the arrival time of its first packet and the lanes of all.
     tasks: Vec<(Instant, Vec<LaneId>)>,
@@ -87,13 +88,13 @@ fn append_batches(
 impl BlockChecker {
     pub fn new(lanes: &[FollowedLane]) -> Self {
         let appenders = lanes.iter().map(|lane| lane.appender.clone()).collect();
-        Self { appenders, queue: VecDeque::new(), queued_bytes: 0, tasks: Vec::new() }
+        Self { appenders, queue: Vec::new(), queued_bytes: 0, tasks: Vec::new() }
     }
 
     pub fn add_packet(&mut self, now: Instant, packet: CutPacket) {
         if self.queued_bytes < MAX_QUEUED_BYTES {
             self.queued_bytes += estimate_size(&packet);
-            self.queue.push_back((now, packet));
+            self.queue.push((now, packet));
         }
     }
 
@@ -115,6 +116,11 @@ impl BlockChecker {
         let (arrival_times, packets) = self.take_batch();
         context.observe_latencies(&CHECK_TIME, arrival_times);
         Some(append_batches(&self.appenders, generation, check_packets(&context.registry, packets)))
+    }
+
+    /// Returns the microseconds since the arrival of the oldest packet that a task is checking.
+    pub fn get_delay(&self, now: Instant) -> u64 {
+        self.tasks.iter().map(|(arrival_time, _)| now - arrival_time).max().unwrap_or(0)
     }
 
     pub fn has_tasks(&self) -> bool {
@@ -153,14 +159,21 @@ impl BlockChecker {
         result.answers
     }
 
+    /// Takes the oldest packets, each with the later ones of its lane. Their proposals form longer
+    /// chains, so a replica that falls behind verifies fewer signatures.
     fn take_batch(&mut self) -> (Vec<Instant>, Vec<CutPacket>) {
-        let initial_bytes = self.queued_bytes;
-        let take_packet = || {
-            let item =
-                self.queue.pop_front_if(|_| initial_bytes - self.queued_bytes < TASK_BYTES)?;
-            self.queued_bytes -= estimate_size(&item.1);
-            Some(item)
-        };
-        iter::from_fn(take_packet).unzip()
+        let (mut batch, mut byte_count) = (Vec::new(), 0);
+        while byte_count < TASK_BYTES
+            && let Some((_, first)) = self.queue.first()
+        {
+            let lane = get_lane(first);
+            batch.extend(self.queue.extract_if(.., |(_, packet)| {
+                let is_taken = byte_count < MAX_TASK_BYTES && get_lane(packet) == lane;
+                byte_count += if is_taken { estimate_size(packet) } else { 0 };
+                is_taken
+            }));
+        }
+        self.queued_bytes -= byte_count;
+        batch.into_iter().unzip()
     }
 }

@@ -197,9 +197,10 @@ impl Cuts {
     pub fn check_blocks(
         &mut self,
         context: &mut Context,
-        replica: &Replica,
+        replica: &mut Replica,
         lanes: &mut [FollowedLane],
     ) -> bool {
+        replica.set_application_delay(self.block_checker.get_delay(context.now));
         let generation = self.log.get_open_generation();
         let Some(answers) = self.block_checker.check_small_queue(context, generation) else {
             let kind = self.select_task_kind(replica, lanes);

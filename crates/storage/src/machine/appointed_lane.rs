@@ -13,6 +13,7 @@ use crate::{
     completion::LeaderCommand,
     cuts::{Pusher, has_head},
     lane::Lane,
+    leader::Leader,
     ledger::Ledger,
     shared_lane::{SharedLane, SharedNode},
 };
@@ -148,6 +149,10 @@ impl StorageJob for AppointedLaneMachine {
     /// The machine of the cuts reports the lane's state, once it has replayed the lane.
     fn get_status(&self) -> MachineStatus {
         let unready_reason = self.node.get_lane(self.id).err().map(|_| "starting".to_owned());
-        MachineStatus { unready_reason, gauges: Vec::new() }
+        let leader = self.state.as_ref().and_then(|state| state.lane.leader());
+        MachineStatus {
+            unready_reason,
+            gauges: leader.map(Leader::list_gauges).unwrap_or_default(),
+        }
     }
 }

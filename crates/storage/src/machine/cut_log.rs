@@ -173,7 +173,7 @@ impl StorageJob for CutMachine {
 
     fn flush(&mut self, context: &mut Context) {
         let Lanes { lanes, cuts } = &mut self.committed;
-        if cuts.check_blocks(context, &self.replica, lanes)
+        if cuts.check_blocks(context, &mut self.replica, lanes)
             || context.now >= self.step_deadline
             || context.registry.version() != self.registry_version
         {

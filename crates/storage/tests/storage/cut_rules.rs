@@ -1,9 +1,9 @@
 //! The rules of the cuts that bind a lane's leader and a replica's reads.
 
-use veract_machine::{Address, Peer};
+use veract_machine::{Address, Machine, Peer, TaskKind};
 use veract_protocol::{
     limits::MAX_PAYLOAD_BYTES,
-    testing::derive_key,
+    testing::{TestNetwork, build_genesis, derive_key},
     wire::{CutPacket, Packet, Request, Response},
     *,
 };
@@ -67,6 +67,50 @@ fn leader_builds_no_block_after_two_seconds_without_a_certificate() {
         network.time += 100 * MILLISECOND;
     }
     assert_eq!(log.get_last_height() - certified_height, 20, "uncertified blocks");
+}
+
+/// It takes two grants, because the credit of one ends sooner.
+#[test]
+fn leader_builds_no_block_beyond_32_mebibytes_without_a_certificate() {
+    let parameters = Parameters { lane_count: 1, shard_count: 2, ..Parameters::default() };
+    let mut network = TestNetwork::from_genesis(build_genesis(parameters, 2, 3, 1));
+    let module = network.upload_module(b"module");
+    for index in 0..2 {
+        let (epoch, scheduler, shards) =
+            (network.get_height(LANE) + 1, NodeId(index), vec![ShardId(index)]);
+        network.append_block(
+            LANE,
+            vec![Record::Grant(Grant { lane: LANE, epoch, scheduler, nonce: 0, shards })],
+        );
+    }
+    let mut harness = Harness::start_leader(build_store(&network), &network.registry, LANE);
+    let log = harness.store.open_lane(LANE);
+    let start_block = log.read_block(log.get_last_height()).unwrap();
+    harness.paused_machines.insert(LaneId::CUTS);
+    for sequence in 0..18 {
+        for record in &start_block.records {
+            let Record::Grant(grant) = record else { continue };
+            let spawn = network.sign_spawn(
+                &derive_key("client"),
+                grant.shards[0],
+                module,
+                &[0; MAX_PAYLOAD_BYTES],
+            );
+            let entries = vec![network.build_entry(spawn.into())];
+            let header = ProposalHeader {
+                sequence,
+                ..ProposalHeader::for_grant(grant, network.registry.version())
+            };
+            let proposal =
+                Proposal::sign(&network.get_identity(grant.scheduler), header, entries, Vec::new())
+                    .0;
+            harness
+                .send_packet(Peer::Node(grant.scheduler), Packet::Propose(proposal.into()))
+                .unwrap();
+            harness.run_for(MILLISECOND);
+        }
+    }
+    assert_eq!(log.get_last_height() - start_block.height(), 32, "uncertified blocks of 1 MiB");
 }
 
 #[test]
@@ -167,4 +211,28 @@ fn uncommitted_cut_whose_blocks_are_lost_is_removed_at_a_restart() {
         assert!(log.get_committed_height() >= lost_cut.height(), "no further cut is committed");
         assert_ne!(log.read_block_hash(lost_cut.height()), Ok(lost_cut.hash()));
     }
+}
+
+#[test]
+fn lane_leader_whose_node_answers_has_a_second_more_to_report() {
+    let mut cluster = Cluster::start();
+    let (index, generation) = (cluster.leader_index, cluster.get_generation(cluster.leader_index));
+    cluster.nodes[index].paused_machines.insert(LANE);
+    cluster.run_for(1_200 * MILLISECOND, |_| true);
+    assert_eq!(cluster.get_generation(index), generation, "a late leader is replaced");
+    cluster.run_for(300 * MILLISECOND, |_| true);
+    assert!(cluster.get_generation(index) > generation, "a stalled leader keeps its lane");
+}
+
+#[test]
+fn cut_leader_whose_checks_stall_hands_over_and_blames_no_lane_leader() {
+    let mut cluster = Cluster::start();
+    let (index, generation) = (cluster.leader_index, cluster.get_generation(cluster.leader_index));
+    cluster.nodes[cluster.cut_leader_index].stalled_task_kind = Some(TaskKind::BlockCheck);
+    cluster.send_message(&[7; 8 << 10]);
+    cluster.run_for(800 * MILLISECOND, |_| true);
+    assert_eq!(cluster.get_generation(index), generation, "the lane's leader is blamed");
+    cluster.run_for(3 * SECOND, |_| true);
+    let status = cluster.nodes[cluster.cut_leader_index].machines[&LaneId::CUTS].get_status();
+    assert!(status.gauges.contains(&("replication_is_leader", 0)), "the cut leader stays");
 }

@@ -7,7 +7,7 @@ use std::{
     sync::Arc,
 };
 
-use veract_machine::{Address, Context, Effect, Machine, Peer, Role};
+use veract_machine::{Address, Context, Effect, Machine, Peer, Role, TaskKind};
 use veract_protocol::{LaneId, NodeId, Registry, Result, testing, wire::Packet};
 use veract_storage::{Completion, Input, StorageMachine, StorageRole};
 use veract_store::Store;
@@ -31,6 +31,8 @@ pub struct Node {
     pub machines: BTreeMap<LaneId, StorageMachine>,
     /// These run no round, as if their threads were busy.
     pub paused_machines: BTreeSet<LaneId>,
+    /// Tasks of this kind never run.
+    pub stalled_task_kind: Option<TaskKind>,
     pub outbox: Vec<SentPacket>,
     role: StorageRole,
     inboxes: BTreeMap<LaneId, VecDeque<Event>>,
@@ -53,6 +55,7 @@ impl Node {
             context: Context::new(0, testing::START_TIME, Arc::new(registry.clone())),
             machines: BTreeMap::from([(lane, role.create_machine(lane, registry, seed).unwrap())]),
             paused_machines: BTreeSet::new(),
+            stalled_task_kind: None,
             outbox: Vec::new(),
             role,
             inboxes: BTreeMap::new(),
@@ -110,6 +113,7 @@ impl Node {
                     }
                 }
                 Effect::SendLocal(to, message) => self.push_event(to, Event::Completion(message)),
+                Effect::Spawn(kind, _) if self.stalled_task_kind == Some(kind) => {}
                 Effect::Spawn(_, task) => self.tasks.push((id, task)),
                 Effect::Halt(reason) => panic!("the node halted: {reason}"),
                 Effect::PublishRegistry(_) | Effect::Count(..) => {}

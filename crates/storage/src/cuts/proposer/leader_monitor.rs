@@ -11,7 +11,7 @@ use crate::{clock::Uptime, cuts::pusher::REPORT_INTERVAL};
 
 /// A leader has this long to connect again.
 const RECONNECTION_TIMEOUT: u64 = 20 * MILLISECOND;
-/// A leader whose node answers has this long to start.
+/// A leader whose node answers has this long to start, and this much longer to report.
 const START_TIMEOUT: u64 = SECOND;
 /// The weight of the previous average in a moving average, per tick.
 pub const AVERAGE_WEIGHT: u64 = 24;
@@ -139,19 +139,24 @@ impl LeaderMonitor {
     }
 
     /// Returns why the leader has failed, if it has. It may need `round_trip` more than its timeouts,
-    /// and this node `own_delay` to store a block.
+    /// and this node `own_delay` to store a block. Its node last answered `node_silence` ago.
     pub fn find_failure(
         &self,
         uptime: Uptime,
         round_trip: u64,
         own_delay: u64,
+        node_silence: u64,
     ) -> Option<&'static str> {
         let is_past = |deadline: Uptime| uptime >= deadline.saturating_add(round_trip);
         let (timeout, stall) = match self.reported_head {
             Some(_) => (self.timeout, "the blocks that it has reported do not arrive"),
             None => (START_TIMEOUT, "it has not started"),
         };
-        match is_past(self.deadline) {
+        // Its node's other threads run, so it is late and not gone. A rollback would add to its load.
+        let is_late = self.reported_head.is_some()
+            && !self.is_disconnected
+            && node_silence < self.timeout - REPORT_INTERVAL;
+        match is_past(self.deadline + if is_late { START_TIMEOUT } else { 0 }) {
             true if self.is_disconnected => Some("its connection has closed"),
             true => Some("it sends no reports"),
             false => {
@@ -160,11 +165,16 @@ impl LeaderMonitor {
         }
     }
 
+    /// Returns the age of the latest report, or 0 while a heavy push explains it.
+    pub fn get_age(&self, now: Instant) -> u64 {
+        if now < self.excused_until { 0 } else { now - self.known_at }
+    }
+
     /// Adds the age of the latest report to its average. Call it in every tick.
     pub fn sample_age(&mut self, now: Instant) {
         if now >= self.excused_until {
             self.average_age =
-                (AVERAGE_WEIGHT * self.average_age + (now - self.known_at)) / (AVERAGE_WEIGHT + 1);
+                (AVERAGE_WEIGHT * self.average_age + self.get_age(now)) / (AVERAGE_WEIGHT + 1);
         }
     }
 

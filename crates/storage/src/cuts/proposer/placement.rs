@@ -23,7 +23,8 @@ const MAX_DOUBLING_COUNT: u32 = 4;
 /// reference is the other leaders' median, or the queueing of the cuts if that is longer.
 const SLOW_FACTOR: u64 = 3;
 const SLOW_MARGIN: u64 = 50 * MILLISECOND;
-/// How long a leader must be slow, or out of reach of its workers, before its lane moves.
+/// How long a leader must be slow, or out of reach of its workers, before its lane moves. At `n` times
+/// the limit of its delay, the time counts `n`-fold.
 const POOR_SERVICE_PERIOD: u64 = 2 * SECOND;
 /// A successor that is no better within this time shows that its predecessor was not the cause.
 const TRIAL_PERIOD: u64 = 2 * POOR_SERVICE_PERIOD;
@@ -50,7 +51,8 @@ pub enum MoveReason {
 #[derive(Clone, Default)]
 struct LaneHistory {
     appointed_at: Uptime,
-    poor_since: Option<Uptime>,
+    /// The weighted time for which the leader's service has been poor.
+    poor_time: u64,
     /// The previous leader, if it lost the lane for poor service.
     displaced_leader: Option<NodeId>,
     /// Active after a move that did not help.
@@ -73,7 +75,7 @@ pub struct Placement {
     misplaced_lanes: (Vec<usize>, Uptime),
     /// Active after an optional move that the leaders did not complete.
     abandoned_moves: Backoff,
-    /// The moving average of the age of the oldest uncertified cut.
+    /// The moving average of the age of the oldest uncertified cut, and of the oldest unchecked push.
     average_commit_wait: u64,
 }
 
@@ -101,13 +103,15 @@ fn measure_sites(registry: &Registry, replica: &Replica) -> BTreeMap<Option<Site
     sites.into_iter().map(|(site, times)| (site, get_median(times).unwrap_or(0))).collect()
 }
 
-/// Returns for each lane whether its leader serves it far worse than the other leaders do theirs.
-fn find_poor_lanes(
-    registry: &Registry,
+/// Returns for each lane the weight of the present time: 0 unless its leader serves it far worse than
+/// the other leaders do theirs.
+fn weigh_poor_service(
+    context: &Context,
     replica: &Replica,
     monitors: &[LeaderMonitor],
     commit_wait: u64,
-) -> Vec<bool> {
+) -> Vec<u64> {
+    let registry = &context.registry;
     let round_trips = measure_sites(registry, replica);
     // On a saturated tier, chance decides which leader falls behind, and a move only adds work.
     let queueing = commit_wait.saturating_sub(round_trips.values().copied().max().unwrap_or(0));
@@ -116,16 +120,18 @@ fn find_poor_lanes(
         let round_trip = round_trips.get(&registry.get_site(monitor.leader.node));
         monitor.get_delay().saturating_sub(2 * round_trip.unwrap_or(&0))
     };
-    let is_poor = |monitor: &LeaderMonitor| {
+    let compute_weight = |monitor: &LeaderMonitor| {
         let peers = monitors.iter().filter(|other| other.leader.node != monitor.leader.node);
         let get_typical =
             |measure: &dyn Fn(_) -> u64| get_median(peers.clone().map(measure).collect());
-        get_excess(monitor)
-            > SLOW_FACTOR * get_typical(&get_excess).unwrap_or(0).max(queueing) + SLOW_MARGIN
+        let limit = SLOW_FACTOR * get_typical(&get_excess).unwrap_or(0).max(queueing) + SLOW_MARGIN;
+        let is_poor = get_excess(monitor) > limit
             || u64::from(monitor.unserved_shard_count)
-                > SLOW_FACTOR * get_typical(&|peer| peer.unserved_shard_count.into()).unwrap_or(0)
+                > SLOW_FACTOR * get_typical(&|peer| peer.unserved_shard_count.into()).unwrap_or(0);
+        // The average outlasts a single stall, and the age does not.
+        (get_excess(monitor).min(monitor.get_age(context.now)) / limit).max(is_poor.into())
     };
-    monitors.iter().map(is_poor).collect()
+    monitors.iter().map(compute_weight).collect()
 }
 
 impl Placement {
@@ -151,7 +157,7 @@ impl Placement {
 
     /// Starts the trial of the new leader of the lane with `index`.
     pub fn record_appointment(&mut self, now: Uptime, index: usize) {
-        (self.histories[index].appointed_at, self.histories[index].poor_since) = (now, None);
+        (self.histories[index].appointed_at, self.histories[index].poor_time) = (now, 0);
     }
 
     pub fn record_abandoned_move(&mut self, now: Uptime) {
@@ -166,26 +172,26 @@ impl Placement {
         self.candidate_times = self.candidates.iter().map(|item| get_time(item.node)).collect();
     }
 
-    /// Excludes the leaders whose service has been poor for a period.
+    /// Excludes the leaders whose service has been poor for a period. `elapsed` is the time since the
+    /// last call.
     pub fn judge_service(
         &mut self,
         context: &mut Context,
-        now: Uptime,
+        (now, elapsed): (Uptime, u64),
         replica: &mut Replica,
         monitors: &[LeaderMonitor],
     ) {
         self.average_commit_wait = (AVERAGE_WEIGHT * self.average_commit_wait
-            + replica.get_commit_wait())
+            + replica.get_commit_wait()
+            + replica.get_local_delay())
             / (AVERAGE_WEIGHT + 1);
-        let poor_lanes =
-            find_poor_lanes(&context.registry, replica, monitors, self.average_commit_wait);
-        for ((history, monitor), is_poor) in self.histories.iter_mut().zip(monitors).zip(poor_lanes)
-        {
+        let weights = weigh_poor_service(context, replica, monitors, self.average_commit_wait);
+        for ((history, monitor), weight) in self.histories.iter_mut().zip(monitors).zip(weights) {
             let leader = monitor.leader.node;
-            history.poor_since = is_poor.then(|| history.poor_since.unwrap_or(now));
+            history.poor_time = if weight == 0 { 0 } else { history.poor_time + weight * elapsed };
             let is_on_trial = now < history.appointed_at + TRIAL_PERIOD;
             history.displaced_leader.take_if(|node| *node != leader && !is_on_trial);
-            if history.poor_since.is_none_or(|since| now < since + POOR_SERVICE_PERIOD)
+            if history.poor_time < POOR_SERVICE_PERIOD
                 || history.futile_moves.is_active(now)
                 || self.exclusions.get(&leader).is_some_and(|backoff| backoff.is_active(now))
             {

@@ -31,7 +31,8 @@ pub struct NextGeneration {
     pub is_rollback: bool,
 }
 
-/// A planned move. The leaders that lose their lanes stop first, so that a slow one stalls no other.
+/// A planned move. In a required one the leaders that lose their lanes stop first, so that a slow one
+/// stalls no other. In an optional one all stop at once, which saves a commit.
 struct PlannedMove {
     reason: MoveReason,
     deadline: Uptime,
@@ -150,9 +151,8 @@ impl Supervisor {
         let now = context.now;
         // A pause of this node counts as two ticks.
         let elapsed = (now - std::mem::replace(&mut self.last_tick, now)).min(2 * TICK_INTERVAL);
-        if replica.has_recent_quorum() {
-            self.uptime += elapsed;
-        }
+        let elapsed = if replica.has_recent_quorum() { elapsed } else { 0 };
+        self.uptime += elapsed;
         self.placement.update_candidates(self.uptime, replica);
         if !is_certified {
             // No leader starts before its appointment is certified.
@@ -163,7 +163,7 @@ impl Supervisor {
             return;
         }
         let uptime = self.uptime;
-        self.placement.judge_service(context, uptime, replica, &self.monitors);
+        self.placement.judge_service(context, (uptime, elapsed), replica, &self.monitors);
         match &self.planned_move {
             None => self.begin_move(context, replica),
             Some(planned) if uptime < planned.deadline => {}
@@ -224,7 +224,7 @@ impl Supervisor {
     fn detect_failures(&mut self, now: Instant, replica: &Replica) {
         let round_trips = 2 * replica.get_commit_latency();
         let own_delay =
-            if replica.can_write_blocks(true) { 2 * replica.get_sync_latency() } else { u64::MAX };
+            if replica.can_write_blocks(true) { 2 * replica.get_local_delay() } else { u64::MAX };
         for (index, monitor) in self.monitors.iter_mut().enumerate() {
             monitor.sample_age(now);
             // A leader reports once its node has caught up with its appointment, and with the term.
@@ -232,7 +232,10 @@ impl Supervisor {
             if replica.is_catching_up(monitor.leader, height) {
                 monitor.record_answer(self.uptime);
             }
-            if let Some(reason) = monitor.find_failure(self.uptime, round_trips, own_delay) {
+            let node_silence = replica.get_candidate_silence(monitor.leader);
+            if let Some(reason) =
+                monitor.find_failure(self.uptime, round_trips, own_delay, node_silence)
+            {
                 if !std::mem::replace(&mut self.is_rollback_due, true) {
                     tracing::info!(lane = index, leader = %monitor.leader.node, reason, "a lane leader has failed");
                 }
@@ -255,9 +258,16 @@ impl Supervisor {
                 self.placement.find_move_reason(self.uptime, &context.registry, &current, &leaders)
         {
             tracing::info!(?reason, "stopping the lane leaders for a planned move");
-            let deadline = self.uptime + STOP_TIMEOUT + 2 * replica.get_commit_latency();
+            let timeout = STOP_TIMEOUT + 2 * replica.get_commit_latency();
+            // The stop would wait behind the same queue as the last instruction, and all lanes with it.
+            let moved = self.monitors.iter().zip(&leaders).filter(|(old, new)| old.leader != **new);
+            let age = moved.map(|(monitor, _)| monitor.get_age(context.now)).max().unwrap_or(0);
+            let deadline = self.uptime + if age < timeout { timeout } else { 0 };
             self.planned_move = Some(PlannedMove { reason, deadline });
-            self.request_stops(context, replica, |index| current[index] != leaders[index].node);
+            let is_stopping = |index: usize| {
+                reason == MoveReason::Optional || current[index] != leaders[index].node
+            };
+            self.request_stops(context, replica, is_stopping);
         }
     }
 
