@@ -49,6 +49,7 @@ pub enum ProblemKind {
     Suspended,
     Displaced,
     NodeUnready,
+    Demoted,
     SlowSettlement,
     DiskLow,
     Throttled,

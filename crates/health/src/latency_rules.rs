@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use veract_protocol::{LaneId, NodeId, NodeRole};
+use veract_protocol::{LaneId, NodeId};
 
 use crate::assessment::format_list;
 use crate::{LaneLatencies, Latency, Problem, ProblemKind, Severity, Survey};
@@ -21,18 +21,6 @@ type Measurement<'a> = (NodeId, &'a LaneLatencies);
 fn is_slow((_, LaneLatencies { commit, .. }): &Measurement) -> bool {
     let limit = commit.usual_ms.saturating_mul(SLOW_COMMIT_FACTOR);
     commit.recent_ms > limit.clamp(MIN_SLOW_COMMIT_MS, MAX_NORMAL_COMMIT_MS)
-}
-
-/// Returns the name of the storage node that leads the log of cuts in the latest term.
-pub(crate) fn find_cut_leader(survey: &Survey) -> Option<String> {
-    let answers = survey.list_answers().filter(|(node, _)| node.role == NodeRole::Storage);
-    let leaders = answers.filter_map(|(node, answer)| {
-        let report =
-            answer.observation.report.lanes.iter().find(|report| report.lane == LaneId::CUTS)?;
-        (report.get_gauge("replication_is_leader") == 1)
-            .then(|| (report.get_gauge("replication_term"), &node.name))
-    });
-    Some(leaders.max()?.1.clone())
 }
 
 fn list_measurements(survey: &Survey, lane: LaneId) -> Vec<Measurement<'_>> {
@@ -78,7 +66,7 @@ fn blame_disks(survey: &Survey, lane: LaneId, commit_ms: u64) -> Option<(Vec<Str
 
 fn blame_leader(name: String, role: &str) -> (Vec<String>, String) {
     let remedy = format!(
-        "Check the links and load of {name}, which leads {role}. If they are normal, the network is overloaded."
+        "Check the links and load of {name}, which led {role} meanwhile. If they are normal, the network is overloaded."
     );
     (vec![name], remedy)
 }
@@ -90,9 +78,8 @@ pub(crate) fn list_problems(survey: &Survey) -> Vec<Problem> {
     for lane in survey.registry.parameters().lanes() {
         let (slow, fast): (Vec<_>, Vec<_>) =
             list_measurements(survey, lane).into_iter().partition(is_slow);
-        let leader = survey.lanes.get(&lane).and_then(|status| status.leader);
+        let leader = survey.find_responsible_leader(lane);
         let Some(leader) = leader.filter(|_| slow.len() + fast.len() > 0) else { continue };
-        let leader = survey.get_name(leader);
         measured_count += 1;
         if slow.len() > fast.len() {
             slow_lanes.push((lane, leader, slow));
@@ -110,7 +97,8 @@ pub(crate) fn list_problems(survey: &Survey) -> Vec<Problem> {
         }
         fast_measurements.extend(fast);
     }
-    let cut_leader = find_cut_leader(survey).filter(|_| slow_lanes.len() == measured_count);
+    let cut_leader =
+        survey.find_responsible_leader(LaneId::CUTS).filter(|_| slow_lanes.len() == measured_count);
     let find_disks =
         |lane, slow: &[_]| blame_disks(survey, lane, get_median_commit(slow).recent_ms);
     match (cut_leader, &slow_lanes[..]) {
@@ -125,7 +113,7 @@ pub(crate) fn list_problems(survey: &Survey) -> Vec<Problem> {
             if let Some(name) = cut_leader.clone().filter(|name| name != leader) {
                 (nodes, remedy) = blame_leader(
                     leader.clone(),
-                    &format!("that lane, and of {name}, which leads the cuts"),
+                    &format!("that lane, and of {name}, which led the cuts"),
                 );
                 nodes.push(name);
             }

@@ -62,6 +62,7 @@ pub fn list_local_problems(node: &Node, observation: &Observation) -> Vec<Proble
             let predicate = format!("is not ready: {}", sanitize_text(&reason));
             build_problem(Degraded, NodeUnready, node, predicate, "If this lasts, read its log.")
         }),
+        describe_demotion(node, observation),
         describe_low_disk(node, &observation.disks),
     ];
     problems.into_iter().flatten().collect()
@@ -128,6 +129,17 @@ fn describe_slow_host(
             format!("is slow: its host did not run it for {stalled_percent}% of the last seconds");
         let remedy = "Check that host for CPU limits, other load, steal time and swapping.";
         build_problem(Degraded, NodeSlow, node, predicate, remedy)
+    })
+}
+
+/// Others lead in its place and it still votes, so messages are as fast as before.
+fn describe_demotion(node: &Node, observation: &Observation) -> Option<Problem> {
+    let mut lanes = observation.report.lanes.iter();
+    lanes.any(|lane| lane.get_gauge("replication_is_demoted") == 1).then(|| {
+        let predicate = "was replaced as a leader, because it was slow or cut off from schedulers \
+                         or compute units";
+        let remedy = "It may lead again later. If this repeats, check its disk, load and links.";
+        build_problem(Notice, Demoted, node, predicate.to_owned(), remedy)
     })
 }
 

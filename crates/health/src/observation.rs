@@ -28,6 +28,8 @@ pub struct Observation {
     pub latencies: Vec<LaneLatencies>,
     /// This storage node's certified heights about four seconds ago.
     pub earlier_heights: Vec<(LaneId, Height)>,
+    /// The lanes whose leadership this storage node has gained or lost since then.
+    pub moved_lanes: Vec<LaneId>,
     /// The share of the last seconds in which the operating system did not run this process.
     pub stalled_percent: u8,
     /// What this node has repeatedly seen other nodes do in the last seconds.
@@ -102,7 +104,8 @@ impl Observation {
     /// Returns the observation of a node that has nothing to add to `report`.
     pub fn from_report(report: NodeReport, instance_id: u64, time: u64) -> Self {
         let (disks, duplicated_peers, unreachable_peers, stalled_lanes) = Default::default();
-        let (latencies, earlier_heights, stalled_percent, accusations) = Default::default();
+        let (latencies, earlier_heights, moved_lanes, stalled_percent, accusations) =
+            Default::default();
         Self {
             report,
             instance_id,
@@ -114,6 +117,7 @@ impl Observation {
             stalled_lanes,
             latencies,
             earlier_heights,
+            moved_lanes,
             stalled_percent,
             accusations,
         }

@@ -8,7 +8,6 @@ use veract_protocol::{LaneId, NodeId, NodeRole, NodeStatus, ShardId};
 
 use crate::ProblemKind::*;
 use crate::assessment::{format_list, sanitize_text};
-use crate::latency_rules::find_cut_leader;
 use crate::node_rules::{DISK_REMEDY, FEED_REMEDY, REPAIR_REMEDY, STALL_REMEDY, VERSION_REMEDY};
 use crate::survey::is_version_mismatch;
 use crate::{Problem, ProblemKind, Severity, Survey, Volume};
@@ -154,12 +153,14 @@ impl Findings<'_> {
         let shards = registry.parameters().get_shards(lane).filter(is_blocked).collect();
         let schedulers = Vec::from_iter(stalled.keys().map(|node| survey.get_name(*node)));
         let names = format_list(&schedulers);
-        let leader =
-            survey.lanes[&lane].leader.map(|node| survey.get_name(node)).unwrap_or_default();
+        let leader = survey.find_responsible_leader(lane).unwrap_or_default();
         let cause = format!(
-            "the proposals of {names} get no receipts in lane {lane}, whose leader is {leader}"
+            "the proposals of {names} get no receipts in lane {lane}, whose leader was {leader} meanwhile"
         );
-        let (suspects, remedy) = match find_cut_leader(survey).filter(|_| is_total) {
+        let (suspects, remedy) = match survey
+            .find_responsible_leader(LaneId::CUTS)
+            .filter(|_| is_total)
+        {
             _ if has_commits => (
                 schedulers,
                 format!(
@@ -169,7 +170,7 @@ impl Findings<'_> {
             Some(name) => (
                 vec![name.clone()],
                 format!(
-                    "No lane makes progress. Check the log, load and links of {name}, which leads the cuts."
+                    "No lane makes progress. Check the log, load and links of {name}, which led the cuts."
                 ),
             ),
             None => (

@@ -130,6 +130,31 @@ impl Survey {
             .map_or_else(|_| format!("node {node}"), |node| node.name.clone())
     }
 
+    /// Returns the name of the leader of `lane` in the last seconds, which latencies describe. A slow
+    /// leader is soon replaced, and its successor must not get the blame.
+    pub(crate) fn find_responsible_leader(&self, lane: LaneId) -> Option<String> {
+        let replicas = self.list_answers().filter(|(node, _)| node.role == NodeRole::Storage);
+        let replicas =
+            Vec::from_iter(replicas.map(|(node, answer)| (node.id, &answer.observation)));
+        let find_term = |(node, observation): &(NodeId, &Observation)| {
+            let report = observation.report.lanes.iter().find(|report| report.lane == lane)?;
+            (report.get_gauge("replication_is_leader") == 1)
+                .then(|| (report.get_gauge("replication_term"), *node))
+        };
+        let leader = match lane {
+            LaneId::CUTS => replicas.iter().filter_map(find_term).max()?.1,
+            _ => self.lanes.get(&lane)?.leader?,
+        };
+        let has_moved = |observation: &Observation| observation.moved_lanes.contains(&lane);
+        let predecessor = replicas.iter().find(|(node, other)| *node != leader && has_moved(other));
+        let is_new = self.find_answer(leader).is_some_and(|answer| has_moved(&answer.observation));
+        let silent = || {
+            let mut replicas = self.registry.get_replicas(lane).iter().copied();
+            replicas.find(|node| is_new && self.find_answer(*node).is_none())
+        };
+        Some(self.get_name(predecessor.map(|(node, _)| *node).or_else(silent).unwrap_or(leader)))
+    }
+
     /// Returns the schedulers that hold a shard of `lane` and answered, each once.
     pub(crate) fn list_holders(&self, lane: LaneId) -> BTreeMap<NodeId, &Observation> {
         let holders =

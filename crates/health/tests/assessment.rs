@@ -339,6 +339,22 @@ fn slow_commits_name_the_node_that_all_slow_paths_pass() {
 }
 
 #[test]
+fn successor_of_a_slow_leader_is_not_blamed() {
+    for (lane, times, leader) in
+        [(LaneId::CUTS, [[800; 2]; 2], "storage-2"), (LaneId(1), [[5, 800]; 2], "storage-1")]
+    {
+        let mut survey = build_loaded_survey(5, times);
+        for name in [leader, "storage-0"] {
+            get_answer(&mut survey, name).observation.moved_lanes = vec![lane];
+        }
+        let lanes = &mut get_answer(&mut survey, "storage-0").observation.report.lanes;
+        lanes[0].gauges.insert("replication_is_demoted".to_owned(), 1);
+        let assessment = assert_problems(&survey, &[(Degraded, SlowCommits), (Notice, Demoted)]);
+        assert!(assessment.problems.iter().all(|problem| problem.nodes == ["storage-0"]));
+    }
+}
+
+#[test]
 fn clients_that_wait_at_a_scheduler_are_a_notice() {
     let mut survey = build_loaded_survey(5, [[5; 2]; 2]);
     get_answer(&mut survey, "scheduler-1").observation.latencies[0].assignment =

@@ -18,6 +18,7 @@ struct Sample {
     /// For each lane with proposals in flight, the count of messages that have receipts.
     assigned_counts: BTreeMap<LaneId, u64>,
     certified_heights: Vec<(LaneId, Height)>,
+    led_lanes: Vec<LaneId>,
 }
 
 #[derive(Default)]
@@ -40,7 +41,17 @@ impl History {
                     Some((lane.lane, *lane.gauges.get("replication_certified_height")?))
                 })
                 .collect(),
+            led_lanes: list_led_lanes(snapshot),
         });
+    }
+
+    /// Returns the lanes that this node leads in some of the samples and `snapshot`, but not in all.
+    pub fn list_moved_lanes(&self, snapshot: &Snapshot) -> Vec<LaneId> {
+        let led_lanes = list_led_lanes(snapshot);
+        let has_moved = |lane: &LaneId| {
+            self.0.iter().any(|sample| sample.led_lanes.contains(lane) != led_lanes.contains(lane))
+        };
+        snapshot.report.lanes.iter().map(|report| report.lane).filter(has_moved).collect()
     }
 
     /// Whether this node keeps losing connections, as it does if another process has its key.
@@ -72,6 +83,14 @@ impl History {
         };
         list_assigned_counts(snapshot).filter(is_stalled).map(|(lane, _)| lane).collect()
     }
+}
+
+fn list_led_lanes(snapshot: &Snapshot) -> Vec<LaneId> {
+    let lanes = snapshot.report.lanes.iter();
+    lanes
+        .filter(|lane| lane.get_gauge("replication_is_leader") == 1)
+        .map(|lane| lane.lane)
+        .collect()
 }
 
 fn list_assigned_counts(snapshot: &Snapshot) -> impl Iterator<Item = (LaneId, u64)> {

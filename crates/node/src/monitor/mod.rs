@@ -181,6 +181,7 @@ impl Monitor {
                 .collect(),
             stalled_lanes: history.list_stalled_lanes(&snapshot),
             earlier_heights: history.list_earlier_heights(),
+            moved_lanes: history.list_moved_lanes(&snapshot),
             latencies: self.latencies.lock().list_latencies(),
             stalled_percent: self.stall_meter.get_stalled_percent(),
             accusations: self.conduct.lock().list_accusations(),
