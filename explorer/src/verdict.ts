@@ -51,7 +51,7 @@ function renderPart(title: string, ...children: Content[]): HTMLElement {
 }
 
 /** Names what was checked, under which genesis and when. */
-function describeInput(task: Task, { fileHash }: TaskResult): Fields {
+function describeInput(task: Task, { fileHash, trustsAdministrators }: TaskResult): Fields {
   const subject: Fields =
     task.kind === "file"
       ? {
@@ -64,6 +64,10 @@ function describeInput(task: Task, { fileHash }: TaskResult): Fields {
   return {
     ...subject,
     "Network id": renderCode(computeNetworkId(task.genesis)),
+    ...(trustsAdministrators && {
+      "Also trusts":
+        "Every past administrator key, because only storage nodes that the file itself adds have certified it.",
+    }),
     Checked: formatTime(Date.now() * 1000),
   };
 }

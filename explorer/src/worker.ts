@@ -18,6 +18,8 @@ import {
   verifyProcess,
   verifyProofFile,
 } from "@veract/sdk";
+import { decode } from "../../sdk/typescript/src/protocol/codec.js";
+import { proofFileCodec } from "../../sdk/typescript/src/verifier/proof-file.js";
 import { parseDescription } from "./code.js";
 
 const PROGRESS_INTERVAL_MS = 50;
@@ -32,6 +34,8 @@ type Conclusion = Verdict | { kind: "invalid" | "inconclusive" | "unreadable"; r
 export type TaskResult = Conclusion & {
   /** The SHA-256 of the bytes that were checked. */
   fileHash?: Hex;
+  /** Whether no storage node of the genesis has certified the file's registry. */
+  trustsAdministrators?: boolean;
   /** Each module that was loaded, with its interface description if it has one. */
   descriptions?: Map<Hex, JsonValue | undefined>;
 };
@@ -51,7 +55,10 @@ async function verifyFile(
   if (typeof content === "string") return { kind: "unreadable", reason: content };
   const bytes = new Uint8Array(content);
   const conclusion = await verifyProofFile(genesis, bytes, options).catch(convertError);
-  return { ...conclusion, fileHash: encodeHex(sha256(bytes)) };
+  const update = "nodeNames" in conclusion ? decode(proofFileCodec, bytes).registryUpdate : null;
+  const signatures = update?.proof.signatures;
+  const trustsAdministrators = signatures?.every(({ signer }) => signer >= genesis.nodes.length);
+  return { ...conclusion, fileHash: encodeHex(sha256(bytes)), trustsAdministrators };
 }
 
 async function runTask(task: Task, options: ReplayOptions): Promise<TaskResult> {

@@ -68,6 +68,7 @@ pub(crate) fn create_genesis_file(path: &Path, genesis: &Genesis) -> Result<()> 
     write_toml(path, &comment, genesis, WriteMode::Create)
 }
 
-fn get_registry_path(network_file: &Path) -> PathBuf {
+/// Returns the path of the registry file beside `network_file`.
+pub fn get_registry_path(network_file: &Path) -> PathBuf {
     network_file.with_extension("registry")
 }

@@ -15,7 +15,7 @@ use crate::display::{
     format_bytes, format_code_history, format_excerpt, format_partial_bytes,
     format_replayed_effects, format_status,
 };
-use crate::evidence::{Account, WithEvidence};
+use crate::evidence::{Account, WithEvidence, registry::check_registry};
 use crate::failure::{Classify, CommandResult, Failure, FailureKind};
 use crate::options::GlobalOptions;
 use crate::output::{escape_text, format_table};
@@ -255,6 +255,14 @@ fn format_cascade(report: &CascadeReport) -> String {
     )
 }
 
+#[derive(serde::Serialize)]
+struct FileVerdict<'a> {
+    #[serde(flatten)]
+    verdict: &'a Verdict,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    also_trusts: Option<&'static str>,
+}
+
 fn verify_file(path: &Path, max_fuel: u64, options: &GlobalOptions) -> CommandResult<Printed> {
     let genesis_file = options.find_network_file().map_err(|_| {
         Failure::invalid_input(anyhow!(
@@ -267,18 +275,22 @@ fn verify_file(path: &Path, max_fuel: u64, options: &GlobalOptions) -> CommandRe
     let file = read_proof_file(path)?;
     let verification =
         veract_verifier::verify_file_with_registry(registry.genesis(), &vm, &file, max_fuel);
-    let (verdict, registry) = verification.map_err(|error| {
+    let (verdict, registry, update) = verification.map_err(|error| {
         let Failure { kind, error } = error.into();
         Failure { kind, error: error.context(path.display().to_string()) }
     })?;
+    let check = update.map(|update| check_registry(&genesis_file, &update));
+    let also_trusts = check.transpose()?.flatten();
     let account = Account::from_verdict(&registry, &verdict);
-    let details = WithEvidence { details: &verdict, evidence: account.as_ref() };
+    let details = FileVerdict { verdict: &verdict, also_trusts };
+    let details = WithEvidence { details: &details, evidence: account.as_ref() };
     options.output.print_result(&WithValidity { valid: true, details }, || {
         let account = account.iter().map(|account| format!("\n\n{account}")).collect::<String>();
         let (path, network_id) = (escape_text(&path.display().to_string()), registry.network_id());
         let verdict = format_verdict(&registry, &verdict);
+        let trust = also_trusts.map(|trust| format!("\nalso trusts {trust}")).unwrap_or_default();
         format!(
-            "{verdict}\nfile        {path}, {} bytes\nnetwork     {network_id}{account}",
+            "{verdict}\nfile        {path}, {} bytes\nnetwork     {network_id}{trust}{account}",
             file.len()
         )
     });

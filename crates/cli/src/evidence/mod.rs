@@ -3,6 +3,7 @@
 
 mod auction;
 mod content;
+pub mod registry;
 
 use std::fmt;
 use std::time::{Duration, UNIX_EPOCH};

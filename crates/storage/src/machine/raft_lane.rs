@@ -179,6 +179,10 @@ impl StorageJob for RaftLaneMachine {
     }
 
     fn get_status(&self) -> MachineStatus {
-        self.lane.shared.extend_status(self.replica.get_status().into())
+        let mut status = MachineStatus::from(self.replica.get_status());
+        status
+            .gauges
+            .extend(self.lane.leader().into_iter().flat_map(|leader| leader.list_gauges()));
+        self.lane.shared.extend_status(status)
     }
 }

@@ -135,13 +135,14 @@ pub fn verify_file(genesis: &Genesis, vm: &Vm, bytes: &[u8], max_fuel: u64) -> R
     Ok(verify_file_with_registry(genesis, vm, bytes, max_fuel)?.0)
 }
 
-/// Like [`verify_file`], and also returns the file's registry, which names the nodes of the verdict.
+/// Like [`verify_file`], and also returns the file's registry, which names the nodes of the verdict,
+/// and the update that leads to it.
 pub fn verify_file_with_registry(
     genesis: &Genesis,
     vm: &Vm,
     bytes: &[u8],
     max_fuel: u64,
-) -> Result<(Verdict, Registry)> {
+) -> Result<(Verdict, Registry, Option<RegistryUpdate>)> {
     let file = ProofFile::decode(bytes, genesis.compute_network_id())?;
     let registry = &file.build_registry(genesis)?;
     let context = Context { registry, vm, max_fuel, max_expanded_bytes: MAX_EXPANDED_BYTES };
@@ -151,7 +152,7 @@ pub fn verify_file_with_registry(
         Proof::Fraud(proof) => proof.verify(context).map(Verdict::FraudProof),
         Proof::Cascade(cascade) => cascade.verify(context).map(Verdict::Cascade),
     };
-    Ok((verdict?, registry.clone()))
+    Ok((verdict?, registry.clone(), file.registry_update))
 }
 
 fn verify_assignment(registry: &Registry, assignment: &Assignment) -> Result<Verdict> {

@@ -1,0 +1,38 @@
+//! Compares the registry in a proof file with what its reader trusts.
+//!
+//! A registry names the storage nodes that certify it. So an administrator key, also one that was
+//! replaced, can write another history with storage nodes of its own.
+
+use std::path::Path;
+
+use anyhow::anyhow;
+use veract_protocol::RegistryUpdate;
+
+use crate::failure::{Classify, CommandResult, Failure};
+
+/// Refuses `update`, which is valid from genesis, if the registry file beside `network_file`
+/// contradicts it. Returns what the verdict also trusts if no known storage node has certified it.
+pub fn check_registry(
+    network_file: &Path,
+    update: &RegistryUpdate,
+) -> CommandResult<Option<&'static str>> {
+    // A damaged registry file is an error, like a damaged genesis file.
+    let known = veract_config::read_registry(network_file).or_invalid_input()?;
+    let registry_file = veract_config::get_registry_path(network_file);
+    for known_update in veract_config::read_registry_updates(&registry_file).or_invalid_input()? {
+        let records = update.records.iter().skip(known_update.base_version as usize);
+        if records.zip(&known_update.records).any(|(record, expected)| record != expected) {
+            return Err(Failure::check_failed(anyhow!(
+                "the file's registry contradicts {}: it was forged with an administrator key, or a \
+                 restore has lost its records",
+                registry_file.display()
+            )));
+        }
+    }
+    let mut signatures = update.proof.lane_proof.certificate.certificate.signatures.iter();
+    let has_known_signer = signatures.any(|(signer, _)| known.get_node(*signer).is_ok());
+    Ok((!has_known_signer).then_some(
+        "every past administrator key, because only storage nodes that the file itself adds have \
+         certified its registry; a current network.registry beside the genesis file avoids that",
+    ))
+}
