@@ -17,6 +17,7 @@ use crate::{
     execution::Executor,
     preload::Preloader,
     reads::{FinishedRead, Reads},
+    site::SiteMonitor,
     standby::Standby,
     subscription::{GapRead, Subscription},
     tasks::{Io, Tasks},
@@ -45,6 +46,9 @@ pub struct LaneUnit {
     join_count: u64,
     /// Finished recoveries whose obligations the executor takes over in steps.
     recoveries: VecDeque<(u64, Recovery)>,
+    /// The joined shards whose recovery waits for the site's storage.
+    unstarted: Vec<ShardId>,
+    site: SiteMonitor,
     standby: Standby,
     preloader: Preloader,
     tasks: Tasks,
@@ -80,6 +84,8 @@ impl LaneUnit {
             recovering: BTreeMap::new(),
             join_count: 0,
             recoveries: VecDeque::new(),
+            unstarted: Vec::new(),
+            site: SiteMonitor::default(),
             standby: Standby::new(io.identity.node_id),
             preloader: Preloader::default(),
             tasks: Tasks::new(io.clone()),
@@ -254,6 +260,7 @@ impl LaneUnit {
         log.forks.drain(..).for_each(|fork| self.reads.cache_fork(fork));
         self.results.flush(context, &self.io.identity, &mut self.executor.outbox);
         self.reads.start_reads(context, &self.executor);
+        self.start_recovery(context);
         self.subscription.flush(context);
         self.executor.outbox.start_polls(context.now);
         self.continue_recovery(context);
@@ -305,6 +312,7 @@ impl LaneUnit {
                 .or_else(|event| {
                     event.dispatch(|CursorAppended| self.cursors.finish_append(context.now))
                 })
+                .or_else(|event| event.dispatch(|probe| self.site.finish_probe(context.now, probe)))
                 .or_else(|event| event.dispatch(|monitor| self.monitor = Some(monitor)));
             assert!(result.is_ok(), "a task emitted an event of a type that has no handler");
         }

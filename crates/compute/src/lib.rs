@@ -17,6 +17,7 @@ mod replay_gate;
 mod replicas;
 mod role;
 mod seats;
+mod site;
 mod standby;
 mod storage;
 mod subscription;

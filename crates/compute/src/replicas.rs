@@ -27,23 +27,12 @@ pub struct ReplicaSelector {
     avoided_until: BTreeMap<(LaneId, NodeId), Instant>,
     /// The nodes that are catching up. They are avoided in every lane.
     lagging_until: BTreeMap<NodeId, Instant>,
-    pub is_checking_site: bool,
-    pub site_check_valid_until: Instant,
 }
 
 impl ReplicaSelector {
     pub fn new(unit: NodeId) -> Self {
         let (lane_leaders, avoided_until, lagging_until) = Default::default();
-        Self {
-            unit,
-            leader: None,
-            lane_leaders,
-            leader_height: 0,
-            avoided_until,
-            lagging_until,
-            is_checking_site: false,
-            site_check_valid_until: 0,
-        }
+        Self { unit, leader: None, lane_leaders, leader_height: 0, avoided_until, lagging_until }
     }
 
     /// Returns the remaining time for which `node` is avoided in `lane`.
@@ -64,7 +53,7 @@ impl ReplicaSelector {
     }
 
     /// Whether several nodes of this unit's site are catching up, as all do after its isolation.
-    pub fn is_site_lagging(&self, registry: &Registry, now: Instant) -> bool {
+    fn is_site_lagging(&self, registry: &Registry, now: Instant) -> bool {
         let site = registry.get_site(self.unit);
         let lagging = self.lagging_until.iter().filter(|(_, until)| now < **until);
         site.is_some() && lagging.filter(|(node, _)| registry.get_site(**node) == site).count() > 1

@@ -2,7 +2,6 @@
 
 use std::ops::RangeInclusive;
 
-use futures::future::join_all;
 use veract_machine::{Address, TaskKind};
 use veract_protocol::{
     Error, Feed, Hash, HashedEntry, Height, LaneId, MILLISECOND, NodeId, ProcessId, Result, SECOND,
@@ -20,10 +19,10 @@ const MAX_ATTEMPT_COUNT: u32 = 4;
 /// Limits the memory and the worker time of one log page.
 const MAX_PAGE_SLOTS: u64 = 8_192;
 /// The replicas from which one unit loads processes.
-const LOAD_REPLICA_COUNT: usize = 5;
+pub const LOAD_REPLICA_COUNT: usize = 5;
 
 /// A replica that is this many blocks behind its lane is catching up.
-const MAX_REPLICA_LAG: Height = 64;
+pub const MAX_REPLICA_LAG: Height = 64;
 
 /// Evaluates to `Ok($value)` if `$response` matches `$pattern`, and otherwise to an error.
 macro_rules! unpack_response {
@@ -72,26 +71,6 @@ pub fn check_lag(io: &Io, lane: LaneId, node: NodeId) {
         true => io.start_task(async move |io| _ = fetch_height(&io, node, 0).await),
         false => avoid_replica(io, lane, node),
     }
-}
-
-/// Returns whether this unit has no site, or a recent check shows that its replicas follow the lane.
-/// Starts the next check.
-pub fn check_site(io: &Io) -> bool {
-    let (registry, now) = (io.registry(), io.now());
-    let mut selector = io.replicas.lock();
-    let Some(site) = registry.get_site(io.identity.node_id) else { return true };
-    if !std::mem::replace(&mut selector.is_checking_site, true) {
-        let replicas = selector.rotate_nodes(registry.get_replicas(io.lane));
-        let local = replicas.filter(|node| registry.get_site(*node) == Some(site));
-        let local = Vec::from_iter(local.take(LOAD_REPLICA_COUNT));
-        io.start_task(async move |io| {
-            join_all(local.into_iter().map(|node| fetch_height(&io, node, 0))).await;
-            let valid_until = io.now() + 2 * REQUEST_TIMEOUT;
-            let mut selector = io.replicas.lock();
-            (selector.is_checking_site, selector.site_check_valid_until) = (false, valid_until);
-        });
-    }
-    now < selector.site_check_valid_until && !selector.is_site_lagging(&registry, now)
 }
 
 /// Sends `request` once, and avoids `node` if it fails.
@@ -164,6 +143,19 @@ pub async fn fetch_height(io: &Io, replica: NodeId, required_height: Height) -> 
         "replica {replica} is at height {height}, below {required_height}"
     );
     Ok(height)
+}
+
+/// Waits a moment for the registry version that a replica has. A unit starts from the genesis
+/// file, in which it may have seats that it has since lost.
+pub async fn wait_for_registry(io: &Io) {
+    let Ok(Response::Status(status)) = request_from_replicas(io, io.lane, Request::GetStatus).await
+    else {
+        return;
+    };
+    let deadline = io.now() + 2 * REQUEST_TIMEOUT;
+    while io.registry().version() < status.registry_version && io.now() < deadline {
+        io.sleep(RETRY_DELAY / 4).await;
+    }
 }
 
 /// Returns the control lane's leader, if the replica that answers knows one.

@@ -38,6 +38,8 @@ pub struct Subscription {
     reported_time: Option<(Timestamp, Instant)>,
     next_renewal: Instant,
     is_filling_gap: bool,
+    /// While this is set, it follows only the leader's status, and reads no blocks.
+    pub is_paused: bool,
     tentative_blocks: TentativeBlocks,
 }
 
@@ -54,6 +56,7 @@ impl Subscription {
             reported_time: None,
             next_renewal: 0,
             is_filling_gap: false,
+            is_paused: false,
             tentative_blocks: TentativeBlocks::default(),
         }
     }
@@ -80,6 +83,10 @@ impl Subscription {
         let (heights, expected) = (&self.heights, Some(self.expected_height));
         let is_current = move |shard| heights.get(&shard).is_some_and(|height| *height >= expected);
         Some((self.tentative_blocks.insert_block(shards, block)?, is_current))
+    }
+
+    pub fn has_leader(&self) -> bool {
+        self.tracker.get_leader().is_some()
     }
 
     pub fn list_shards(&self) -> Vec<ShardId> {
@@ -190,14 +197,13 @@ impl Subscription {
     pub fn flush(&mut self, context: &mut Context) {
         if self.get_deadline().is_some_and(|deadline| deadline <= context.now) {
             self.expected_height = self.expected_height.max(self.reported_height);
-            let has_leader = self.tracker.get_leader().is_some();
             self.next_renewal =
-                context.now + if has_leader { RENEWAL_INTERVAL } else { PROBE_INTERVAL };
+                context.now + if self.has_leader() { RENEWAL_INTERVAL } else { PROBE_INTERVAL };
             for target in self.tracker.select_targets(&context.registry, context.now) {
                 self.send_renewal(context, target);
             }
         }
-        if !self.is_filling_gap {
+        if !self.is_filling_gap && !self.is_paused {
             self.start_gap_read();
         }
     }
@@ -209,7 +215,8 @@ impl Subscription {
     fn send_renewal(&self, context: &mut Context, target: Address) {
         let after_height =
             self.heights().map(|(_, height)| height).fold(self.expected_height, Height::max);
-        context.send(target, Packet::Subscribe { shards: self.list_shards(), after_height });
+        let shards = if self.is_paused { Vec::new() } else { self.list_shards() };
+        context.send(target, Packet::Subscribe { shards, after_height });
     }
 
     /// Reads the missing blocks of the lagging shards that are least behind, if there are any.

@@ -193,11 +193,21 @@ impl Io {
         request: Request,
         timeout: u64,
     ) -> Result<Response> {
-        let (id, receiver) = self.mailbox.lock().add_waiter(Some(to.peer), timeout);
-        self.send_packet(to, Packet::Request { id, request: Box::new(request) });
-        receiver.await.unwrap_or_else(|_| {
+        self.try_request(to, request, timeout).await.unwrap_or_else(|| {
             Err(Error::Unavailable(format!("a storage node of lane {} did not answer", to.lane)))
         })
+    }
+
+    /// Returns the response, or `None` after `timeout` or a disconnection.
+    pub async fn try_request(
+        &self,
+        to: Address,
+        request: Request,
+        timeout: u64,
+    ) -> Option<Result<Response>> {
+        let (id, receiver) = self.mailbox.lock().add_waiter(Some(to.peer), timeout);
+        self.send_packet(to, Packet::Request { id, request: Box::new(request) });
+        receiver.await.ok()
     }
 
     /// Runs `work` in the worker pool for `kind`.

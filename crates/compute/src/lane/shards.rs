@@ -16,6 +16,7 @@ use crate::{
     cursor::{Recovery, recover_shards},
     options::LaneBudget,
     seats::{list_served_lanes, list_served_shards},
+    site::SiteState,
     storage,
 };
 
@@ -45,9 +46,11 @@ impl LaneUnit {
                     self.io.count("compute_committee_changes", 1);
                     self.executor.outbox.resend_from_shard(shard);
                 }
-            } else if !can_return {
+            } else if can_return && self.standby.has_shard(shard) {
+                continue;
+            } else if !can_return || self.recovering.contains_key(&shard) {
                 self.leave_shard(now, shard);
-            } else if !self.standby.has_shard(shard) {
+            } else {
                 self.standby.renew_lease(now, shard, true);
                 self.executor.outbox.add_former_seat(now, shard);
             }
@@ -98,14 +101,18 @@ impl LaneUnit {
                     && !self.executor.has_pending_load(*shard, height)
             })
         });
-        // The lane's leader and schedulers follow the seats into this site, and would wait for its storage.
-        let node = registry.get_node(self.io.identity.node_id);
-        if node.is_ok_and(|node| node.status == NodeStatus::Suspended)
-            && !(is_subscribed && storage::check_site(&self.io))
-        {
-            shards.clear();
+        let unit = self.io.identity.node_id;
+        let is_suspended =
+            registry.get_node(unit).is_ok_and(|node| node.status == NodeStatus::Suspended);
+        if is_suspended && self.subscription.has_leader() {
+            self.site.start_probe(&self.io);
         }
-        context.send(leader, Packet::UnitReport(UnitReport::Prepared(shards)));
+        let report = match self.site.get_state(&registry, unit, context.now) {
+            SiteState::Current => UnitReport::Prepared(shards),
+            SiteState::Lagging => UnitReport::SiteLagging,
+            SiteState::Unknown => return,
+        };
+        context.send(leader, Packet::UnitReport(report));
     }
 
     pub(super) fn list_states(
@@ -185,24 +192,42 @@ impl LaneUnit {
     fn join_shards(&mut self, mut shards: Vec<ShardId>) {
         let followed = self.subscription.list_shards();
         shards.retain(|shard| !followed.contains(shard));
-        if shards.is_empty() {
+        shards.iter().for_each(|shard| self.subscription.add_shard(*shard));
+        self.unstarted.append(&mut shards);
+    }
+
+    /// Starts the recovery of the joined shards, unless this unit waits for the storage of its site.
+    pub(super) fn start_recovery(&mut self, context: &Context) {
+        let site = self.site.get_state(&context.registry, self.io.identity.node_id, context.now);
+        self.subscription.is_paused = site != SiteState::Current;
+        if self.subscription.is_paused || self.unstarted.is_empty() {
             return;
         }
+        let mut shards = std::mem::take(&mut self.unstarted);
+        shards.sort_unstable();
         self.join_count += 1;
         let number = self.join_count;
-        for &shard in &shards {
-            self.subscription.add_shard(shard);
-            self.recovering.insert(shard, number);
-        }
+        self.recovering.extend(shards.iter().map(|shard| (*shard, number)));
         self.io.start_task(async move |io| {
-            let recovery = recover_shards(&io, &shards).await;
-            io.emit_event((number, recovery));
+            if number == 1 {
+                storage::wait_for_registry(&io).await;
+            }
+            let (registry, unit) = (io.registry(), io.identity.node_id);
+            let is_followed = |shard: &ShardId| {
+                registry.get_committee(*shard).contains(&unit)
+                    || io.standby_shards.lock().contains(shard)
+            };
+            if shards.iter().any(is_followed) {
+                let recovery = recover_shards(&io, &shards).await;
+                io.emit_event((number, recovery));
+            }
         });
     }
 
     fn leave_shard(&mut self, now: Instant, shard: ShardId) {
         self.io.count("compute_shards_left", 1);
         self.recovering.remove(&shard);
+        self.unstarted.retain(|other| *other != shard);
         self.standby.remove_lease(shard);
         self.preloader.remove_shard(shard);
         self.subscription.remove_shard(shard);

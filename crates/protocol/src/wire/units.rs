@@ -18,6 +18,8 @@ pub enum UnitReport {
     Isolated(
         #[borsh(deserialize_with = "deserialize_list::<MAX_UNANSWERED_SCHEDULERS, _>")] Vec<NodeId>,
     ),
+    /// In place of `Prepared`: the storage nodes of the suspended unit's site are catching up.
+    SiteLagging,
 }
 
 /// Asks for the state of the channels into one lane, and for the holders of its shards.

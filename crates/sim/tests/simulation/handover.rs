@@ -171,7 +171,11 @@ fn units_of_many_lanes_return_a_few_at_a_time() {
     let find_member = |shard| world.oracle.registry().get_committee(ShardId(shard))[0];
     let fault = world.start_fault(Fault::Kill((0..6).map(find_member).collect()));
     world.wait_until("suspensions", 10 * SECOND, |world| list_suspended(world).len() == 6);
+    let recovered_count = world.get_count("compute_recovered_shards");
     world.end_fault(fault);
+    // The units restart with the genesis file's registry, in which they have their seats.
+    world.run_for(SECOND);
+    assert_eq!(world.get_count("compute_recovered_shards"), recovered_count);
     for expected_count in [4, 2, 0] {
         let initial = list_suspended(&world);
         world.wait_until("a return", 5 * SECOND, |world| list_suspended(world) != initial);
@@ -194,8 +198,11 @@ fn unit_gets_no_seat_back_while_the_storage_of_its_site_is_behind() {
     let kind = CutKind::Drop;
     let lag = world.start_fault(Fault::Partition { sources, targets, is_symmetric: true, kind });
     world.inject_fault(Fault::Kill(units.clone()), 8 * SECOND);
-    // An unprepared return takes effect after 30 s.
-    traffic.run_for(30 * SECOND);
+    traffic.run_for(7 * SECOND);
+    let recovered_count = traffic.simulation.world.get_count("compute_recovered_shards");
+    // That is longer than the timeout of a preparation.
+    traffic.run_for(38 * SECOND);
+    assert_eq!(traffic.simulation.world.get_count("compute_recovered_shards"), recovered_count);
     assert_eq!(traffic.count_suspended_units(), units.len());
     traffic.simulation.world.end_fault(lag);
     traffic.run_for(10 * SECOND);

@@ -48,6 +48,8 @@ struct NodeState {
     /// When the node was last known to reach this leader and the schedulers.
     working_at: Uptime,
     next_ping: Uptime,
+    /// Until then, the unit counts as waiting for the storage nodes of its site.
+    site_lagging_until: Uptime,
 }
 
 impl NodeState {
@@ -97,6 +99,9 @@ impl ControlLeader {
     ) {
         match report {
             UnitReport::Prepared(shards) => self.handover.handle_prepared(now, unit, &shards),
+            UnitReport::SiteLagging => {
+                self.nodes.entry(unit).or_default().site_lagging_until = now + RESUMPTION_DELAY
+            }
             UnitReport::Isolated(schedulers) => {
                 // Otherwise the schedulers are at fault, and a substitute would not reach them either.
                 let was_reachable = |id: &NodeId| {
@@ -225,6 +230,18 @@ impl ControlLeader {
         })
     }
 
+    /// Removes from `units` those of each site in which most of them wait for its storage nodes. Such a
+    /// wait may take any time, and must not count as that of a preparation.
+    fn remove_lagging_sites(&self, registry: &Registry, now: Uptime, units: &mut BTreeSet<NodeId>) {
+        let mut balances = BTreeMap::<_, isize>::new();
+        for unit in &*units {
+            let is_waiting = now < self.nodes[unit].site_lagging_until;
+            *balances.entry(registry.get_site(*unit)).or_default() +=
+                if is_waiting { 1 } else { -1 };
+        }
+        units.retain(|unit| balances[&registry.get_site(*unit)] <= 0);
+    }
+
     /// Whether most schedulers and compute units reach this leader. Otherwise it may be the one that
     /// is cut off, and its change would take effect when the partition ends.
     fn is_majority_heard(&self, registry: &Registry, now: Uptime) -> bool {
@@ -278,7 +295,8 @@ impl ControlLeader {
         let mut change = LivenessChange::default();
         let is_stable =
             |id: &NodeId| self.nodes[id].working_at >= self.nodes[id].live_since + RESUMPTION_DELAY;
-        let returned = self.list_returned_units(registry, now);
+        let mut returned = self.list_returned_units(registry, now);
+        self.remove_lagging_sites(registry, now, &mut returned);
         if returned.iter().any(is_stable) {
             change.resumed = select_return_group(registry, returned);
         }
