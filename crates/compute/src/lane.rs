@@ -13,7 +13,7 @@ use veract_protocol::{
 use crate::{
     ComputeOptions, Context,
     cursor::{CursorAppended, CursorWriter, PeerMonitor, Recovery},
-    delivery::ResultSender,
+    delivery::{Poll, ResultSender},
     execution::Executor,
     preload::Preloader,
     reads::{FinishedRead, Reads},
@@ -281,7 +281,7 @@ impl LaneUnit {
             let result = (event.dispatch(|event| self.executor.handle_event(context, event)))
                 .or_else(|event| event.dispatch(|event| self.executor.set_counted_parent(event)))
                 .or_else(|event| {
-                    event.dispatch(|poll| {
+                    event.dispatch(|poll: Poll| {
                         let is_throttled = self.executor.has_throttled();
                         let confirmed =
                             self.executor.outbox.handle_poll(context, poll, is_throttled);

@@ -4,7 +4,8 @@ use std::collections::VecDeque;
 
 use veract_machine::Instant;
 use veract_protocol::{
-    Delivery, Height, MILLISECOND, Message, MessageId, Parent, SECOND, wire::ChannelRange,
+    Delivery, Height, MILLISECOND, Message, MessageId, Parent, ProcessId, SECOND, ShardId,
+    wire::ChannelRange,
 };
 
 use super::{
@@ -22,6 +23,9 @@ const MIN_RETRY_DELAY: u64 = 300 * MILLISECOND;
 const MAX_RETRY_DELAY: u64 = 2 * SECOND;
 /// From this retry on, the first missing message also goes to the lane leader.
 const FIRST_ESCALATING_RETRY: u32 = 2;
+
+/// The source process and target shard of a channel.
+pub type ChannelId = (ProcessId, ShardId);
 
 /// Exponential backoff for a message that storage does not show.
 #[derive(Clone, Copy)]

@@ -5,9 +5,8 @@ use veract_protocol::{Attested, MILLISECOND, wire::Packet};
 
 use super::{
     batches::Leaf,
-    channel::Channel,
+    channel::{Channel, ChannelId},
     outbox::{Outbox, TargetLane},
-    route::ChannelId,
     timers::Timers,
 };
 use crate::{Context, tasks::Io};

@@ -4,6 +4,7 @@ mod batches;
 mod channel;
 mod escalation;
 mod outbox;
+mod poller;
 mod results;
 mod route;
 mod timers;
@@ -11,8 +12,8 @@ mod window;
 
 pub use channel::PendingDelivery;
 pub use outbox::Outbox;
+pub use poller::Poll;
 pub use results::ResultSender;
-pub use route::Poll;
 pub use timers::build_timer_hint;
 use veract_protocol::{
     Delivery, ExecutionResult, Identity, Message, Registry,

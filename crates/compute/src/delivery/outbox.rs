@@ -7,21 +7,23 @@ use indexmap::IndexMap;
 use veract_machine::{Address, Instant};
 use veract_protocol::{
     Delivery, Height, LaneId, MILLISECOND, Message, MessageId, NodeId, Parameters, Parent, Premise,
-    ProcessId, Registry, ShardId, Slot, Timestamp, limits::MAX_BATCH_ITEMS, prefetch_value,
-    wire::LaneStatus,
+    ProcessId, Registry, ShardId, Slot, Timestamp,
+    limits::MAX_BATCH_ITEMS,
+    prefetch_value,
+    wire::{ChannelQuery, LaneStatus, MAX_POLLED_CHANNELS},
 };
 
 use super::{
     batches::{Batches, Leaf},
-    channel::{Backoff, Channel, PendingDelivery},
+    channel::{Backoff, Channel, ChannelId, PendingDelivery},
     estimate_delivery_size,
-    route::{ChannelId, Poll, PollAnswer, Route, compute_poll_interval, compute_window_scale},
+    poller::{Poll, Poller, compute_poll_interval, compute_window_scale},
+    route::Route,
     timers::Timers,
 };
 use crate::{
     Context,
     execution::{OwnerKey, ProcessKey},
-    storage,
     tasks::Io,
 };
 
@@ -39,11 +41,59 @@ pub(super) struct TargetLane {
     /// Where the next poll starts if the channels do not fit in one.
     poll_offset: usize,
     pub next_escalation: Instant,
-    /// The moving average of the longest wait among the messages that a poll confirms.
-    confirmation_latency: u64,
     /// The last two distinct owners that opened a channel, latest first, and until when each counts
     /// as a user of the lane.
     recent_owners: [(OwnerKey, Instant); 2],
+}
+
+impl TargetLane {
+    /// Returns a query for the next `limit` channels.
+    fn build_query(&mut self, limit: usize) -> ChannelQuery {
+        let (front, back) =
+            self.channels.as_slice().split_at(self.poll_offset % self.channels.len().max(1));
+        self.poll_offset = front.len() + limit;
+        let channels = back.keys().chain(front.keys()).take(limit).copied().collect();
+        ChannelQuery { lane: self.route.lane, holder_digest: self.route.holder_digest, channels }
+    }
+
+    /// Drops the messages of the `polled` channels up to their `sequences`, and adds their sources and
+    /// sizes to `confirmed`. Returns the longest time that one of those channels has waited.
+    fn confirm_messages(
+        &mut self,
+        now: Instant,
+        polled: &[ChannelId],
+        sequences: &[u64],
+        confirmed: &mut Vec<(ProcessKey, usize)>,
+    ) -> Option<u64> {
+        let (channels, mut longest_wait) = (&mut self.channels, None);
+        polled.iter().filter_map(|id| channels.get(id)?.first()).for_each(prefetch_value);
+        for (id, sequence) in polled.iter().zip(sequences) {
+            let Some((index, _, channel)) = channels.get_full_mut(id) else { continue };
+            let byte_count = channel.confirm_messages(*sequence);
+            if byte_count > 0 {
+                longest_wait = longest_wait.max(Some(now - channel.backoff.started_at));
+                channel.backoff = Backoff::new(now);
+                confirmed.push((channel.source, byte_count));
+            }
+            if channel.first().is_none() {
+                channels.swap_remove_index(index);
+            }
+        }
+        // A burst must not leave its table behind.
+        if channels.capacity() > MAX_BATCH_ITEMS.max(8 * channels.len()) {
+            channels.shrink_to(2 * channels.len());
+        }
+        longest_wait
+    }
+}
+
+fn select_poller(pollers: &mut [Poller], lane: LaneId) -> &mut Poller {
+    &mut pollers[usize::from(lane.0).min(pollers.len() - 1)]
+}
+
+/// Returns the number of channels of each lane that one request of `poller` may name.
+fn get_channel_limit(poller: &Poller) -> usize {
+    (MAX_POLLED_CHANNELS / poller.lanes.len()).clamp(1, MAX_BATCH_ITEMS)
 }
 
 pub struct Outbox {
@@ -51,13 +101,14 @@ pub struct Outbox {
     parameters: Parameters,
     /// Indexed by lane.
     targets: Vec<TargetLane>,
+    /// One for each Raft log that commits lanes: one with cuts, and otherwise one per lane.
+    pollers: Vec<Poller>,
     pub timers: Timers,
     batches: Batches,
     poll_interval: u64,
     /// The holders whose connection failed since the last resend to them.
     disconnected: BTreeSet<NodeId>,
     next_reconnect: Instant,
-    route_change_count: u64,
 }
 
 impl Outbox {
@@ -69,10 +120,13 @@ impl Outbox {
             channels: IndexMap::default(),
             poll_offset: 0,
             next_escalation: 0,
-            confirmation_latency: 0,
             recent_owners: Default::default(),
         };
+        let lane_count = usize::from(parameters.lane_count);
+        let group_size = if parameters.has_cuts() { lane_count } else { 1 };
+        let create_poller = |first| Poller::new(first..first + group_size, io.lane);
         Self {
+            pollers: (0..lane_count).step_by(group_size).map(create_poller).collect(),
             io,
             parameters,
             targets: parameters.lanes().map(create_target).collect(),
@@ -81,7 +135,6 @@ impl Outbox {
             poll_interval: compute_poll_interval(&registry),
             disconnected: BTreeSet::new(),
             next_reconnect: 0,
-            route_change_count: 0,
         }
     }
 
@@ -91,12 +144,6 @@ impl Outbox {
 
     pub(super) fn find_channel(&self, id @ (_, shard): ChannelId) -> Option<&Channel> {
         self.targets.get(usize::from(self.parameters.get_lane(shard).0))?.channels.get(&id)
-    }
-
-    /// Returns the number of statuses that have changed a holder.
-    #[allow(dead_code, reason = "its caller follows in the next commit")]
-    pub fn count_route_changes(&self) -> u64 {
-        self.route_change_count
     }
 
     pub fn count_channels(&self) -> usize {
@@ -126,7 +173,8 @@ impl Outbox {
         channel.push_message(message, is_sent);
         self.batches
             .add_window(target.route.get_holder(self.parameters.get_shard_index(shard)), channel);
-        target.route.schedule_poll(now, self.poll_interval, channel.has_unsent());
+        let (lane, is_urgent) = (target.route.lane, channel.has_unsent());
+        select_poller(&mut self.pollers, lane).schedule_poll(now, self.poll_interval, is_urgent);
         size
     }
 
@@ -156,9 +204,9 @@ impl Outbox {
 
     /// Returns the scheduler of `shard`, and makes sure that the route is refreshed.
     pub fn find_holder(&mut self, now: Instant, shard: ShardId) -> Option<Address> {
-        let route = &mut self.targets[usize::from(self.parameters.get_lane(shard).0)].route;
-        route.schedule_poll(now, self.poll_interval, false);
-        route.get_holder(self.parameters.get_shard_index(shard))
+        let lane = self.parameters.get_lane(shard);
+        select_poller(&mut self.pollers, lane).schedule_poll(now, self.poll_interval, false);
+        self.targets[usize::from(lane.0)].route.get_holder(self.parameters.get_shard_index(shard))
     }
 
     pub fn is_route_known(&self, shard: ShardId) -> bool {
@@ -201,22 +249,19 @@ impl Outbox {
     /// Adopts the routes in `status`, and resends what went to a holder that was replaced.
     pub fn handle_status(&mut self, context: &mut Context, lane: LaneId, status: &LaneStatus) {
         let route = &mut self.targets[usize::from(lane.0)].route;
-        let (was_known, changed) = (route.is_known(), route.update_holders(context.now, status));
+        let (was_known, changed) = (route.is_known(), route.update_holders(status));
         self.io.replicas.lock().lane_leaders.extend(status.leader.map(|leader| (lane, leader)));
         if !changed.is_empty() {
-            self.route_change_count += 1;
             context.count("compute_route_changes", was_known.into());
             self.resend_to_shards(lane, Some(Backoff::new(context.now)), &changed);
         }
     }
 
     pub fn handle_disconnect(&mut self, now: Instant, node: NodeId) {
-        for target in
-            self.targets.iter_mut().filter(|target| !target.route.list_held_shards(node).is_empty())
-        {
+        let routes = self.targets.iter().map(|target| &target.route);
+        for route in routes.filter(|route| !route.list_held_shards(node).is_empty()) {
             self.disconnected.insert(node);
-            target.route.expect_failover(now);
-            target.route.schedule_poll(now, self.poll_interval, true);
+            select_poller(&mut self.pollers, route.lane).expect_failover(now, self.poll_interval);
         }
     }
 
@@ -228,37 +273,30 @@ impl Outbox {
         poll: Poll,
         is_throttled: bool,
     ) -> Vec<(ProcessKey, usize)> {
-        let Poll { lane, channels, answer } = poll;
-        let mut confirmed = Vec::new();
-        if let Ok(answer) = &answer {
-            let route = &mut self.targets[usize::from(lane.0)].route;
-            if route.detect_lag(context.now, context.wall_time, &answer.status) {
-                storage::check_lag(&self.io, lane, answer.replica);
-            }
-            confirmed = self.confirm_messages(context.now, lane, &channels, answer);
-            self.handle_status(context, lane, &answer.status);
-            self.retry_channels(context, lane, &channels);
+        let (first_lane, mut confirmed) = (poll.queries[0].lane, Vec::new());
+        let answers = poll.result.iter().flat_map(|(_, answers)| poll.queries.iter().zip(answers));
+        let answers = answers.filter_map(|(query, answer)| Some((query, answer.as_ref()?)));
+        let waits = answers.clone().filter_map(|(query, answer)| {
+            let target = &mut self.targets[usize::from(query.lane.0)];
+            target.confirm_messages(context.now, &query.channels, &answer.sequences, &mut confirmed)
+        });
+        let latency = &mut select_poller(&mut self.pollers, first_lane).confirmation_latency;
+        *latency = waits.max().map_or(*latency, |wait| (3 * *latency + wait) / 4);
+        let latency = *latency;
+        for (ChannelQuery { lane, channels, .. }, answer) in answers {
+            self.handle_status(context, *lane, &answer.status);
+            self.retry_channels(context, *lane, channels, latency);
             let target = &mut self.targets[usize::from(lane.0)];
             target.escalate_messages(context, &self.io, &self.timers, is_throttled);
         }
-        let TargetLane { route, channels, .. } = &mut self.targets[usize::from(lane.0)];
-        if let Ok(answer) = &answer
-            && !channels.is_empty()
-            && route.detect_stall(context.now)
-        {
-            storage::avoid_replica(&self.io, lane, answer.replica);
-        }
-        // The replica may have refused the poll for overload, so the next one follows only a little sooner.
-        if answer.is_err() {
-            route.expect_failover(context.now);
-        }
-        let is_urgent =
-            channels.len() > MAX_BATCH_ITEMS || channels.values().any(Channel::has_unsent);
-        route.finish_poll(
-            context.now,
-            answer.is_ok(),
-            (!channels.is_empty()).then_some((self.poll_interval, is_urgent)),
-        );
+        let poller = select_poller(&mut self.pollers, first_lane);
+        let (targets, limit) = (&self.targets[poller.lanes.clone()], get_channel_limit(poller));
+        let is_urgent = targets.iter().any(|TargetLane { channels, .. }| {
+            channels.len() > limit || channels.values().any(Channel::has_unsent)
+        });
+        let has_channels = targets.iter().any(|target| !target.channels.is_empty());
+        let next = has_channels.then_some((self.poll_interval, is_urgent));
+        poller.finish_poll(&self.io, (context.now, context.wall_time), &poll, next);
         confirmed
     }
 
@@ -283,58 +321,33 @@ impl Outbox {
     }
 
     pub fn start_polls(&mut self, now: Instant) {
-        for TargetLane { route, channels, poll_offset, .. } in &mut self.targets {
-            if route.get_poll_deadline().is_some_and(|deadline| deadline <= now) {
-                let (front, back) =
-                    channels.as_slice().split_at(*poll_offset % channels.len().max(1));
-                *poll_offset = front.len() + MAX_BATCH_ITEMS;
-                route.start_poll(
-                    &self.io,
-                    back.keys().chain(front.keys()).take(MAX_BATCH_ITEMS).copied().collect(),
-                );
+        for poller in &mut self.pollers {
+            if poller.get_deadline().is_some_and(|deadline| deadline <= now) {
+                let (targets, limit) =
+                    (&mut self.targets[poller.lanes.clone()], get_channel_limit(poller));
+                let queries = targets.iter_mut().map(|target| target.build_query(limit));
+                poller.start_poll(&self.io, queries.collect());
             }
         }
     }
 
     pub fn get_deadline(&self) -> Option<Instant> {
-        let polls = self.targets.iter().filter_map(|target| target.route.get_poll_deadline());
+        let polls = self.pollers.iter().filter_map(Poller::get_deadline);
         let reconnect = (!self.disconnected.is_empty()).then_some(self.next_reconnect);
         let unsent = (!self.batches.is_empty()).then_some(0);
         polls.chain(reconnect).chain(unsent).chain(self.timers.get_deadline()).min()
     }
 
-    fn confirm_messages(
+    /// Refills the windows of the `polled` channels, and resends those that make no progress.
+    /// `latency` is the time that recent confirmations took.
+    fn retry_channels(
         &mut self,
-        now: Instant,
+        context: &mut Context,
         lane: LaneId,
         polled: &[ChannelId],
-        answer: &PollAnswer,
-    ) -> Vec<(ProcessKey, usize)> {
-        let TargetLane { channels, confirmation_latency, .. } =
-            &mut self.targets[usize::from(lane.0)];
-        let (mut confirmed, mut longest_wait) = (Vec::with_capacity(polled.len()), None);
-        polled.iter().filter_map(|id| channels.get(id)?.first()).for_each(prefetch_value);
-        for (id, sequence) in polled.iter().zip(&answer.sequences) {
-            let Some((index, _, channel)) = channels.get_full_mut(id) else { continue };
-            let byte_count = channel.confirm_messages(*sequence);
-            if byte_count > 0 {
-                longest_wait = longest_wait.max(Some(now - channel.backoff.started_at));
-                channel.backoff = Backoff::new(now);
-                confirmed.push((channel.source, byte_count));
-            }
-            if channel.first().is_none() {
-                channels.swap_remove_index(index);
-            }
-        }
-        if let Some(wait) = longest_wait {
-            *confirmation_latency = (3 * *confirmation_latency + wait) / 4;
-        }
-        confirmed
-    }
-
-    /// Refills the windows of the `polled` channels, and resends those that make no progress.
-    fn retry_channels(&mut self, context: &mut Context, lane: LaneId, polled: &[ChannelId]) {
-        let TargetLane { route, channels, confirmation_latency, recent_owners, .. } =
+        latency: u64,
+    ) {
+        let TargetLane { route, channels, recent_owners, .. } =
             &mut self.targets[usize::from(lane.0)];
         let mut retry_count = 0;
         for id @ (_, shard) in polled {
@@ -347,9 +360,9 @@ impl Outbox {
                 recent_owners.iter().any(is_other_user),
                 compute_window_scale(self.poll_interval),
             );
-            if (channel.backoff.is_overdue(context.now, *confirmation_latency)
+            if (channel.backoff.is_overdue(context.now, latency)
                 && channel.backoff.start_retry(context.now))
-                || channel.is_speculation_overdue(context.now, *confirmation_latency)
+                || channel.is_speculation_overdue(context.now, latency)
             {
                 retry_count += 1;
                 channel.reset_window();

@@ -8,7 +8,7 @@ use std::{
 use veract_protocol::{
     admission::{ShardState, verify_deliveries},
     testing::TestNetwork,
-    wire::{Holder, LaneStatus, Request, Response},
+    wire::{ChannelQuery, Holder, LaneStatus, Request, Response},
     *,
 };
 
@@ -155,12 +155,14 @@ impl Backend {
                     .map(|(owner, shard)| get_shard(*shard).get_process_count(owner))
                     .collect(),
             ),
-            Request::GetChannels(channels) => {
-                let sequences = channels
-                    .iter()
-                    .map(|(source, shard)| get_shard(*shard).get_sequence(*source))
-                    .collect();
-                Response::Channels { sequences, status: self.get_status(lane) }
+            Request::PollChannels(queries) => {
+                let answer_query = |query: &ChannelQuery| {
+                    let channels = query.channels.iter();
+                    let sequences =
+                        channels.map(|(source, shard)| get_shard(*shard).get_sequence(*source));
+                    Some(query.build_answer(sequences.collect(), self.get_status(query.lane)))
+                };
+                Response::ChannelAnswers(queries.iter().map(answer_query).collect())
             }
             Request::ReadLog { process, first_slot, last_slot, .. } => {
                 Response::Log(self.network.read_log(process, first_slot..=last_slot).into())

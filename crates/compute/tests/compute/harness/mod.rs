@@ -304,9 +304,11 @@ impl Harness {
                 let is_lagging = self.lagging_replicas.iter().any(|id| to.peer == Peer::Node(*id));
                 match response.as_mut().as_mut().ok().filter(|_| is_lagging) {
                     Some(Response::Status(status)) => status.height = 0,
-                    Some(Response::Channels { sequences, status }) => {
-                        sequences.fill(0);
-                        status.certified_time -= 10 * SECOND;
+                    Some(Response::ChannelAnswers(answers)) => {
+                        for answer in answers.iter_mut().flatten() {
+                            answer.sequences.fill(0);
+                            answer.status.certified_time -= 10 * SECOND;
+                        }
                     }
                     Some(Response::Entries(logs)) => logs.iter_mut().for_each(Vec::clear),
                     _ => {}
