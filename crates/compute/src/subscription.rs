@@ -169,6 +169,14 @@ impl Subscription {
     }
 
     pub fn handle_status(&mut self, context: &mut Context, replica: NodeId, status: &LaneStatus) {
+        // A former leader with a backlog still names itself. Its height is below its successor's.
+        let sender = Address::for_node(replica, self.io.lane);
+        if self.tracker.get_leader().is_some_and(|leader| leader != sender)
+            && status.height < self.reported_height
+            && self.reported_time.is_some_and(|(_, time)| context.now < time + 2 * RENEWAL_INTERVAL)
+        {
+            return;
+        }
         if status.leader == Some(replica) {
             let mut selector = self.io.replicas.lock();
             (selector.leader, selector.leader_height) = (status.leader, status.height);
