@@ -2,7 +2,7 @@
 
 use veract_machine::Instant;
 use veract_protocol::{
-    Message, ProcessId, Registry, Result, ShardId,
+    ProcessId, Registry, Result, ShardId,
     wire::{ChannelAnswer, ChannelQuery, Response},
 };
 
@@ -44,17 +44,18 @@ fn read_answer(
             Ok(ledger.state.get_shard(*shard)?.get_sequence(*source))
         };
         let latest = channels.iter().map(get_sequence).collect::<Result<Vec<_>>>()?;
-        let tail = Vec::from_iter(ledger.tail().filter(|_| !channels.is_empty()).cloned());
+        let mut tail = Vec::new();
+        if !channels.is_empty() {
+            let heights = ledger.committed().height + 1..;
+            let blocks = heights.map_while(|height| ledger.get_tail_block(height));
+            blocks.for_each(|(_, undo)| tail.extend_from_slice(undo.deliveries()));
+        }
         Ok((latest, tail, lane.build_status(ledger, registry, now)))
     })?;
     let mut sequences = foldhash::HashMap::from_iter(channels.iter().copied().zip(latest));
-    for entry in tail.iter().flat_map(|block| block.entries()) {
-        state.item_count += 1;
-        if let Message::Delivery(delivery) = &entry.message
-            && let Some(sequence) = sequences.get_mut(&(delivery.source, delivery.target.shard()))
-        {
-            *sequence = (delivery.sequence - 1).min(*sequence);
-        }
+    state.item_count += tail.len();
+    for (source, shard, sequence) in tail {
+        sequences.entry((source, shard)).and_modify(|last| *last = (sequence - 1).min(*last));
     }
     Ok(query.build_answer(channels.iter().map(|channel| sequences[channel]).collect(), status))
 }
