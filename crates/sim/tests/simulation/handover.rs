@@ -329,7 +329,7 @@ fn sites_shorten_a_cascade_across_regions() {
         Traffic::start(8, Layout { has_registered_sites, ..layout.clone() })
     });
     assert!(
-        4 * with_sites < 3 * without_sites,
+        with_sites < 450 * MILLISECOND && with_sites + 100 * MILLISECOND < without_sites,
         "{with_sites} us, without sites {without_sites} us"
     );
 }
