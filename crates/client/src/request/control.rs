@@ -70,7 +70,11 @@ impl Requester {
     /// little. Calls that depend on either repeat this by themselves.
     pub async fn synchronize(&self) -> Result<()> {
         let (requester, lane) = (self.with_lookup_timeout(1), LaneId::CONTROL);
-        let (nodes, after_version) = (self.list_leader_first(lane), self.registry().version());
+        let (nodes, version) = (self.list_leader_first(lane), self.registry().version());
+        // A cached registry may be ahead of a restored network, and so may the version in a status.
+        // So the first request also asks for the last record that this client has.
+        let is_unchecked = version > 0 && self.shared.registry.refreshed_at.lock().is_none();
+        let after_version = version - u64::from(is_unchecked);
         let verify = |registry: &Registry, response| {
             self.apply_registry_response(registry, after_version, response)
         };
@@ -79,17 +83,16 @@ impl Requester {
             requester.get_follower_status(lane, || nodes.clone()),
             requester.request_storage(lane, request, || nodes.clone(), verify)
         );
-        match answers {
-            Ok((status, _)) => {
+        let is_doubtful = match answers {
+            Ok((status, (_, update))) => {
                 self.wait_for_registry(status.registry_version).await?;
                 self.check_clock(status.time).await;
-                // A storage node's version may come from the same cached file as this client's first.
-                let is_first = self.shared.registry.refreshed_at.lock().is_none();
-                if is_first || status.registry_version < after_version {
-                    requester.check_stored_version(after_version).await?;
-                }
+                status.registry_version < version || (is_unchecked && update.is_none())
             }
-            Err(_) => drop(self.refresh_registry().await?),
+            Err(_) => self.refresh_registry().await.map(|_| is_unchecked)?,
+        };
+        if is_doubtful {
+            requester.check_stored_version(version).await?;
         }
         *self.shared.registry.refreshed_at.lock() = Some(Instant::now());
         Ok(())
