@@ -39,7 +39,7 @@ proof and may be stale, so a difference only starts the check, which takes a cer
 | HTTP and TypeScript pages, `readEntries` | Consecutive pages were never linked. |
 | A follower that starts at the end of a log | Had no hash until its first entry. It now adopts the one that it finds. |
 | The TypeScript client's highest seen slot | Made every read of a shorter log time out, without the cause, until the log had grown back. |
-| The registry version of a client or of `network.registry` | A diverged registry was refused without the cause. One that is merely ahead of the network is still not noticed until they diverge. |
+| The registry version of a client or of `network.registry` | A diverged registry was refused without the cause. One that was merely ahead went unnoticed, so `policy show` listed lost pauses. A Rust client now asks for its own last record at its first synchronization, and confirms its absence with a majority. The survey does the same for every node. A TypeScript client has no cache, and notices only a divergence. |
 | The explorer's process page | Kept the lost slots and their results. |
 | The example indexer | Resumed by slot, and printed its balances after a failed feed. |
 

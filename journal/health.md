@@ -105,8 +105,7 @@ The first run found three things, and the affected rows are from a second:
 
 A real full disk on tmpfs was named in 1.2 s. The cost of surveys at 1,000 nodes was not measured.
 
-## Not done
+## The dashboard
 
-- The dashboard's queries run in a real Prometheus, but no Grafana has loaded it: neither Debian nor the available part of conda-forge has one.
-- `cargo install --git` still needs a flag for AVX-512. curve25519-dalek 5.1 selects that backend only by `--cfg` or by target features,
-  stable Cargo lets no package set either for a dependency, and `--git` reads no configuration of the repository. That leaves a fork of the crate.
+Neither Debian nor the available part of conda-forge has Grafana. The queries run in a real Prometheus, and the JSON is compiled as a literal of
+the `Dashboard` type of `@grafana/schema` 13.2, which refuses unknown keys and values. That type leaves a panel's targets and options open.

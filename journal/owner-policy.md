@@ -83,10 +83,22 @@ the 100,000 modules, and with them everybody's upgrades. Each total now starts a
 | --- | --- |
 | Exempt `pause` and `resume` | Alternating them grows the registry at the commit rate. |
 | An interval that grows with the count | Growth falls to the square root of time, but a busy open network would wait hours for a pause. |
-| Publish fraud proofs without the registry | The root fix. It changes the proof format and both verifiers, and every client would still load all records. Not built. |
-| **One record per 20 s and key, after a burst of 100** | By arithmetic a key adds at most 0.74 MB a day, so it needs about four weeks to crowd out fraud proofs. The administrator's pause of that owner stops it. |
+| **One record per 20 s and key, after a burst of 100** | By arithmetic a key adds at most 0.74 MB a day. The administrator's pause of that owner stops it. |
 
 Unlisted keys of an open network share one bucket, so a user with many keys can delay their commands. Admitting a key gives it its own.
+
+That left two faults. **A pause could wait 20 s.** Reserving half of the burst for pauses only moves that to the 51st. A pause of something
+that its signer has not paused is now free, and only a charged `resume` makes room for another, so growth at most doubles. The registry cannot
+check that a process exists, so a key has 2,000 standing pauses of single processes, and unlisted keys need fewer than 20,000 rules in all.
+
+**After four weeks of that growth no fraud proof fitted a blob.**
+
+| Option | Verdict |
+| --- | --- |
+| Leave out the policy records | Each record's hash covers the whole previous one. |
+| Verify under the follower's own registry | A later conviction invalidates some proofs, so an honest block could be refused for ever. |
+| Always publish without the registry | A download by hash would stop being a proof file, which it has always been. |
+| **Omit the older records only if the file is too large** | The format already has `base_version`. Storage adds them from its log, and readers from the network. The last 4,096 stay, for a follower that has not committed them. |
 
 ## What failed
 

@@ -23,8 +23,23 @@ Other instances of the kind, all of which now keep the value or fail with the fi
 - A list with repeated items that becomes a set.
 - A `Serialize` that declares one length and writes another.
 
-Not detected: `#[serde(skip)]`, overlapping `untagged` variants, and unknown fields under `flatten`. The type's own code drops those
-before or after the codec sees them. Refusing every `untagged` enum was possible, and would have refused released states that migrate correctly.
+## What the codec cannot see
+
+`#[serde(skip)]`, overlapping `untagged` variants, and unknown fields under `flatten` or `tag` are dropped by the type's own code.
+
+| Option | Verdict |
+| --- | --- |
+| Decode the export again, and compare | Twice the memory, and a failing export can never be repaired. |
+| Compare a struct's size with that of its serialized fields | A skipped `bool` beside a `u64` looks like padding. |
+| Refuse every buffered value in the decoder | It refuses released states that migrate correctly, and misses `skip`. |
+| Search the sources in a build script | It refuses message types too, and misses other crates. |
+| **A marker trait whose derive admits only harmless attributes** | Complete, free at run time, and it fails before a process exists. Each nested type needs one more derive. |
+
+The template, the tutorial and the ledger use `write_value` and `read_value`, which require `Lossless`. `serialize` and `deserialize` stay for
+types that cannot have it. `scripts/test-interface.sh` compiles each case in a new project.
+
+A module without `export_state` was recognized by a missing import. But the SDK links that import in any case, so four of the examples got
+no warning. The default method's error text is linked only if it is used, in debug and release builds alike, and now decides.
 
 ## Limits
 

@@ -34,8 +34,11 @@ after(() => cluster.stop());
 const client = await cluster.connectClient();
 const url = `${cluster.getNode("scheduler-0").http_url}/`;
 const bundlePath = join(cluster.directory, "test.bundle");
+// Uploads and compilations take seconds on a busy machine, so they precede the auction's start.
+const { market, bidder, escrow, seller, priceBot } = await createMarket(client);
 const deadline = Date.now() + AUCTION_DURATION_MS;
-const { bidder, escrow, auction } = await createMarket(client, BigInt(deadline) * 1000n);
+const lot = { lotNumber: 1, seller, priceBot, deadline: BigInt(deadline) * 1000n };
+const auction = await market.spawnAuction(lot);
 const sendMessage = (payload: Payload) => client.settleMessage(bidder, auction, payload);
 const loser = await sendMessage(encodeBid(escrow, 200n));
 const rejected = [

@@ -18,8 +18,8 @@ const MIN_RISE_COUNT: usize = 2;
 #[derive(Default)]
 pub(super) struct ConductTracker {
     counts: BTreeMap<(LaneId, Misconduct), u64>,
-    /// For each sample, the culprits whose count rose.
-    rises: VecDeque<Vec<(Misconduct, NodeId)>>,
+    /// For each sample, the culprits whose count rose. One delay can cause a rise in every lane.
+    rises: VecDeque<Vec<(Misconduct, NodeId, LaneId)>>,
 }
 
 impl ConductTracker {
@@ -29,9 +29,12 @@ impl ConductTracker {
             for (misconduct, node_gauge, count_gauge, minimum) in SOURCES {
                 let count = report.get_gauge(count_gauge);
                 let previous = self.counts.insert((report.lane, misconduct), count).unwrap_or(0);
-                let rise = (misconduct, NodeId(report.get_gauge(node_gauge) as u16));
-                if count > previous && count >= minimum && !rises.contains(&rise) {
-                    rises.push(rise);
+                if count > previous && count >= minimum {
+                    rises.push((
+                        misconduct,
+                        NodeId(report.get_gauge(node_gauge) as u16),
+                        report.lane,
+                    ));
                 }
             }
         }
@@ -42,8 +45,8 @@ impl ConductTracker {
     pub fn list_accusations(&self) -> Vec<(Misconduct, NodeId)> {
         let mut rises = Vec::from_iter(self.rises.iter().flatten().copied());
         rises.sort_unstable();
-        let groups = rises.chunk_by(PartialEq::eq);
-        groups.filter(|group| group.len() >= MIN_RISE_COUNT).map(|group| group[0]).collect()
+        let groups = rises.chunk_by(PartialEq::eq).filter(|group| group.len() >= MIN_RISE_COUNT);
+        groups.map(|group| (group[0].0, group[0].1)).collect()
     }
 }
 

@@ -117,18 +117,19 @@ export class TestCluster {
 }
 
 /** Spawns one auction with its price bots, a seller and a funded bidder. */
-export async function createMarket(client: Client, deadline?: bigint) {
+export async function createMarket(client: Client) {
   const [operator, bidder] = [SecretKey.generate(), SecretKey.generate()];
   const market = await Market.create(client, operator, readModule);
   const seller = (await market.spawnEscrow(operator.publicKey, 0n)).process;
   const escrow = await market.spawnEscrow(bidder.publicKey, 1_000_000_000_000n);
   const priceBot = await market.spawnPriceBot(await market.spawnPriceBot());
   return {
+    market,
     operator,
     bidder,
     escrow,
     seller,
     priceBot,
-    auction: await market.spawnAuction({ lotNumber: 0, seller, priceBot, deadline }),
+    auction: await market.spawnAuction({ lotNumber: 0, seller, priceBot }),
   };
 }
