@@ -31,7 +31,6 @@ const BULK_BYTES_PER_SECOND: u64 = 1 << 20;
 const MAX_BULK_UNCONFIRMED_BYTES: usize = 512 << 10;
 
 /// One quota of one owner in one shard. Every member of the committee has the same.
-#[derive(Default)]
 struct QuotaQueue {
     bucket: TokenBucket,
     /// By the timestamp of the next entry, so that the members release the same processes and
@@ -39,6 +38,16 @@ struct QuotaQueue {
     waiting: BTreeSet<(Timestamp, ProcessId, ProcessKey)>,
     /// Whether it waits for confirmations, and not for tokens.
     is_blocked: bool,
+}
+
+impl QuotaQueue {
+    fn new(quota: Quota) -> Self {
+        let bucket = match quota {
+            Quota::Bulk => TokenBucket::for_bulk_traffic(),
+            Quota::Runaways | Quota::Bytes => TokenBucket::default(),
+        };
+        Self { bucket, waiting: BTreeSet::new(), is_blocked: false }
+    }
 }
 
 #[derive(Default)]
@@ -279,7 +288,8 @@ impl Executor {
             if byte_count > prepaid_bytes
                 && let Some(rate) = get_rate(&self.policy, owner, quota, self.shard_count)
             {
-                let queue = self.quotas.0.entry((owner, shard, quota)).or_default();
+                let create_queue = || QuotaQueue::new(quota);
+                let queue = self.quotas.0.entry((owner, shard, quota)).or_insert_with(create_queue);
                 queue.bucket.set_rate(rate).take_tokens(now, byte_count - prepaid_bytes);
             }
         }

@@ -38,8 +38,14 @@ const TIMER_DECAY_DIVISOR: u64 = 32;
 const MAX_IDLE_SWEEPS: u8 = 60;
 /// The meters that are too small to be reported hold at most one in this many bytes of the limit.
 const UNREPORTED_SHARE_DIVISOR: u64 = 8;
-/// A cascade, or an owner's timers, that have sent this much in one shard are bulk traffic there.
+/// An owner's timers that have sent this much in one shard are bulk traffic there. A cascade is once it
+/// has sent a shard's equal part of this, since all shards of a wide one reach that together.
 const MIN_BULK_BYTES: u64 = 2 << 20;
+/// The least such part: 256 small messages.
+const MIN_BULK_SHARD_BYTES: u64 = 64 << 10;
+/// While other owners have fewer messages per second in the lane, bulk traffic gets a multiple of its rate.
+const BUSY_MESSAGE_RATE: u64 = 500;
+const QUIET_RATE_FACTOR: u64 = 4;
 const MAX_REPORTS_PER_SECOND: u64 = 8;
 /// Unchanged readings are repeated, for a lost packet or a new leader.
 const REPEAT_INTERVAL: u64 = 3 * SECOND;
@@ -216,11 +222,18 @@ impl Meters {
         onset: Onset,
         byte_count: u64,
         min_reported_bytes: u64,
+        shard_count: u16,
     ) -> u64 {
+        let min_bulk_bytes = match key.1 {
+            Runaway::Timers => MIN_BULK_BYTES,
+            Runaway::Cascade(_) => {
+                MIN_BULK_SHARD_BYTES.max(MIN_BULK_BYTES / u64::from(shard_count))
+            }
+        };
         let meter = self.sent.entry(key).or_default();
         meter.byte_count += byte_count;
         (meter.onset, meter.idle_sweep_count) = (meter.onset.min(onset), 0);
-        if meter.byte_count >= MIN_BULK_BYTES {
+        if meter.byte_count >= min_bulk_bytes {
             self.bulk.insert(key);
         }
         if meter.byte_count >= min_reported_bytes {
@@ -314,18 +327,29 @@ impl Executor {
             }
             return;
         }
+        // The slot that makes its cascade bulk traffic is free, so a single fan-out waits for nothing.
+        let is_bulk = meters.bulk.contains(&key);
         if cost.metered_bytes > 0 {
             let divisor = UNREPORTED_SHARE_DIVISOR * u64::from(self.shard_count);
             let min_reported_bytes = self.policy.get_max_cascade_bytes(&owner) / divisor;
-            let value = meters.add_bytes(key, cost.onset, cost.metered_bytes, min_reported_bytes);
+            let value = meters.add_bytes(
+                key,
+                cost.onset,
+                cost.metered_bytes,
+                min_reported_bytes,
+                self.shard_count,
+            );
             meters.remote_timers.record_value(now, key, value);
         }
-        if meters.bulk.contains(&key) {
+        if is_bulk {
             charges.is_bulk = true;
             // Its shards share one rate.
-            let weight = u64::from(meters.contention.is_contended(now, &owner))
-                * meters.count_bulk_shards(owner, runaway);
-            charges.bulk_bytes += weight * cost.byte_count;
+            let byte_count = meters.count_bulk_shards(owner, runaway) * cost.byte_count;
+            charges.bulk_bytes += match meters.contention.count_other_messages(now, &owner) {
+                0 => 0,
+                1..BUSY_MESSAGE_RATE => byte_count / QUIET_RATE_FACTOR,
+                BUSY_MESSAGE_RATE.. => byte_count,
+            };
         }
     }
 

@@ -1,31 +1,41 @@
 //! A token bucket that allows debt, so that an item of any size passes eventually.
 
-use crate::SECOND;
-
-/// The bucket holds the tokens of this many microseconds.
-const BURST_PERIOD: u64 = SECOND;
+use crate::{MILLISECOND, SECOND};
 
 /// Times are microseconds on any monotonic clock.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug)]
 pub struct TokenBucket {
     /// Tokens per second.
     rate: u64,
     /// When the bucket is full again.
     full_at: u64,
+    /// The bucket holds the tokens of this time.
+    burst_period: u64,
+}
+
+impl Default for TokenBucket {
+    fn default() -> Self {
+        Self { rate: 0, full_at: 0, burst_period: SECOND }
+    }
 }
 
 impl TokenBucket {
+    /// Returns a bucket with a short burst, because other owners wait behind all of it in each hop.
+    pub fn for_bulk_traffic() -> Self {
+        Self { burst_period: 10 * MILLISECOND, ..Self::default() }
+    }
+
     /// Sets the tokens per second. Another rate than the current one fills the bucket.
     pub fn set_rate(&mut self, rate: u64) -> &mut Self {
         if self.rate != rate {
-            *self = Self { rate, full_at: 0 };
+            (self.rate, self.full_at) = (rate, 0);
         }
         self
     }
 
     /// Returns the time from which the bucket has tokens.
     pub fn get_ready_time(&self) -> u64 {
-        (self.full_at + 1).saturating_sub(BURST_PERIOD)
+        (self.full_at + 1).saturating_sub(self.burst_period)
     }
 
     pub fn has_tokens(&self, now: u64) -> bool {
@@ -33,7 +43,7 @@ impl TokenBucket {
     }
 
     pub fn is_half_full(&self, now: u64) -> bool {
-        self.full_at < now + BURST_PERIOD / 2
+        self.full_at < now + self.burst_period / 2
     }
 
     pub fn is_full(&self, now: u64) -> bool {

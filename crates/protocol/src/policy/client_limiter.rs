@@ -124,7 +124,11 @@ impl ClientLimiter {
         }
         self.remove_full_buckets(now);
         for Charge { quota, rate, token_count } in self.list_charges(policy, now, head, message) {
-            let bucket = self.buckets.entry(quota).or_default().set_rate(rate);
+            let create_bucket = || match quota {
+                Quota::LargeBytes(_) => TokenBucket::for_bulk_traffic(),
+                _ => TokenBucket::default(),
+            };
+            let bucket = self.buckets.entry(quota).or_insert_with(create_bucket).set_rate(rate);
             match (message, quota) {
                 (Message::Client(_), Quota::OwnerBytes(..) | Quota::LargeBytes(_)) => {}
                 (Message::Client(message), _) => {

@@ -4,9 +4,6 @@ use foldhash::HashMap;
 
 use crate::{PublicKey, SECOND};
 
-/// Other owners contend from this many messages in one second.
-const MIN_CONTENDING_MESSAGES: u64 = 500;
-
 #[derive(Default)]
 struct Window {
     total: u64,
@@ -31,11 +28,16 @@ impl ContentionMeter {
         *self.windows[0].counts.entry(owner).or_default() += count;
     }
 
-    /// Whether owners other than `owner` are busy.
-    pub fn is_contended(&self, now: u64, owner: &PublicKey) -> bool {
+    /// Returns the messages of owners other than `owner` in the busier of the two seconds.
+    pub fn count_other_messages(&self, now: u64, owner: &PublicKey) -> u64 {
         let window_count = (self.second + 2).saturating_sub(now / SECOND);
-        self.windows.iter().take(window_count as usize).any(|window| {
-            window.total - window.counts.get(owner).unwrap_or(&0) >= MIN_CONTENDING_MESSAGES
-        })
+        let windows = self.windows.iter().take(window_count as usize);
+        let count = |window: &Window| window.total - window.counts.get(owner).unwrap_or(&0);
+        windows.map(count).max().unwrap_or(0)
+    }
+
+    /// Whether an owner other than `owner` has had a message in the two seconds.
+    pub fn is_contended(&self, now: u64, owner: &PublicKey) -> bool {
+        self.count_other_messages(now, owner) > 0
     }
 }
