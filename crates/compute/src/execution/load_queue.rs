@@ -7,6 +7,8 @@ use veract_protocol::{Hash, HashedEntry, ProcessId, Slot};
 
 use super::{OwnerKey, ProcessKey};
 
+/// Converts a budget of bytes to a number of entries to read.
+pub const TYPICAL_ENTRY_BYTES: usize = 512;
 /// One in this many loads goes to recovery while live traffic also waits.
 const RECOVERY_LOAD_PERIOD: usize = 4;
 /// An owner may run this many loads although other owners have reached the concurrency limit.
@@ -26,7 +28,7 @@ pub struct Load {
     /// Whether `end_hash` comes from a tentative entry instead.
     pub is_tentative: bool,
     /// The log up to `gap_end`, if it was prefetched.
-    pub entries: Vec<HashedEntry>,
+    pub entries: VecDeque<HashedEntry>,
 }
 
 impl Load {
@@ -76,6 +78,10 @@ impl WaitingLoads {
         }
     }
 
+    pub fn pop_live_load(&mut self) -> Option<ProcessKey> {
+        self.live.pop_front()
+    }
+
     /// Turns a recovery load of `key` into a live one.
     pub fn promote_load(&mut self, key: ProcessKey) {
         if self.recovery.remove(&key) {
@@ -115,6 +121,11 @@ impl<B: Backlog> TurnQueue<B> {
 
     pub fn find_backlog(&mut self, owner: OwnerKey) -> Option<&mut B> {
         self.backlogs.get_mut(&owner)
+    }
+
+    /// Whether [`Self::pop_item`] has found every backlog empty.
+    pub fn is_empty(&self) -> bool {
+        self.rotation.is_empty()
     }
 
     /// In unspecified order.
@@ -172,6 +183,10 @@ pub struct LoadPool {
 }
 
 impl LoadPool {
+    pub fn load_count(&self) -> usize {
+        self.queued_count + self.active.total
+    }
+
     pub fn push_load(&mut self, load: Load) {
         self.queued_count += 1;
         self.queued_bytes += load.estimate_size();

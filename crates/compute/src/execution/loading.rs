@@ -7,9 +7,11 @@ use veract_protocol::{Hash, HashedEntry, Result};
 
 use super::{
     ExecutionEvent, Executor, OwnerKey, ProcessKey,
-    load_queue::{Backlog, Load, LoadPool, OwnerCounts, TurnQueue, WaitingLoads},
+    load_queue::{
+        Backlog, Load, LoadPool, OwnerCounts, TYPICAL_ENTRY_BYTES, TurnQueue, WaitingLoads,
+    },
     owner_lookup::OwnerLookups,
-    prefetch::Prefetcher,
+    prefetch::{MAX_LOADS_PER_REQUEST, PrefetchedLoad, Prefetcher},
     record::{CheckpointQueue, Hold},
 };
 use crate::{
@@ -21,8 +23,6 @@ use crate::{
     tasks::Io,
 };
 
-/// Concurrent loads divide the free queue budget by this size to choose how many entries to read.
-const TYPICAL_ENTRY_BYTES: usize = 512;
 const MIN_BACKLOG_READ_SLOTS: usize = 64;
 /// Short loads overtake at most this many long ones.
 const MAX_UNFETCHED_LOADS: usize = 256;
@@ -76,11 +76,6 @@ impl Loader {
         }
     }
 
-    pub fn finish_prefetch(&mut self, loads: Vec<Load>) {
-        self.prefetcher.finish_request();
-        loads.into_iter().for_each(|load| self.fetched.push_load(load));
-    }
-
     /// Whether the pools hold less than `factor` times their limits.
     fn has_capacity(&self, factor: usize) -> bool {
         self.unfetched.queued_count < factor * MAX_UNFETCHED_LOADS
@@ -88,8 +83,17 @@ impl Loader {
             && self.fetched.queued_bytes < factor * MAX_FETCHED_BYTES
     }
 
+    /// Whether a live load gets its turn without a lookup of its owner: fewer than `limit` loads need
+    /// a task of their own, and the next prefetch can take all that wait.
+    fn has_immediate_turn(&self, limit: usize) -> bool {
+        self.fetched.load_count() + self.unfetched.load_count() < limit
+            && self.lookups.waiting.load_count() <= MAX_LOADS_PER_REQUEST
+            && self.lookups.recovery_count() == 0
+            && self.waiting.is_empty()
+    }
+
     /// Returns the next process to plan. Its owner is looked up first unless fewer than `limit` loads
-    /// are planned, in which case it waits for nobody.
+    /// are planned, or it has an immediate turn.
     fn pop_load(&mut self, limit: usize) -> Option<ProcessKey> {
         if !self.prefetcher.has_capacity() || !self.has_capacity(RESERVE_FACTOR) {
             return None;
@@ -101,7 +105,9 @@ impl Loader {
         let load = load.or_else(|| {
             (self.planned.total < limit).then(|| self.lookups.waiting.pop_item()).flatten()
         });
-        load.map(|(key, _)| key)
+        load.map(|(key, _)| key).or_else(|| {
+            self.has_immediate_turn(limit).then(|| self.lookups.waiting.pop_live_load()).flatten()
+        })
     }
 }
 
@@ -155,7 +161,9 @@ impl Executor {
             }
         }
         self.loader.prefetcher.send_request(&self.io);
-        self.start_owner_lookups();
+        if !self.loader.has_immediate_turn(limit) {
+            self.start_owner_lookups();
+        }
         while let Some(load) = self.loader.unfetched.start_load(limit, max_count) {
             // The backlog may have grown, and the budget shrunk, while the load waited.
             let owner = load.owner;
@@ -180,7 +188,7 @@ impl Executor {
             gap_end,
             end_hash: record.get_gap_end_hash().filter(|_| gap_end == record.get_gap_end()),
             is_tentative: record.is_head_tentative,
-            entries: Vec::new(),
+            entries: VecDeque::new(),
         })
     }
 
@@ -206,12 +214,34 @@ impl Executor {
         });
     }
 
-    /// Ends a load; `loaded` is `None` if it failed.
+    /// Ends those of `loads` that have their state, and queues the others.
+    pub(super) fn finish_prefetch(&mut self, loads: Vec<PrefetchedLoad>) {
+        self.loader.prefetcher.finish_request();
+        let (mut load_count, mut slot_count) = (0, 0);
+        for (load, snapshot) in loads {
+            let Some(snapshot) = snapshot else {
+                self.loader.fetched.push_load(load);
+                continue;
+            };
+            (load_count, slot_count) = (load_count + 1, slot_count + snapshot.slot());
+            let loaded = Loaded { state: Some((snapshot, None)), entries: load.entries };
+            self.apply_load(load.key, load.owner, Some(loaded));
+        }
+        self.io.count("compute_process_loads", load_count);
+        self.io.count("compute_replayed_slots", slot_count);
+    }
+
+    /// Ends a load that had a task of its own; `loaded` is `None` if it failed.
     pub(super) fn finish_load(&mut self, ticket: LoadTicket, loaded: Option<Box<Loaded>>) {
         let LoadTicket { key, owner, is_fetched } = ticket;
-        let Loader { planned, fetched, unfetched, .. } = &mut self.loader;
-        planned.decrement_count(owner);
+        let Loader { fetched, unfetched, .. } = &mut self.loader;
         if is_fetched { fetched } else { unfetched }.finish_load(owner);
+        self.apply_load(key, owner, loaded.map(|loaded| *loaded));
+    }
+
+    /// Ends the load of `key`, which was planned in the turn of `owner`.
+    fn apply_load(&mut self, key: ProcessKey, owner: OwnerKey, loaded: Option<Loaded>) {
+        self.loader.planned.decrement_count(owner);
         if let Some((record, loaded)) = self.records.get_mut(key).zip(loaded) {
             for entry in loaded.entries.into_iter().rev() {
                 self.owners
@@ -274,7 +304,7 @@ async fn load_process(
     if !needs_state {
         io.count("compute_backlog_reads", 1);
         if !entries.is_empty() {
-            return Ok(Loaded { state: None, entries: entries.into() });
+            return Ok(Loaded { state: None, entries });
         }
         let entries = storage::read_entries_to_hash(
             io,
@@ -290,7 +320,7 @@ async fn load_process(
     (replay.rebuilds_checkpoints, replay.is_tentative) = (true, is_tentative);
     replay.owner_gate = Some(owner_gate);
     replay.prefetch_hash = end_hash;
-    replay.entries = entries.into();
+    replay.entries = entries;
     let mut reached_slot = 0;
     // A long replay keeps its progress across the failure of a storage node.
     while let Err(error) = replay.advance_to(io, next_slot - 1, gap_end).await {

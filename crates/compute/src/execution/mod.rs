@@ -30,11 +30,11 @@ use cache_hints::RECORD_PREFETCH_COUNT;
 use foldhash::HashSet;
 use holding::QuotaQueues;
 pub use keys::{OwnerKey, ProcessKey};
-use load_queue::Load;
 use loading::{LoadTicket, Loaded, Loader};
 use metering::Meters;
 use owner_lookup::OwnerLookup;
 use owners::Owners;
+use prefetch::PrefetchedLoad;
 use record::{Activity, Hold, ProcessRecord, Quota};
 use running::WorkerOutput;
 pub use slice::{SliceEnd, SliceLimits, run_slice};
@@ -64,7 +64,7 @@ const MAX_SPARE_QUEUE_COUNT: usize = 4_096;
 
 /// What tasks report to the executor.
 pub enum ExecutionEvent {
-    Prefetched(Vec<Load>),
+    Prefetched(Vec<PrefetchedLoad>),
     OwnersFound(OwnerLookup),
     Loaded(LoadTicket, Option<Box<Loaded>>),
     /// An attempt to load the module has ended.
@@ -257,7 +257,7 @@ impl Executor {
 
     pub fn handle_event(&mut self, context: &mut Context, event: ExecutionEvent) {
         match event {
-            ExecutionEvent::Prefetched(loads) => self.loader.finish_prefetch(loads),
+            ExecutionEvent::Prefetched(loads) => self.finish_prefetch(loads),
             ExecutionEvent::OwnersFound(lookup) => self.finish_owner_lookup(lookup),
             ExecutionEvent::Loaded(ticket, loaded) => self.finish_load(ticket, loaded),
             ExecutionEvent::UsageReported => self.meters.finish_report(),

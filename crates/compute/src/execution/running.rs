@@ -10,7 +10,7 @@ use super::{
     ExecutionEvent, ExecutionLog, Executor, OwnerKey, ProcessKey,
     forks::SpeculativeFork,
     record::{Activity, ProcessRecord, SpeculativeWorker, TentativeSource},
-    slice::{Slice, SliceEnd, SliceLimits, run_slice},
+    slice::{INLINE_ENTRY_FUEL, Slice, SliceEnd, SliceLimits, run_slice},
     slot_usage::SliceUsage,
 };
 use crate::{
@@ -19,8 +19,6 @@ use crate::{
     tasks::Io,
 };
 
-/// A message that needs more fuel than this, about 0.1 ms, is executed again on a worker.
-pub(super) const INLINE_ENTRY_FUEL: u64 = 500_000;
 /// One owner's turn on the lane's thread.
 const INLINE_SLICE: SliceLimits = SliceLimits {
     first_entry_fuel: INLINE_ENTRY_FUEL,

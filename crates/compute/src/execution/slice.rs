@@ -7,6 +7,8 @@ use veract_vm::{Applied, HostError, Process, Vm};
 
 use crate::delivery::{estimate_delivery_size, estimate_result_size};
 
+/// A message that needs more fuel than this, about 0.1 ms, is executed again on a worker.
+pub(super) const INLINE_ENTRY_FUEL: u64 = 500_000;
 /// The host's cost of one entry or outbox message, in fuel.
 pub(super) const MESSAGE_OVERHEAD_FUEL: u64 = 5_000;
 

@@ -15,8 +15,8 @@ use super::{
     cache_hints::{RECORD_PREFETCH_COUNT, STATE_PREFETCH_DISTANCE},
     forks::{SpeculativeFork, SpeculativeSlot},
     record::{Activity, ProcessRecord, SpeculativeWorker, TentativeSource},
-    running::{FLUSH_FUEL, INLINE_ENTRY_FUEL},
-    slice::MESSAGE_OVERHEAD_FUEL,
+    running::FLUSH_FUEL,
+    slice::{INLINE_ENTRY_FUEL, MESSAGE_OVERHEAD_FUEL},
 };
 
 /// Speculative sends bypass the channel windows. A process with this many bytes of unconfirmed

@@ -9,8 +9,8 @@ use veract_vm::{Applied, HostError, Process};
 use super::{
     ExecutionEvent, Executor, ProcessKey,
     record::{SpeculativeWorker, TentativeSource},
-    running::{INLINE_ENTRY_FUEL, MAX_WORKER_ENTRIES, WORKER_SLICE},
-    slice::{SliceEnd, run_slice},
+    running::{MAX_WORKER_ENTRIES, WORKER_SLICE},
+    slice::{INLINE_ENTRY_FUEL, SliceEnd, run_slice},
 };
 use crate::tasks::Io;
 
