@@ -14,7 +14,7 @@ use veract_protocol::{
 use veract_vm::{Process, StateManifest};
 
 use super::{ChainLink, OBJECT_TIMEOUT, is_committee_member};
-use crate::{execution::ExecutionEvent, storage, tasks::Io};
+use crate::{storage, tasks::Io};
 
 const MIN_SUBMISSION_DELAY: u64 = 20 * MILLISECOND;
 const MAX_SUBMISSION_DELAY: u64 = 5 * SECOND;
@@ -210,8 +210,7 @@ async fn submit_checkpoint(
         {
             io.count("compute_checkpoints_counted", 1);
             let (process, parent) = (checkpoint.process, to_parent(&checkpoint));
-            let counted = CheckpointCounted { process, parent, restored };
-            return io.emit_event(ExecutionEvent::CheckpointCounted(counted));
+            return io.emit_event(CheckpointCounted { process, parent, restored });
         }
         io.sleep(delay).await;
         delay = MAX_SUBMISSION_DELAY.min(2 * delay);

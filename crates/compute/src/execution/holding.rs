@@ -15,7 +15,7 @@ use veract_vm::Applied;
 
 use super::{
     Executor, ProcessKey,
-    metering::Charges,
+    metering::{BULK_BYTES_PER_SECOND, Charges},
     record::{Activity, Hold, ProcessRecord, Quota},
 };
 
@@ -24,8 +24,6 @@ use super::{
 const RELEASE_BYTES: u64 = 256;
 /// The queued entries that a process keeps while it waits for a quota.
 const MAX_HELD_ENTRIES: usize = 64;
-/// The rate of one owner's bulk traffic in a lane while other owners contend: 4,096 small messages.
-const BULK_BYTES_PER_SECOND: u64 = 1 << 20;
 /// Bulk traffic also waits while its owner has this much unconfirmed. At equal rates, a member that is
 /// ahead of the others would otherwise stay ahead, and retry everything that it sends.
 const MAX_BULK_UNCONFIRMED_BYTES: usize = 512 << 10;

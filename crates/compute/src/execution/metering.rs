@@ -23,7 +23,7 @@ use super::{
     slot_usage::{SliceUsage, SlotUsage},
 };
 use crate::{
-    role::list_served_shards,
+    seats::list_served_shards,
     storage::{self, unpack_response},
     tasks::Io,
 };
@@ -38,11 +38,12 @@ const TIMER_DECAY_DIVISOR: u64 = 32;
 const MAX_IDLE_SWEEPS: u8 = 60;
 /// The meters that are too small to be reported hold at most one in this many bytes of the limit.
 const UNREPORTED_SHARE_DIVISOR: u64 = 8;
-/// An owner's timers that have sent this much in one shard are bulk traffic there. A cascade is once it
-/// has sent a shard's equal part of this, since all shards of a wide one reach that together.
+/// The rate of one owner's bulk traffic in a lane while other owners are busy: 4,096 small messages.
+pub const BULK_BYTES_PER_SECOND: u64 = 1 << 20;
+/// A cascade, or an owner's timers, are bulk traffic in a shard once they have sent this much there,
+/// or are this long ahead of that rate.
 const MIN_BULK_BYTES: u64 = 2 << 20;
-/// The least such part: 256 small messages.
-const MIN_BULK_SHARD_BYTES: u64 = 64 << 10;
+const MIN_BULK_LEAD: u64 = SECOND / 10;
 /// While other owners have fewer messages per second in the lane, bulk traffic gets a multiple of its rate.
 const BUSY_MESSAGE_RATE: u64 = 500;
 const QUIET_RATE_FACTOR: u64 = 4;
@@ -78,6 +79,8 @@ struct SentBytes {
     /// The bytes that no longer count for the limit: those from before and during a throttle.
     past_bytes: u64,
     onset: Onset,
+    /// When its bytes would all have been sent at [`BULK_BYTES_PER_SECOND`].
+    paced_until: Instant,
     idle_sweep_count: u8,
 }
 
@@ -218,22 +221,18 @@ impl Meters {
     /// Returns the meter's new value.
     fn add_bytes(
         &mut self,
+        now: Instant,
         key: MeterKey,
         onset: Onset,
         byte_count: u64,
         min_reported_bytes: u64,
-        shard_count: u16,
     ) -> u64 {
-        let min_bulk_bytes = match key.1 {
-            Runaway::Timers => MIN_BULK_BYTES,
-            Runaway::Cascade(_) => {
-                MIN_BULK_SHARD_BYTES.max(MIN_BULK_BYTES / u64::from(shard_count))
-            }
-        };
         let meter = self.sent.entry(key).or_default();
         meter.byte_count += byte_count;
         (meter.onset, meter.idle_sweep_count) = (meter.onset.min(onset), 0);
-        if meter.byte_count >= min_bulk_bytes {
+        meter.paced_until =
+            meter.paced_until.max(now) + byte_count * SECOND / BULK_BYTES_PER_SECOND;
+        if meter.byte_count >= MIN_BULK_BYTES || meter.paced_until >= now + MIN_BULK_LEAD {
             self.bulk.insert(key);
         }
         if meter.byte_count >= min_reported_bytes {
@@ -332,13 +331,8 @@ impl Executor {
         if cost.metered_bytes > 0 {
             let divisor = UNREPORTED_SHARE_DIVISOR * u64::from(self.shard_count);
             let min_reported_bytes = self.policy.get_max_cascade_bytes(&owner) / divisor;
-            let value = meters.add_bytes(
-                key,
-                cost.onset,
-                cost.metered_bytes,
-                min_reported_bytes,
-                self.shard_count,
-            );
+            let value =
+                meters.add_bytes(now, key, cost.onset, cost.metered_bytes, min_reported_bytes);
             meters.remote_timers.record_value(now, key, value);
         }
         if is_bulk {

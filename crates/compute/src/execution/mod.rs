@@ -49,7 +49,7 @@ use veract_protocol::{
 
 use crate::{
     ComputeOptions, Context,
-    checkpoint::{ChainLink, CheckpointCounted},
+    checkpoint::ChainLink,
     delivery::{Outbox, Poll},
     options::LaneBudget,
     replay::Snapshot,
@@ -74,7 +74,6 @@ pub enum ExecutionEvent {
     /// The delay after a host failure has passed.
     RetryDue(ProcessKey),
     CheckpointPublished(ProcessKey, ChainLink),
-    CheckpointCounted(CheckpointCounted),
     Polled(Poll),
     UsageReported,
 }
@@ -271,7 +270,6 @@ impl Executor {
                 self.account_checkpoint(context.now, key, link.stored_bytes);
                 self.continue_checkpoints(key, link)
             }
-            ExecutionEvent::CheckpointCounted(counted) => self.set_counted_parent(counted),
             ExecutionEvent::Polled(poll) => {
                 let confirmed = self.outbox.handle_poll(context, poll, self.has_throttled());
                 self.confirm_deliveries(confirmed);

@@ -2,11 +2,13 @@
 
 mod attribution;
 mod checkpoints;
+mod cold_loads;
 mod delivery;
 mod early_load;
 mod fairness;
 mod harness;
 mod modules;
+mod pacing;
 mod policy;
 mod reads;
 mod recovery;

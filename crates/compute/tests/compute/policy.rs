@@ -50,7 +50,7 @@ impl Harness {
     }
 
     /// Spawns `count` processes of `owner` in shard 0, with `command` as their init payload.
-    fn spawn_processes(&mut self, owner: &str, count: usize, command: &str) -> Vec<ProcessId> {
+    pub fn spawn_processes(&mut self, owner: &str, count: usize, command: &str) -> Vec<ProcessId> {
         let (key, network) = (derive_key(owner), &mut self.backend.network);
         let sign_spawn =
             |_| network.sign_spawn(&key, ShardId(0), STRESS.hash(), command.as_bytes());
@@ -190,7 +190,8 @@ fn revocation_holds_the_slots_that_add_code_or_processes_until_a_new_admission()
 #[test]
 fn load_does_not_wait_behind_those_of_another_owner() {
     let mut harness = Harness::new();
-    let children = harness.spawn_processes("owner", 3_000, "");
+    // Each replay is too slow for a prefetch, so it needs one of the lane's concurrent loads.
+    let children = harness.spawn_processes("owner", 3_000, "spin 100000");
     let victim = harness.spawn_processes("victim", 1, "")[0];
     harness.restart_all_units();
     harness.run_for(SECOND);
