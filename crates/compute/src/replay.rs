@@ -36,6 +36,7 @@ const REPLAY_SLICE: SliceLimits = SliceLimits {
     entry_fuel: u64::MAX,
     total_fuel: 100_000_000,
     output_bytes: usize::MAX,
+    growth_bytes: usize::MAX,
 };
 /// The slice of a replay that has no [`ReplayPermit`].
 const SMALL_REPLAY_SLICE: SliceLimits = SliceLimits {

@@ -1,7 +1,8 @@
-//! Bounds the memory of the replays in progress, which no eviction can free.
+//! Bounds the memory of the replays and slow messages in progress, which no eviction can free.
 //!
 //! A replay is small until it needs more than [`MAX_SMALL_REPLAY_BYTES`] or meets an entry above
-//! [`MAX_SMALL_ENTRY_FUEL`]. It then waits for a permit, which it keeps until it ends.
+//! [`MAX_SMALL_ENTRY_FUEL`]. It then waits for a permit, which it keeps until it ends. So does a
+//! slow message that grows its memory by that much.
 
 use std::sync::Arc;
 

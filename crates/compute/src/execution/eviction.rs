@@ -10,9 +10,7 @@ const MAX_SCANNED_PER_FLUSH: usize = 1_024;
 /// The shortest time for one scan of all states. Without it, a state that exceeds the budget by
 /// itself would be dropped between any two of its messages.
 const MIN_SCAN_PERIOD: u64 = SECOND / 2;
-/// No single state exceeds the budget by this much: it is 1 GiB of chunks and an instance.
-const URGENT_EXCESS_BYTES: usize = 2_200 << 20;
-/// The scan period beyond that excess, where guests allocate faster than normal scans evict.
+/// The scan period while guests allocate faster than normal scans evict.
 const URGENT_SCAN_PERIOD: u64 = SECOND / 100;
 /// A state gains one credit each time that the replay that restores it doubles from this length.
 const CHEAP_REPLAY_SLOTS: u64 = 32;
@@ -29,6 +27,9 @@ impl Executor {
         let replay_slots = snapshot.slot() - snapshot.state.checkpoint_slot();
         record.eviction_credit = 1 + (1 + replay_slots / CHEAP_REPLAY_SLOTS).ilog2() as u8;
         self.owners.set_state_bytes(record, size);
+        let is_over_budget = self.owners.state_bytes > self.budget.states;
+        self.largest_state_bytes =
+            if is_over_budget { self.largest_state_bytes.max(size) } else { 0 };
     }
 
     /// Drops unused states while the lane is over its budget.
@@ -37,7 +38,8 @@ impl Executor {
             return;
         }
         let scanned_count = self.residents.len().min(MAX_SCANNED_PER_FLUSH);
-        let is_urgent = self.owners.state_bytes > self.budget.states + URGENT_EXCESS_BYTES;
+        let urgent_bytes = self.budget.states / 2 * 3 + self.largest_state_bytes;
+        let is_urgent = self.owners.state_bytes > urgent_bytes;
         let period = if is_urgent { URGENT_SCAN_PERIOD } else { MIN_SCAN_PERIOD };
         self.next_eviction = now + period * scanned_count as u64 / self.residents.len() as u64;
         let mut evicted_count = 0;

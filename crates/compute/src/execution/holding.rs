@@ -194,7 +194,7 @@ impl Executor {
     pub(super) fn find_output_hold(
         &self,
         record: &ProcessRecord,
-        executed: &[(HashedEntry, Applied)],
+        executed: &[(HashedEntry, Applied, u64)],
     ) -> Option<Hold> {
         if self.is_paused(record) {
             return Some(Hold::Pause);

@@ -195,11 +195,10 @@ impl Executor {
     fn start_load(&self, load: Load, is_fetched: bool) {
         let ticket = LoadTicket { key: load.key, owner: load.owner, is_fetched };
         let owner = self.records.get(load.key).map(|record| record.owner);
-        let gate = owner.map(|owner| self.owners.get_replay_gate(owner));
-        let kind = self.owners.get_task_kind(owner.unwrap_or(self.owners.unknown));
+        let access = owner.map(|owner| self.owners.get_worker_access(owner));
         self.io.start_task(async move |io| {
-            // Without a gate, the record was removed.
-            let Some(gate) = gate else {
+            // Without an owner, the record was removed.
+            let Some((kind, gate)) = access else {
                 return io.emit_event(ExecutionEvent::Loaded(ticket, None));
             };
             let (process, is_tentative) = (load.process, load.is_tentative);

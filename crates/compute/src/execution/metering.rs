@@ -44,8 +44,7 @@ pub const BULK_BYTES_PER_SECOND: u64 = 1 << 20;
 /// or are this long ahead of that rate.
 const MIN_BULK_BYTES: u64 = 2 << 20;
 const MIN_BULK_LEAD: u64 = SECOND / 10;
-/// While other owners have fewer messages per second in the lane, bulk traffic gets a multiple of its rate.
-const BUSY_MESSAGE_RATE: u64 = 500;
+/// Beside other owners that are not busy, bulk traffic gets this multiple of that rate.
 const QUIET_RATE_FACTOR: u64 = 4;
 const MAX_REPORTS_PER_SECOND: u64 = 8;
 /// Unchanged readings are repeated, for a lost packet or a new leader.
@@ -148,9 +147,9 @@ impl Meters {
         self.bulk.contains(&(owner, runaway, entry.process().shard()))
     }
 
-    /// Whether `entry` of a process of `owner` is bulk traffic for which other owners contend.
+    /// Whether `entry` of a process of `owner` is bulk traffic, and other owners use the lane.
     pub fn should_yield(&self, now: Instant, owner: PublicKey, entry: &HashedEntry) -> bool {
-        self.is_bulk(owner, entry) && self.contention.is_contended(now, &owner)
+        self.is_bulk(owner, entry) && self.contention.is_shared(now, &owner)
     }
 
     /// Whether `entry` belongs to a runaway that `rules` throttle.
@@ -339,11 +338,11 @@ impl Executor {
             charges.is_bulk = true;
             // Its shards share one rate.
             let byte_count = meters.count_bulk_shards(owner, runaway) * cost.byte_count;
-            charges.bulk_bytes += match meters.contention.count_other_messages(now, &owner) {
-                0 => 0,
-                1..BUSY_MESSAGE_RATE => byte_count / QUIET_RATE_FACTOR,
-                BUSY_MESSAGE_RATE.. => byte_count,
-            };
+            if meters.contention.is_contended(now, &owner) {
+                charges.bulk_bytes += byte_count;
+            } else if meters.contention.is_shared(now, &owner) {
+                charges.bulk_bytes += byte_count / QUIET_RATE_FACTOR;
+            }
         }
     }
 

@@ -23,6 +23,7 @@ mod slot_usage;
 mod speculation;
 mod speculative_worker;
 mod statistics;
+mod worker;
 
 use std::collections::VecDeque;
 
@@ -36,7 +37,6 @@ use owner_lookup::OwnerLookup;
 use owners::Owners;
 use prefetch::PrefetchedLoad;
 use record::{Activity, Hold, ProcessRecord, Quota};
-use running::WorkerOutput;
 pub use slice::{SliceEnd, SliceLimits, run_slice};
 use slotmap::SlotMap;
 use speculation::WaitingProcesses;
@@ -46,6 +46,7 @@ use veract_protocol::{
     ExecutionResult, Hash, HashedEntry, Height, Parent, ProcessId, ShardId, Slot,
     admission::PartitionedMap, policy::Policy,
 };
+use worker::WorkerSlice;
 
 use crate::{
     ComputeOptions, Context,
@@ -69,7 +70,7 @@ pub enum ExecutionEvent {
     Loaded(LoadTicket, Option<Box<Loaded>>),
     /// An attempt to load the module has ended.
     ModuleLoaded(Hash),
-    WorkerFinished(Box<WorkerOutput>),
+    WorkerFinished(ProcessKey, Box<WorkerSlice>),
     SpeculationFinished(Box<SpeculativeOutput>),
     /// The delay after a host failure has passed.
     RetryDue(ProcessKey),
@@ -123,6 +124,8 @@ pub struct Executor {
     /// The processes with a state in memory, in the order in which eviction examines them.
     residents: VecDeque<ProcessKey>,
     next_eviction: Instant,
+    /// The largest state that was used since the states have exceeded their budget.
+    largest_state_bytes: usize,
     /// The states that eviction has examined since it last aged those of every owner.
     eviction_step_count: usize,
     waiting: WaitingProcesses,
@@ -153,6 +156,7 @@ impl Executor {
             spare_queues: Vec::new(),
             residents: VecDeque::new(),
             next_eviction: 0,
+            largest_state_bytes: 0,
             eviction_step_count: 0,
             waiting: WaitingProcesses::default(),
             log: ExecutionLog::default(),
@@ -261,7 +265,9 @@ impl Executor {
             ExecutionEvent::Loaded(ticket, loaded) => self.finish_load(ticket, loaded),
             ExecutionEvent::UsageReported => self.meters.finish_report(),
             ExecutionEvent::ModuleLoaded(module) => self.finish_module_load(module),
-            ExecutionEvent::WorkerFinished(output) => self.finish_worker(context.now, *output),
+            ExecutionEvent::WorkerFinished(key, output) => {
+                self.finish_worker(context.now, key, *output)
+            }
             ExecutionEvent::SpeculationFinished(output) => {
                 self.finish_speculative_worker(context.now, *output)
             }

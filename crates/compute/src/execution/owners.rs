@@ -100,14 +100,11 @@ impl Owners {
         self.keys.iter().map(|(public_key, key)| (*public_key, *key))
     }
 
-    /// Returns the kind of the tasks that run the owner's guests.
-    pub fn get_task_kind(&self, key: OwnerKey) -> TaskKind {
-        let tag = self.get_public_key(key).and_then(|key| key.0.first_chunk().copied());
-        TaskKind::Execution(u64::from_le_bytes(tag.unwrap_or_default()))
-    }
-
-    pub fn get_replay_gate(&self, key: OwnerKey) -> OwnerGate {
-        self.owners[key].replay_gate.clone()
+    /// Returns the kind of the tasks that run the owner's guests, and its queue for their permits.
+    pub fn get_worker_access(&self, key: OwnerKey) -> (TaskKind, OwnerGate) {
+        let Owner { public_key, replay_gate, .. } = &self.owners[key];
+        let tag = public_key.and_then(|key| key.0.first_chunk().copied());
+        (TaskKind::Execution(u64::from_le_bytes(tag.unwrap_or_default())), replay_gate.clone())
     }
 
     /// Whether the owner's states fit in an equal share of `budget`.

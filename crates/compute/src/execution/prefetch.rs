@@ -28,6 +28,7 @@ const CHEAP_REPLAY: SliceLimits = SliceLimits {
     entry_fuel: INLINE_ENTRY_FUEL,
     total_fuel: MAX_SMALL_ENTRY_FUEL,
     output_bytes: usize::MAX,
+    growth_bytes: usize::MAX,
 };
 /// So are those after this much for one request. It bounds their wait and their memory.
 const MAX_REQUEST_FUEL: u64 = 16 * MAX_SMALL_ENTRY_FUEL;

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use veract_machine::Instant;
 use veract_protocol::{HashedEntry, Height, Parent, SECOND, Slot};
-use veract_vm::{Applied, HostError, Process};
+use veract_vm::{Applied, HostError};
 
 use super::{
     ExecutionEvent, ExecutionLog, Executor, OwnerKey, ProcessKey,
@@ -12,11 +12,11 @@ use super::{
     record::{Activity, ProcessRecord, SpeculativeWorker, TentativeSource},
     slice::{INLINE_ENTRY_FUEL, Slice, SliceEnd, SliceLimits, run_slice},
     slot_usage::SliceUsage,
+    worker::{MAX_WORKER_ENTRIES, WorkerSlice, run_worker_slice},
 };
 use crate::{
     delivery::{Outbox, PendingDelivery},
     reads::is_fork_due,
-    tasks::Io,
 };
 
 /// One owner's turn on the lane's thread.
@@ -25,28 +25,13 @@ const INLINE_SLICE: SliceLimits = SliceLimits {
     entry_fuel: INLINE_ENTRY_FUEL,
     total_fuel: 500_000,
     output_bytes: 256 << 10,
+    growth_bytes: usize::MAX,
 };
-/// A slow message after cheap ones starts a slice of its own, so that they do not wait for it.
-pub(super) const WORKER_SLICE: SliceLimits = SliceLimits {
-    first_entry_fuel: u64::MAX,
-    entry_fuel: 10_000_000,
-    total_fuel: 10_000_000,
-    output_bytes: 1 << 20,
-};
-pub(super) const MAX_WORKER_ENTRIES: usize = 256;
 /// Inline execution after which the machine sends its deliveries and takes new input.
 pub(super) const FLUSH_FUEL: u64 = 8_000_000;
 /// The cost of a turn that executes nothing.
 const TURN_OVERHEAD_FUEL: u64 = 1_000;
 const HOST_FAILURE_RETRY_DELAY: u64 = SECOND;
-
-pub struct WorkerOutput {
-    key: ProcessKey,
-    state: Process,
-    executed: Vec<(HashedEntry, Applied)>,
-    unexecuted: VecDeque<HashedEntry>,
-    slice: Slice,
-}
 
 /// Routes the effects of one slice, and sums their sizes.
 struct SliceEffects {
@@ -199,26 +184,18 @@ impl Executor {
         let is_limited = self.has_output_rules(&self.records[key]);
         let max_entry_count = if is_limited { 1 } else { MAX_WORKER_ENTRIES };
         let record = &mut self.records[key];
-        let kind = self.owners.get_task_kind(record.owner);
-        let mut state = record.snapshot.as_ref().expect("the state needs no load").state.fork();
-        let mut unexecuted =
-            record.queue.drain(..record.queue.len().min(max_entry_count)).collect();
-        let work = move |io: &Io| {
-            let mut executed = Vec::new();
-            let sink = |entry, applied, _| executed.push((entry, applied));
-            let slice =
-                run_slice(io.vm(), &mut state, &mut unexecuted, Slot::MAX, &WORKER_SLICE, sink);
-            Box::new(WorkerOutput { key, state, executed, unexecuted, slice })
-        };
+        let access = self.owners.get_worker_access(record.owner);
+        let state = record.snapshot.as_ref().expect("the state needs no load").state.fork();
+        let entries = record.queue.drain(..record.queue.len().min(max_entry_count)).collect();
         self.io.count("compute_worker_slices", 1);
         self.io.start_task(async move |io| {
-            let output = io.run_on_worker(kind, work).await;
-            io.emit_event(ExecutionEvent::WorkerFinished(output));
+            let output = run_worker_slice(&io, access, state, entries).await;
+            io.emit_event(ExecutionEvent::WorkerFinished(key, output.into()));
         });
     }
 
-    pub(super) fn finish_worker(&mut self, now: Instant, output: WorkerOutput) {
-        let WorkerOutput { key, state, executed, unexecuted, slice } = output;
+    pub(super) fn finish_worker(&mut self, now: Instant, key: ProcessKey, output: WorkerSlice) {
+        let WorkerSlice { state, executed, unexecuted, slice } = output;
         let Some(record) = self.records.get(key) else { return };
         if let Some(hold) = self.find_output_hold(record, &executed) {
             return self.hold_process(key, hold);
@@ -227,7 +204,7 @@ impl Executor {
         record.snapshot.as_mut().expect("a waiting process is not evicted").state = state;
         unexecuted.into_iter().rev().for_each(|entry| record.queue.push_front(entry));
         let mut effects = SliceEffects::new(key, record, now);
-        for (entry, applied) in executed {
+        for (entry, applied, _) in executed {
             let tentative = &mut record.tentative;
             effects.add_late_slot(&mut self.outbox, &mut self.log, tentative, entry, applied);
         }
@@ -245,8 +222,7 @@ impl Executor {
         }
         record.unconfirmed_bytes += delivery_bytes;
         self.owners.add_unconfirmed(record.owner, delivery_bytes);
-        record.is_slow = slice.peak_cost > INLINE_ENTRY_FUEL
-            || matches!(slice.end, SliceEnd::Error(HostError::BudgetExceeded));
+        record.is_slow = slice.is_slow();
         if is_fork_due(
             snapshot.slot() - record.last_fork.0,
             now - record.last_fork.1,
@@ -259,7 +235,8 @@ impl Executor {
         self.record_state_use(key);
         self.schedule_speculation(key);
         match slice.end {
-            SliceEnd::Limit | SliceEnd::Error(HostError::BudgetExceeded) => {
+            SliceEnd::Limit
+            | SliceEnd::Error(HostError::BudgetExceeded | HostError::GrowthExceeded) => {
                 self.schedule_process(key)
             }
             SliceEnd::Checkpoint => {

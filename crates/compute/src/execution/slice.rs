@@ -19,6 +19,8 @@ pub struct SliceLimits {
     pub entry_fuel: u64,
     pub total_fuel: u64,
     pub output_bytes: usize,
+    /// By how much one transaction may grow its memory.
+    pub growth_bytes: usize,
 }
 
 pub enum SliceEnd {
@@ -36,6 +38,15 @@ pub struct Slice {
     pub cost: u64,
     /// The highest cost of one slot: its fuel and its written chunks.
     pub peak_cost: u64,
+}
+
+impl Slice {
+    /// Whether the process's next entries belong on a worker.
+    pub fn is_slow(&self) -> bool {
+        use HostError::{BudgetExceeded, GrowthExceeded};
+        self.peak_cost > INLINE_ENTRY_FUEL
+            || matches!(self.end, SliceEnd::Error(BudgetExceeded | GrowthExceeded))
+    }
 }
 
 /// Applies entries from the front of `entries` to `state`, up to `last_slot`, and passes each to `sink`
@@ -60,16 +71,17 @@ pub fn run_slice(
             break SliceEnd::Limit;
         };
         let budget = if cost == 0 { limits.first_entry_fuel } else { limits.entry_fuel };
-        let (applied, entry_cost) = match vm.apply_with_budget(state, &entry, budget) {
-            Ok(output) => output,
-            Err(error) => {
-                if error == HostError::BudgetExceeded {
-                    cost += budget;
+        let (applied, entry_cost) =
+            match vm.apply_with_limits(state, &entry, budget, limits.growth_bytes) {
+                Ok(output) => output,
+                Err(error) => {
+                    if error == HostError::BudgetExceeded {
+                        cost += budget;
+                    }
+                    entries.push_front(entry);
+                    break SliceEnd::Error(error);
                 }
-                entries.push_front(entry);
-                break SliceEnd::Error(error);
-            }
-        };
+            };
         let is_checkpoint_slot = applied.is_checkpoint_slot;
         cost += entry_cost + MESSAGE_OVERHEAD_FUEL * (1 + applied.deliveries.len() as u64);
         peak_cost = entry_cost.max(peak_cost);

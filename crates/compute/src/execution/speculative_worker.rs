@@ -3,24 +3,17 @@
 use std::collections::VecDeque;
 
 use veract_machine::Instant;
-use veract_protocol::HashedEntry;
-use veract_vm::{Applied, HostError, Process};
 
 use super::{
     ExecutionEvent, Executor, ProcessKey,
     record::{SpeculativeWorker, TentativeSource},
-    running::{MAX_WORKER_ENTRIES, WORKER_SLICE},
-    slice::{INLINE_ENTRY_FUEL, SliceEnd, run_slice},
+    worker::{MAX_WORKER_ENTRIES, WorkerSlice, run_worker_slice},
 };
-use crate::tasks::Io;
 
 pub struct SpeculativeOutput {
     key: ProcessKey,
     source: TentativeSource,
-    state: Process,
-    /// Each with its cost on this host.
-    executed: Vec<(HashedEntry, Applied, u64)>,
-    end: SliceEnd,
+    output: WorkerSlice,
 }
 
 impl Executor {
@@ -30,23 +23,16 @@ impl Executor {
         let record = &mut self.records[key];
         let (source, first) = &record.tentative[0];
         let (source, base) = (*source, record.find_fork_base(first));
-        let mut state = base.expect("the entry continues a state").fork();
+        let state = base.expect("the entry continues a state").fork();
         let in_block = record.tentative.iter().take_while(|(other, _)| *other == source);
-        let mut entries: VecDeque<_> =
-            in_block.take(MAX_WORKER_ENTRIES).map(|(_, entry)| entry.clone()).collect();
+        let entries = in_block.take(MAX_WORKER_ENTRIES).map(|(_, entry)| entry.clone()).collect();
         record.worker = SpeculativeWorker::Running;
-        let work = move |io: &Io| {
-            let mut executed = Vec::new();
-            let sink = |entry, applied, cost| executed.push((entry, applied, cost));
-            let end =
-                run_slice(io.vm(), &mut state, &mut entries, u64::MAX, &WORKER_SLICE, sink).end;
-            Box::new(SpeculativeOutput { key, source, state, executed, end })
-        };
-        let kind = self.owners.get_task_kind(record.owner);
+        let access = self.owners.get_worker_access(record.owner);
         self.io.count("compute_speculative_worker_slices", 1);
         self.io.start_task(async move |io| {
-            let output = io.run_on_worker(kind, work).await;
-            io.emit_event(ExecutionEvent::SpeculationFinished(output));
+            let output = run_worker_slice(&io, access, state, entries).await;
+            let output = SpeculativeOutput { key, source, output };
+            io.emit_event(ExecutionEvent::SpeculationFinished(output.into()));
         });
     }
 
@@ -63,7 +49,8 @@ impl Executor {
 
     /// Makes `output` the latest fork of its process, unless it is void or no longer allowed.
     fn add_worker_fork(&mut self, now: Instant, output: SpeculativeOutput) {
-        let SpeculativeOutput { key, source, state, executed, end } = output;
+        let SpeculativeOutput { key, source, output } = output;
+        let WorkerSlice { state, executed, slice, .. } = output;
         let record = &self.records[key];
         let Some((first, ..)) = executed.first() else {
             // The certified entry loads the missing module, or retries after the host's failure.
@@ -84,8 +71,7 @@ impl Executor {
             self.add_speculative_slot(now, key, source, &mut fork, (applied, cost));
         }
         let record = &mut self.records[key];
-        record.is_slow = fork.slice.peak_cost > INLINE_ENTRY_FUEL
-            || matches!(end, SliceEnd::Error(HostError::BudgetExceeded));
+        record.is_slow = slice.is_slow();
         record.push_fork(fork);
         record.drop_tentative_entries(last_slot);
     }

@@ -6,6 +6,7 @@ mod cold_loads;
 mod delivery;
 mod early_load;
 mod fairness;
+mod growth;
 mod harness;
 mod modules;
 mod pacing;

@@ -4,6 +4,9 @@ use foldhash::HashMap;
 
 use crate::{PublicKey, SECOND};
 
+/// Other owners are busy from this many messages in one second.
+const MIN_BUSY_MESSAGES: u64 = 500;
+
 #[derive(Default)]
 struct Window {
     total: u64,
@@ -29,15 +32,20 @@ impl ContentionMeter {
     }
 
     /// Returns the messages of owners other than `owner` in the busier of the two seconds.
-    pub fn count_other_messages(&self, now: u64, owner: &PublicKey) -> u64 {
+    fn count_other_messages(&self, now: u64, owner: &PublicKey) -> u64 {
         let window_count = (self.second + 2).saturating_sub(now / SECOND);
         let windows = self.windows.iter().take(window_count as usize);
         let count = |window: &Window| window.total - window.counts.get(owner).unwrap_or(&0);
         windows.map(count).max().unwrap_or(0)
     }
 
-    /// Whether an owner other than `owner` has had a message in the two seconds.
-    pub fn is_contended(&self, now: u64, owner: &PublicKey) -> bool {
+    /// Whether owners other than `owner` have any messages.
+    pub fn is_shared(&self, now: u64, owner: &PublicKey) -> bool {
         self.count_other_messages(now, owner) > 0
+    }
+
+    /// Whether owners other than `owner` are busy.
+    pub fn is_contended(&self, now: u64, owner: &PublicKey) -> bool {
+        self.count_other_messages(now, owner) >= MIN_BUSY_MESSAGES
     }
 }
