@@ -49,12 +49,8 @@ use veract_protocol::{
 use worker::WorkerSlice;
 
 use crate::{
-    ComputeOptions, Context,
-    checkpoint::ChainLink,
-    delivery::{Outbox, Poll},
-    options::LaneBudget,
-    replay::Snapshot,
-    tasks::Io,
+    ComputeOptions, Context, checkpoint::ChainLink, delivery::Outbox, options::LaneBudget,
+    replay::Snapshot, tasks::Io,
 };
 
 /// Entries beyond this size wait in the log and not in a process's queue.
@@ -75,7 +71,6 @@ pub enum ExecutionEvent {
     /// The delay after a host failure has passed.
     RetryDue(ProcessKey),
     CheckpointPublished(ProcessKey, ChainLink),
-    Polled(Poll),
     UsageReported,
 }
 
@@ -275,10 +270,6 @@ impl Executor {
             ExecutionEvent::CheckpointPublished(key, link) => {
                 self.account_checkpoint(context.now, key, link.stored_bytes);
                 self.continue_checkpoints(key, link)
-            }
-            ExecutionEvent::Polled(poll) => {
-                let confirmed = self.outbox.handle_poll(context, poll, self.has_throttled());
-                self.confirm_deliveries(confirmed);
             }
         }
     }
