@@ -240,6 +240,9 @@ pub const SCHEDULER_HEARTBEAT_INTERVAL: u64 = 50 * crate::MILLISECOND;
 pub const SUBSCRIPTION_LEASE: u64 = 2 * crate::SECOND;
 /// See [`Request::FindProcesses`].
 pub const PROCESS_PAGE_SIZE: usize = 1_024;
+/// The queries in one [`Request::RunQueries`], and the payload of each.
+pub const MAX_BATCHED_QUERY_COUNT: usize = 128;
+pub const MAX_BATCHED_QUERY_BYTES: usize = 1 << 10;
 /// Time for which a replica holds a [`Request::WaitForSlot`].
 pub const MAX_SLOT_WAIT: u64 = crate::SECOND / 2;
 
@@ -363,6 +366,11 @@ pub enum Request {
     PollChannels(Vec<ChannelQuery>),
     /// To any compute unit. `FeedPage`.
     ReadFeedPage(PageQuery),
+    /// To any compute unit. `Answers`: one for each query, or `None` unless it is cheap and needs only memory.
+    RunQueries(
+        #[borsh(deserialize_with = "deserialize_list::<MAX_BATCHED_QUERY_COUNT, _>")]
+        Vec<(ProcessId, Slot, Bytes)>,
+    ),
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -405,4 +413,8 @@ pub enum Response {
     Denial(Box<Signed<crate::OriginDenial>>),
     ChannelAnswers(Vec<Option<ChannelAnswer>>),
     FeedPage(FeedPage),
+    Answers(
+        #[borsh(deserialize_with = "deserialize_list::<MAX_BATCHED_QUERY_COUNT, _>")]
+        Vec<Option<Signed<StateAnswer>>>,
+    ),
 }

@@ -1,5 +1,7 @@
 //! State roots, queries and dry runs: threshold matching answers at a pinned slot.
 
+use std::time::Instant;
+
 use bytes::Bytes;
 use veract_protocol::admission::Head;
 use veract_protocol::limits::{MAX_PAYLOAD_BYTES, check_limit};
@@ -119,14 +121,22 @@ impl Requester {
     }
 
     /// Runs the guest's query handler on the state after `slot`, by default the last certified slot.
-    /// Concurrent equal queries share a request that starts after each of them.
+    /// Concurrent queries share requests that start after each of them.
     pub async fn query(
         &self,
         process: ProcessId,
         slot: Option<Slot>,
         payload: impl Into<Bytes>,
     ) -> Result<Answer<Outcome>> {
-        let (payload, payload_hash) = check_payload(payload.into())?;
+        let (payload, called_at) = (payload.into(), Instant::now());
+        let _guard = match slot {
+            None => match self.join_query_batch(process, &payload).await? {
+                Ok(answer) => return Ok(answer),
+                Err(guard) => Some(guard),
+            },
+            Some(_) => None,
+        };
+        let (payload, payload_hash) = check_payload(payload)?;
         let get_outcome = |answer: &StateAnswer| match &answer.value {
             StateValue::Query { query, outcome } if *query == payload_hash => Some(outcome.clone()),
             _ => None,
@@ -140,7 +150,14 @@ impl Requester {
             })
         };
         let key = (process, slot, payload_hash);
-        self.shared.queries.share_request(key, self.timeout, send_request).await
+        let timeout = self.timeout.saturating_sub(called_at.elapsed());
+        let answer = self.shared.queries.share_request(key, timeout, send_request).await;
+        answer.map_err(|error| match error {
+            ClientError::Timeout { cause, .. } => {
+                ClientError::Timeout { timeout: self.timeout, cause }
+            }
+            error => error,
+        })
     }
 
     /// Returns what a message from `sender` would do directly after `slot`. It leaves no trace.

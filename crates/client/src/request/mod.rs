@@ -17,6 +17,7 @@ mod peer;
 mod policy;
 mod position;
 mod process_feed;
+mod query_batch;
 mod replicas;
 mod results;
 mod search;
@@ -47,6 +48,7 @@ use self::conflict::ConflictReports;
 use self::connection::{ConnectionPool, Dial, TrafficClass};
 use self::control::RegistryCache;
 use self::peer::Peers;
+use self::query_batch::QueryQueue;
 use self::shared_calls::SharedCalls;
 use crate::attestation::ResultVerifier;
 use crate::budget::{ClientLimits, MemoryBudget};
@@ -93,6 +95,8 @@ struct Shared {
     conflict_reports: ConflictReports,
     /// By process, slot and payload hash.
     queries: SharedCalls<(ProcessId, Option<Slot>, Hash), Answer<Outcome>>,
+    /// Indexed by shard.
+    query_queues: Vec<QueryQueue>,
 }
 
 impl Requester {
@@ -101,6 +105,9 @@ impl Requester {
             [limits.max_pushed_bytes, limits.max_pulled_bytes].map(MemoryBudget::new);
         let peers = Peers::default();
         let shared = Shared {
+            query_queues: (0..registry.parameters().shard_count)
+                .map(|_| Default::default())
+                .collect(),
             registry: RegistryCache::new(registry),
             connections: ConnectionPool::new(peers.clone()),
             leaders: Mutex::default(),

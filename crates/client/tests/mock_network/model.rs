@@ -40,6 +40,8 @@ pub struct Model {
     pub accepts_escalations: bool,
     /// Nodes that read packets and never answer.
     pub paused: HashSet<NodeId>,
+    /// Nodes that refuse every request.
+    pub overloaded: HashSet<NodeId>,
     pub ignored_packet_count: usize,
     /// Storage nodes that have no entries, and believe that they lead.
     pub stale_nodes: HashSet<NodeId>,
@@ -81,6 +83,7 @@ impl Model {
             behavior: SchedulerBehavior::Honest,
             accepts_escalations: false,
             paused: HashSet::new(),
+            overloaded: HashSet::new(),
             ignored_packet_count: 0,
             stale_nodes: HashSet::new(),
             liars: HashSet::new(),
@@ -108,6 +111,9 @@ impl Model {
                     true => {
                         Self { leader: node, holder: self.holder, ..Self::new(self.ledger.clone()) }
                             .answer_request(node, lane, *request)
+                    }
+                    false if self.overloaded.contains(&node) => {
+                        Err(Error::Overloaded("mock".into()))
                     }
                     false => self.answer_request(node, lane, *request),
                 };
@@ -243,6 +249,30 @@ impl Model {
         Head { slot, log_hash, timestamp: 0, timer_slot: 0, is_spawned: slot > 0, owner: None }
     }
 
+    /// A query of one byte outputs it. Any other gets the state root.
+    fn sign_answer(
+        &self,
+        unit: NodeId,
+        (process, slot): (ProcessId, Slot),
+        query: Option<Bytes>,
+    ) -> Signed<StateAnswer> {
+        let (log_hash, is_liar) =
+            (self.results[&(process, slot)].log_hash, self.liars.contains(&unit));
+        let value = match query.filter(|payload| payload.len() == 1) {
+            None => StateValue::Root(if is_liar { Hash::ZERO } else { log_hash }),
+            Some(payload) => {
+                let query = hash_object(&payload);
+                let output = if is_liar { Bytes::new() } else { payload };
+                StateValue::Query {
+                    query,
+                    outcome: Outcome { status: Status::Success, fuel_used: 1, output },
+                }
+            }
+        };
+        let answer = StateAnswer { process, slot, log_hash, parent: None, value };
+        Signed::new(&self.ledger.get_identity(unit), answer)
+    }
+
     /// Puts all results of the shard into the last block of `query`.
     fn build_page(&self, unit: NodeId, query: PageQuery) -> FeedPage {
         let (shard, last_time) = (query.shard, (self.get_block_time)(query.shard));
@@ -319,17 +349,14 @@ impl Model {
                     results.find(|result| (self.is_served)(result)).ok_or_else(not_found)?;
                 Response::Results(self.attest_result(node, result.clone()))
             }
-            Request::ReadState { process, slot, .. } => {
-                let log_hash = self.results[&(process, slot)].log_hash;
-                let value = StateValue::Root(if self.liars.contains(&node) {
-                    Hash::ZERO
-                } else {
-                    log_hash
-                });
-                Response::State(Signed::new(
-                    &self.ledger.get_identity(node),
-                    StateAnswer { process, slot, log_hash, parent: None, value },
-                ))
+            Request::ReadState { process, slot, query } => {
+                Response::State(self.sign_answer(node, (process, slot), query))
+            }
+            Request::RunQueries(queries) => {
+                let sign_answer = |(process, slot, query)| {
+                    Some(self.sign_answer(node, (process, slot), Some(query)))
+                };
+                Response::Answers(queries.into_iter().map(sign_answer).collect())
             }
             Request::ReadFeedPage(query) => Response::FeedPage(self.build_page(node, query)),
             Request::SubmitFraudProof(_) => Response::Registered(0),

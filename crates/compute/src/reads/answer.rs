@@ -10,6 +10,7 @@ use veract_vm::{DryRun, HostError};
 use super::{
     ResultRun,
     plan::{Question, ReadPlan},
+    query_batch::answer_queries,
 };
 use crate::{
     modules::load_module,
@@ -54,6 +55,12 @@ pub async fn execute_plan(
                 answer_question(io, &mut replay, slot, question, query_fuel).await.transpose();
             snapshots.extend(Some(replay.snapshot).filter(|snapshot| snapshot.slot() > base_slot));
             response.map(Box::new).map_or(ReadOutcome::BudgetExceeded, ReadOutcome::Answered)
+        }
+        ReadPlan::Queries(queries) => {
+            let answers;
+            (answers, snapshots) =
+                io.run_on_worker(kind, move |io| answer_queries(io, queries, query_fuel)).await;
+            ReadOutcome::Answered(Ok(Response::Answers(answers)).into())
         }
         ReadPlan::Deliveries(None) => ReadOutcome::Deliveries(Vec::new(), None),
         ReadPlan::Deliveries(Some(mut replay)) => {

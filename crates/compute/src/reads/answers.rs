@@ -3,8 +3,6 @@
 use foldhash::HashMap;
 use veract_protocol::{Hash, ProcessId, Signed, Slot, StateAnswer, StateValue, hash_object};
 
-use super::plan::{Question, ReadRequest};
-
 /// The size of one of the two generations.
 const MAX_GENERATION_BYTES: usize = 2 << 20;
 const ANSWER_OVERHEAD_BYTES: usize = 512;
@@ -20,11 +18,13 @@ pub struct AnswerCache {
 }
 
 impl AnswerCache {
-    pub fn find_answer(&self, request: &ReadRequest) -> Option<&Signed<StateAnswer>> {
-        let ReadRequest::State { process, slot, question: Question::Query(query) } = request else {
-            return None;
-        };
-        let key = (*process, *slot, hash_object(query));
+    pub fn find_answer(
+        &self,
+        process: ProcessId,
+        slot: Slot,
+        query: &[u8],
+    ) -> Option<&Signed<StateAnswer>> {
+        let key = (process, slot, hash_object(query));
         self.generations.iter().find_map(|answers| answers.get(&key))
     }
 

@@ -3,8 +3,10 @@
 mod active;
 mod answer;
 mod answers;
+mod cheap_replay;
 mod feed;
 mod plan;
+mod query_batch;
 mod recent;
 mod replayed;
 mod snapshots;
@@ -75,8 +77,14 @@ impl Read {
     }
 
     fn is_ahead_of_execution(&self, executor: &Executor) -> bool {
-        let ReadRequest::State { process, slot, .. } = self.request else { return false };
-        executor.get_snapshot(process).is_some_and(|snapshot| snapshot.slot() < slot)
+        let is_ahead = |process, slot| {
+            executor.get_snapshot(process).is_some_and(|snapshot| snapshot.slot() < slot)
+        };
+        match &self.request {
+            ReadRequest::State { process, slot, .. } => is_ahead(*process, *slot),
+            ReadRequest::Queries(queries) => queries.iter().any(|query| is_ahead(query.0, query.1)),
+            _ => false,
+        }
     }
 }
 
@@ -231,9 +239,9 @@ impl Reads {
             .snapshots
             .update_fork_weights(context.now, |process| executor.get_snapshot(process));
         self.free_snapshots(removed);
-        let Self { feed, recent, replayed, snapshots, .. } = self;
+        let Self { feed, answers, recent, replayed, snapshots, .. } = self;
         let registry = &context.registry.clone();
-        let sources = ReadSources { registry, executor, recent, replayed, snapshots };
+        let sources = ReadSources { registry, executor, answers, recent, replayed, snapshots };
         for snapshot in feed.flush(context, &sources) {
             self.cache_snapshot(Origin::Read, snapshot);
         }
@@ -254,6 +262,7 @@ impl Reads {
                 let sources = ReadSources {
                     registry: &context.registry,
                     executor,
+                    answers: &self.answers,
                     recent: &self.recent,
                     replayed: &self.replayed,
                     snapshots: &self.snapshots,
@@ -297,8 +306,13 @@ impl Reads {
         }
         match output.outcome {
             ReadOutcome::Answered(response) => {
-                if let Ok(Response::State(signed)) = &*response {
-                    self.answers.insert_answer(signed);
+                match &*response {
+                    Ok(Response::State(signed)) => self.answers.insert_answer(signed),
+                    Ok(Response::Answers(answers)) => answers
+                        .iter()
+                        .flatten()
+                        .for_each(|signed| self.answers.insert_answer(signed)),
+                    _ => {}
                 }
                 context.send_response(read.from, read.id, *response)
             }
@@ -317,7 +331,11 @@ impl Reads {
 
     /// Answers `read` if an equal one has been answered, and returns whether it did.
     fn send_cached_answer(&self, context: &mut Context, read: &Read) -> bool {
-        let Some(signed) = self.answers.find_answer(&read.request) else { return false };
+        let ReadRequest::State { process, slot, question: Question::Query(query) } = &read.request
+        else {
+            return false;
+        };
+        let Some(signed) = self.answers.find_answer(*process, *slot, query) else { return false };
         context.count("compute_cached_answers", 1);
         context.send_response(read.from, read.id, Ok(Response::State(signed.clone())));
         true
@@ -390,7 +408,10 @@ impl Reads {
         for replay in plan.replays_mut() {
             replay.is_cancelled = Some(is_cancelled.clone());
         }
+        // A batch answers only what is cheap, also after it has waited for the execution in vain.
+        let is_batch = matches!(plan, ReadPlan::Queries(_));
         let (counter, kind, query_fuel) = match class {
+            _ if is_batch => ("compute_cheap_reads", TaskKind::Read, CHEAP_QUERY_FUEL),
             ReadClass::Cheap => ("compute_cheap_reads", TaskKind::Read, CHEAP_QUERY_FUEL),
             ReadClass::Expensive => ("compute_expensive_reads", TaskKind::ExpensiveRead, u64::MAX),
         };

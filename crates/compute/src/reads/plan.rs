@@ -6,11 +6,12 @@ use veract_machine::TaskKind;
 use veract_protocol::{
     Bytes, Error, LaneId, ProcessId, PublicKey, Registry, Result, Slot, ensure,
     limits::{MAX_BATCH_ITEMS, MAX_PAYLOAD_BYTES, check_limit},
-    wire::{ChannelRange, Request},
+    wire::{ChannelRange, MAX_BATCHED_QUERY_BYTES, Request},
 };
 
 use super::{
-    active::ReplaySpan, recent::RecentSlots, replayed::ReplayedResults, snapshots::SnapshotCache,
+    active::ReplaySpan, answers::AnswerCache, query_batch::BatchedQuery, recent::RecentSlots,
+    replayed::ReplayedResults, snapshots::SnapshotCache,
 };
 use crate::{
     execution::{BacklogStatus, Executor},
@@ -44,6 +45,7 @@ pub enum ReadRequest {
         slot: Slot,
         question: Question,
     },
+    Queries(Vec<(ProcessId, Slot, Bytes)>),
     Results(BTreeSet<(ProcessId, Slot)>),
     /// Messages for which another member lacks a second attestation.
     Deliveries(ChannelRange),
@@ -69,6 +71,17 @@ impl ReadRequest {
             Request::ReadCode { process, slot } => (process, slot, Question::Code),
             Request::DryRun { process, slot, sender, payload } => {
                 (process, slot, Question::DryRun { sender, payload })
+            }
+            Request::RunQueries(queries) => {
+                for (process, _, query) in &queries {
+                    check_process(*process)?;
+                    check_limit(
+                        "batched query size in bytes",
+                        query.len(),
+                        MAX_BATCHED_QUERY_BYTES,
+                    )?;
+                }
+                return Ok(Self::Queries(queries));
             }
             Request::GetResults(slots) => {
                 check_limit("requested result count", slots.len(), MAX_BATCH_ITEMS)?;
@@ -98,6 +111,9 @@ impl ReadRequest {
                 question: Question::Query(payload) | Question::DryRun { payload, .. },
                 ..
             } => payload.len(),
+            Self::Queries(queries) => {
+                queries.iter().map(|item| size_of_val(item) + item.2.len()).sum()
+            }
             Self::Results(slots) => slots.len() * size_of::<(ProcessId, Slot)>(),
         };
         REQUEST_OVERHEAD_BYTES + content_bytes
@@ -111,6 +127,7 @@ pub enum ReadPlan {
         slot: Slot,
         question: Question,
     },
+    Queries(Vec<BatchedQuery>),
     Results {
         cached: ResultCollector,
         replays: Vec<Replay>,
@@ -147,13 +164,14 @@ impl ReadPlan {
                 std::slice::from_mut(replay)
             }
             Self::Results { replays, .. } => replays,
-            Self::Deliveries(None) => &mut [],
+            Self::Queries(_) | Self::Deliveries(None) => &mut [],
         }
     }
 
     pub fn needs_storage(&self) -> bool {
         match self {
             Self::State { replay, slot, .. } => replay.get_buffered_slot() < *slot,
+            Self::Queries(_) => false,
             Self::Results { replays, .. } => !replays.is_empty(),
             Self::Deliveries(replay) => replay.is_some(),
         }
@@ -164,6 +182,7 @@ impl ReadPlan {
 pub struct ReadSources<'a> {
     pub registry: &'a Registry,
     pub executor: &'a Executor,
+    pub answers: &'a AnswerCache,
     pub recent: &'a RecentSlots,
     pub replayed: &'a ReplayedResults,
     pub snapshots: &'a SnapshotCache,
@@ -176,11 +195,33 @@ impl ReadSources<'_> {
                 let replay = Box::new(self.plan_replay(*process, *slot, *slot));
                 ReadPlan::State { replay, slot: *slot, question: question.clone() }
             }
+            ReadRequest::Queries(queries) => ReadPlan::Queries(self.plan_queries(queries)),
             ReadRequest::Results(slots) => self.plan_results(slots),
             ReadRequest::Deliveries(range) => {
                 ReadPlan::Deliveries(self.plan_deliveries(*range).map(Box::new))
             }
         }
+    }
+
+    fn plan_queries(&self, queries: &[(ProcessId, Slot, Bytes)]) -> Vec<BatchedQuery> {
+        let mut copied_count = 0;
+        let plan_query = |&(process, slot, ref query): &(ProcessId, Slot, Bytes)| {
+            if let Some(answer) = self.answers.find_answer(process, slot, query) {
+                return BatchedQuery::Known(Some(answer.clone().into()));
+            } else if copied_count >= MAX_COPIED_ENTRIES {
+                return BatchedQuery::Known(None);
+            }
+            let replay = Box::new(self.plan_replay(process, slot, slot));
+            // An entry counts in proportion to its size, so that the limit bounds the bytes too.
+            let sizes = replay.entries.iter().map(|entry| entry.message.payload().len());
+            let entry_bytes = MAX_COPIED_PAYLOAD_BYTES / MAX_COPIED_ENTRIES;
+            copied_count += sizes.map(|size| 1 + size / entry_bytes).sum::<usize>();
+            match replay.get_buffered_slot() == slot {
+                true => BatchedQuery::Pending { replay, slot, query: query.clone() },
+                false => BatchedQuery::Known(None),
+            }
+        };
+        queries.iter().map(plan_query).collect()
     }
 
     fn plan_deliveries(&self, range: ChannelRange) -> Option<Replay> {

@@ -15,7 +15,10 @@ use super::{
     lookup::{Base, SlotCode, Step},
     states::StateCache,
 };
-use crate::replay_gate::{MAX_SMALL_ENTRY_FUEL, MAX_SMALL_REPLAY_BYTES};
+use crate::{
+    reads::cheap_replay::apply_cheap_entries,
+    replay_gate::{MAX_SMALL_ENTRY_FUEL, MAX_SMALL_REPLAY_BYTES},
+};
 
 /// See [`PageQuery::max_bytes`].
 const FUEL_PER_BYTE: u64 = 1_024;
@@ -129,19 +132,15 @@ impl RowWriter {
         let process = entry.process();
         let base = self.bases.get_mut(&process).expect("a look-up adds the base of each replay");
         if let Base::Behind { replay, slot, .. } = base {
-            // A short log of cheap entries needs no round trip through the machine.
-            let (state, mut fuel) = (&mut replay.snapshot.state, MAX_SMALL_ENTRY_FUEL);
-            while state.slot() < *slot {
-                let earlier = replay.entries.front().ok_or(Stop::NeedsBase(process))?;
-                match vm.apply_with_budget(state, earlier, fuel) {
-                    Ok((_, cost)) => fuel = fuel.saturating_sub(cost),
-                    Err(HostError::BudgetExceeded) => return Err(Stop::NeedsBase(process)),
-                    Err(error) => return Err(Stop::Failed(error)),
-                }
-                replay.entries.pop_front();
-                self.replayed_slot_count += 1;
+            let (base_slot, mut fuel) = (replay.snapshot.slot(), MAX_SMALL_ENTRY_FUEL);
+            let outcome = apply_cheap_entries(vm, replay, *slot, &mut fuel);
+            self.replayed_slot_count += replay.snapshot.slot() - base_slot;
+            match outcome {
+                Ok(()) if replay.snapshot.slot() == *slot => {}
+                Ok(()) | Err(HostError::BudgetExceeded) => return Err(Stop::NeedsBase(process)),
+                Err(error) => return Err(Stop::Failed(error)),
             }
-            self.grown_bytes += state.resident_bytes();
+            self.grown_bytes += replay.snapshot.state.resident_bytes();
             *base = Base::Ready(replay.snapshot.clone().into());
         }
         let Base::Ready(snapshot) = base else { unreachable!("the base was just made ready") };

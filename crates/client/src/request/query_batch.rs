@@ -1,0 +1,218 @@
+//! Sends concurrent queries of the latest state in one shard together.
+//!
+//! A batch costs one request for the heads, one to each member and one verification of each member's
+//! signatures. Its answers are the same signed statements as those of single queries.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use bytes::Bytes;
+use foldhash::HashMap;
+use parking_lot::Mutex;
+use smallvec::SmallVec;
+use tokio::sync::{Semaphore, oneshot};
+use veract_protocol::admission::Head;
+use veract_protocol::wire::{MAX_BATCHED_QUERY_BYTES, MAX_BATCHED_QUERY_COUNT, Request, Response};
+use veract_protocol::{
+    Error, Hash, NodeId, NodeRole, Outcome, ProcessId, Registry, ShardId, SignatureBatch, Signed,
+    Slot, StateAnswer, StateValue, Statement, ensure, hash_object,
+};
+
+use super::committee::Answer;
+use super::failover::Failover;
+use super::{DEFAULT_TIMEOUT, Requester, expect_response};
+use crate::attestation::find_quorum;
+use crate::{ClientError, Result};
+
+/// With fewer queries of a shard in progress, a further one is sent at once and alone.
+const MIN_CONCURRENT_QUERIES: usize = 4;
+/// The time for which a batch collects queries.
+const BATCH_DELAY: Duration = Duration::from_millis(4);
+/// Further queries wait in the client, where equal ones merge.
+const MAX_CONCURRENT_BATCHES: usize = 8;
+
+type Query = (ProcessId, Bytes);
+/// Gets `None` if the query has to be sent alone.
+type Caller = oneshot::Sender<Option<Answer<Outcome>>>;
+
+#[derive(Default)]
+struct Waiting {
+    callers: HashMap<Query, SmallVec<[Caller; 1]>>,
+    has_task: bool,
+}
+
+/// The queries of one shard.
+pub(super) struct QueryQueue {
+    in_progress_count: AtomicUsize,
+    waiting: Mutex<Waiting>,
+    batch_permits: Arc<Semaphore>,
+}
+
+impl Default for QueryQueue {
+    fn default() -> Self {
+        let (in_progress_count, waiting) = Default::default();
+        Self {
+            in_progress_count,
+            waiting,
+            batch_permits: Semaphore::new(MAX_CONCURRENT_BATCHES).into(),
+        }
+    }
+}
+
+/// Counts a query as in progress until it ends or is cancelled.
+pub(super) struct QueryGuard<'a>(&'a AtomicUsize);
+
+impl Drop for QueryGuard<'_> {
+    fn drop(&mut self) {
+        self.0.fetch_sub(1, Relaxed);
+    }
+}
+
+impl Requester {
+    /// Returns the answer from a batch, or else a guard to hold while the caller sends the query alone.
+    pub(super) async fn join_query_batch(
+        &self,
+        process: ProcessId,
+        payload: &Bytes,
+    ) -> Result<Result<Answer<Outcome>, QueryGuard<'_>>> {
+        self.get_process_lane(process)?;
+        let queue = &self.shared.query_queues[usize::from(process.shard().0)];
+        let other_count = queue.in_progress_count.fetch_add(1, Relaxed);
+        let guard = QueryGuard(&queue.in_progress_count);
+        if other_count < MIN_CONCURRENT_QUERIES || payload.len() > MAX_BATCHED_QUERY_BYTES {
+            return Ok(Err(guard));
+        }
+        let (caller, receiver) = oneshot::channel();
+        {
+            let mut waiting = queue.waiting.lock();
+            waiting.callers.entry((process, payload.clone())).or_default().push(caller);
+            if !std::mem::replace(&mut waiting.has_task, true) {
+                tokio::spawn(self.with_timeout(DEFAULT_TIMEOUT).send_batches(process.shard()));
+            }
+        }
+        let answer = tokio::time::timeout(self.timeout, receiver).await.map_err(|_| {
+            let cause = format!("a batch of queries in shard {} has no answer", process.shard());
+            ClientError::Timeout { timeout: self.timeout, cause }
+        })?;
+        Ok(answer.ok().flatten().ok_or(guard))
+    }
+
+    /// Sends the waiting queries of `shard` until none are left.
+    async fn send_batches(self, shard: ShardId) {
+        let queue = &self.shared.query_queues[usize::from(shard.0)];
+        loop {
+            tokio::time::sleep(BATCH_DELAY).await;
+            let mut calls = {
+                let mut waiting = queue.waiting.lock();
+                waiting.has_task = !waiting.callers.is_empty();
+                Vec::from_iter(waiting.callers.drain())
+            };
+            if calls.is_empty() {
+                return;
+            }
+            while !calls.is_empty() {
+                let permit = queue.batch_permits.clone().acquire_owned().await;
+                let mut batch =
+                    calls.split_off(calls.len().saturating_sub(MAX_BATCHED_QUERY_COUNT));
+                batch.retain(|(_, callers)| !callers.iter().all(Caller::is_closed));
+                let requester = self.clone();
+                tokio::spawn(async move {
+                    let (queries, callers): (Vec<_>, Vec<_>) = batch.into_iter().unzip();
+                    // After a failure each caller asks alone, and so gets its own error.
+                    let answers = requester.request_batch(shard, queries).await.unwrap_or_default();
+                    for (answer, callers) in answers.into_iter().zip(callers) {
+                        let copies = std::iter::repeat_n(answer, callers.len());
+                        callers
+                            .into_iter()
+                            .zip(copies)
+                            .for_each(|(caller, copy)| _ = caller.send(copy));
+                    }
+                    drop(permit);
+                });
+            }
+        }
+    }
+
+    /// Returns the answers in which the first threshold members agree with each other and with storage.
+    async fn request_batch(
+        &self,
+        shard: ShardId,
+        queries: Vec<Query>,
+    ) -> Result<Vec<Option<Answer<Outcome>>>> {
+        if queries.is_empty() {
+            return Ok(Vec::new());
+        }
+        let heads = self.get_heads(&Vec::from_iter(queries.iter().map(|query| query.0))).await?;
+        let items = queries.iter().zip(&heads);
+        let items = items.map(|((process, payload), head)| (*process, head.slot, payload.clone()));
+        let initial = self.get_recent_registry().await;
+        let list_members = || {
+            self.refresh_old_registry();
+            self.peers().order_nodes(self.registry().get_committee(shard), shard.0.into())
+        };
+        let (request, threshold) = (Request::RunQueries(items.collect()), initial.threshold());
+        let mut failover =
+            Failover::new(self, initial.get_lane(shard), request, threshold, list_members);
+        let mut replies = Vec::new();
+        while replies.len() < threshold {
+            let (member, response) = failover.receive_response().await?;
+            match response.and_then(|reply| verify_reply(&self.registry(), member, reply)) {
+                Ok(answers) => {
+                    failover.record_success(member);
+                    replies.push(answers.into_iter());
+                }
+                Err(error) => failover.record_failure(member, error),
+            }
+        }
+        let registry = self.registry();
+        let build_answer = |((process, payload), head): (Query, Head)| {
+            let statements = Vec::from_iter(replies.iter_mut().filter_map(|reply| reply.next()?));
+            let (slot, log_hash, query) = (head.slot, head.log_hash, hash_object(&payload));
+            let value = find_common_outcome(&statements, (process, slot, log_hash), query)?.clone();
+            let has_signed = |unit| statements.iter().any(|signed| signed.signer == unit);
+            find_quorum(&registry, shard, initial.version(), has_signed).filter(|_| slot > 0)?;
+            Some(Answer { slot, log_hash, value, statements })
+        };
+        Ok(queries.into_iter().zip(heads).map(build_answer).collect())
+    }
+}
+
+/// Returns the outcome of `query` at `position`, if all `statements` state it.
+fn find_common_outcome(
+    statements: &[Signed<StateAnswer>],
+    position: (ProcessId, Slot, Hash),
+    query: Hash,
+) -> Option<&Outcome> {
+    let value = &statements.first()?.statement.value;
+    let is_equal = |Signed { statement, .. }: &Signed<StateAnswer>| {
+        (statement.process, statement.slot, statement.log_hash) == position
+            && statement.value == *value
+    };
+    match value {
+        StateValue::Query { query: actual, outcome } if *actual == query => {
+            statements.iter().all(is_equal).then_some(outcome)
+        }
+        _ => None,
+    }
+}
+
+/// Checks that `member` has signed each answer in `response`.
+fn verify_reply(
+    registry: &Registry,
+    member: NodeId,
+    response: Response,
+) -> Result<Vec<Option<Signed<StateAnswer>>>, Error> {
+    let answers = expect_response!(response, Answers)?;
+    let key = registry.get_key(member, NodeRole::Compute)?;
+    let mut signatures = SignatureBatch::new(registry.network_id());
+    for Signed { statement, signer, signature } in answers.iter().flatten() {
+        ensure!(
+            *signer == member,
+            InvalidProof,
+            "answer is signed by node {signer}, expected {member}"
+        );
+        signatures.push(key, statement.compute_digest(), *signature);
+    }
+    signatures.verify().map(|()| answers)
+}
