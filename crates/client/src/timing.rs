@@ -8,7 +8,7 @@ const SLACK: Duration = Duration::from_millis(20);
 const INITIAL_ROUND_TRIP: Duration = Duration::from_millis(50);
 /// Time, beyond its round trips, in which a healthy lane answers a look-up or elects a leader.
 const ELECTION_ALLOWANCE: Duration = Duration::from_millis(1_500);
-const MAX_BACKOFF: Duration = Duration::from_secs(1);
+pub(crate) const MAX_BACKOFF: Duration = Duration::from_secs(1);
 
 /// Estimates the response time of one node, as TCP does (RFC 6298).
 #[derive(Clone, Copy, Debug)]

@@ -143,7 +143,10 @@ impl<'a, F: Fn() -> Vec<NodeId>> Failover<'a, F> {
                     self.candidates.swap(0, index);
                 }
             }
-            Error::Overloaded(_) => self.backoff = Backoff::Overload,
+            Error::Overloaded(_) => {
+                self.backoff = Backoff::Overload;
+                self.requester.peers().record_overload(node);
+            }
             _ => {}
         }
         self.last_error = Some((node, error));
@@ -224,6 +227,10 @@ impl<'a, F: Fn() -> Vec<NodeId>> Failover<'a, F> {
             self.candidates = (self.list_candidates)().into_iter().filter(is_idle).collect();
         }
         let timely_count = self.in_flight.iter().filter(|attempt| !attempt.is_late).count();
+        if timely_count < self.in_flight.len() {
+            // A late attempt may still succeed, so it is no reason to load an overloaded node.
+            self.candidates.retain(|node| !self.requester.peers().is_overloaded(*node));
+        }
         for _ in timely_count..self.needed_count {
             let Some(node) = self.candidates.pop_front() else {
                 let delay = self.backoff.get_delay(now - self.started_at);

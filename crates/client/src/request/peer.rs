@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use veract_protocol::{Error, NodeId, Registry, Result};
 use veract_transport::{Connector, FrameReceiver, FrameSender};
 
-use crate::timing::RoundTripEstimator;
+use crate::timing::{MAX_BACKOFF, RoundTripEstimator};
 
 /// Time for which a node that another one overtook is asked last.
 const SLOW_NODE_PENALTY: Duration = Duration::from_secs(3);
@@ -24,6 +24,8 @@ struct State {
     fallback: RoundTripEstimator,
     /// When each node was last overtaken by one that was asked later.
     overtaken_at: HashMap<NodeId, Instant>,
+    /// When each node last refused a request as overloaded.
+    overloaded_at: HashMap<NodeId, Instant>,
 }
 
 impl Peers {
@@ -38,6 +40,15 @@ impl Peers {
 
     pub fn record_overtaken(&self, node: NodeId) {
         self.0.lock().overtaken_at.insert(node, Instant::now());
+    }
+
+    pub fn record_overload(&self, node: NodeId) {
+        self.0.lock().overloaded_at.insert(node, Instant::now());
+    }
+
+    /// Whether `node` has refused a request within the longest pause before a retry.
+    pub fn is_overloaded(&self, node: NodeId) -> bool {
+        self.0.lock().overloaded_at.get(&node).is_some_and(|since| since.elapsed() < MAX_BACKOFF)
     }
 
     /// Returns `nodes` rotated by `offset`, with the slow ones last.

@@ -11,6 +11,9 @@ use crate::{ClientError, Result};
 /// Nodes that must lack an item, or send an invalid answer, before a request fails.
 const MAX_FAILED_NODES: usize = 3;
 
+/// A new client sends its first requests to this many replicas, and so to a near one.
+const FIRST_CONTACT_COUNT: usize = 3;
+
 /// Checks a response under a registry and extracts its content.
 pub(super) trait Verify<T>: Fn(&Registry, Response) -> Result<T, Error> {}
 
@@ -138,7 +141,10 @@ impl Requester {
         list_nodes: impl Fn() -> Vec<NodeId>,
         verify: impl Verify<T>,
     ) -> Result<(NodeId, T)> {
-        let mut failover = Failover::new(self, lane, request, 1, &list_nodes);
+        let is_first_contact = matches!(request, Request::GetStatus | Request::GetRegistry { .. })
+            && self.shared.leaders.lock().is_empty();
+        let attempt_count = if is_first_contact { FIRST_CONTACT_COUNT } else { 1 };
+        let mut failover = Failover::new(self, lane, request, attempt_count, &list_nodes);
         loop {
             let (node, response) = failover.receive_response().await?;
             let (verdict, error) = match response.map(|response| verify(&self.registry(), response))
@@ -171,7 +177,13 @@ impl Requester {
 
     pub(super) fn list_leader_first(&self, lane: LaneId) -> Vec<NodeId> {
         let (mut replicas, leader) = (self.list_replicas(lane), self.get_cached_leader(lane));
-        replicas.sort_by_key(|replica| Some(*replica) != leader);
+        if leader.is_some() {
+            replicas.sort_by_key(|replica| Some(*replica) != leader);
+        } else {
+            // One replica of each site comes first.
+            let (registry, mut sites) = (self.registry(), foldhash::HashSet::default());
+            replicas.sort_by_cached_key(|replica| !sites.insert(registry.get_site(*replica)));
+        }
         replicas
     }
 

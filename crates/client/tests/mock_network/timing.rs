@@ -134,3 +134,34 @@ async fn requests_that_wait_for_a_paused_node_move_to_another() {
     assert!(heads.iter().all(|head| head.slot == 1));
     assert!(network.update(|model| model.ignored_packet_count) <= 1_024);
 }
+
+/// The nearest of them answers first.
+#[tokio::test]
+async fn new_client_asks_three_replicas_at_once() {
+    let (network, client) = MockNetwork::start();
+    let is_poll = |request: &Request| matches!(request, Request::GetStatus);
+    let mut poll_counts = Vec::new();
+    // The first answer cancels the attempts that are still connecting.
+    while poll_counts.len() < 100 && !poll_counts.contains(&3) {
+        network.update(|model| model.requests.clear());
+        Client::new(client.registry()).synchronize().await.unwrap();
+        tokio::time::sleep(Duration::from_millis(10)).await;
+        poll_counts.push(network.update(|model| count_requests(model, is_poll)));
+    }
+    assert!(poll_counts.contains(&3), "{poll_counts:?}");
+}
+
+#[tokio::test]
+async fn late_request_is_not_hedged_to_an_overloaded_node() {
+    let (network, client) = MockNetwork::start();
+    let process = client.submit(sign_tree(&client, 1)).await.unwrap().entry().process();
+    // A read of this process asks the members in the committee's order.
+    let [first, _, third] = client.registry().get_committee(ShardId(0))[..] else { panic!() };
+    network.update(|model| (model.paused, model.overloaded) = ([first].into(), [third].into()));
+    let (client, started_at) = (client.with_timeout(Duration::from_millis(900)), Instant::now());
+    client.read_state(process, None).await.unwrap_err();
+    let is_read = |request: &Request| matches!(request, Request::ReadState { .. });
+    let read_count = network.update(|model| count_requests(model, is_read));
+    // The second member gets one read, and the third one in each second.
+    assert!(read_count <= 2 + started_at.elapsed().as_secs() as usize, "{read_count} reads");
+}
