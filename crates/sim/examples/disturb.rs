@@ -5,6 +5,9 @@ use tracing::level_filters::LevelFilter;
 use veract_protocol::{LaneId, NodeId, NodeRole, SECOND, ShardId};
 use veract_sim::{CascadeLoad, Conditions, Fault, Layout, LoadShape, World};
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 const WARM_UP_SECONDS: u64 = 3;
 const DRAIN_SECONDS: u64 = 3;
 

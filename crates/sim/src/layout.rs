@@ -8,6 +8,8 @@ use crate::{Costs, Random};
 
 /// One seed in this many has a lane that is wide enough for relays.
 const WIDE_LANE_PERIOD: u64 = 200;
+/// One seed in this many has three regions.
+const REGION_PERIOD: u64 = 20;
 const WIDE_LANE_REPLICA_COUNT: usize = 37;
 /// Proposals per second at which the costs give the latency and CPU time that 1,000 real nodes have at
 /// 60,000 messages/s (journal/simulator.md). A simulated proposal has about one message.
@@ -69,7 +71,7 @@ impl Default for Layout {
 }
 
 impl Layout {
-    /// Draws a layout of 8 to 18 nodes, or rarely one with a wide lane.
+    /// Draws a layout of 8 to 18 nodes, or rarely one with a wide lane or three regions.
     pub fn from_seed(seed: u64) -> Self {
         let random = &mut Random::seed_from_u64(!seed);
         let (storage_count, lane_count, replication_factor) =
@@ -81,7 +83,7 @@ impl Layout {
                     choose_value(random, &[None, None, Some(3), Some(5)]),
                 ),
             };
-        Self {
+        let layout = Self {
             scheduler_count: random.random_range(2..=4),
             compute_count: random.random_range(3..=7),
             storage_count,
@@ -100,6 +102,11 @@ impl Layout {
             is_speculative: random.random_bool(0.85),
             max_fan_out: choose_value(random, &[2, veract_storage::DEFAULT_MAX_FAN_OUT]),
             ..Self::default()
+        };
+        if seed % REGION_PERIOD == REGION_PERIOD - 2 {
+            layout.with_random_regions(random)
+        } else {
+            layout
         }
     }
 
@@ -168,7 +175,16 @@ impl Layout {
     /// Puts a third of the nodes into each of three registered sites, with round trips of 60, 80
     /// and 140 ms.
     pub fn with_three_regions(self) -> Self {
-        let round_trips = [[0, 60, 80], [60, 0, 140], [80, 140, 0]];
+        self.with_regions([60, 80, 140])
+    }
+
+    /// Like [`Self::with_three_regions`], with round trips of 50 to 150 ms.
+    pub(crate) fn with_random_regions(self, random: &mut Random) -> Self {
+        self.with_regions([(); 3].map(|()| random.random_range(50..=150)))
+    }
+
+    fn with_regions(self, [first, second, third]: [u64; 3]) -> Self {
+        let round_trips = [[0, first, second], [first, 0, third], [second, third, 0]];
         let site_round_trips = round_trips.map(|row| row.map(|time| time * MILLISECOND).into());
         Self { site_round_trips: site_round_trips.into(), has_registered_sites: true, ..self }
     }

@@ -16,6 +16,9 @@ pub(crate) const HOP_COUNT: usize = 10;
 /// The hops of a hot cascade at the hot process, as in a bid.
 const HOT_HOPS: [usize; 4] = [0, 2, 5, 8];
 const PROCESSES_PER_SHARD: u64 = 2;
+/// The period over which a p99 is compared with the normal one.
+const LATENCY_WINDOW: u64 = 3 * SECOND;
+const WINDOW_STEP: u64 = SECOND;
 const SPAWN_BATCH_SIZE: usize = 500;
 
 /// The load of [`CascadeLoad::spawn_traced_processes`].
@@ -136,6 +139,59 @@ impl CascadeLoad {
         );
         latencies.sort_unstable();
         latencies[(latencies.len() * percent).div_ceil(100).max(1) - 1] / MILLISECOND
+    }
+
+    /// Runs the load for a window, and until that window's cascades have settled or are a window
+    /// old. Returns their p99.
+    pub fn measure_p99(&mut self, world: &mut World, message_rate: u64) -> u64 {
+        let period = self.run_load(world, message_rate, LATENCY_WINDOW);
+        while self.has_unsettled(&period) && world.now() < period.end + LATENCY_WINDOW {
+            self.run_load(world, message_rate, WINDOW_STEP);
+        }
+        self.get_percentile(world, period, 99)
+    }
+
+    /// Runs the load until the cascades of a whole window have settled with a p99 of at most 1.5
+    /// times `normal_p99` milliseconds. Returns the time until the start of that window.
+    ///
+    /// # Panics
+    /// If no such window starts within `timeout`. The message names `cause`.
+    pub fn wait_for_normal_p99(
+        &mut self,
+        world: &mut World,
+        message_rate: u64,
+        normal_p99: u64,
+        timeout: u64,
+        cause: &str,
+    ) -> u64 {
+        let (start, max_p99) = (world.now(), normal_p99 * 3 / 2);
+        for delay in (0..=timeout).step_by(WINDOW_STEP as usize) {
+            let window = start + delay..start + delay + LATENCY_WINDOW;
+            while world.now() < window.end
+                || self.has_unsettled(&window)
+                    && world.now() <= window.end + (max_p99 + 1) * MILLISECOND
+            {
+                self.run_load(world, message_rate, WINDOW_STEP);
+            }
+            if self.get_percentile(world, window, 99) <= max_p99 {
+                return delay;
+            }
+        }
+        let last_period = start + timeout..start + timeout + LATENCY_WINDOW;
+        panic!(
+            "latency: the p99 by second from time {start} is {:?} ms, expected at most {max_p99} ms after {cause}\n{}{}",
+            self.list_p99_by_second(world, start..last_period.end),
+            self.tracer
+                .as_ref()
+                .map_or(String::new(), |tracer| tracer.describe_waits(world, last_period)),
+            world.describe_nodes()
+        );
+    }
+
+    fn has_unsettled(&self, period: &std::ops::Range<Instant>) -> bool {
+        self.cascades
+            .values()
+            .any(|cascade| cascade.settled_at.is_none() && period.contains(&cascade.sent_at))
     }
 
     /// Returns the p99 of each second of `period`.

@@ -1,9 +1,13 @@
 //! Runs a range of seeds in parallel, and prints how often each recovery path was reached.
 
+mod summary;
+
 use std::{
     cell::Cell,
+    error::Error,
     num::NonZeroUsize,
     panic::{catch_unwind, set_hook},
+    path::PathBuf,
     process::ExitCode,
     sync::{
         atomic::{AtomicU64, Ordering},
@@ -15,10 +19,15 @@ use std::{
 
 use clap::Parser;
 use tracing::level_filters::LevelFilter;
-use veract_sim::{Counters, Layout, Report, list_unreached_counters, run_scenario};
+use veract_sim::{Layout, Report, run_recovery_scenario, run_scenario};
 
-/// A run of this many seeds fails unless it reaches every counter of the roles.
-const FULL_COVERAGE_SEED_COUNT: u64 = 3_000;
+use crate::summary::Summary;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// One seed in this many also runs the scenario of `--recovery`.
+const RECOVERY_PERIOD: u64 = 10;
 
 /// Runs the production protocol code under seeded faults, and checks every promise.
 #[derive(Parser)]
@@ -38,6 +47,15 @@ struct Arguments {
     /// Spreads the nodes over three sites, with round trips of 60, 80 and 140 ms.
     #[arg(long)]
     three_regions: bool,
+    /// Runs only a busy network with CPU time, whose latency must recover from overloads and faults.
+    #[arg(long, conflicts_with_all = ["full_size", "three_regions"])]
+    recovery: bool,
+    /// Also writes the outcome to this file, for `--merge`.
+    #[arg(long, value_name = "FILE")]
+    summary: Option<PathBuf>,
+    /// Runs no seed, and judges the summaries of disjoint ranges like one run.
+    #[arg(long, value_name = "FILE", num_args = 1.., exclusive = true)]
+    merge: Vec<PathBuf>,
     /// `info` logs faults, elections and grants; `trace` also logs every packet.
     #[arg(long, default_value = "off")]
     log: LevelFilter,
@@ -50,66 +68,84 @@ thread_local! {
 impl Arguments {
     /// Returns `None` after a violation, which the panic hook has printed.
     fn run_seed(&self, seed: u64) -> Option<Report> {
+        CURRENT_SEED.set(seed);
+        if self.recovery {
+            return catch_unwind(|| run_recovery_scenario(seed)).ok();
+        }
         let layout =
             if self.full_size { Layout::create_full_size() } else { Layout::from_seed(seed) };
         let layout = if self.three_regions { layout.with_three_regions() } else { layout };
-        CURRENT_SEED.set(seed);
-        catch_unwind(|| run_scenario(seed, layout)).ok()
+        let mut report = catch_unwind(|| run_scenario(seed, layout)).ok()?;
+        if seed % RECOVERY_PERIOD == RECOVERY_PERIOD - 1 && !self.full_size && !self.three_regions {
+            for (name, count) in catch_unwind(|| run_recovery_scenario(seed)).ok()?.counters {
+                *report.counters.entry(name).or_default() += count;
+            }
+        }
+        Some(report)
+    }
+
+    fn run_seeds(&self) -> Summary {
+        let job_count = self.jobs.or(thread::available_parallelism().ok()).map_or(1, usize::from);
+        let (start_time, next_index) = (Instant::now(), &AtomicU64::new(0));
+        let (mut summary, (sender, receiver)) = (Summary::default(), mpsc::channel());
+        thread::scope(|scope| {
+            for sender in vec![sender; job_count] {
+                scope.spawn(move || {
+                    let indexes =
+                        std::iter::repeat_with(|| next_index.fetch_add(1, Ordering::Relaxed));
+                    for index in indexes.take_while(|index| *index < self.count) {
+                        let seed = self.seed.wrapping_add(index);
+                        _ = sender.send((seed, self.run_seed(seed)));
+                    }
+                });
+            }
+            for (seed, report) in receiver {
+                print_outcome(seed, report.as_ref());
+                summary.add_seed(seed, report);
+            }
+        });
+        println!("ran for {:.0?}", start_time.elapsed());
+        summary
+    }
+
+    fn build_summary(&self) -> Result<Summary, Box<dyn Error>> {
+        if !self.merge.is_empty() {
+            return Summary::merge_files(&self.merge);
+        }
+        // A wrong path must fail before the run.
+        let file = self.summary.as_ref().map(std::fs::File::create).transpose()?;
+        let summary = self.run_seeds();
+        file.map(|file| serde_json::to_writer(file, &summary)).transpose()?;
+        Ok(summary)
     }
 }
 
+fn print_outcome(seed: u64, report: Option<&Report>) {
+    let Some(Report { fingerprint, counters }) = report else {
+        return println!("seed {seed} FAILED; reproduce it with --seed {seed} --log info");
+    };
+    let [message_count, slot_count, fault_count, recovery_time] =
+        ["sim_client_messages", "sim_audited_slots", "sim_faults", "sim_recovery_milliseconds"]
+            .map(|name| counters.get(name).unwrap_or(&0));
+    println!(
+        "seed {seed} passed: {message_count} client messages, {slot_count} slots, {fault_count} faults, {recovery_time} ms of recovery, fingerprint {fingerprint:016x}"
+    );
+}
+
 fn main() -> ExitCode {
-    let arguments = &Arguments::parse();
+    let arguments = Arguments::parse();
     let logger =
         tracing_subscriber::fmt().with_max_level(arguments.log).with_writer(std::io::stderr);
     logger.without_time().with_target(false).with_ansi(false).init();
     set_hook(Box::new(|violation| eprintln!("seed {} {violation}", CURRENT_SEED.get())));
-    let job_count = arguments.jobs.or(thread::available_parallelism().ok()).map_or(1, usize::from);
-    let (start_time, next_index) = (Instant::now(), &AtomicU64::new(0));
-    let (mut totals, mut seed_counts, mut failed_seeds) =
-        (Counters::new(), Counters::new(), Vec::new());
-    let (sender, receiver) = mpsc::channel();
-    thread::scope(|scope| {
-        for sender in vec![sender; job_count] {
-            scope.spawn(move || {
-                let indexes = std::iter::repeat_with(|| next_index.fetch_add(1, Ordering::Relaxed));
-                for index in indexes.take_while(|index| *index < arguments.count) {
-                    let seed = arguments.seed.wrapping_add(index);
-                    _ = sender.send((seed, arguments.run_seed(seed)));
-                }
-            });
+    match arguments.build_summary() {
+        Ok(summary) => {
+            println!("{summary}");
+            ExitCode::from(u8::from(!summary.is_success()))
         }
-        for (seed, report) in receiver {
-            let Some(Report { fingerprint, counters }) = report else {
-                println!("seed {seed} FAILED; reproduce it with --seed {seed} --log info");
-                failed_seeds.push(seed);
-                continue;
-            };
-            let [message_count, slot_count, fault_count] =
-                ["sim_client_messages", "sim_audited_slots", "sim_faults"]
-                    .map(|name| counters[name]);
-            println!(
-                "seed {seed} passed: {message_count} client messages, {slot_count} slots, {fault_count} faults, fingerprint {fingerprint:016x}"
-            );
-            for (name, count) in counters {
-                *totals.entry(name).or_default() += count;
-                *seed_counts.entry(name).or_default() += u64::from(count > 0);
-            }
+        Err(error) => {
+            eprintln!("error: {error}");
+            ExitCode::from(2)
         }
-    });
-    println!("\n{:<45} {:>14} {:>8}", "counter", "total", "seeds");
-    totals
-        .iter()
-        .for_each(|(name, total)| println!("{name:<45} {total:>14} {:>8}", seed_counts[name]));
-    let unreached = list_unreached_counters(&totals);
-    println!("\nunreached counters: {unreached:?}");
-    let lacks_coverage = arguments.count >= FULL_COVERAGE_SEED_COUNT && !unreached.is_empty();
-    failed_seeds.sort_unstable();
-    let passed_count = arguments.count - failed_seeds.len() as u64;
-    println!(
-        "\n{passed_count} of {} seeds passed in {:.0?}; failed: {failed_seeds:?}",
-        arguments.count,
-        start_time.elapsed()
-    );
-    ExitCode::from(u8::from(lacks_coverage || !failed_seeds.is_empty()))
+    }
 }

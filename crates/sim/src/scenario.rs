@@ -1,10 +1,10 @@
 //! The run of one seed: load under random faults, then healing.
 
 use rand::RngExt;
-use veract_protocol::MILLISECOND;
+use veract_protocol::{MILLISECOND, SECOND};
 
 use crate::{
-    Counters, Layout, Workload, World, fault::FaultGenerator, layout::choose_value,
+    CascadeLoad, Counters, Layout, Workload, World, fault::FaultGenerator, layout::choose_value,
     ledgers::Ledgers,
 };
 
@@ -17,6 +17,9 @@ const LARGE_BURST_SIZE: usize = 4_200;
 /// One seed in this many has such a burst.
 const LARGE_BURST_PERIOD: u64 = 50;
 const LARGE_BURST_INDEX: usize = 8;
+/// Messages per second of the cascades that measure the healed network's latency.
+const PROBE_RATE: u64 = 50;
+const LATENCY_TIMEOUT: u64 = 60 * SECOND;
 
 /// The outcome of a run that kept every promise.
 #[derive(Debug, PartialEq, Eq)]
@@ -25,10 +28,20 @@ pub struct Report {
     pub counters: Counters,
 }
 
+impl Report {
+    pub(crate) fn from_world(world: &mut World) -> Self {
+        world.add_count("sim_virtual_milliseconds", world.now() / MILLISECOND);
+        Self {
+            fingerprint: world.compute_fingerprint(),
+            counters: std::mem::take(&mut world.counters),
+        }
+    }
+}
+
 /// Runs `seed` on `layout`.
 ///
 /// # Panics
-/// If a promise is broken, or if the healed network makes no progress.
+/// If a promise is broken, or if the healed network makes no progress or stays slow.
 pub fn run_scenario(seed: u64, layout: Layout) -> Report {
     tracing::info!(seed, ?layout, "run starts");
     // About the time of one hop, so that a fault meets messages at every stage.
@@ -75,11 +88,26 @@ pub fn run_scenario(seed: u64, layout: Layout) -> Report {
     world.heal_and_verify();
     workload.check_market(world);
     ledgers.check_funds(world);
-    world.add_count("sim_virtual_milliseconds", world.now() / MILLISECOND);
-    Report {
-        fingerprint: world.compute_fingerprint(),
-        counters: std::mem::take(&mut world.counters),
+    check_latency(seed, world);
+    Report::from_world(world)
+}
+
+/// Requires that the healed `world` becomes about as fast as a new one, unless a node still lies.
+fn check_latency(seed: u64, world: &mut World) {
+    let registry = world.oracle.registry().clone();
+    if registry.nodes().iter().any(|node| node.can_connect() && world.nodes[&node.id].lie.is_some())
+    {
+        return;
     }
+    let mut load = CascadeLoad::spawn_processes(world);
+    let normal_p99 = {
+        let reference = &mut World::new(seed, world.layout.clone());
+        CascadeLoad::spawn_processes(reference).measure_p99(reference, PROBE_RATE)
+    };
+    let delay =
+        load.wait_for_normal_p99(world, PROBE_RATE, normal_p99, LATENCY_TIMEOUT, "all faults");
+    world.add_count("sim_recovery_milliseconds", delay / MILLISECOND);
+    world.add_count("sim_recoveries", 1);
 }
 
 /// A module that an engine refuses stops its processes for minutes, so no run could end settled. The
@@ -87,7 +115,9 @@ pub fn run_scenario(seed: u64, layout: Layout) -> Report {
 const UNREACHABLE_COUNTER: &str = "compute_uncompilable_modules";
 
 /// Returns the counters in the source of the roles that are absent from `totals` or zero.
-pub fn list_unreached_counters(totals: &Counters) -> Vec<&'static str> {
+pub fn list_unreached_counters(
+    totals: &std::collections::BTreeMap<&str, u64>,
+) -> Vec<&'static str> {
     let names = env!("ROLE_COUNTERS").split(' ').filter(|name| *name != UNREACHABLE_COUNTER);
     names.filter(|name| totals.get(name).is_none_or(|total| *total == 0)).collect()
 }

@@ -18,7 +18,7 @@ const DURATIONS: [u64; 6] =
 const SUSPENDING_OUTAGE: u64 = 7 * SECOND;
 /// A flood of attestations costs a tenth of the CPU time of a run.
 const FLOOD_PROBABILITY: f64 = 0.2;
-pub(super) const ROLES: [NodeRole; 3] = [NodeRole::Scheduler, NodeRole::Compute, NodeRole::Storage];
+pub(crate) const ROLES: [NodeRole; 3] = [NodeRole::Scheduler, NodeRole::Compute, NodeRole::Storage];
 
 pub(crate) struct FaultGenerator {
     /// The one storage node whose clock jumps, which is a minority of every replica set.

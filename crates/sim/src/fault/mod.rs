@@ -13,7 +13,7 @@ use veract_machine::Peer;
 use veract_protocol::{LaneId, NodeId, ProcessId};
 use veract_store::DiskSnapshot;
 
-pub(crate) use self::generator::FaultGenerator;
+pub(crate) use self::generator::{FaultGenerator, ROLES};
 use crate::{
     Conditions, CutKind, Lie, World, client::CONNECTION_COUNT, network::Cut, world::Event,
 };

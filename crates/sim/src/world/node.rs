@@ -258,7 +258,7 @@ impl World {
     }
 
     /// Lists the status of every machine, for the report of a failure.
-    pub(super) fn describe_nodes(&self) -> String {
+    pub(crate) fn describe_nodes(&self) -> String {
         let mut text = String::new();
         for (registered, node) in
             self.oracle.registry().nodes().iter().zip(self.nodes.values()).take(32)
