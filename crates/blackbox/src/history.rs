@@ -31,6 +31,7 @@ pub struct History {
     pub submissions: Vec<Submission>,
     pub observations: Vec<Observation>,
     pub refusals: Vec<Refusal>,
+    pub upgrades: UpgradeHistory,
     /// A sample of the certificates in assignments.
     pub certificates: Vec<Certificate>,
     /// The signed parts of the same assignments.
@@ -48,6 +49,30 @@ pub struct History {
     pub refused_read_count: usize,
 }
 
+/// The repeated pause, upgrade and resumption of one process, to which another relays messages.
+#[derive(Clone, Debug, Default)]
+pub struct UpgradeHistory {
+    pub messages: Vec<RelayedMessage>,
+    pub upgrades: Vec<Upgrade>,
+    /// Each slot in which the guest handled a message, with that message's index.
+    pub executions: Vec<(Slot, usize)>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct RelayedMessage {
+    pub index: usize,
+    pub sent_at: Timestamp,
+    /// Its slot at the relaying process.
+    pub source_slot: Slot,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Upgrade {
+    /// When the preceding call of `pause` returned.
+    pub paused_at: Timestamp,
+    pub slot: Slot,
+}
+
 /// A process and its final log.
 #[derive(Clone, Debug)]
 pub struct ProcessLog {
@@ -62,7 +87,7 @@ pub enum Traffic {
     Spawn,
     Hot,
     Cascade,
-    /// A fan-out, or a send followed by a trap.
+    /// A fan-out, or a send followed by a trap. Some are slow.
     Stress,
     /// A cascade over processes that no client watches or reads.
     AbandonedCascade,
@@ -174,6 +199,11 @@ pub enum Answer {
         entries: Vec<ObservedEntry>,
         last_slot: Slot,
     },
+    /// Results from a feed that has returned those before `first_slot`.
+    Results {
+        first_slot: Slot,
+        results: Vec<ObservedResult>,
+    },
     /// `is_final` is set after the network has become idle, when no head may be stale.
     Head {
         slot: Slot,
@@ -203,6 +233,7 @@ impl Answer {
         match self {
             Self::Resubmission(_) => "resubmission",
             Self::LogPage { .. } => "log_page",
+            Self::Results { .. } => "results",
             Self::Head { is_final: false, .. } => "head",
             Self::Head { is_final: true, .. } => "final_head",
             Self::State { .. } => "state",

@@ -7,7 +7,7 @@ use veract_protocol::{MILLISECOND, Message, NodeId, SECOND, Timestamp};
 use veract_verifier::AuditReport;
 
 use crate::check::Verdict;
-use crate::history::{History, Submission, Traffic};
+use crate::history::{Answer, History, Observation, Submission, Traffic};
 
 /// Shorter pauses of the hot process are not listed.
 const MIN_LISTED_GAP: u64 = 200 * MILLISECOND;
@@ -32,11 +32,15 @@ pub struct Report {
     pub abandoned_cascade_count: usize,
     /// Messages that were sent while storage had no valid majority.
     pub outage_message_count: usize,
+    pub upgrade_count: usize,
+    pub feed_result_count: usize,
     pub answer_counts: BTreeMap<&'static str, usize>,
     pub refused_read_count: usize,
     pub convicted_nodes: Vec<String>,
     /// The median, 99th percentile and maximum over the watched cascades.
     pub settlement_ms: [u64; 3],
+    /// Their 99th percentile by the second in which they were sent.
+    pub settlement_p99_by_second_ms: Vec<u64>,
     /// Each long pause between assignments of the hot process: start in seconds, length in ms.
     pub hot_gaps: Vec<(u64, u64)>,
 }
@@ -62,6 +66,7 @@ impl Report {
             Some(descriptor) => descriptor.name.clone(),
             None => node.to_string(),
         };
+        let latencies = group_settlement_latencies(history);
         let is_audit_clean =
             audit.as_ref().is_none_or(|audit| audit.is_complete && audit.violation_count == 0);
         Self {
@@ -83,20 +88,40 @@ impl Report {
             outage_message_count: count_submissions(&|sent| {
                 history.outages.iter().any(|outage| outage.contains(&sent.sent_at))
             }),
+            upgrade_count: history.upgrades.upgrades.len(),
+            feed_result_count: history.observations.iter().map(count_feed_results).sum(),
             answer_counts,
             refused_read_count: history.refused_read_count,
             convicted_nodes: history.accused_nodes.iter().map(get_name).collect(),
-            settlement_ms: compute_settlement_percentiles(history),
+            settlement_ms: compute_percentiles(latencies.values().flatten().copied().collect()),
+            settlement_p99_by_second_ms: latencies
+                .into_values()
+                .map(|second| compute_percentiles(second)[1])
+                .collect(),
             hot_gaps: list_hot_gaps(history),
         }
     }
 }
 
-fn compute_settlement_percentiles(history: &History) -> [u64; 3] {
-    let cascades = history.submissions.iter().filter(|sent| sent.traffic == Traffic::Cascade);
-    let mut latencies = Vec::from_iter(cascades.filter_map(|sent| {
-        Some(sent.settlement.as_ref()?.received_at.saturating_sub(sent.sent_at) / MILLISECOND)
-    }));
+fn count_feed_results(observation: &Observation) -> usize {
+    if let Answer::Results { results, .. } = &observation.answer { results.len() } else { 0 }
+}
+
+/// Returns the milliseconds of the settled cascades, by the second in which they were sent.
+fn group_settlement_latencies(history: &History) -> BTreeMap<u64, Vec<u64>> {
+    let mut latencies = BTreeMap::<_, Vec<_>>::new();
+    for sent in history.submissions.iter().filter(|sent| sent.traffic == Traffic::Cascade) {
+        let second = sent.sent_at.saturating_sub(history.load_interval.start) / SECOND;
+        latencies.entry(second).or_default().extend(
+            sent.settlement.as_ref().map(|settlement| {
+                settlement.received_at.saturating_sub(sent.sent_at) / MILLISECOND
+            }),
+        );
+    }
+    latencies
+}
+
+fn compute_percentiles(mut latencies: Vec<u64>) -> [u64; 3] {
     latencies.sort_unstable();
     let last_index = latencies.len().saturating_sub(1);
     [50, 99, 100].map(|percent| latencies.get(last_index * percent / 100).copied().unwrap_or(0))

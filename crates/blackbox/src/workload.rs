@@ -14,13 +14,15 @@ pub const CASCADE_LENGTH: usize = 10;
 /// The counter that receives the hot traffic.
 pub const HOT_PROCESS: ProcessIndex = 0;
 /// A counter that receives the messages of timers.
-const TIMER_TARGET: ProcessIndex = 1;
-const STRESS_PROCESSES: Range<ProcessIndex> = 2..22;
+pub(crate) const TIMER_TARGET: ProcessIndex = 1;
+pub(crate) const STRESS_PROCESSES: Range<ProcessIndex> = 2..22;
 const TIMER_PROCESSES: Range<ProcessIndex> = 22..222;
 /// The fewest processes that leave some for both kinds of cascade.
 pub const MIN_PROCESS_COUNT: usize = 300;
 
 const ZIPF_EXPONENT: f64 = 0.9;
+/// A handler with this many loop iterations runs on a worker thread.
+const SLOW_SPIN_COUNT: u64 = 300_000;
 const MAX_TIMER_DELAY: u64 = 3 * SECOND;
 
 pub struct Workload {
@@ -81,7 +83,9 @@ impl Workload {
                 let target = self.get_spawn(random.random_range(STRESS_PROCESSES)).process;
                 let (count, text) = (random.random_range(1..8), random.random::<u32>());
                 let suffix = if random.random_bool(0.25) { ";trap" } else { "" };
-                let command = format!("fanout {count} {target} echo {text}{suffix}");
+                let spin_count = if random.random_bool(0.25) { SLOW_SPIN_COUNT } else { 0 };
+                let command =
+                    format!("spin {spin_count};fanout {count} {target} echo {text}{suffix}");
                 (random.random_range(STRESS_PROCESSES), command.into())
             }
             Traffic::Timer => {

@@ -10,6 +10,7 @@ mod refusals;
 mod replay;
 mod signatures;
 mod submissions;
+mod upgrades;
 
 use std::collections::BTreeMap;
 
@@ -41,6 +42,10 @@ pub enum Promise {
     Timers,
     /// A settlement covers the message and all its descendants.
     Settlement,
+    /// A feed returns the result of each slot once and in order, also when it resumes from a cursor.
+    Feeds,
+    /// No message that is sent after `pause` returns runs the code that the following upgrade replaces.
+    Pause,
     /// Fraud proofs name the nodes that signed false statements, and no honest node.
     Accountability,
     /// Faults cost only time: every message completes, and every node recovers.
@@ -89,6 +94,7 @@ pub fn check_history(history: &History) -> Result<Verdict> {
     submissions::check_submissions(history, &replays, &violations);
     observations::check_observations(history, &replays, &violations);
     refusals::check_refusals(history, &replays, &violations);
+    upgrades::check_upgrades(&history.upgrades, &violations);
     nodes::check_certificates(history, &violations);
     signatures::check_vote_signatures(history, &violations);
     signatures::check_scheduler_signatures(history, &violations);

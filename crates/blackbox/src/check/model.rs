@@ -104,9 +104,7 @@ impl<'a> Model<'a> {
             Guest::Stress => {
                 for chunk in payload.chunks(8) {
                     let word = chunk.iter().fold(0, |word, &byte| word << 8 | u64::from(byte));
-                    let product = (self.state.checksum ^ word).wrapping_mul(0x9e37_79b9_7f4a_7c15);
-                    let product = product.wrapping_add(1);
-                    self.state.checksum = product ^ (product >> 32);
+                    self.state.checksum = advance_checksum(self.state.checksum ^ word);
                 }
                 self.run_commands(entry, str::from_utf8(payload).ok()?)
             }
@@ -127,6 +125,11 @@ impl<'a> Model<'a> {
                 ("fanout", arguments) => {
                     let (count, arguments) = arguments.split_once(' ')?;
                     transaction.sends.extend(vec![parse_send(arguments)?; count.parse().ok()?]);
+                }
+                ("spin", count) => {
+                    for _ in 0..count.parse::<u64>().ok()? {
+                        self.state.checksum = advance_checksum(self.state.checksum);
+                    }
                 }
                 ("timer", arguments) => {
                     let (delay, command) = arguments.split_once(' ')?;
@@ -163,4 +166,9 @@ impl<'a> Model<'a> {
             body: Body::from_payload(payload),
         }
     }
+}
+
+fn advance_checksum(checksum: u64) -> u64 {
+    let product = checksum.wrapping_mul(0x9e37_79b9_7f4a_7c15).wrapping_add(1);
+    product ^ (product >> 32)
 }

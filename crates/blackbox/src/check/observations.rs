@@ -5,7 +5,7 @@ use veract_protocol::Slot;
 
 use super::replay::Replay;
 use super::{Promise, Violations};
-use crate::history::{Answer, History, Observation, Source};
+use crate::history::{Answer, History, Observation, ObservedResult, Source};
 
 /// The length at which the description of an answer is cut.
 const MAX_DESCRIPTION_LENGTH: usize = 400;
@@ -44,6 +44,14 @@ fn check_answer(replay: &Replay, answer: &Answer) -> (Promise, bool) {
                 .all(|(slot, entry)| replay.get_entry(slot) == Some(*entry) && slot <= last_slot);
             let is_withheld = entries.is_empty() && first_slot <= last_slot;
             (Promise::P2, is_range && !is_withheld && last_slot <= final_slot)
+        }
+        Answer::Results { first_slot, ref results } => {
+            let is_expected = |(slot, result): (Slot, &ObservedResult)| {
+                replay
+                    .get_slot(slot)
+                    .is_some_and(|replayed| replayed.result_digest == result.digest)
+            };
+            (Promise::Feeds, (first_slot..).zip(results).all(is_expected))
         }
         Answer::Head { slot, log_hash, is_final: false } => {
             (Promise::P2, slot == 0 || has_log_hash(slot, log_hash))

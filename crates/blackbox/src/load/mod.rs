@@ -1,9 +1,11 @@
 //! The load generator. It records every message that it sends and every answer that it receives.
 
+mod feeds;
 mod gateway;
 mod readers;
 mod refusals;
 mod resubmissions;
+mod upgrades;
 mod writers;
 
 use std::sync::Arc;
@@ -19,12 +21,14 @@ use veract_client::{Client, get_wall_time};
 use veract_examples::{CHAIN, COUNTER, STRESS};
 use veract_protocol::{ClientMessage, NodeId, NodeRole, Registry};
 
+use self::feeds::Feed;
+use self::upgrades::Upgrader;
 use crate::Random;
 use crate::history::{
     Answer, History, Observation, ProcessIndex, ProcessLog, Refusal, RefusedItem, Source,
-    Submission, Traffic,
+    Submission, Traffic, UpgradeHistory,
 };
-use crate::workload::{CASCADE_LENGTH, MIN_PROCESS_COUNT, Workload};
+use crate::workload::{CASCADE_LENGTH, HOT_PROCESS, MIN_PROCESS_COUNT, STRESS_PROCESSES, Workload};
 
 /// Independent clients that send cascades and wait for their settlement.
 const CASCADE_CLIENT_COUNT: usize = 2;
@@ -115,6 +119,7 @@ impl Load {
         }
         let recorder = Arc::new(create_recorder(client.registry(), process_count));
         writers::spawn_processes(&recorder, client).await?;
+        let upgrader = Upgrader::spawn_processes(client).await?;
         recorder.history.lock().load_interval.start = get_wall_time();
 
         let mut random = Random::seed_from_u64(seed);
@@ -142,6 +147,12 @@ impl Load {
         for _ in 0..GATEWAY_CLIENT_COUNT {
             tasks.spawn(refusals::run_slot_reader(recorder.clone(), reader.clone(), fork_random()));
         }
+        for feed in
+            [Feed::Process(HOT_PROCESS), Feed::Process(STRESS_PROCESSES.start), Feed::Counters]
+        {
+            tasks.spawn(feeds::follow_feed(recorder.clone(), client.clone(), feed));
+        }
+        tasks.spawn(upgrader.run_upgrades(recorder.clone()));
         tasks.spawn(print_progress(recorder.clone()));
         Ok(Self { recorder, tasks })
     }
@@ -202,6 +213,7 @@ fn create_history(registry: &Registry, processes: Vec<ProcessLog>) -> History {
         submissions: Vec::new(),
         observations: Vec::new(),
         refusals: Vec::new(),
+        upgrades: UpgradeHistory::default(),
         certificates: Vec::new(),
         slices: Vec::new(),
         outages: Vec::new(),

@@ -88,7 +88,7 @@ fn build_options(traffic: Traffic, capacity: u32) -> StreamOptions {
     StreamOptions { completion, capacity, timeout: COMPLETION_TIMEOUT }
 }
 
-fn compute_expiry() -> Timestamp {
+pub(super) fn compute_expiry() -> Timestamp {
     get_wall_time() + COMPLETION_TIMEOUT.as_micros() as Timestamp
 }
 

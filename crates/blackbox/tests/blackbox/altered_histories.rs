@@ -7,7 +7,7 @@ use veract_blackbox::History;
 use veract_blackbox::check::hashes::{compute_start_hash, hash_entry};
 use veract_blackbox::check::{Promise, check_history};
 use veract_blackbox::history::{
-    Answer, ObservedResult, Refusal, RefusedItem, Source, Submission, Traffic,
+    Answer, ObservedResult, Refusal, RefusedItem, Source, Submission, Traffic, Upgrade,
 };
 use veract_blackbox::run::{ExternalFaults, connect_client, record_external_run};
 use veract_blackbox::workload::HOT_PROCESS;
@@ -304,4 +304,24 @@ fn refusal_of_a_stored_message_or_slot_is_rejected() {
             });
         });
     }
+}
+
+#[test]
+fn feed_with_a_gap_or_a_false_result_is_rejected() {
+    assert_answer_rejected!(Feeds, Answer::Results { first_slot, .. } => *first_slot += 1);
+    assert_answer_rejected!(Feeds, Answer::Results { results, .. } => results[0].digest.0[0] ^= 1);
+}
+
+#[test]
+fn pause_that_loses_reorders_or_passes_a_message_is_rejected() {
+    assert_rejected(Promise::P4, "upgraded process", |history| {
+        _ = history.upgrades.executions.pop()
+    });
+    assert_rejected(Promise::P4, "upgraded process", |history| {
+        history.upgrades.executions.swap(0, 1)
+    });
+    assert_rejected(Promise::Pause, "old code", |history| {
+        history.upgrades.upgrades =
+            vec![Upgrade { paused_at: 0, slot: history.upgrades.executions[0].0 }];
+    });
 }

@@ -31,6 +31,8 @@ async fn promises_hold_under_every_kind_of_fault() {
         report.outage_message_count,
         report.convicted_nodes.len(),
         history.refusals.len(),
+        report.upgrade_count,
+        report.feed_result_count,
     ];
     assert!(!evidence_counts.contains(&0), "{report:#?}");
     for kind in ["resubmission", "log_page", "head", "final_head", "state", "query"] {
