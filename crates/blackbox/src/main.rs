@@ -17,7 +17,7 @@ use veract_blackbox::run::{
 };
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 /// Records what clients send and receive under faults, and checks it against Veract's promises.
 #[derive(Parser)]

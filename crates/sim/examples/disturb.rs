@@ -6,7 +6,7 @@ use veract_protocol::{LaneId, NodeId, NodeRole, SECOND, ShardId};
 use veract_sim::{CascadeLoad, Conditions, Fault, Layout, LoadShape, World};
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 const WARM_UP_SECONDS: u64 = 3;
 const DRAIN_SECONDS: u64 = 3;

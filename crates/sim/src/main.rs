@@ -24,7 +24,7 @@ use veract_sim::{Layout, Report, run_recovery_scenario, run_scenario};
 use crate::summary::Summary;
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 /// One seed in this many also runs the scenario of `--recovery`.
 const RECOVERY_PERIOD: u64 = 10;

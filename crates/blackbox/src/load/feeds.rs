@@ -1,10 +1,10 @@
-//! Subscribers to results. After each page or error they reopen their feed from its cursor's text.
+//! Subscribers to results. They often reopen their feed from the text of a cursor.
 
 use std::sync::Arc;
 use std::time::Instant;
 
 use foldhash::HashMap;
-use veract_client::{Client, ClientError, ErrorKind, ProcessFilter};
+use veract_client::{Client, ClientError, ErrorKind, ProcessFeed, ProcessFilter, ResultFilter};
 use veract_examples::COUNTER;
 use veract_protocol::{ExecutionResult, Slot};
 
@@ -12,6 +12,9 @@ use super::writers::COMPLETION_TIMEOUT;
 use super::{READ_INTERVAL, Recorder};
 use crate::history::{Answer, ProcessIndex, Source};
 use crate::workload::{HOT_PROCESS, TIMER_TARGET};
+
+/// About one page of the counters in this many is left halfway, and resumed from that item.
+const REOPEN_PERIOD: usize = 5;
 
 #[derive(Clone, Copy, Debug)]
 pub(super) enum Feed {
@@ -26,6 +29,7 @@ struct Subscriber {
     client: Client,
     feed: Feed,
     cursor: Option<String>,
+    open_feed: Option<ProcessFeed>,
     /// The number of results received for each process.
     result_counts: HashMap<ProcessIndex, Slot>,
 }
@@ -33,8 +37,14 @@ struct Subscriber {
 /// Follows `feed` until the load stops, and then until it has every slot assigned before that.
 pub(super) async fn follow_feed(recorder: Arc<Recorder>, client: Client, feed: Feed) {
     let result_counts = HashMap::default();
-    let mut subscriber =
-        Subscriber { recorder: recorder.clone(), client, feed, cursor: None, result_counts };
+    let mut subscriber = Subscriber {
+        recorder: recorder.clone(),
+        client,
+        feed,
+        cursor: None,
+        open_feed: None,
+        result_counts,
+    };
     while recorder.is_running() {
         subscriber.read_page().await;
     }
@@ -75,7 +85,7 @@ impl Subscriber {
             }
             Err(_) => self.recorder.history.lock().refused_read_count += 1,
         }
-        tokio::time::sleep(READ_INTERVAL / 10).await;
+        tokio::time::sleep(READ_INTERVAL / 2).await;
     }
 
     async fn read_process_page(
@@ -96,10 +106,21 @@ impl Subscriber {
         let owner = self.recorder.workload.key.public_key();
         let filter = ProcessFilter { owner: Some(owner), module: Some(COUNTER.hash()) };
         let after = self.cursor.as_ref().map(|text| text.parse().expect("a cursor's text parses"));
-        let mut feed = self.client.open_process_feed(filter, after)?;
-        let items = feed.read_page().await?.unwrap_or_default();
-        self.cursor = Some(feed.cursor().to_string());
-        Ok(items.iter().map(|item| item.result().clone()).collect())
+        let feed = match &mut self.open_feed {
+            Some(feed) => feed,
+            empty => empty.insert(self.client.open_process_feed(
+                filter,
+                ResultFilter::default(),
+                after,
+            )?),
+        };
+        let mut items = feed.advance().await?;
+        if !items.is_empty() && items.len() % REOPEN_PERIOD == 0 {
+            items.truncate(items.len() / 2);
+            self.cursor = items.last().map(|item| item.build_cursor().to_string());
+            self.open_feed = None;
+        }
+        Ok(items.into_iter().map(|item| item.row.result).collect())
     }
 
     fn record_results(&mut self, results: &[ExecutionResult]) {
