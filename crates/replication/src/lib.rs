@@ -13,6 +13,7 @@ mod membership;
 mod replica;
 mod status;
 mod sync_queue;
+pub mod timing;
 mod transfer_rate;
 mod wire;
 

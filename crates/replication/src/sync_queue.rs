@@ -2,9 +2,9 @@
 
 use std::collections::VecDeque;
 
-use veract_protocol::{MILLISECOND, SECOND};
+use veract_protocol::SECOND;
 
-use crate::clock::Uptime;
+use crate::{clock::Uptime, timing::RETRY_INTERVAL};
 
 /// The number of bytes that a replica has written since it started.
 pub(crate) type WriteOffset = u64;
@@ -14,7 +14,6 @@ const MAX_PENDING_SYNCS: usize = 2;
 /// A replica takes no more blocks while this many bytes await an fsync.
 const MAX_UNSYNCED_BYTES: u64 = 64 << 20;
 const MAX_OUTPUT_COUNT: usize = 4_096;
-const FULL_DISK_RETRY_INTERVAL: u64 = 100 * MILLISECOND;
 const LATENCY_EXPIRY: u64 = SECOND;
 
 pub(crate) struct SyncQueue<T> {
@@ -102,7 +101,7 @@ impl<T> SyncQueue<T> {
         if !is_disk_full {
             self.durable_offset = self.durable_offset.max(offset);
         }
-        self.retry_at = (!self.is_durable(offset)).then_some(now + FULL_DISK_RETRY_INTERVAL);
+        self.retry_at = (!self.is_durable(offset)).then_some(now + RETRY_INTERVAL);
     }
 
     /// Returns the recent duration of a sync task, queueing included, or 0 if there was none.

@@ -2,9 +2,10 @@
 
 use veract_protocol::SECOND;
 
+use crate::timing::MAX_TRANSFER_TIME;
+
 /// A transfer may take this many times as long as the last one did for its size.
 const SLOWDOWN_FACTOR: u64 = 4;
-const MAX_TIMEOUT: u64 = 30 * SECOND;
 
 /// The slowest rate that one connection is expected to have, while its sender serves others too.
 #[derive(Clone, Copy)]
@@ -27,6 +28,6 @@ impl TransferRate {
 
     /// Returns the microseconds for which `byte_count` bytes may delay the packets behind them.
     pub fn get_timeout(&self, byte_count: usize) -> u64 {
-        self.time_per_mebibyte.saturating_mul(byte_count as u64).min(MAX_TIMEOUT << 20) >> 20
+        self.time_per_mebibyte.saturating_mul(byte_count as u64).min(MAX_TRANSFER_TIME << 20) >> 20
     }
 }

@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use veract_machine::{BaseLatency, Instant};
 use veract_protocol::{Height, MILLISECOND};
 
-const TICK_INTERVAL: u64 = 20 * MILLISECOND;
+pub const TICK_INTERVAL: u64 = 20 * MILLISECOND;
 /// While a block has waited `n` times the nominal latency for its certificate, timeouts are `n` times
 /// longer. That is this, or twice the latency of a recent commit that met no queue.
 const MIN_NOMINAL_LATENCY: u64 = 50 * MILLISECOND;

@@ -5,11 +5,13 @@
 use veract_machine::Context;
 use veract_protocol::{LaneId, MILLISECOND, NodeId, SECOND};
 
-use super::{HEARTBEAT_INTERVAL, Replica};
-use crate::{clock::Uptime, wire::RaftBody};
+use super::Replica;
+use crate::{
+    clock::Uptime,
+    timing::{HEARTBEAT_INTERVAL, STABILITY_PERIOD},
+    wire::RaftBody,
+};
 
-/// How long a leader must be slow, or a better replica eligible, and a term must last, before a transfer.
-const STABILITY_PERIOD: u64 = 3 * SECOND;
 /// The longest pause that each step of a failed transfer causes, apart from round trips.
 const TRANSFER_TIMEOUT: u64 = 200 * MILLISECOND;
 const TRANSFER_RETRY_INTERVAL: u64 = 5 * SECOND;

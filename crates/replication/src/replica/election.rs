@@ -7,11 +7,16 @@ use raft::{
     eraftpb::{Message, MessageType},
 };
 use veract_machine::Context;
-use veract_protocol::{MILLISECOND, NodeId, SECOND};
+use veract_protocol::{MILLISECOND, NodeId};
 
 use super::Replica;
 use crate::{
-    Application, clock::Uptime, compute_short_hash, incarnation::Incarnation, log::Position,
+    Application,
+    clock::Uptime,
+    compute_short_hash,
+    incarnation::Incarnation,
+    log::Position,
+    timing::{MAX_TRANSFER_TIME, RECONNECTION_TIMEOUT},
     wire::CampaignKind,
 };
 
@@ -19,9 +24,6 @@ use crate::{
 const ELECTION_TIMEOUT: u64 = 450 * MILLISECOND;
 /// A replica ignores candidates for this long after a message from its leader.
 const LEADER_LEASE: u64 = 350 * MILLISECOND;
-const MAX_LEASE_EXTENSION: u64 = 30 * SECOND;
-/// Lets the other replicas see the same disconnect, or finish the same poll, before a campaign.
-const SUSPICION_DELAY: u64 = 20 * MILLISECOND;
 const RETRY_TIMEOUT: u64 = 150 * MILLISECOND;
 /// Successors campaign this far apart in ranking order, plus a round trip, which avoids split elections.
 const RANK_DELAY: u64 = 30 * MILLISECOND;
@@ -47,6 +49,9 @@ pub(super) struct Election {
     /// A pre-election postpones each deadline only once, so that a candidate that cannot win does
     /// not starve the others.
     is_postponed: bool,
+    /// Whether this replica gave up its last contested pre-election. For the same reason, it then
+    /// continues the next one.
+    has_yielded: bool,
 }
 
 impl Replica {
@@ -75,7 +80,7 @@ impl Replica {
 
     pub(super) fn renew_lease(&mut self) {
         self.election.leaderless_since = self.clock.uptime;
-        self.election.cast_count = 0;
+        (self.election.cast_count, self.election.has_yielded) = (0, false);
         self.schedule_campaign(
             ELECTION_TIMEOUT + self.election.extended_until.saturating_sub(self.clock.uptime),
         );
@@ -83,7 +88,7 @@ impl Replica {
 
     pub(super) fn handle_lease_extension(&mut self, from: NodeId, term: u64, duration: u32) {
         if term == self.raft.term && self.get_leader() == Some(from) {
-            let end = self.clock.uptime + u64::from(duration).min(MAX_LEASE_EXTENSION);
+            let end = self.clock.uptime + u64::from(duration).min(MAX_TRANSFER_TIME);
             self.election.extended_until = self.election.extended_until.max(end);
             self.renew_lease();
         }
@@ -101,7 +106,7 @@ impl Replica {
 
     /// Ends the lease early. A false suspicion is harmless: the pre-election needs a majority.
     pub(super) fn suspect_leader(&mut self) {
-        self.schedule_campaign(SUSPICION_DELAY);
+        self.schedule_campaign(RECONNECTION_TIMEOUT);
         self.raft.leader_id = raft::INVALID_ID;
     }
 
@@ -178,9 +183,23 @@ impl Replica {
             return;
         }
         if !is_pre_election {
-            self.await_election();
-        } else if !mem::replace(&mut self.election.is_postponed, true) {
-            self.election.deadline += RETRY_TIMEOUT / 2;
+            return self.await_election();
+        }
+        // Two candidates whose requests cross would both win their pre-election, and split the ballots.
+        let mut ranking = self.membership.ranking.iter();
+        if self.raft.state == StateRole::PreCandidate
+            && ranking.find(|node| [from, self.identity.node_id].contains(node)) == Some(&from)
+        {
+            self.election.has_yielded = !self.election.has_yielded;
+            if self.election.has_yielded {
+                self.step_down(self.raft.term);
+            }
+        }
+        if !mem::replace(&mut self.election.is_postponed, true) {
+            // The candidate's next request follows after a round trip to its quorum.
+            let delay = RANK_DELAY + self.prober.get_max_round_trip().min(ELECTION_TIMEOUT);
+            self.election.deadline =
+                (self.election.deadline + RETRY_TIMEOUT / 2).max(self.clock.uptime + delay);
         }
     }
 

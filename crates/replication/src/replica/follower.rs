@@ -8,8 +8,8 @@ use veract_protocol::{
     Certificate, HashedBlock, Height, NodeId, Result, SECOND, ensure, get_encoded_size,
 };
 
-use super::{HEARTBEAT_INTERVAL, Replica};
-use crate::{Admission, Application, clock::Uptime, log::Position};
+use super::Replica;
+use crate::{Admission, Application, clock::Uptime, log::Position, timing::HEARTBEAT_INTERVAL};
 
 /// Later blocks are dropped, and the leader sends them again.
 const MAX_DEFERRED_BLOCKS: usize = 4_096;

@@ -12,11 +12,12 @@ use veract_protocol::{
 };
 
 use super::{
-    Completion, HEARTBEAT_INTERVAL, Replica, balancing::Transfer, certification::Tally,
-    messaging::Peer, progress::MIN_LARGE_APPEND_BYTES, relay::RelayPlan,
+    Completion, Replica, balancing::Transfer, certification::Tally, messaging::Peer,
+    progress::MIN_LARGE_APPEND_BYTES, relay::RelayPlan,
 };
 use crate::{
-    Admission, Application, TransferRate, clock::Uptime, sync_queue::WriteOffset, wire::RaftBody,
+    Admission, Application, TransferRate, clock::Uptime, sync_queue::WriteOffset,
+    timing::HEARTBEAT_INTERVAL, wire::RaftBody,
 };
 
 /// A leader that hears no quorum for this long steps down.

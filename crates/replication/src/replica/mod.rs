@@ -24,9 +24,7 @@ use std::{
 use bytes::Bytes;
 use raft::Raft;
 use veract_machine::{Context, Instant};
-use veract_protocol::{
-    Certificate, Height, Identity, LaneId, MILLISECOND, NodeId, NodeRole, Registry, Result,
-};
+use veract_protocol::{Certificate, Height, Identity, LaneId, NodeId, NodeRole, Registry, Result};
 use veract_store::{Store, StoreError};
 
 pub use self::relay::DEFAULT_MAX_FAN_OUT;
@@ -53,7 +51,6 @@ use crate::{
     wire::{Body, decode_message},
 };
 
-const HEARTBEAT_INTERVAL: u64 = 50 * MILLISECOND;
 /// Unacknowledged appends per follower.
 const MAX_INFLIGHT_APPENDS: usize = 32;
 

@@ -2,8 +2,8 @@
 
 use veract_protocol::{Appointment, Height, NodeId};
 
-use super::{HEARTBEAT_INTERVAL, Replica};
-use crate::OtherRoles;
+use super::Replica;
+use crate::{OtherRoles, timing::HEARTBEAT_INTERVAL};
 
 impl Replica {
     /// Identifies this process. It changes if another process with the same key supersedes it.

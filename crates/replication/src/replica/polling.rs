@@ -1,7 +1,7 @@
 //! Drives a replica through the restart gate.
 
 use veract_machine::Context;
-use veract_protocol::{MILLISECOND, NodeId, SECOND, Timestamp};
+use veract_protocol::{NodeId, SECOND, Timestamp};
 
 use super::Replica;
 use crate::{
@@ -9,12 +9,10 @@ use crate::{
     gate::{Gate, Poll, PollAnswer},
     incarnation::Incarnation,
     log::Position,
+    timing::{POLL_ROUND_DURATION, RETRY_INTERVAL},
     wire::Body,
 };
 
-const RETRY_INTERVAL: u64 = 200 * MILLISECOND;
-/// Longer than a slow disk's fsync, which precedes each answer.
-const ROUND_DURATION: u64 = 5 * SECOND;
 /// A replica below its floor polls again after this long without a leader.
 const LEADERLESS_TIMEOUT: u64 = SECOND;
 /// After an operator accepts data loss, a round still collects answers for this long.
@@ -115,7 +113,7 @@ impl Replica {
             return;
         }
         let now = self.clock.uptime;
-        let current = current.filter(|poll| now - poll.started_at < ROUND_DURATION);
+        let current = current.filter(|poll| now - poll.started_at < POLL_ROUND_DURATION);
         let mut poll = current.unwrap_or_else(|| Poll { started_at: now, ..Poll::default() });
         poll.answers.insert(self.identity.node_id, self.build_poll_answer());
 

@@ -8,8 +8,11 @@ use std::collections::{BTreeMap, VecDeque};
 use veract_machine::{Context, Instant};
 use veract_protocol::{MILLISECOND, NodeId, wire::Packet};
 
-use super::{HEARTBEAT_INTERVAL, Replica};
-use crate::wire::{Body, Header, encode_message};
+use super::Replica;
+use crate::{
+    timing::HEARTBEAT_INTERVAL,
+    wire::{Body, Header, encode_message},
+};
 
 /// The number of round trips in the median.
 const SAMPLE_COUNT: usize = 15;
@@ -53,6 +56,11 @@ impl Prober {
         // This replica counts itself, so a majority takes somewhat fewer than half of its peers.
         let median = answered.get(self.recent_round_trips.len() * 2 / 5).or(answered.last());
         self.median_round_trip = median.copied().unwrap_or(self.median_round_trip);
+    }
+
+    /// Returns the longest recent round trip. After the loss of a site, a quorum may need that peer.
+    pub fn get_max_round_trip(&self) -> u64 {
+        self.recent_round_trips.iter().flatten().copied().max().unwrap_or(0)
     }
 
     /// Returns the microseconds in which this replica reacts and hears from a majority.

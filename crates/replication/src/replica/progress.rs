@@ -4,8 +4,8 @@ use raft::eraftpb::{Message, MessageType};
 use veract_machine::Context;
 use veract_protocol::{Height, MILLISECOND, NodeId, Signature};
 
-use super::{Completion, HEARTBEAT_INTERVAL, Replica, to_raft_id};
-use crate::{log::Position, wire::RaftBody};
+use super::{Completion, Replica, to_raft_id};
+use crate::{log::Position, timing::HEARTBEAT_INTERVAL, wire::RaftBody};
 
 /// Unacknowledged appends count as lost after this long.
 const APPEND_TIMEOUT: u64 = 500 * MILLISECOND;

@@ -2,16 +2,14 @@
 
 use bytes::Bytes;
 use veract_machine::{Context, TaskKind};
-use veract_protocol::{Height, MILLISECOND};
+use veract_protocol::Height;
 
 use super::{Completion, Replica, TaskResult};
-use crate::log::read_batch;
+use crate::{log::read_batch, timing::RETRY_INTERVAL};
 
 const MAX_CONCURRENT_READS: usize = 4;
 /// No batch is read for a follower that has this many appends in flight.
 const MAX_INFLIGHT_BATCHES: usize = 4;
-/// The delay after a read that met damage, during which the repair can proceed.
-const READ_RETRY_INTERVAL: u64 = 100 * MILLISECOND;
 
 impl Replica {
     /// Returns the next height that the follower `raft_id` needs, if flow control allows an append.
@@ -77,7 +75,7 @@ impl Replica {
         };
         leadership.refill_reads.remove(&first_height);
         if blocks.is_empty() {
-            leadership.refill_retry_at = self.clock.uptime + READ_RETRY_INTERVAL;
+            leadership.refill_retry_at = self.clock.uptime + RETRY_INTERVAL;
             return;
         }
         self.raft.mut_store().loaded_batch = Some((first_height, blocks));

@@ -4,14 +4,12 @@ use std::{collections::BTreeSet, ops::RangeInclusive, sync::Arc};
 
 use bytes::Bytes;
 use veract_machine::{Context, TaskKind};
-use veract_protocol::{HashedBlock, Height, LaneId, MILLISECOND, NodeId, Registry};
+use veract_protocol::{HashedBlock, Height, LaneId, NodeId, Registry};
 use veract_store::StoreError;
 
 use super::{Completion, Replica, TaskResult};
-use crate::{clock::Uptime, log::read_batch, wire::Body};
+use crate::{clock::Uptime, log::read_batch, timing::RETRY_INTERVAL, wire::Body};
 
-/// Both the interval between checks for damage and the timeout of a request.
-const REQUEST_INTERVAL: u64 = 200 * MILLISECOND;
 const MAX_SERVED_PEERS: usize = 4;
 
 #[derive(Default)]
@@ -35,7 +33,7 @@ impl Replica {
         if self.repair.is_writing || self.clock.uptime < self.repair.request_at {
             return;
         }
-        self.repair.request_at = self.clock.uptime + REQUEST_INTERVAL;
+        self.repair.request_at = self.clock.uptime + RETRY_INTERVAL;
         let find_damage = |lane| {
             let heights = self.store.open_lane(lane).get_damaged_ranges().into_iter().next()?;
             Some((lane, heights))

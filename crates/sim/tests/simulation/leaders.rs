@@ -366,3 +366,20 @@ fn cut_leader_whose_workers_stall_is_replaced_within_five_seconds() {
     tier.assert_normal_after(5 * SECOND);
     assert_ne!(tier.get_leader(LaneId::CUTS), cut_leader);
 }
+
+/// The other two regions are 140 ms apart, and neither has a quorum.
+#[test]
+fn loss_of_the_region_of_the_cut_leader_splits_no_election() {
+    let layout = Layout { storage_count: 15, max_fan_out: 2, ..Layout::create_standard_size() };
+    let layout = layout.with_three_regions();
+    let mut world = World::new(1, layout.clone());
+    world.run_for(12 * SECOND);
+    let cut_leader = world.find_leader(LaneId::CUTS).unwrap();
+    let mut sites = (0..3).map(|site| layout.list_site_nodes(site));
+    let lost = sites.find(|nodes| nodes.contains(&cut_leader)).unwrap();
+    world.start_fault(Fault::PowerLoss(lost));
+    world.run_for(1_200 * MILLISECOND);
+    assert!(world.find_leader(LaneId::CUTS).is_some(), "no cut leader after 1.2 s");
+    world.run_for(SECOND);
+    assert_eq!(world.get_count("storage_generations"), 0);
+}

@@ -7,11 +7,14 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use veract_machine::Instant;
 use veract_protocol::{
-    Block, BlockMetadata, Generation, HashedBlock, Height, LaneHead, LaneId, MILLISECOND, NodeId,
-    SECOND, extend_closed_heights,
+    Block, BlockMetadata, Generation, HashedBlock, Height, LaneHead, LaneId, NodeId,
+    extend_closed_heights,
     wire::{CutPacket, LaneTail, Packet},
 };
-use veract_replication::{Replica, is_restart_quorum};
+use veract_replication::{
+    Replica, is_restart_quorum,
+    timing::{POLL_ROUND_DURATION, RETRY_INTERVAL},
+};
 use veract_store::Store;
 
 use super::{
@@ -20,10 +23,6 @@ use super::{
     log::{LedgerGraph, has_head},
 };
 use crate::Context;
-
-const REQUEST_INTERVAL: u64 = 100 * MILLISECOND;
-/// The answers expire if the chosen logs cannot be fetched in this time, as when their holder fails.
-const FETCH_TIMEOUT: u64 = 5 * SECOND;
 
 /// Gives an empty log of cuts the replica set that lane 0 had in its own Raft log. Blocking.
 ///
@@ -102,7 +101,8 @@ impl Adoption {
         let total_height = lanes.iter().map(|lane| lane.last_height()).sum();
         if self.targets.is_empty() || total_height != self.progress.0 {
             self.progress = (total_height, context.now);
-        } else if context.now >= self.progress.1 + FETCH_TIMEOUT {
+        } else if context.now >= self.progress.1 + POLL_ROUND_DURATION {
+            // The holder of a chosen log may have failed.
             *self = Self::default();
         }
         if self.targets.is_empty() {
@@ -159,7 +159,7 @@ impl Adoption {
         };
         let targets = (0..lanes.len()).map(choose_target).collect::<Option<Vec<_>>>();
         if targets.is_none() && context.now >= self.next_request {
-            self.next_request = context.now + REQUEST_INTERVAL;
+            self.next_request = context.now + RETRY_INTERVAL;
             let mut nodes = replica_sets.concat();
             nodes.sort_unstable();
             nodes.dedup();

@@ -9,7 +9,7 @@ use veract_protocol::{
     SECOND,
     wire::{CutPacket, InstructionId, LeaderInstruction, LeaderReport, Packet},
 };
-use veract_replication::read_batch;
+use veract_replication::{read_batch, timing::HEARTBEAT_INTERVAL};
 
 use crate::{
     Completion, Context,
@@ -29,7 +29,6 @@ const MIN_BLOCK_INTERVAL: u64 = MILLISECOND / 2;
 /// The least average time between pushes, for each replica. Packets, not bytes, limit a large tier.
 const PUSH_INTERVAL_PER_REPLICA: u64 = 200;
 const MIN_PUSH_INTERVAL: u64 = 3 * MILLISECOND;
-pub const REPORT_INTERVAL: u64 = 50 * MILLISECOND;
 
 /// From the building of a block until its push, and until its leader has its certificate.
 const PUSH_WAIT: LatencyHistogram = define_histogram!("stage_block_to_push");
@@ -204,7 +203,7 @@ impl Pusher {
         if context.now < self.next_report && !is_leader_new && push_bytes == 0 {
             return;
         }
-        self.next_report = context.now + REPORT_INTERVAL;
+        self.next_report = context.now + HEARTBEAT_INTERVAL;
         // A leader that cannot build blocks falls silent, and is replaced.
         let (Some(cut_leader), Some(leader), Ok(root)) = (
             self.cut_leader.filter(|_| replica.can_write_blocks),

@@ -2,15 +2,16 @@
 
 use veract_machine::Instant;
 use veract_protocol::{
-    Appointment, Height, LaneHead, MILLISECOND, SECOND,
+    Appointment, Height, LaneHead, SECOND,
     wire::{InstructionId, LeaderReport},
 };
-use veract_replication::TransferRate;
+use veract_replication::{
+    TransferRate,
+    timing::{HEARTBEAT_INTERVAL, RECONNECTION_TIMEOUT},
+};
 
-use crate::{clock::Uptime, cuts::pusher::REPORT_INTERVAL};
+use crate::clock::Uptime;
 
-/// A leader has this long to connect again.
-const RECONNECTION_TIMEOUT: u64 = 20 * MILLISECOND;
 /// A leader whose node answers has this long to start, and this much longer to report.
 const START_TIMEOUT: u64 = SECOND;
 /// The weight of the previous average in a moving average, per tick.
@@ -115,7 +116,8 @@ impl LeaderMonitor {
         }
         if let Some(byte_count) = self.heavy_push_bytes.take() {
             // The report was sent within an interval after the push, and has waited behind it.
-            self.transfer_rate.record_transfer(byte_count, now - self.known_at + REPORT_INTERVAL);
+            self.transfer_rate
+                .record_transfer(byte_count, now - self.known_at + HEARTBEAT_INTERVAL);
         }
         let byte_count = report.push_bytes as usize;
         self.heavy_push_bytes = (byte_count > 0).then_some(byte_count);
@@ -155,7 +157,7 @@ impl LeaderMonitor {
         // Its node's other threads run, so it is late and not gone. A rollback would add to its load.
         let is_late = self.reported_head.is_some()
             && !self.is_disconnected
-            && node_silence < self.timeout - REPORT_INTERVAL;
+            && node_silence < self.timeout - HEARTBEAT_INTERVAL;
         match is_past(self.deadline + if is_late { START_TIMEOUT } else { 0 }) {
             true if self.is_disconnected => Some("its connection has closed"),
             true => Some("it sends no reports"),
@@ -180,7 +182,7 @@ impl LeaderMonitor {
 
     /// Returns the average time for which a request to the leader waits: a round trip and its stalls.
     pub fn get_delay(&self) -> u64 {
-        self.average_age.saturating_sub(REPORT_INTERVAL / 2)
+        self.average_age.saturating_sub(HEARTBEAT_INTERVAL / 2)
     }
 
     /// Returns the time of a new instruction.

@@ -6,18 +6,21 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use veract_protocol::{Appointment, LaneId, MILLISECOND, NodeId, Registry, SECOND, SiteId};
-use veract_replication::Replica;
+use veract_replication::{
+    Replica,
+    timing::{HEARTBEAT_INTERVAL, RETRY_INTERVAL, STABILITY_PERIOD},
+};
 
 use super::{
     appointments::appoint_leaders,
     backoff::Backoff,
     leader_monitor::{AVERAGE_WEIGHT, LeaderMonitor},
 };
-use crate::{Context, clock::Uptime, cuts::pusher::REPORT_INTERVAL};
+use crate::{Context, clock::Uptime};
 
 /// The silence after which a leader has failed. It doubles, up to `MAX_DOUBLING_COUNT` times, with
 /// each further leader of its lane that fails within `TRIAL_PERIOD`: the cause is then the lane's load.
-pub const LEADER_TIMEOUT: u64 = 7 * REPORT_INTERVAL;
+pub const LEADER_TIMEOUT: u64 = 7 * HEARTBEAT_INTERVAL;
 const MAX_DOUBLING_COUNT: u32 = 4;
 /// A leader is slow when its excess delay is above `SLOW_FACTOR * reference + SLOW_MARGIN`. The
 /// reference is the other leaders' median, or the queueing of the cuts if that is longer.
@@ -32,11 +35,6 @@ const TRIAL_PERIOD: u64 = 2 * POOR_SERVICE_PERIOD;
 const MIN_BACKOFF: u64 = 5 * SECOND;
 /// The first exclusion of a leader that has served poorly. Unlike a restart, that tends to last.
 const MIN_POOR_SERVICE_EXCLUSION: u64 = 60 * SECOND;
-/// The first appointments of a term wait this long for the replicas that are passing their gate.
-const CANDIDATE_DELAY: u64 = 200 * MILLISECOND;
-/// A node gets a lane once it has kept up for this long. Working leaders move once the same lanes
-/// have had better ones for this long.
-const STABILITY_PERIOD: u64 = 3 * SECOND;
 
 /// Why a planned generation is due.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -262,8 +260,9 @@ impl Placement {
         }
         let members = registry.get_replicas(LaneId::CUTS);
         // After a restart of the whole tier, the first replica past its gate would get every lane.
+        // The others pass theirs with the next repetition of their poll.
         let expected_count = if current.is_empty() { members.len() } else { members.len() / 2 + 1 };
-        if candidates.is_empty() || now < CANDIDATE_DELAY && candidates.len() < expected_count {
+        if candidates.is_empty() || now < RETRY_INTERVAL && candidates.len() < expected_count {
             return None;
         }
         // Nodes often fail together. One rollback then replaces all that have just fallen silent.

@@ -7,20 +7,22 @@ use std::collections::BTreeSet;
 
 use veract_machine::{Address, Instant};
 use veract_protocol::{
-    Appointment, Cut, Height, LaneHead, LaneId, MILLISECOND, NodeId,
+    Appointment, Cut, Height, LaneHead, LaneId, NodeId,
     wire::{CutPacket, InstructionId, LeaderInstruction, LeaderReport, Packet},
 };
-use veract_replication::Replica;
+use veract_replication::{Replica, timing::HEARTBEAT_INTERVAL};
 
 use super::{
     leader_monitor::LeaderMonitor,
     placement::{LEADER_TIMEOUT, MoveReason, Placement},
 };
-use crate::{Context, clock::Uptime, cuts::pusher::REPORT_INTERVAL};
+use crate::{
+    Context,
+    clock::{TICK_INTERVAL, Uptime},
+};
 
-const TICK_INTERVAL: u64 = 20 * MILLISECOND;
 /// The leaders have this long, and two commits, to answer a new term.
-const TERM_TIMEOUT: u64 = 2 * REPORT_INTERVAL;
+const TERM_TIMEOUT: u64 = 2 * HEARTBEAT_INTERVAL;
 /// They have this long, and two commits, to stop and to have their blocks cut.
 const STOP_TIMEOUT: u64 = 2 * LEADER_TIMEOUT;
 
