@@ -137,14 +137,16 @@ fn delivery_is_confirmed_only_once_it_is_certified() {
     let mut harness = Harness::new(&mut lanes.network, LANE);
     let proposal = lanes.build_delivery([None; 2]);
     let Message::Delivery(delivery) = &proposal.entries[0].message else { unreachable!() };
-    let request = Request::GetChannels(vec![(delivery.source, delivery.target.shard())]);
+    let channels = vec![(delivery.source, delivery.target.shard())];
+    let request =
+        Request::PollChannels(vec![wire::ChannelQuery { lane: LANE, holder_digest: 0, channels }]);
     harness.paused_machines.insert(LaneId::CUTS);
     harness.send_packet(SCHEDULER, Packet::Propose(proposal.into())).unwrap();
     for expected in [0, 1] {
         harness.run_for(5 * MILLISECOND);
         let response = harness.fetch_response(CLIENT, request.clone());
-        let Ok(Response::Channels { sequences, .. }) = response else { panic!("got {response:?}") };
-        assert_eq!(sequences, [expected], "confirmed sequence");
+        let Ok(Response::ChannelAnswers(answers)) = response else { panic!("got {response:?}") };
+        assert_eq!(answers[0].as_ref().unwrap().sequences, [expected], "confirmed sequence");
         harness.paused_machines.clear();
     }
 }

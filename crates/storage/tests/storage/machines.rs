@@ -22,7 +22,11 @@ fn list_reads(process: ProcessId) -> Vec<Request> {
         Request::WaitForSlot { process, slot: 1 },
         Request::ListProcesses { count: 4_096 },
         Request::FindProcesses { first: process, owner: Some(owner) },
-        Request::GetChannels(vec![(process, shard)]),
+        Request::PollChannels(vec![wire::ChannelQuery {
+            lane: LANE,
+            holder_digest: 0,
+            channels: vec![(process, shard)],
+        }]),
         Request::ReadLog { process, first_slot, last_slot, with_provenance: true },
         Request::ReadEntries(Vec::new()),
         Request::ReadFeed { shards: vec![shard], first_height, last_height },
