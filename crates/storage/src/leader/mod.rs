@@ -161,7 +161,6 @@ impl Leader {
         (ledger.state.shards().len() - served.count()) as u32
     }
 
-    #[allow(dead_code)]
     pub fn list_gauges(&self) -> Vec<(&'static str, u64)> {
         let list_gauges = |(scheduler, count): (NodeId, u64)| {
             [("storage_refused_scheduler", scheduler.0.into()), ("storage_refused_grants", count)]
@@ -427,7 +426,11 @@ impl Leader {
             }
             return;
         }
-        self.builder.credits.update_credit(context, self.clock.get_lag(context.now));
+        let lag = self.clock.get_lag(context.now);
+        if let Some(credit) = self.builder.credits.update_credit(context, lag) {
+            let schedulers = self.grants.list_live_schedulers(self.clock.uptime());
+            context.broadcast(schedulers.collect(), Packet::Credit(credit));
+        }
         // Schedulers wait for a lagging commit too. Their deadlines still pass, since a flood can cause a lag.
         let is_lagging = self.builder.credits.is_commit_lagging();
         let elapsed = if is_lagging { elapsed / 2 } else { elapsed };

@@ -43,9 +43,9 @@ fn run_burst(factor: u64, recovery_time: u64) -> Vec<u64> {
 /// The burst fits only in proposals with several messages.
 #[test]
 fn larger_proposals_absorb_a_burst() {
-    let latencies = run_burst(4, 3 * SECOND);
+    let latencies = run_burst(4, 2 * SECOND);
     assert!(
-        latencies.iter().all(|latency| *latency < 1_000),
+        latencies.iter().all(|latency| *latency < 250),
         "p99 by second of the burst: {latencies:?} ms"
     );
 }

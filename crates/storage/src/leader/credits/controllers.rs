@@ -14,9 +14,13 @@ const MAX_LANE_PROPOSAL_RATE: u64 = 3_000;
 const NETWORK_PROPOSAL_RATES: RangeInclusive<u64> = 20_000..=68_000;
 const ENTRIES_PER_PROPOSAL_COST: u64 = 6;
 const MAX_GRANT_PROPOSAL_RATE: u64 = SECOND / Credit::FULL.proposal_interval;
-/// Proposals are spaced by this fraction of the lag beyond its target. A reduced budget spaces them by at
+/// Proposals are spaced by this fraction of the lag beyond its target. The budget spaces them by at
 /// most this fraction of the target, so a lag with another cause costs little.
 const LAG_DIVISOR: u64 = 4;
+/// Longer intervals add more to each hop than their larger proposals save.
+const MAX_BURST_INTERVAL: u64 = 20 * MILLISECOND;
+/// The time constant, in periods, with which a burst is forgotten.
+const BURST_PERIOD_COUNT: u64 = 32;
 
 /// In microseconds.
 #[derive(Clone, Copy)]
@@ -107,37 +111,32 @@ pub fn compute_max_budget(lane_count: u16, entry_rate: u64) -> u64 {
 /// The proposals per second of each grant.
 pub struct ProposalRate {
     limit: u64,
-    /// For all grants of the lane together.
-    budget: u64,
-    /// Their rate in the last period without a lag.
-    sustained_rate: u64,
-    /// The moving average of the lane's entries per second, while the budget is not reduced. It starts
+    /// The moving average of the lane's entries per second, while `burst_interval` is 0. It starts
     /// high, so that the backlog which a new leader meets is no burst.
     usual_entry_rate: u64,
-    /// The same over the last few periods, at any budget.
+    /// The same over the last few periods, and in the last one, at any time.
     recent_entry_rate: u64,
-    /// When the budget was last reduced during the current lag, and the lag at that time.
-    last_reduction: Option<(Instant, u64)>,
+    last_entry_rate: u64,
+    /// The recent peak of the interval that a steep burst has needed. If the interval fell with the lag,
+    /// the queue would form again at once.
+    burst_interval: u64,
 }
 
 impl Default for ProposalRate {
     fn default() -> Self {
-        let (limit, budget) = (MAX_GRANT_PROPOSAL_RATE, MAX_LANE_PROPOSAL_RATE);
         Self {
-            limit,
-            budget,
-            sustained_rate: 0,
-            usual_entry_rate: 2 * budget,
+            limit: MAX_GRANT_PROPOSAL_RATE,
+            usual_entry_rate: 2 * MAX_LANE_PROPOSAL_RATE,
             recent_entry_rate: 0,
-            last_reduction: None,
+            last_entry_rate: 0,
+            burst_interval: 0,
         }
     }
 }
 
 impl ProposalRate {
-    /// The lag's own term drains a queue at once, and the budget keeps it from forming again.
     pub fn get_interval(&self, Lag { actual, target }: Lag) -> u64 {
-        let interval = (SECOND / self.limit).min(target / LAG_DIVISOR);
+        let interval = (SECOND / self.limit).min(target / LAG_DIVISOR).max(self.burst_interval);
         // Without a burst, fewer proposals seldom reduce a moderate lag, and each hop pays for them.
         let is_urgent = self.is_burst() || actual > 3 * target;
         let divisor = if is_urgent { LAG_DIVISOR } else { 3 * LAG_DIVISOR };
@@ -151,48 +150,39 @@ impl ProposalRate {
     }
 
     pub fn is_steep_burst(&self) -> bool {
-        2 * self.recent_entry_rate > 5 * self.usual_entry_rate
+        self.burst_interval > 0
+    }
+
+    /// `queue_delay` is the lag beyond the nominal latency, and `entry_rate` a lower bound of the rate
+    /// in the current period. A steep burst starts with a queue at 2.5 times the usual rate.
+    pub fn record_queue_delay(&mut self, queue_delay: u64, entry_rate: u64) {
+        let entry_rate = entry_rate.max(self.last_entry_rate);
+        if self.is_steep_burst() || 2 * entry_rate > 5 * self.usual_entry_rate {
+            self.burst_interval = queue_delay.clamp(self.burst_interval, MAX_BURST_INTERVAL);
+        }
     }
 
     /// Ends a period in which the grants had the proposal `rates`, and the lane `entry_rate`.
-    pub fn update_rate(
-        &mut self,
-        now: Instant,
-        (entry_rate, max_budget): (u64, u64),
-        lag: Lag,
-        rates: Vec<u64>,
-    ) {
-        let (limit, Lag { actual, target }) = (self.limit, lag);
-        // A scheduler that ignores its credit does not reduce that of the others.
-        let rates = rates.iter().map(|rate| limit.min(*rate));
-        let total = rates.clone().sum();
-        let min_limit = if actual > target { LAG_DIVISOR * SECOND / target } else { 1 };
+    pub fn update_rate(&mut self, (entry_rate, budget): (u64, u64), lag: Lag, rates: Vec<u64>) {
+        self.last_entry_rate = entry_rate;
         self.recent_entry_rate = (2 * self.recent_entry_rate + entry_rate) / 3;
-        // Otherwise a fault causes the lag, and a reduced budget would outlast it.
         let is_burst = self.is_burst();
-        if actual <= target {
-            (self.sustained_rate, self.last_reduction) = (total, None);
-            self.budget += 1 + self.budget * (target - actual) / target / 8;
-            if !is_burst || self.budget >= max_budget {
-                self.budget = max_budget;
-                let weight = if is_burst { 32 } else { 16 };
-                self.usual_entry_rate =
-                    ((weight - 1) * self.usual_entry_rate + entry_rate + weight / 2) / weight;
-            }
-        } else if is_burst && limit > min_limit
-            // A stall thus reduces the budget once.
-            && self.last_reduction.is_none_or(|(time, last)| now >= time + actual && actual >= last)
-        {
-            let current = self.budget.min(self.sustained_rate.max(total));
-            self.budget = current * target / actual.min(2 * target);
-            self.last_reduction = Some((now, actual));
+        let decayed = self.burst_interval - self.burst_interval / BURST_PERIOD_COUNT;
+        self.burst_interval =
+            if is_burst && decayed > Credit::FULL.proposal_interval { decayed } else { 0 };
+        if lag.actual <= lag.target && self.burst_interval == 0 {
+            let weight = if is_burst { BURST_PERIOD_COUNT } else { BURST_PERIOD_COUNT / 2 };
+            self.usual_entry_rate =
+                ((weight - 1) * self.usual_entry_rate + entry_rate + weight / 2) / weight;
         }
-        self.budget = self.budget.min(max_budget);
-        self.limit = match total > self.budget {
-            true => find_fair_limit(rates, limit, self.budget),
-            false => limit * self.budget / total.max(1),
+        // A scheduler that ignores its credit does not reduce that of the others.
+        let rates = rates.iter().map(|rate| self.limit.min(*rate));
+        let total: u64 = rates.clone().sum();
+        self.limit = match total > budget {
+            true => find_fair_limit(rates, self.limit, budget),
+            false => self.limit * budget / total.max(1),
         }
-        .clamp(min_limit.clamp(1, limit), MAX_GRANT_PROPOSAL_RATE);
+        .clamp(1, MAX_GRANT_PROPOSAL_RATE);
     }
 }
 
@@ -215,7 +205,7 @@ mod tests {
         let mut rate = ProposalRate::default();
         for (demand, expected_interval) in [(117, 1_200), (234, SECOND / 120), (117, 1_200)] {
             let max_budget = compute_max_budget(20, demand * 3_000 / 117);
-            (0..30).for_each(|_| rate.update_rate(0, (0, max_budget), NO_LAG, vec![demand; 20]));
+            (0..30).for_each(|_| rate.update_rate((0, max_budget), NO_LAG, vec![demand; 20]));
             assert_eq!(rate.get_interval(NO_LAG), expected_interval, "at {demand} per second");
         }
     }

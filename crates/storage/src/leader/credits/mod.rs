@@ -24,8 +24,7 @@ use crate::{Context, clock::CommitLag};
 /// The lags beyond the nominal latency at which the proposal rate and the client window shrink.
 const PROPOSAL_LAG: u64 = 100 * MILLISECOND;
 const CLIENT_LAG: u64 = 350 * MILLISECOND;
-/// The same in a steep burst, whose queue grows fast.
-const STEEP_PROPOSAL_LAG: u64 = 40 * MILLISECOND;
+/// The latter in a steep burst, whose queue grows fast.
 const STEEP_CLIENT_LAG: u64 = 220 * MILLISECOND;
 /// Under a lasting load no commit is unhindered, so the nominal latency would follow the lag. In a busy
 /// lane it therefore rises by only one part in this many per period.
@@ -75,6 +74,13 @@ fn find_median(values: impl Iterator<Item = u64>) -> Option<u64> {
     let mut values = Vec::from_iter(values);
     values.sort_unstable();
     values.get(values.len().saturating_sub(1) / 2).copied()
+}
+
+/// Counts a grant for at most three median ones: a hot process says nothing about the other lanes' load.
+fn count_entries(samples: &BTreeMap<Hash, Samples>) -> u64 {
+    let entry_counts = samples.values().map(|samples| samples.entry_count);
+    let max_count = 3 * find_median(entry_counts.clone()).unwrap_or(0);
+    entry_counts.map(|count| count.min(max_count)).sum()
 }
 
 #[derive(Default)]
@@ -133,11 +139,12 @@ impl Credits {
     }
 
     fn get_proposal_lag(&self) -> Lag {
-        let margin =
-            if self.proposal_rate.is_steep_burst() { STEEP_PROPOSAL_LAG } else { PROPOSAL_LAG };
-        // Across continents the latency varies by more than either margin.
+        // Across continents the latency varies by more than that margin.
         let nominal_latency = self.commit.nominal_latency;
-        Lag { actual: self.get_lag(), target: nominal_latency + margin.max(nominal_latency / 2) }
+        Lag {
+            actual: self.get_lag(),
+            target: nominal_latency + PROPOSAL_LAG.max(nominal_latency / 2),
+        }
     }
 
     pub fn is_commit_lagging(&self) -> bool {
@@ -228,7 +235,9 @@ impl Credits {
         self.usages.retain(|_, usage| usage.total > 0);
     }
 
-    pub fn update_credit(&mut self, context: &mut Context, commit: CommitLag) {
+    /// Returns the credit if it should not wait for the next heartbeats, because a queue is growing fast.
+    pub fn update_credit(&mut self, context: &mut Context, commit: CommitLag) -> Option<Credit> {
+        let previous_interval = self.get_credit().proposal_interval;
         let nominal_latency =
             commit.nominal_latency.min(self.nominal_latency_limit.unwrap_or(u64::MAX));
         self.commit = CommitLag { nominal_latency, ..commit };
@@ -238,10 +247,17 @@ impl Credits {
             let is_paced = credit.proposal_interval > Credit::FULL.proposal_interval;
             context.count("storage_paced_periods", is_paced.into());
         }
+        let entry_rate = count_entries(&self.proposal_samples) * SECOND / RATE_PERIOD;
+        self.proposal_rate
+            .record_queue_delay(self.get_lag().saturating_sub(nominal_latency), entry_rate);
         let lag = Lag { actual: self.get_lag(), target: nominal_latency };
         let usages = self.usages.iter().filter_map(|(grant, usage)| grant.map(|_| usage.total));
         self.window.update_limit(context.now, lag, MIN_WINDOW_BYTES, usages);
         self.update_client_window(context);
+        let credit = self.get_credit();
+        (self.proposal_rate.is_steep_burst()
+            && 2 * credit.proposal_interval > 3 * previous_interval)
+            .then_some(credit)
     }
 
     fn update_client_window(&mut self, context: &mut Context) {
@@ -287,18 +303,13 @@ impl Credits {
             round_trip - self.base_round_trip.get().unwrap_or(0)
         });
 
-        // One hot process says nothing about the load of the other lanes.
-        let entry_counts = samples.values().map(|samples| samples.entry_count);
-        let max_count = 3 * find_median(entry_counts.clone()).unwrap_or(0);
-        let entry_rate =
-            entry_counts.map(|count| count.min(max_count)).sum::<u64>() * SECOND / elapsed;
+        let entry_rate = count_entries(&samples) * SECOND / elapsed;
         let max_budget = compute_max_budget(lane_count, entry_rate);
         let CommitLag { nominal_latency, base_latency, .. } = self.commit;
         self.nominal_latency_limit = (entry_rate > max_budget && base_latency > 0)
             .then_some(nominal_latency + nominal_latency / NOMINAL_GROWTH_DIVISOR);
         let rates = samples.values().map(|samples| samples.proposal_count * SECOND / elapsed);
         self.proposal_rate.update_rate(
-            now,
             (entry_rate, max_budget),
             self.get_proposal_lag(),
             rates.collect(),
