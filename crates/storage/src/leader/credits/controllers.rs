@@ -22,6 +22,9 @@ const MAX_BURST_INTERVAL: u64 = 20 * MILLISECOND;
 /// The time constant, in periods, with which a burst is forgotten.
 const BURST_PERIOD_COUNT: u64 = 32;
 
+/// The time constant of a window's usual usage, in ticks of the leader. That is 5 s.
+const USUAL_TICK_COUNT: u64 = 256;
+
 /// In microseconds.
 #[derive(Clone, Copy)]
 pub struct Lag {
@@ -51,6 +54,8 @@ pub struct Window {
     /// The highest lag and the highest usage of a grant since `changed_at`.
     peak_lag: u64,
     peak_usage: u64,
+    /// The moving average of all grants' usage while nothing limits it, times [`USUAL_TICK_COUNT`].
+    usual_usage_sum: u64,
 }
 
 impl Default for Window {
@@ -61,11 +66,20 @@ impl Default for Window {
             reduced_at: 0,
             peak_lag: 0,
             peak_usage: 0,
+            usual_usage_sum: 0,
         }
     }
 }
 
 impl Window {
+    /// Records the total `usage` of a tick without a queue.
+    pub fn record_usual_usage(&mut self, usage: u64) {
+        if self.limit == Credit::FULL.delivery_bytes {
+            self.usual_usage_sum += usage;
+            self.usual_usage_sum -= self.usual_usage_sum / USUAL_TICK_COUNT;
+        }
+    }
+
     /// Changes the limit at most once per commit. Returns whether it shrank, and `None` if it is not due.
     pub fn update_limit(
         &mut self,
@@ -91,11 +105,16 @@ impl Window {
             find_fair_limit(usages, self.limit.min(highest), reduced)
         } else {
             let min_lag = if is_binding { target * 7 / 8 } else { target / 4 };
-            self.limit * target / self.peak_lag.clamp(min_lag, target)
+            // The lane has carried its usual usage before, so a fault must not hold it below that.
+            let usual_limit = self.limit * self.usual_usage_sum
+                / USUAL_TICK_COUNT
+                / usages.sum::<u64>().max(self.peak_usage).max(1);
+            (self.limit * target / self.peak_lag.clamp(min_lag, target))
+                .max(usual_limit.min(2 * self.limit))
         };
         let limit = limit.clamp(minimum, Credit::FULL.delivery_bytes);
         let reduced_at = if actual > target { now } else { self.reduced_at };
-        *self = Self { limit, changed_at: now, reduced_at, ..Self::default() };
+        *self = Self { limit, changed_at: now, reduced_at, peak_lag: 0, peak_usage: 0, ..*self };
         Some(actual > target)
     }
 }
@@ -136,11 +155,11 @@ impl Default for ProposalRate {
 
 impl ProposalRate {
     pub fn get_interval(&self, Lag { actual, target }: Lag) -> u64 {
-        let interval = (SECOND / self.limit).min(target / LAG_DIVISOR).max(self.burst_interval);
+        let interval = (SECOND / self.limit).min(target / LAG_DIVISOR);
         // Without a burst, fewer proposals seldom reduce a moderate lag, and each hop pays for them.
         let is_urgent = self.is_burst() || actual > 3 * target;
         let divisor = if is_urgent { LAG_DIVISOR } else { 3 * LAG_DIVISOR };
-        let interval = interval.max(actual.saturating_sub(target) / divisor);
+        let interval = interval.max(self.burst_interval + actual.saturating_sub(target) / divisor);
         interval.clamp(Credit::FULL.proposal_interval, RATE_PERIOD)
     }
 
@@ -197,6 +216,23 @@ mod tests {
         for (total, expected) in [(200, 500), (110, 80), (50, 20), (15, 5)] {
             assert_eq!(find_fair_limit([100, 10, 20].into_iter(), 500, total), expected);
         }
+    }
+
+    /// A hot process across regions, whose messages wait for the window after a fault has closed it.
+    #[test]
+    fn window_soon_returns_to_its_usual_usage() {
+        const USUAL_BYTES: u64 = 64 << 10;
+        let (mut window, lag) = (Window::default(), Lag { actual: 400_000, target: 650_000 });
+        (0..1_000).for_each(|_| window.record_usual_usage(USUAL_BYTES));
+        window.limit = 256;
+        let mut run_until = |seconds: std::ops::Range<u64>| {
+            for now in (seconds.start * SECOND..seconds.end * SECOND).step_by(20_000) {
+                window.update_limit(now, lag, 256, [window.limit].into_iter());
+            }
+            window.limit
+        };
+        assert!(run_until(0..4) >= USUAL_BYTES);
+        assert!(run_until(4..5) < 2 * USUAL_BYTES);
     }
 
     /// Twenty grants, as in a lane of 1,000 nodes at the ordinary load and at twice that.

@@ -275,6 +275,9 @@ impl Credits {
         // In a quiet lane whose load has not risen, a fault causes the lag.
         let is_loaded = self.nominal_latency_limit.is_some() || self.proposal_rate.is_burst();
         let target = target.max(if is_loaded { 2 * self.residual_lag } else { lag });
+        if lag <= self.commit.nominal_latency {
+            self.client_window.record_usual_usage(client_bytes);
+        }
         let client_lag = Lag { actual: lag, target };
         let usages = self.usages.values().map(|usage| usage.client);
         match self.client_window.update_limit(now, client_lag, MIN_CLIENT_WINDOW_BYTES, usages) {
