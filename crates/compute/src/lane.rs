@@ -29,12 +29,6 @@ const MAX_DEFERRAL: u64 = MILLISECOND;
 /// From the round that receives a tentative block to the round that sends the outbox of its entry.
 const OUTBOX_STAGE: LatencyHistogram = define_histogram!("stage_unit_outbox");
 
-/// What reads report to their machine.
-#[allow(dead_code, reason = "reads are about to emit their own type")]
-pub enum Event {
-    ReadFinished(Box<FinishedRead>),
-}
-
 pub struct LaneUnit {
     io: Io,
     memory_budget_bytes: usize,
@@ -291,11 +285,6 @@ impl LaneUnit {
                 .or_else(|event| {
                     event.dispatch(|read: FinishedRead| {
                         self.reads.finish_read(context, &mut self.executor.outbox, read)
-                    })
-                })
-                .or_else(|event| {
-                    event.dispatch(|Event::ReadFinished(read)| {
-                        self.reads.finish_read(context, &mut self.executor.outbox, *read)
                     })
                 })
                 .or_else(|event| {

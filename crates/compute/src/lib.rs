@@ -5,7 +5,6 @@
 mod checkpoint;
 mod cursor;
 mod delivery;
-#[allow(dead_code, reason = "its variant for polls is about to be removed")]
 mod execution;
 mod lane;
 mod modules;

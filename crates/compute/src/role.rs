@@ -6,8 +6,6 @@ use veract_machine::{Address, Instant, Machine, MachineStatus, Peer, RegistryFol
 use veract_protocol::{Error, Identity, LaneId, NodeRole, Registry, Result, wire::Packet};
 use veract_vm::Vm;
 
-#[allow(unused_imports, reason = "its last user is about to import it directly")]
-pub(crate) use crate::seats::list_served_shards;
 use crate::{
     Completion, ComputeOptions, Context, lane::LaneUnit, modules::ModuleCache,
     seats::list_served_lanes, tasks::Io,

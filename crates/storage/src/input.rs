@@ -192,7 +192,6 @@ fn check_request(registry: &Registry, lane: LaneId, peer: Peer, request: &Reques
     match request {
         Request::GetHeads(items) => check_item_count(items.len()),
         Request::CountProcesses(items) => check_item_count(items.len()),
-        Request::GetChannels(items) => check_item_count(items.len()),
         Request::PollChannels(queries) => {
             let lane_count = registry.parameters().lane_count;
             ensure!(

@@ -23,6 +23,10 @@ use crate::{
 /// Taking over more obligations in one flush would delay the lane's other shards.
 const OBLIGATIONS_PER_FLUSH: usize = 256;
 
+/// A unit joins the shards of its new seats in up to this many steps, one per request. The first messages of a
+/// shard all need loads, which share the lane's thread with the seats that the unit has.
+const PREPARATION_STEP_COUNT: usize = 8;
+
 impl LaneUnit {
     /// Adapts the followed shards and the budget to `registry`, if its version is new.
     pub(super) fn apply_registry(&mut self, now: Instant, registry: &Registry) {
@@ -89,6 +93,11 @@ impl LaneUnit {
             lane_shards.filter(|shard| shards.binary_search(shard).is_ok()).collect();
         // If it still has the seat, its registry is behind the leader's, which asks again.
         shards.retain(|shard| !registry.get_committee(*shard).contains(&self.io.identity.node_id));
+        let is_idle = self.preloader.count_hints() == 0;
+        let join_limit = if is_idle { shards.len().div_ceil(PREPARATION_STEP_COUNT) } else { 0 };
+        let (mut shards, unfollowed): (Vec<_>, Vec<_>) =
+            shards.into_iter().partition(|shard| self.standby.has_shard(*shard));
+        shards.extend(unfollowed.into_iter().take(join_limit));
         shards.iter().for_each(|shard| self.standby.renew_lease(context.now, *shard, false));
         self.join_shards(shards.clone());
         self.update_budget(&registry);
@@ -188,7 +197,7 @@ impl LaneUnit {
         *self.io.standby_shards.lock() = standby_shards;
     }
 
-    /// Starts to follow those of the ascending `shards` that are new.
+    /// Starts to follow those of `shards` that are new.
     fn join_shards(&mut self, mut shards: Vec<ShardId>) {
         let followed = self.subscription.list_shards();
         shards.retain(|shard| !followed.contains(shard));

@@ -158,6 +158,27 @@ fn substitute_for_one_member_loads_no_state_after_it_gets_the_seat() {
 }
 
 #[test]
+fn returning_unit_prepares_one_shard_of_a_lane_at_a_time() {
+    let mut world = World::new(13, Layout::create_standard_size());
+    let unit = world.list_nodes(NodeRole::Compute)[0];
+    let is_suspended = |world: &World| {
+        world.oracle.registry().get_node(unit).unwrap().status == NodeStatus::Suspended
+    };
+    let fault = world.start_fault(Fault::Kill(vec![unit]));
+    world.wait_until("the suspension", 10 * SECOND, is_suspended);
+    world.end_fault(fault);
+    let mut counts = vec![world.get_count("compute_recovered_shards")];
+    for _ in 0..100 {
+        world.run_for(100 * MILLISECOND);
+        counts.push(world.get_count("compute_recovered_shards"));
+    }
+    assert!(!is_suspended(&world));
+    let lane_count = world.oracle.registry().parameters().lane_count;
+    let largest_step = counts.windows(2).map(|pair| pair[1] - pair[0]).max();
+    assert_eq!(largest_step, Some(lane_count.into()), "recovered shards: {counts:?}");
+}
+
+#[test]
 fn units_of_many_lanes_return_a_few_at_a_time() {
     let mut layout = Layout { compute_count: 60, ..Layout::default() };
     (layout.parameters.lane_count, layout.parameters.shard_count) = (6, 24);
