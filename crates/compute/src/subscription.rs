@@ -190,6 +190,8 @@ impl Subscription {
             .tracker
             .get_leader()
             .filter(|leader| Some(*leader) != previous_leader && self.tracker.admit_redirect());
+        // A read from the former leader may last until its timeout.
+        self.is_filling_gap &= new_leader.is_none();
         if let Some(leader) = hinted_leader.or(new_leader) {
             self.send_renewal(context, leader);
         }
