@@ -11,7 +11,7 @@ use veract_protocol::{
     ClientMessage, LaneId, MILLISECOND, MessageId, NodeId, NodeRole, ProcessId, Registry, Slot,
     hash_object,
     limits::MAX_BATCH_ITEMS,
-    wire::{LaneStatus, Packet, Request},
+    wire::{LanePosition, LaneStatus, Packet, PageQuery, Request},
 };
 
 use crate::{QUERY, World, layout::choose_value, world::Event};
@@ -19,6 +19,7 @@ use crate::{QUERY, World, layout::choose_value, world::Event};
 pub(crate) const CONNECTION_COUNT: u64 = 2;
 const TICK_INTERVAL: u64 = 50 * MILLISECOND;
 const RETRY_INTERVAL: u64 = 300 * MILLISECOND;
+const MAX_PAGE_BLOCKS: usize = 20;
 const FIRST_ESCALATING_ATTEMPT: u32 = 3;
 
 struct Submission {
@@ -155,6 +156,38 @@ impl World {
         let nodes = self.list_nodes(role);
         let node = choose_value(&mut self.random, &nodes);
         self.send_request(node, lane, request);
+        self.send_batched_read(process, slot);
+    }
+
+    /// Asks a member of the committee of `process` for several queries, or for a page of its shard's feed.
+    fn send_batched_read(&mut self, process: ProcessId, slot: Slot) {
+        let (shard, registry) = (process.shard(), self.oracle.registry().clone());
+        let (lane, unit) = (
+            registry.get_lane(shard),
+            choose_value(&mut self.random, registry.get_committee(shard)),
+        );
+        let blocks = self.oracle.get_lane_blocks(lane);
+        let request = if self.random.random() {
+            let slots = [slot, self.oracle.get_last_slot(process)];
+            Request::RunQueries(slots.map(|slot| (process, slot, QUERY.into())).into())
+        } else {
+            let index = self.random.random_range(0..2 * blocks.len()).min(blocks.len() - 1);
+            let index = index.saturating_sub(self.random.random_range(0..4));
+            let block_end = LanePosition::from_header(blocks[index].header());
+            Request::ReadFeedPage(PageQuery {
+                shard,
+                after: choose_value(
+                    &mut self.random,
+                    &[block_end, LanePosition { shard, entry_count: 1, ..block_end }],
+                ),
+                last_height: blocks.len().min(index + MAX_PAGE_BLOCKS) as u64,
+                processes: Default::default(),
+                results: Default::default(),
+                max_bytes: choose_value(&mut self.random, &[1, 2 << 10, 64 << 10]),
+                nonce: 0,
+            })
+        };
+        self.send_request(unit, lane, request);
     }
 
     pub(crate) fn run_client_tick(&mut self) {

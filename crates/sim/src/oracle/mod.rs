@@ -1,6 +1,7 @@
 //! The true history, rebuilt from certified blocks without the production admission rules.
 
 mod commits;
+mod feed_pages;
 mod forgery;
 mod origins;
 mod packets;

@@ -173,6 +173,11 @@ impl Oracle {
                 self.check_log_hash("P5", *process, head.slot, head.log_hash)
             }),
             Response::State(signed) => self.check_state(&signed.statement, version),
+            Response::Answers(answers) => answers
+                .iter()
+                .flatten()
+                .try_for_each(|signed| self.check_state(&signed.statement, version)),
+            Response::FeedPage(page) => self.check_feed_page(page),
             Response::DryRun(signed) => {
                 let DryRunAnswer { process, slot, log_hash, .. } = signed.statement;
                 self.check_log_hash("P3", process, slot, log_hash)

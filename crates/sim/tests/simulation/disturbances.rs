@@ -1,7 +1,9 @@
-//! The latency that a client sees on a busy network while one machine is slow or packets are lost.
+//! The latency that a client sees on a busy network while nodes are slow or fail, and afterwards.
 
-use veract_protocol::{LaneId, NodeId, NodeRole, SECOND};
+use veract_protocol::{LaneId, NodeId, NodeRole, SECOND, ShardId};
 use veract_sim::{CascadeLoad, Conditions, Fault, Layout, LoadShape, World, run_recovery_scenario};
+
+use crate::support::Simulation;
 
 const MESSAGE_RATE: u64 = 300;
 const LANE_COUNT: u16 = 4;
@@ -55,6 +57,55 @@ fn loss_of_one_packet_in_a_thousand_costs_a_few_retries() {
     let [p50, p99] = [50, 99].map(|percent| load.get_percentile(&world, period.clone(), percent));
     assert!(p50 <= normal_p99 && p99 <= normal_p99 + 700, "{p50} and {p99} ms after {normal_p99}");
     world.heal_and_verify();
+}
+
+#[test]
+fn latency_is_normal_while_the_hot_scheduler_and_a_member_of_its_committee_stay_paused() {
+    let (mut world, mut load, normal_p99) = start_network();
+    let scheduler = world.oracle.get_grant(ShardId(0)).unwrap().scheduler;
+    let member = world.oracle.registry().get_committee(ShardId(0))[0];
+    for node in [scheduler, member] {
+        world.start_fault(Fault::Pause(node));
+    }
+    load.wait_for_normal_p99(&mut world, MESSAGE_RATE, normal_p99, 2 * SECOND, "both pauses");
+    world.heal_and_verify();
+}
+
+#[test]
+fn latency_is_normal_soon_after_two_members_are_killed_and_after_they_restart() {
+    let (mut world, mut load, normal_p99) = start_network();
+    let members = world.oracle.registry().get_committee(ShardId(0))[..2].to_vec();
+    let fault = world.start_fault(Fault::Kill(members));
+    load.wait_for_normal_p99(&mut world, MESSAGE_RATE, normal_p99, 3 * SECOND, "the kill");
+    world.end_fault(fault);
+    load.wait_for_normal_p99(&mut world, MESSAGE_RATE, normal_p99, 0, "the restart");
+    world.heal_and_verify();
+}
+
+#[test]
+fn latency_is_normal_within_ten_seconds_of_a_power_loss_on_every_node() {
+    let (mut world, mut load, normal_p99) = start_network();
+    let nodes = world.oracle.registry().nodes().iter().map(|node| node.id).collect();
+    world.inject_fault(Fault::PowerLoss(nodes), 3 * SECOND);
+    load.run_load(&mut world, MESSAGE_RATE, 3 * SECOND);
+    load.wait_for_normal_p99(&mut world, MESSAGE_RATE, normal_p99, 10 * SECOND, "the restart");
+    world.heal_and_verify();
+}
+
+#[test]
+fn states_are_read_after_every_disk_has_filled_in_the_middle_of_a_write() {
+    for (seed, free_bytes) in [(1, 0), (2, 3_000), (3, 20_000), (4, 70_000)] {
+        let mut simulation = Simulation::new(seed);
+        for node in simulation.world.list_nodes(NodeRole::Storage) {
+            simulation.world.start_fault(Fault::FullDisk(node, free_bytes));
+        }
+        simulation.run_hot_load(SECOND);
+        let Simulation { world, process, .. } = &mut simulation;
+        assert!(!world.client.is_idle(), "the disks have accepted every message");
+        world.read_latest_state(*process);
+        world.wait_until("the read", SECOND, |world| world.client.count_unanswered_reads() == 0);
+        simulation.heal_and_verify();
+    }
 }
 
 #[test]
