@@ -2,9 +2,13 @@
 
 use std::{collections::BTreeSet, ops::Range};
 
-use veract_machine::Peer;
-use veract_protocol::{LaneId, MILLISECOND, MembershipChange, NodeId, NodeRole, SECOND};
+use veract_machine::{Address, Peer};
+use veract_protocol::{
+    LaneId, MILLISECOND, MembershipChange, NodeId, NodeRole, SECOND, wire::Packet,
+};
 use veract_sim::{CascadeLoad, CutKind, Fault, Layout, Workload, World};
+
+use crate::support::Simulation;
 
 /// Messages per second.
 const MESSAGE_RATE: u64 = 400;
@@ -382,4 +386,43 @@ fn loss_of_the_region_of_the_cut_leader_splits_no_election() {
     assert!(world.find_leader(LaneId::CUTS).is_some(), "no cut leader after 1.2 s");
     world.run_for(SECOND);
     assert_eq!(world.get_count("storage_generations"), 0);
+}
+
+/// The block is from a second run of the same seed, in which a message was sent.
+#[test]
+fn unit_executes_a_tentative_block_only_from_the_leader_of_its_lane() {
+    let [mut simulation, mut source] = [(); 2].map(|()| Simulation::new(5));
+    source.world.recorded_packets = Some(Vec::new());
+    source.assign_command("relay 2", SECOND);
+    let mut packets = source.world.recorded_packets.unwrap();
+    packets.retain(|(.., packet)| matches!(packet, Packet::TentativeBlock { .. }));
+    let (leader, follower) = (simulation.get_leader(), simulation.list_followers()[0]);
+    let Simulation { world, lane, .. } = &mut simulation;
+    world.recorded_packets = Some(Vec::new());
+    for (sender, expected) in [(follower, false), (leader, true)] {
+        for (_, unit, block) in &packets {
+            world.send_packet(Address::for_node(sender, *lane), *unit, block.clone());
+        }
+        world.run_for(10 * MILLISECOND);
+        let mut sent = world.recorded_packets.iter().flatten();
+        let has_delivery = sent.any(|(.., packet)| matches!(packet, Packet::Deliver(_)));
+        assert_eq!(has_delivery, expected, "the block is executed");
+    }
+}
+
+#[test]
+fn unit_loses_its_seat_only_when_both_of_its_peers_report_it() {
+    let mut simulation = Simulation::with_layout(1, Layout::create_standard_size());
+    let (members, shard) = (simulation.get_committee(), simulation.process.shard());
+    let leader = simulation.world.find_leader(LaneId::CONTROL).unwrap();
+    for (reporter, expected) in [(members[1], true), (members[2], false)] {
+        let [from, to] = [reporter, leader].map(|node| Address::for_node(node, LaneId::CONTROL));
+        simulation.world.send_packet(from, to, Packet::ReportPeer { shard, unit: members[0] });
+        simulation.world.run_for(5 * SECOND);
+        assert_eq!(
+            simulation.get_committee().contains(&members[0]),
+            expected,
+            "the unit has a seat"
+        );
+    }
 }

@@ -238,3 +238,12 @@ fn cut_leader_whose_checks_stall_hands_over_and_blames_no_lane_leader() {
     let status = cluster.nodes[cluster.cut_leader_index].machines[&LaneId::CUTS].get_status();
     assert!(status.gauges.contains(&("replication_is_leader", 0)), "the cut leader stays");
 }
+
+#[test]
+fn lane_leader_that_reports_blocks_but_supplies_none_is_replaced() {
+    let mut cluster = Cluster::start();
+    let (index, generation) = (cluster.leader_index, cluster.get_generation(cluster.leader_index));
+    cluster.send_proposal();
+    cluster.run_for(600 * MILLISECOND, |sent| !has_blocks(sent));
+    assert!(cluster.get_generation(index) > generation, "the leader stays");
+}

@@ -184,8 +184,60 @@ fn build_push(network: &mut TestNetwork, process: ProcessId, is_forged: bool) ->
     entry.timestamp += u64::from(is_forged);
     proposal.entries.push(HashedEntry::new(entry));
     network.append_proposal(proposal);
+    push_last_block(network)
+}
+
+fn push_last_block(network: &TestNetwork) -> Packet {
     let blocks = vec![network.lanes[&LANE].last().unwrap().bytes().clone()];
     Packet::Cuts(CutPacket::Push { lane: LANE, blocks, forward_to: Vec::new() })
+}
+
+/// Sends a replica the pushes that `build_pushes` returns, one after another, and returns the number
+/// of blocks that it has appended.
+fn count_appended_blocks(build_pushes: fn(&mut TestNetwork, ProcessId) -> Vec<Packet>) -> u64 {
+    let mut cluster = Cluster::start();
+    let log = cluster.open_log(cluster.cut_leader_index);
+    let Cluster { network, process, nodes, leader_index, cut_leader_index, .. } = &mut cluster;
+    let last = network.lanes[&LANE].last().unwrap().metadata;
+    (network.generation, network.time) = (last.term, last.time);
+    let from = Address::for_node(nodes[*leader_index].id, LaneId::CUTS);
+    for push in build_pushes(network, *process) {
+        let node = &mut nodes[*cut_leader_index];
+        node.receive_packet(from, LaneId::CUTS, push).unwrap();
+        node.run_rounds();
+        node.run_tasks();
+    }
+    log.get_last_height() - last.height
+}
+
+#[test]
+fn pushes_are_appended_in_the_order_of_their_heights() {
+    let count = count_appended_blocks(|network, process| {
+        let [first, second, third] = [(); 3].map(|()| build_push(network, process, false));
+        vec![third, first.clone(), first, second]
+    });
+    assert_eq!(count, 3);
+}
+
+#[test]
+fn push_of_another_generation_is_not_appended() {
+    let count = count_appended_blocks(|network, process| {
+        network.generation -= 1;
+        vec![build_push(network, process, false)]
+    });
+    assert_eq!(count, 0, "appended blocks");
+}
+
+#[test]
+fn signed_push_that_skips_a_slot_is_not_appended() {
+    let count = count_appended_blocks(|network, process| {
+        let messages = [(); 2].map(|()| network.sign_message(&derive_key("client"), process, b""));
+        let [_, entry] = messages.map(|message| network.build_entry(message.into()));
+        let proposal = network.build_proposal(vec![entry]);
+        network.append_proposal(proposal);
+        vec![push_last_block(network)]
+    });
+    assert_eq!(count, 0, "appended blocks");
 }
 
 #[test]
