@@ -273,7 +273,7 @@ fn store_blocks(lane: &mut FollowedLane, floor: Height, fetched: FetchedBlocks) 
         return Ok(());
     };
     ensure!(height > floor, Inadmissible, "block {height} contradicts a cut in the log");
-    lane.replace_blocks(&fetched.blocks[(height - fetched.first_height) as usize..])
+    lane.replace_blocks(height - 1, &fetched.blocks[(height - fetched.first_height) as usize..])
 }
 
 impl Fetch {

@@ -143,11 +143,14 @@ impl FollowedLane {
         (self.tail_bytes - initial_bytes, heavy_height)
     }
 
-    /// Checks the consecutive `blocks`, and stores them in place of the log's from their height on.
-    pub fn replace_blocks(&mut self, blocks: &[Arc<HashedBlock>]) -> Result<()> {
-        let Some(first) = blocks.first() else { return Ok(()) };
+    /// Checks `blocks`, and stores them in place of those above `base_height`.
+    pub fn replace_blocks(
+        &mut self,
+        base_height: Height,
+        blocks: &[Arc<HashedBlock>],
+    ) -> Result<()> {
         self.edit_ledger(|ledger| {
-            ledger.truncate_after(first.height() - 1)?;
+            ledger.truncate_after(base_height)?;
             blocks.iter().try_for_each(|block| ledger.append_block(block.clone()))
         })
     }
