@@ -4,6 +4,13 @@ use std::fs;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, TcpListener, TcpStream};
 use std::process::Stdio;
 
+use veract_protocol::testing::{TestNetwork, build_descriptor, build_genesis, derive_key};
+use veract_protocol::{
+    AdministratorCommand, Hash, LaneId, MembershipChange, NodeRole, Parameters, RegistryChange,
+    RegistryUpdate, ShardId,
+};
+use veract_verifier::{Proof, ProofFile};
+
 use crate::load::Load;
 use crate::support::*;
 
@@ -65,4 +72,47 @@ fn nodes_move_under_load_after_the_administrator_key_is_rotated() {
     // Progress now needs the three nodes that have moved.
     ["storage-1", "compute-1"].iter().for_each(|name| cluster.kill_node(name).unwrap());
     load.finish_and_verify(&cluster);
+}
+
+#[test]
+fn registry_that_a_replaced_administrator_key_forged_is_disclosed_or_refused() {
+    let mut network = TestNetwork::from_genesis(build_genesis(Parameters::default(), 1, 3, 1));
+    let change_membership = |network: &mut TestNetwork, change| {
+        let (registry, key) = (&network.registry, derive_key("administrator"));
+        let command = AdministratorCommand::sign(
+            registry.network_id(),
+            &key,
+            registry.command_count(),
+            change,
+        );
+        network.change_registry(RegistryChange::Membership(command), None)
+    };
+    let mut forged = network.clone();
+    let rotation = MembershipChange::SetAdministrator(derive_key("successor").public_key());
+    let rotation = change_membership(&mut network, rotation);
+
+    let original = forged.registry.get_replicas(LaneId::CONTROL)[0];
+    let updates = [
+        MembershipChange::Add(build_descriptor(NodeRole::Storage, 1)),
+        MembershipChange::Remove(original),
+    ]
+    .map(|change| change_membership(&mut forged, change));
+    let module = RegistryChange::Module(Hash::ZERO);
+    let last = forged.change_registry(module, None);
+    let records = updates.iter().chain([&last]).flat_map(|update| update.records.clone()).collect();
+    let spawn = forged.sign_spawn(&derive_key("client"), ShardId(0), Hash::ZERO, b"");
+    let file = ProofFile {
+        network_id: forged.registry.network_id(),
+        registry_update: Some(RegistryUpdate { base_version: 0, records, ..last }),
+        proof: Proof::Assignment(forged.append_messages(vec![spawn.into()]).into()),
+    };
+
+    let directory = tempfile::tempdir().unwrap();
+    let (path, network_file) = (directory.path(), directory.path().join("network.toml"));
+    fs::write(path.join("forged"), file.encode()).unwrap();
+    fs::write(&network_file, toml::to_string(network.registry.genesis()).unwrap()).unwrap();
+    let verdict = run_json(path, "verify --file forged");
+    assert!(verdict["also_trusts"].as_str().unwrap().contains("past administrator key"));
+    veract_config::write_registry_updates(&network_file, &[rotation]).unwrap();
+    assert_failure(path, "verify --file forged", 1, "forged with an administrator key");
 }
