@@ -340,10 +340,11 @@ fn list_partitions(survey: &Survey) -> Vec<Problem> {
             cause: format!("{name} {predicate} {}", format_list(&others)),
             remedy: format!("Check the routes, firewalls and DNS between {name} and those hosts."),
             // Other nodes' word alone must not make a node unready, so they are named with it.
-            nodes: [name]
-                .into_iter()
-                .chain(others.into_iter().filter(|_| !has_failed_dials(node)))
-                .collect(),
+            // Either end can be the cause of a single broken link.
+            nodes: match others.len() > 1 && has_failed_dials(node) {
+                true => vec![name],
+                false => [vec![name], others].concat(),
+            },
         })
     };
     nodes.into_iter().filter_map(describe_node).collect()

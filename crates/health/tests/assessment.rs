@@ -207,7 +207,8 @@ fn failed_dial_counts_only_if_its_target_was_running() {
     let mut survey = build_survey(3);
     let scheduler = find_id(&survey, "scheduler-0");
     get_answer(&mut survey, "compute-0").observation.unreachable_peers = vec![(scheduler, 500)];
-    assert_problems(&survey, &[(Degraded, Partition)]);
+    let problem = &assert_problems(&survey, &[(Degraded, Partition)]).problems[0];
+    assert_eq!(problem.nodes, ["compute-0", "scheduler-0"]);
     get_answer(&mut survey, "scheduler-0").observation.report.uptime_ms = 600;
     assert_problems(&survey, &[]);
 }

@@ -10,6 +10,7 @@ mod interfaces;
 mod invalid_input;
 mod pauses;
 mod process_feed;
+mod queries;
 mod refusals;
 mod results;
 mod scale;
