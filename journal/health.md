@@ -71,8 +71,27 @@ A failed answer is now followed by a plain handshake. A new node's "full in 10 m
 by three seconds. Waiting for one period would only have divided it by thirty, so the first period is left out.
 
 In one network namespace, dropping the packets between a lane leader and two of four units moved the lane, and every sampled message
-settled. Dropping those to both schedulers moved it too, and the status named that leader after 6 s. `feed_lagging`, and the blame of a
-leader for slow commits, have been tested only on surveys that were built by hand.
+settled. Dropping those to both schedulers moved it too, and the status named that leader after 6 s. `feed_lagging` has been tested only on surveys that were built by hand.
+
+## The wrong node
+
+Twelve nodes ran in network namespaces of their own, with a forwarder between them that delays or drops packets, under 35 cascades per second.
+Each fault lasted 13 s, once per version, at a load average near 200.
+
+| Fault | Before | Now |
+| --- | --- | --- |
+| 200 ms on the cut leader's links | `slow_commits` named its **successor**, and then all was "healthy" | `demoted` names it after 1.7 s |
+| 400 ms on its inbound links | Replaced, and never named | `demoted` after 1.6 s |
+| A lane leader is cut off from the schedulers | Replaced, and never named | `demoted` after 3.2 s |
+| The same from two of four units | `partition` after 8 s | `demoted` after 4.1 s, and `partition` |
+| The cut leader runs a sixth of the time | Not run | `node_slow` and `demoted`, at the first status after 4.2 s |
+
+Latencies describe the last three seconds, in which a slow leader is replaced. So each node now reports the lanes that it gained or lost, and
+the blame goes to the previous leader. Once a lane has moved, nothing is slow and nothing dials the broken link, so only the exclusion
+itself can name the node. It is a notice, because it lasts up to two minutes after the cause has ended. A single broken link named only the node that dialed, and now names both ends.
+
+Beside 300 queued slow messages of one owner, another's cascades took 20 to 40 ms, and the notice advised pausing the busiest owner. That list
+counted slots, of which slow handlers have few. Owners are now also ranked by fuel. A flood of cursors needs a dishonest unit, and was not run on real nodes.
 
 ## Measured
 
@@ -90,11 +109,18 @@ each, development profile, at a load average of 60 to 180 on 32 cores. Times are
 | Lost uncertified blocks or proposals | 4.3 to 4.4 | 18.2 | 0.8 | 9.7 to 10.3 |
 | Equivocation, false execution, a hidden outbox; cleared by adding a node | 3.5 to 4.5 | 16.8 to 18.2 | 0.1 to 0.3 | 6.5 to 9.3 |
 | A scheduler ignores clients or deliveries | 6.0 to 7.8 | 22.1 to 23.6 | 3.1 to 5.2 | 17.2 to 20.0 |
-| A scheduler makes 1% of its proposals invalid | Never | None | | |
-| A unit omits its premises | Never | None | | |
+| A scheduler makes 1% of its proposals invalid | 5.1 | 26.3 | 19.4 | 26.2 |
+| A unit omits its premises | 4.4 | 18.9 | 18.8 | 24.8 |
 
-The last two remain. Storage refuses those proposals, and the scheduler is never without its shards for long enough to be seen. An
-omitted premise has no effect, and leaves no trace, until a block is lost.
+The last two rows are from a later version. At first neither was ever named: the scheduler has its shards back at once, and an omitted premise
+has no effect until a block is lost.
+
+| Signal | Verdict |
+| --- | --- |
+| The count of refused proposals, and the holder with a recent grant | A stale proposal after a failover is refused too, which would blame the substitute. |
+| **Refusals that end a live grant, in two of 20 seconds in one lane** | One stall ends each grant once. |
+| A unit whose attestations never have a premise | So have those of an honest unit that is slower than a commit. |
+| **Its attestation without a premise arrives before a peer's with one, 20 times with no premise of its own between** | An honest unit would have to hold the certificate before its peer has finished speculating, every time. |
 
 The first run found three things, and the affected rows are from a second:
 

@@ -81,6 +81,7 @@ test("every query of the dashboard has data under load", async () => {
     }
     await waitForSample(`veract_process_slots_per_second{process="${process}"} > 0`);
     await waitForSample(`veract_owner_slots_per_second{owner="${key.publicKey}"} > 0`);
+    await waitForSample(`veract_owner_fuel_per_second{owner="${key.publicKey}"} > 1000`);
     await waitForSample("veract_compute_traps_total > 0");
   } finally {
     load.abort();

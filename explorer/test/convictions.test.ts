@@ -1,6 +1,7 @@
 /** Convictions stay visible while the storage tier is down. The tests run in order. */
 
 import assert from "node:assert/strict";
+import { join } from "node:path";
 import { after, test, type TestContext } from "node:test";
 import { TestCluster } from "../../sdk/typescript/test/support/cluster.js";
 import { launchBrowser, openPage, saveScreenshot } from "./browser.js";
@@ -10,7 +11,7 @@ const browser = await launchBrowser();
 after(() => browser.close());
 const cluster = await TestCluster.start(["--schedulers", "2", "--compute", "5", "--storage", "3"]);
 after(() => cluster.stop());
-await publishFraudProof(cluster, "compute-0");
+await publishFraudProof(cluster, "compute-0", { isAbridged: true });
 await publishFraudProof(cluster, "compute-1");
 const url = `${cluster.getNode("scheduler-0").http_url}/`;
 
@@ -44,6 +45,19 @@ test("the verdict on a published proof is that of the last click, and names it",
   const verdict = await page.getByRole("status").innerText();
   assert(verdict.includes(olderProof) && verdict.includes("compute-0"), verdict);
   await saveScreenshot(page, "fraud");
+});
+
+test("an abridged proof is fetched whole, and verifies offline", async () => {
+  const { convictions } = await (await cluster.connectClient()).refreshRegistry();
+  const path = join(cluster.directory, "fetched.proof");
+  await cluster.runCommand("dispute", "fetch", convictions[0]?.proof ?? "", "--out", path);
+  assert.equal((await cluster.runCommand("verify", "--file", path)).exitCode, 0);
+  const blob = await cluster.runCommand(
+    "verify",
+    "--file",
+    join(cluster.directory, "compute-0.proof"),
+  );
+  assert.match(blob.stderr, /omits the first 1 registry records/);
 });
 
 test("network status keeps the rows of convicted units, and fails", async () => {

@@ -10,9 +10,17 @@ import { proofFileCodec } from "../../sdk/typescript/src/verifier/proof-file.js"
 import type { TestCluster } from "../../sdk/typescript/test/support/cluster.js";
 import { readModule } from "../../sdk/typescript/test/support/fixtures.js";
 
-/** Publishes a proof against `unit`, for a false answer signed with its key in the test cluster. */
-export async function publishFraudProof(cluster: TestCluster, unit: string): Promise<void> {
+/**
+ * Publishes a proof against `unit`, for a false answer signed with its key in the test cluster. If
+ * `isAbridged`, it omits a registry record, as a proof beside a very large registry does.
+ */
+export async function publishFraudProof(
+  cluster: TestCluster,
+  unit: string,
+  { isAbridged = false } = {},
+): Promise<void> {
   const client = await cluster.connectClient();
+  if (isAbridged) await client.uploadModule(await readModule("chain"));
   const path = join(cluster.directory, `${unit}.proof`);
   const { process } = await client.spawnProcess(SecretKey.generate(), await readModule("counter"));
   const keyFile = join(dirname(cluster.getNode(unit).config), "node.key");
@@ -54,6 +62,11 @@ export async function publishFraudProof(cluster: TestCluster, unit: string): Pro
       assignment: file.proof,
     },
   };
+  if (isAbridged) {
+    assert(file.registryUpdate && file.registryUpdate.records.length > 1);
+    file.registryUpdate.records.shift();
+    file.registryUpdate.baseVersion++;
+  }
   await writeFile(path, encode(proofFileCodec, file));
   const submitted = await cluster.runCommand("dispute", "submit", path);
   assert.equal(submitted.exitCode, 0, submitted.stderr);

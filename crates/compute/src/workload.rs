@@ -1,4 +1,4 @@
-//! Which processes and owners a unit executes most slots for.
+//! Which processes and owners a unit executes most slots for, and which owners use most fuel.
 
 use std::hash::Hash;
 use std::sync::Mutex;
@@ -9,32 +9,49 @@ use veract_protocol::{ProcessId, PublicKey};
 /// A table that reaches this size keeps only its busiest quarter.
 const MAX_TRACKED_KEYS: usize = 8_192;
 
-/// Slot counts since the last [`WorkloadTracker::take_busiest`], shared by a unit's lanes.
+/// Totals since the last [`WorkloadTracker::take_busiest`], shared by a unit's lanes.
 #[derive(Debug, Default)]
-pub struct WorkloadTracker(Mutex<(Counts<ProcessId>, Counts<PublicKey>)>);
+pub struct WorkloadTracker(Mutex<Totals>);
 
-/// The keys with the most slots, in descending order.
+#[derive(Debug, Default)]
+struct Totals {
+    process_slots: Counts<ProcessId>,
+    owner_slots: Counts<PublicKey>,
+    owner_fuel: Counts<PublicKey>,
+}
+
+/// The keys with the highest totals, in descending order.
 #[derive(Clone, Debug, Default)]
 pub struct Busiest {
     pub processes: Vec<(ProcessId, u64)>,
     pub owners: Vec<(PublicKey, u64)>,
+    pub owner_fuel: Vec<(PublicKey, u64)>,
 }
 
 impl WorkloadTracker {
-    /// Counts one slot for each process, and for its owner if that is known.
-    pub(crate) fn add_slots(&self, slots: impl Iterator<Item = (ProcessId, Option<PublicKey>)>) {
-        let (processes, owners) = &mut *self.0.lock().expect("counting does not panic");
-        for (process, owner) in slots {
-            processes.add_slot(process);
-            owner.inspect(|owner| owners.add_slot(*owner));
+    /// Counts one slot for each process, and the slot and its fuel for its owner if that is known.
+    pub(crate) fn add_slots(
+        &self,
+        slots: impl Iterator<Item = (ProcessId, Option<PublicKey>, u64)>,
+    ) {
+        let totals = &mut *self.0.lock().expect("counting does not panic");
+        for (process, owner, fuel) in slots {
+            totals.process_slots.add_amount(process, 1);
+            if let Some(owner) = owner {
+                totals.owner_slots.add_amount(owner, 1);
+                totals.owner_fuel.add_amount(owner, fuel);
+            }
         }
     }
 
     /// Returns up to `count` processes and owners, and starts a new period.
     pub fn take_busiest(&self, count: usize) -> Busiest {
-        let (mut processes, mut owners) =
-            std::mem::take(&mut *self.0.lock().expect("counting does not panic"));
-        Busiest { processes: processes.take_highest(count), owners: owners.take_highest(count) }
+        let mut totals = std::mem::take(&mut *self.0.lock().expect("counting does not panic"));
+        Busiest {
+            processes: totals.process_slots.take_highest(count),
+            owners: totals.owner_slots.take_highest(count),
+            owner_fuel: totals.owner_fuel.take_highest(count),
+        }
     }
 }
 
@@ -48,8 +65,8 @@ impl<K> Default for Counts<K> {
 }
 
 impl<K: Eq + Hash> Counts<K> {
-    fn add_slot(&mut self, key: K) {
-        *self.0.entry(key).or_default() += 1;
+    fn add_amount(&mut self, key: K, amount: u64) {
+        *self.0.entry(key).or_default() += amount;
         if self.0.len() >= MAX_TRACKED_KEYS {
             let highest = self.take_highest(MAX_TRACKED_KEYS / 4);
             self.0.extend(highest);
@@ -58,7 +75,7 @@ impl<K: Eq + Hash> Counts<K> {
 
     fn take_highest(&mut self, count: usize) -> Vec<(K, u64)> {
         let mut items = Vec::from_iter(self.0.drain());
-        items.sort_unstable_by_key(|(_, slot_count)| std::cmp::Reverse(*slot_count));
+        items.sort_unstable_by_key(|(_, total)| std::cmp::Reverse(*total));
         items.truncate(count);
         items
     }
@@ -72,9 +89,9 @@ mod tests {
     fn busy_key_keeps_its_count_among_many_rare_ones() {
         let mut counts = Counts::default();
         for key in 1..=100_000_u32 {
-            counts.add_slot(key);
+            counts.add_amount(key, 1);
             if key % 100 == 0 {
-                counts.add_slot(0);
+                counts.add_amount(0, 1);
             }
             assert!(counts.0.len() < MAX_TRACKED_KEYS);
         }

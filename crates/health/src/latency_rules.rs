@@ -144,7 +144,7 @@ fn describe_slow_clients(survey: &Survey, measurements: &[Measurement]) -> Optio
             "client messages at {} wait {assignment_ms} ms for their slots and {settlement_ms} ms for their cascades, although commits are fast",
             format_list(&nodes)
         ),
-        remedy: "Look for a flood or for slow handlers among the busiest owners in the metrics, and pause or limit that owner.".to_owned(),
+        remedy: "Other owners keep their turns. The metric owner_slots_per_second shows the owner of a flood, and owner_fuel_per_second that of slow handlers: pause or limit it if that is a mistake.".to_owned(),
         nodes,
     })
 }

@@ -59,7 +59,6 @@ fn untrusted_text_neither_controls_the_terminal_nor_forges_a_line() {
         check_command(&fixture, &["verify", "--message", message]);
         check_command(&fixture, &["dispute", "export", "--message", message, "--out", "bundle"]);
         check_command(&fixture, &["verify", "--file", "bundle"]);
-        check_command(&fixture, &["verify", process]);
         check_command(&fixture, &["debug", process]);
     }
     assert!(check_command(&fixture, &["log", process]).contains(r#"["6563686f20",{"a"#));

@@ -15,7 +15,10 @@ impl Executor {
         let find_owner = |process| {
             self.owners.get_public_key(self.records.get(*self.keys.get(&process)?)?.owner)
         };
-        let slots = results().map(|result| (result.process, find_owner(result.process)));
+        let slots = results().map(|result| {
+            let fuel = result.outcomes().map(|outcome| outcome.fuel_used).sum();
+            (result.process, find_owner(result.process), fuel)
+        });
         self.options.workload.add_slots(slots);
         for result in results().filter(|result| result.has_failure()) {
             context.count("compute_failed_slots", 1);

@@ -97,11 +97,11 @@ impl Families {
         }
     }
 
-    fn add_slot_rates(&mut self, label: &str, slot_counts: &[(impl Display, u64)]) {
-        for (key, slot_count) in slot_counts {
-            let rate = *slot_count as f64 / WORKLOAD_PERIOD.as_secs_f64();
+    fn add_rates(&mut self, label: &str, unit: &str, totals: &[(impl Display, u64)]) {
+        for (key, total) in totals {
+            let rate = *total as f64 / WORKLOAD_PERIOD.as_secs_f64();
             self.add_gauge(
-                &format!("{label}_slots_per_second"),
+                &format!("{label}_{unit}_per_second"),
                 &format!(r#"{{{label}="{key}"}}"#),
                 rate,
             );
@@ -143,8 +143,9 @@ pub(super) fn format_metrics(
         families.add_gauge("commit_usual_seconds", &labels, commit.usual_ms as f64 / 1e3);
     }
     families.add_disks(&state.observation.disks);
-    families.add_slot_rates("process", &busiest.processes);
-    families.add_slot_rates("owner", &busiest.owners);
+    families.add_rates("process", "slots", &busiest.processes);
+    families.add_rates("owner", "slots", &busiest.owners);
+    families.add_rates("owner", "fuel", &busiest.owner_fuel);
     let counters = machine_reports.iter().flat_map(|lane| lane.counters.keys());
     let mut histograms = BTreeSet::from_iter(counters.filter_map(|name| get_histogram_name(name)));
     if report.role == NodeRole::Scheduler {
