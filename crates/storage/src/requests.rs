@@ -6,8 +6,8 @@ use std::sync::Arc;
 
 use veract_machine::Instant;
 use veract_protocol::{
-    Bytes, Checkpoint, Error, Hash, LaneId, Message, Parent, ProcessId, Registry, RegistryChange,
-    Result, ShardId, Signed, ensure, hash_object,
+    Bytes, Checkpoint, Error, Hash, LaneId, Parent, ProcessId, Registry, RegistryChange, Result,
+    Signed, ensure, hash_object,
     limits::TARGET_BATCH_BYTES,
     policy::UploadSignature,
     wire::{Request, Response},
@@ -67,10 +67,6 @@ pub fn plan_request(
         Request::CountProcesses(owners) => {
             let counts = state.count_processes(&owners)?;
             state.defer_step(Response::ProcessCounts(counts))?
-        }
-        Request::GetChannels(channels) => {
-            let (sequences, status) = read_committed_sequences(state, &channels, build_status)?;
-            Response::Channels { sequences, status }.into()
         }
         Request::GetReport(query) => state.read(1, |ledger| {
             let membership = lane.get_replica_state().membership;
@@ -135,35 +131,6 @@ pub fn plan_request(
         }
         request => return plan_control_request(request, registry, node.store.clone(), state),
     })
-}
-
-/// Returns the last sequence number of each channel in the committed blocks, and the result of
-/// `read_status` for the same blocks. The search of the uncommitted ones needs no lock.
-fn read_committed_sequences<T>(
-    state: &mut StateReader,
-    channels: &[(ProcessId, ShardId)],
-    read_status: impl FnOnce(&Ledger) -> T,
-) -> Result<(Vec<u64>, T)> {
-    let (latest, tail, status) = state.read(channels.len(), |ledger| {
-        for (source, shard) in channels {
-            ledger.state.get_shard(*shard)?.prefetch_channel(*source);
-        }
-        let get_sequence =
-            |(source, shard): &(_, _)| Ok(ledger.state.get_shard(*shard)?.get_sequence(*source));
-        let latest = channels.iter().map(get_sequence).collect::<Result<Vec<_>>>()?;
-        let tail = Vec::from_iter(ledger.tail().filter(|_| !channels.is_empty()).cloned());
-        Ok((latest, tail, read_status(ledger)))
-    })?;
-    let mut sequences = foldhash::HashMap::from_iter(channels.iter().copied().zip(latest));
-    for entry in tail.iter().flat_map(|block| block.entries()) {
-        state.item_count += 1;
-        if let Message::Delivery(delivery) = &entry.message
-            && let Some(sequence) = sequences.get_mut(&(delivery.source, delivery.target.shard()))
-        {
-            *sequence = (delivery.sequence - 1).min(*sequence);
-        }
-    }
-    Ok((channels.iter().map(|channel| sequences[channel]).collect(), status))
 }
 
 fn plan_control_request(
