@@ -44,7 +44,7 @@ async function assertOnlyText(page: Page, expectedText: string): Promise<void> {
 for (const [name, payload, expectedText] of [
   ["a decoded payload and output", `echo ${encodedText}`, DECODED_TEXT],
   ["a decoded event", `event tag ${encodedText}`, DECODED_TEXT],
-  ["an event's tag", "event <b>\u202e data", "<b>\\u{202e}"],
+  ["an event's tag", "event <b> \u202e", "<b> \\u{202e}"],
   ["a failure in a cascade", `send self trap ${MARKUP}\u202e`, `${MARKUP}\\u{202e}`],
 ] as const) {
   test(`${name} stays text in pages, verdicts and reports`, async (context) => {

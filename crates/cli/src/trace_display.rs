@@ -18,7 +18,7 @@ fn format_call(call: &CallTrace) -> String {
     lines.extend(call.log_lines.iter().map(|line| format!("  log     {}", escape_text(line))));
     if let Some(failure) = &call.failure {
         let cause: Vec<_> = failure.cause.lines().map(escape_text).collect();
-        lines.push(format!("  failed  {}", cause.join("\n          ")));
+        lines.push(format!("  failed  {}", cause.join("\n        | ")));
         lines.extend(failure.hint.map(|hint| format!("  hint    {hint}")));
         lines.extend(failure.backtrace.iter().map(|frame| {
             let function = escape_text(&frame.function);

@@ -2,14 +2,14 @@
 //!
 //! Postcard encodes positions and not names, so a changed type can give old bytes a new meaning.
 
-use crate::{Description, Interface, Type};
+use crate::{Description, Interface, Type, escape_line_breaks};
 
 /// Further differences are counted in the text of an error, and not named.
 const MAX_NAMED_DIFFERENCES: usize = 8;
 
 /// An upgrade after which old senders or readers would be misunderstood or refused.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("the new module's interface is incompatible with the current one: {}", self.format_differences())]
+#[error("the new module's interface is incompatible with the current one: {}", escape_line_breaks(&self.format_differences()))]
 pub struct IncompatibleUpgrade {
     /// Each starts with its path, such as `message.Bid.amount`.
     pub differences: Vec<String>,

@@ -27,11 +27,16 @@ const MAX_SECTION_BYTES: usize = 256 << 10;
 
 /// A description or value that is refused, with the path and the cause.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("{path}: {cause}")]
+#[error("{}: {}", escape_line_breaks(.path), escape_line_breaks(.cause))]
 pub struct InterfaceError {
     /// Such as `message.Bid.amount`.
     path: String,
     cause: String,
+}
+
+/// A module chooses its names, which must not add lines to an error.
+fn escape_line_breaks(text: &str) -> String {
+    text.replace('\n', "\\n")
 }
 
 type Result<T> = std::result::Result<T, InterfaceError>;

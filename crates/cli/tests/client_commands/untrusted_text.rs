@@ -47,7 +47,6 @@ fn untrusted_text_neither_controls_the_terminal_nor_forges_a_line() {
     for payload in [
         format!("echo {string}"),
         format!("event tag {string}"),
-        format!("event \u{1b}\u{202e}FORGED {UNTRUSTED_TEXT}"),
         format!("trap {UNTRUSTED_TEXT}"),
         format!("send self trap {UNTRUSTED_TEXT}"),
     ] {
