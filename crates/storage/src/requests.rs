@@ -6,8 +6,8 @@ use std::sync::Arc;
 
 use veract_machine::Instant;
 use veract_protocol::{
-    Bytes, Checkpoint, Error, Hash, LaneId, Parent, ProcessId, Registry, RegistryChange, Result,
-    Signed, ensure, hash_object,
+    Bytes, Checkpoint, Error, Hash, LaneId, Parent, Registry, RegistryChange, Result, Signed,
+    ensure, hash_object,
     limits::TARGET_BATCH_BYTES,
     policy::UploadSignature,
     wire::{Request, Response},
