@@ -1,3 +1,5 @@
+mod feed;
+
 use veract_protocol::{
     testing::derive_key,
     wire::{Packet, Request, Response},

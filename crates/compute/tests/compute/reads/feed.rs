@@ -1,0 +1,89 @@
+//! The pages of result feeds.
+
+use veract_protocol::{testing::derive_key, wire::*, *};
+
+use crate::harness::Harness;
+
+/// Returns a query for all slots of `owner` in shard 0.
+fn build_query(harness: &Harness, owner: &str, max_bytes: u32) -> PageQuery {
+    PageQuery {
+        shard: ShardId(0),
+        after: LanePosition::START,
+        last_height: harness.backend.get_status(LaneId(0)).height,
+        processes: ProcessFilter { owner: Some(derive_key(owner).public_key()), module: None },
+        results: ResultFilter::default(),
+        max_bytes,
+        nonce: 0,
+    }
+}
+
+/// Returns the outcome and the rows of each page up to the end of `query`.
+fn read_pages(
+    harness: &mut Harness,
+    unit: NodeId,
+    mut query: PageQuery,
+) -> (Vec<PageOutcome>, Vec<FeedRow>) {
+    let (mut outcomes, mut rows) = (Vec::new(), Vec::new());
+    while !query.after.has_passed(query.last_height) {
+        let request = Request::ReadFeedPage(query.clone());
+        let response = harness.send_requests(unit, LaneId(0), vec![request]).remove(0);
+        let Ok(Response::FeedPage(page)) = response else { panic!("{response:?}") };
+        let outcome = *outcomes.push_mut(page.statements[0].statement.outcome);
+        let PageOutcome::Rows { end, .. } = outcome else { panic!("{outcome:?}") };
+        assert!(end > query.after);
+        query.after = end;
+        rows.extend(decode::<Vec<FeedRow>>(&page.rows).unwrap());
+    }
+    (outcomes, rows)
+}
+
+#[test]
+fn units_sign_equal_pages_from_memory_and_from_replays() {
+    let mut harness = Harness::new();
+    let (process, other) = (harness.spawn_process("owner", 0), harness.spawn_process("other", 0));
+    for _ in 0..3 {
+        harness.send_commands(other, "echo", 500);
+        harness.send_commands(process, "event tag data", 200);
+        harness.run_for(100 * MILLISECOND);
+    }
+    let (_, applied) = harness.replay_log(process, 601);
+    for max_bytes in [10_000, 1 << 20] {
+        let query = build_query(&harness, "owner", max_bytes);
+        let member = harness.list_members(process)[0];
+        let initial_count = harness.get_counter("compute_replayed_slots");
+        let (outcomes, rows) = read_pages(&mut harness, member, query.clone());
+        assert!(rows.iter().map(|row| &row.result).eq(applied.iter().map(|slot| &slot.result)));
+        assert_eq!(outcomes.len() > 10, max_bytes == 10_000);
+        assert_eq!(harness.get_counter("compute_replayed_slots"), initial_count);
+
+        // Each page continues the replay of the previous one, and none replays the other owner.
+        let non_member = harness.list_non_members(process)[0];
+        assert_eq!(read_pages(&mut harness, non_member, query), (outcomes, rows));
+        assert_eq!(harness.get_counter("compute_replayed_slots"), initial_count + 601);
+    }
+}
+
+#[test]
+fn reader_that_stops_leaves_no_states_and_a_flood_is_refused() {
+    let mut harness = Harness::new();
+    let process = harness.spawn_process("owner", 0);
+    let (unit, query) = (harness.list_non_members(process)[0], build_query(&harness, "owner", 1));
+    let responses =
+        harness.send_requests(unit, LaneId(0), vec![Request::ReadFeedPage(query.clone()); 1_200]);
+    let is_refused = |response: &&Result<Response>| matches!(response, Err(Error::Overloaded(_)));
+    let refused_count = responses.iter().filter(is_refused).count();
+    assert!(refused_count > 0 && responses.iter().flatten().count() + refused_count == 1_200);
+    assert!(harness.get_peak_gauge("compute_feed_state_bytes") > 0);
+    harness.run_for(11 * SECOND);
+    assert_eq!(harness.get_peak_gauge("compute_feed_state_bytes"), 0);
+
+    let after = LanePosition::after_block(query.last_height + 1, 0);
+    for (query, cause) in [
+        (PageQuery { shard: ShardId(1), ..query.clone() }, "is not in lane 0"),
+        (PageQuery { after, ..query.clone() }, "below the start"),
+        (PageQuery { max_bytes: u32::MAX, ..query }, "max_bytes"),
+    ] {
+        let response = harness.send_requests(unit, LaneId(0), vec![Request::ReadFeedPage(query)]);
+        assert!(response[0].as_ref().unwrap_err().to_string().contains(cause), "{response:?}");
+    }
+}
