@@ -1,13 +1,14 @@
 //! Changes the policy, and explains its effects.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::future::join_all;
 use veract_protocol::policy::{PolicyAction, PolicyCommand, Scope};
 use veract_protocol::wire::{Request, Response};
 use veract_protocol::{
-    ClientMessage, Error, LaneId, ProcessId, PublicKey, Registry, RegistryChange, RegistryVersion,
-    SecretKey, ShardId,
+    ClientMessage, Error, LaneId, NodeId, ProcessId, PublicKey, Registry, RegistryChange,
+    RegistryVersion, SecretKey, ShardId,
 };
 
 use super::Requester;
@@ -52,8 +53,8 @@ impl Requester {
 
     /// Applies `command`, and returns a registry version that includes it. Repeating the call is safe.
     ///
-    /// A pause returns once the schedulers defer messages, and a process's resumption once it has
-    /// handled those. Neither waits longer than 1.5 s for that.
+    /// A pause returns once the schedulers of its shards defer messages, and otherwise times out. A
+    /// process's resumption waits up to 1.5 s until it has handled those.
     pub async fn submit_policy_command(&self, command: PolicyCommand) -> Result<RegistryVersion> {
         let action = command.action;
         let version = self.record_policy_command(command).await?;
@@ -67,20 +68,57 @@ impl Requester {
             }
         };
         _ = tokio::time::timeout(EFFECT_TIMEOUT, wait_for_effect).await;
+        if let PolicyAction::Pause(scope) = action {
+            let outcome = tokio::time::timeout(self.timeout, self.wait_for_holders(scope, version));
+            outcome.await.map_err(|_| ClientError::Timeout {
+                timeout: self.timeout,
+                cause: format!(
+                    "registry version {version} has the pause, but a scheduler of its processes has \
+                     not confirmed it, and may still assign messages that run at once"
+                ),
+            })?;
+        }
         Ok(version)
     }
 
-    /// Waits until every scheduler that answers has the registry of `version`.
-    async fn wait_for_schedulers(&self, version: RegistryVersion) {
-        let read_version = async |node| {
-            let response = self.request_node(node, LaneId::CONTROL, Request::GetObservation).await;
-            let Ok(Response::Json(json)) = response else { return None };
-            serde_json::from_slice::<serde_json::Value>(&json).ok()?["report"]["registry_version"]
-                .as_u64()
+    /// Waits until each scheduler that holds a shard of `scope` has the registry of `version`.
+    async fn wait_for_holders(&self, scope: Scope, version: RegistryVersion) {
+        let parameters = *self.registry().parameters();
+        let is_affected =
+            |shard| !matches!(scope, Scope::Process(process) if process.shard() != shard);
+        let check_lane = async |lane| {
+            // A holder that does not answer is asked again, unless it has been replaced.
+            let requester = self.with_lookup_timeout(1);
+            let Ok(status) = requester.get_lane_status(lane).await else { return false };
+            let holders = parameters.get_shards(lane).zip(status.holders);
+            let holders =
+                holders.filter_map(|(shard, holder)| holder.filter(|_| is_affected(shard)));
+            let schedulers = BTreeSet::from_iter(holders.map(|holder| holder.scheduler));
+            let reads = schedulers.into_iter().map(|node| requester.read_registry_version(node));
+            join_all(reads).await.into_iter().all(|adopted| adopted >= Some(version))
         };
+        let lanes = parameters.lanes().filter(|lane| parameters.get_shards(*lane).any(is_affected));
+        let check_lane = &check_lane;
+        let wait_for_lane = |lane| async move {
+            while !check_lane(lane).await {
+                tokio::time::sleep(POLL_INTERVAL).await;
+            }
+        };
+        join_all(Vec::from_iter(lanes.map(wait_for_lane))).await;
+    }
+
+    async fn read_registry_version(&self, node: NodeId) -> Option<RegistryVersion> {
+        let response = self.request_node(node, LaneId::CONTROL, Request::GetObservation).await;
+        let Ok(Response::Json(json)) = response else { return None };
+        serde_json::from_slice::<serde_json::Value>(&json).ok()?["report"]["registry_version"]
+            .as_u64()
+    }
+
+    /// Waits until every scheduler that answers has the registry of `version`, since any may get a shard.
+    async fn wait_for_schedulers(&self, version: RegistryVersion) {
         let schedulers = self.registry().rank_schedulers(ShardId(0)).into_iter();
         join_all(schedulers.map(|node| async move {
-            while read_version(node).await.is_some_and(|adopted| adopted < version) {
+            while self.read_registry_version(node).await.is_some_and(|adopted| adopted < version) {
                 tokio::time::sleep(POLL_INTERVAL).await;
             }
         }))

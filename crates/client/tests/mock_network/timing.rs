@@ -165,3 +165,15 @@ async fn late_request_is_not_hedged_to_an_overloaded_node() {
     // The second member gets one read, and the third one in each second.
     assert!(read_count <= 2 + started_at.elapsed().as_secs() as usize, "{read_count} reads");
 }
+
+#[tokio::test]
+async fn pause_returns_only_once_the_holder_has_confirmed_it() {
+    let (network, client) = MockNetwork::start();
+    let key = derive_key("owner");
+    let scope = veract_protocol::policy::Scope::Owner(key.public_key());
+    network.update(|model| model.overloaded = [model.holder.scheduler].into());
+    let error = client.with_timeout(SHORT_TIMEOUT).pause(&key, scope).await.unwrap_err();
+    assert!(error.to_string().contains("has not confirmed it"), "{error}");
+    network.update(|model| model.holder = Holder { scheduler: NodeId(1), epoch: 2 });
+    client.pause(&key, scope).await.unwrap();
+}
