@@ -71,12 +71,15 @@ impl CreditAccount {
         (self.credit.client_bytes..Credit::FULL.client_bytes).contains(&self.shares[1].total)
     }
 
-    pub fn has_delivery_capacity(&self, owner: &PublicKey, cascade: &CascadeId) -> bool {
+    pub fn has_delivery_capacity(&self, owner: &PublicKey) -> bool {
+        self.shares[0].has_capacity(owner, self.credit.delivery_bytes.max(1))
+    }
+
+    pub fn has_cascade_capacity(&self, cascade: &CascadeId) -> bool {
         let rate_limit =
             CASCADE_DELIVERIES_PER_SECOND.saturating_mul(self.credit.commit_latency) / SECOND;
         let cascade_limit = rate_limit.max(MIN_CASCADE_DELIVERY_LIMIT);
-        self.shares[0].has_capacity(owner, self.credit.delivery_bytes.max(1))
-            && self.cascades.get(cascade).is_none_or(|used| *used < cascade_limit)
+        self.cascades.get(cascade).is_none_or(|used| *used < cascade_limit)
     }
 
     pub fn has_client_capacity(&self, owner: &PublicKey) -> bool {

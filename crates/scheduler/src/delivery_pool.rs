@@ -16,6 +16,8 @@ use veract_protocol::{
     PublicKey, SECOND, wire::LaneBase,
 };
 
+use crate::account::CreditAccount;
+
 /// Messages that are not scheduled within this time are dropped; their senders retry.
 const RETENTION: u64 = 5 * SECOND;
 const MAX_BYTES_PER_SIGNER: usize = 64 << 20;
@@ -115,6 +117,8 @@ pub struct DeliveryPool {
     candidates: VecDeque<ChannelPosition>,
     /// The candidates whose target's owner has been looked up. Owners alternate.
     owner_queues: FairQueue<(ChannelPosition, CascadeId), PublicKey>,
+    /// Those of cascades at their limit, which must not hold their owner's other cascades.
+    cascade_queues: FairQueue<ChannelPosition, (PublicKey, CascadeId)>,
     /// Candidates that precede all others, and need no credit.
     escalated: VecDeque<ChannelPosition>,
     signer_usage: BTreeMap<NodeId, Arc<AtomicUsize>>,
@@ -122,6 +126,10 @@ pub struct DeliveryPool {
     /// For each signer, the messages that it attested without a premise before another member did with
     /// one, since its own last premise.
     omitted_premise_counts: BTreeMap<NodeId, u64>,
+}
+
+fn has_capacity(account: &CreditAccount, (owner, cascade): (PublicKey, CascadeId)) -> bool {
+    account.has_delivery_capacity(&owner) && account.has_cascade_capacity(&cascade)
 }
 
 impl DeliveryPool {
@@ -135,9 +143,10 @@ impl DeliveryPool {
     }
 
     /// Whether [`Self::pop_candidate`] may return a position.
-    pub fn has_candidates(&self, has_capacity: impl Fn(&PublicKey, &CascadeId) -> bool) -> bool {
+    pub fn has_candidates(&self, account: &CreditAccount) -> bool {
         !(self.candidates.is_empty() && self.escalated.is_empty())
-            || self.owner_queues.heads().any(|(owner, (_, cascade))| has_capacity(&owner, cascade))
+            || self.owner_queues.heads().any(|(owner, _)| account.has_delivery_capacity(&owner))
+            || self.cascade_queues.heads().any(|(key, _)| has_capacity(account, key))
     }
 
     /// Adds the messages of a verified batch that are `is_needed`. Returns false if the signer is over quota.
@@ -213,17 +222,17 @@ impl DeliveryPool {
             attestations.retain(|attestation| !filter.is_void(attestation.batch.attested.premise));
             !attestations.is_empty()
         });
-        self.owner_queues = FairQueue::default();
+        (self.owner_queues, self.cascade_queues) = Default::default();
         self.candidates = self.positions.keys().copied().collect();
         self.candidates.make_contiguous().sort_unstable();
         self.filter = filter;
     }
 
-    /// Returns an escalated position, or else that of the next owner that `has_capacity`.
+    /// Returns an escalated position, or else that of the next owner for which `account` has capacity.
     pub fn pop_candidate(
         &mut self,
         find_owner: impl Fn(&Message) -> PublicKey,
-        has_capacity: impl Fn(&PublicKey, &CascadeId) -> bool,
+        account: &CreditAccount,
     ) -> Option<ChannelPosition> {
         for position in self.candidates.drain(..) {
             if let Some(attestations) = self.positions.get(&position) {
@@ -233,10 +242,18 @@ impl DeliveryPool {
                 self.owner_queues.push_unlimited(find_owner(message), 0, item);
             }
         }
-        let is_eligible = |owner, (_, cascade): &(_, _)| has_capacity(&owner, cascade);
-        self.escalated
-            .pop_front()
-            .or_else(|| Some(self.owner_queues.pop_eligible(is_eligible)?.1.0))
+        if let Some(position) = self.escalated.pop_front() {
+            return Some(position);
+        }
+        while let Some((owner, (position, cascade))) =
+            self.owner_queues.pop_eligible(|owner, _| account.has_delivery_capacity(&owner))
+        {
+            if account.has_cascade_capacity(&cascade) {
+                return Some(position);
+            }
+            self.cascade_queues.push_unlimited((owner, cascade), 0, position);
+        }
+        Some(self.cascade_queues.pop_eligible(|key, _| has_capacity(account, key))?.1)
     }
 
     /// Makes `position` a candidate again if it has any attestation.

@@ -109,6 +109,7 @@ impl Harness {
     }
 
     /// Returns the committee's attestations of the first message from each of `sources` to `target`.
+    /// Each 5,000 sources share a cascade.
     fn attest_deliveries(&self, sources: Range<u16>, target: ProcessId) -> Vec<(Peer, Packet)> {
         let build_delivery = |index: u16| {
             Message::Delivery(Delivery {
@@ -117,7 +118,7 @@ impl Harness {
                 outbox_index: 0,
                 target,
                 sequence: 1,
-                cascade: CascadeId([0; 16]),
+                cascade: CascadeId([(index / 5_000) as u8; 16]),
                 body: Body::from_payload(""),
             })
         };
@@ -339,14 +340,14 @@ fn nothing_is_signed_while_a_proposal_has_had_no_receipt_for_one_and_a_half_seco
 }
 
 #[test]
-fn broadcast_has_a_bounded_size_in_flight_and_does_not_hold_another_owner() {
+fn broadcast_has_a_bounded_size_in_flight_and_holds_no_other_cascade() {
     let mut harness = Harness::with_active_grant();
     let (neighbor, ProposalHeader { grant, .. }) = harness.spawn_neighbor();
     let inputs = harness.attest_deliveries(0..4_000, harness.process);
     assert_eq!(list_targets(&harness.run_round(inputs)).len(), 512);
-    let message = harness.network.sign_message(&derive_key("client"), neighbor, b"");
-    let submission = Packet::Submit { messages: vec![message], watch: false };
-    assert_eq!(list_targets(&harness.run_round([(Peer::Client(0), submission)])), [neighbor]);
+    let mut inputs = harness.attest_deliveries(5_000..5_001, harness.process);
+    inputs.extend(harness.attest_deliveries(10_000..10_001, neighbor));
+    assert_eq!(list_targets(&harness.run_round(inputs)), [harness.process, neighbor]);
     let receipt = Packet::Receipt { grant, sequence: 1, proof: None };
     assert_eq!(list_targets(&harness.run_round([(harness.leader, receipt)])).len(), 512);
     // Across regions the limit is higher, so that the rate stays the same.

@@ -80,10 +80,9 @@ impl Sequencer {
             rejections,
         );
         while draft.has_capacity(1)
-            && let Some(position) = self.pool.pop_candidate(
-                |message| find_owner(&self.shards, message),
-                |owner, cascade| self.pipeline.account.has_delivery_capacity(owner, cascade),
-            )
+            && let Some(position) = self
+                .pool
+                .pop_candidate(|message| find_owner(&self.shards, message), &self.pipeline.account)
         {
             self.append_delivery(registry, view, &mut draft, position);
         }

@@ -219,9 +219,7 @@ impl Sequencer {
 
     /// Returns when a proposal is next due.
     pub fn get_deadline(&self, window: &CascadeWindow) -> Option<Instant> {
-        let has_deliveries = self.pool.has_candidates(|owner, cascade| {
-            self.pipeline.account.has_delivery_capacity(owner, cascade)
-        });
+        let has_deliveries = self.pool.has_candidates(&self.pipeline.account);
         let work_time = if has_deliveries { 0 } else { self.get_admission_time(window)? };
         let proposal_time = self.pipeline.get_next_proposal_time()?;
         self.is_active().then_some(proposal_time.max(work_time))
