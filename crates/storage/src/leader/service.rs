@@ -24,7 +24,7 @@ const ENTRY_ALLOWANCE: u64 = 10;
 /// its load. A successor would be too.
 const MIN_HOT_ENTRY_COUNT: u64 = 4_500;
 /// A period's round trips count from this many proposals on, and up to a volume that no link delays.
-const MIN_PROPOSAL_COUNT: u64 = 5;
+const MIN_PROPOSAL_COUNT: usize = 5;
 const MAX_PERIOD_BYTES: usize = 2 << 20;
 /// A scheduler is slow from this score on, until it is back at zero. An excessive period adds one, or two
 /// at ten times the threshold, and another period subtracts one.
@@ -42,9 +42,9 @@ struct Samples {
     gap_sum: u64,
     gap_count: u64,
     entry_count: u64,
-    proposal_count: u64,
     byte_count: usize,
-    round_trip_sum: u64,
+    /// One for each proposal; ascending once the period has ended.
+    round_trips: Vec<u64>,
 }
 
 impl Samples {
@@ -55,9 +55,10 @@ impl Samples {
         Some(sum.checked_div(self.gap_count)?.saturating_sub(SCHEDULER_HEARTBEAT_INTERVAL))
     }
 
+    /// Returns the median, because a few late proposals of its peers must not hide a slow scheduler.
     fn get_round_trip(&self) -> Option<u64> {
-        (self.proposal_count >= MIN_PROPOSAL_COUNT && self.byte_count <= MAX_PERIOD_BYTES)
-            .then(|| self.round_trip_sum / self.proposal_count)
+        (self.round_trips.len() >= MIN_PROPOSAL_COUNT && self.byte_count <= MAX_PERIOD_BYTES)
+            .then(|| self.round_trips[(self.round_trips.len() - 1) / 2])
     }
 }
 
@@ -114,9 +115,8 @@ impl ServiceMonitor {
                 &mut self.schedulers.entry(proposal.header.scheduler).or_default().samples;
             let sizes = proposal.entries.iter().map(|entry| entry.message.estimate_size());
             samples.byte_count += sizes.sum::<usize>();
-            samples.round_trip_sum += measure_round_trip(block, proposal).min(PERIOD);
+            samples.round_trips.push(measure_round_trip(block, proposal));
             samples.entry_count += proposal.entries.len() as u64;
-            samples.proposal_count += 1;
         }
     }
 
@@ -182,7 +182,8 @@ impl ServiceMonitor {
     /// Returns the number of schedulers that have sent heartbeats in the period.
     fn update_scores(&mut self) -> usize {
         let take_samples = |service: &mut SchedulerService| std::mem::take(&mut service.samples);
-        let samples = Vec::from_iter(self.schedulers.values_mut().map(take_samples));
+        let mut samples = Vec::from_iter(self.schedulers.values_mut().map(take_samples));
+        samples.iter_mut().for_each(|samples| samples.round_trips.sort_unstable());
         let (sum, count) = std::mem::take(&mut self.own_delays);
         let is_discarded = std::mem::take(&mut self.is_period_discarded);
         for (index, service) in self.schedulers.values_mut().enumerate().filter(|_| !is_discarded) {
