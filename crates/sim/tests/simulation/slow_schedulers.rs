@@ -70,14 +70,18 @@ impl Network {
         self.load.get_percentile(&self.world, period, 99)
     }
 
-    /// Slows the home until its shard has moved, and returns the time until it is back.
-    fn measure_exclusion(&mut self) -> u64 {
-        let home = self.home;
-        self.run_slowly(STARVED, 5 * SECOND, |_| home);
-        assert_ne!(self.get_holder(), home);
-        self.world.wait_until("the return", 60 * SECOND, |world| {
+    /// Slows the home until its shard has moved. Returns that time, and the time until it is back.
+    fn measure_exclusion(&mut self) -> (u64, u64) {
+        let (home, start) = (self.home, self.world.now());
+        while self.get_holder() == home {
+            assert!(self.world.now() < start + 5 * SECOND, "the shard has not moved");
+            self.run_slowly(STARVED, STARVED.1, |_| home);
+        }
+        let move_time = self.world.now() - start;
+        let return_time = self.world.wait_until("the return", 60 * SECOND, |world| {
             world.oracle.get_grant(SHARD).unwrap().scheduler == home
-        })
+        });
+        (move_time, return_time)
     }
 
     fn delay_links(&mut self, scheduler: NodeId) {
@@ -115,12 +119,18 @@ fn slow_scheduler_gives_up_its_shards_without_a_rollback_or_a_stall() {
 }
 
 #[test]
-fn each_repeat_doubles_the_exclusion_of_a_slow_scheduler() {
+fn each_repeat_doubles_the_exclusion_of_a_slow_scheduler_and_moves_it_at_once() {
     let mut network = Network::new();
-    let seconds = [(); 3].map(|()| network.measure_exclusion() / SECOND);
-    // The rest of the trial precedes each exclusion.
-    let is_doubled = |index: usize| (0..=4).contains(&(seconds[index] as i64 - (10 << index)));
-    assert!((0..3).all(is_doubled), "the exclusions lasted {seconds:?} s");
+    for index in 0..3 {
+        let (move_time, return_time) = network.measure_exclusion();
+        assert!(index == 0 || move_time < 3 * SECOND / 2, "move {index} took {move_time} µs");
+        // The trial of 4 s precedes each exclusion.
+        let expected_time = (4 + (10 << index)) * SECOND;
+        assert!(
+            return_time.abs_diff(expected_time) < SECOND,
+            "return {index} took {return_time} µs"
+        );
+    }
 }
 
 /// As under a flood of one shard, whoever holds it is slow.

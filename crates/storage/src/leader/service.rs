@@ -30,7 +30,8 @@ const MAX_PERIOD_BYTES: usize = 2 << 20;
 /// at ten times the threshold, and another period subtracts one.
 const SLOW_SCORE: u8 = 3;
 const TRIAL_PERIOD_COUNT: u64 = 4;
-/// After a move that gained nothing, its schedulers keep their shards for this long.
+/// After a move that gained nothing, its schedulers keep their shards for this long. After an exclusion,
+/// one excessive period suffices for this long.
 const IMMUNITY: u64 = 60 * SECOND;
 /// One scheduler in this many may be excluded for being slow, and always one.
 const EXCLUSION_DIVISOR: usize = 4;
@@ -152,7 +153,7 @@ impl ServiceMonitor {
             return;
         }
         self.period_end = context.now + PERIOD;
-        let active_count = self.update_scores();
+        let active_count = self.update_scores(context.now);
         self.trials.iter_mut().for_each(|trial| trial.remaining_period_count -= 1);
         let has_ended = |trial: &mut Trial| trial.remaining_period_count == 0;
         for trial in Vec::from_iter(self.trials.extract_if(.., has_ended)) {
@@ -180,7 +181,7 @@ impl ServiceMonitor {
     }
 
     /// Returns the number of schedulers that have sent heartbeats in the period.
-    fn update_scores(&mut self) -> usize {
+    fn update_scores(&mut self, now: Instant) -> usize {
         let take_samples = |service: &mut SchedulerService| std::mem::take(&mut service.samples);
         let mut samples = Vec::from_iter(self.schedulers.values_mut().map(take_samples));
         samples.iter_mut().for_each(|samples| samples.round_trips.sort_unstable());
@@ -199,8 +200,13 @@ impl ServiceMonitor {
                 rate_delay(samples[index].get_wakeup_delay(), wakeup_delays, WAKEUP_MARGIN).max(
                     rate_delay(samples[index].get_round_trip(), round_trips, ROUND_TRIP_MARGIN),
                 );
+            // A starved machine may seem healthy while it has no shards, so their return is a trial too.
+            let is_on_probation = service.excluded_until > 0
+                && (service.excluded_until..service.excluded_until.saturating_add(IMMUNITY))
+                    .contains(&now);
             service.score = match if is_hot { 0 } else { increase } {
                 0 => service.score.saturating_sub(1),
+                _ if is_on_probation => SLOW_SCORE,
                 _ => SLOW_SCORE.min(service.score + increase),
             };
             service.is_slow = service.score >= if service.is_slow { 1 } else { SLOW_SCORE };
