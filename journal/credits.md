@@ -78,7 +78,46 @@ So larger proposals do the work, and the client window must be the last resort. 
   It now returns at once, and a quiet lane whose load has not risen never reduces it. A busy lane still loses up to 2 s of admission to such a change.
 - **Small windows are safe.** With few messages admitted the lag fell, proposals became small, and the links filled again at a lower goodput. While clients are held, proposals stay 50 ms apart.
 
+## A burst and a return
+
+`larger_proposals_absorb_a_burst` offers four times the rate on links of 250 kB/s. It had first required a p99 of 250 ms, failed, and been relaxed to 1,000 ms. A fixed
+interval from the start shows that the limit is within reach: the worst second has 486, 276, 193, 222 and 245 ms with 10, 15, 20, 25 and 40 ms. A trace showed the fault. Once the queue
+had drained, the interval fell from 50 ms to 1.2, and the queue formed again within a second.
+
+| Controller; each row adds to the last chosen one | p99 by second of the burst, ms |
+| --- | --- |
+| Adaptive budget, and an interval from the lag | 596, 519, 344, 233 |
+| Not chosen: the same from the nominal latency on | 468, 453, 260, 252 |
+| The interval's peak is held and fades; no adaptive budget | 336, 196, 221, 252 |
+| A burst is detected within its first period, and the whole queue delay is held instead of half | 255, 192, 197, 226 |
+| The credit is sent at once when it shrinks by a third | 219, 179, 225, 204 |
+| **At most 20 ms is held instead of 25** | 203, 200, 190, 196; at most 227 on three other seeds |
+
+The test has its first limits again. With the larger of the held interval and the lag's term, a saturated leader in `burst_that_saturates_the_tier_starts_no_generation` lost its lane;
+with their sum it kept it on six seeds of six.
+
+**The cost:** beside a flood of five times the capacity on those links, another owner's p99 by second is 1.9, 3.0, 3.1 and 1.6 s, against 1.8, 1.4, 0.6 and 0.1 before (one seed).
+Each lane reduces its own clients' window, although the flood's deliveries come from another lane's clients. The latency is normal 2 s after the flooder has gone.
+
+After a region's return in the simulator (72 nodes), p99 by second was 1,947, 1,898, 1,506, 1,007, 685 ms. With a client window that doubles up to its usual usage it was 2,027, 1,597, 827, 624, 644.
+
+## Broadcasts
+
+Turns by owner end at the signature. Beside a fork bomb or a broadcast, another owner's `proposal_to_receipt` rose from 6 to 177 ms while blocks were certified in 14: up to 6 MiB
+of one grant's deliveries waited on their way into the leader. One cascade now has at most 512 in flight per grant.
+
+| Choice | Reason |
+| --- | --- |
+| Per cascade, and always | A limit per owner would also hold a market at its peak, and "another owner is active" needs a meter across lanes. |
+| A count | A first version with 128 KiB made a cascade of large messages wait for its commits: 81 ms instead of at most 74. |
+| A queue for each cascade at its limit | At first such a cascade blocked its owner's others. |
+
+With only this limit, on a quiet machine, the worst second of a victim with 20 cascades a second was 189, 158 and 187 ms beside the bomb, and 99, 87 and 103 beside the broadcast.
+Earlier runs on a busy machine had 1.0 to 2.5 s and 0.6 s, and are not comparable.
+
 ## Mechanisms
+
+[Flow control](flow-control.md) lists those of the whole system. When the credits were added:
 
 | In the scheduler and the lane leader | Before | After |
 | --- | --- | --- |

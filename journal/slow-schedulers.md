@@ -56,3 +56,10 @@ A second run (`4006f76`) showed three false verdicts. Their fixes are not measur
 
 One detector is new, with four durations: its period, two margins and the immunity. The hand-over and the doubling exclusion are reused. Returns, which were all at once, are now two
 grants of a lane at a time, unless the holder is outside the lane's site.
+
+## Later changes
+
+| Observation | Change | Gain |
+| --- | --- | --- |
+| In the simulator, a few of its peers' proposals took 24 ms beside a slow scheduler. Their means hid a delay of 30 ms for three more seconds. Why those few were late is not traced. | The median round trip counts. | It moves within the test's 5 s instead of after 5.5 s. |
+| On 1,000 nodes, a starved machine seemed healthy without shards. They returned after 14 s, and p99 was 1.1 to 1.4 s until they moved again 3 s later. | For 60 s after an exclusion, one slow second suffices. | Below 1.5 s in the simulator, instead of about 3. Not measured on real machines. |
