@@ -284,3 +284,42 @@ has twice the work of one in twenty.
 
 So the model shows the burst's loop, in which lateness starts generations that cause more lateness. It shows the restart's
 rollback, but not its collapse: four nodes catch up instead of ten, and disk reads cost nothing.
+
+## Reproducing the failures of 1,000 nodes
+
+Runs on 1,000 nodes had tails of 2 to 22 s that nobody had traced, and each run costs hundreds of machines. The `disturb` example could not
+show them: it stopped its clock at the last certificate, had two processes per shard and no hot one, and replays and connections were free.
+
+| Added | Why |
+| --- | --- |
+| A client that watches each cascade, and fetches late results | Most of the tail of a scheduler's move turned out to be results that nobody relayed. |
+| 15 µs per guest transaction, scaled like the load; checkpoints scaled too | A substitute's replay took no time. |
+| Three round trips and 0.5 ms per connection; a disconnect after 3 s of silence | A partition was never reported, and its end cost nothing. |
+| The cut-off region's backlog, sent at its return | Its generators had kept sending. |
+| A tracer of each hop's stages | Counters say what happened, and not which wait made a bid late. |
+
+With the earlier scale, p50 was 433 ms. Three quarters of it give 36 storage nodes and 10 lanes a p50 of 139 ms and 2.1 cores, against 140 to 154 ms
+and 2.0 cores on real nodes. The table has the worst p99 in ms of one run of seed 1. The smaller network has 18 storage nodes, 6 lanes and 0.8 of the earlier scale.
+
+| Event | 1,000 real nodes, `4d126dd` | 126 simulated, `f4a14cd` | 72 simulated, `f4a14cd` | 72 simulated, `3f19df6` |
+| --- | --- | --- | --- | --- |
+| A region is cut off | 9,000 | 3,803 | 3,347 | 2,433 |
+| It returns | 22,400 | 2,645 | 6,292 | 1,861 |
+| The hot scheduler is killed | 1,935 | 762 | 413 | 302 |
+| It returns | 2,664 | 603 | 553 | 442 |
+| A tenth is killed | 2,670 | 1,205 | 433 | 425 |
+| It restarts | 1,951 | 613 | 423 | 255 |
+| All nodes restart, from then on | Not measured | | 3,379; normal after 5 s | 4,583; normal after 8 s |
+| A lane leader becomes ten times slower | Not measured | | 4,948, on `0b99e74` | 1,979 |
+
+So every event shows, at a sixth to a half of its real size, and the region's return on the larger network at an eighth. What is missing:
+
+- At a sixtieth of the load, no window or queue that counts messages fills, and the hot scheduler is never busy.
+- Sites take the node ids in turn, and the real ones had ranges. That hid the fault which sent two thirds of a site's reads to its first storage node.
+- A task's effects are visible from its start, although its CPU time is charged afterwards.
+
+## Latency after faults
+
+The check at the end of each seed compares with a second, new network. A measurement before the faults would have shifted every seed's schedule, and a fixed limit
+cannot suit delays from 0.3 to 150 ms. It has no CPU time, so it finds only state that stays slow, such as a backoff that never ends. The recovery scenario has CPU
+time, and so can collapse. It takes about four times as long as a plain seed, which is why only one in ten runs it.
