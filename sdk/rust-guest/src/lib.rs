@@ -44,6 +44,8 @@ mod replies;
 pub mod runtime;
 #[cfg(any(feature = "serde", test))]
 mod state;
+#[cfg(test)]
+mod testing;
 mod timers;
 mod upgrade;
 

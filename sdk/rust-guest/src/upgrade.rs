@@ -5,7 +5,7 @@
 #[cfg(not(test))]
 use crate::abi::{read_state, write_state};
 #[cfg(test)]
-use crate::state::tests::{read_state, write_state};
+use crate::testing::{read_state, write_state};
 use crate::{Context, Process, Result, abi};
 
 const BUFFER_BYTES: usize = 1 << 10;

@@ -14,7 +14,7 @@ mod encode;
 mod items;
 mod lossless;
 #[cfg(test)]
-pub(crate) mod tests;
+mod tests;
 
 use std::fmt::{self, Display};
 

@@ -1,30 +1,11 @@
-use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Debug;
 
 use serde::de::{DeserializeOwned, IgnoredAny};
 use serde::{Deserialize, Serialize};
 
+use crate::testing::EXPORTED_STATE;
 use crate::{StateReader, StateWriter};
-
-thread_local! {
-    static EXPORTED_STATE: RefCell<Vec<u8>> = RefCell::default();
-}
-
-/// Replaces the host function.
-pub(crate) unsafe fn write_state(pointer: *const u8, length: usize) {
-    // SAFETY: the caller passes a live range.
-    let bytes = unsafe { std::slice::from_raw_parts(pointer, length) };
-    EXPORTED_STATE.with_borrow_mut(|state| state.extend(bytes));
-}
-
-/// Replaces the host function.
-pub(crate) unsafe fn read_state(offset: usize, pointer: *mut u8, length: usize) {
-    EXPORTED_STATE.with_borrow(|state| {
-        // SAFETY: the caller passes a writable range.
-        unsafe { pointer.copy_from(state[offset..offset + length].as_ptr(), length) }
-    });
-}
 
 fn export_value(value: &impl Serialize) -> Vec<u8> {
     EXPORTED_STATE.take();
