@@ -22,7 +22,7 @@ use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use veract_protocol::wire::{Holder, LaneStatus};
 use veract_protocol::{
-    CascadeId, ClientMessage, Error, LaneId, MessageId, NodeId, Registry, ShardId, Slot,
+    CascadeId, ClientMessage, Error, LaneId, MessageId, NodeId, Registry, ShardId, Slot, Timestamp,
 };
 use veract_transport::FrameSender;
 
@@ -97,6 +97,8 @@ struct Dispatcher {
     submissions: HashMap<CascadeId, Box<Submission>>,
     /// Indexed by `Parameters::get_shard_index`.
     holders: Vec<Option<Holder>>,
+    /// The time of the block from which `holders` come. An earlier status is ignored.
+    certified_time: Timestamp,
     links: HashMap<NodeId, Link>,
     /// Why messages could not be routed, for the error of one that times out.
     routing_error: Option<String>,
@@ -126,6 +128,7 @@ impl Dispatcher {
             lane,
             inputs,
             submissions: HashMap::default(),
+            certified_time: 0,
             links: HashMap::default(),
             routing_error: None,
             unverified: Vec::new(),

@@ -2,6 +2,7 @@
 
 use std::time::{Duration, Instant};
 
+use veract_protocol::limits::MAX_TIMESTAMP_SKEW;
 use veract_protocol::wire::LaneStatus;
 use veract_protocol::{CascadeId, Error, NodeId, ShardId};
 use veract_transport::FrameSender;
@@ -25,19 +26,19 @@ impl Dispatcher {
         self.poll_status(SLOW_POLL_INTERVAL, now);
     }
 
-    /// Asks the lane leader for the holders, unless the last poll started within `interval`.
+    /// Asks a replica for the holders, unless the last poll started within `interval`.
     pub(super) fn poll_status(&mut self, interval: Duration, now: Instant) {
         if self.is_polling || self.polled_at.is_some_and(|polled_at| now - polled_at < interval) {
             return;
         }
-        let is_first = self.polled_at.replace(now).is_none();
+        // If messages wait and the lane seems to stand still, its presumed leader may be cut off or behind.
+        let is_stale = self.certified_time + MAX_TIMESTAMP_SKEW < self.requester.get_network_time();
+        let avoids_leader =
+            self.polled_at.replace(now).is_some() && is_stale && !self.submissions.is_empty();
         self.is_polling = true;
-        let (requester, lane) = (self.requester.with_lookup_timeout(3), self.lane);
+        let (requester, lane) = (self.requester.with_lookup_timeout(1), self.lane);
         self.requests.spawn(async move {
-            Some(Input::Status(match is_first {
-                true => requester.get_first_status(lane).await,
-                false => requester.get_lane_status(lane).await,
-            }))
+            Some(Input::Status(requester.poll_lane_status(lane, avoids_leader).await))
         });
     }
 
@@ -47,7 +48,12 @@ impl Dispatcher {
             .as_ref()
             .err()
             .map(|error| format!("lane {} has no reachable leader: {error}", self.lane));
-        let Ok(status) = status else { return };
+        let Some(status) =
+            status.ok().filter(|status| status.certified_time >= self.certified_time)
+        else {
+            return;
+        };
+        self.certified_time = status.certified_time;
         let (mut changed, mut renewed) = (Vec::new(), Vec::new());
         let shards = self.registry.parameters().get_shards(self.lane);
         for ((shard, known), reported) in shards.zip(&mut self.holders).zip(status.holders) {

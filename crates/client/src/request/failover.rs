@@ -139,8 +139,10 @@ impl<'a, F: Fn() -> Vec<NodeId>> Failover<'a, F> {
     pub fn record_failure(&mut self, node: NodeId, error: Error) {
         match error {
             Error::NotLeader { leader: Some(leader) } => {
-                if let Some(index) = self.candidates.iter().position(|other| *other == leader) {
-                    self.candidates.swap(0, index);
+                match self.candidates.iter().position(|other| *other == leader) {
+                    Some(index) => self.candidates.swap(0, index),
+                    // That leader has failed this request, and the others would name it too for now.
+                    None => self.candidates.clear(),
                 }
             }
             Error::Overloaded(_) => {
@@ -184,7 +186,15 @@ impl<'a, F: Fn() -> Vec<NodeId>> Failover<'a, F> {
     fn mark_late_attempts(&mut self, now: Instant) {
         for index in 0..self.in_flight.len() {
             let deadline = self.get_deadline(&self.in_flight[index]);
-            self.in_flight[index].is_late |= deadline.is_some_and(|deadline| now >= deadline);
+            if deadline.is_some_and(|deadline| now >= deadline) {
+                self.in_flight[index].is_late = true;
+                // Its whole site may be unreachable.
+                let registry = self.requester.registry();
+                let site = registry.get_site(self.in_flight[index].node);
+                self.candidates
+                    .make_contiguous()
+                    .sort_by_key(|node| registry.get_site(*node) == site);
+            }
         }
     }
 

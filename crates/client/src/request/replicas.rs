@@ -1,5 +1,6 @@
 //! Leader discovery, and requests to the storage nodes of a lane.
 
+use rand::seq::SliceRandom;
 use veract_protocol::wire::{LaneStatus, Packet, Request, Response};
 use veract_protocol::{ClientMessage, Error, LaneId, NodeId, ProcessId, Registry};
 
@@ -62,9 +63,21 @@ impl Requester {
         Ok(status)
     }
 
-    /// Like [`Self::get_lane_status`], but any replica answers if this client knows no leader.
-    pub(crate) async fn get_first_status(&self, lane: LaneId) -> Result<LaneStatus> {
-        self.get_follower_status(lane, || self.list_leader_first(lane)).await
+    /// Returns the status of the presumed leader, or with `avoids_leader` of a random replica. If that
+    /// is silent another answers, so the call never waits for an election.
+    pub(crate) async fn poll_lane_status(
+        &self,
+        lane: LaneId,
+        avoids_leader: bool,
+    ) -> Result<LaneStatus> {
+        let list_nodes =
+            || if avoids_leader { self.list_replicas(lane) } else { self.list_leader_first(lane) };
+        let status = self.get_follower_status(lane, list_nodes).await?;
+        // A new client is about to load the registry itself.
+        if self.has_recent_registry() {
+            self.observe_registry_version(status.registry_version);
+        }
+        Ok(status)
     }
 
     /// Gives the leader of `lane` the `messages` that their scheduler has not assigned.
@@ -172,7 +185,10 @@ impl Requester {
     }
 
     pub(super) fn list_replicas(&self, lane: LaneId) -> Vec<NodeId> {
-        self.peers().order_nodes(self.registry().get_replicas(lane), rand::random::<u16>().into())
+        // Neighbouring ids often fail together.
+        let mut replicas = self.registry().get_replicas(lane).to_vec();
+        replicas.shuffle(&mut rand::rng());
+        self.peers().order_nodes(&replicas, 0)
     }
 
     pub(super) fn list_leader_first(&self, lane: LaneId) -> Vec<NodeId> {

@@ -6,7 +6,7 @@ use futures::future::try_join_all;
 use veract_client::{Client, get_wall_time};
 use veract_protocol::limits::DEFAULT_TTL;
 use veract_protocol::testing::derive_key;
-use veract_protocol::wire::{Holder, Request};
+use veract_protocol::wire::{Holder, Request, Response};
 use veract_protocol::{Message, NodeId, SECOND, ShardId};
 
 use crate::model::{INITIAL_LEADER, Model, build_process};
@@ -176,4 +176,33 @@ async fn pause_returns_only_once_the_holder_has_confirmed_it() {
     assert!(error.to_string().contains("has not confirmed it"), "{error}");
     network.update(|model| model.holder = Holder { scheduler: NodeId(1), epoch: 2 });
     client.pause(&key, scope).await.unwrap();
+}
+
+#[tokio::test]
+async fn new_holder_is_found_while_the_replicas_name_a_silent_leader() {
+    let (network, client) = MockNetwork::start();
+    client.submit(sign_tree(&client, 1)).await.unwrap();
+    network.update(|model| {
+        (model.paused, model.holder) =
+            ([INITIAL_LEADER].into(), Holder { scheduler: NodeId(1), epoch: 2 })
+    });
+    client.submit(sign_tree(&client, 1)).await.unwrap();
+}
+
+#[tokio::test]
+async fn new_holder_is_found_although_a_deposed_leader_names_the_old_one() {
+    let (network, client) = MockNetwork::start();
+    client.submit(sign_tree(&client, 1)).await.unwrap();
+    network.update(|model| {
+        (model.leader, model.holder) = (NodeId(12), Holder { scheduler: NodeId(1), epoch: 2 });
+        model.alter_response = |node, response| match response {
+            Response::Status(status) if node == INITIAL_LEADER => {
+                status.leader = Some(node);
+                status.holders.fill(Some(Holder { scheduler: NodeId(0), epoch: 1 }));
+            }
+            Response::Status(status) => status.certified_time = 1,
+            _ => {}
+        };
+    });
+    client.submit(sign_tree(&client, 1)).await.unwrap();
 }
