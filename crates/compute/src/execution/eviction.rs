@@ -38,7 +38,8 @@ impl Executor {
             return;
         }
         let scanned_count = self.residents.len().min(MAX_SCANNED_PER_FLUSH);
-        let urgent_bytes = self.budget.states / 2 * 3 + self.largest_state_bytes;
+        let urgent_bytes =
+            self.budget.states + self.largest_state_bytes.max(self.budget.states / 2);
         let is_urgent = self.owners.state_bytes > urgent_bytes;
         let period = if is_urgent { URGENT_SCAN_PERIOD } else { MIN_SCAN_PERIOD };
         self.next_eviction = now + period * scanned_count as u64 / self.residents.len() as u64;

@@ -189,9 +189,16 @@ fn revocation_holds_the_slots_that_add_code_or_processes_until_a_new_admission()
 
 #[test]
 fn load_does_not_wait_behind_those_of_another_owner() {
+    // Cheap replays end with their prefetch, so only slow ones are still pending afterwards.
+    load_beside_another_owner("");
+    assert!(load_beside_another_owner("spin 100000") > 1_000);
+}
+
+/// Checks that a process loads at once behind 3,000 of another owner, which were spawned with `command`.
+/// Returns the number of loads that are then pending.
+fn load_beside_another_owner(command: &str) -> u64 {
     let mut harness = Harness::new();
-    // Each replay is too slow for a prefetch, so it needs one of the lane's concurrent loads.
-    let children = harness.spawn_processes("owner", 3_000, "spin 100000");
+    let children = harness.spawn_processes("owner", 3_000, command);
     let victim = harness.spawn_processes("victim", 1, "")[0];
     harness.restart_all_units();
     harness.run_for(SECOND);
@@ -214,7 +221,7 @@ fn load_does_not_wait_behind_those_of_another_owner() {
     harness.run_for(5 * MILLISECOND);
     harness.send_command(victim, "relay 1");
     harness.run_until(20 * MILLISECOND, |harness| harness.get_head_slot(victim) == 3);
-    assert!(harness.get_peak_gauge("compute_pending_loads") > 1_000);
+    harness.get_peak_gauge("compute_pending_loads")
 }
 
 #[test]
