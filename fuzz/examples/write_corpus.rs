@@ -14,7 +14,7 @@ use veract_machine::{Address, Peer};
 use veract_protocol::{
     AdministratorCommand, Hash, LaneId, MembershipChange, NodeRole, SECOND, Signature, encode,
     hash_object,
-    wire::{Packet, Request},
+    wire::{ChannelQuery, Packet, Request},
 };
 use veract_sim::{Workload, World};
 use veract_verifier::MAX_EXPANDED_BYTES;
@@ -88,7 +88,11 @@ fn build_client_packets(world: &World, workload: &Workload) -> Vec<Packet> {
         Request::GetStatus,
         Request::GetHeads(vec![process]),
         Request::ListProcesses { count: 3 },
-        Request::GetChannels(vec![(workload.stress[0], shard)]),
+        Request::PollChannels(vec![ChannelQuery {
+            lane: LaneId(0),
+            holder_digest: 0,
+            channels: vec![(workload.stress[0], shard)],
+        }]),
         Request::ReadLog { process, first_slot: 1, last_slot: 3, with_provenance: true },
         Request::ReadFeed {
             shards: vec![shard],
