@@ -30,7 +30,7 @@ One run each on 1,000 nodes at 60,000 messages/s. Other changes lie between the 
 In the simulator the longest five-hop cascade across regions without registered sites fell from 720 to 550 ms. With sites it stayed at 415.
 
 A poll now has three delays: none for outdated routes, a quarter of the interval when it is urgent, and the interval. Two timing constants
-were removed. The estimate of the confirmation time is one per poll instead of one per lane; with a tenth as many samples per lane, its
+were removed. The estimate of the confirmation time is one per poll instead of one per lane; with a fifth as many samples per lane, its
 maximum would have become a mean, and half of all messages would have looked overdue.
 
 A unit forgets a channel with its last confirmation, and now also shrinks the table after a burst.

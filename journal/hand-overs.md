@@ -127,3 +127,68 @@ The postponed loads made a second peak, and the first did not shrink, so the oth
 That version also gave one owner's loads three threads instead of four. Both changes were undone.
 
 This added four timing constants: two for lag, the overlap of seats, and the delay of forwarded meter readings.
+
+## Returns that cost nothing, and what a region's loss waits for
+
+Each figure is one run on 1,000 nodes at 60,000 messages/s, as the worst second's p99 in ms. Changes to the schedulers and to storage
+lie between the builds too.
+
+| Event | `4d126dd` | `f297a2f` | Target |
+| --- | --- | --- | --- |
+| A tenth of the machines is killed | 2,670 | 1,320 | 2,000 |
+| They restart | 1,951 | 395, against about 260 | 1.5 times normal |
+| A region is cut off; bids of the other two | 8,995 | 8,183 | 3,500 |
+| It returns | 22,000 and more; 3,703 bids timed out | 6,682, and normal after 7 s; none timed out | Normal |
+
+### A restarted unit believed the genesis file
+
+In the 5 s of the restart, units recovered 234 shards, scanned 200,725 blocks and replayed 1.1 million slots, although they return ten at
+a time. A unit keeps no registry on disk, so it recovered its base seats from its own old cursors before it heard of its suspension, and
+then kept them on standby. It now waits for a replica's registry version first. In the same 5 s the units then recovered and replayed nothing;
+the first groups followed with 95 shards, 7,478 blocks and 251,000 slots. The 40 returning schedulers were the other suspect. Units learned of them by
+[a poll every 500 ms](delivery-polls.md), and both changes are in the second run.
+
+### A returning site
+
+Its units found their own replicas behind, and read 15 s of feed from the other sites, [most of them from the cut leader](delivery-polls.md#all-units-of-a-site-chose-one-replica).
+A certificate took 1,428 ms. A suspended unit now does nothing until its site's storage has caught up, and that wait no longer counts
+towards the 30 s after which seats move unprepared. A unit can prolong only its own wait, because most of a site's units must report it. The old
+probe had also taken a refusal for a pass. A certificate now took 203 ms in the same 5 s.
+
+What remains is mostly load. The clients of the lost region sent 15 s of bids at once, so the schedulers assigned 497,000 and 358,000 messages
+in two periods of 5 s instead of 300,000. The hot scheduler's thread was busy for 4.2 s of the second period, and its lane was moved once for
+serving poorly. The site's seats had not returned 21 s after it did.
+
+### The loss
+
+| After the cut, about | `4d126dd` | `f297a2f` |
+| --- | --- | --- |
+| The committees change | 1 s | 1 s |
+| All but a few shards are recovered | 3.5 s, and the last at 4.6 s | 1.8 s, and the last at 2.8 s |
+| The substitutes' grants are active | 2.6 s | 1.8 s |
+| Bids have their assignments | 8 s | 8 s |
+
+**Wrong guess: the units' recovery sets this tail.** It became twice as fast, and the tail stayed. The hot process's new scheduler
+received 513 client messages in the first 5 s and 4,442 in the next, and none waited there. The clients had not found it. A client asks
+for a lane's leader in the order of the replicas' ids, one search at a time, so it ran into the lost site's 33 consecutive nodes until its
+timeout of about 7 s. That explanation comes from the code and from the equal times.
+
+### One machine
+
+`bench market` on an idle 32-core machine at 60,000 messages/s, the versions alternately, with the counters read every 0.5 or 1 s; p99 in ms.
+
+| Fault | Second | `3f68109` | `f297a2f` |
+| --- | --- | --- | --- |
+| `kill-compute` | The worst, when the substitutes start | 542; 106; 115 | 134; 113; 121 |
+| `kill-committee`, and a restart after 3 s | The first | 1,683; 1,550; 1,839 | 1,913; 1,591; 1,879 |
+| | The two after the restart | 164, 170; 111, 151; 128, 112 | 70, 56; 62, 60; 58, 55 |
+| | The worst, while the return is prepared | 170; 151; 128 | 161; 202; 215 |
+
+The earlier 4 s for 7 s after a restart appeared in neither version. The first second is the 750 ms of detection, and then 20,000 loads.
+
+The peak of `kill-compute` is the first half second of the standby. The substitutes join 12 shards at once, and every message needs a load: 6,000 to
+8,000 of them, with 180,000 replayed slots. The units' lane threads go from 2.6 to 5.1 cores, over eight threads, while each affected committee needs both
+of its remaining members. A certificate takes 1 or 2 ms longer. The later preloading uses as much CPU time, but at a p99 of 45 to 70 ms.
+
+A unit now joins a few shards at a time. Waiting for each step's recovery was tried first. Across regions a step then took about a second, and a
+suspension that had needed less than 10 s missed that limit. So a step waits only for states to preload.
