@@ -144,8 +144,8 @@ lie between the builds too.
 
 In the 5 s of the restart, units recovered 234 shards, scanned 200,725 blocks and replayed 1.1 million slots, although they return ten at
 a time. A unit keeps no registry on disk, so it recovered its base seats from its own old cursors before it heard of its suspension, and
-then kept them on standby. It now waits for a replica's registry version first. In the same 5 s the units then recovered and replayed nothing;
-the first groups followed with 95 shards, 7,478 blocks and 251,000 slots. The 40 returning schedulers were the other suspect. Units learned of them by
+then kept them on standby. It now waits for a replica's registry version first. In the first 2 s the units then recovered and replayed nothing;
+in the next 5 s the first groups followed with 95 shards, 7,478 blocks and 251,000 slots. The 40 returning schedulers were the other suspect. Units learned of them by
 [a poll every 500 ms](delivery-polls.md), and both changes are in the second run.
 
 ### A returning site
@@ -157,7 +157,7 @@ probe had also taken a refusal for a pass. A certificate now took 203 ms in the 
 
 What remains is mostly load. The clients of the lost region sent 15 s of bids at once, so the schedulers assigned 497,000 and 358,000 messages
 in two periods of 5 s instead of 300,000. The hot scheduler's thread was busy for 4.2 s of the second period, and its lane was moved once for
-serving poorly. The site's seats had not returned 21 s after it did.
+serving poorly. The site's seats had not returned 21 s after it did, because most of its replicas were still fetching blocks.
 
 ### The loss
 
@@ -192,3 +192,15 @@ of its remaining members. A certificate takes 1 or 2 ms longer. The later preloa
 
 A unit now joins a few shards at a time. Waiting for each step's recovery was tried first. Across regions a step then took about a second, and a
 suspension that had needed less than 10 s missed that limit. So a step waits only for states to preload.
+
+### A restart of every node
+
+Units keep no state, so each member replays the log of every process that gets a message, and most logs are too short for a checkpoint.
+One trace of `f297a2f` on a busy machine had 10,000 processes, 9,000 messages/s and a history of 360,000 slots. Storage took about a second to
+open, and the module another to compile. The units then loaded 13,500 states and replayed 490,000 slots in 6 s, after which latency was normal.
+The replay thus grows with the history, as does that of storage.
+
+After 152 s at 60,000 messages/s on an idle machine, no bid settled for 16 s, and latency was normal after 26 s. Storage needs 2.5 s of CPU time
+per node for each 2 million messages, so about 11 s are its own start. The rest fits the units' replay of the busiest processes at
+400,000 slots per second, but that split is an extrapolation. Nothing here shortens either. That needs snapshots of the admission state,
+and checkpoints for short logs or states on the units' disks.

@@ -192,11 +192,15 @@ fn units_of_many_lanes_return_a_few_at_a_time() {
     let find_member = |shard| world.oracle.registry().get_committee(ShardId(shard))[0];
     let fault = world.start_fault(Fault::Kill((0..6).map(find_member).collect()));
     world.wait_until("suspensions", 10 * SECOND, |world| list_suspended(world).len() == 6);
-    let recovered_count = world.get_count("compute_recovered_shards");
+    let list_counts = |world: &World| {
+        ["compute_recovered_shards", "compute_recovery_scanned_blocks"]
+            .map(|name| world.get_count(name))
+    };
+    let initial_counts = list_counts(&world);
     world.end_fault(fault);
     // The units restart with the genesis file's registry, in which they have their seats.
     world.run_for(SECOND);
-    assert_eq!(world.get_count("compute_recovered_shards"), recovered_count);
+    assert_eq!(list_counts(&world), initial_counts);
     for expected_count in [4, 2, 0] {
         let initial = list_suspended(&world);
         world.wait_until("a return", 5 * SECOND, |world| list_suspended(world) != initial);
