@@ -457,6 +457,13 @@ impl LaneScheduler {
         {
             return;
         }
+        // A former leader that lags behind a grant of this scheduler would refuse its proposals.
+        let is_later = |sequencer: &Sequencer| {
+            sequencer.grant().is_some_and(|grant| status.height < grant.record.epoch)
+        };
+        if status.leader == Some(replica) && self.sequencers.iter().any(is_later) {
+            return;
+        }
         let previous_leader = self.tracker.get_leader();
         if let Some(hinted_leader) = self.tracker.handle_hint(replica, status.leader) {
             self.send_heartbeat(context, hinted_leader);
@@ -472,8 +479,7 @@ impl LaneScheduler {
             holder.is_some_and(|holder| holder.scheduler == node_id)
         };
         self.abandon_sequencers(|sequencer| {
-            sequencer.grant().is_some_and(|grant| status.height >= grant.record.epoch)
-                && !sequencer.shards().all(is_held)
+            sequencer.grant().is_some() && !sequencer.shards().all(is_held)
         });
         let leader = Address::for_node(replica, self.lane);
         for sequencer in &mut self.sequencers {

@@ -355,3 +355,25 @@ fn broadcast_has_a_bounded_size_in_flight_and_holds_no_other_cascade() {
     let credit = Credit { commit_latency: 60 * MILLISECOND, ..Credit::FULL };
     assert_eq!(list_targets(&harness.send_credit(credit)).len(), 3_000 - 512);
 }
+
+/// A new leader gets every pending proposal again.
+#[test]
+fn leader_that_lacks_the_grant_gets_no_proposal() {
+    let (mut harness, certified) = Harness::request_grant();
+    harness.send_grant(&certified, 1, &[(0, 0), (1, 1)]);
+    harness.spawn_neighbor();
+    harness.now = SECOND;
+    let (epoch, other) = (certified.grant.epoch, harness.network.registry.get_replicas(LANE)[1]);
+    for (height, expected_count) in [(epoch - 1, 0), (epoch, 1)] {
+        let status = LaneStatus {
+            leader: Some(other),
+            height,
+            certified_time: harness.network.time,
+            time: harness.network.time,
+            registry_version: harness.network.registry.version(),
+            holders: vec![Some(wire::Holder { scheduler: SCHEDULER, epoch })],
+        };
+        let packets = harness.run_round([(Peer::Node(other), Packet::Status(status))]);
+        assert_eq!(list_targets(&packets).len(), expected_count, "at height {height}");
+    }
+}
