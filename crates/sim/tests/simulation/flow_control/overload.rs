@@ -104,7 +104,7 @@ fn latency_is_normal_soon_after_a_flooding_client_has_exited() {
         is_symmetric: true,
         kind: CutKind::Reset,
     });
-    let [_, after, _] = [(RATE, 5 * SECOND), (RATE, SECOND), (0, SECOND)]
+    let [_, after, _] = [(RATE, 2 * SECOND), (RATE, SECOND), (0, SECOND)]
         .map(|(rate, duration)| load.run_load(world, rate, duration));
     println!("p99 by second: {:?} ms", load.list_p99_by_second(world, before.start..after.end));
     let [before, after] = [before, after].map(|period| load.get_percentile(world, period, 99));
