@@ -192,6 +192,8 @@ fn units_of_many_lanes_return_a_few_at_a_time() {
     let find_member = |shard| world.oracle.registry().get_committee(ShardId(shard))[0];
     let fault = world.start_fault(Fault::Kill((0..6).map(find_member).collect()));
     world.wait_until("suspensions", 10 * SECOND, |world| list_suspended(world).len() == 6);
+    // The oracle sees a certificate before the replicas do.
+    world.run_for(100 * MILLISECOND);
     let list_counts = |world: &World| {
         ["compute_recovered_shards", "compute_recovery_scanned_blocks"]
             .map(|name| world.get_count(name))
