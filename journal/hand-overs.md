@@ -140,10 +140,10 @@ lie between the builds too.
 | A region is cut off; bids of the other two | 8,995 | 8,183 | 3,500 |
 | It returns | 22,000 and more; 3,703 bids timed out | 6,682, and normal after 7 s; none timed out | Normal |
 
-### A restarted unit believed the genesis file
+### A restarted unit believed its old registry
 
 In the 5 s of the restart, units recovered 234 shards, scanned 200,725 blocks and replayed 1.1 million slots, although they return ten at
-a time. A unit keeps no registry on disk, so it recovered its base seats from its own old cursors before it heard of its suspension, and
+a time. A unit starts with the registry that it cached before its failure, so it recovered its seats from its own old cursors before it heard of its suspension, and
 then kept them on standby. It now waits for a replica's registry version first. In the first 2 s the units then recovered and replayed nothing;
 in the next 5 s the first groups followed with 95 shards, 7,478 blocks and 251,000 slots. The 40 returning schedulers were the other suspect. Units learned of them by
 [a poll every 500 ms](delivery-polls.md), and both changes are in the second run.

@@ -145,8 +145,8 @@ pub async fn fetch_height(io: &Io, replica: NodeId, required_height: Height) -> 
     Ok(height)
 }
 
-/// Waits a moment for the registry version that a replica has. A unit starts from the genesis
-/// file, in which it may have seats that it has since lost.
+/// Waits a moment for the registry version that a replica has. A unit starts with its cached
+/// registry, in which it may have seats that it has since lost.
 pub async fn wait_for_registry(io: &Io) {
     let Ok(Response::Status(status)) = request_from_replicas(io, io.lane, Request::GetStatus).await
     else {

@@ -200,7 +200,7 @@ fn units_of_many_lanes_return_a_few_at_a_time() {
     };
     let initial_counts = list_counts(&world);
     world.end_fault(fault);
-    // The units restart with the genesis file's registry, in which they have their seats.
+    // The units restart with an old registry, in which they have their seats.
     world.run_for(SECOND);
     assert_eq!(list_counts(&world), initial_counts);
     for expected_count in [4, 2, 0] {
