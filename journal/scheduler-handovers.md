@@ -30,6 +30,7 @@ Without either of the first two chosen parts, `successor_relays_the_results_that
 | After a region's loss, the first offers came 1.4 s after the generation had started. All 240 were accepted at once, so the guess that they went to the lost region was wrong. | A new leader gave every holder 1 s to find it. | None for a site that the registry shows as lost. |
 | At three times the rate, the hot lane's leader made 68 failover offers in 2 s and refused 3,113 proposals. No scheduler had failed. | Its inbox wait stayed below 100 ms, so the heartbeats must have queued before it, behind proposals. Its clock saw only the commit's lag. | Grants and offers time out later by four times the measured inbound delay. |
 | After the region's return, the schedulers refused messages for 15 s and more. | By arithmetic, a client window that grows by a seventh per commit of 400 ms needs 16 s from one message to the hot process's usual size. | It doubles up to the lane's usual usage; see [credits](credits.md#a-burst-and-a-return). |
+| In the simulator, a scheduler lost a new generation's grant to a refusal by the lane's former leader. | That leader was working off a backlog, and its late status drew the proposals. | A scheduler ignores a leader whose height is below its grant. |
 
 ## Measurements
 
@@ -48,3 +49,9 @@ One run of each on 1,000 nodes at 60,000 messages/s; worst second's p99 in ms. `
   later; see [slow schedulers](slow-schedulers.md#later-changes).
 - The region's grants were active within 0.6 s of the generation, yet clients got no assignment for 7 s. That was their search for the lane's leader, which walked the lost
   region's replicas until its timeout.
+- In the simulator (72 nodes, with the other changes of that day), the worst p99 fell from 413 to 302 ms for the hot scheduler's failure, from 553 to 442 for its return,
+  from 3,347 to 2,433 for a region's loss, and from 6,292 to 1,861 for its return.
+
+## Not done
+
+A client that only waits for results is not told of a planned move. It notices after eight steps without a result, and then watches at the new holder.
