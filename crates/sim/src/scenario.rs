@@ -1,7 +1,7 @@
 //! The run of one seed: load under random faults, then healing.
 
 use rand::RngExt;
-use veract_protocol::{MILLISECOND, SECOND};
+use veract_protocol::{MILLISECOND, NodeStatus, SECOND};
 
 use crate::{
     CascadeLoad, Counters, Layout, Workload, World, fault::FaultGenerator, layout::choose_value,
@@ -19,6 +19,10 @@ const LARGE_BURST_PERIOD: u64 = 50;
 const LARGE_BURST_INDEX: usize = 8;
 /// Messages per second of the cascades that measure the healed network's latency.
 const PROBE_RATE: u64 = 50;
+/// With less memory, the idle processes of the other owners keep their shares, and units keep evicting
+/// those of the cascades. A load gets slower until they have checkpoints, after about `CHECKPOINT_TIME`.
+const MIN_PROBE_MEMORY_BYTES: usize = 128 << 10;
+const CHECKPOINT_TIME: u64 = 15 * SECOND;
 const LATENCY_TIMEOUT: u64 = 60 * SECOND;
 
 /// The outcome of a run that kept every promise.
@@ -100,14 +104,29 @@ fn check_latency(seed: u64, world: &mut World) {
         return;
     }
     let mut load = CascadeLoad::spawn_processes(world);
-    let normal_p99 = {
-        let reference = &mut World::new(seed, world.layout.clone());
-        CascadeLoad::spawn_processes(reference).measure_p99(reference, PROBE_RATE)
-    };
+    let is_intact = registry.nodes().iter().all(|node| node.status == NodeStatus::Active);
+    let normal_p99 = measure_normal_p99(seed, world.layout.clone(), is_intact);
     let delay =
         load.wait_for_normal_p99(world, PROBE_RATE, normal_p99, LATENCY_TIMEOUT, "all faults");
     world.add_count("sim_recovery_milliseconds", delay / MILLISECOND);
     world.add_count("sim_recoveries", 1);
+}
+
+/// Returns the p99 of a network of `layout` that has had no fault.
+fn measure_normal_p99(seed: u64, mut layout: Layout, has_every_node: bool) -> u64 {
+    // A site that has lost a node for good may be unable to keep a hop within itself.
+    layout.has_registered_sites &= has_every_node;
+    let evicts_probes = layout.compute_memory_bytes < MIN_PROBE_MEMORY_BYTES;
+    let reference = &mut World::new(seed, layout);
+    Workload::spawn_processes(reference);
+    Ledgers::spawn_processes(reference);
+    let mut load = CascadeLoad::spawn_processes(reference);
+    if evicts_probes {
+        load.run_load(reference, PROBE_RATE, CHECKPOINT_TIME);
+    }
+    let p99 = load.measure_p99(reference, PROBE_RATE);
+    tracing::info!(p99, "measured the normal latency");
+    p99
 }
 
 /// A module that an engine refuses stops its processes for minutes, so no run could end settled. The
