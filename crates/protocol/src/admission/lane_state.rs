@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use rayon::prelude::*;
 
 use super::{
     Head, ShardSnapshot, ShardState, partitioned_map::PARTITION_ITEM_COUNT, shard_state::ShardCopy,
@@ -253,9 +254,9 @@ impl LaneState {
     pub fn from_snapshot(registry: &Registry, snapshot: LaneSnapshot) -> Self {
         let LaneSnapshot { metadata, grants, shards } = snapshot;
         let mut state = Self { metadata, grants, ..Self::new(registry, metadata.lane) };
-        for (shard, parts) in state.shards.iter_mut().zip(shards) {
+        state.shards.par_iter_mut().zip(shards).for_each(|(shard, parts)| {
             parts.into_iter().for_each(|part| shard.import_snapshot(part));
-        }
+        });
         state
     }
 

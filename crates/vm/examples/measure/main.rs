@@ -17,7 +17,7 @@ use veract_vm::{Process, Vm};
 
 /// The allocator of the `veract` binary.
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 const OWNER: PublicKey = PublicKey([1; 32]);
 
