@@ -23,10 +23,10 @@ fn is_datagram_packet(packet: &Packet) -> bool {
         | Packet::Results(_)
         | Packet::UnorderedReplication(_) => true,
         Packet::Request { request, .. } => {
-            matches!(**request, Request::GetChannels(_) | Request::PollChannels(_))
+            matches!(**request, Request::PollChannels(_))
         }
         Packet::Response { response, .. } => {
-            matches!(**response, Ok(Response::Channels { .. } | Response::ChannelAnswers(_)))
+            matches!(**response, Ok(Response::ChannelAnswers(_)))
         }
         _ => false,
     }
