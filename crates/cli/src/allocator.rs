@@ -6,12 +6,15 @@ use std::ffi::{CStr, c_char};
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 /// - A background thread returns memory to the operating system once it has been unused for up to
-///   30 s. In a virtual machine whose host supplies memory on demand, touching it again is slow.
+///   10 s. In a virtual machine whose host supplies memory on demand, touching it again is slow.
 /// - For the same reason, large blocks are not returned as soon as they are freed.
-/// - A node's threads free what others allocate, so a few arenas serve all of them.
+/// - A node's threads free what others allocate, and each arena keeps its own unused memory.
+/// - Without `cache_oblivious`, a 16 KiB leaf of a process's memory takes four pages instead of five.
 const OPTIONS: &CStr = match cfg!(target_os = "linux") {
-    true => c"background_thread:true,max_background_threads:1,dirty_decay_ms:30000,oversize_threshold:0,narenas:4",
-    false => c"dirty_decay_ms:30000,oversize_threshold:0,narenas:4",
+    true => {
+        c"background_thread:true,max_background_threads:1,oversize_threshold:0,narenas:4,cache_oblivious:false"
+    }
+    false => c"oversize_threshold:0,narenas:4,cache_oblivious:false",
 };
 
 // SAFETY: jemalloc declares this symbol as a weak pointer to a C string, for the program to define.

@@ -44,6 +44,6 @@ fn allocator_accepts_the_options_of_the_binary() {
     let mut command = std::process::Command::new(env!("CARGO_BIN_EXE_veract"));
     let output = command.arg("--version").env("_RJEM_MALLOC_CONF", "confirm_conf:true").output();
     let report = String::from_utf8(output.unwrap().stderr).unwrap();
-    assert!(report.contains("Set conf value: dirty_decay_ms:30000"), "{report}");
+    assert!(report.contains("Set conf value: cache_oblivious:false"), "{report}");
     assert!(!report.contains("Invalid conf"), "{report}");
 }
