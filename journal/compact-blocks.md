@@ -105,6 +105,7 @@ but needs aligned buffers and a fallback. The write-ahead log stays cached, sinc
 | Its µs per message | 101, 85, 84, 87 | 91, 90, 90, 86 |
 
 It gains under 1% at the ordinary load, and 5.5% of the median peak, where the ranges overlap. The rule was to delete what gains less than 5%.
+It [went](memory.md#the-allocator) with mimalloc.
 
 ### Roofline
 
@@ -160,7 +161,7 @@ each hold them, which explains about 0.08 GB a minute here. The real nodes grow 
 | Four schedulers | 0.5 | 0.6 | 0.6 | 0.6 | 0.6 |
 
 So a storage node holds three times what is live in the replay. The replay has no readers and one thread, so the rest is probably caches that fill, and freed
-segments and snapshot copies that the allocator keeps for up to 30 minutes. That was not traced.
+segments and snapshot copies that the allocator keeps for up to 30 minutes. [Memory](memory.md) has the later heap profile.
 
 **Memory is not flat.** Exactly-once delivery needs every channel, so a cure moves cold channels to the disk's index and looks them up before admission,
 in schedulers too. That was not built. With 800 shards nearly every new pair of a bidder and an auction adds channels, so it matters more at 1,000 nodes.

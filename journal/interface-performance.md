@@ -41,7 +41,10 @@ No row grew clearly faster than its input. The one quadratic cost was [loading a
 
 | Gap | Evidence | Possible step |
 | --- | --- | --- |
-| Queries of one process level off at 7,000 to 13,000/s | The top of the profile is thread wake-ups. A unit runs eight reads per lane, each on a worker. | Answer cheap reads in batches, under one signature |
-| A trace takes 1 to 1.5 ms per level | Two sequential requests per level | Let units find results by message id |
-| 1 MiB takes about 25 ms to assign | A flat profile of hashing, copying and wake-ups; five replicas share one disk | None tried |
-| HTTP logs of large payloads are four times slower than the Rust client | Sequential pages, base64, and an anchor that repeats the last payload | A binary response |
+| A trace takes 0.7 ms per level | Two sequential requests per level | Let units find results by message id |
+| 1 MiB takes about 25 ms to assign | Of 77 ms of CPU time in all nodes, the kernel takes 33, copies 12 and SHA-256 7. No copy has 2%. | Fewer buffers between the socket and the write-ahead log; none tried |
+| HTTP logs of large payloads are five times slower than the Rust client | Sequential pages, base64, and an anchor that repeats the last payload | A binary response |
+| A tree of 32,767 messages takes 549 ms | It took 336 to 385 ms at `5949088`, on another machine. Whether the code or the machine differs was not established. | |
+
+These figures are from one run at `52e1a6e` on an idle machine, and the profile from `bench single --payload-bytes 1048576 --rate 20` on a busy one. Traps and writes
+take 2.9 ms whatever the size of the state. The time per hop is 1.2 ms at depths of 10 and 100, and that per message 17 to 19 µs in cascades of 4,000 and 32,767.

@@ -57,7 +57,8 @@ cost 17 bytes per entry, 12 of them for message ids, which are cut to 6 bytes an
 the block. Sealing, compression and merging together cost 0.5 to 0.95 µs per entry.
 
 The unsealed tail has no hash tables. An append pushes two 32-bit fingerprints per entry (74 to
-100 ns per entry for the whole append), and a lookup scans them (24 to 55 µs with the runs).
+100 ns per entry for the whole append), and a lookup scans them (24 to 55 µs with the runs). Cold loads later made those scans half of
+the read pool's CPU time, so each fingerprint now links to the previous one of its bucket.
 
 ## Growth with history
 
