@@ -192,6 +192,7 @@ of its remaining members. A certificate takes 1 or 2 ms longer. The later preloa
 
 A unit now joins a few shards at a time. Waiting for each step's recovery was tried first. Across regions a step then took about a second, and a
 suspension that had needed less than 10 s missed that limit. So a step waits only for states to preload.
+Its gain on an idle machine was not measured separately.
 
 ### A restart of every node
 
