@@ -284,8 +284,6 @@ pub enum Request {
     /// `Processes`: the `count` processes of the lane with the latest entries. In a large lane the
     /// selection may be 5 microseconds old per process.
     ListProcesses { count: u16 },
-    /// `Channels`: the last scheduled sequence number from each source to each shard.
-    GetChannels(Vec<(ProcessId, ShardId)>),
     /// `Log`: a prefix of the range; empty if `first_slot` is beyond the head.
     ReadLog { process: ProcessId, first_slot: Slot, last_slot: Slot, with_provenance: bool },
     /// `Entries` of a prefix of the list, without a proof, for which the replica would decode and hash
@@ -380,10 +378,6 @@ pub enum Response {
     Heads(Vec<Head>),
     ProcessCounts(Vec<u64>),
     Processes(Vec<(ProcessId, Head)>),
-    Channels {
-        sequences: Vec<u64>,
-        status: LaneStatus,
-    },
     Log(Box<LogPage>),
     Entries(Vec<Vec<Entry>>),
     Feed(Option<Feed>),

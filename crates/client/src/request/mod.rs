@@ -25,8 +25,8 @@ mod shared_calls;
 mod source;
 mod trace;
 
-use std::sync::Arc;
 use std::sync::atomic::AtomicI64;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 pub use committee::{Answer, DryRun};
@@ -48,7 +48,7 @@ use self::conflict::ConflictReports;
 use self::connection::{ConnectionPool, Dial, TrafficClass};
 use self::control::RegistryCache;
 use self::peer::Peers;
-use self::query_batch::QueryQueue;
+use self::query_batch::{AnswerCache, QueryQueue};
 use self::shared_calls::SharedCalls;
 use crate::attestation::ResultVerifier;
 use crate::budget::{ClientLimits, MemoryBudget};
@@ -97,6 +97,7 @@ struct Shared {
     queries: SharedCalls<(ProcessId, Option<Slot>, Hash), Answer<Outcome>>,
     /// Indexed by shard.
     query_queues: Vec<QueryQueue>,
+    query_answers: OnceLock<AnswerCache>,
 }
 
 impl Requester {
@@ -121,6 +122,7 @@ impl Requester {
             limits,
             conflict_reports: ConflictReports::default(),
             queries: SharedCalls::default(),
+            query_answers: OnceLock::new(),
         };
         Self { shared: Arc::new(shared), timeout: DEFAULT_TIMEOUT }
     }

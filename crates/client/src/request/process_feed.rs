@@ -21,7 +21,7 @@ use super::feed_page::VerifiedPage;
 use super::{Requester, expect_response};
 use crate::{ClientError, Result};
 
-/// The time between rounds at the end of the feed. Each costs every shard's committee two signatures.
+/// The length of a round at the end of the feed. Each costs every shard's committee two signatures.
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_ROUND_BLOCKS: Height = 256;
 const DEFAULT_BUFFER_BYTES: usize = 128 << 20;
@@ -118,10 +118,8 @@ impl ProcessFeed {
     /// Like [`Self::read_page`], but waits for further slots.
     pub async fn wait_for_page(&mut self) -> Result<Vec<FeedItem>> {
         loop {
-            if self.is_current {
-                tokio::time::sleep(POLL_INTERVAL).await;
-            }
-            let items = self.advance().await?;
+            let period = if self.is_current { POLL_INTERVAL } else { Duration::ZERO };
+            let items = self.advance_within(period).await?;
             if !items.is_empty() {
                 return Ok(items);
             }
@@ -153,10 +151,15 @@ impl ProcessFeed {
 
     /// Requests at most one page of each shard, and returns the items that this completes.
     pub async fn advance(&mut self) -> Result<Vec<FeedItem>> {
+        self.advance_within(Duration::ZERO).await
+    }
+
+    /// Spreads the requests over `period`, because a burst of them would delay the nodes' messages.
+    async fn advance_within(&mut self, period: Duration) -> Result<Vec<FeedItem>> {
         if self.rounds.is_empty() {
             self.start_round().await?;
         }
-        self.fetch_pages().await.inspect_err(|error| {
+        self.fetch_pages(period).await.inspect_err(|error| {
             if matches!(error, ClientError::Timeout { .. }) {
                 self.shrink_count = (self.shrink_count + 3).min(TARGET_BATCH_BYTES.ilog2());
             }
@@ -221,7 +224,7 @@ impl ProcessFeed {
     }
 
     /// Adds a page to each shard that has no rows, and is not at the end of its round.
-    async fn fetch_pages(&mut self) -> Result<()> {
+    async fn fetch_pages(&mut self, period: Duration) -> Result<()> {
         let shard_count = usize::from(self.requester.registry().parameters().shard_count);
         let max_bytes = TARGET_BATCH_BYTES.min(self.buffer_bytes / shard_count);
         // Each page is hashed and decoded on its own task.
@@ -243,7 +246,16 @@ impl ProcessFeed {
                     nonce: self.nonce,
                 };
                 let requester = self.requester.clone();
+                // An idle lane has one request, which takes the whole period.
+                let position = u32::from(query.shard.0) + 1;
+                let delay = match round.shards.len() {
+                    1 => period,
+                    _ => period * position / shard_count as u32,
+                };
                 requests.spawn(async move {
+                    if !delay.is_zero() {
+                        tokio::time::sleep(delay).await;
+                    }
                     (lane_index, shard_index, requester.request_feed_page(&query).await)
                 });
             }

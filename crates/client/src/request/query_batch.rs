@@ -10,13 +10,14 @@ use std::time::Duration;
 use bytes::Bytes;
 use foldhash::HashMap;
 use parking_lot::Mutex;
+use quick_cache::sync::Cache;
 use smallvec::SmallVec;
 use tokio::sync::{Semaphore, oneshot};
 use veract_protocol::admission::Head;
 use veract_protocol::wire::{MAX_BATCHED_QUERY_BYTES, MAX_BATCHED_QUERY_COUNT, Request, Response};
 use veract_protocol::{
-    Error, Hash, NodeId, NodeRole, Outcome, ProcessId, Registry, ShardId, SignatureBatch, Signed,
-    Slot, StateAnswer, StateValue, Statement, ensure, hash_object,
+    Error, Hash, NodeId, NodeRole, Outcome, ProcessId, Registry, RegistryVersion, ShardId,
+    SignatureBatch, Signed, Slot, StateAnswer, StateValue, Statement, ensure, hash_object,
 };
 
 use super::committee::Answer;
@@ -32,7 +33,11 @@ const BATCH_DELAY: Duration = Duration::from_millis(4);
 /// Further queries wait in the client, where equal ones merge.
 const MAX_CONCURRENT_BATCHES: usize = 8;
 
+const MAX_CACHED_ANSWERS: usize = 32_768;
+const MAX_CACHED_OUTPUT_BYTES: usize = 512;
+
 type Query = (ProcessId, Bytes);
+type CachedAnswer = Arc<(RegistryVersion, Answer<Outcome>)>;
 /// Gets `None` if the query has to be sent alone.
 type Caller = oneshot::Sender<Option<Answer<Outcome>>>;
 
@@ -57,6 +62,16 @@ impl Default for QueryQueue {
             waiting,
             batch_permits: Semaphore::new(MAX_CONCURRENT_BATCHES).into(),
         }
+    }
+}
+
+/// The last verified answers, by process and payload hash. An answer is a function of the log, so it
+/// holds until the head moves. A later registry version may convict its signers.
+pub(super) struct AnswerCache(Cache<(ProcessId, Hash), CachedAnswer>);
+
+impl Default for AnswerCache {
+    fn default() -> Self {
+        Self(Cache::new(MAX_CACHED_ANSWERS))
     }
 }
 
@@ -134,18 +149,51 @@ impl Requester {
         }
     }
 
-    /// Returns the answers in which the first threshold members agree with each other and with storage.
+    /// Reads the heads, and asks the committee about those for which no answer is cached.
     async fn request_batch(
         &self,
         shard: ShardId,
         queries: Vec<Query>,
     ) -> Result<Vec<Option<Answer<Outcome>>>> {
-        if queries.is_empty() {
-            return Ok(Vec::new());
-        }
         let heads = self.get_heads(&Vec::from_iter(queries.iter().map(|query| query.0))).await?;
-        let items = queries.iter().zip(&heads);
-        let items = items.map(|((process, payload), head)| (*process, head.slot, payload.clone()));
+        let version = self.get_recent_registry().await.version();
+        let AnswerCache(cache) = self.shared.query_answers.get_or_init(Default::default);
+        let (mut answers, mut missing, mut keys) = (Vec::new(), Vec::new(), Vec::new());
+        for (query, head) in queries.into_iter().zip(heads) {
+            let key = (query.0, hash_object(&query.1));
+            let cached = cache
+                .get(&key)
+                .filter(|item| item.0 == version && item.1.log_hash == head.log_hash);
+            if cached.is_none() {
+                keys.push((answers.len(), key));
+                missing.push((query, head));
+            }
+            answers.push(cached.map(|item| item.1.clone()));
+        }
+        if !missing.is_empty() {
+            for ((index, key), answer) in
+                keys.into_iter().zip(self.request_answers(shard, missing).await?)
+            {
+                let is_small = |answer: &&Answer<Outcome>| {
+                    answer.value.output.len() <= MAX_CACHED_OUTPUT_BYTES
+                };
+                if let Some(answer) = answer.as_ref().filter(is_small) {
+                    cache.insert(key, (version, answer.clone()).into());
+                }
+                answers[index] = answer;
+            }
+        }
+        Ok(answers)
+    }
+
+    /// Returns the answers in which the first threshold members agree with each other and with storage.
+    async fn request_answers(
+        &self,
+        shard: ShardId,
+        queries: Vec<(Query, Head)>,
+    ) -> Result<Vec<Option<Answer<Outcome>>>> {
+        let items =
+            queries.iter().map(|((process, payload), head)| (*process, head.slot, payload.clone()));
         let initial = self.get_recent_registry().await;
         let list_members = || {
             self.refresh_old_registry();
@@ -174,7 +222,7 @@ impl Requester {
             find_quorum(&registry, shard, initial.version(), has_signed).filter(|_| slot > 0)?;
             Some(Answer { slot, log_hash, value, statements })
         };
-        Ok(queries.into_iter().zip(heads).map(build_answer).collect())
+        Ok(queries.into_iter().map(build_answer).collect())
     }
 }
 

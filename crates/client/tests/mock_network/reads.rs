@@ -161,12 +161,12 @@ async fn prefetching_reader_returns_each_slot_once() {
 #[tokio::test]
 async fn concurrent_queries_share_requests_and_one_liar_changes_no_answer() {
     let (network, client) = MockNetwork::start();
-    let log_hash = client.submit(sign_tree(&client, 1)).await.unwrap().entry().log_hash();
     let committee = client.registry().get_committee(ShardId(0)).to_vec();
     for liar in [None].into_iter().chain(committee.into_iter().map(Some)) {
-        network.update(|model| {
-            (model.liars, model.requests) = (liar.into_iter().collect(), Vec::new())
-        });
+        network.update(|model| model.liars = liar.into_iter().collect());
+        // A new head makes the cached answers of the previous pass stale.
+        let log_hash = client.submit(sign_tree(&client, 1)).await.unwrap().entry().log_hash();
+        network.update(|model| model.requests.clear());
         let queries = (0..100).map(|index| client.query(build_process(0), None, vec![index]));
         for (index, answer) in (0..).zip(futures::future::try_join_all(queries).await.unwrap()) {
             assert_eq!((&answer.value.output[..], answer.log_hash), (&[index][..], log_hash));

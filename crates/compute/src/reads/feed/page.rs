@@ -32,7 +32,7 @@ use crate::{
 };
 
 /// The entries that the lane's thread looks up in one round.
-const MAX_CHUNK_ENTRIES: usize = 512;
+const MAX_CHUNK_ENTRIES: usize = 256;
 /// A longer gap may have a checkpoint, and its round trip is a small part of its cost.
 const MAX_PREFETCHED_SLOTS: Slot = 256;
 const MAX_PREFETCHED_BYTES: usize = 16 << 20;
