@@ -426,3 +426,25 @@ fn unit_loses_its_seat_only_when_both_of_its_peers_report_it() {
         );
     }
 }
+
+/// Only the successor of its grant tells the scheduler that the proposal is kept.
+#[test]
+fn scheduler_signs_no_kept_slot_again_although_its_receipt_is_lost() {
+    let mut simulation = Simulation::new(1);
+    simulation.assign_command("", SECOND);
+    let (leader, holder) = (simulation.get_leader(), simulation.get_holder());
+    simulation.world.start_fault(Fault::Partition {
+        sources: [Peer::Node(leader)].into(),
+        targets: [Peer::Node(holder)].into(),
+        is_symmetric: false,
+        kind: CutKind::Drop,
+    });
+    let message_id = simulation.send_command("");
+    let world = &mut simulation.world;
+    world.wait_until("a slot", SECOND, |world| world.oracle.find_slot(message_id).is_some());
+    world.start_fault(Fault::Kill(vec![leader]));
+    simulation.assign_command("", SECOND);
+    assert_eq!(simulation.world.get_count("storage_generations"), 1);
+    assert_eq!(simulation.world.get_count("scheduler_proposals_undone"), 0, "undone proposals");
+    simulation.heal_and_verify();
+}
