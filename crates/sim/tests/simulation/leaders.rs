@@ -443,6 +443,7 @@ fn scheduler_signs_no_kept_slot_again_although_its_receipt_is_lost() {
     let world = &mut simulation.world;
     world.wait_until("a slot", SECOND, |world| world.oracle.find_slot(message_id).is_some());
     world.start_fault(Fault::Kill(vec![leader]));
+    world.run_for(200 * MILLISECOND);
     simulation.assign_command("", SECOND);
     assert_eq!(simulation.world.get_count("storage_generations"), 1);
     assert_eq!(simulation.world.get_count("scheduler_proposals_undone"), 0, "undone proposals");

@@ -40,6 +40,8 @@ pub struct LeaderMonitor {
     /// The latest report is known to have been current at this time, less one round trip.
     known_at: Instant,
     average_age: u64,
+    /// The age of the latest report on its arrival; 0 if a heavy push explains it.
+    pub report_delay: u64,
     /// The size of a heavy push that no report has followed yet.
     heavy_push_bytes: Option<usize>,
     /// Until then, heavy pushes explain its delay.
@@ -64,6 +66,7 @@ impl LeaderMonitor {
             stop_requested_at: None,
             known_at: 0,
             average_age: 0,
+            report_delay: 0,
             heavy_push_bytes: None,
             excused_until: 0,
             transfer_rate: TransferRate::default(),
@@ -114,6 +117,7 @@ impl LeaderMonitor {
             }
             None => self.known_at = now,
         }
+        self.report_delay = if now < self.excused_until { 0 } else { now - self.known_at };
         if let Some(byte_count) = self.heavy_push_bytes.take() {
             // The report was sent within an interval after the push, and has waited behind it.
             self.transfer_rate
@@ -167,16 +171,11 @@ impl LeaderMonitor {
         }
     }
 
-    /// Returns the age of the latest report, or 0 while a heavy push explains it.
-    pub fn get_age(&self, now: Instant) -> u64 {
-        if now < self.excused_until { 0 } else { now - self.known_at }
-    }
-
     /// Adds the age of the latest report to its average. Call it in every tick.
     pub fn sample_age(&mut self, now: Instant) {
         if now >= self.excused_until {
             self.average_age =
-                (AVERAGE_WEIGHT * self.average_age + self.get_age(now)) / (AVERAGE_WEIGHT + 1);
+                (AVERAGE_WEIGHT * self.average_age + (now - self.known_at)) / (AVERAGE_WEIGHT + 1);
         }
     }
 

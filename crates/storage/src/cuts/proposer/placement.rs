@@ -22,12 +22,14 @@ use crate::{Context, clock::Uptime};
 /// each further leader of its lane that fails within `TRIAL_PERIOD`: the cause is then the lane's load.
 pub const LEADER_TIMEOUT: u64 = 7 * HEARTBEAT_INTERVAL;
 const MAX_DOUBLING_COUNT: u32 = 4;
+/// The leaders have this long, and two commits, to stop and to have their blocks cut.
+pub const STOP_TIMEOUT: u64 = 2 * LEADER_TIMEOUT;
 /// A leader is slow when its excess delay is above `SLOW_FACTOR * reference + SLOW_MARGIN`. The
 /// reference is the other leaders' median, or the queueing of the cuts if that is longer.
 const SLOW_FACTOR: u64 = 3;
 const SLOW_MARGIN: u64 = 50 * MILLISECOND;
-/// How long a leader must be slow, or out of reach of its workers, before its lane moves. At `n` times
-/// the limit of its delay, the time counts `n`-fold.
+/// How long a leader must be slow, or out of reach of its workers, before its lane moves. While its
+/// reports are later than `STOP_TIMEOUT` and its delay is `n` times the limit, time counts `n`-fold.
 const POOR_SERVICE_PERIOD: u64 = 2 * SECOND;
 /// A successor that is no better within this time shows that its predecessor was not the cause.
 const TRIAL_PERIOD: u64 = 2 * POOR_SERVICE_PERIOD;
@@ -104,12 +106,11 @@ fn measure_sites(registry: &Registry, replica: &Replica) -> BTreeMap<Option<Site
 /// Returns for each lane the weight of the present time: 0 unless its leader serves it far worse than
 /// the other leaders do theirs.
 fn weigh_poor_service(
-    context: &Context,
+    registry: &Registry,
     replica: &Replica,
     monitors: &[LeaderMonitor],
     commit_wait: u64,
 ) -> Vec<u64> {
-    let registry = &context.registry;
     let round_trips = measure_sites(registry, replica);
     // On a saturated tier, chance decides which leader falls behind, and a move only adds work.
     let queueing = commit_wait.saturating_sub(round_trips.values().copied().max().unwrap_or(0));
@@ -126,8 +127,9 @@ fn weigh_poor_service(
         let is_poor = get_excess(monitor) > limit
             || u64::from(monitor.unserved_shard_count)
                 > SLOW_FACTOR * get_typical(&|peer| peer.unserved_shard_count.into()).unwrap_or(0);
-        // The average outlasts a single stall, and the age does not.
-        (get_excess(monitor).min(monitor.get_age(context.now)) / limit).max(is_poor.into())
+        // Credits keep the delay of a burst below that, and a slow machine's grows without bound.
+        let is_severe = monitor.report_delay >= STOP_TIMEOUT;
+        u64::from(is_poor).max(if is_severe { get_excess(monitor) / limit } else { 0 })
     };
     monitors.iter().map(compute_weight).collect()
 }
@@ -183,7 +185,8 @@ impl Placement {
             + replica.get_commit_wait()
             + replica.get_local_delay())
             / (AVERAGE_WEIGHT + 1);
-        let weights = weigh_poor_service(context, replica, monitors, self.average_commit_wait);
+        let weights =
+            weigh_poor_service(&context.registry, replica, monitors, self.average_commit_wait);
         for ((history, monitor), weight) in self.histories.iter_mut().zip(monitors).zip(weights) {
             let leader = monitor.leader.node;
             history.poor_time = if weight == 0 { 0 } else { history.poor_time + weight * elapsed };

@@ -14,7 +14,7 @@ use veract_replication::{Replica, timing::HEARTBEAT_INTERVAL};
 
 use super::{
     leader_monitor::LeaderMonitor,
-    placement::{LEADER_TIMEOUT, MoveReason, Placement},
+    placement::{LEADER_TIMEOUT, MoveReason, Placement, STOP_TIMEOUT},
 };
 use crate::{
     Context,
@@ -23,8 +23,6 @@ use crate::{
 
 /// The leaders have this long, and two commits, to answer a new term.
 const TERM_TIMEOUT: u64 = 2 * HEARTBEAT_INTERVAL;
-/// They have this long, and two commits, to stop and to have their blocks cut.
-const STOP_TIMEOUT: u64 = 2 * LEADER_TIMEOUT;
 
 /// A generation that is due.
 pub struct NextGeneration {
@@ -263,8 +261,8 @@ impl Supervisor {
             let timeout = STOP_TIMEOUT + 2 * replica.get_commit_latency();
             // The stop would wait behind the same queue as the last instruction, and all lanes with it.
             let moved = self.monitors.iter().zip(&leaders).filter(|(old, new)| old.leader != **new);
-            let age = moved.map(|(monitor, _)| monitor.get_age(context.now)).max().unwrap_or(0);
-            let deadline = self.uptime + if age < timeout { timeout } else { 0 };
+            let delay = moved.map(|(monitor, _)| monitor.report_delay).max().unwrap_or(0);
+            let deadline = self.uptime + if delay < timeout { timeout } else { 0 };
             self.planned_move = Some(PlannedMove { reason, deadline });
             let is_stopping = |index: usize| {
                 reason == MoveReason::Optional || current[index] != leaders[index].node
