@@ -449,3 +449,17 @@ fn scheduler_signs_no_kept_slot_again_although_its_receipt_is_lost() {
     assert_eq!(simulation.world.get_count("scheduler_proposals_undone"), 0, "undone proposals");
     simulation.heal_and_verify();
 }
+
+/// It is the only storage node of its site, and its delay is that of a burst.
+#[test]
+fn lane_does_not_leave_its_site_for_a_moderate_delay() {
+    let layout = Layout { storage_count: 3, ..Layout::create_standard_size() };
+    let mut tier = Tier::with_layout(Layout {
+        site_round_trips: vec![vec![0; 3]; 3],
+        ..layout.with_three_regions()
+    });
+    tier.run_load(4 * SECOND);
+    let (leaders, cut_leader) = (tier.list_lane_leaders(), tier.get_leader(LaneId::CUTS));
+    tier.starve_node(*leaders.iter().find(|node| **node != cut_leader).unwrap(), 4 * SECOND);
+    assert_eq!(tier.list_lane_leaders(), leaders, "a lane has left its site");
+}

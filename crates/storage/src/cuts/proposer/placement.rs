@@ -94,6 +94,14 @@ fn retain_if_majority(
     }
 }
 
+/// Whether half of the replicas in `site` are `candidates`. The first of them to catch up would
+/// otherwise get all of that site's lanes.
+fn is_site_available(registry: &Registry, candidates: &[Appointment], site: SiteId) -> bool {
+    let is_inside = |node: NodeId| registry.get_site(node) == Some(site);
+    2 * candidates.iter().filter(|item| is_inside(item.node)).count()
+        >= registry.get_replicas(LaneId::CUTS).iter().filter(|node| is_inside(**node)).count()
+}
+
 /// Returns the median round trip from this node to the replicas of each site.
 fn measure_sites(registry: &Registry, replica: &Replica) -> BTreeMap<Option<SiteId>, u64> {
     let mut sites = BTreeMap::<_, Vec<u64>>::new();
@@ -104,12 +112,13 @@ fn measure_sites(registry: &Registry, replica: &Replica) -> BTreeMap<Option<Site
 }
 
 /// Returns for each lane the weight of the present time: 0 unless its leader serves it far worse than
-/// the other leaders do theirs.
+/// the other leaders do theirs. A leader `is_replaceable` if its site stays available without it.
 fn weigh_poor_service(
     registry: &Registry,
     replica: &Replica,
     monitors: &[LeaderMonitor],
     commit_wait: u64,
+    is_replaceable: impl Fn(NodeId) -> bool,
 ) -> Vec<u64> {
     let round_trips = measure_sites(registry, replica);
     // On a saturated tier, chance decides which leader falls behind, and a move only adds work.
@@ -124,7 +133,8 @@ fn weigh_poor_service(
         let get_typical =
             |measure: &dyn Fn(_) -> u64| get_median(peers.clone().map(measure).collect());
         let limit = SLOW_FACTOR * get_typical(&get_excess).unwrap_or(0).max(queueing) + SLOW_MARGIN;
-        let is_poor = get_excess(monitor) > limit
+        // A lane outside its site is slower than after a burst, and for longer.
+        let is_poor = get_excess(monitor) > limit && is_replaceable(monitor.leader.node)
             || u64::from(monitor.unserved_shard_count)
                 > SLOW_FACTOR * get_typical(&|peer| peer.unserved_shard_count.into()).unwrap_or(0);
         // Credits keep the delay of a burst below that, and a slow machine's grows without bound.
@@ -185,8 +195,19 @@ impl Placement {
             + replica.get_commit_wait()
             + replica.get_local_delay())
             / (AVERAGE_WEIGHT + 1);
-        let weights =
-            weigh_poor_service(&context.registry, replica, monitors, self.average_commit_wait);
+        let registry = &context.registry;
+        let is_replaceable = |leader: NodeId| {
+            let mut others = self.candidates.clone();
+            others.retain(|other| other.node != leader && !self.is_excluded(now, other.node));
+            registry.get_site(leader).is_none_or(|site| is_site_available(registry, &others, site))
+        };
+        let weights = weigh_poor_service(
+            registry,
+            replica,
+            monitors,
+            self.average_commit_wait,
+            is_replaceable,
+        );
         for ((history, monitor), weight) in self.histories.iter_mut().zip(monitors).zip(weights) {
             let leader = monitor.leader.node;
             history.poor_time = if weight == 0 { 0 } else { history.poor_time + weight * elapsed };
@@ -275,12 +296,7 @@ impl Placement {
                 || now >= self.candidate_times[&candidate.node] + STABILITY_PERIOD
         };
         retain_if_majority(&mut candidates, is_stable);
-        // The first node of a site to catch up would otherwise get all of that site's lanes.
-        let is_available = |site: &SiteId| {
-            let is_inside = |node: NodeId| registry.get_site(node) == Some(*site);
-            2 * candidates.iter().filter(|item| is_inside(item.node)).count()
-                >= members.iter().filter(|node| is_inside(**node)).count()
-        };
+        let is_available = |site: &SiteId| is_site_available(registry, &candidates, *site);
         // Without its own site, a lane goes where its workers are about to go.
         let select_site = |lane| registry.list_lane_sites(lane).find(is_available);
         let sites = Vec::from_iter(registry.parameters().lanes().map(select_site));
