@@ -122,6 +122,15 @@ has no effect until a block is lost.
 | A unit whose attestations never have a premise | So have those of an honest unit that is slower than a commit. |
 | **Its attestation without a premise arrives before a peer's with one, 20 times with no premise of its own between** | An honest unit would have to hold the certificate before its peer has finished speculating, every time. |
 
+A later run of all 24 faults, at a load average near 200, named 22 within 6.7 s, alerted within 23.3 s and cleared within 29 s. Two were late:
+
+| Fault | Named at 300 messages/s | Cause | Named at 3,000 messages/s |
+| --- | --- | --- | --- |
+| Invalid proposals | 22.5 s, with no alert in the 30 s; 16.8 s | The leader's gauges showed one refusal every 3 to 8 s, and the rule needs two. They also showed one of an honest scheduler, so a single one must not count. | 5.4 s |
+| A scheduler ignores clients | 10.3 s | The time includes its restart, the return of its shards and the 3 s of an escalation. Not traced further. | 7.3 s |
+
+Telling a late proposal from a false one would let the first refusal count. That needs typed admission errors, and is the next step.
+
 The first run found three things, and the affected rows are from a second:
 
 - Without a quorum, naming took 8.0 to 10.2 s. The status spent 4 s looking for the control lane's leader, only to update its registry. It

@@ -36,7 +36,8 @@ Other instances of the kind, all of which now keep the value or fail with the fi
 | **A marker trait whose derive admits only harmless attributes** | Complete, free at run time, and it fails before a process exists. Each nested type needs one more derive. |
 
 The template, the tutorial and the ledger use `write_value` and `read_value`, which require `Lossless`. `serialize` and `deserialize` stay for
-types that cannot have it. `scripts/test-interface.sh` compiles each case in a new project.
+types that cannot have it. `scripts/test-interface.sh` compiles each case in a new project. The SDK now depends on its derive by path, so the
+patch moved from `.cargo/config.toml` to the manifest: the tutorial's nested project got two copies of one package, and did not build.
 
 A module without `export_state` was recognized by a missing import. But the SDK links that import in any case, so four of the examples got
 no warning. The default method's error text is linked only if it is used, in debug and release builds alike, and now decides.
