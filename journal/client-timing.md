@@ -26,7 +26,7 @@ until the node answers, or for 30 s. So a node never has more than one window of
 
 `bench market --query-rate 100000` still reports 73% failed here (77% before). The benchmark counts a query as failed if 65,536 are
 outstanding when it is due, and this machine answered about 5,000 a second. That is throughput, which this change does not raise: each query
-is three requests and two signature checks.
+is three requests and two signature checks. [Batches](query-batches.md) changed that.
 
 ## Constants
 
@@ -62,6 +62,25 @@ A proxy answers that handshake too soon, so the first response replaces it as th
 
 Four remain: TCP, TLS, one request and the message. Sending the message blindly to the home would save one more. It was not built:
 the expiry needs the network's time first, and a copy at a wrong scheduler weakens a later [refusal](refusals.md).
+
+Three of the four went to a random replica, which across three regions is usually far. A new client now sends its first status and registry requests to three replicas, of
+different sites if it knows them. By count, a far scheduler then costs three round trips instead of four, and a near one no far round trip before the commit. This was not timed.
+
+A check of the cached registry against the control lane's leader briefly added three more, for a new connection. It now travels with the first request.
+
+## Finding holders after a region's loss
+
+On 1,000 nodes in three regions, new grants were active 1.7 s after one region was cut off, yet assignments waited 7 s, which is exactly the timeout of a status poll. A lane had one poll at a time, and it accepted only a leader's
+answer. The live replicas still named the lost leader, so the poll went on through the lost region's 33 consecutive ids, with a growing hedge delay for each.
+
+| Change | Reason |
+| --- | --- |
+| Any replica's holders count, and the latest certified time wins | A poll never waits for an election. |
+| Replicas are shuffled, and a late node's site goes last | Failures are correlated by id and by site. |
+| A hint to a leader that has failed the request ends the round | The other replicas would give the same hint. |
+| While messages wait and the status is over 2 s old, a random replica is asked | Clients inside the region waited 10 s after it had returned. By reading, they kept asking a local replica that was catching up; no counter confirms that. |
+
+A hedge also skips any node that has answered `Overloaded` in the last second.
 
 ## Retries of a cascade
 

@@ -170,6 +170,7 @@ async fn concurrent_queries_share_requests_and_one_liar_changes_no_answer() {
         let queries = (0..100).map(|index| client.query(build_process(0), None, vec![index]));
         for (index, answer) in (0..).zip(futures::future::try_join_all(queries).await.unwrap()) {
             assert_eq!((&answer.value.output[..], answer.log_hash), (&[index][..], log_hash));
+            assert!(answer.statements.iter().all(|signed| Some(signed.signer) != liar));
         }
         let request_count = network.update(|model| model.requests.len());
         assert!(liar.is_some() || request_count < 100, "{request_count} requests");
