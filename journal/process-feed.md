@@ -50,4 +50,4 @@ The feed adds only 5% to the nodes' CPU time, but all 40 requests of a round sta
 feed spreads its requests over the round, and a lane's thread looks up 256 entries in one step instead of 512.
 
 A backfill takes about 40 µs of CPU time per result. Over half is in the pool of reads, mostly storage nodes that decode and hash blocks: each shard's two units read the same blocks, often from
-different replicas. Execution on both units takes 7 µs. A lane of 40 shards has 80 such readers, which has not been measured. One request for all shards that a unit serves would divide that.
+different replicas. Execution on both units takes 6 µs. A lane of 40 shards has 80 such readers, which has not been measured. One request for all shards that a unit serves would divide that.
