@@ -100,6 +100,8 @@ with their sum it kept it on six seeds of six.
 Each lane reduces its own clients' window, although the flood's deliveries come from another lane's clients. The latency is normal 2 s after the flooder has gone.
 
 After a region's return in the simulator (72 nodes), p99 by second was 1,947, 1,898, 1,506, 1,007, 685 ms. With a client window that doubles up to its usual usage it was 2,027, 1,597, 827, 624, 644.
+A floor at the lane's usual rate was tried instead of the doubling, and not kept. On three seeds the second after the return had 1,424, 1,527 and 1,539 ms against 1,494, 1,441 and 1,457, and the next
+891, 905 and 973 against 1,092, 1,045 and 1,031. It left the flood's figures unchanged, and failed `sites_shorten_a_cascade_across_regions` for a reason that is not traced.
 
 ## Broadcasts
 

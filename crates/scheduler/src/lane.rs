@@ -49,6 +49,8 @@ pub struct LaneScheduler {
     rejections: Rejections,
     /// The shards of this lane whose home this scheduler is.
     home_shards: Vec<ShardId>,
+    /// Whether the lane works in another site, whose schedulers keep its shards.
+    is_lane_elsewhere: bool,
     /// The compute units whose premises the lane's leader refuses.
     distrusted_units: BTreeSet<NodeId>,
     next_heartbeat: Instant,
@@ -70,6 +72,7 @@ impl LaneScheduler {
             result_buffer: ResultBuffer::default(),
             rejections: Rejections::new(),
             home_shards: Vec::new(),
+            is_lane_elsewhere: false,
             distrusted_units: BTreeSet::new(),
             next_heartbeat: 0,
             next_cleanup: 0,
@@ -172,7 +175,8 @@ impl LaneScheduler {
         let missing = self
             .home_shards
             .iter()
-            .find(|shard| !active().any(|sequencer| sequencer.has_shard(**shard)));
+            .find(|shard| !active().any(|sequencer| sequencer.has_shard(**shard)))
+            .filter(|_| !self.is_lane_elsewhere);
         let sum = |measure: fn(&Sequencer) -> usize| active().map(measure).sum::<usize>() as u64;
         let mut status = MachineStatus {
             unready_reason: missing.map(|shard| format!("waiting for the grant of shard {shard}")),
@@ -494,6 +498,9 @@ impl LaneScheduler {
         self.home_shards = shards
             .filter(|shard| context.registry.get_home(*shard) == Some(self.identity.node_id))
             .collect();
+        let site = context.registry.get_site(self.identity.node_id);
+        self.is_lane_elsewhere =
+            context.registry.get_lane_site(self.lane).is_some_and(|other| Some(other) != site);
         self.abandon_sequencers(|sequencer| {
             !sequencer.is_active() && now >= sequencer.progressed_at + ACTIVATION_TIMEOUT
         });
