@@ -172,7 +172,20 @@ Each of 20 lanes replayed up to 32 MiB beyond its share by state. The lanes now 
 frame once instead of two or three times. The first table has the effect of both; the earlier snapshots cost 0.3 µs per message.
 
 On one machine at `3f0ae4e`, all 14 nodes were killed after 155 s at 60,000 messages/s and restarted 1 s later. Bids waited up to 16 s, and
-were normal 26 s after the restart, against a target of 10 s. The shares of storage and of the units' loads were not traced.
+were normal 26 s after the restart, against a target of 10 s. The same run at `52e1a6e`, with jemalloc and an index of the unsealed entries, gave
+17.7 s and 26 s. **The target is still missed.**
+
+To trace it, a busy machine wrote a history of nearly that length at 20,000 messages/s for 430 s. Its latencies mean nothing, but its CPU times show the shares:
+
+| CPU seconds of all nodes, after the restart | 4 s | 11 s | 20 s | 36 s |
+| --- | --- | --- | --- | --- |
+| Storage: replay of the write-ahead log, snapshots and blocks | 15.3 | 15.5 | 15.5 | 15.7 |
+| Storage: reads of entries for the units' loads | Under 1 | 20.5 | 53.1 | 107.2 |
+| Units: their two pools of workers | 1.2 | 9.4 | 18.8 | 32.1 |
+
+So the replay ends within 4 s, and the reads for cold processes cost seven times as much. A quiet process has no checkpoint, and each of its entries is in another 8 KiB frame.
+Of the read pool's samples, 42% decompress frames and restore their dictionary values, and about 27% read them from the page cache. The next step is fewer frames per load: checkpoints for quiet
+processes, or one pass over a segment for all processes of a request. Neither was built. The shards of a snapshot are now imported in parallel, which was not timed; the import was 4% of the samples in a shorter restart.
 
 ## One machine
 
