@@ -114,6 +114,8 @@ One history still waits: `remove-node --no-wait`, and the loss of the whole tier
 
 ## Not done
 
+[Commits under pressure](commit-pressure.md) continues this entry, and changes several of its rules.
+
 - Three fetchers remain: Raft's refill, the repair of damaged blocks, and that of the cuts.
 - A paused lane leader cost about 930 ms on 1,000 nodes before the last change, of which 390 are the timeout. A shorter one would turn a single retransmission into a rollback.
 - A cut leader that also leads a lane does not extend its lease for that lane's heavy pushes.

@@ -109,8 +109,8 @@ Commits yield to running checks, and the cut leader compares the reported roots 
 | --- | --- |
 | Hold pushes for up to 2.5 ms, or until a cut needs them, to make larger batches | Built and removed before it was committed. The last pushes before a cut would be checked only after its arrival. So batches form only when workers are busy: 1.8 pushes on average at 60,000 messages/s, with aligned pushes. |
 | Workers for every push, however small | It adds two hand-offs to an idle commit at the cut leader and two at each voter. Up to 4 KiB is now checked in the round. |
-| Apply blocks on the workers, under a second kind of lease | Not built. It saves no CPU time, but would take about a third of the work off the cut leader's thread, which is the next limit. A worker of low priority could hold the write-ahead log's lock against a lane leader. |
-| Free committed blocks on a worker | Not built. It saves no CPU time, and the commit no longer precedes a vote. |
+| Apply blocks on the workers, under a second kind of lease | Built later, without a lease: see [commits under pressure](commit-pressure.md). |
+| Free committed blocks on a worker | Built with it. It replaced the rounds of 32 KiB and their yielding. |
 
 ## Reads while nothing is certified
 
@@ -123,6 +123,6 @@ map of its own. Further reads use that map until the lane commits again.
 - The split published the control lane's registry only when a block was committed, and so not after a replay. One seed in a hundred found it; the 32 that ran before landing did not.
 - The request machines appeared in a node's status as ready lanes, also behind the restart gate.
 - A failover test slowed the workers of "a follower", which was by chance the cut leader. That had been harmless while small tiers checked blocks on their connections' threads. A cut leader whose
-  workers stall now stalls the cuts at every size. It is replaced after 3 s if its fsync or its probes are slow too, which has a test. A stall of only the checking workers is not detected.
+  workers stall now stalls the cuts at every size. It is replaced after 3 s if its fsync or its probes are slow too, which has a test. A stall of only the checking workers was detected only [later](commit-pressure.md#slow-and-late-leaders).
 - Removing the alignment made a test of recovery miss by 0.5 ms. The stage histograms put the tail at the schedulers: a proposal into an empty pipeline passes its pacer but was charged to it, so a debt of seconds outlasted each reduced credit.
 - The test harness first copied each broadcast for every recipient, which made one test three times slower. It looked like a regression of the product.
