@@ -35,3 +35,6 @@ No query fails any more. The targets of 50 ms for queries and 100 ms for bids ar
 | The units' pool of reads | 1.9, of which 0.7 are in the signatures' scalar multiplication |
 
 With one statement per answer, the floor is two signatures and two batched checks, about 60 µs on this processor by estimate, or 6 cores without any sharing. Signatures were thus the largest cost left, which led to the reuse of answers.
+
+Reuse was measured only on a busy machine, at a quarter of the load (30,000 processes, 15,000 messages/s, 25,000 queries/s for 6 s), alternately with a build half an hour older. The generator's user time, set-up included, fell
+from 13.1, 14.1 and 11.9 s to 11.5, 8.6 and 9.3 s. Latency there followed the other tenants: the queries' p99 was 63, 26 and 182 ms before, and 15, 199 and 32 ms after.
