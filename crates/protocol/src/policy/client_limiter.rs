@@ -125,7 +125,8 @@ impl ClientLimiter {
         self.remove_full_buckets(now);
         for Charge { quota, rate, token_count } in self.list_charges(policy, now, head, message) {
             let create_bucket = || match quota {
-                Quota::LargeBytes(_) => TokenBucket::for_bulk_traffic(),
+                // A lane leader admits at most two large escalations at a time.
+                Quota::LargeBytes(_) if !self.is_for_escalations => TokenBucket::for_bulk_traffic(),
                 _ => TokenBucket::default(),
             };
             let bucket = self.buckets.entry(quota).or_insert_with(create_bucket).set_rate(rate);
