@@ -1,7 +1,7 @@
 //! The run of one seed: load under random faults, then healing.
 
 use rand::RngExt;
-use veract_protocol::{MILLISECOND, NodeStatus, SECOND};
+use veract_protocol::{MILLISECOND, NodeStatus, Registry, SECOND};
 
 use crate::{
     CascadeLoad, Counters, Layout, Workload, World, fault::FaultGenerator, layout::choose_value,
@@ -104,18 +104,22 @@ fn check_latency(seed: u64, world: &mut World) {
         return;
     }
     let mut load = CascadeLoad::spawn_processes(world);
-    let is_intact = registry.nodes().iter().all(|node| node.status == NodeStatus::Active);
-    let normal_p99 = measure_normal_p99(seed, world.layout.clone(), is_intact);
+    let normal_p99 = measure_normal_p99(seed, world.layout.clone(), &registry);
     let delay =
         load.wait_for_normal_p99(world, PROBE_RATE, normal_p99, LATENCY_TIMEOUT, "all faults");
     world.add_count("sim_recovery_milliseconds", delay / MILLISECOND);
     world.add_count("sim_recoveries", 1);
 }
 
-/// Returns the p99 of a network of `layout` that has had no fault.
-fn measure_normal_p99(seed: u64, mut layout: Layout, has_every_node: bool) -> u64 {
-    // A site that has lost a node for good may be unable to keep a hop within itself.
-    layout.has_registered_sites &= has_every_node;
+/// Returns the p99 of a network of `layout` that has had no fault. `registry` is the healed one's.
+fn measure_normal_p99(seed: u64, mut layout: Layout, registry: &Registry) -> u64 {
+    let is_placed = registry.nodes().len() == registry.genesis().nodes.len()
+        && registry.nodes().iter().all(|node| node.status == NodeStatus::Active)
+        && layout.parameters.lanes().all(|lane| registry.get_lane_site(lane).is_some());
+    // Otherwise the sites have changed for good, or chance decides which trips cross them.
+    if !is_placed && let Some(&longest) = layout.site_round_trips.iter().flatten().max() {
+        (layout.site_round_trips, layout.has_registered_sites) = (vec![vec![longest]], false);
+    }
     let evicts_probes = layout.compute_memory_bytes < MIN_PROBE_MEMORY_BYTES;
     let reference = &mut World::new(seed, layout);
     Workload::spawn_processes(reference);
