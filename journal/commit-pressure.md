@@ -8,7 +8,7 @@ On 1,000 nodes, `4d126dd` certified a block in 48 ms at 60,000 messages/s. It to
 | Counter | Cause |
 | --- | --- |
 | The cut leader's thread was busy 0.89 s per second, and used 0.37 cores. Followers had 0.64 and 0.30 at twice the rate. The profile had mostly ledger look-ups and frees. | That thread applied and committed all lanes, and for more than half of the time it waited for a core or a lock. |
-| In the worst 20 s at twice the rate, 11 of 26 sampled nodes fetched 100 to 190 times a second. Most of them used only about 2 cores. The others relayed up to four times their share. | A replica that was 24 cuts behind got no more pushes. A source rests after each answer, however small, so fetches could never close the gap. The quorum then needed nearly every other node. |
+| In the worst 20 s at twice the rate, 49 of the 100 nodes each fetched over 100 times a second, and many of them used only about 2 cores. The others relayed up to four times their share. | A replica that was 24 cuts behind got no more pushes. A source rests after each answer, however small, so fetches could never close the gap. The quorum then needed nearly every other node. |
 | After a region's return, storage nodes 0, 1 and 2 read with 0.65 to 0.70 cores, and most others with 0.15. | Units rotated through all replicas and took the first of their site. Nodes 0 and 1 led the cuts and the control lane. |
 | Rayon's threads used 0.10 to 0.23 cores, only on loaded nodes. | Checks split a batch of 64 signatures or more over a second pool. |
 

@@ -52,7 +52,8 @@ deposes itself by its voters' measurements, instead of being deposed by them. [G
 
 ## Gaps that the list found
 
-The starred mutations were added with this list. Most of the older rules among them already had a test. These had none:
+The starred mutations were added with this list. Some use an existing test. New tests cover a replica's admission check, a push of another generation, a leader's
+missing blocks, and these:
 
 | Rule | Why no test noticed |
 | --- | --- |
