@@ -38,6 +38,8 @@ pub struct LaneUnit {
     /// The shards in recovery, with the value of `join_count` when each was joined.
     recovering: BTreeMap<ShardId, u64>,
     join_count: u64,
+    /// Whether the next recovery is the first, and its seats are from the registry of the node's start.
+    is_registry_cached: bool,
     /// Finished recoveries whose obligations the executor takes over in steps.
     recoveries: VecDeque<(u64, Recovery)>,
     /// The joined shards whose recovery waits for the site's storage.
@@ -70,13 +72,19 @@ fn build_sink(
 }
 
 impl LaneUnit {
-    pub(crate) fn new(io: Io, options: ComputeOptions, seed: u64) -> Self {
+    pub(crate) fn new(
+        io: Io,
+        options: ComputeOptions,
+        seed: u64,
+        is_registry_cached: bool,
+    ) -> Self {
         Self {
             memory_budget_bytes: options.memory_budget_bytes,
             is_speculative: options.is_speculative,
             registry_version: None,
             recovering: BTreeMap::new(),
             join_count: 0,
+            is_registry_cached,
             recoveries: VecDeque::new(),
             unstarted: Vec::new(),
             site: SiteMonitor::default(),

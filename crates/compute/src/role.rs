@@ -3,7 +3,9 @@
 use std::sync::{Arc, OnceLock};
 
 use veract_machine::{Address, Instant, Machine, MachineStatus, Peer, RegistryFollower, Role};
-use veract_protocol::{Error, Identity, LaneId, NodeRole, Registry, Result, wire::Packet};
+use veract_protocol::{
+    Error, Identity, LaneId, NodeRole, Registry, RegistryVersion, Result, wire::Packet,
+};
 use veract_vm::Vm;
 
 use crate::{
@@ -15,16 +17,22 @@ pub struct ComputeRole {
     identity: Identity,
     options: ComputeOptions,
     modules: OnceLock<Result<Arc<ModuleCache>>>,
+    startup_registry_version: OnceLock<RegistryVersion>,
 }
 
 impl ComputeRole {
     pub fn new(identity: Identity, options: ComputeOptions) -> Self {
-        Self { identity, options, modules: OnceLock::new() }
+        Self {
+            identity,
+            options,
+            modules: OnceLock::new(),
+            startup_registry_version: OnceLock::new(),
+        }
     }
 
     /// Like [`ComputeRole::new`], with a VM of the same network that other units may share.
     pub fn with_vm(identity: Identity, options: ComputeOptions, vm: Arc<Vm>) -> Self {
-        Self { identity, options, modules: Ok(Arc::new(ModuleCache::new(vm))).into() }
+        Self { modules: Ok(Arc::new(ModuleCache::new(vm))).into(), ..Self::new(identity, options) }
     }
 }
 
@@ -41,6 +49,7 @@ impl Role for ComputeRole {
         registry: &Registry,
         seed: u64,
     ) -> Result<ComputeMachine> {
+        let startup_version = *self.startup_registry_version.get_or_init(|| registry.version());
         if lane == LaneId::CONTROL {
             return Ok(ComputeMachine::Control(RegistryFollower::with_scheduler_probe(seed)));
         }
@@ -49,7 +58,9 @@ impl Role for ComputeRole {
             Err(error) => Err(Error::Unavailable(error.to_string())),
         });
         let io = Io::new(self.identity.clone(), lane, modules.clone()?, registry, seed);
-        Ok(ComputeMachine::Lane(Box::new(LaneUnit::new(io, self.options.clone(), seed))))
+        let is_registry_cached = registry.version() == startup_version;
+        let unit = LaneUnit::new(io, self.options.clone(), seed, is_registry_cached);
+        Ok(ComputeMachine::Lane(Box::new(unit)))
     }
 }
 

@@ -2,6 +2,7 @@
 
 use std::ops::RangeInclusive;
 
+use futures::future::join_all;
 use veract_machine::{Address, TaskKind};
 use veract_protocol::{
     Error, Feed, Hash, HashedEntry, Height, LaneId, MILLISECOND, NodeId, ProcessId, Result, SECOND,
@@ -145,15 +146,19 @@ pub async fn fetch_height(io: &Io, replica: NodeId, required_height: Height) -> 
     Ok(height)
 }
 
-/// Waits a moment for the registry version that a replica has. A unit starts with its cached
-/// registry, in which it may have seats that it has since lost.
+/// Waits a moment for the registry version that the replicas have. A unit starts with its cached
+/// registry, in which it may have seats that it has since lost. The replicas of its own site may have
+/// missed the same records, so it also asks one of another site.
 pub async fn wait_for_registry(io: &Io) {
-    let Ok(Response::Status(status)) = request_from_replicas(io, io.lane, Request::GetStatus).await
-    else {
-        return;
-    };
+    let registry = io.registry();
+    let is_remote =
+        |node: &NodeId| registry.get_site(*node) != registry.get_site(io.identity.node_id);
+    let remote = io.replicas.lock().rotate_nodes(registry.get_replicas(io.lane)).find(is_remote);
+    let replicas = select_replica(io, io.lane).into_iter().chain(remote);
+    let statuses = join_all(replicas.map(|replica| fetch_status(io, replica))).await;
+    let version = statuses.into_iter().flatten().map(|status| status.registry_version).max();
     let deadline = io.now() + 2 * REQUEST_TIMEOUT;
-    while io.registry().version() < status.registry_version && io.now() < deadline {
+    while Some(io.registry().version()) < version && io.now() < deadline {
         io.sleep(RETRY_DELAY / 4).await;
     }
 }

@@ -217,8 +217,9 @@ impl LaneUnit {
         self.join_count += 1;
         let number = self.join_count;
         self.recovering.extend(shards.iter().map(|shard| (*shard, number)));
+        let is_registry_cached = std::mem::take(&mut self.is_registry_cached);
         self.io.start_task(async move |io| {
-            if number == 1 {
+            if is_registry_cached {
                 storage::wait_for_registry(&io).await;
             }
             let (registry, unit) = (io.registry(), io.identity.node_id);
