@@ -78,6 +78,8 @@ of the real one and has few chains, which makes the last row too poor.
   now starts when a report arrives 700 ms late. That version has not run on 1,000 nodes. The backlog after a simulated restart of all nodes still causes one planned move.
 - **An overload excluded a whole site.** With two storage nodes in a site, both served "poorly" in turn, and the lane stayed in another region for a minute. Two of 3,000 seeds found it.
   A delay below 700 ms no longer takes a lane out of its site.
+- **A refusal looked like lag.** The leaders first refused a unit's status requests too. In a site whose two storage nodes led the cuts and the control lane, a returning
+  unit then waited for ever for its site to catch up. One regional seed in 200 found it.
 - **Faster cuts removed a reference.** A leader is slow only beyond the queueing of the cuts. With the backlog at the workers that queueing vanished, and a saturated tier moved a lane by chance.
   The reference now includes the cut leader's own checks and fsync.
 - **One pacing formula for all Raft logs** would have removed three constants, but halved the block rate of a lane with 100 replicas. It was reverted.

@@ -163,6 +163,9 @@ impl LaneRequests {
         // Objects are on few nodes, and do not depend on the log.
         if !matches!(request, Request::GetObjects(_) | Request::PutObjects(_)) {
             self.shared.check_lag()?;
+        }
+        // A status costs nothing, and tells a unit whether the replicas of its site have caught up.
+        if !matches!(request, Request::GetStatus) {
             self.node.check_spare_capacity(&registry, &self.shared, caller.address.peer)?;
         }
         let step = match request {

@@ -191,18 +191,24 @@ fn leaders_of_the_shared_logs_leave_the_reads_of_units_to_other_replicas() {
         Tier::with_layout(Layout { storage_count: STORAGE_COUNT, max_fan_out: 2, ..layout });
     let unit = Address::for_node(tier.world.list_nodes(NodeRole::Compute)[0], LANE);
     let nodes = tier.world.list_nodes(NodeRole::Storage);
-    tier.world.recorded_packets = Some(Vec::new());
-    for node in &nodes {
-        let request = Packet::Request { id: u64::MAX, request: Request::GetStatus.into() };
-        tier.world.send_packet(unit, Address::for_node(*node, LANE), request);
+    for (request, is_served_by_leaders) in
+        [(Request::ReadEntries(Vec::new()), false), (Request::GetStatus, true)]
+    {
+        tier.world.recorded_packets = Some(Vec::new());
+        for node in &nodes {
+            let request = Packet::Request { id: u64::MAX, request: request.clone().into() };
+            tier.world.send_packet(unit, Address::for_node(*node, LANE), request);
+        }
+        tier.run_load(50 * MILLISECOND);
+        let packets = tier.world.recorded_packets.take().unwrap().into_iter();
+        let responses = packets.filter_map(|(from, _, packet)| match packet {
+            Packet::Response { id: u64::MAX, response } => Some((from.peer, response.is_ok())),
+            _ => None,
+        });
+        let leaders = [LaneId::CUTS, LaneId::CONTROL].map(|lane| tier.get_leader(lane));
+        let expected = nodes
+            .iter()
+            .map(|node| (Peer::Node(*node), is_served_by_leaders || !leaders.contains(node)));
+        assert_eq!(BTreeMap::from_iter(responses), BTreeMap::from_iter(expected));
     }
-    tier.run_load(10 * MILLISECOND);
-    let packets = tier.world.recorded_packets.take().unwrap().into_iter();
-    let responses = packets.filter_map(|(from, _, packet)| match packet {
-        Packet::Response { id: u64::MAX, response } => Some((from.peer, response.is_ok())),
-        _ => None,
-    });
-    let leaders = [LaneId::CUTS, LaneId::CONTROL].map(|lane| tier.get_leader(lane));
-    let expected = nodes.iter().map(|node| (Peer::Node(*node), !leaders.contains(node)));
-    assert_eq!(BTreeMap::from_iter(responses), BTreeMap::from_iter(expected));
 }
