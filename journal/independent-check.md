@@ -392,12 +392,12 @@ A model that wrote no node or client code made these runs, and reviewed the chan
 
 ### Networks of earlier releases
 
-Each release ran ten nodes at 4,000 messages/s and four loops of 31-hop cascades, and all were killed at once under that load. A development build of `449228b` then opened the directory.
+Each release ran ten nodes at 4,000 messages/s and four loops of 31-hop cascades, and all were killed at once under that load. The release build of `449228b` then opened the directory.
 
 | Written by | Ready after | Assignments that verify, and equal the log | Bundles | Fraud proofs | Audit |
 | --- | --- | --- | --- | --- | --- |
 | `c9b2b94` | 1.3 s | 509 of 509 | 8 | 1 | 134,469 slots, complete and clean |
-| `e729916` | 1.4 s | 578 of 578 | 8, and one of a cascade | 1 | 136,183 slots, complete and clean |
+| `e729916` | 1.2 s | 578 of 578 | 8, and one of a cascade | 1 | 136,183 slots, complete and clean |
 
 Every file also verifies in TypeScript. The bundled states have the same roots at all three levels, and the last twelve cascades before each kill settled. Neither release's binary can lie, so each
 fraud proof joins two conflicting assignments from a rollback of every disk, and that release verified and published it. The [second fixture](../docs/formats.md#compatibility-fixtures) has one of a false execution.
