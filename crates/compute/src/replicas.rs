@@ -7,7 +7,7 @@ use std::{
 
 use foldhash::quality::FixedState;
 use veract_machine::Instant;
-use veract_protocol::{Height, LaneId, NodeId, NodeStatus, Registry, SECOND};
+use veract_protocol::{Height, LaneId, NodeId, NodeStatus, ProcessId, Registry, SECOND};
 
 /// Time for which other replicas are preferred to one that failed.
 const AVOIDANCE_PERIOD: u64 = 10 * SECOND;
@@ -96,6 +96,28 @@ impl ReplicaSelector {
         nodes.sort_by_cached_key(|node| compute_score((self.unit, *node)));
         nodes
     }
+
+    /// Returns the holders of the checkpoint objects of `process`, the best first.
+    ///
+    /// Most are in one site. A unit outside it is a substitute, perhaps because that site is lost, so it
+    /// asks those last: each would cost a timeout.
+    pub fn rank_holders(
+        &self,
+        registry: &Registry,
+        process: ProcessId,
+        now: Instant,
+    ) -> Vec<NodeId> {
+        let holders = registry.get_object_holders(process);
+        let main_site = holders.first().and_then(|holder| registry.get_site(*holder));
+        let mut ranking = Vec::from_iter(self.rotate_nodes(&holders));
+        ranking.sort_by_key(|holder| {
+            let site = registry.get_site(*holder);
+            let lanes = [LaneId::CONTROL, registry.get_lane(process.shard())];
+            let penalties = lanes.map(|lane| self.get_penalty(lane, *holder, now));
+            (penalties, site != registry.get_site(self.unit), site == main_site)
+        });
+        ranking
+    }
 }
 
 /// The rendezvous score of `pair`. No other node needs to compute the same.
@@ -150,6 +172,23 @@ mod tests {
         }
         let max_count = *unit_counts.values().max().unwrap();
         assert!(max_count <= 15, "one replica serves {max_count} units, and the mean is 5");
+    }
+
+    #[test]
+    fn unit_outside_the_main_site_of_the_holders_asks_another_site_first() {
+        let registry = build_registry();
+        for byte in 0..4 {
+            let mut process = ProcessId([0; 24]);
+            process.0[1] = byte;
+            let main_site = registry.get_site(registry.get_object_holders(process)[0]);
+            for unit in list_nodes(&registry, NodeRole::Compute) {
+                let first = ReplicaSelector::new(unit).rank_holders(&registry, process, 0)[0];
+                assert_eq!(
+                    registry.get_site(first) == main_site,
+                    registry.get_site(unit) == main_site
+                );
+            }
+        }
     }
 
     #[test]

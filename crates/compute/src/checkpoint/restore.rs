@@ -105,8 +105,8 @@ async fn restore_state(
     log_hash: Hash,
     permit: &mut ReplayPermit,
 ) -> Result<(Process, Vec<NodeId>)> {
-    let (registry, checkpoint) = (io.registry(), counted.checkpoint);
-    let mut holders = rank_holders(io, checkpoint.process);
+    let (registry, now, checkpoint) = (io.registry(), io.now(), counted.checkpoint);
+    let mut holders = io.replicas.lock().rank_holders(&registry, checkpoint.process, now);
     ensure!(!registry.is_revoked(&counted), InvalidProof, "checkpoint is revoked");
     io.run_on_worker(kind, move |_| counted.verify(&registry)).await?;
     let mut restore = StateRestore::new(checkpoint.state_root);
@@ -145,20 +145,6 @@ async fn restore_state(
         checkpoint.state_root
     );
     Ok((state, holders))
-}
-
-fn rank_holders(io: &Io, process: ProcessId) -> Vec<NodeId> {
-    let (registry, now) = (io.registry(), io.now());
-    let holders = registry.get_object_holders(process);
-    // A substitute for the units of a lost site would wait for a timeout at its holders.
-    let is_remote = |holder| registry.get_site(holder) != registry.get_site(io.identity.node_id);
-    let selector = io.replicas.lock();
-    let mut ranking: Vec<_> = selector.rotate_nodes(&holders).collect();
-    ranking.sort_by_key(|holder| {
-        let get_penalty = |lane| selector.get_penalty(lane, *holder, now);
-        ([LaneId::CONTROL, io.lane].map(get_penalty), is_remote(*holder))
-    });
-    ranking
 }
 
 /// What one holder contributed to one level of the state DAG.
