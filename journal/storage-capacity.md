@@ -11,6 +11,9 @@ This entry has the runs on 1,000 nodes that judge the work together. Each change
 | Bytes on the wire and on disk; a follower's other costs | [Compact blocks](compact-blocks.md) |
 | One thread per job; one path at every size | [Storage threads](storage-threads.md) |
 | Slow handlers and cold processes | [Run-ahead](run-ahead.md) |
+| The cut leader's thread; lagging replicas | [Commits under pressure](commit-pressure.md) |
+| Results through a hand-over; the hot scheduler's packets | [Scheduler hand-overs](scheduler-handovers.md), [hot scheduler](hot-scheduler.md) |
+| Polls; returning compute units | [Delivery polls](delivery-polls.md), [hand-overs](hand-overs.md) |
 
 ## Problem
 
@@ -79,9 +82,9 @@ The set-up is that of [Scale](../docs/scale.md). Each cell is one run without an
 - Loads that start at a tentative block made storage serve uncertified entries, which the oracle caught in 2% of the seeds. The first
   reaction was to teach the oracle that case. That was reverted, and storage now serves only certified entries.
 
-## Final runs
+## Runs of `4d126dd`
 
-[Scale](../docs/scale.md) has the figures of `4d126dd`. The previous release ran for 20 s on the same machines, without an audit.
+The previous release ran for 20 s on the same machines, without an audit.
 
 | 60,000 messages/s | Previous release | `4d126dd` | Target |
 | --- | --- | --- | --- |
@@ -112,3 +115,48 @@ The set-up is that of [Scale](../docs/scale.md). Each cell is one run without an
 - Not tried: a thread of its own for the votes on cuts, and keeping a returning region's reads away from the cut leader.
 - One rollback occurred during an idle start-up, for a leader that sent no reports.
 - These runs let an unprepared return wait 300 s. That left a unit suspended in 35 of 10,639 seeds, so the limit is 30 s again.
+
+## After the work on tails
+
+Each column is one series on newly allocated machines, in ms: p50 / p99 for a load, and the worst second's p99 for an event. `f297a2f` was not audited.
+[runs-449228b](runs-449228b/) has the merged reports of the last.
+
+| Row | `4d126dd` | `f297a2f` | `449228b` | Target |
+| --- | --- | --- | --- | --- |
+| 60,000/s; assignment p50 | 154 / 439; 62 | 138 / 1,236; 52, with two starved machines | 151 / 251; 52 | 160 / 260; 65: met |
+| Three regions | 774 / 1,509 | 694 / 1,200 | 654 / 1,036 | 700 / 1,200: met |
+| Twice the rate, 60 s | 312 / 1,226 | 270 / 666 for 15 s | 216 / 1,915; 221 / 725 for 15 s | 450: **missed** |
+| Three times the rate: normal after | 5 s | | 4 s, 5 s | 3 s: **missed** |
+| Median follower | 1.99 cores, 370 B | 1.99 cores | 1.84 cores, 346 B | 1.5, 300: **missed** |
+| First seconds | | 1,773 | 257 | 400: met |
+| 0.1% loss; a starved lane leader | Not run; 469 | | 252; 244 | 400: met |
+| Cut leader killed; paused | 475 | | 325; 706 | 800: met |
+| Lane leader killed; paused | Not run; 1,027 | Not run; 583 | 375; 798 | 800: met |
+| Hot scheduler killed; paused | 1,935 | 500 | 1,051; 805 | 800: **missed** |
+| A tenth is killed | 2,670 | 1,320, without a leader | 1,616 | 2,000: met |
+| It restarts | 1,951 | 395 | 446 | 1.5 times normal, 376: **missed** |
+| A region is cut off | 8,995 | 8,183 | 7,811 | 3,500: **missed** |
+| It returns | 22,400 | 6,682 | 5,903 | Normal: **missed** |
+| Power loss: normal after the restart | | | 22 s | 10 s: **missed** |
+
+![Settlement p99 by second](storage-capacity-failures.svg)
+
+| Run | Events, by second |
+| --- | --- |
+| Faults | The hot scheduler is killed at 25 and paused at 34, the cut leader at 42 and 50, and lane leaders at 58 and 66; each returns 3 or 4 s later. 74: a lane leader is starved. 86 and 101: a tenth is killed and restarts. 110 to 119: packet loss. 125 and 129: power loss and restart. |
+| Overload | Twice the rate from 10 to 70, and three times from 75 to 85 |
+| Three regions, bids of the two that stay | About 21: one is cut off. About 36: it returns. |
+
+| Miss | Counters | Attempts |
+| --- | --- | --- |
+| Twice the rate | Storage is no longer the limit: a certificate takes 40 to 44 ms, and a follower's profile is 39% idle, 29% block checks and 7% background work. Of 1,520 to 1,560 settlements/s above 0.5 s, 97 to 98% start at the hot scheduler's machine. It uses 3.5 of 4 cores, steal included, receives 17,400 packets/s, and its inbox waits 31 to 50 ms. Over 60 s that is worse than `4d126dd`. A likely reason is that quicker commits no longer make the lanes batch, but the machines differ too. | Credits with earlier batching; other schedulers batch its results |
+| Three times the rate | The same machine assigns 6,000 of the 9,000 messages/s that are offered to it, and its inbox waits 79 ms. The backlog of 10 s takes 4 to 5 s to drain. | The same; admission that recovers within a few commits |
+| Follower | Block checks 0.76 cores, background work 0.18, connections 0.18, kernel and tunnel about 0.7. Signatures and client keys alone are 176 bytes. | Chained proposals; batched checks; the compact encoding; appends on workers, which gained nothing |
+| A tenth restarts | One second, without a rollback. A returning replica discarded one conflicting tail block. What that second's slow bids wait for is not established. | Paced catch-up; returning units that load nothing for lost seats; results that follow a returning grant |
+| Hot scheduler killed | The same event cost 500 and 1,051 in two runs. The difference is not traced. | Results that are resent; polls of all lanes every 100 ms |
+| A region is cut off | One generation starts, and the substitutes have their shards and grants 1.3 s after it. Assignments resume then. But the hot process's committee was in that region, and both substitutes whose counters were read restored its checkpoint only in the next 5 s interval. Two of three object holders share the lost site, and a unit that had no holder in its own site asked them in turn, with a timeout of 3 s each. That last step is from the code. | Offers without a grace period; clients that do not search the lost site. Since these runs a substitute asks the holders' main site last, which is **not measured** on real machines. |
+| It returns | The isolated clients' backlog arrives at once: 94,000 messages/s are assigned, 27,000 are misrouted, and the mean time from the first attestation to the quorum rises from 1 to 11 ms. A certificate stays at 145 ms. | Appends on workers; units that stay idle until their site has caught up |
+| Power loss | The gate and the election end 4 s after the restart. Units then replay 13 million slots in 350,000 loads, while the median storage node uses 2.9 to 3.3 cores, mostly in 15 s. | Batched replays of short logs; an index of unsealed entries; snapshots that are imported in parallel |
+
+- The audit of the overload run was ended by the script's time limit, with the first generator's report. A shorter run of both loads was then audited.
+- Not run: the highest rate with 2 million processes.
