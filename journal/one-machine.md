@@ -2,6 +2,50 @@
 
 [Performance](../docs/performance.md) has the current figures and their method. This page has the comparisons and the targets.
 
+## With jemalloc, batched queries and prepared hand-overs
+
+`e729916` and `449228b` ran `scripts/measure-one-machine.py` alternately on one idle VM. Its CPUs waited 47 s for the host in the first round of `e729916`, and 3 to 8 s in
+the others. Every bid settled. The last round of `449228b` passed its audits; the overloads and all other rounds had none. Times are in ms.
+
+| Figure | `e729916` | `449228b` | Target | Result |
+| --- | --- | --- | --- | --- |
+| 60,000/s: settlement p50 | 40, 31, 29 | 31, 31, 30 | | |
+| Its p99 | 56, 51, 38 | 38, 40, 38 | No worse; 30 | No worse; 30 is **missed** |
+| Its p99.9 | 69, 82, 43 | 42, 46, 43 | 60 | Met |
+| Its µs per message | 333, 327, 329 | 347, 342, 343 | 150 | **Missed**, and 4% worse |
+| Its memory, GB | 7.5, 7.6, 7.5 | 5.6, 5.6, 5.6 | | |
+| 400,000/s offered: thousands/s | 237, 290, 297 | 262, 265, 261 | 310 | **Missed**, and 10% below the undisturbed rounds |
+| Its µs per message | 94, 79, 78 | 90, 88, 90 | | |
+| Its memory, GB | 13.0, 13.1, 13.0 | 9.2, 9.2, 9.0 | | |
+| 600,000/s offered for 20 s: thousands/s | 247, 275, 280 | 238, 252, 253 | 600 | **Missed** |
+| Its p99, s | 29, 24, 23 | 30, 28, 28 | 0.25 | **Missed** |
+| Its µs per message | 91, 82, 81 | 98, 93, 93 | 45 | **Missed** |
+| Its memory, GB | 18.2, 18.6, 18.8 | 10.5, 11.3, 10.9 | | |
+| `kill-scheduler`: worst second's p99 | 159, 119, 121 | 192, 144, 144 | 200 | Met, but worse |
+| `pause-scheduler` | 428, 457, 429 | 451, 494, 455 | 400 | **Missed** |
+| `kill-storage` | 166, 190, 144 | 116, 117, 101 | 400 | Met |
+| `kill-compute` | 150, 121, 129 | 141, 124, 125 | 100 | **Missed** |
+| `kill-committee` | 1,468, 1,958, 1,602 | 1,547, 1,530, 1,945 | | |
+| `kill-all` after 5 s of load | 3,329, 3,842, 3,531 | 3,872, 3,650, 3,529 | | |
+| Its seconds from the restart until normal | Not within the run's 16 | 14, 12, 14 | 10 | **Missed** |
+| Bursts: p99 without the hot process | 162, 139, 131 | 147, 131, 130 | 100 | **Missed** |
+| 100,000 queries/s beside 60,000 messages/s: failed | 58% each | None | None | Met |
+| Their p99 | | 40, 31, 27 | 50 | Met |
+| The bids' p99 meanwhile, without the hot process | 147, 147, 151 | 59, 54, 53 | 100 | Met |
+| Bids to 20,000 cold auctions: p99 | No such load | 73, 66, 68 | 500 | Met |
+| Other bids meanwhile | | 69, 63, 66 | 100 | Met |
+
+| Miss | Cause | Remedies tried |
+| --- | --- | --- |
+| CPU time and p99 at 60,000/s | [By profile](cpu-per-message.md#with-cuts): about 1.7 frames, 2 thread switches and 0.7 attestations per message. The roofline at this batch size is 95 µs. | Fewer connection threads and longer intervals saved up to 25%, but only by delaying bids. [One signature per round, and a silent third member](unit-costs.md) saved 3% and 13%. None was kept. |
+| Peak throughput | All cores are busy, and the profile is flat: no symbol has a tenth. **The 10% lost since `e729916` is not traced**; `4d126dd` already had this peak. | [jemalloc](memory.md#the-allocator): 250,000 against 242,000/s. Two connection threads, and huge pages: no gain, on a disturbed host. |
+| `pause-scheduler` | A paused node keeps its connections, so its shards move only after 300 ms of silence. With the cost of `kill-scheduler` that gives the figure; this is arithmetic, not a trace. | Only [resent results](scheduler-handovers.md), which gained nothing here. A shorter timeout was not tried. |
+| `kill-compute` | [By counters](hand-overs.md): when the substitutes start, 6,000 to 8,000 loads double the CPU time of the units' lane threads. | Joining a few shards at a time, and [batched replays](cold-loads.md). Together they gained nothing: 113 to 134 before them. |
+| `kill-all` | [By CPU time](compact-blocks.md#restart), after a longer history: storage's replay ends within 4 s, and its reads for the units' loads then take seven times as much. | An index of the unsealed entries: 26 s before and after, with 150 s of history. Batched replays and a parallel import of snapshots were not measured at that length. |
+| Bursts | A burst offers 180,000 messages/s, two thirds of the peak. It was not traced again. | None at this size. [Credits](credits.md#a-burst-and-a-return) were tuned in the simulator only. |
+
+The 30 minutes at 60,000 messages/s with queries were not run, for lack of disk space. [Memory](memory.md#thirty-minutes) has a run at a tenth of that rate.
+
 ## With chained proposals and compact blocks
 
 `e729916` and `4d126dd` ran alternately on one idle VM, whose CPUs waited 1 to 7 s for the host in each round of all rows.
