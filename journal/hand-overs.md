@@ -201,7 +201,6 @@ One trace of `f297a2f` on a busy machine had 10,000 processes, 9,000 messages/s 
 open, and the module another to compile. The units then loaded 13,500 states and replayed 490,000 slots in 6 s, after which latency was normal.
 The replay thus grows with the history, as does that of storage.
 
-After 152 s at 60,000 messages/s on an idle machine, no bid settled for 16 s, and latency was normal after 26 s. Storage needs 2.5 s of CPU time
-per node for each 2 million messages, so about 11 s are its own start. The rest fits the units' replay of the busiest processes at
-400,000 slots per second, but that split is an extrapolation. Nothing here shortens either. That needs snapshots of the admission state,
-and checkpoints for short logs or states on the units' disks.
+After 152 s at 60,000 messages/s on an idle machine, no bid settled for 16 s, and latency was normal after 26 s. A first extrapolation gave storage's own
+start 11 s of that. A trace on a busy machine refuted it: storage's replay ends within 4 s and takes 15 s of CPU time, but its reads of scattered entries
+for the units' loads take 107 s, with one 8 KiB frame per entry. Shortening that needs checkpoints for short logs or states on the units' disks.

@@ -152,7 +152,7 @@ Each column is one series on newly allocated machines, in ms: p50 / p99 for a lo
 | Twice the rate | Storage is no longer the limit: a certificate takes 40 to 44 ms, and a follower's profile is 39% idle, 29% block checks and 7% background work. Of 1,520 to 1,560 settlements/s above 0.5 s, 97 to 98% start at the hot scheduler's machine. It uses 3.5 of 4 cores, steal included, receives 17,400 packets/s, and its inbox waits 31 to 50 ms. Over 60 s that is worse than `4d126dd`. A likely reason is that quicker commits no longer make the lanes batch, but the machines differ too. | Credits with earlier batching; other schedulers batch its results |
 | Three times the rate | The same machine assigns 6,000 of the 9,000 messages/s that are offered to it, and its inbox waits 79 ms. The backlog of 10 s takes 4 to 5 s to drain. | The same; admission that recovers within a few commits |
 | Follower | Block checks 0.76 cores, background work 0.18, connections 0.18, kernel and tunnel about 0.7. Signatures and client keys alone are 176 bytes. | Chained proposals; batched checks; the compact encoding; appends on workers, which gained nothing |
-| A tenth restarts | One second, without a rollback. A returning replica discarded one conflicting tail block. What that second's slow bids wait for is not established. | Paced catch-up; returning units that load nothing for lost seats; results that follow a returning grant |
+| A tenth restarts | One second, without a rollback. A returning replica discarded one conflicting tail block. In those 5 s, 40 grants return to their homes, and 267 of 24,900 settlements exceed 250 ms, against 3 before. All 75 deliveries that wait over 50 ms for their second attestation are at the restarted schedulers, and 415 messages wait over 100 ms for a receipt at the others, against 14. A certificate takes 44 ms instead of 39. | Paced catch-up; returning units that load nothing for lost seats; results that follow a returning grant |
 | Hot scheduler killed | The same event cost 500 and 1,051 in two runs. The difference is not traced. | Results that are resent; polls of all lanes every 100 ms |
 | A region is cut off | One generation starts, and the substitutes have their shards and grants 1.3 s after it. Assignments resume then. But the hot process's committee was in that region, and both substitutes whose counters were read restored its checkpoint only in the next 5 s interval. Two of three object holders share the lost site, and a unit that had no holder in its own site asked them in turn, with a timeout of 3 s each. That last step is from the code. | Offers without a grace period; clients that do not search the lost site. Since these runs a substitute asks the holders' main site last, which is **not measured** on real machines. |
 | It returns | The isolated clients' backlog arrives at once: 94,000 messages/s are assigned, 27,000 are misrouted, and the mean time from the first attestation to the quorum rises from 1 to 11 ms. A certificate stays at 145 ms. | Appends on workers; units that stay idle until their site has caught up |
