@@ -1,5 +1,8 @@
 # Independent check of the promises
 
+**On `449228b`, five of six black-box runs passed, and the sixth was cut off without a verdict.** They had 10.6 million slots. 10,000 simulator seeds passed and reached every
+counter. See [the check after the work on tail latency](#after-the-work-on-tail-latency), which also says what was not checked. The other sections describe earlier commits.
+
 **On commit `3c8743b`, 12 of 12 runs on separate machines passed:** six of three minutes at 60,000 messages/s, and six
 of four minutes at 12,000. That is 42.5 minutes and 84 million slots. Neither the checker nor the audit found a violation,
 no fraud proof named an honest node, and no node exited by itself. Several [pauses](#pauses-of-the-hot-process) miss their targets.
@@ -390,6 +393,39 @@ One change remains for programs of earlier releases, and [is documented](../docs
 
 A model that wrote no node or client code made these runs, and reviewed the changes since `3f68109`. All verdicts on tests and code are model-labelled.
 
+### Runs on the final node code
+
+All are of `449228b`. One change followed, `659e483`, which only reorders the nodes that a unit asks for a checkpoint's objects. It was reviewed, and **is in none of these runs**.
+
+The simulator passed **seeds 0 to 9,999**, with 33 million slots and 234,645 faults. Merged, they reach every counter. 500 have three regions, and 1,000 also ran the recovery scenario. Latency returned to
+normal in all 6,400 checks, and the oracle checked 385,000 pages of feeds and 596,000 batched queries.
+
+Each black-box run had its own standard cluster on a VM of 8 cores, release builds, 10,000 messages/s and `--resubmission-rate 100`. Times are in seconds, and include the outages.
+
+| Seed | Faults | Result | Duration | Settlement p50 | p99 | Maximum | p99 of the last second |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 30000 | Full plan, 12 s apart | Passed | 248 | 0.17 | 11.8 | 14.9 | 0.12 |
+| 30001 | 13 leader faults, 8 s apart | Passed | 136 | 0.17 | 3.6 | 4.6 | 0.17 |
+| 30010 | Full plan, 12 s apart | Passed | 233 | 0.15 | 11.2 | 14.8 | 0.19 |
+| 30011 | Full plan, 4 s apart | Passed | 89 | 0.23 | 14.1 | 18.0 | 0.47 |
+| 30020 | 41 faults, 4 s apart | Passed | 332 | 0.27 | 16.7 | 27.2 | 0.16 |
+| 30021 | 21 leader faults, 3 s apart | **No verdict:** the machines' budget ended after 85 s of load | | | | | |
+
+That is 17 minutes and 99 faults, on three machines. No run was repeated or left out. **No run on this code had nodes on separate machines with the black-box checker**, more than 10,000
+messages/s, regions, or a start on an earlier release. The 1,000-node runs have only the benchmark's audit.
+
+| Promise | Evidence in the five runs |
+| --- | --- |
+| P1 | 4.0 million assignments equal the final logs, and every replica has every head. |
+| P2 | 10.6 million slots |
+| P3 | 47,843 states and queries, 4,509 checkpoints and 3.8 million settlements equal replay. |
+| P4 | 6.6 million deliveries and 17,192 timer entries |
+| P5 | 94,060 heads and pages, and 224,477 messages that were sent while storage had no valid majority |
+| A retry returns the original assignment | 113,003 resubmissions |
+| Feeds | 6.2 million results |
+| Pause, upgrade and resume | 409 upgrades |
+| Liars are convicted; faults cost only time; anyone can audit | 5 convicted nodes, all dishonest. Every message completed, and all five audits were complete and clean. |
+
 ### Networks of earlier releases
 
 Each release ran ten nodes at 4,000 messages/s and four loops of 31-hop cascades, and all were killed at once under that load. The release build of `449228b` then opened the directory.
@@ -414,7 +450,7 @@ fraud proof joins two conflicting assignments from a rollback of every disk, and
 
 The black box still does not check guest spawns, revocations, compatibility checks, limits and fairness, backups, regions, the TypeScript client or the explorer. It
 injects no partition, loss of unsynced writes, disk or clock fault, or membership change on a local cluster. The simulator's latency check skips the seeds that end with an
-unconvicted liar, which are about 60%.
+unconvicted liar, which are 56%.
 
 ### The audit that failed
 
