@@ -135,6 +135,12 @@ impl Leader {
         bases: &[LaneBase],
     ) -> Result<()> {
         self.grants.begin_generation(self.clock.uptime(), &ledger.state);
+        // A scheduler that resumed without this could propose the next false premise, and lose its grant.
+        for scheduler in
+            BTreeSet::from_iter(ledger.state.grants().values().map(|active| active.grant.scheduler))
+        {
+            self.send_distrusted_units(context, Address::for_node(scheduler, self.lane));
+        }
         self.renewals = Renewals::send_successors(context, reader, self.start_height, bases)?;
         Ok(())
     }
@@ -142,6 +148,12 @@ impl Leader {
     /// Admits the premises of `units` from now on only if this node holds their blocks.
     pub fn distrust_units(&mut self, units: &[NodeId]) {
         self.distrusted_units.extend(units);
+    }
+
+    fn send_distrusted_units(&self, context: &mut Context, scheduler: Address) {
+        if !self.distrusted_units.is_empty() {
+            context.send(scheduler, Packet::DistrustedUnits(self.list_distrusted_units()));
+        }
     }
 
     pub fn list_distrusted_units(&self) -> Vec<NodeId> {
@@ -190,9 +202,7 @@ impl Leader {
                 self.control.handle_heartbeat(self.clock.uptime(), node, registry_version);
             }
             LeaderInput::Heartbeat { node, epochs, .. } => {
-                if !self.distrusted_units.is_empty() {
-                    context.send(from, Packet::DistrustedUnits(self.list_distrusted_units()));
-                }
+                self.send_distrusted_units(context, from);
                 self.builder.credits.send_credit(context, from);
                 if context.registry.get_key(node, NodeRole::Scheduler).is_ok() {
                     self.grants.service.record_heartbeat(context.now, node);
