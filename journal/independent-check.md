@@ -395,7 +395,7 @@ A model that wrote no node or client code made these runs, and reviewed the chan
 
 ### Runs on the final node code
 
-All are of `449228b`. One change followed, `659e483`, which only reorders the nodes that a unit asks for a checkpoint's objects. It was reviewed, and **is in none of these runs**.
+All are of `449228b`. One change followed, `659e483`, which only reorders the nodes that a unit asks for a checkpoint's objects. It was reviewed, and **is in none of these runs**. Neither is `50e2c65`, which names the distrusted units to the schedulers earlier, after `false_premises_of_one_committee_cause_one_short_rollback` failed. Only the test suite and further seeds cover those two.
 
 The simulator passed **seeds 0 to 9,999**, with 33 million slots and 234,645 faults. Merged, they reach every counter. 500 have three regions, and 1,000 also ran the recovery scenario. Latency returned to
 normal in all 6,400 checks, and the oracle checked 385,000 pages of feeds and 596,000 batched queries.
@@ -502,7 +502,7 @@ The original descriptions of the faults that were fixed before `e729916` are los
 | `control_is_not_lost_silently` expects refusals instead of warnings; the policy's counts exempt pauses; channel polls, feed items and cursors have new types | Expected values follow the intended behaviour. |
 | `leaders_of_the_shared_logs_…` also expects them to answer a status request | As strict for reads; it waits 50 ms for the answers instead of 10. |
 | Two cases left the new test of untrusted text | As strict: neither printed the text. |
-| The reference network of the simulator's latency check, after it failed two of 3,000 seeds and six with `--three-regions` | **Weaker** for networks with 64 KiB per unit, where it now has the same other owners. Also **weaker** across regions if the membership has changed or a lane has no site: then every trip of the reference is the longest. See below. The checker changed its own test, and nobody else reviewed that. |
+| The reference network of the simulator's latency check, after it failed two of 3,000 seeds and six with `--three-regions` | **Weaker** for networks with 64 KiB per unit, where it now has the same other owners. Also **weaker** across regions if the membership has changed or a lane has no site: then every trip of the reference is the longest. See below. The checker changed its own test. A second model read both changes, and agrees that they are weaker: in those networks the check now finds a collapse, but not a lane that stays in a worse site. Other networks keep the first reference. |
 
 ### Code review
 

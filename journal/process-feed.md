@@ -46,8 +46,15 @@ that each process's slots are consecutive. Three runs, each with its own baselin
 
 TypeScript backfilled 340,099 results of 40,000 processes at 17,800/s, with 45 µs of CPU time each. That is one run of `sdk/typescript/bench/feed.ts`, on a machine at a load average of 150.
 
-The feed adds only 5% to the nodes' CPU time, but all 40 requests of a round started together, ten times a second. Two changes followed, and have no figure yet: a following
-feed spreads its requests over the round, and a lane's thread looks up 256 entries in one step instead of 512.
+The feed adds only 5% to the nodes' CPU time, but all 40 requests of a round started together, ten times a second. Two changes followed: a following
+feed spreads its requests over the round, and a lane's thread looks up 256 entries in one step instead of 512. They were measured together, on `50e2c65`, in three
+alternating pairs. The host withheld ten times as much CPU time in the first pair as in the second.
+
+| Figure | Runs | Target |
+| --- | --- | --- |
+| Lag, p99 / maximum, ms | 490 / 580, 607 / 693, 381 / 438 | Met |
+| Market's p99 without / with the feed, ms | 66.6 / 77.4, 46.3 / 51.2, 38.5 / 44.5 | Met: 16%, 11% and 16% more |
+| Backfill per second | 202,000, 261,000, 271,000 | Met |
 
 A backfill takes about 40 µs of CPU time per result. Over half is in the pool of reads, mostly storage nodes that decode and hash blocks: each shard's two units read the same blocks, often from
 different replicas. Execution on both units takes 6 µs. A lane of 40 shards has 80 such readers, which has not been measured. One request for all shards that a unit serves would divide that.
