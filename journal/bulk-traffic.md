@@ -54,3 +54,15 @@ throttles now come later, within 56 s instead of 28, since the runaways send les
 
 That limit is not kept. One small message a second would cut every large sender to a sixth of a gigabit link, which the simulator's tests of large messages
 forbid. The cure is to run ahead again once a majority holds the block, which only the cut leader learns today.
+
+## A whole run with its audit
+
+`scripts/measure-runaways.sh` on `497bbf7`, once, on an otherwise idle machine:
+
+| Market at 20,000 messages/s | p50, ms | p99, ms | Worst second's p99, ms |
+| --- | --- | --- | --- |
+| Alone | 19.9 | 25.4 | 26 |
+| From the start of the runaways, which are all throttled within 38 s | 24.1 | 39.3 | 111 |
+| Beside throttled ones | 20.8 | 37.7 | 107 |
+
+After the pauses the network was ready 2.2 s after a restart. The audit passed, and reported 678,119 messages as held.

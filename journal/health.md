@@ -144,3 +144,6 @@ A real full disk on tmpfs was named in 1.2 s. The cost of surveys at 1,000 nodes
 
 Neither Debian nor the available part of conda-forge has Grafana. The queries run in a real Prometheus, and the JSON is compiled as a literal of
 the `Dashboard` type of `@grafana/schema` 13.2, which refuses unknown keys and values. That type leaves a panel's targets and options open.
+
+On a release build of `449228b`, with `--rate 3000 --hot-rate 300 --processes 1000` and eight such runs side by side, all 24 faults passed, one run each. They were named
+within 8.4 s and alerted within 26.4 s. The status cleared within 21.9 s, and the alerts within 28.3 s.

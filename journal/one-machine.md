@@ -38,13 +38,29 @@ the others. Every bid settled. The last round of `449228b` passed its audits; th
 | Miss | Cause | Remedies tried |
 | --- | --- | --- |
 | CPU time and p99 at 60,000/s | [By profile](cpu-per-message.md#with-cuts): about 1.7 frames, 2 thread switches and 0.7 attestations per message. The roofline at this batch size is 95 µs. | Fewer connection threads and longer intervals saved up to 25%, but only by delaying bids. [One signature per round, and a silent third member](unit-costs.md) saved 3% and 13%. None was kept. |
-| Peak throughput | All cores are busy, and the profile is flat: no symbol has a tenth. **The 10% lost since `e729916` is not traced**; `4d126dd` already had this peak. | [jemalloc](memory.md#the-allocator): 250,000 against 242,000/s. Two connection threads, and huge pages: no gain, on a disturbed host. |
+| Peak throughput | All cores are busy, and the profile is flat: no symbol has a tenth. The loss since `e729916` is [in the storage nodes and the schedulers' lanes](#the-peak-by-thread); `4d126dd` already had this peak. | [jemalloc](memory.md#the-allocator): 250,000 against 242,000/s. Two connection threads, and huge pages: no gain, on a disturbed host. |
 | `pause-scheduler` | A paused node keeps its connections, so its shards move only after 300 ms of silence. With the cost of `kill-scheduler` that gives the figure; this is arithmetic, not a trace. | Only [resent results](scheduler-handovers.md), which gained nothing here. A shorter timeout was not tried. |
 | `kill-compute` | [By counters](hand-overs.md): when the substitutes start, 6,000 to 8,000 loads double the CPU time of the units' lane threads. | Joining a few shards at a time, and [batched replays](cold-loads.md). Together they gained nothing: 113 to 134 before them. |
 | `kill-all` | [By CPU time](compact-blocks.md#restart), after a longer history: storage's replay ends within 4 s, and its reads for the units' loads then take seven times as much. | An index of the unsealed entries: 26 s before and after, with 150 s of history. Batched replays and a parallel import of snapshots were not measured at that length. |
 | Bursts | A burst offers 180,000 messages/s, two thirds of the peak. It was not traced again. | None at this size. [Credits](credits.md#a-burst-and-a-return) were tuned in the simulator only. |
 
 The 30 minutes at 60,000 messages/s with queries were not run, for lack of disk space. [Memory](memory.md#thirty-minutes) has a run at a tenth of that rate.
+
+### The peak by thread
+
+`e729916` and `497bbf7` ran `--rate 400000 --duration 6` alternately. They settled 222, 284 and 283, and 270, 269 and 266 thousand messages/s. The table has each
+thread's CPU time in µs per message, set-up included, in the second and third pair.
+
+| Threads | `e729916` | `497bbf7` |
+| --- | --- | --- |
+| Storage: connections, block checks, lanes, cuts and requests | 20.2, 20.7 | About 23.6, 24.3 |
+| Storage: fsync and background work | 6.3, 6.7 | 7.4, 7.6 |
+| Schedulers' lanes | 8.0, 7.9 | 9.5, 9.4 |
+| Compute units' lanes and connections | 34.1, 34.2 | 35.0, 35.9 |
+| All threads | 87.5, 88.1 | 94.7, 96.7 |
+
+So over half of the extra 8 µs is in the storage nodes, whose work was divided among threads and gained the compact encoding, and a fifth in the schedulers' lanes,
+which gained credits and turns by owner. The share of each of those changes was not measured.
 
 ## With chained proposals and compact blocks
 
