@@ -33,6 +33,20 @@ fn get_last_slot(path: &Path, process: &str) -> u64 {
     run_json(path, &format!("log {process} --to 1"))["last_slot"].as_u64().unwrap()
 }
 
+/// Returns the number of messages that the handler of the stress process `process` has run.
+fn count_handled_messages(path: &Path, process: &str) -> u64 {
+    let output = get_text(&run_json(path, &format!("query {process}"))["output"]);
+    serde_json::from_str::<Value>(&output).unwrap()["message_count"].as_u64().unwrap()
+}
+
+/// Returns the status of each slot of `process`.
+fn list_statuses(path: &Path, process: &str) -> Vec<String> {
+    let output = build_command(path, &format!("results {process} --json")).output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    let results = serde_json::Deserializer::from_slice(&output.stdout).into_iter::<Value>();
+    results.map(|result| get_text(&result.unwrap()["status"])).collect()
+}
+
 /// Returns the last slot of `process` once it has not changed for a second.
 fn wait_until_still(path: &Path, process: &str) -> u64 {
     let mut last_change = (0, Instant::now());
@@ -76,9 +90,16 @@ fn pause_stops_a_loop_survives_a_restart_and_loses_nothing() {
     assert_eq!(get_last_slot(path, &process), paused_slot);
 
     assert_eq!(run_json(path, &format!("resume --owner {owner} {ADMINISTRATOR}"))["paused"], false);
-    wait_until("the cascade ends", || get_last_slot(path, &process) == 8_192);
+    wait_until("the cascade ends", || count_handled_messages(path, &process) >= 8_191);
+    let last_slot = wait_until_still(path, &process);
+    assert_eq!(count_handled_messages(path, &process), 8_191);
+    // A message that was in flight at the pause is deferred, and its copy takes one more slot.
+    let statuses = list_statuses(path, &process);
+    let count_slots = |status| statuses.iter().filter(|other| *other == status).count() as u64;
+    let deferred_count = count_slots("deferred");
+    assert_eq!([count_slots("success"), last_slot], [8_192, 8_192 + deferred_count]);
     let report = run_json(path, "audit");
-    assert_eq!([&report["held_count"], &report["delivery_count"]], [0, 8_190]);
+    assert_eq!([&report["held_count"], &report["delivery_count"]], [0, 8_190 + deferred_count]);
 }
 
 #[test]
