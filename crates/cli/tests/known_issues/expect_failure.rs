@@ -1,0 +1,24 @@
+//! The marker of an expected failure. Other test suites include this file with `#[path]`.
+
+/// Wraps the `assert!` or `assert_eq!` of the correct behaviour, which a known bug violates.
+///
+/// The test continues if the assertion is violated, and fails if it holds. No panic is caught, so a
+/// failure in the set-up or in an operand fails the test. After a fix, remove the marker and keep
+/// the assertion as the regression test.
+macro_rules! expect_failure {
+    (assert!($condition:expr $(, $($message:tt)*)?)) => {{
+        let holds: bool = $condition;
+        let assertion = stringify!($condition);
+        assert!(!holds, "`{assertion}` holds: remove `expect_failure!` and the README's known issue");
+        println!("expected failure: `{assertion}` is false");
+        $(println!($($message)*);)?
+    }};
+    (assert_eq!($actual:expr, $expected:expr $(, $($message:tt)*)?)) => {
+        match (&$actual, &$expected) {
+            (actual, expected) => {
+                expect_failure!(assert!(*actual == *expected, "{actual:?} is not {expected:?}"));
+                $(println!($($message)*);)?
+            }
+        }
+    };
+}
