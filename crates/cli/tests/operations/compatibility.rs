@@ -35,8 +35,8 @@ struct State {
     state_root: Hash,
 }
 
-fn list_fixtures() -> [(PathBuf, Expected); 2] {
-    ["v1", "v2"].map(|name| {
+fn list_fixtures() -> [(PathBuf, Expected); 3] {
+    ["v1", "v2", "v3"].map(|name| {
         let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures").join(name);
         let expected = serde_json::from_slice(&fs::read(directory.join("expected.json")).unwrap());
         (directory, expected.unwrap())
@@ -76,10 +76,11 @@ fn stored_proof_files_verify_offline() {
 
 #[test]
 fn stored_cascade_bundle_and_fraud_proof_verify_offline() {
-    let [_, (fixture, _)] = list_fixtures();
-    let cascade = run_json(&fixture, "verify --file cascade.bundle");
-    assert_eq!(cascade["messages"].as_array().unwrap().len(), 5);
-    assert_eq!(run_json(&fixture, "verify --file fraud.proof")["culprits"], json!([5]));
+    for (fixture, _) in &list_fixtures()[1..] {
+        let cascade = run_json(fixture, "verify --file cascade.bundle");
+        assert_eq!(cascade["messages"].as_array().unwrap().len(), 5);
+        assert_eq!(run_json(fixture, "verify --file fraud.proof")["culprits"], json!([5]));
+    }
 }
 
 #[test]

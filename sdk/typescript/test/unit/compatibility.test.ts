@@ -15,7 +15,7 @@ function verifyFixtureFile(fixture: string, name: string): Promise<Verdict> {
   return verifyProofFile(genesis, readFileSync(join(directory, name)));
 }
 
-for (const fixture of ["v1", "v2"]) {
+for (const fixture of ["v1", "v2", "v3"]) {
   test(`the assignment and the bundle of fixture ${fixture} verify`, async () => {
     const { states } = readJson(`${FIXTURES_DIRECTORY}/${fixture}/expected.json`) as {
       states: [{ process: string; slot: number; state_root: string }];
@@ -30,14 +30,16 @@ for (const fixture of ["v1", "v2"]) {
   });
 }
 
-test("the cascade bundle and the fraud proof of fixture v2 verify", async () => {
-  const cascade = await verifyFixtureFile("v2", "cascade.bundle");
-  assert(cascade.kind === "cascade");
-  assert.equal(cascade.messages.length, 5);
-  const fraud = await verifyFixtureFile("v2", "fraud.proof");
-  assert(fraud.kind === "fraud_proof");
-  assert.deepEqual(
-    fraud.culprits.map((node) => fraud.nodeNames[node]),
-    ["compute-0"],
-  );
-});
+for (const fixture of ["v2", "v3"]) {
+  test(`the cascade bundle and the fraud proof of fixture ${fixture} verify`, async () => {
+    const cascade = await verifyFixtureFile(fixture, "cascade.bundle");
+    assert(cascade.kind === "cascade");
+    assert.equal(cascade.messages.length, 5);
+    const fraud = await verifyFixtureFile(fixture, "fraud.proof");
+    assert(fraud.kind === "fraud_proof");
+    assert.deepEqual(
+      fraud.culprits.map((node) => fraud.nodeNames[node]),
+      ["compute-0"],
+    );
+  });
+}
