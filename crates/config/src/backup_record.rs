@@ -1,4 +1,6 @@
 //! `backup.toml`, which describes a backup or a restored data directory and marks it complete.
+//!
+//! A restored node keeps it until it has passed its restart gates.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -7,11 +9,13 @@ use std::path::Path;
 use serde::{Deserialize, Serialize};
 use veract_protocol::{Height, LaneId, NetworkId};
 
-use crate::file::{WriteMode, check_version, read_toml, write_toml};
+use crate::file::{WriteMode, check_version, read_toml, write_file, write_toml};
 use crate::{ConfigError, Result, format_lane};
 
 const BACKUP_RECORD_VERSION: u32 = 1;
 const FILE_NAME: &str = "backup.toml";
+/// An empty file, present once an operator has accepted the loss of the blocks after the backup.
+const CONSENT_FILE_NAME: &str = "backup.accepted";
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -41,14 +45,38 @@ impl BackupRecord {
         Ok(record)
     }
 
+    /// Like [`Self::read`], and returns `None` if `directory` has no record.
+    pub fn find(directory: &Path) -> Result<Option<Self>> {
+        match Self::read(directory) {
+            Err(ConfigError::IncompleteBackup(_)) => Ok(None),
+            result => result.map(Some),
+        }
+    }
+
+    /// Records in the restored `directory` that the blocks after the backup may be lost.
+    pub fn write_consent(directory: &Path) -> Result<()> {
+        write_file(&directory.join(CONSENT_FILE_NAME), &[], WriteMode::Replace)
+    }
+
+    pub fn has_consent(directory: &Path) -> Result<bool> {
+        let path = directory.join(CONSENT_FILE_NAME);
+        path.try_exists().map_err(ConfigError::from_io("read", &path))
+    }
+
     pub fn write(&self, directory: &Path) -> Result<()> {
         let comment = "Backup of a Veract storage node. See `veract restore --help`.";
         write_toml(&directory.join(FILE_NAME), comment, self, WriteMode::Create)
     }
 
+    /// Removes the record and its consent.
     pub fn remove(directory: &Path) -> Result<()> {
-        let path = directory.join(FILE_NAME);
-        crate::remove_file_durably(&path).map_err(ConfigError::from_io("remove", &path))
+        for path in [FILE_NAME, CONSENT_FILE_NAME].map(|name| directory.join(name)) {
+            match crate::remove_file_durably(&path) {
+                Err(error) if error.kind() == std::io::ErrorKind::NotFound => {}
+                result => result.map_err(ConfigError::from_io("remove", &path))?,
+            }
+        }
+        Ok(())
     }
 }
 

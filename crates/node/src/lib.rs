@@ -12,6 +12,7 @@ mod pid_file;
 mod registry_cache;
 mod registry_offers;
 mod resources;
+mod restored_disk;
 mod roles;
 mod sites;
 

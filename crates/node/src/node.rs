@@ -15,6 +15,7 @@ use veract_client::{Client, ClientLimits};
 use veract_config::{NodeConfig, read_key_file, read_registry};
 use veract_machine::Role;
 use veract_protocol::{Identity, NodeDescriptor, PublicKey, Registry};
+use veract_storage::DiskOrigin;
 use veract_transport::bind_listener;
 
 use crate::http::{create_monitoring_router, serve_http};
@@ -24,6 +25,7 @@ use crate::object_collector::start_object_collector;
 use crate::pid_file::{lock_pid_file, retry_while_busy};
 use crate::registry_cache::{apply_cached_registry, maintain_registry_cache};
 use crate::resources::Resources;
+use crate::restored_disk::remove_record_when_ready;
 use crate::{Host, HostOptions, NodeError};
 
 /// A smaller network gains nothing from datagrams, and would notice a dead scheduler later.
@@ -40,6 +42,7 @@ pub struct Node {
     pub(crate) resources: Resources,
     site_command: Option<veract_protocol::AdministratorCommand>,
     pub(crate) sources: RoleSources,
+    pub(crate) disk_origin: DiskOrigin,
     node_runtimes: Vec<Handle>,
     client_runtime: Handle,
     _logger: Logger,
@@ -78,6 +81,7 @@ impl Node {
             resources,
             site_command,
             sources: RoleSources::default(),
+            disk_origin: DiskOrigin::Live,
             node_runtimes,
             client_runtime,
             _logger: logger,
@@ -115,6 +119,10 @@ impl Node {
             host.endpoint().listen_udp(address, send_datagrams)
         })?;
         host.start_lanes();
+        if self.disk_origin != DiskOrigin::Live {
+            let (host, data_directory) = (host.clone(), self.config.data_directory.clone());
+            tokio::task::spawn_blocking(|| remove_record_when_ready(host, data_directory));
+        }
         tokio::spawn(maintain_registry_cache(
             self.registry.clone(),
             host.subscribe_registry(),

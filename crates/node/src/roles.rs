@@ -12,6 +12,7 @@ use veract_store::{DirectoryDisk, Store, StoreOptions};
 
 use crate::pid_file::retry_while_busy;
 use crate::resources::get_disk_reserve_bytes;
+use crate::restored_disk::read_disk_origin;
 use crate::{Node, NodeError};
 
 /// Runs the node configured at `config_file` until it is signalled or halts.
@@ -40,6 +41,7 @@ pub fn run_node(config_file: &Path) -> Result<(), NodeError> {
                 |lane: &LaneId| node.registry.get_replicas(*lane).contains(&identity.node_id);
             let lane_count = node.registry.parameters().lanes().filter(is_replicated).count();
             let replica_count = node.registry.get_replicas(LaneId(0)).len();
+            node.disk_origin = read_disk_origin(&config.data_directory)?;
             let disk = node.sources.disk.insert(Arc::new(disk));
             let store = Store::open(
                 disk.clone(),
@@ -51,7 +53,8 @@ pub fn run_node(config_file: &Path) -> Result<(), NodeError> {
             )
             .map_err(|error| describe_disk_error(config, error))?;
             node.sources.store = Some(store.clone());
-            node.serve(StorageRole::new(identity, store).with_speculation(is_speculative))
+            let role = StorageRole::new(identity, store).with_disk_origin(node.disk_origin);
+            node.serve(role.with_speculation(is_speculative))
         }
     }
 }

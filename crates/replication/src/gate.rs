@@ -31,12 +31,25 @@ pub(crate) enum Gate {
     Ready,
 }
 
+/// Where a member's log comes from, until the member has passed its gate.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum DiskOrigin {
+    /// Nothing shows that the disk lacks a block which it once held.
+    #[default]
+    Live,
+    /// The disk was filled from a backup, and so lacks every later block.
+    Restored,
+    /// Like `Restored`, and an operator has accepted the loss of those blocks.
+    RestoredWithConsent,
+}
+
 /// A member's state, taken after it recorded the poller's incarnation.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) struct PollAnswer {
     pub is_ready: bool,
     /// Whether an operator has accepted data loss on the member, which is not past its gate yet.
     pub is_overridden: bool,
+    pub origin: DiskOrigin,
     pub term: u64,
     pub last: Position,
     pub certified_membership: u32,
@@ -100,15 +113,41 @@ impl Poll {
 
     /// Returns whether the answers intersect every quorum that can have included `poller`.
     pub fn is_complete(&self, poller: NodeId, replica_sets: &[Vec<NodeId>]) -> bool {
-        let sets = replica_sets.get(self.get_memberships());
-        sets.is_some_and(|sets| sets.iter().all(|members| self.covers_set(poller, members)))
+        // Beside a restored disk, an empty one is a second loss and not a new member's.
+        let has_restored_disk = self.has_restored_disk();
+        self.covers_sets(poller, replica_sets, |answer| {
+            answer.origin == DiskOrigin::Live && (answer.last.height > 0 || !has_restored_disk)
+        })
     }
 
-    fn covers_set(&self, poller: NodeId, members: &[NodeId]) -> bool {
-        let others = members.iter().filter(|member| **member != poller);
-        let answers = others.filter_map(|member| self.answers.get(member));
-        answers.filter(|answer| answer.is_ready).count() > count_minority(members)
-            || intersects_quorums(poller, members, |member| self.answers.contains_key(&member))
+    /// Like [`Self::is_complete`], if disks whose loss an operator has accepted count as intact.
+    pub fn is_complete_with_consent(&self, poller: NodeId, replica_sets: &[Vec<NodeId>]) -> bool {
+        self.answers.values().any(|answer| answer.origin == DiskOrigin::RestoredWithConsent)
+            && self
+                .covers_sets(poller, replica_sets, |answer| answer.origin != DiskOrigin::Restored)
+    }
+
+    pub fn has_restored_disk(&self) -> bool {
+        self.answers.values().any(|answer| answer.origin != DiskOrigin::Live)
+    }
+
+    fn covers_sets(
+        &self,
+        poller: NodeId,
+        replica_sets: &[Vec<NodeId>],
+        is_intact: impl Fn(&PollAnswer) -> bool,
+    ) -> bool {
+        let has_restored_disk = self.has_restored_disk();
+        let covers_set = |members: &Vec<NodeId>| {
+            let answers = members.iter().filter_map(|member| self.answers.get_key_value(member));
+            let ready =
+                answers.clone().filter(|(node, answer)| **node != poller && answer.is_ready);
+            let intact = answers.filter(|(_, answer)| is_intact(answer));
+            ready.count() > count_minority(members)
+                || intersects_quorums(poller, members, |member| self.answers.contains_key(&member))
+                    && (!has_restored_disk || intact.count() > count_minority(members))
+        };
+        replica_sets.get(self.get_memberships()).is_some_and(|sets| sets.iter().all(covers_set))
     }
 
     /// Returns whether operators have accepted data loss on a majority of every replica set.
@@ -140,6 +179,7 @@ mod tests {
         let answer = PollAnswer {
             is_ready,
             is_overridden: false,
+            origin: DiskOrigin::Live,
             term: 0,
             last: Position::default(),
             certified_membership: 0,

@@ -20,7 +20,7 @@ mod wire;
 use std::sync::Arc;
 
 use borsh::BorshSerialize;
-pub use gate::is_restart_quorum;
+pub use gate::{DiskOrigin, is_restart_quorum};
 pub use log::read_batch;
 pub use replica::{Completion, DEFAULT_MAX_FAN_OUT, Replica};
 pub use status::{GateStatus, Status};

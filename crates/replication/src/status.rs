@@ -14,6 +14,11 @@ pub enum GateStatus {
     Polling {
         waiting_for: Vec<NodeId>,
     },
+    /// Like `Polling`, and the answers of `restored` do not count, because backups filled their disks.
+    AwaitingConsent {
+        restored: Vec<NodeId>,
+        waiting_for: Vec<NodeId>,
+    },
     /// The poll is complete, and the replica has not caught up with a leader.
     CatchingUp,
     /// The leader's log contradicts a block that this replica holds as committed. It takes more
@@ -24,6 +29,10 @@ pub enum GateStatus {
     Ready,
 }
 
+fn format_nodes(nodes: &[NodeId]) -> String {
+    Vec::from_iter(nodes.iter().map(NodeId::to_string)).join(", ")
+}
+
 impl fmt::Display for GateStatus {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
@@ -31,12 +40,21 @@ impl fmt::Display for GateStatus {
             Self::Polling { waiting_for } if waiting_for.is_empty() => {
                 write!(formatter, "restart gate is waiting for the current replica set")
             }
-            Self::Polling { waiting_for } => {
-                let nodes: Vec<_> = waiting_for.iter().map(NodeId::to_string).collect();
+            Self::Polling { waiting_for } => write!(
+                formatter,
+                "restart gate is waiting for nodes {}, or for an operator to accept data loss",
+                format_nodes(waiting_for)
+            ),
+            Self::AwaitingConsent { restored, waiting_for } => {
+                write!(formatter, "restart gate is waiting ")?;
+                if !waiting_for.is_empty() {
+                    write!(formatter, "for nodes {}, or ", format_nodes(waiting_for))?;
+                }
                 write!(
                     formatter,
-                    "restart gate is waiting for nodes {}, or for an operator to accept data loss",
-                    nodes.join(", ")
+                    "for an operator to accept data loss with `veract network accept-data-loss`, \
+                     because nodes {} were restored from a backup",
+                    format_nodes(restored)
                 )
             }
             Self::CatchingUp => {
@@ -44,7 +62,9 @@ impl fmt::Display for GateStatus {
             }
             Self::Diverged { height } => write!(
                 formatter,
-                "log contradicts the leader's at committed height {height}; move the data directory aside to refill"
+                "log contradicts the leader's at committed height {height}, and either may hold the \
+                 only copy of assigned slots; keep every data directory, and see \"Two histories\" in \
+                 docs/operations.md"
             ),
             Self::Ready => write!(formatter, "ready"),
         }

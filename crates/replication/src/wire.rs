@@ -15,7 +15,7 @@ use crate::{
     log::{MAX_BATCH_BLOCKS, Position},
 };
 
-const FORMAT_VERSION: u8 = 2;
+const FORMAT_VERSION: u8 = 3;
 /// Bounds terms and heights, so that arithmetic on them cannot overflow.
 const MAX_COUNTER: u64 = 1 << 62;
 

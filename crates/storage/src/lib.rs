@@ -37,4 +37,4 @@ pub use input::{Input, verify_scheduler_signatures};
 pub use ledger::Ledger;
 pub use machine::StorageMachine;
 pub use role::StorageRole;
-pub use veract_replication::DEFAULT_MAX_FAN_OUT;
+pub use veract_replication::{DEFAULT_MAX_FAN_OUT, DiskOrigin};

@@ -7,6 +7,7 @@ use veract_protocol::{
     Identity, LaneId, Registry, Result,
     wire::{Packet, Request},
 };
+use veract_replication::DiskOrigin;
 use veract_store::Store;
 
 use crate::{StorageMachine, shared_lane::SharedNode, step::get_request_machine};
@@ -29,10 +30,19 @@ impl StorageRole {
 
     /// Uses relays for more than `max_fan_out` replicas. Tests lower it, so that a few nodes run
     /// the code of a hundred.
-    pub fn with_max_fan_out(self, max_fan_out: usize) -> Self {
-        let mut node = SharedNode::new(self.node.identity.clone(), self.node.store.clone());
-        node.max_fan_out = max_fan_out;
-        Self { node: Arc::new(node), ..self }
+    pub fn with_max_fan_out(mut self, max_fan_out: usize) -> Self {
+        self.get_unshared_node().max_fan_out = max_fan_out;
+        self
+    }
+
+    /// Tells the restart gates whether a backup has filled the store.
+    pub fn with_disk_origin(mut self, disk_origin: DiskOrigin) -> Self {
+        self.get_unshared_node().disk_origin = disk_origin;
+        self
+    }
+
+    fn get_unshared_node(&mut self) -> &mut SharedNode {
+        Arc::get_mut(&mut self.node).expect("options are set before the first machine starts")
     }
 }
 

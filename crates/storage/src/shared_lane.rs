@@ -12,7 +12,7 @@ use veract_protocol::{
     RegistryVersion, Result, Timestamp, ensure,
     wire::{Holder, LaneStatus},
 };
-use veract_replication::{DEFAULT_MAX_FAN_OUT, Replica};
+use veract_replication::{DEFAULT_MAX_FAN_OUT, DiskOrigin, Replica};
 use veract_store::{LaneLog, Store};
 
 use crate::{ledger::Ledger, node_roles::NodeRoles, reader::Reader};
@@ -24,6 +24,7 @@ pub struct SharedNode {
     pub roles: NodeRoles,
     /// A Raft log with more replicas has relays.
     pub max_fan_out: usize,
+    pub disk_origin: DiskOrigin,
     /// The lanes whose logs have been replayed.
     lanes: RwLock<BTreeMap<LaneId, Arc<SharedLane>>>,
 }
@@ -31,13 +32,15 @@ pub struct SharedNode {
 impl SharedNode {
     pub fn new(identity: Identity, store: Arc<Store>) -> Self {
         let (roles, max_fan_out) = (NodeRoles::default(), DEFAULT_MAX_FAN_OUT);
-        Self { identity, store, roles, max_fan_out, lanes: RwLock::default() }
+        let (disk_origin, lanes) = Default::default();
+        Self { identity, store, roles, max_fan_out, disk_origin, lanes }
     }
 
     /// Opens the Raft log of `lane`. Blocking.
     pub fn open_replica(&self, registry: &Registry, lane: LaneId, seed: u64) -> Replica {
         Replica::new(lane, self.identity.clone(), self.store.clone(), registry, seed)
             .with_max_fan_out(registry, self.max_fan_out)
+            .with_disk_origin(self.disk_origin)
     }
 
     /// Replays the stored blocks of lane `id`, whose Raft log publishes `replica`. Blocking.

@@ -41,7 +41,6 @@ pub fn run(arguments: Arguments, _options: &GlobalOptions) -> CommandResult {
             std::process::exit(0);
         });
     }
-    super::restore::admit_restored_node(&arguments.config)?;
     Ok(veract_node::run_node(&arguments.config)?)
 }
 

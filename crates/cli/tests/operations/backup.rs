@@ -82,7 +82,9 @@ fn restored_tier_binds_no_slot_without_consent() {
     assert_failure(path, "backup --config nodes/compute-0/node.toml --out other", 2, "no store");
     assert_failure(path, "restore data --config nodes/storage-0/node.toml", 2, "no backup");
     assert_failure(path, "restore saved --config nodes/compute-0/node.toml", 2, "not a storage");
-    spawn_counter(path);
+    let send = spawn_counter(path);
+    // A restart leaves the spawn on every disk.
+    run_json(path, "cluster restart --dir . storage-2");
     run_json(path, "cluster down --dir .");
 
     // storage-2 keeps its disk, but cannot show that it has every certified block.
@@ -92,10 +94,25 @@ fn restored_tier_binds_no_slot_without_consent() {
     run_json(path, "restore saved --config nodes/storage-0/node.toml");
     // Moving the backup into place is no way around the consent.
     fs::rename(path.join("saved"), path.join("data/storage-1")).unwrap();
-    assert_failure(path, "cluster up --dir .", 3, "accept-data-loss");
-    for name in ["storage-0", "storage-1"] {
-        let config = format!("--config nodes/{name}/node.toml");
-        assert_failure(path, &format!("node {config}"), 3, "was restored from a backup");
-        assert_failure(path, &format!("network accept-data-loss {config}"), 2, "--yes");
+    // The restart gates hold the tier back, also after a second start.
+    for _ in 0..2 {
+        assert_failure(path, "cluster up --dir . --timeout 3", 3, "not ready");
+        wait_until("the status names the restore", || {
+            let status = build_command(path, "network status").output().unwrap();
+            String::from_utf8_lossy(&status.stdout).contains("were restored from a backup")
+        });
+        assert_failure(path, "spawn example:counter --key user.key --timeout 1", 3, "");
+        run_json(path, "cluster down --dir .");
     }
+    for name in ["storage-0", "storage-1"] {
+        let command = format!("network accept-data-loss --config nodes/{name}/node.toml");
+        assert_failure(path, &command, 2, "--yes");
+        run_json(path, &format!("{command} --yes"));
+    }
+    run_json(path, "cluster up --dir .");
+    // storage-2 had every block after all.
+    assert_eq!(run_json(path, &send)["slot"], 2);
+    wait_until("the disk no longer counts as restored", || {
+        !path.join("data/storage-0/backup.toml").exists()
+    });
 }

@@ -43,7 +43,7 @@ use crate::{
     Application, OtherRoles, Prepared, Status,
     block_clock::BlockClock,
     clock::{Clock, Uptime},
-    gate::{Gate, Poll},
+    gate::{DiskOrigin, Gate, Poll},
     incarnation::Incarnations,
     log::Log,
     membership::Membership,
@@ -90,6 +90,7 @@ pub struct Replica {
 
     is_started: bool,
     gate: Gate,
+    disk_origin: DiskOrigin,
     /// Present while polling, and while a replica below its floor finds no leader.
     poll: Option<Poll>,
     is_data_loss_accepted: bool,
@@ -167,6 +168,7 @@ impl Replica {
             max_fan_out: DEFAULT_MAX_FAN_OUT,
             is_started: false,
             gate: Gate::Polling,
+            disk_origin: DiskOrigin::Live,
             poll: None,
             is_data_loss_accepted: false,
             is_gate_overridden: false,

@@ -6,7 +6,7 @@ use veract_protocol::{NodeId, SECOND, Timestamp};
 use super::Replica;
 use crate::{
     GateStatus, compute_short_hash,
-    gate::{Gate, Poll, PollAnswer},
+    gate::{DiskOrigin, Gate, Poll, PollAnswer},
     incarnation::Incarnation,
     log::Position,
     timing::{POLL_ROUND_DURATION, RETRY_INTERVAL},
@@ -19,6 +19,11 @@ const LEADERLESS_TIMEOUT: u64 = SECOND;
 const OVERRIDE_DELAY: u64 = SECOND;
 
 impl Replica {
+    /// Tells the restart gate of this replica and of its peers where the log comes from.
+    pub fn with_disk_origin(self, disk_origin: DiskOrigin) -> Self {
+        Self { disk_origin, ..self }
+    }
+
     /// Lets the restart gate proceed with the members that answer. Blocks that only the other
     /// members hold may be lost. An election still needs a majority.
     pub fn accept_data_loss(&mut self) {
@@ -60,6 +65,7 @@ impl Replica {
         PollAnswer {
             is_ready: self.is_past_gate(),
             is_overridden: self.is_gate_overridden && !self.is_past_gate(),
+            origin: self.disk_origin,
             term: self.raft.term,
             last: self.log().get_last(),
             certified_membership: self.log().get_certified_membership(),
@@ -120,6 +126,10 @@ impl Replica {
         let registry = context.registry.clone();
         let replica_sets = registry.get_replica_sets(self.lane);
         if poll.is_complete(self.identity.node_id, replica_sets) {
+            return self.complete_poll(context, &poll);
+        }
+        if poll.is_complete_with_consent(self.identity.node_id, replica_sets) {
+            tracing::warn!(lane = %self.lane, "continuing from restored disks");
             return self.complete_poll(context, &poll);
         }
         // A majority's override applies to the others too: one of them may hold that majority's floor.
@@ -185,6 +195,7 @@ impl Replica {
             tracing::info!(lane = %self.lane, height = self.log().get_last().height, "passed the restart gate");
             context.count("replication_gate_passes", 1);
             self.gate = Gate::Ready;
+            self.disk_origin = DiskOrigin::Live;
             self.is_data_loss_accepted = false;
         }
     }
@@ -206,7 +217,13 @@ impl Replica {
                 .iter()
                 .copied()
                 .filter(|node| *node != self.identity.node_id);
-            GateStatus::Polling { waiting_for: others.filter(|node| !has_answered(node)).collect() }
+            let waiting_for = others.filter(|node| !has_answered(node)).collect();
+            let answers = self.poll.iter().flat_map(|poll| &poll.answers);
+            let restored = answers.filter(|(_, answer)| answer.origin == DiskOrigin::Restored);
+            match Vec::from_iter(restored.map(|(node, _)| *node)) {
+                restored if restored.is_empty() => GateStatus::Polling { waiting_for },
+                restored => GateStatus::AwaitingConsent { restored, waiting_for },
+            }
         } else {
             GateStatus::CatchingUp
         }

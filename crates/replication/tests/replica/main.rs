@@ -9,4 +9,5 @@ mod node;
 mod random_faults;
 mod relay;
 mod restart_gate;
+mod restores;
 mod storage_faults;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use veract_protocol::{
     BlockMetadata, HashedBlock, Height, LaneId, NodeId, Registry, Result, testing::build_identity,
 };
-use veract_replication::{Admission, Application, DEFAULT_MAX_FAN_OUT, Replica};
+use veract_replication::{Admission, Application, DEFAULT_MAX_FAN_OUT, DiskOrigin, Replica};
 use veract_store::{LaneLog, MemoryDisk, Store, StoreOptions};
 
 /// Asserts that the replica reports each block once, in order.
@@ -42,7 +42,8 @@ impl Process {
         let log = store.open_lane(lane);
         let replica =
             Replica::new(lane, build_identity(registry, node.id), store.clone(), registry, seed)
-                .with_max_fan_out(registry, node.max_fan_out);
+                .with_max_fan_out(registry, node.max_fan_out)
+                .with_disk_origin(node.disk_origin);
         Self {
             replica,
             store,
@@ -60,6 +61,7 @@ impl Process {
 pub struct Node {
     pub id: NodeId,
     pub disk: Arc<MemoryDisk>,
+    pub disk_origin: DiskOrigin,
     pub process: Option<Process>,
     /// Tells the current process's tasks from those of earlier ones.
     pub start_count: u64,
@@ -76,6 +78,7 @@ impl Node {
         Self {
             id,
             disk,
+            disk_origin: DiskOrigin::Live,
             process: None,
             start_count: 0,
             paused_until: 0,

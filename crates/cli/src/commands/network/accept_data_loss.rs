@@ -9,6 +9,7 @@ use veract_config::{NodeConfig, format_lane, read_registry};
 use veract_protocol::NodeRole;
 
 use crate::commands::block_on;
+use crate::commands::restore::{LOSS_DESCRIPTION, accept_restore};
 use crate::failure::{Classify, CommandResult, Failure};
 use crate::options::GlobalOptions;
 
@@ -25,11 +26,15 @@ pub struct Arguments {
 
 pub fn run(arguments: Arguments, options: &GlobalOptions) -> CommandResult {
     let config = NodeConfig::read(&arguments.config)?;
-    if crate::commands::restore::accept_restore(&config, arguments.yes, options)? {
-        return Ok(());
-    }
+    let backup = accept_restore(&config, arguments.yes)?;
     let network_id = read_registry(&config.network_file)?.network_id();
     let report = fetch_local_report(&config, network_id);
+    if let (Some(record), Err(_)) = (backup, &report) {
+        options.output.print_result(&json!({ "backup": record }), || {
+            format!("The node will start from {record}. {LOSS_DESCRIPTION}")
+        });
+        return Ok(());
+    }
     let report = report.map_err(anyhow::Error::msg).or_unavailable()?;
     let name = &report.name;
     let reason = report.get_unready_reason().filter(|_| report.role == NodeRole::Storage);
