@@ -77,6 +77,14 @@ impl<'a> MemoryReader<'a> {
 }
 
 impl Vm {
+    /// Checks that the page count and globals of a restored `process` fit its module, which must be loaded.
+    pub fn check_state(&self, process: &Process) -> Result<(), HostError> {
+        let Some(guest) = process.guest.as_ref().filter(|guest| !guest.is_retired) else {
+            return Ok(());
+        };
+        guest.check_against_module(&*self.get_module(guest.spawn.module)?)
+    }
+
     /// Returns the linear memory of `process`. Its module must be loaded.
     pub fn export_memory(&self, process: &Process) -> Result<Vec<u8>, HostError> {
         let reader = MemoryReader::new(self, process)?;

@@ -13,6 +13,7 @@ import {
   Instance,
   type TransactionResult,
 } from "./instance.js";
+import { CHUNK_BYTES, isImageChunk } from "./state.js";
 
 /** The redo log's memory is bounded by this, or by the guest's memory if that is larger. */
 const MIN_REDO_LOG_BYTES = 4 << 20;
@@ -23,8 +24,12 @@ const BYTES_PER_FUEL = 8;
 export class Guest {
   /** The memory right after instantiation. */
   readonly image: Uint8Array;
-  /** The fuel equivalent of the rollbacks so far, which a replay counts against its budget. */
+  /** The fuel equivalent of the rollbacks and comparisons so far, which a replay counts against its budget. */
   rollbackFuel = 0n;
+  /** The chunks that a forged state holds although they equal the image, until a commit changes them. */
+  redundantOffsets = new Set<number>();
+  /** The globals of a restored state until the first commit, with any bits beyond their types. */
+  #restoredGlobals: bigint[] | undefined;
   #instance: Instance;
   #snapshot: GuestState;
   #redoLog: Transaction[] = [];
@@ -39,7 +44,9 @@ export class Guest {
   }
 
   /** Sets the state of a guest that has run no transaction. */
-  restoreState(state: GuestState): void {
+  restoreState(state: GuestState, redundantOffsets: Set<number>): void {
+    this.redundantOffsets = redundantOffsets;
+    this.#restoredGlobals = state.globals;
     this.#snapshot = state;
     this.#instance.writeState(state);
   }
@@ -47,7 +54,8 @@ export class Guest {
   /** Returns the committed state. Its memory is valid until the next transaction. */
   async getState(): Promise<GuestState> {
     if (this.#needsRollback) await this.#rollBack();
-    return { memory: this.#instance.memory, globals: this.#instance.readGlobals() };
+    const globals = this.#restoredGlobals ?? this.#instance.readGlobals();
+    return { memory: this.#instance.memory, globals };
   }
 
   /** Runs `transaction`, and commits it if it succeeds and is neither a query nor an export. */
@@ -59,11 +67,20 @@ export class Guest {
       this.#needsRollback = true;
       return result;
     }
+    this.#restoredGlobals = undefined;
+    if (this.redundantOffsets.size > 0) this.#updateRedundantOffsets();
     this.#redoLog.push(transaction);
     this.#redoLogBytes += TRANSACTION_OVERHEAD_BYTES + payload.length + exportedState.length;
     if (this.#redoLogBytes > Math.max(MIN_REDO_LOG_BYTES, this.#snapshot.memory.length))
       this.#takeSnapshot();
     return result;
+  }
+
+  #updateRedundantOffsets(): void {
+    const { memory } = this.#instance;
+    this.rollbackFuel += BigInt((this.redundantOffsets.size * CHUNK_BYTES) / BYTES_PER_FUEL);
+    for (const offset of this.redundantOffsets)
+      if (!isImageChunk(memory, this.image, offset)) this.redundantOffsets.delete(offset);
   }
 
   #takeSnapshot(): void {

@@ -85,7 +85,8 @@ function checkLimit(isWithinLimit: boolean, text: string): asserts isWithinLimit
 function decodeControlBody(bytes: Uint8Array): Body | undefined {
   try {
     const body = decode(bodyCodec, bytes);
-    return body.action && body.action.kind !== "reply" && !body.replyRequest ? body : undefined;
+    const isControl = body.action !== undefined && body.action.kind !== "reply";
+    return isControl && !body.replyRequest && !body.deferral ? body : undefined;
   } catch (error) {
     if (error instanceof VerificationError) return undefined;
     throw error;
@@ -161,7 +162,7 @@ export class HostCall {
     );
     const payload = this.#getRange(pointer, length).slice();
     const shard = shardArgument === INHERITED_SHARD ? getShard(process) : shardArgument >>> 0;
-    this.#checkShard(shard);
+    if (shardArgument !== INHERITED_SHARD) this.#checkShard(shard);
     const outboxIndex = firstOutboxIndex + this.outbox.length;
     const child = deriveProcessId(
       shard,

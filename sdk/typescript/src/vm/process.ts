@@ -28,6 +28,9 @@ import {
 } from "./state.js";
 import { Timers } from "./timers.js";
 
+/** A channel's sequence number saturates here. Only a forged state reaches it. */
+const MAX_SEQUENCE = 2n ** 64n - 1n;
+
 /** What execution depends on besides the log. */
 export interface Environment {
   networkId: Hex;
@@ -57,8 +60,7 @@ async function restoreGuest(
   const guest = new Guest(module);
   const memory = new Uint8Array(pageCount * PAGE_BYTES);
   memory.set(guest.image);
-  restoreMemory(memory, groups, getObject);
-  guest.restoreState({ memory, globals });
+  guest.restoreState({ memory, globals }, restoreMemory(memory, groups, getObject));
   return guest;
 }
 
@@ -97,8 +99,8 @@ export class Process {
     getObject: ObjectLookup,
   ): Promise<Process> {
     const root = decodeRootObject(getObject(stateRoot));
-    ensureEqual("shard count of the state", root.shardCount, environment.parameters.shardCount);
-    const process = new Process(environment, root.process);
+    const parameters = { ...environment.parameters, shardCount: root.shardCount };
+    const process = new Process({ ...environment, parameters }, root.process);
     process.position = root.position;
     process.checkpointSlot = root.checkpointSlot;
     process.#fuelSinceCheckpoint = root.fuelSinceCheckpoint;
@@ -172,7 +174,8 @@ export class Process {
     this.#commitSlot(executor);
     const cascade = getCascadeId(entry);
     const outbox = executor.outbox.map(({ target, body }, outboxIndex) => {
-      const sequence = (this.#channels.get(getShard(target)) ?? 0n) + 1n;
+      const lastSequence = this.#channels.get(getShard(target)) ?? 0n;
+      const sequence = lastSequence < MAX_SEQUENCE ? lastSequence + 1n : MAX_SEQUENCE;
       this.#channels.set(getShard(target), sequence);
       return {
         target,
@@ -251,6 +254,6 @@ async function exportGuest(guest: Guest | null) {
   return {
     pageCount: memory.length / PAGE_BYTES,
     globals,
-    groups: hashMemory(memory, guest.image),
+    groups: hashMemory(memory, guest.image, guest.redundantOffsets),
   };
 }

@@ -26,7 +26,7 @@ import { checkSpawnLimits, spawnCodec, timerCodec } from "../protocol/message.js
 import { areQueuesValid, type DeferredQueues, deferredQueuesCodec } from "./deferred.js";
 import { timersRecordCodec } from "./timers.js";
 
-const CHUNK_BYTES = 1024;
+export const CHUNK_BYTES = 1024;
 const ZERO_CHUNK = new Uint8Array(CHUNK_BYTES);
 const ROOT_TAG = "R".charCodeAt(0);
 /** A state lists this many of its latest upgrades. */
@@ -194,14 +194,23 @@ function visitSparseObject(
   ensureEqual("trailing byte count of a state object", reader.remainingLength, 0);
 }
 
-/** Returns the groups that hold the chunks in which `memory` differs from `image`. */
-export function hashMemory(memory: Uint8Array, image: Uint8Array): Groups {
+/** Whether the chunk of `memory` at `offset` equals that of `image`. */
+export function isImageChunk(memory: Uint8Array, image: Uint8Array, offset: number): boolean {
+  const original =
+    offset < image.length ? image.subarray(offset, offset + CHUNK_BYTES) : ZERO_CHUNK;
+  return areBytesEqual(memory.subarray(offset, offset + CHUNK_BYTES), original);
+}
+
+/** Returns the groups of the chunks in which `memory` differs from `image`, and of `redundantOffsets`. */
+export function hashMemory(
+  memory: Uint8Array,
+  image: Uint8Array,
+  redundantOffsets: ReadonlySet<number>,
+): Groups {
   const getChangedChunk = (offset: number) => {
     if (offset >= memory.length) return undefined;
-    const chunk = memory.subarray(offset, offset + CHUNK_BYTES);
-    const original =
-      offset < image.length ? image.subarray(offset, offset + CHUNK_BYTES) : ZERO_CHUNK;
-    return areBytesEqual(chunk, original) ? undefined : chunk;
+    const isAbsent = isImageChunk(memory, image, offset) && !redundantOffsets.has(offset);
+    return isAbsent ? undefined : memory.subarray(offset, offset + CHUNK_BYTES);
   };
   const hashLeaf = (offset: number) => {
     const hash = hashSparseObject(LEAF, offset, getChangedChunk);
@@ -215,8 +224,13 @@ export function hashMemory(memory: Uint8Array, image: Uint8Array): Groups {
   return groups;
 }
 
-/** Writes the chunks of `groups` into `memory`. */
-export function restoreMemory(memory: Uint8Array, groups: Groups, getObject: ObjectLookup): void {
+/** Writes the chunks of `groups` over the image in `memory`. Returns the offsets of those that equal it. */
+export function restoreMemory(
+  memory: Uint8Array,
+  groups: Groups,
+  getObject: ObjectLookup,
+): Set<number> {
+  const redundantOffsets = new Set<number>();
   ensure(
     isStrictlyAscending(groups.map(({ index }) => index)),
     "state groups are not strictly ascending",
@@ -225,8 +239,11 @@ export function restoreMemory(memory: Uint8Array, groups: Groups, getObject: Obj
     visitSparseObject(GROUP, getObject(hash), index * GROUP_SPAN, (leafHash, leafOffset) => {
       visitSparseObject(LEAF, getObject(encodeHex(leafHash)), leafOffset, (chunk, offset) => {
         ensureAtMost("end of a state chunk", offset + CHUNK_BYTES, memory.length);
+        if (areBytesEqual(memory.subarray(offset, offset + CHUNK_BYTES), chunk))
+          redundantOffsets.add(offset);
         memory.set(chunk, offset);
       });
     });
   }
+  return redundantOffsets;
 }

@@ -1,6 +1,7 @@
 //! What version 2 adds. The TypeScript VM is the second implementation: it replays the golden logs.
 
 mod control;
+mod generated;
 mod pauses;
 mod replies;
 mod script;
