@@ -88,7 +88,7 @@ impl ResultCollector {
         let Some(range) = self.channel else { return self.add_result(applied.result, origin) };
         for (message_id, delivery) in applied.deliveries {
             if delivery.target.shard() == range.target_shard
-                && delivery.sequence >= range.first_sequence
+                && (range.first_sequence..=range.last_sequence).contains(&delivery.sequence)
                 && !self.is_full()
             {
                 self.byte_count += estimate_delivery_size(&delivery);

@@ -209,13 +209,14 @@ pub struct Penalty {
     pub remaining_time: u64,
 }
 
-/// The messages from `source` to `target_shard` that have `first_sequence` or a later number, and
-/// that the slots `first_slot..=last_slot` emit.
+/// The messages from `source` to `target_shard` with the numbers `first_sequence..=last_sequence`,
+/// which the slots `first_slot..=last_slot` emit.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub struct ChannelRange {
     pub source: ProcessId,
     pub target_shard: ShardId,
     pub first_sequence: u64,
+    pub last_sequence: u64,
     pub first_slot: Slot,
     pub last_slot: Slot,
 }

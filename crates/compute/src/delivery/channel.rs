@@ -11,6 +11,7 @@ use veract_protocol::{
 use super::{
     batches::Leaf,
     estimate_delivery_size,
+    spawn_order::SpawnNumber,
     window::{Backlog, Window},
 };
 use crate::execution::{OwnerKey, ProcessKey};
@@ -80,8 +81,10 @@ pub struct Channel {
     pub source: ProcessKey,
     pub owner: OwnerKey,
     pub backoff: Backoff,
-    /// In sequence order. The first `sent_count` are in flight.
-    messages: VecDeque<PendingDelivery>,
+    /// The messages wait from the first one whose dependency is this number or a higher one.
+    pub spawn_barrier: SpawnNumber,
+    /// In sequence order, each with its dependency. The first `sent_count` are in flight.
+    messages: VecDeque<(PendingDelivery, SpawnNumber)>,
     sent_count: usize,
     sent_bytes: usize,
     /// Whether a message in flight may have been attested only with a premise.
@@ -97,6 +100,7 @@ impl Channel {
             source,
             owner,
             backoff: Backoff::new(now),
+            spawn_barrier: SpawnNumber::MAX,
             messages,
             sent_count: 0,
             sent_bytes: 0,
@@ -107,17 +111,23 @@ impl Channel {
 
     /// The oldest unconfirmed message.
     pub fn first(&self) -> Option<&PendingDelivery> {
-        self.messages.front()
+        self.messages.front().map(|(message, _)| message)
+    }
+
+    /// Whether the oldest unconfirmed message waits for a spawn in another channel.
+    pub fn is_waiting_for_spawn(&self) -> bool {
+        self.messages.front().is_some_and(|(_, dependency)| *dependency >= self.spawn_barrier)
     }
 
     /// Describes the messages in flight; `None` if there are none.
     pub fn get_window(&self) -> Option<ChannelRange> {
         let (first, last) =
-            (&self.first()?.delivery, &self.messages[self.sent_count.checked_sub(1)?].delivery);
+            (&self.first()?.delivery, &self.messages[self.sent_count.checked_sub(1)?].0.delivery);
         Some(ChannelRange {
             source: first.source,
             target_shard: first.target.shard(),
             first_sequence: first.sequence,
+            last_sequence: last.sequence,
             first_slot: first.source_slot,
             last_slot: last.source_slot,
         })
@@ -128,20 +138,26 @@ impl Channel {
     }
 
     /// `is_sent` tells that `message` was sent with a premise, which has turned out to be true.
-    pub fn push_message(&mut self, message: PendingDelivery, is_sent: bool) {
+    pub fn push_message(
+        &mut self,
+        message: PendingDelivery,
+        dependency: SpawnNumber,
+        is_sent: bool,
+    ) {
         if is_sent && !self.has_unsent() {
             self.sent_count += 1;
             self.sent_bytes += estimate_delivery_size(&message.delivery);
             self.is_speculative = true;
         }
-        self.messages.push_back(message);
+        self.messages.push_back((message, dependency));
     }
 
     /// Passes the unsent messages that fit in the window to `send`.
     pub fn fill_window(&mut self, mut send: impl FnMut(&PendingDelivery)) {
         while self.sent_count < self.window.message_limit()
             && self.sent_bytes < WINDOW_BYTES
-            && let Some(message) = self.messages.get(self.sent_count)
+            && let Some((message, dependency)) = self.messages.get(self.sent_count)
+            && *dependency < self.spawn_barrier
         {
             self.sent_count += 1;
             self.sent_bytes += estimate_delivery_size(&message.delivery);
@@ -177,8 +193,8 @@ impl Channel {
     /// Drops the messages up to `sequence`, and returns their size.
     pub fn confirm_messages(&mut self, sequence: u64) -> usize {
         let mut byte_count = 0;
-        while let Some(message) =
-            self.messages.pop_front_if(|message| message.delivery.sequence <= sequence)
+        while let Some((message, _)) =
+            self.messages.pop_front_if(|(message, _)| message.delivery.sequence <= sequence)
         {
             let size = estimate_delivery_size(&message.delivery);
             byte_count += size;

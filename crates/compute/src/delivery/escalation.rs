@@ -62,7 +62,8 @@ impl Outbox {
         leader: Address,
         channel: ChannelId,
     ) {
-        if let Some(first) = self.find_channel(channel).and_then(Channel::first) {
+        let channel = self.find_channel(channel).filter(|channel| !channel.is_waiting_for_spawn());
+        if let Some(first) = channel.and_then(Channel::first) {
             send_escalation(context, io, leader, first.to_leaf());
         }
     }

@@ -7,6 +7,7 @@ mod outbox;
 mod poller;
 mod results;
 mod route;
+mod spawn_order;
 mod timers;
 mod window;
 

@@ -19,6 +19,7 @@ use super::{
     estimate_delivery_size,
     poller::{Poll, Poller, compute_poll_interval, compute_window_scale},
     route::Route,
+    spawn_order::SpawnOrder,
     timers::Timers,
 };
 use crate::{
@@ -105,6 +106,7 @@ pub struct Outbox {
     pollers: Vec<Poller>,
     pub timers: Timers,
     batches: Batches,
+    spawn_order: SpawnOrder,
     poll_interval: u64,
     /// The holders whose connection failed since the last resend to them.
     disconnected: BTreeSet<NodeId>,
@@ -132,6 +134,7 @@ impl Outbox {
             targets: parameters.lanes().map(create_target).collect(),
             timers: Timers::default(),
             batches: Batches::default(),
+            spawn_order: SpawnOrder::default(),
             poll_interval: compute_poll_interval(&registry),
             disconnected: BTreeSet::new(),
             next_reconnect: 0,
@@ -170,7 +173,9 @@ impl Outbox {
             target.recent_owners[0] = (owner, now + SHARING_PERIOD);
             Channel::new(source, owner, now)
         });
-        channel.push_message(message, is_sent);
+        let dependency = self.spawn_order.add_delivery(delivery);
+        channel.spawn_barrier = self.spawn_order.find_barrier((delivery.source, shard));
+        channel.push_message(message, dependency, is_sent);
         self.batches
             .add_window(target.route.get_holder(self.parameters.get_shard_index(shard)), channel);
         let (lane, is_urgent) = (target.route.lane, channel.has_unsent());
@@ -186,7 +191,7 @@ impl Outbox {
     }
 
     /// Sends `deliveries` once, on condition that the block `premise` is certified. Returns false if
-    /// the scheduler of one of them is unknown.
+    /// the scheduler of one of them is unknown, or if one may have to wait for a spawn.
     pub fn send_speculative(
         &mut self,
         now: Instant,
@@ -194,6 +199,9 @@ impl Outbox {
         origin: Option<Parent>,
         deliveries: &[(MessageId, Delivery)],
     ) -> bool {
+        if !self.spawn_order.is_outbox_independent(deliveries.iter().map(|(_, item)| item)) {
+            return false;
+        }
         deliveries.iter().all(|(message_id, delivery)| {
             let Some(holder) = self.find_holder(now, delivery.target.shard()) else { return false };
             let leaf = ((*message_id).into(), Message::Delivery(delivery.clone()), origin);
@@ -232,6 +240,7 @@ impl Outbox {
         for target in &mut self.targets {
             target.channels.retain(|(source, _), _| !is_source(*source));
         }
+        self.spawn_order.remove_sources(is_source);
     }
 
     /// Keeps attesting the messages of `source_shard` for a moment after losing its seat.
@@ -283,6 +292,12 @@ impl Outbox {
         let latency = &mut select_poller(&mut self.pollers, first_lane).confirmation_latency;
         *latency = waits.max().map_or(*latency, |wait| (3 * *latency + wait) / 4);
         let latency = *latency;
+        for (source, _) in answers.clone().flat_map(|(query, _)| &query.channels) {
+            self.spawn_order.remove_confirmed(*source, |shard| {
+                let target = &self.targets[usize::from(self.parameters.get_lane(shard).0)];
+                Some(target.channels.get(&(*source, shard))?.first()?.delivery.sequence)
+            });
+        }
         for (ChannelQuery { lane, channels, .. }, answer) in answers {
             self.handle_status(context, *lane, &answer.status);
             self.retry_channels(context, *lane, channels, latency);
@@ -352,6 +367,11 @@ impl Outbox {
         let mut retry_count = 0;
         for id @ (_, shard) in polled {
             let Some(channel) = channels.get_mut(id) else { continue };
+            // The time for which a message waits for a spawn is no delay of its scheduler.
+            if channel.is_waiting_for_spawn() {
+                channel.backoff = Backoff::new(context.now);
+            }
+            channel.spawn_barrier = self.spawn_order.find_barrier(*id);
             let is_other_user = |(owner, until): &(OwnerKey, Instant)| {
                 *owner != channel.owner && context.now < *until
             };

@@ -17,9 +17,6 @@ impl Executor {
         let key = self.find_or_insert_record(entry.process(), entry.slot.saturating_sub(1));
         let record = &mut self.records[key];
         (record.head_hash, record.is_head_tentative) = (Some(entry.previous), true);
-        if let Some(spawn) = entry.message.spawn() {
-            self.owners.assign_process(record, spawn.owner);
-        }
         // The next cursor removes the record if it gets no state.
         self.cursor_candidates.insert(key);
         key

@@ -33,6 +33,7 @@ pub struct SpeculativeFork {
 struct ForkTotals {
     delivery_bytes: usize,
     state_bytes: usize,
+    spawning_slot_count: usize,
 }
 
 pub struct SpeculativeSlot {
@@ -54,6 +55,8 @@ impl SpeculativeFork {
             .min(self.start.state_bytes + self.state.resident_bytes());
         let sizes = applied.deliveries.iter().map(|(_, item)| estimate_delivery_size(item));
         self.end.delivery_bytes += sizes.sum::<usize>();
+        let has_spawn = applied.deliveries.iter().any(|(_, item)| item.body.spawn().is_some());
+        self.end.spawning_slot_count += usize::from(has_spawn);
     }
 }
 
@@ -84,6 +87,11 @@ impl ProcessRecord {
     /// Returns the size of the deliveries in the forks, and in `open`, which continues them.
     pub fn count_fork_delivery_bytes(&self, open: &SpeculativeFork) -> usize {
         open.end.delivery_bytes - self.forks.front().unwrap_or(open).start.delivery_bytes
+    }
+
+    /// Whether a slot of the forks, or of `open`, which continues them, has sent a spawn.
+    pub fn has_fork_spawn(&self, open: &SpeculativeFork) -> bool {
+        open.end.spawning_slot_count > self.forks.front().unwrap_or(open).start.spawning_slot_count
     }
 
     /// Returns the latest state, if `entry` continues it and the forks may grow.

@@ -243,6 +243,7 @@ impl Executor {
         self.loader.planned.decrement_count(owner);
         if let Some((record, loaded)) = self.records.get_mut(key).zip(loaded) {
             for entry in loaded.entries.into_iter().rev() {
+                self.owners.assign_spawn_owner(record, &entry);
                 self.owners
                     .set_queued_bytes(record, record.queued_bytes + entry.message.estimate_size());
                 record.queue.push_front(entry);

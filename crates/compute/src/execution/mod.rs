@@ -215,13 +215,7 @@ impl Executor {
 
     fn add_entry(&mut self, now: Instant, height: Height, entry: HashedEntry) {
         let key = self.open_record(&entry);
-        let record = &mut self.records[key];
-        // The process id commits to the owner in a spawn.
-        if let Some(spawn) = entry.message.spawn()
-            && (record.owner, record.activity) == (self.owners.unknown, Activity::Idle)
-        {
-            self.owners.assign_process(record, spawn.owner);
-        }
+        self.owners.assign_spawn_owner(&mut self.records[key], &entry);
         self.expedite_backlog(key, &entry);
         let has_room = self.has_queue_capacity(&self.records[key]);
         let record = &mut self.records[key];

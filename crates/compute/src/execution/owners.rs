@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use foldhash::HashMap;
 use slotmap::SlotMap;
 use veract_machine::TaskKind;
-use veract_protocol::PublicKey;
+use veract_protocol::{HashedEntry, PublicKey};
 
 use super::{OwnerKey, ProcessKey, record::ProcessRecord};
 use crate::replay_gate::OwnerGate;
@@ -72,6 +72,15 @@ impl Owners {
         self.owners[key].state_bytes += record.state_bytes;
         self.state_bytes += record.state_bytes;
         self.add_unconfirmed(key, record.unconfirmed_bytes);
+    }
+
+    /// Moves the process of `record` from the unknown owner to the one that `entry` names, if that is
+    /// its spawn. The process id commits to that owner. A spawn need not be the first entry, so every
+    /// entry passes here before it can be executed.
+    pub fn assign_spawn_owner(&mut self, record: &mut ProcessRecord, entry: &HashedEntry) {
+        if let Some(spawn) = entry.message.spawn().filter(|_| record.owner == self.unknown) {
+            self.assign_process(record, spawn.owner);
+        }
     }
 
     pub fn remove_process(&mut self, record: &ProcessRecord) {

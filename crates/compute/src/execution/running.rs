@@ -124,6 +124,12 @@ impl Executor {
         if !self.records.contains_key(key) || self.hold_if_restricted(now, key) {
             return 0;
         }
+        // The turn may be the unknown owner's, if the spawn has arrived since the process became ready.
+        let owner = self.records[key].owner;
+        if self.owners.is_throttled(owner) {
+            self.owners.push_ready(owner, key);
+            return 0;
+        }
         // Only a worker's fork can be discarded if the slot turns out to spawn or upgrade.
         let needs_fork = self.has_output_rules(&self.records[key]);
         let record = &mut self.records[key];

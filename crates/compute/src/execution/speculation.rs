@@ -127,6 +127,7 @@ impl Executor {
         entry: &HashedEntry,
         cost: &mut u64,
     ) {
+        self.owners.assign_spawn_owner(&mut self.records[key], entry);
         let (now, record) = (source.received_at, &self.records[key]);
         if entry.slot <= record.head_slot || !self.may_speculate(now, record, entry) {
             return;
@@ -211,10 +212,13 @@ impl Executor {
         fork: &mut SpeculativeFork,
         (applied, cost): (Applied, u64),
     ) {
-        fork.add_usage(&applied, cost);
         let (record, deliveries) = (&self.records[key], &applied.deliveries);
+        // The outbox learns of a spawn, for which later messages wait, only once its slot is certified.
+        let follows_spawn = record.has_fork_spawn(fork);
+        fork.add_usage(&applied, cost);
         let byte_count = record.unconfirmed_bytes + record.count_fork_delivery_bytes(fork);
         let is_sent = byte_count <= MAX_UNCONFIRMED_BYTES
+            && !follows_spawn
             && self.outbox.send_speculative(now, fork.premise, record.get_origin(), deliveries);
         if is_sent && !deliveries.is_empty() {
             self.log.outbox_start_times.push(source.received_at);

@@ -13,3 +13,4 @@ mod pacing;
 mod policy;
 mod reads;
 mod recovery;
+mod spawns;

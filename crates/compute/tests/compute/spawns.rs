@@ -1,0 +1,152 @@
+//! The order of a spawn and of the other messages to its child.
+
+use veract_examples::STRESS;
+use veract_protocol::{
+    policy::{PolicyAction, Scope},
+    testing::derive_key,
+    wire::Packet,
+    *,
+};
+
+use crate::harness::Harness;
+
+/// How the units learn of new entries.
+#[derive(Clone, Copy, Debug)]
+enum EntrySource {
+    Feed,
+    TentativeBlock,
+    Recovery,
+}
+
+const ENTRY_SOURCES: [EntrySource; 3] =
+    [EntrySource::Feed, EntrySource::TentativeBlock, EntrySource::Recovery];
+const CHILD_SHARD: ShardId = ShardId(1);
+
+/// Returns the id of the child that the next slot of `parent` spawns at `outbox_index`.
+fn derive_child_id(
+    harness: &Harness,
+    parent: ProcessId,
+    outbox_index: u16,
+    payload: &str,
+) -> ProcessId {
+    let slot = harness.get_head_slot(parent) + 1;
+    let creator = Creator::Process { process: parent, slot, outbox_index };
+    let spawn = Spawn::new(STRESS.hash(), derive_key("owner").public_key());
+    spawn.derive_process_id(CHILD_SHARD, creator, payload.as_bytes())
+}
+
+/// Schedules `messages` of one shard in one block, and runs for three seconds.
+fn schedule_block(harness: &mut Harness, source: EntrySource, messages: Vec<Message>) {
+    let lane = harness.registry().get_lane(messages[0].target().shard());
+    harness.backend.schedule_messages(messages);
+    match source {
+        EntrySource::Feed => {}
+        EntrySource::TentativeBlock => {
+            harness.is_feed_pushed = false;
+            harness.push_tentative_block(lane);
+            harness.run_for(10 * MILLISECOND);
+            harness.resume_feeds();
+        }
+        EntrySource::Recovery => harness.restart_all_units(),
+    }
+    harness.run_for(3 * SECOND);
+}
+
+fn list_statuses(harness: &Harness, process: ProcessId) -> Vec<Status> {
+    let (_, slots) = harness.replay_log(process, harness.get_head_slot(process));
+    slots.iter().map(|applied| applied.result.outcome.status).collect()
+}
+
+#[test]
+fn message_to_a_child_id_that_was_passed_on_follows_the_spawn() {
+    let spawn = format!("spawn {} {}", STRESS.hash(), CHILD_SHARD.0);
+    let cases = [
+        vec![format!("{spawn}; send DIRECTORY send CHILD")],
+        vec![spawn.clone(), "send DIRECTORY send CHILD".to_owned()],
+        vec![format!("{spawn}; spawn {} 2 send CHILD", STRESS.hash())],
+    ];
+    for (commands, source) in cases.iter().flat_map(|case| ENTRY_SOURCES.map(|item| (case, item))) {
+        let mut harness = Harness::new();
+        let [parent, directory] = [0, 2].map(|shard| harness.spawn_process("owner", shard));
+        let child = derive_child_id(&harness, parent, 0, "");
+        // The lane of `child` has no other traffic, so only its spawn is lost.
+        harness.is_lost = Box::new(|_, _, packet| {
+            matches!(packet, Packet::Deliver(attested)
+                if attested.batch.values().any(|message| message.spawn().is_some()
+                    && message.target().shard() == CHILD_SHARD))
+        });
+        let sign_command = |command: &String| {
+            let command = command.replace("DIRECTORY", &directory.to_string());
+            let command = command.replace("CHILD", &child.to_string());
+            let network = &mut harness.backend.network;
+            network.sign_message(&derive_key("client"), parent, command.as_bytes()).into()
+        };
+        let messages = commands.iter().map(sign_command).collect();
+        schedule_block(&mut harness, source, messages);
+        let is_escalation = |(_, packet): &(NodeId, Packet)| matches!(packet, Packet::Deliver(_));
+        assert!(!harness.recorded.iter().any(is_escalation), "{commands:?} {source:?}");
+
+        harness.drop_deliveries(false);
+        harness.run_for(3 * SECOND);
+        assert_eq!(list_statuses(&harness, child), [Status::Success; 2], "{commands:?} {source:?}");
+        harness.check_exactly_once();
+    }
+}
+
+#[test]
+fn spawns_that_cannot_carry_an_id_do_not_wait_for_each_other() {
+    let payloads: [fn(usize) -> String; 2] =
+        [|index| format!("echo {index}"), |_| format!("echo {:100}", 0)];
+    for build_payload in payloads {
+        let mut harness = Harness::new();
+        let parent = harness.spawn_process("owner", 0);
+        let build_spawn =
+            |index| format!("spawn {} {} {};", STRESS.hash(), index % 4, build_payload(index));
+        harness.send_command(parent, &String::from_iter((0..100).map(build_spawn)));
+        harness.run_until(10 * MILLISECOND, |harness| harness.backend.logs.len() == 101);
+    }
+}
+
+#[test]
+fn slots_that_spawn_and_send_wait_for_one_confirmation_together() {
+    let mut harness = Harness::new();
+    let [parent, directory] = [0, 1].map(|shard| harness.spawn_process("owner", shard));
+    let command = format!("send {directory}; spawn {} inherit", STRESS.hash());
+    harness.send_commands(parent, &command, 200);
+    harness.run_until(30 * MILLISECOND, |harness| harness.get_head_slot(directory) == 201);
+    harness.check_exactly_once();
+}
+
+#[test]
+fn policy_of_the_owner_applies_to_a_spawn_that_is_not_the_first_entry() {
+    let owner = derive_key("owner").public_key();
+    let actions = [
+        [PolicyAction::Pause(Scope::Owner(owner)), PolicyAction::Resume(Scope::Owner(owner))],
+        [PolicyAction::SetAdmitted(owner, false), PolicyAction::SetAdmitted(owner, true)],
+    ];
+    for ([restriction, release], source) in
+        actions.into_iter().flat_map(|pair| ENTRY_SOURCES.map(|source| (pair, source)))
+    {
+        let mut harness = Harness::new();
+        let parent = harness.spawn_process("owner", 0);
+        let admission = PolicyAction::SetAdmitted(owner, true);
+        for action in [admission, PolicyAction::SetClosed(true), restriction] {
+            harness.change_policy("administrator", action);
+        }
+        harness.run_for(SECOND);
+        let init = format!("spawn {} inherit", STRESS.hash());
+        let child = derive_child_id(&harness, parent, 1, &init);
+        let command = format!("send {child}; spawn {} {} {init}", STRESS.hash(), CHILD_SHARD.0);
+        harness.send_command(parent, &command);
+        // The outbox of the parent was attested before the restriction.
+        let outbox = harness.replay_log(parent, 2).1.remove(1).deliveries;
+        let messages = outbox.into_iter().map(|(_, item)| Message::Delivery(item)).collect();
+        schedule_block(&mut harness, source, messages);
+        assert_eq!(list_statuses(&harness, child), [Status::NotSpawned, Status::Success]);
+        assert_eq!(harness.backend.logs.len(), 2, "{restriction:?} {source:?}");
+
+        harness.change_policy("administrator", release);
+        harness.run_until(SECOND, |harness| harness.backend.logs.len() == 3);
+        harness.check_exactly_once();
+    }
+}

@@ -1,0 +1,40 @@
+# A message overtook the spawn of its target
+
+Found by an independent model tester of plain use.
+
+## Symptom
+
+A handler sent 12 MB to a worker, spawned a child in the worker's shard, and passed the child's id to a directory process, which sent the child a
+message. That message took slot 1 as `not_spawned`, and the spawn slot 2. No node failed, and the cascade settled.
+
+## Cause
+
+The spawn and the id left on independent channels, and a VM cannot tell "not yet spawned" from "no such process".
+
+## Fix
+
+A unit sends a message only once storage has confirmed the earlier spawns of its source in all other channels (`delivery/spawn_order.rs`).
+Every other way to an attestation follows that rule: running ahead, escalation, and the replay for a throttled member, whose `ChannelRange` now ends at
+the last message in flight. No rule of the VM changes, so logs replay as before.
+
+| Option | Verdict |
+| --- | --- |
+| The target's VM keeps early messages until the spawn | A missing target must send its failure reply, and cannot know whether a spawn will come. |
+| The target's scheduler waits for a while | Any timeout loses a message in a longer outage, and it delays the whole channel. |
+| Wait only if the payload contains the id | A guest may encode it in any way. |
+| One queue per source behind each spawn | A process that spawns and replies in every slot would handle one slot per poll. |
+| **Each message waits in its own channel for the spawns before it** | Many slots share one wait. |
+
+A client can still read the id from a result or a query before the spawn is stored. Its own message is then refused, but one that it has another
+process send fails as `not_spawned`. A unit that answers a read by replay knows nothing about deliveries, so such a client waits for the cascade to settle.
+
+## Tests
+
+`message_to_a_child_id_that_was_passed_on_follows_the_spawn` in `crates/compute/tests/compute/spawns.rs` passes the id in the same slot, in a later
+one and in a sibling's init payload; from a feed, a tentative block and a recovery. Two more tests there bound the waits.
+
+## Cost
+
+- A message to another shard after a spawn waits for one commit and one poll, and for as long as the child's shard is unavailable.
+- Spawns that alternate between shards, with different payloads of 20 bytes or more, take one such wait each.
+- Every delivery costs two lookups in a table that is empty without spawns. `RequestAttestations` has one more field.
