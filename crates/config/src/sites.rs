@@ -6,8 +6,8 @@ use std::io;
 use std::path::Path;
 
 use veract_protocol::{
-    AdministratorCommand, Error, MembershipChange, NodeId, Registry, RegistryChange, SecretKey,
-    SiteAssignment, decode, encode,
+    AdministratorCommand, Error, NodeId, Registry, RegistryChange, SecretKey, SiteAssignment,
+    decode, encode,
 };
 
 use crate::file::{WriteMode, check_version, write_file};
@@ -63,7 +63,7 @@ pub(crate) fn apply_sites(
     }
     let assignments = (ids_by_site.into_iter())
         .map(|(site, nodes)| SiteAssignment { site: Some(site.to_owned()), nodes });
-    let change = MembershipChange::SetSites(assignments.collect());
+    let change = genesis.build_site_change(assignments.collect());
     let command = AdministratorCommand::sign(genesis.network_id(), key, 0, change);
     let record = genesis.build_record(RegistryChange::Membership(command.clone()));
     Ok((genesis.apply_record(&record)?, Some(command)))

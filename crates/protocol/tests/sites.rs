@@ -144,6 +144,44 @@ fn no_site_has_a_majority_of_a_lanes_replicas() {
 }
 
 #[test]
+fn every_lane_keeps_a_quorum_without_a_minority_site() {
+    for (site_sizes, replication_factor) in [
+        (&[3, 2][..], 3),
+        (&[2, 3], 3),
+        (&[3, 2], 2),
+        (&[4, 3], 5),
+        (&[60, 40], 5),
+        (&[5, 2, 2], 4),
+    ] {
+        let parameters = Parameters {
+            lane_count: 8,
+            shard_count: 8,
+            replication_factor: Some(replication_factor),
+            ..Default::default()
+        };
+        let node_count = site_sizes.iter().sum();
+        let genesis = Registry::new(build_genesis(parameters, 1, 3, node_count)).unwrap();
+        let mut ids = genesis.get_replicas(LaneId::CONTROL).iter().copied();
+        let assignments = Vec::from_iter(site_sizes.iter().enumerate().map(|(index, size)| {
+            let nodes = ids.by_ref().take(*size).collect();
+            SiteAssignment { site: Some(format!("site-{index}")), nodes }
+        }));
+        let registry =
+            apply_command(&genesis, genesis.build_site_change(assignments.clone())).unwrap();
+        for site in assignments.iter().filter(|site| 2 * site.nodes.len() < node_count) {
+            for lane in registry.parameters().lanes() {
+                let replicas = registry.get_replicas(lane);
+                let remaining_count = replicas.iter().filter(|id| !site.nodes.contains(id)).count();
+                assert!(
+                    2 * remaining_count > replicas.len(),
+                    "lane {lane} of sites {site_sizes:?} with factor {replication_factor}"
+                );
+            }
+        }
+    }
+}
+
+#[test]
 fn small_site_does_not_take_the_work_of_a_large_network() {
     let genesis = Registry::new(build_genesis(Parameters::default(), 40, 50, 10)).unwrap();
     let registry = set_site(&genesis, "small", [0, 40, 41, 90].map(NodeId).into()).unwrap();

@@ -28,6 +28,9 @@ pub enum MembershipChange {
         address: String,
         http_url: String,
     },
+    /// Like `SetSites`, and from this command on replicas are placed by version 2 of the rule: a
+    /// site with a minority of the storage nodes is the last to get more than a minority of a lane.
+    SetSitesV2(Vec<SiteAssignment>),
 }
 
 /// A membership change signed by the administrator key.

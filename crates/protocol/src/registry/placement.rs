@@ -35,6 +35,8 @@ pub(super) struct Placement {
     /// Each shard's committee while no unit is suspended.
     base_committees: Groups,
     pub committees: Vec<Arc<Vec<Committee>>>,
+    /// Whether the registry has a `SetSitesV2` command.
+    pub avoids_minority_sites: bool,
     target_replicas: Groups,
     pub replica_sets: BTreeMap<LaneId, Vec<Vec<NodeId>>>,
 }
@@ -203,8 +205,12 @@ impl Placement {
         let members_by_site = group_members(nodes, NodeRole::Storage);
         match parameters.replication_factor.map(usize::from) {
             Some(replica_count) if !members_by_site.contains_key(&None) => {
-                let counts =
-                    count_replicas_by_site(&members_by_site, parameters.lane_count, replica_count);
+                let counts = count_replicas_by_site(
+                    &members_by_site,
+                    parameters.lane_count,
+                    replica_count,
+                    self.avoids_minority_sites,
+                );
                 let previous = std::mem::take(&mut self.target_replicas);
                 for (site, site_members) in &members_by_site {
                     let mut groups = previous.clone();

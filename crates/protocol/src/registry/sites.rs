@@ -4,7 +4,7 @@ use std::{cmp::Reverse, collections::BTreeMap, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::{Node, NodeStatus, Registry};
+use super::{MembershipChange, Node, NodeStatus, Registry};
 use crate::{LaneId, NodeId, NodeRole, Parameters, Result, ensure, limits::check_limit};
 
 /// The number of distinct site names in a network's history.
@@ -47,6 +47,20 @@ impl Registry {
 
     pub fn get_site_name(&self, site: SiteId) -> Option<&str> {
         self.site_names.get(usize::from(site.0)).map(String::as_str)
+    }
+
+    /// Whether replicas are placed by sites under version 1 of the rule, with which the loss of a
+    /// minority site can stop a lane.
+    pub fn has_outdated_site_placement(&self) -> bool {
+        self.parameters().replication_factor.is_some() && !self.placement.avoids_minority_sites
+    }
+
+    /// Returns the change that applies `assignments` under the current placement rule.
+    pub fn build_site_change(&self, assignments: Vec<SiteAssignment>) -> MembershipChange {
+        match self.has_outdated_site_placement() {
+            true => MembershipChange::SetSitesV2(assignments),
+            false => MembershipChange::SetSites(assignments),
+        }
     }
 
     pub(super) fn assign_site(&mut self, site: Option<&str>, ids: &[NodeId]) -> Result<()> {
@@ -189,18 +203,25 @@ pub(super) fn assign_lane_sites(
 }
 
 /// Returns how many of each lane's `replica_count` replicas each site of `storage` holds. Where the
-/// sites allow it, each holds a minority. Within that bound, nodes get equal loads.
+/// sites allow it, each holds a minority. Within that bound, nodes get equal loads. With
+/// `avoids_minority_sites`, the excess goes to a site with at least half of the nodes if it has room.
 pub(super) fn count_replicas_by_site(
     storage: &BTreeMap<Site, Vec<NodeId>>,
     lane_count: u16,
     replica_count: usize,
+    avoids_minority_sites: bool,
 ) -> Vec<BTreeMap<Site, usize>> {
+    let node_count: usize = storage.values().map(Vec::len).sum();
     let minority = (replica_count - 1) / 2;
     let mut totals: BTreeMap<Site, usize> = storage.keys().map(|site| (*site, 0)).collect();
     let count_lane_replicas = |_| {
         let mut counts: BTreeMap<Site, usize> = storage.keys().map(|site| (*site, 0)).collect();
         for _ in 0..replica_count {
-            let get_excess = |site| (counts[site] + 1).saturating_sub(minority);
+            let get_excess = |site| {
+                let excess = (counts[site] + 1).saturating_sub(minority);
+                let is_avoided = avoids_minority_sites && 2 * storage[site].len() < node_count;
+                (is_avoided && excess > 0, excess)
+            };
             let candidates = storage.iter().filter(|(site, ids)| counts[*site] < ids.len());
             let best = candidates.min_by(|(first, first_ids), (second, second_ids)| {
                 (get_excess(*first), (totals[*first] + 1) * second_ids.len())

@@ -165,7 +165,9 @@ impl Registry {
                 self.add_nodes(std::slice::from_ref(descriptor))?;
                 return self.assign_site(Some(site), &[NodeId(self.nodes.len() as u16 - 1)]);
             }
-            MembershipChange::SetSites(assignments) => {
+            MembershipChange::SetSites(assignments) | MembershipChange::SetSitesV2(assignments) => {
+                Arc::make_mut(&mut self.placement).avoids_minority_sites |=
+                    matches!(command.change, MembershipChange::SetSitesV2(_));
                 return assignments.iter().try_for_each(|assignment| {
                     self.assign_site(assignment.site.as_deref(), &assignment.nodes)
                 });

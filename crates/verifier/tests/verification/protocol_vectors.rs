@@ -227,6 +227,36 @@ fn build_site_vector(replication_factor: Option<u16>, counts: [u16; 3], site_cou
     describe_steps(registry.clone(), changes)
 }
 
+/// Sites with three and two storage nodes change to version 2 of the replica placement, and grow.
+fn build_minority_site_vector() -> Value {
+    let parameters = Parameters {
+        lane_count: 4,
+        shard_count: 4,
+        replication_factor: Some(3),
+        ..Parameters::default()
+    };
+    let registry = Registry::new(build_genesis(parameters, 2, 6, 5)).unwrap();
+    let assignments = [("large", 0), ("small", 1)].map(|(site, first_id)| SiteAssignment {
+        site: Some(site.to_owned()),
+        nodes: (first_id..13).step_by(2).map(NodeId).collect(),
+    });
+    let add_node = |index| MembershipChange::AddToSite {
+        descriptor: build_descriptor(NodeRole::Storage, index),
+        site: "small".to_owned(),
+    };
+    let commands = [
+        MembershipChange::SetSites(assignments.into()),
+        MembershipChange::SetSitesV2(Vec::new()),
+        add_node(98),
+        add_node(99),
+    ];
+    let changes = (0..).zip(commands).map(|(sequence, change)| {
+        let (network_id, key) = (registry.network_id(), derive_key("administrator"));
+        RegistryChange::Membership(AdministratorCommand::sign(network_id, &key, sequence, change))
+    });
+    describe_steps(registry.clone(), changes.collect())
+}
+
 /// The administrator's key is replaced, and the new key moves and drains a node.
 fn build_rotation_vector() -> Value {
     let parameters = Parameters { lane_count: 1, shard_count: 2, ..Parameters::default() };
@@ -261,7 +291,8 @@ fn build_vectors() -> Value {
         "placement": [
             build_placement_vector(None, 4), build_placement_vector(Some(3), 14),
             build_site_vector(None, [4, 5, 5], 3), build_site_vector(None, [3, 3, 3], 3),
-            build_site_vector(Some(3), [8, 44, 9], 4), build_rotation_vector()],
+            build_site_vector(Some(3), [8, 44, 9], 4), build_rotation_vector(),
+            build_minority_site_vector()],
     })
 }
 

@@ -35,6 +35,8 @@ export interface Placement {
   laneSites: LaneSites[];
   unitLanes: Map<number, number[]>;
   baseCommittees: Groups;
+  /** Whether the registry has a `setSitesV2` command. */
+  avoidsMinoritySites: boolean;
   replicaTargets: Groups;
   /** Each shard's committees, with the version from which each holds. */
   committees: Map<number, { version: bigint; members: number[] }[]>;
@@ -48,6 +50,7 @@ export function createPlacement(): Placement {
     laneSites: [],
     unitLanes: new Map(),
     baseCommittees: new Map(),
+    avoidsMinoritySites: false,
     replicaTargets: new Map(),
     committees: new Map(),
     replicaSets: new Map(),
@@ -265,7 +268,12 @@ export function placeReplicas(
   if (!replicationFactor || storageBySite.has(NO_SITE)) {
     rebalanceGroups(replicaTargets, lanes, () => replicationFactor ?? storage.length, storage);
   } else {
-    const counts = countReplicasBySite(storageBySite, lanes, replicationFactor);
+    const counts = countReplicasBySite(
+      storageBySite,
+      lanes,
+      replicationFactor,
+      placement.avoidsMinoritySites,
+    );
     const parts = [...storageBySite].map(([site, members]) => {
       const groups = new Map(replicaTargets);
       rebalanceGroups(groups, lanes, (lane) => counts[lane]?.get(site) ?? 0, members);

@@ -55,18 +55,20 @@ import { type CheckContext, runChecks } from "./signatures.js";
 const MAX_NODE_COUNT = 20_000;
 const MAX_SITE_COUNT = 1_024;
 
+const siteAssignmentsCodec = defineStruct({
+  assignments: defineList(defineStruct({ site: defineOption(text), nodes: defineList(u16) })),
+});
 const commandFields = {
   sequence: u64,
   change: defineUnion({
     add: defineStruct({ descriptor: nodeDescriptorCodec }),
     drain: defineStruct({ node: u16 }),
     remove: defineStruct({ node: u16 }),
-    setSites: defineStruct({
-      assignments: defineList(defineStruct({ site: defineOption(text), nodes: defineList(u16) })),
-    }),
+    setSites: siteAssignmentsCodec,
     addToSite: defineStruct({ descriptor: nodeDescriptorCodec, site: text }),
     setAdministrator: defineStruct({ key: publicKeyCodec }),
     setAddress: defineStruct({ node: u16, address: text, httpUrl: text }),
+    setSitesV2: siteAssignmentsCodec,
   }),
 };
 const commandCodec = defineStruct({ ...commandFields, signature: signatureCodec });
@@ -273,7 +275,8 @@ export class Registry {
       const { node, address, httpUrl } = change;
       checkNodeStrings(node, [address, httpUrl]);
       Object.assign(this.getNode(node), { address, httpUrl });
-    } else if (change.kind === "setSites") {
+    } else if (change.kind === "setSites" || change.kind === "setSitesV2") {
+      this.#state.placement.avoidsMinoritySites ||= change.kind === "setSitesV2";
       for (const { site, nodes } of change.assignments) this.#assignSite(site ?? undefined, nodes);
     } else {
       this.#setStatus(change.node, change.kind === "drain" ? "draining" : "removed");

@@ -102,16 +102,21 @@ export function countReplicasBySite(
   storage: SiteMembers,
   lanes: number[],
   replicaCount: number,
+  avoidsMinoritySites: boolean,
 ): Map<number, number>[] {
   const minority = Math.floor((replicaCount - 1) / 2);
   const sites = [...storage].map(([site, { length }]) => ({ site, length, count: 0, total: 0 }));
   const getExcess = ({ count }: { count: number }) => Math.max(0, count + 1 - minority);
+  const nodeCount = sites.reduce((sum, { length }) => sum + length, 0);
+  const isAvoided = (site: { count: number; length: number }) =>
+    avoidsMinoritySites && 2 * site.length < nodeCount && getExcess(site) > 0;
   return lanes.map(() => {
     for (const site of sites) site.count = 0;
     for (let replica = 0; replica < replicaCount; replica++) {
       const best = findMinimum(
         sites.filter(({ count, length }) => count < length),
         (first, second) =>
+          Number(isAvoided(first)) - Number(isAvoided(second)) ||
           getExcess(first) - getExcess(second) ||
           (first.total + 1) * second.length - (second.total + 1) * first.length,
       );

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde_json::json;
 use veract_config::normalize_site_name;
-use veract_protocol::{LaneId, MembershipChange, Registry, SiteAssignment};
+use veract_protocol::{LaneId, Registry, SiteAssignment};
 
 use super::administrator::{Administrator, AdministratorArguments};
 use super::remove_node::find_node;
@@ -32,7 +32,7 @@ pub async fn run(arguments: Arguments, options: &GlobalOptions) -> CommandResult
         let site = Some(site.clone()).filter(|site| !site.is_empty());
         assignments.push(SiteAssignment { site, nodes: nodes.collect::<CommandResult<_>>()? });
     }
-    let command = administrator.sign_change(MembershipChange::SetSites(assignments))?;
+    let command = administrator.sign_change(registry.build_site_change(assignments))?;
     let registry_version = administrator.apply_command(command).await?;
 
     let registry = administrator.client.registry();
