@@ -1,17 +1,23 @@
 //! `veract network drain-node` and `remove-node`.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::anyhow;
+use futures::future::join_all;
 use serde_json::json;
 use veract_client::Client;
-use veract_protocol::{LaneId, MembershipChange, Node, NodeRole, NodeStatus, Registry};
+use veract_config::format_lane;
+use veract_protocol::wire::Request;
+use veract_protocol::{
+    AdministratorCommand, LaneId, MembershipChange, Node, NodeRole, NodeStatus, Registry,
+};
 
 use super::administrator::{Administrator, AdministratorArguments};
 use crate::failure::{Classify, CommandResult};
 use crate::options::GlobalOptions;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
+const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -20,7 +26,7 @@ pub struct Arguments {
     /// How long to wait for other nodes to take over; the command can be repeated
     #[arg(long, value_name = "SECONDS", default_value_t = 600)]
     timeout: u32,
-    /// Do not wait for other nodes to take over, for example when the node's key is compromised
+    /// Wait only until every lane has a quorum without the node, for example when its key is compromised
     #[arg(long)]
     no_wait: bool,
     #[command(flatten)]
@@ -37,10 +43,74 @@ pub async fn run_remove(arguments: Arguments, options: &GlobalOptions) -> Comman
     let administrator = Administrator::connect(&arguments.administrator, options).await?;
     let node = drain_node(&administrator, &arguments).await?;
     if node.can_connect() {
-        let command = administrator.sign_change(MembershipChange::Remove(node.id))?;
+        let command = sign_safe_removal(&administrator, &node, arguments.timeout).await?;
         administrator.apply_command(command).await?;
     }
     print_node(&administrator.client.registry(), &arguments.name, options)
+}
+
+/// Signs the removal of `node` once no lane needs it for a quorum. A removal cannot be undone, and
+/// a replica set without a quorum can neither serve its lane nor move on to the next set.
+async fn sign_safe_removal(
+    administrator: &Administrator,
+    node: &Node,
+    timeout_seconds: u32,
+) -> CommandResult<AdministratorCommand> {
+    let deadline = Instant::now() + Duration::from_secs(timeout_seconds.into());
+    loop {
+        // Its sequence voids the command if another change follows the registry that is checked.
+        let command = administrator.sign_change(MembershipChange::Remove(node.id))?;
+        let Some(reason) = find_lost_quorum(&administrator.client, node).await? else {
+            return Ok(command);
+        };
+        if Instant::now() >= deadline {
+            let error = anyhow!(
+                "{} is draining and was not removed: {reason}. Start the other replicas, and repeat \
+                 this command",
+                node.name
+            );
+            return Err(error).or_unavailable();
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+        administrator.client.refresh_registry().await?;
+    }
+}
+
+/// Describes a current or future replica set in which `node` is a member, and the other members that
+/// answer are no majority.
+async fn find_lost_quorum(client: &Client, node: &Node) -> CommandResult<Option<String>> {
+    let registry = client.registry();
+    let mut sets = Vec::new();
+    for lane in registry.parameters().lanes().chain([LaneId::CONTROL]) {
+        let lane_sets = registry.get_replica_sets(lane);
+        if lane_sets.iter().any(|set| set.contains(&node.id)) {
+            let membership = client.get_certified_membership(lane).await?.unwrap_or(0);
+            let remaining = lane_sets.iter().skip(membership as usize);
+            sets.extend(remaining.filter(|set| set.contains(&node.id)).map(|set| (lane, set)));
+        }
+    }
+    let prober = client.with_timeout(PROBE_TIMEOUT);
+    let probe_node = async |other: &Node| {
+        let answer = prober.request_node(other.id, LaneId::CONTROL, Request::GetObservation).await;
+        answer.is_ok().then_some(other.id)
+    };
+    let others = registry.nodes().iter().filter(|other| {
+        other.id != node.id
+            && other.can_connect()
+            && sets.iter().any(|(_, set)| set.contains(&other.id))
+    });
+    let live_ids = Vec::from_iter(join_all(others.map(probe_node)).await.into_iter().flatten());
+    Ok(sets.into_iter().find_map(|(lane, set)| {
+        let live_count = set.iter().filter(|id| live_ids.contains(id)).count();
+        (2 * live_count <= set.len()).then(|| {
+            let nodes = registry.nodes().iter().filter(|member| set.contains(&member.id));
+            let names = Vec::from_iter(nodes.map(|member| member.name.as_str())).join(", ");
+            format!(
+                "lane {} needs a majority of {names}, and without it {live_count} of them answer",
+                format_lane(lane)
+            )
+        })
+    }))
 }
 
 pub fn find_node(registry: &Registry, name: &str) -> CommandResult<Node> {
