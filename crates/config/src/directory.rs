@@ -6,6 +6,7 @@
 //! nodes/NAME/node.toml
 //! nodes/NAME/node.key
 //! nodes/NAME/sites.command   on storage nodes, if the inventory has sites
+//! nodes/NAME/network.registry   on storage nodes, after a membership change
 //! data/NAME/            default data directory
 //! ```
 

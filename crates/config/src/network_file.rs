@@ -72,3 +72,9 @@ pub(crate) fn create_genesis_file(path: &Path, genesis: &Genesis) -> Result<()> 
 pub fn get_registry_path(network_file: &Path) -> PathBuf {
     network_file.with_extension("registry")
 }
+
+/// Returns the path of the registry file that a storage node keeps beside its `key_file`. It
+/// outlasts the loss or rollback of the node's data directory.
+pub fn get_node_registry_path(key_file: &Path) -> PathBuf {
+    key_file.with_file_name("network.registry")
+}

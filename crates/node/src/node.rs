@@ -12,7 +12,7 @@ use std::time::Duration;
 use tokio::runtime::{Builder, Handle};
 use tokio::signal::unix::{SignalKind, signal};
 use veract_client::{Client, ClientLimits};
-use veract_config::{NodeConfig, read_key_file, read_registry};
+use veract_config::{NodeConfig, get_node_registry_path, read_key_file, read_registry};
 use veract_machine::Role;
 use veract_protocol::{Identity, NodeDescriptor, PublicKey, Registry};
 use veract_storage::DiskOrigin;
@@ -23,9 +23,12 @@ use crate::logging::{Logger, initialize_logging};
 use crate::monitor::{Monitor, RoleSources};
 use crate::object_collector::start_object_collector;
 use crate::pid_file::{lock_pid_file, retry_while_busy};
-use crate::registry_cache::{apply_cached_registry, maintain_registry_cache};
+use crate::registry_cache::{
+    self, apply_cached_registry, apply_node_registry, maintain_registry_cache,
+};
 use crate::resources::Resources;
 use crate::restored_disk::remove_record_when_ready;
+use crate::roles::apply_stored_registry;
 use crate::{Host, HostOptions, NodeError};
 
 /// A smaller network gains nothing from datagrams, and would notice a dead scheduler later.
@@ -67,6 +70,8 @@ impl Node {
 
         let public_key = secret_key.public_key();
         let registry = apply_cached_registry(registry, &config.data_directory, &public_key);
+        let registry = apply_node_registry(registry, &config.key_file);
+        let registry = apply_stored_registry(registry, &config, &public_key)?;
         let registry = client_runtime.block_on(complete_registry(registry, public_key));
         let node = registry.find_node_by_key(&public_key);
         let node = node.ok_or(NodeError::Unregistered(public_key))?.clone();
@@ -123,12 +128,11 @@ impl Node {
             let (host, data_directory) = (host.clone(), self.config.data_directory.clone());
             tokio::task::spawn_blocking(|| remove_record_when_ready(host, data_directory));
         }
-        tokio::spawn(maintain_registry_cache(
-            self.registry.clone(),
-            host.subscribe_registry(),
-            self.config.data_directory.clone(),
-        ));
+        let cache_file = self.config.data_directory.join(registry_cache::FILE_NAME);
+        tokio::spawn(maintain_registry_cache(host.subscribe_registry(), cache_file));
         if self.descriptor.role == veract_protocol::NodeRole::Storage {
+            let registry_file = get_node_registry_path(&self.config.key_file);
+            tokio::spawn(maintain_registry_cache(host.subscribe_registry(), registry_file));
             let data_directory = self.config.data_directory.clone();
             tokio::spawn(crate::registry_offers::offer_registry(host.clone(), data_directory));
         }

@@ -2,18 +2,27 @@
 //!
 //! Without it, a restarted node would accept removed and convicted keys until it reached a storage
 //! node, and could not start once every storage node of the genesis file had been replaced.
+//!
+//! A storage node also keeps it beside its key. After the loss or rollback of its data directory it
+//! would otherwise take an earlier replica set for the current one, and start another history.
 
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::sync::watch;
 use veract_client::Client;
-use veract_config::{apply_registry_file, write_registry_file};
+use veract_config::{
+    ConfigError, apply_registry_file, get_node_registry_path, write_registry_file,
+};
 use veract_protocol::{PublicKey, Registry, RegistryVersion};
 
 pub(crate) const FILE_NAME: &str = "network.registry";
 const RETRY_DELAY: Duration = Duration::from_secs(5);
+/// After these errors, only the next change causes another attempt.
+const READ_ONLY_ERRORS: [ErrorKind; 2] =
+    [ErrorKind::PermissionDenied, ErrorKind::ReadOnlyFilesystem];
 
 /// Returns `registry` with the cached records applied. They are verified, and damage is ignored.
 pub(crate) fn apply_cached_registry(
@@ -29,24 +38,42 @@ pub(crate) fn apply_cached_registry(
     cached.ok().filter(admits_key).unwrap_or(registry)
 }
 
-/// Rewrites the cache after each change to the set of admitted keys since `initial`.
+/// Returns `registry` with the records of the file beside a storage node's `key_file` applied.
+pub(crate) fn apply_node_registry(registry: Registry, key_file: &Path) -> Registry {
+    apply_registry_file(registry.clone(), &get_node_registry_path(key_file))
+        .inspect_err(|error| tracing::warn!(%error, "ignoring the registry beside the key file"))
+        .unwrap_or(registry)
+}
+
+fn count_changes(registry: &Registry) -> (u64, usize) {
+    (registry.command_count(), registry.convictions().len())
+}
+
+/// Rewrites the registry file at `path` whenever it lacks a change to the set of admitted keys.
 pub(crate) async fn maintain_registry_cache(
-    initial: Arc<Registry>,
     mut registries: watch::Receiver<Arc<Registry>>,
-    data_directory: PathBuf,
+    path: PathBuf,
 ) {
-    let count_changes =
-        |registry: &Registry| (registry.command_count(), registry.convictions().len());
-    let mut saved_counts = count_changes(&initial);
+    let (genesis, saved_path) = (registries.borrow().genesis().clone(), path.clone());
+    let read_saved = move || apply_registry_file(Registry::new(genesis).ok()?, &saved_path).ok();
+    let saved = tokio::task::spawn_blocking(read_saved).await.ok().flatten();
+    let mut saved_counts = saved.as_ref().map(count_changes).unwrap_or_default();
     loop {
         let changed = registries.wait_for(|registry| count_changes(registry) != saved_counts);
         let Ok(registry) = changed.await.map(|registry| registry.clone()) else { return };
         let client = Client::new(registry.clone());
-        match save_registry(&client, registry.version(), data_directory.join(FILE_NAME)).await {
+        match save_registry(&client, registry.version(), path.clone()).await {
             Ok(()) => saved_counts = count_changes(&registry),
             Err(error) => {
                 tracing::warn!(%error, "cannot cache the registry");
-                tokio::time::sleep(RETRY_DELAY).await;
+                let is_read_only = matches!(
+                    error.downcast_ref(),
+                    Some(ConfigError::Io { error, .. }) if READ_ONLY_ERRORS.contains(&error.kind())
+                );
+                match is_read_only {
+                    true => saved_counts = count_changes(&registry),
+                    false => tokio::time::sleep(RETRY_DELAY).await,
+                }
             }
         }
     }

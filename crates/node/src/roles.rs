@@ -5,9 +5,9 @@ use std::sync::Arc;
 
 use veract_compute::{ComputeOptions, ComputeRole};
 use veract_config::NodeConfig;
-use veract_protocol::{LaneId, NodeRole};
+use veract_protocol::{LaneId, NodeRole, PublicKey, Registry};
 use veract_scheduler::SchedulerRole;
-use veract_storage::StorageRole;
+use veract_storage::{StorageRole, read_stored_registry};
 use veract_store::{DirectoryDisk, Store, StoreOptions};
 
 use crate::pid_file::retry_while_busy;
@@ -20,9 +20,7 @@ pub fn run_node(config_file: &Path) -> Result<(), NodeError> {
     let mut node = Node::open(config_file)?;
     let (config, identity) = (&node.config, node.identity.clone());
     // Every role creates and locks its data directory, which also holds the cached registry.
-    let disk =
-        retry_while_busy(|| DirectoryDisk::open(&config.data_directory, &config.added_volumes))
-            .map_err(|error| describe_disk_error(config, error))?;
+    let disk = open_disk(config)?;
     let is_speculative = config.settings.speculation.unwrap_or(true);
     match node.descriptor.role {
         NodeRole::Scheduler => node.serve(SchedulerRole::new(identity)),
@@ -57,6 +55,29 @@ pub fn run_node(config_file: &Path) -> Result<(), NodeError> {
             node.serve(role.with_speculation(is_speculative))
         }
     }
+}
+
+/// Returns `registry` if it has `key`, and otherwise any later one in the node's own control lane.
+/// The other storage nodes may need this node before they can answer.
+pub(crate) fn apply_stored_registry(
+    registry: Registry,
+    config: &NodeConfig,
+    key: &PublicKey,
+) -> Result<Registry, NodeError> {
+    if registry.find_node_by_key(key).is_some() || !config.data_directory.join("wal").exists() {
+        return Ok(registry);
+    }
+    let store =
+        Store::open(Arc::new(open_disk(config)?), registry.network_id(), StoreOptions::default())
+            .map_err(|error| describe_disk_error(config, error))?;
+    let stored = read_stored_registry(&store, &registry)
+        .map_err(|error| describe_disk_error(config, error))?;
+    Ok(if stored.version() > registry.version() { Arc::unwrap_or_clone(stored) } else { registry })
+}
+
+fn open_disk(config: &NodeConfig) -> Result<DirectoryDisk, NodeError> {
+    retry_while_busy(|| DirectoryDisk::open(&config.data_directory, &config.added_volumes))
+        .map_err(|error| describe_disk_error(config, error))
 }
 
 fn describe_disk_error(config: &NodeConfig, error: impl ToString) -> NodeError {

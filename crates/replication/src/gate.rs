@@ -6,10 +6,11 @@ use std::{
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use veract_protocol::NodeId;
+use veract_protocol::{LaneId, NodeId, Registry};
 
 use crate::{
     clock::Uptime,
+    later_sets::excludes_later_sets,
     log::Position,
     membership::{get_active_range, has_majority},
     sync_queue::WriteOffset,
@@ -74,12 +75,12 @@ pub(crate) fn get_rollback_tolerance(member_count: usize) -> usize {
     if member_count < 5 { 1 } else { (member_count / 5).max(2) }
 }
 
-fn count_minority(members: &[NodeId]) -> usize {
+pub(crate) fn count_minority(members: &[NodeId]) -> usize {
     members.len() - raft::majority(members.len())
 }
 
 /// Returns whether every quorum of `members` has one that answered `poller` from an intact disk.
-fn intersects_quorums(
+pub(crate) fn intersects_quorums(
     poller: NodeId,
     members: &[NodeId],
     has_answered: impl Fn(NodeId) -> bool,
@@ -148,6 +149,18 @@ impl Poll {
                     && (!has_restored_disk || intact.count() > count_minority(members))
         };
         replica_sets.get(self.get_memberships()).is_some_and(|sets| sets.iter().all(covers_set))
+    }
+
+    /// Returns whether the answers show that `lane` has not gone on in a later set than they report.
+    pub fn has_latest_membership(&self, poller: NodeId, registry: &Registry, lane: LaneId) -> bool {
+        let last_membership = *self.get_memberships().end();
+        let Some(members) = registry.get_replica_sets(lane).get(last_membership) else {
+            return false;
+        };
+        let answers = members.iter().filter_map(|member| self.answers.get(member));
+        let has_answered = |node| self.answers.contains_key(&node);
+        answers.filter(|answer| answer.is_ready).count() > count_minority(members)
+            || excludes_later_sets(poller, registry, lane, last_membership, has_answered)
     }
 
     /// Returns whether operators have accepted data loss on a majority of every replica set.

@@ -8,6 +8,7 @@ mod block_clock;
 mod clock;
 mod gate;
 mod incarnation;
+mod later_sets;
 mod log;
 mod membership;
 mod replica;
@@ -21,6 +22,7 @@ use std::sync::Arc;
 
 use borsh::BorshSerialize;
 pub use gate::{DiskOrigin, is_restart_quorum};
+pub use later_sets::excludes_later_sets;
 pub use log::read_batch;
 pub use replica::{Completion, DEFAULT_MAX_FAN_OUT, Replica};
 pub use status::{GateStatus, Status};

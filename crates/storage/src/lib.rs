@@ -30,6 +30,7 @@ mod shared_lane;
 mod slot_waiters;
 mod state_reader;
 mod step;
+mod stored_registry;
 
 pub use completion::Completion;
 use completion::Context;
@@ -37,4 +38,5 @@ pub use input::{Input, verify_scheduler_signatures};
 pub use ledger::Ledger;
 pub use machine::StorageMachine;
 pub use role::StorageRole;
+pub use stored_registry::read_stored_registry;
 pub use veract_replication::{DEFAULT_MAX_FAN_OUT, DiskOrigin};

@@ -217,7 +217,7 @@ impl SharedLane {
         if !ledger.is_current() {
             status.unready_reason = Some("waiting for the repair of damaged blocks".to_owned());
         } else if self.get_replica_state().is_ready && self.get_ungated_reader().is_none() {
-            status.unready_reason = Some("waiting for the first cut".to_owned());
+            status.unready_reason.get_or_insert("waiting for the first cut".to_owned());
         }
         let process_count = ledger.state.shards().iter().map(|shard| shard.process_count() as u64);
         status.gauges.extend([

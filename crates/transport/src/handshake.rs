@@ -21,7 +21,7 @@ use crate::socket::configure_socket;
 use crate::tls;
 
 /// The version of the hello and of everything inside frames. Peers must agree on it.
-pub const WIRE_VERSION: u16 = 3;
+pub const WIRE_VERSION: u16 = 4;
 
 /// Covers two SYN packets, a second apart. Dialing again is quicker than TCP's next retransmission.
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(1500);
@@ -241,6 +241,6 @@ mod tests {
     #[test]
     fn hello_of_another_version_names_both_versions() {
         let error = Hello::parse(&[9, 0, 1, 2, 3], NetworkId([0; 32])).unwrap_err();
-        assert_eq!(error.to_string(), "the peer uses wire version 9, expected 3");
+        assert_eq!(error.to_string(), "the peer uses wire version 9, expected 4");
     }
 }

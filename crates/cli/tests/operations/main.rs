@@ -9,6 +9,7 @@ mod cluster_commands;
 mod compatibility;
 mod datagrams;
 mod durability;
+mod grown_tiers;
 mod guest_project;
 mod health;
 mod load;

@@ -125,7 +125,9 @@ impl Replica {
 
         let registry = context.registry.clone();
         let replica_sets = registry.get_replica_sets(self.lane);
-        if poll.is_complete(self.identity.node_id, replica_sets) {
+        if poll.is_complete(self.identity.node_id, replica_sets)
+            && poll.has_latest_membership(self.identity.node_id, &registry, self.lane)
+        {
             return self.complete_poll(context, &poll);
         }
         if poll.is_complete_with_consent(self.identity.node_id, replica_sets) {

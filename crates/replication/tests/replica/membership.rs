@@ -141,3 +141,70 @@ fn candidate_asks_a_leaving_node_that_missed_the_change() {
     wait_for_latest_set(&mut cluster, 2 * SECOND);
     cluster.commit_blocks(1);
 }
+
+/// Adds and starts nodes until there are `node_count`, and commits blocks in the last set.
+fn grow_cluster(cluster: &mut Cluster, node_count: usize) {
+    while cluster.nodes.len() < node_count {
+        let index = add_node(cluster);
+        cluster.start_node(index);
+        wait_for_latest_set(cluster, 2 * SECOND);
+    }
+    cluster.commit_blocks(5);
+}
+
+/// Restarts `early_indexes` before the other nodes, and empties the disks of `lost_indexes`.
+fn assert_first_set_waits(mut cluster: Cluster, early_indexes: &[usize], lost_indexes: &[usize]) {
+    let indexes = 0..cluster.nodes.len();
+    indexes.clone().for_each(|index| cluster.kill_node(index));
+    for &index in early_indexes {
+        match lost_indexes.contains(&index) {
+            true => cluster.restart_with_empty_disk(index),
+            false => cluster.start_node(index),
+        }
+    }
+    cluster.run_for(10 * SECOND);
+    for &index in early_indexes {
+        let gate = cluster.get_replica(index).get_status().gate;
+        assert!(matches!(gate, GateStatus::Polling { .. }), "node {index}: {gate}");
+    }
+    indexes
+        .filter(|index| !early_indexes.contains(index))
+        .for_each(|index| cluster.start_node(index));
+    cluster.commit_blocks(1);
+    cluster.wait_until_converged(2 * SECOND);
+}
+
+#[test]
+fn only_original_node_with_an_empty_disk_waits_for_the_added_nodes() {
+    let mut cluster = Cluster::start(1);
+    grow_cluster(&mut cluster, 5);
+    assert_first_set_waits(cluster, &[0], &[0]);
+}
+
+#[test]
+fn original_nodes_with_empty_or_stale_disks_wait_for_the_added_nodes() {
+    let mut cluster = Cluster::start(3);
+    cluster.kill_node(2);
+    grow_cluster(&mut cluster, 5);
+    assert_first_set_waits(cluster, &[0, 1, 2], &[0, 1]);
+}
+
+#[test]
+fn tier_restarts_without_added_nodes_whose_sets_cannot_have_started() {
+    for (node_count, added_count) in [(3, 1), (5, 1), (5, 2)] {
+        let mut cluster = Cluster::start(node_count);
+        (0..added_count).for_each(|_| _ = add_node(&mut cluster));
+        (0..node_count).for_each(|index| cluster.kill_node(index));
+        (0..node_count).for_each(|index| cluster.start_node(index));
+        cluster.commit_blocks(1);
+    }
+}
+
+#[test]
+fn node_of_a_running_tier_restarts_without_the_added_nodes() {
+    let mut cluster = Cluster::start(3);
+    (0..4).for_each(|_| _ = add_node(&mut cluster));
+    cluster.kill_node(1);
+    cluster.start_node(1);
+    cluster.wait_until_converged(2 * SECOND);
+}

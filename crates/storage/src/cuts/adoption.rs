@@ -3,7 +3,10 @@
 //! For each lane that is the log with the highest term and height among a restart quorum, which by
 //! Raft's election rule holds every certified block. In a new network all are empty.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use veract_machine::Instant;
 use veract_protocol::{
@@ -12,7 +15,7 @@ use veract_protocol::{
     wire::{CutPacket, LaneTail, Packet},
 };
 use veract_replication::{
-    Replica, is_restart_quorum,
+    GateStatus, Replica, excludes_later_sets, is_restart_quorum,
     timing::{POLL_ROUND_DURATION, RETRY_INTERVAL},
 };
 use veract_store::Store;
@@ -80,9 +83,23 @@ pub struct Adoption {
     targets: Vec<Target>,
     /// The total height of the lanes, and since when it has stood still.
     progress: (Height, Instant),
+    /// The members that have not answered, while the answers are no quorum.
+    missing_nodes: Vec<NodeId>,
+    is_data_loss_accepted: bool,
 }
 
 impl Adoption {
+    /// Lets the answers of a majority suffice, if the first cut is waiting for further members.
+    pub fn accept_data_loss(&mut self) {
+        self.is_data_loss_accepted = !self.missing_nodes.is_empty();
+    }
+
+    /// Returns the wait for a quorum, which is that of a restart gate for the lanes' own logs.
+    pub fn get_gate_status(&self) -> Option<GateStatus> {
+        let waiting_for = self.missing_nodes.clone();
+        (!waiting_for.is_empty()).then_some(GateStatus::Polling { waiting_for })
+    }
+
     pub fn add_answer(&mut self, node: NodeId, tails: Vec<LaneTail>) {
         self.answers.insert(node, tails);
     }
@@ -132,6 +149,7 @@ impl Adoption {
         self.answers.insert(node, read_tails(lanes)?);
         let replica_sets = registry.get_replica_sets(LaneId::CUTS);
         let has_answered = |member: NodeId| self.answers.contains_key(&member);
+        let mut missing_nodes = BTreeSet::new();
         let choose_target = |index: usize| {
             let tails = self.answers.iter().map(|(source, tails)| (*source, tails[index]));
             let get_highest =
@@ -141,9 +159,19 @@ impl Adoption {
                 get_highest(|tail| tail.last_membership)?,
             );
             let latest = registry.get_replicas(LaneId::CUTS);
-            let is_overridden = replica.is_gate_overridden()
+            let is_overridden = (replica.is_gate_overridden() || self.is_data_loss_accepted)
                 && 2 * latest.iter().filter(|member| has_answered(**member)).count() > latest.len();
-            if !is_overridden && !is_restart_quorum(node, replica_sets, memberships, has_answered) {
+            let is_quorum = is_restart_quorum(node, replica_sets, memberships, has_answered)
+                && excludes_later_sets(
+                    node,
+                    &registry,
+                    LaneId::CUTS,
+                    memberships.1 as usize,
+                    has_answered,
+                );
+            if !is_overridden && !is_quorum {
+                let members = replica_sets.iter().skip(memberships.0 as usize).flatten();
+                missing_nodes.extend(members.copied().filter(|member| !has_answered(*member)));
                 return None;
             }
             let (source, tail) =
@@ -158,6 +186,7 @@ impl Adoption {
             })
         };
         let targets = (0..lanes.len()).map(choose_target).collect::<Option<Vec<_>>>();
+        self.missing_nodes = Vec::from_iter(missing_nodes);
         if targets.is_none() && context.now >= self.next_request {
             self.next_request = context.now + RETRY_INTERVAL;
             let mut nodes = replica_sets.concat();

@@ -28,7 +28,7 @@ use veract_protocol::{
     Bytes, Height, LaneId, MILLISECOND, NodeId,
     wire::{CutPacket, LaneBase, Packet},
 };
-use veract_replication::Replica;
+use veract_replication::{GateStatus, Replica};
 
 use crate::{
     Completion, Context,
@@ -129,6 +129,16 @@ impl Cuts {
         for answer in answers {
             self.fetcher.add_blocks(context, &self.log, lanes, answer);
         }
+    }
+
+    /// Passes the operator's consent on to a first cut that waits for missing members.
+    pub fn accept_data_loss(&mut self) {
+        self.proposer.iter_mut().for_each(|proposer| proposer.adoption.accept_data_loss());
+    }
+
+    /// On the cut leader, returns why no first cut can be proposed yet.
+    pub fn get_adoption_status(&self) -> Option<GateStatus> {
+        self.proposer.as_ref()?.adoption.get_gate_status()
     }
 
     pub fn handle_disconnect(&mut self, now: Instant, node: NodeId) {

@@ -133,7 +133,10 @@ impl StorageJob for CutMachine {
             Input::Cuts(node, packet) => {
                 cuts.handle_packet(context, &self.replica, lanes, node, packet)
             }
-            Input::AcceptDataLoss => self.replica.accept_data_loss(),
+            Input::AcceptDataLoss => {
+                self.replica.accept_data_loss();
+                cuts.accept_data_loss();
+            }
             _ => {}
         }
     }
@@ -193,6 +196,8 @@ impl StorageJob for CutMachine {
         let mut status = MachineStatus::from(self.replica.get_status());
         if !self.committed.cuts.log.is_complete() && self.replica.is_member() {
             status.unready_reason = Some("fetching the blocks that the disk has lost".to_owned());
+        } else if let Some(gate) = self.committed.cuts.get_adoption_status() {
+            status.unready_reason = Some(gate.to_string());
         }
         status
     }

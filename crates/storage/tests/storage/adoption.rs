@@ -1,12 +1,15 @@
 //! The first cut, on the logs that the lanes' own elections left behind.
 
-use veract_machine::Peer;
+use std::sync::Arc;
+
+use veract_machine::{Address, Machine, Peer};
 use veract_protocol::{
     AdministratorCommand, BlockId, Generation, Hash, LaneId, MembershipChange, NodeId, NodeRole,
     NodeStatus, Premise, RegistryChange, SECOND, encode, hash_object,
     testing::{TestNetwork, build_descriptor, derive_key},
     wire::{CutPacket, Packet},
 };
+use veract_store::Store;
 
 use crate::{
     harness::build_store,
@@ -149,6 +152,24 @@ enum Change {
     Remove(u16),
 }
 
+fn build_certified_store(network: &TestNetwork, certified: &TestNetwork) -> Arc<Store> {
+    let store = build_store(network);
+    for lane in LANES {
+        let height = certified.get_height(lane);
+        let certificate = certified.prove_blocks(lane, height..=height).certificate;
+        store.open_lane(lane).set_certificate((*certificate.certificate).clone());
+    }
+    store
+}
+
+fn assert_blocks_are_adopted(store: &Store, network: &TestNetwork, case: &str) {
+    for lane in LANES {
+        let (log, last) = (store.open_lane(lane), network.lanes[&lane].last().unwrap());
+        assert!(log.get_committed_height() > last.height(), "{case}");
+        assert_eq!(log.read_block_hash(last.height()), Ok(last.hash()), "{case}");
+    }
+}
+
 /// Starts the nodes that the previous release would have needed, which must adopt all blocks and
 /// reach the latest replica set.
 fn assert_network_opens(storage_count: usize, changes: &[Change], progress: [Progress; 2]) {
@@ -160,23 +181,15 @@ fn assert_network_opens(storage_count: usize, changes: &[Change], progress: [Pro
             && (node.status == NodeStatus::Active || needs_drained_nodes && node.can_connect())
     });
     let node_ids = Vec::from_iter(nodes.map(|node| node.id));
-    let stores = Vec::from_iter(node_ids.iter().map(|_| build_store(&network)));
-    for (store, lane) in stores.iter().flat_map(|store| LANES.map(|lane| (store, lane))) {
-        let height = certified.get_height(lane);
-        let certificate = certified.prove_blocks(lane, height..=height).certificate;
-        store.open_lane(lane).set_certificate((*certificate.certificate).clone());
-    }
+    let stores =
+        Vec::from_iter(node_ids.iter().map(|_| build_certified_store(&network, &certified)));
     run_nodes(registry, LaneId::CUTS, &node_ids, &stores);
     let members = registry.get_replicas(LaneId::CUTS);
     for (_, store) in node_ids.iter().zip(&stores).filter(|(id, _)| members.contains(id)) {
         let membership =
             store.open_lane(LaneId::CUTS).get_certificate().map(|last| last.vote.membership);
         assert_eq!(membership, Some(changes.len() as u32), "{case}");
-        for lane in LANES {
-            let (log, last) = (store.open_lane(lane), network.lanes[&lane].last().unwrap());
-            assert!(log.get_committed_height() > last.height(), "{case}");
-            assert_eq!(log.read_block_hash(last.height()), Ok(last.hash()), "{case}");
-        }
+        assert_blocks_are_adopted(store, &network, &case);
     }
 }
 
@@ -202,4 +215,29 @@ fn network_opens_and_finishes_a_change_at_any_stage_in_each_lane() {
         assert_network_opens(5, &[Remove(0), Drain(1)], progress);
         assert_network_opens(4, &[Remove(0), Add(4)], progress);
     }
+}
+
+/// Lane 0 has left the replica set of the removed node. Lane 1 has not, and that node cannot answer.
+#[test]
+fn first_cut_names_a_removed_member_and_adopts_every_block_with_the_operators_consent() {
+    let progress = [Progress::Finished, Progress::NotStarted];
+    let (network, certified) = apply_changes(3, &[Change::Remove(1)], progress);
+    let node_ids = network.registry.get_replicas(LaneId::CUTS);
+    let stores = [(); 2].map(|()| build_certified_store(&network, &certified));
+    let mut nodes = start_nodes(&network.registry, LaneId::CUTS, node_ids, &stores);
+    run_network(&mut nodes, SECOND, |_| true);
+    assert!(stores.iter().all(|store| {
+        store.open_lane(LANES[1]).get_last_height() == network.get_height(LANES[1])
+    }));
+
+    let expected = format!("waiting for nodes {}, or for an operator", node_ids[0].0 + 1);
+    let leader = nodes.iter_mut().find(|node| {
+        let statuses = node.machines[&LaneId::CUTS].list_lane_statuses();
+        statuses[1].1.unready_reason.as_ref().is_some_and(|reason| reason.contains(&expected))
+    });
+    let operator = Address { peer: Peer::Operator, lane: LaneId::CUTS };
+    let leader = leader.expect("one node names the removed member");
+    leader.receive_packet(operator, LANES[1], Packet::AcceptDataLoss).unwrap();
+    run_network(&mut nodes, SECOND, |_| true);
+    stores.iter().for_each(|store| assert_blocks_are_adopted(store, &network, "with consent"));
 }

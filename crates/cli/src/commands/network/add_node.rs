@@ -57,6 +57,9 @@ pub async fn run(arguments: Arguments, options: &GlobalOptions) -> CommandResult
         Some(descriptor) => (descriptor, registry.version()),
         None => register_node(&arguments, group, &administrator).await?,
     };
+    if descriptor.role == NodeRole::Storage {
+        administrator.save_node_registry(&descriptor.name).await?;
+    }
     // Best effort: a leftover marker makes one later command report this node again.
     let _ = remove_file_durably(&get_pending_marker(directory, &descriptor.name));
 
@@ -137,6 +140,11 @@ async fn register_node(
 ) -> CommandResult<(NodeDescriptor, RegistryVersion)> {
     let node = plan_node(group, administrator)?;
     let descriptor = node.descriptor.clone();
+    let registry = administrator.client.registry();
+    if node.site.is_some() && registry.has_outdated_site_placement() {
+        let command = administrator.sign_change(registry.build_site_change(Vec::new()))?;
+        administrator.apply_command(command).await?;
+    }
     let command = administrator.sign_change(match node.site.clone() {
         Some(site) => MembershipChange::AddToSite { descriptor, site },
         None => MembershipChange::Add(descriptor),

@@ -4,7 +4,10 @@ use std::path::{Path, PathBuf};
 
 use anyhow::anyhow;
 use veract_client::Client;
-use veract_config::{NetworkDirectory, read_key_file, read_registry, write_registry_updates};
+use veract_config::{
+    NetworkDirectory, get_node_registry_path, read_key_file, read_registry, write_registry_file,
+    write_registry_updates,
+};
 use veract_protocol::{
     AdministratorCommand, MembershipChange, RegistryChange, RegistryVersion, SecretKey,
 };
@@ -94,6 +97,18 @@ impl Administrator {
     pub async fn save_registry(&self, minimum_version: RegistryVersion) -> CommandResult {
         let updates = self.client.get_registry_history(minimum_version).await?;
         write_registry_updates(&self.network_file, &updates)?;
+        Ok(())
+    }
+
+    /// Writes the registry beside the key of the added storage node `name`, which can then start
+    /// from an empty disk while the tier is down.
+    pub async fn save_node_registry(&self, name: &str) -> CommandResult {
+        let key_file = self.directory.node_key_file(name);
+        if key_file.parent().is_some_and(Path::is_dir) {
+            let updates =
+                self.client.get_registry_history(self.client.registry().version()).await?;
+            write_registry_file(&get_node_registry_path(&key_file), &updates)?;
+        }
         Ok(())
     }
 }

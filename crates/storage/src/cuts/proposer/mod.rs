@@ -52,7 +52,7 @@ pub struct Proposer {
     backlogs: Vec<LaneBacklog>,
     /// The largest closed cut that is known.
     closed_heights: Vec<Height>,
-    adoption: Adoption,
+    pub adoption: Adoption,
     /// Whether the last call of `propose_cut` ran the supervisor's timers.
     has_ticked: bool,
 }
