@@ -8,17 +8,20 @@
 macro_rules! expect_failure {
     (assert!($condition:expr $(, $($message:tt)*)?)) => {{
         let holds: bool = $condition;
-        let assertion = stringify!($condition);
-        assert!(!holds, "`{assertion}` holds: remove `expect_failure!` and the README's known issue");
-        println!("expected failure: `{assertion}` is false");
+        expect_failure!(@check holds, stringify!($condition));
         $(println!($($message)*);)?
     }};
     (assert_eq!($actual:expr, $expected:expr $(, $($message:tt)*)?)) => {
         match (&$actual, &$expected) {
             (actual, expected) => {
-                expect_failure!(assert!(*actual == *expected, "{actual:?} is not {expected:?}"));
+                expect_failure!(@check *actual == *expected, stringify!($actual == $expected));
+                println!("actual: {actual:?}, expected: {expected:?}");
                 $(println!($($message)*);)?
             }
         }
+    };
+    (@check $holds:expr, $text:expr) => {
+        assert!(!$holds, "`{}` holds: remove `expect_failure!` and the README's known issue", $text);
+        println!("expected failure: `{}` is false", $text);
     };
 }

@@ -6,8 +6,13 @@
 #[macro_use]
 mod expect_failure;
 
+mod feeds;
+mod host_faults;
+mod interfaces;
 mod marker;
 mod output_files;
+mod policy;
+mod replacements;
 #[allow(dead_code, reason = "the suite `operations` uses the remaining items")]
 #[path = "../operations/support.rs"]
 mod support;

@@ -10,6 +10,21 @@ use crate::support::*;
 
 pub const MINIMAL_LAYOUT: Layout = Layout { scheduler_count: 1, storage_count: 1, ..SMALL_LAYOUT };
 
+/// Starts the nodes of [`MINIMAL_LAYOUT`] from `network init`, at the loopback address or name `host`.
+pub fn start_closed_network(host: &str) -> ClusterDirectory {
+    let directory = ClusterDirectory::new();
+    let path = directory.path();
+    let roles = ["storage", "scheduler", "compute", "compute", "compute"];
+    let ports = veract_cluster::reserve_port_pairs(path, roles.len()).unwrap();
+    let format_node =
+        |(role, port)| format!("[[nodes]]\nrole = '{role}'\nhosts = ['{host}']\nport = {port}\n");
+    let nodes: String = roles.into_iter().zip(ports).map(format_node).collect();
+    std::fs::write(path.join("inventory.toml"), nodes).unwrap();
+    run_json(path, "network init inventory.toml --out .");
+    run_json(path, "cluster up --dir .");
+    directory
+}
+
 pub struct User<'a> {
     pub directory: &'a Path,
     pub public_key: String,
@@ -42,4 +57,15 @@ impl<'a> User<'a> {
     pub fn spawn_process(&self, arguments: &str) -> String {
         self.run_lines(&format!("spawn {arguments}"))[0]["process"].as_str().unwrap().to_owned()
     }
+}
+
+/// Spawns a process, and returns it once its checkpoint at slot 2 is stored. `checkpoint_slots` must be 2.
+pub fn wait_for_checkpoint(user: &User) -> String {
+    let process = user.spawn_process("example:counter");
+    for _ in 0..2 {
+        user.run_lines(&format!("send {process} --wait"));
+    }
+    let arguments = format!("verify {process} --level segment");
+    wait_until("the checkpoint counts", || user.run_lines(&arguments)[0]["start_slot"] == 2);
+    process
 }

@@ -23,7 +23,7 @@ const LIES: [(&str, PageAlteration); 7] = [
     ("skipped blocks", |_, end| *end = LanePosition::after_block(end.height + 9, end.time)),
 ];
 
-async fn read_rows(client: &Client) -> Result<Vec<FeedRow>, ClientError> {
+pub async fn read_rows(client: &Client) -> Result<Vec<FeedRow>, ClientError> {
     let (mut feed, mut rows) =
         (client.open_process_feed(Default::default(), Default::default(), None)?, Vec::new());
     while let Some(items) = feed.read_page().await? {

@@ -8,6 +8,7 @@ mod early_load;
 mod fairness;
 mod growth;
 mod harness;
+mod known_issues;
 mod modules;
 mod pacing;
 mod policy;

@@ -4,6 +4,7 @@ mod balancing;
 mod cluster;
 mod failover;
 mod input;
+mod known_issues;
 mod membership;
 mod node;
 mod random_faults;

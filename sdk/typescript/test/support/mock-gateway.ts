@@ -1,7 +1,7 @@
 /** Gateways on loopback that fail or lie. */
 
 import { once } from "node:events";
-import { createServer, type IncomingMessage } from "node:http";
+import { createServer, type IncomingMessage, type RequestListener } from "node:http";
 import type { AddressInfo } from "node:net";
 import { buffer } from "node:stream/consumers";
 import type { TestContext } from "node:test";
@@ -16,7 +16,7 @@ export async function startMockGateway(
   context: TestContext,
   respond: (request: IncomingMessage) => Promise<MockResponse>,
 ): Promise<string> {
-  const server = createServer((request, response) => {
+  return startServer(context, (request, response) => {
     respond(request).then(
       ({ status, json }) =>
         response
@@ -25,9 +25,6 @@ export async function startMockGateway(
       () => response.destroy(),
     );
   });
-  await once(server.listen(0, "127.0.0.1"), "listening");
-  context.after(() => server.close().closeAllConnections());
-  return `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
 }
 
 export async function forwardRequest(
@@ -39,4 +36,15 @@ export async function forwardRequest(
   const headers = { "content-type": request.headers["content-type"] ?? "" };
   const response = await fetch(gatewayUrl + path, { method: request.method, headers, body });
   return { status: response.status, json: (await response.json()) as Record<string, unknown> };
+}
+
+/** Serves `listener` until the test ends, and returns the URL. */
+export async function startServer(
+  context: TestContext,
+  listener: RequestListener,
+): Promise<string> {
+  const server = createServer(listener);
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  context.after(() => server.close().closeAllConnections());
+  return `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
 }

@@ -43,7 +43,7 @@ pub struct Harness {
     machines: BTreeMap<MachineId, (ComputeMachine, Vec<Input>)>,
     /// The shards of each subscriber, and the last height sent to it.
     subscriptions: BTreeMap<MachineId, (Vec<ShardId>, Height)>,
-    client_responses: BTreeMap<u64, Result<Response>>,
+    pub client_responses: BTreeMap<u64, Result<Response>>,
     counters: BTreeMap<&'static str, u64>,
 }
 

@@ -1,0 +1,59 @@
+// Preloaded by host_faults.rs. The environment variable HOST_FAULT selects one fault.
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <errno.h>
+#include <fcntl.h>
+#include <limits.h>
+#include <netdb.h>
+#include <stdarg.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+static int has_fault(const char *name) { return strcmp(getenv("HOST_FAULT"), name) == 0; }
+
+static int has_path_part(int descriptor, const char *part) {
+  char link[32], path[PATH_MAX] = {0};
+  snprintf(link, sizeof link, "/proc/self/fd/%d", descriptor);
+  return readlink(link, path, sizeof path - 1) > 0 && strstr(path, part);
+}
+
+// glibc asks the second name server after 5 s.
+int getaddrinfo(const char *name, const char *service, const struct addrinfo *hints,
+                struct addrinfo **addresses) {
+  if (has_fault("silent_name_server")) sleep(5);
+  __typeof__(getaddrinfo) *resolve = dlsym(RTLD_NEXT, "getaddrinfo");
+  return resolve(name, service, hints, addresses);
+}
+
+// The creation of a pack never returns. The file `creation.blocked` shows that it has begun.
+int open64(const char *path, int flags, ...) {
+  va_list arguments;
+  va_start(arguments, flags);
+  int mode = va_arg(arguments, int);
+  va_end(arguments);
+  if (has_fault("hung_volume") && (flags & O_CREAT) && strstr(path, "/objects/packs/")) {
+    syscall(SYS_openat, AT_FDCWD, "creation.blocked", O_CREAT | O_WRONLY, 0600);
+    for (;;) pause();
+  }
+  return syscall(SYS_openat, AT_FDCWD, path, flags, mode);
+}
+
+// ext4 refuses this call once `errors=remount-ro` has applied.
+int fdatasync(int descriptor) {
+  if (has_fault("read_only_volume") && has_path_part(descriptor, "/added-volume/")) {
+    errno = EROFS;
+    return -1;
+  }
+  return syscall(SYS_fdatasync, descriptor);
+}
+
+ssize_t write(int descriptor, const void *bytes, size_t length) {
+  if (has_fault("full_disk") && has_path_part(descriptor, ".pid")) {
+    errno = ENOSPC;
+    return -1;
+  }
+  return syscall(SYS_write, descriptor, bytes, length);
+}

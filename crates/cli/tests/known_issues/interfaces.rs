@@ -1,0 +1,46 @@
+//! Payloads that a module's interface encodes, before and after an upgrade.
+
+use std::fs;
+
+use serde_json::json;
+
+use crate::support::*;
+use crate::user::{MINIMAL_LAYOUT, User};
+
+/// Writes the upgradable modules `old.wasm` and `new.wasm`, whose two variants are swapped.
+fn write_modules(user: &User) {
+    for (name, variants) in [("old", ["Deposit", "Withdraw"]), ("new", ["Withdraw", "Deposit"])] {
+        let message = json!({ "enum": variants.map(|variant| [variant, "u8"]) });
+        let description = json!({ "version": 1, "message": message }).to_string();
+        let module = format!(
+            r#"(module
+              (import "veract" "write_state" (func $write_state (param i32 i32)))
+              (import "veract" "read_state_size" (func $read_state_size (param i32)))
+              (memory (export "memory") 1)
+              (func (export "veract_handle") (param i32 i32)
+                (if (i32.eq (local.get 0) (i32.const 4))
+                  (then (call $write_state (i32.const 0) (i32.const 0))))
+                (if (i32.eq (local.get 0) (i32.const 5))
+                  (then (call $read_state_size (i32.const 0)))))
+              (@custom "veract:interface" {description:?}))"#
+        );
+        let path = user.directory.join(format!("{name}.wasm"));
+        fs::write(path, wat::parse_str(module).unwrap()).unwrap();
+    }
+}
+
+#[test]
+fn controlling_process_cannot_upgrade_to_an_incompatible_interface() {
+    let cluster = start_cluster(MINIMAL_LAYOUT);
+    let user = User::new(&cluster);
+    write_modules(&user);
+    let parent = user.spawn_process("example:stress --wait");
+    let process = user.spawn_process(&format!("old.wasm --controller {parent} --wait"));
+    // The spawn uploads the module.
+    user.spawn_process("new.wasm --wait");
+    let module = veract_protocol::hash_object(&fs::read(user.directory.join("new.wasm")).unwrap());
+    let command = hex::encode(format!("upgrade {process} {module}"));
+    user.run_lines(&format!("send {parent} --wait --data-hex {command}"));
+    let results = user.run_lines(&format!("results {process}"));
+    expect_failure!(assert!(results[1]["status"] != "success"));
+}

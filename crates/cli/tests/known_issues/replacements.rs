@@ -1,0 +1,71 @@
+//! Storage nodes that are replaced or drained.
+
+use std::fs;
+use std::time::Duration;
+
+use veract_client::Client;
+use veract_cluster::{Cluster, Layout};
+
+use crate::support::*;
+use crate::user::{MINIMAL_LAYOUT, User, wait_for_checkpoint};
+
+#[tokio::test]
+async fn checkpoint_survives_the_replacement_of_each_disk_in_turn() {
+    let cluster = start_cluster(Layout { checkpoint_slots: Some(2), ..SMALL_LAYOUT });
+    let user = User::new(&cluster);
+    let process = wait_for_checkpoint(&user).parse().unwrap();
+    let state = user.run_lines(&format!("state {process} --slot 2")).remove(0);
+    let state_root = state["state_root"].as_str().unwrap().parse().unwrap();
+    let has_root_object = async || {
+        let client = Client::new(cluster.registry().clone());
+        client.get_objects(process, &[state_root]).await.is_ok()
+    };
+    assert!(has_root_object().await);
+    // A slow member could still be uploading the checkpoint.
+    (0..3).for_each(|index| cluster.kill_node(&format!("compute-{index}")).unwrap());
+    for name in ["storage-0", "storage-1", "storage-2"] {
+        cluster.kill_node(name).unwrap();
+        fs::remove_dir_all(user.directory.join("data").join(name)).unwrap();
+        cluster.start_node(name).unwrap();
+        wait_for_storage_nodes(&user, 3);
+    }
+    expect_failure!(assert!(has_root_object().await));
+}
+
+/// Waits until `count` storage nodes have caught up in every lane.
+fn wait_for_storage_nodes(user: &User, count: u64) {
+    wait_until("the storage nodes have caught up", || {
+        let output = user.build_command("network status").output().unwrap();
+        let status: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap_or_default();
+        let is_complete = |lane: &serde_json::Value| lane["ready_replica_count"] == count;
+        status["lanes"].as_array().is_some_and(|lanes| lanes.iter().all(is_complete))
+    });
+}
+
+#[test]
+fn client_with_only_the_genesis_file_connects_through_a_drained_node() {
+    let directory = ClusterDirectory::new();
+    let path = directory.path();
+    let cluster = Cluster::open_or_create(EXECUTABLE.as_ref(), path, &MINIMAL_LAYOUT).unwrap();
+    run_json(path, "cluster up --dir .");
+    let user = User::new(&cluster);
+    let process = user.spawn_process("example:counter");
+    run_json(path, "network add-node --role storage --host 127.0.0.1 --name new-storage");
+    run_json(path, "cluster up --dir .");
+    run_json(path, "network drain-node storage-0 --timeout 90");
+    user.run_lines(&format!("send {process} --wait"));
+    wait_for_storage_nodes(&user, 1);
+    // The drained node may learn late that it has left the control lane, so every attempt counts.
+    let failure = (0..20).find_map(|index| {
+        std::thread::sleep(Duration::from_millis(250));
+        // A new directory has no `network.registry`, which would name the new node.
+        let client_directory = path.join(format!("client-{index}"));
+        fs::create_dir(&client_directory).unwrap();
+        fs::copy(cluster.network_file(), client_directory.join("network.toml")).unwrap();
+        let arguments = format!("send {process} --key ../user.key");
+        let output = build_command(&client_directory, &arguments).output().unwrap();
+        assert!(matches!(output.status.code(), Some(0 | 3)), "{output:?}");
+        (!output.status.success()).then_some(output)
+    });
+    expect_failure!(assert!(failure.is_none(), "{failure:?}"));
+}

@@ -1,0 +1,134 @@
+//! Expected failures, for known issues of the README.
+
+#[macro_use]
+#[path = "../../../cli/tests/known_issues/expect_failure.rs"]
+mod expect_failure;
+
+use veract_machine::Peer;
+use veract_protocol::testing::derive_key;
+use veract_protocol::wire::Packet;
+use veract_protocol::{
+    Body, ClientMessage, LaneId, MILLISECOND, NodeId, NodeRole, SECOND, Timestamp,
+};
+use veract_sim::{Conditions, CutKind, Fault, Layout};
+
+use crate::support::Simulation;
+
+impl Simulation {
+    fn sign_with_expiry(&self, nonce: u64, expires_at: Timestamp) -> ClientMessage {
+        let (network_id, key) = (self.world.oracle.registry().network_id(), derive_key("client"));
+        ClientMessage::sign(
+            network_id,
+            &key,
+            self.process,
+            nonce,
+            expires_at,
+            Body::from_payload(""),
+        )
+    }
+
+    /// Sends a message with the default expiry, runs for `duration`, and returns whether the message has a slot.
+    fn is_assigned_within(&mut self, duration: u64) -> bool {
+        let message = self.sign_with_expiry(0, self.world.get_time() + 60 * SECOND);
+        let message_id = message.compute_id();
+        self.world.submit_messages([message]);
+        self.world.run_for(duration);
+        self.world.client.assignments.contains_key(&message_id)
+    }
+}
+
+/// A new holder loads one page of message ids per round trip, which outlasts an escalation's deadline.
+#[test]
+fn shard_with_many_unexpired_messages_takes_messages_after_a_failover() {
+    const PAGE_COUNT: u64 = 24;
+    const PAGE_ITEMS: u64 = 4_096;
+    let layout = Layout { compute_count: 3, storage_count: 3, ..Layout::default() };
+    let mut simulation = Simulation::with_layout(1, layout);
+    let first_expiry = simulation.world.get_time() + 500 * SECOND;
+    for page in 0..PAGE_COUNT {
+        let sign_message = |index| {
+            simulation.sign_with_expiry(page * PAGE_ITEMS + index, first_expiry + page * SECOND)
+        };
+        let messages = Vec::from_iter((0..PAGE_ITEMS).map(sign_message));
+        simulation.world.submit_messages(messages);
+        simulation.world.wait_until("the assignments", 10 * SECOND, |world| world.client.is_idle());
+    }
+    // The sum of three random delays gives a round trip of about 240 ms.
+    let max_delay = 80 * MILLISECOND;
+    for _ in 0..3 {
+        let (loss, duplication, reordering) = Default::default();
+        let conditions = Conditions { loss, duplication, reordering, delay: 1.0, max_delay };
+        simulation.world.start_fault(Fault::Network(conditions));
+    }
+    assert!(simulation.is_assigned_within(5 * SECOND));
+    simulation.world.start_fault(Fault::Kill(vec![simulation.get_holder()]));
+    expect_failure!(assert!(simulation.is_assigned_within(30 * SECOND)));
+}
+
+#[test]
+fn lane_moves_from_a_leader_that_no_compute_unit_reaches() {
+    let mut layout = Layout::default();
+    layout.parameters.replication_factor = Some(3);
+    let mut simulation = Simulation::with_layout(1, layout);
+    let node = simulation.get_leader();
+    let Simulation { world, process, .. } = &mut simulation;
+    let (process, initial_slot) = (*process, world.oracle.get_last_slot(*process));
+    world.start_fault(Fault::Partition {
+        sources: [Peer::Node(node)].into(),
+        targets: world.list_nodes(NodeRole::Compute).into_iter().map(Peer::Node).collect(),
+        is_symmetric: true,
+        kind: CutKind::Drop,
+    });
+    simulation.assign_command("relay 2", 10 * SECOND);
+    simulation.world.run_for(60 * SECOND);
+    expect_failure!(assert_eq!(simulation.world.oracle.get_last_slot(process), initial_slot + 3));
+}
+
+/// A client that cannot reach its scheduler escalates the same batch again and again.
+#[test]
+fn valid_message_is_escalated_behind_expired_ones() {
+    let mut simulation = Simulation::new(1);
+    let time = simulation.world.get_time();
+    let valid = simulation.sign_with_expiry(0, time + 60 * SECOND);
+    let expired = (1..=8).map(|nonce| simulation.sign_with_expiry(nonce, time - 10 * SECOND));
+    let messages = Vec::from_iter(expired.chain([valid.clone()]));
+    simulation.world.oracle.add_client_message(valid.compute_id());
+    for _ in 0..10 {
+        let packet = Packet::Submit { messages: messages.clone(), watch: false };
+        simulation.world.send_from_client(simulation.get_leader(), simulation.lane, packet);
+        simulation.world.run_for(SECOND);
+    }
+    expect_failure!(assert!(simulation.world.oracle.find_slot(valid.compute_id()).is_some()));
+}
+
+#[test]
+fn majority_with_intact_disks_continues_after_a_restart_beside_two_lost_nodes() {
+    let mut simulation = Simulation::new(1);
+    let storage_nodes = simulation.world.list_nodes(NodeRole::Storage);
+    simulation.world.start_fault(Fault::Kill(storage_nodes[3..].to_vec()));
+    assert!(simulation.is_assigned_within(10 * SECOND));
+    simulation.world.inject_fault(Fault::Kill(vec![storage_nodes[0]]), SECOND);
+    expect_failure!(assert!(simulation.is_assigned_within(45 * SECOND)));
+}
+
+#[test]
+fn two_fast_clocks_of_five_do_not_move_time_while_two_other_nodes_are_paused() {
+    let mut simulation = Simulation::new(1);
+    let world = &mut simulation.world;
+    let leader = world.find_leader(LaneId::CUTS).unwrap();
+    let mut followers: Vec<NodeId> = world.list_nodes(NodeRole::Storage);
+    followers.retain(|node| *node != leader);
+    for node in &followers[..2] {
+        world.start_fault(Fault::ClockJump(*node, 55 * SECOND as i64));
+    }
+    world.run_for(SECOND);
+    for node in &followers[2..] {
+        world.inject_fault(Fault::Pause(*node), 2 * SECOND);
+    }
+    world.run_for(4 * SECOND);
+    simulation.assign_command("", 10 * SECOND);
+    let Simulation { world, process, .. } = &simulation;
+    let entry = world.oracle.get_entry(*process, world.oracle.get_last_slot(*process)).unwrap();
+    let skew = entry.timestamp.abs_diff(world.get_time());
+    expect_failure!(assert!(skew <= 2 * SECOND, "the timestamp is wrong by {skew} us"));
+}

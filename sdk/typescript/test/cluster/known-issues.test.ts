@@ -1,0 +1,150 @@
+/** Expected failures, for known issues of the README. */
+
+import assert from "node:assert/strict";
+import { after, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { Client, InvalidInputError, SecretKey, verifyProcess } from "@veract/sdk";
+import { encodeUnsigned } from "../../src/vm/binary.js";
+import { TestCluster } from "../support/cluster.js";
+import { expectFailure } from "../support/expect-failure.js";
+import { readModule } from "../support/fixtures.js";
+import {
+  forwardRequest,
+  type MockResponse,
+  startMockGateway,
+  startServer,
+} from "../support/mock-gateway.js";
+
+const cluster = await TestCluster.start();
+after(() => cluster.stop());
+const [client, key] = [await cluster.connectClient(), SecretKey.generate()];
+
+/** Returns a module that recurses `depth` times, each time with 900 values on the operand stack. */
+function buildRecursiveModule(depth: number): Uint8Array {
+  const encodeVector = (content: number[]) => [...encodeUnsigned(content.length), ...content];
+  const encodeName = (name: string) => encodeVector([...Buffer.from(name)]);
+  const repeatCode = (code: number[]) => Array<number[]>(900).fill(code).flat();
+  const bodies = [
+    // Returns an i64.
+    [0, 0x42, 1, 0x0b],
+    // Pushes the results of function 0, calls itself while its parameter is positive, and adds them.
+    [
+      ...[0, ...repeatCode([0x10, 0])],
+      ...[0x20, 0, 0x04, 0x7e, 0x20, 0, 0x41, 1, 0x6b, 0x10, 1, 0x05, 0x42, 0, 0x0b],
+      ...[...repeatCode([0x7c]), 0x0b],
+    ],
+    // Calls function 1 with `depth`, except in the initialization.
+    [0, 0x20, 0, 0x04, 0x40, 0x41, 0x80 | (depth & 0x7f), depth >> 7, 0x10, 1, 0x1a, 0x0b, 0x0b],
+  ];
+  const types = [3, 0x60, 0, 1, 0x7e, 0x60, 1, 0x7f, 1, 0x7e, 0x60, 2, 0x7f, 0x7f, 0];
+  return Uint8Array.from([
+    ...[0, 97, 115, 109, 1, 0, 0, 0],
+    ...[1, ...encodeVector(types)],
+    ...[3, ...encodeVector([3, 0, 1, 2])],
+    ...[5, ...encodeVector([1, 0, 1])],
+    ...[
+      7,
+      ...encodeVector([2, ...encodeName("memory"), 2, 0, ...encodeName("veract_handle"), 0, 2]),
+    ],
+    ...[10, ...encodeVector([3, ...bodies.flatMap(encodeVector)])],
+  ]);
+}
+
+test("a module with deep operand stacks is verified", async () => {
+  const findVerificationError = async (depth: number) => {
+    const { process } = await client.spawnProcess(key, buildRecursiveModule(depth));
+    assert.equal((await client.settleMessage(key, process, "")).outcome.status, "success");
+    return verifyProcess(client, process).then(
+      () => undefined,
+      (error: unknown) => String(error),
+    );
+  };
+  assert.equal(await findVerificationError(20), undefined);
+  const error = await findVerificationError(450);
+  assert.match(error ?? "stack", /stack/);
+  expectFailure(() => assert.equal(error, undefined));
+});
+
+test("a query answer that precedes a slot read from the log is refused", async (context) => {
+  const { process } = await client.spawnProcess(key, await readModule("counter"));
+  const gatewayUrl = cluster.getNode("scheduler-0").http_url;
+  let firstAnswer: MockResponse | undefined;
+  const cachingUrl = await startMockGateway(context, async (request) => {
+    if (!request.url?.includes("/query")) return forwardRequest(request, gatewayUrl);
+    const answer = firstAnswer ?? (await forwardRequest(request, gatewayUrl));
+    if (answer.status === 200) firstAnswer = answer;
+    return answer;
+  });
+  const reader = await Client.connect({ genesis: cluster.genesis, gatewayUrls: [cachingUrl] });
+  assert.equal((await reader.runQuery(process, "")).slot, 1n);
+  await client.settleMessage(key, process, "");
+  assert.equal((await reader.readLog(process, { from: 2n, to: 2n })).entries[0]?.slot, 2n);
+  const answer = await reader.runQuery(process, "").catch(() => undefined);
+  expectFailure(() => assert.notEqual(answer?.slot, 1n));
+});
+
+test("a subscription yields a page that a slow link delivers in 25 s", async (context) => {
+  const { process } = await client.spawnProcess(key, await readModule("counter"));
+  const gatewayUrl = cluster.getNode("scheduler-0").http_url;
+  const readFirstSlot = async (delaySeconds: number) => {
+    const controller = new AbortController();
+    const { signal } = controller;
+    const slowUrl = await startServer(context, ({ url = "" }, response) => {
+      const forwardSlowly = async () => {
+        const { body } = await fetch(gatewayUrl + url, { signal });
+        let slowByteCount = url.includes("/events") ? delaySeconds : 0;
+        if (slowByteCount > 0) response.on("close", () => controller.abort());
+        for await (let chunk of body as AsyncIterable<Uint8Array>) {
+          for (; slowByteCount > 0 && chunk.length > 0; slowByteCount--) {
+            response.write(chunk.subarray(0, 1));
+            chunk = chunk.subarray(1);
+            await sleep(1000, undefined, { signal });
+          }
+          response.write(chunk);
+        }
+        response.end();
+      };
+      forwardSlowly().catch(() => response.destroy());
+    });
+    const reader = await Client.connect({ genesis: cluster.genesis, gatewayUrls: [slowUrl] });
+    const { value } = await reader.subscribeLog(process, { signal }).next();
+    controller.abort();
+    return value?.slot;
+  };
+  assert.equal(await readFirstSlot(1), 1n);
+  const slot = await readFirstSlot(25);
+  expectFailure(() => assert.equal(slot, 1n));
+});
+
+test("a subscription from slot 0 is refused", async () => {
+  const { process } = await client.spawnProcess(key, await readModule("counter"));
+  await assert.rejects(client.readLog(process, { from: 0n }), InvalidInputError);
+  const outcome = await client
+    .subscribeLog(process, { from: 0n, signal: AbortSignal.timeout(3000) })
+    .next()
+    .catch((error: unknown) => error);
+  expectFailure(() => assert.ok(outcome instanceof InvalidInputError, "no refusal"));
+});
+
+test("the time for a message's expiry survives a step of the local clock", async (context) => {
+  const sender = await cluster.connectClient();
+  // A slow test must not reach the client's periodic check of its clock.
+  const uptimeMs = performance.now();
+  context.mock.method(performance, "now", () => uptimeMs);
+  const initialTimeMs = await sender.getNetworkTime();
+  context.mock.method(Date, "now", () => initialTimeMs - 3_600_000);
+  const timeMs = await sender.getNetworkTime();
+  expectFailure(() => assert.ok(timeMs > initialTimeMs - 30_000, "the time follows the step"));
+});
+
+test("a cascade with 20 MB of control characters in its outputs settles", async () => {
+  const { genesis } = cluster;
+  const gatewayUrls = [cluster.getNode("scheduler-0").http_url];
+  const sender = await Client.connect({ genesis, gatewayUrls, timeoutMs: 180_000 });
+  const { process } = await client.spawnProcess(key, await readModule("stress"));
+  const outcome = await sender
+    .settleMessage(key, process, `fanout 2 self fanout 10 self echo ${"\x01".repeat(1_000_000)}`)
+    .then(({ outcome }) => outcome.status, String);
+  assert.match(outcome, /success|response size in bytes/);
+  expectFailure(() => assert.equal(outcome, "success"));
+});
