@@ -62,13 +62,21 @@ impl Timers {
             return;
         }
         if let Some(timer) = std::mem::replace(current, next) {
-            self.waiting.remove(&to_key(timer));
-            self.sent.remove(&timer.process);
+            self.suspend_timer(Some(timer));
             self.origins.remove(&timer.process);
         }
         if let Some(timer) = next {
             self.waiting.insert(to_key(timer));
             self.next_wake = Some(0);
+        }
+    }
+
+    /// Stops sending a process's registered timer until it is registered again. It keeps its origin:
+    /// an attestation without one states that the timer follows from the empty state.
+    pub fn suspend_timer(&mut self, current: Option<Timer>) {
+        if let Some(timer) = current {
+            self.waiting.remove(&to_key(timer));
+            self.sent.remove(&timer.process);
         }
     }
 

@@ -9,13 +9,13 @@ use foldhash::HashSet;
 use veract_machine::Instant;
 use veract_protocol::{
     HashedEntry, Message, ProcessId, PublicKey, ShardId, Timestamp,
-    policy::{Policy, THROTTLED_BYTES_PER_SECOND, TokenBucket},
+    policy::{BULK_BYTES_PER_SECOND, Policy, THROTTLED_BYTES_PER_SECOND, TokenBucket},
 };
 use veract_vm::Applied;
 
 use super::{
     Executor, ProcessKey,
-    metering::{BULK_BYTES_PER_SECOND, Charges},
+    metering::Charges,
     record::{Activity, Hold, ProcessRecord, Quota},
 };
 
@@ -127,10 +127,9 @@ impl Executor {
                 continue;
             }
             // The record keeps its timer during a pause, for the cursor.
-            let mut timer = record.timer;
             match pauses {
-                [false, true] => self.outbox.timers.replace_timer(&mut timer, None),
-                [true, false] => self.outbox.timers.replace_timer(&mut None, timer),
+                [false, true] => self.outbox.timers.suspend_timer(record.timer),
+                [true, false] => self.outbox.timers.replace_timer(&mut None, record.timer),
                 _ => {}
             }
             let record = &self.records[key];

@@ -11,8 +11,8 @@ use veract_protocol::{
     CascadeId, HashedEntry, LaneId, Message, PublicKey, Result, SECOND, ShardId,
     limits::MAX_BATCH_ITEMS,
     policy::{
-        ANSWER_FACTOR, ContentionMeter, Meter, MeterReading, Onset, OwnerPolicy, Policy, Runaway,
-        TokenBucket,
+        ANSWER_FACTOR, BULK_BYTES_PER_SECOND, ContentionMeter, Meter, MeterReading, Onset,
+        OwnerPolicy, Policy, Runaway, TokenBucket,
     },
     wire::{Packet, Request, Response},
 };
@@ -38,8 +38,6 @@ const TIMER_DECAY_DIVISOR: u64 = 32;
 const MAX_IDLE_SWEEPS: u8 = 60;
 /// The meters that are too small to be reported hold at most one in this many bytes of the limit.
 const UNREPORTED_SHARE_DIVISOR: u64 = 8;
-/// The rate of one owner's bulk traffic in a lane while other owners are busy: 4,096 small messages.
-pub const BULK_BYTES_PER_SECOND: u64 = 1 << 20;
 /// A cascade, or an owner's timers, are bulk traffic in a shard once they have sent this much there,
 /// or are this long ahead of that rate.
 const MIN_BULK_BYTES: u64 = 2 << 20;

@@ -355,7 +355,7 @@ impl Executor {
             }
             if is_paused {
                 // The record keeps its timer during a pause, for the cursor.
-                self.outbox.timers.replace_timer(&mut record.timer.clone(), None);
+                self.outbox.timers.suspend_timer(record.timer);
             }
             let queue = std::mem::take(&mut record.queue);
             if queue.is_empty()

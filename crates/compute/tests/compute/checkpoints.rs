@@ -1,3 +1,5 @@
+use std::{cell::RefCell, rc::Rc};
+
 use veract_compute::ComputeOptions;
 use veract_protocol::*;
 
@@ -188,5 +190,36 @@ fn results_name_the_checkpoint_from_which_they_follow() {
         results.verify(&harness.backend.network.registry).unwrap();
         let state_root = harness.replay_log(process, 800).0.get_state_root();
         assert_eq!(results.get_origin(0), Some(Parent { slot: 800, state_root }));
+    }
+}
+
+#[test]
+fn timer_names_its_origin_after_a_pause() {
+    for is_loaded_during_pause in [false, true] {
+        let (mut harness, process) = build_checkpointed_process();
+        harness.send_command(process, "timer 5000000 echo");
+        harness.restart_all_units();
+        harness.send_command(process, "echo");
+        harness.run_for(SECOND);
+        let scope = policy::Scope::Process(process);
+        harness.change_policy("owner", policy::PolicyAction::Pause(scope));
+        if is_loaded_during_pause {
+            harness.restart_all_units();
+        }
+        harness.run_for(SECOND);
+        let origins = Rc::new(RefCell::new(Vec::new()));
+        let recorded_origins = origins.clone();
+        harness.is_lost = Box::new(move |_, _, packet| {
+            if let wire::Packet::Deliver(attested) = packet {
+                recorded_origins.borrow_mut().push(attested.get_origin(0));
+            }
+            false
+        });
+        harness.change_policy("owner", policy::PolicyAction::Resume(scope));
+        harness.run_until(5 * SECOND, |harness| harness.get_head_slot(process) == 903);
+        let state_root = harness.replay_log(process, 800).0.get_state_root();
+        let mut origins = origins.take();
+        origins.dedup();
+        assert_eq!(origins, [Some(Parent { slot: 800, state_root })]);
     }
 }

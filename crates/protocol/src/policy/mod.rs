@@ -32,6 +32,8 @@ use crate::{
 pub const DEFAULT_MAX_CASCADE_BYTES: u64 = 160 << 20;
 /// What all throttled runaways of one owner send in the whole network: 159 GB in a week.
 pub const THROTTLED_BYTES_PER_SECOND: u64 = 256 << 10;
+/// The rate of one owner's bulk traffic in a lane while other owners are busy: 4,096 small messages.
+pub const BULK_BYTES_PER_SECOND: u64 = 1 << 20;
 /// In a closed network, the largest payload of a key that is not admitted, unless the owner sets bounds.
 pub const DEFAULT_STRANGER_PAYLOAD_BYTES: u32 = 16 << 10;
 /// Likewise, what all those keys together send to one owner's processes in one shard.
