@@ -35,7 +35,7 @@ pub struct Arguments {
     /// Where --follow saves its fraud proofs
     #[arg(long, requires = "follow", default_value = ".", value_name = "DIRECTORY")]
     proof_directory: PathBuf,
-    /// The age at which an undelivered message counts as missing instead of in flight
+    /// The age at which an undelivered message counts as missing, besides the time that a rule or backlog holds it
     #[arg(long, conflicts_with = "follow", default_value_t = 30, value_name = "SECONDS")]
     delivery_timeout: u32,
 }
@@ -66,7 +66,11 @@ async fn audit_network(client: &Client, delivery_timeout: u64, output: Output) -
     let report = audit.await?;
     output.print_result(&report, || format_report(&report));
     match report.violation_count {
-        0 => Ok(()),
+        0 if report.uncompilable_modules.is_empty() => Ok(()),
+        0 => Err(Failure::unavailable(anyhow!(
+            "no verdict on P3 and P4 for the processes of {} modules that this host cannot compile",
+            report.uncompilable_modules.len()
+        ))),
         count => Err(Failure::check_failed(anyhow!("the audit found {count} violations"))),
     }
 }

@@ -4,23 +4,27 @@
 //! message and its delivery meet soon and only the undelivered backlog stays in memory. Each round
 //! of merged blocks goes to the lanes' admission checks, then to the partitions that replay it.
 
+mod backlog;
 mod lane;
 mod partition;
+mod policy_history;
 mod report;
 mod settlement;
 
 use std::thread;
 
 use veract_protocol::{
-    Hash, HashedBlock, Height, LaneId, Outcome, ProcessId, Record, RegistryChange, RegistryRecord,
-    SECOND, Slot, Timestamp,
+    Hash, HashedBlock, Height, LaneId, Outcome, ProcessId, Registry, SECOND, Slot, Timestamp,
 };
 use veract_vm::Process;
 
 pub use self::report::{AuditReport, Promise, UncompilableModule, Violation};
 use self::{
+    backlog::Traffic,
     lane::{BlockMerger, LaneAudit},
     partition::{Partition, distribute_work},
+    policy_history::PolicyHistory,
+    settlement::Deadlines,
 };
 use crate::{
     Error, ProgressCallback, Result, Verifier,
@@ -35,7 +39,7 @@ pub struct AuditOptions<'a> {
     /// The current time.
     pub now: Timestamp,
     /// The age in microseconds at which an unscheduled message or due timer counts as missing
-    /// instead of in flight.
+    /// instead of in flight. It excludes the time for which a rule or its owner's backlog holds it.
     pub delivery_timeout: u64,
     /// The number of processes whose committees are asked for their state roots.
     pub sample_count: usize,
@@ -93,10 +97,20 @@ impl Verifier<'_> {
             .map(|_| Partition::new(self, registry.clone()))
             .collect();
         let mut report = AuditReport::default();
-        report.is_complete = self.audit_lanes(&heights, &mut partitions, options, &mut report)?;
+        let mut history = PolicyHistory::new(Registry::new(registry.genesis().clone())?);
+        report.is_complete =
+            self.audit_lanes(&heights, &mut partitions, &mut history, options, &mut report)?;
         if report.is_complete {
+            history.add_policy(options.now, registry.policy().clone());
+            let mut traffic = Traffic::default();
+            for partition in &mut partitions {
+                traffic.merge_traffic(std::mem::take(&mut partition.traffic));
+            }
+            let backlogs =
+                traffic.into_backlogs(registry.policy(), registry.parameters().shard_count);
+            let deadlines = Deadlines { options, history, backlogs };
             let finish_partition = |partition: &mut Partition| {
-                partition.check_settlement(options)?;
+                partition.check_settlement(&deadlines)?;
                 partition
                     .list_states()
                     .try_for_each(|state| visit_state(&mut FinalState { verifier: self, state }))
@@ -115,6 +129,7 @@ impl Verifier<'_> {
         &self,
         heights: &[(LaneId, Height)],
         partitions: &mut [Partition],
+        history: &mut PolicyHistory,
         options: &AuditOptions,
         report: &mut AuditReport,
     ) -> Result<bool> {
@@ -138,6 +153,7 @@ impl Verifier<'_> {
                     admit_next,
                 );
                 replay?;
+                history.apply_blocks(&admitted)?;
                 report.block_count += admitted.len() as u64;
                 if let Some(on_progress) = options.on_progress {
                     on_progress(report.block_count, total_count);
@@ -171,17 +187,6 @@ impl Verifier<'_> {
     }
 
     fn replay_blocks(&self, blocks: &[HashedBlock], partitions: &mut [Partition]) -> Result<()> {
-        let is_policy_command = |record: &Record| {
-            matches!(
-                record,
-                Record::Registry(RegistryRecord { change: RegistryChange::Policy(_), .. })
-            )
-        };
-        if let Some(block) =
-            blocks.iter().rfind(|block| block.records.iter().any(is_policy_command))
-        {
-            partitions.iter_mut().for_each(|partition| partition.policy_time = block.metadata.time);
-        }
         let work = distribute_work(blocks, partitions.len());
         let mut tasks: Vec<_> = partitions.iter_mut().zip(work).collect();
         tasks.sort_by_key(|(_, items)| std::cmp::Reverse(items.len()));

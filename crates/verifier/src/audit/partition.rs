@@ -4,12 +4,16 @@ use std::collections::{BTreeMap, BTreeSet, hash_map};
 
 use foldhash::HashMap;
 use veract_protocol::{
-    CountedCheckpoint, HashedBlock, HashedEntry, Message, MessageId, ProcessId, Record, Registry,
-    Slot, Timer, Timestamp,
+    Body, CountedCheckpoint, HashedBlock, HashedEntry, Message, MessageId, ProcessId, Record,
+    Registry, Slot, Timer, Timestamp,
+    policy::{Policy, Runaway},
 };
 use veract_vm::{Applied, HostError, Process};
 
-use super::{AuditReport, Promise, UncompilableModule, Violation};
+use super::{
+    AuditReport, Promise, UncompilableModule, Violation,
+    backlog::{Queue, Traffic, estimate_slot_bytes, is_late},
+};
 use crate::{
     Error, FalseCheckpoint, Level, Result, Verifier, execution::create_empty_state,
     process::CheckpointRoots,
@@ -72,7 +76,51 @@ pub(super) struct AuditedProcess {
     pub state: Process,
     /// The timer that the process set last, even if it has fired, and the time at which it did so.
     pub last_timer: Option<(Timer, Timestamp)>,
+    /// The first slot that may belong to a throttled runaway. The later ones wait behind it.
+    first_runaway_slot: Slot,
     checkpoint_roots: CheckpointRoots,
+}
+
+impl AuditedProcess {
+    /// Iterates over the queues in which `slot` may wait under `policy`.
+    pub fn list_queues(&self, policy: &Policy, slot: Slot) -> impl Iterator<Item = Queue> + use<> {
+        let queues = self.state.owner().map(|owner| {
+            let shard = self.state.id().shard();
+            let rules = policy.has_restrictions().then(|| policy.find_owner(&owner)).flatten();
+            let has_limit = rules.is_some_and(|rules| rules.limits.bytes_per_second.is_some());
+            [
+                Some(Queue::Bulk(owner)),
+                has_limit.then_some(Queue::Limit(owner, shard)),
+                (slot >= self.first_runaway_slot).then_some(Queue::Runaways(owner, shard)),
+            ]
+        });
+        queues.into_iter().flatten().flatten()
+    }
+
+    /// Adds the slot of `entry`, which is the last of `state`, to the queues in which it may wait.
+    fn account_slot(
+        &mut self,
+        policy: &Policy,
+        entry: &HashedEntry,
+        applied: &Applied,
+        traffic: &mut Traffic,
+    ) {
+        if policy.has_restrictions()
+            && let Some(rules) = self.state.owner().and_then(|owner| policy.find_owner(&owner))
+            && [Runaway::Cascade(applied.result.cascade), Runaway::Timers]
+                .iter()
+                .any(|runaway| rules.runaways.contains(runaway))
+        {
+            self.first_runaway_slot = self.first_runaway_slot.min(entry.slot);
+        }
+        let slot_bytes = estimate_slot_bytes(entry, applied);
+        for queue in self.list_queues(policy, entry.slot) {
+            let pays_checkpoint =
+                applied.is_checkpoint_slot && matches!(queue, Queue::Runaways(..));
+            let checkpoint_bytes = if pays_checkpoint { self.state.resident_bytes() } else { 0 };
+            traffic.add_slot(queue, entry.timestamp, slot_bytes + checkpoint_bytes as u64);
+        }
+    }
 }
 
 pub(super) struct Partition<'a> {
@@ -83,14 +131,25 @@ pub(super) struct Partition<'a> {
     /// Processes that need a module which this host cannot compile. They are not in `processes`.
     pub unreplayed: BTreeSet<ProcessId>,
     pub report: AuditReport,
-    /// The time of the last policy command. What it released has waited only since then.
-    pub policy_time: Timestamp,
+    /// The unmatched spawns and control messages, which a rule may hold, without their payloads.
+    pub restricted_bodies: HashMap<MessageId, Body>,
+    pub traffic: Traffic,
 }
 
 impl<'a> Partition<'a> {
     pub fn new(verifier: &'a Verifier<'a>, registry: Registry) -> Self {
-        let (processes, unmatched, unreplayed, report) = Default::default();
-        Self { verifier, registry, processes, unmatched, unreplayed, report, policy_time: 0 }
+        let (processes, unmatched, unreplayed, report, restricted_bodies, traffic) =
+            Default::default();
+        Self {
+            verifier,
+            registry,
+            processes,
+            unmatched,
+            unreplayed,
+            report,
+            restricted_bodies,
+            traffic,
+        }
     }
 
     pub fn list_states(&self) -> impl Iterator<Item = &Process> {
@@ -119,6 +178,7 @@ impl<'a> Partition<'a> {
             Box::new(AuditedProcess {
                 state,
                 last_timer: None,
+                first_runaway_slot: Slot::MAX,
                 checkpoint_roots: CheckpointRoots::new(),
             })
         });
@@ -130,6 +190,15 @@ impl<'a> Partition<'a> {
         {
             let cause = format!("replay of slot {} does not set this timer", timer.source_slot);
             self.report.add_violation(Violation::at_slot(Promise::P4, source, source_slot, cause));
+        }
+        let policy = self.registry.policy();
+        if let (Message::Timer(timer), Some((_, set_time))) = (&entry.message, audited.last_timer)
+            && let due_time = timer.wake_time.max(set_time)
+            && is_late(due_time, entry.timestamp)
+        {
+            for queue in audited.list_queues(policy, timer.source_slot) {
+                self.traffic.add_delivery(queue, due_time, entry.timestamp);
+            }
         }
         let Some(applied) =
             apply_if_compilable(self.verifier, &mut audited.state, entry, &mut self.report)?
@@ -146,6 +215,13 @@ impl<'a> Partition<'a> {
             audited
                 .checkpoint_roots
                 .insert(source_slot, (entry.log_hash(), audited.state.get_state_root()));
+        }
+        audited.account_slot(policy, entry, &applied, &mut self.traffic);
+        for (message_id, delivery) in &applied.deliveries {
+            let body = &delivery.body;
+            if (body.spawn().is_some() || body.is_control()) && body.deferral().is_none() {
+                self.restricted_bodies.insert(*message_id, Body::new(body.action().clone(), ""));
+            }
         }
         self.report.slot_count += 1;
         for (target, message_id) in applied.result.outbox {
@@ -186,8 +262,23 @@ impl<'a> Partition<'a> {
         match self.unmatched.entry(message_id) {
             hash_map::Entry::Vacant(vacant) => _ = vacant.insert(unmatched),
             hash_map::Entry::Occupied(occupied) => {
-                occupied.remove();
+                let other = occupied.remove();
+                self.restricted_bodies.remove(&message_id);
                 self.report.delivery_count += 1;
+                match other.side {
+                    Side::Sent => self.account_delivery(other, unmatched.timestamp),
+                    Side::Scheduled { .. } => self.account_delivery(unmatched, other.timestamp),
+                }
+            }
+        }
+    }
+
+    fn account_delivery(&mut self, sent: Unmatched, delivery_time: Timestamp) {
+        if (is_late(sent.timestamp, delivery_time) || !self.traffic.is_empty())
+            && let Some(audited) = self.processes.get(&sent.source)
+        {
+            for queue in audited.list_queues(self.registry.policy(), sent.source_slot) {
+                self.traffic.add_delivery(queue, sent.timestamp, delivery_time);
             }
         }
     }

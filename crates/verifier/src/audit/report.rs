@@ -67,7 +67,7 @@ pub struct AuditReport {
     pub delivery_count: u64,
     /// Outbox messages without a slot in the audited blocks that are recent or were scheduled later.
     pub in_flight_count: u64,
-    /// Outbox messages and due timers without a slot whose process is paused, throttled or limited.
+    /// Outbox messages and due timers without a slot that a rule or their owner's backlog may still hold.
     pub held_count: u64,
     /// Unrevoked checkpoints that were compared with replay.
     pub checkpoint_count: u64,

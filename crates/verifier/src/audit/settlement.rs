@@ -5,17 +5,70 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use veract_protocol::{MessageId, ProcessId, Slot, Timestamp};
+use veract_protocol::{Action, Body, MessageId, ProcessId, Slot, Timestamp, policy::Policy};
 
 use super::{
     AuditOptions, Promise, Violation,
-    partition::{Partition, Side, Unmatched},
+    backlog::{Backlogs, Wait},
+    partition::{AuditedProcess, Partition, Side, Unmatched},
+    policy_history::PolicyHistory,
 };
 use crate::{LogDetail::Entries, Result, execution::create_empty_state};
 
 impl AuditOptions<'_> {
     fn is_overdue(&self, timestamp: Timestamp) -> bool {
         timestamp.saturating_add(self.delivery_timeout) <= self.now
+    }
+}
+
+/// Decides when an outbox message or a timer is missing.
+pub(super) struct Deadlines<'a> {
+    pub options: &'a AuditOptions<'a>,
+    pub history: PolicyHistory,
+    pub backlogs: Backlogs,
+}
+
+impl Deadlines<'_> {
+    /// Whether `audited` has had the delivery timeout to send what `slot` has made due at `due_time`.
+    /// `bodies` are its undelivered spawns and control messages up to that slot.
+    fn has_expired(
+        &self,
+        audited: &AuditedProcess,
+        slot: Slot,
+        due_time: Timestamp,
+        bodies: &[Body],
+    ) -> bool {
+        let (process, current) = (audited.state.id(), self.history.get_current());
+        let Some(owner) = audited.state.owner() else { return self.options.is_overdue(due_time) };
+        let get_rate = |policy: &Policy| {
+            policy.find_owner(&owner).and_then(|rules| rules.get_shard_rate()).unwrap_or(u64::MAX)
+        };
+        // The backlogs follow the current rates, so the time under a lower one counts as a hold.
+        let is_slower = |policy: &Policy| {
+            let runaways =
+                [policy, current].map(|policy| Some(&policy.find_owner(&owner)?.runaways));
+            get_rate(policy) < get_rate(current)
+                || matches!(runaways, [Some(earlier), Some(later)] if !earlier.is_subset(later))
+        };
+        let is_held = |policy: &Policy| {
+            policy.is_paused(process, Some(owner))
+                || bodies.iter().any(|body| policy.is_output_held(&owner, body))
+                || is_slower(policy)
+        };
+        self.options.is_overdue(due_time)
+            && audited.list_queues(current, slot).all(|queue| {
+                let Wait { start, end } = self.backlogs.get_wait(queue, due_time);
+                let duration = (end - start).saturating_add(self.options.delivery_timeout);
+                self.history.has_been_released_for(duration, (start, self.options.now), is_held)
+            })
+    }
+}
+
+/// Whether every policy treats both messages alike.
+fn has_same_rules(first: &Body, second: &Body) -> bool {
+    match (first.action(), second.action()) {
+        (Action::Spawn(_), Action::Spawn(_)) | (Action::Upgrade(_), Action::Upgrade(_)) => true,
+        (first, second) => first == second,
     }
 }
 
@@ -26,17 +79,18 @@ struct LaterOutboxes {
 }
 
 impl Partition<'_> {
-    pub fn check_settlement(&mut self, options: &AuditOptions) -> Result<()> {
+    pub fn check_settlement(&mut self, deadlines: &Deadlines) -> Result<()> {
         let mut unmatched: Vec<_> =
             self.unmatched.drain().map(|(message_id, message)| (message, message_id)).collect();
         unmatched.retain(|(message, _)| {
             message.side == Side::Sent || !self.unreplayed.contains(&message.source)
         });
         unmatched.sort_unstable();
+        let mut bodies = BTreeMap::new();
         for messages in unmatched.chunk_by(|left, right| left.0.source == right.0.source) {
-            self.check_source(messages, options)?;
+            bodies.insert(messages[0].0.source, self.check_source(messages, deadlines)?);
         }
-        self.check_timers(options)
+        self.check_timers(deadlines, &bodies)
     }
 
     /// Returns what the common source of `messages` sends after its last audited slot, as far as
@@ -68,19 +122,32 @@ impl Partition<'_> {
         Ok(LaterOutboxes { replayed_slot: state.slot(), message_ids: outbox })
     }
 
-    /// Judges the unmatched `messages` of one source, which are in ascending slot order.
+    /// Judges the unmatched `messages` of one source, which are in ascending slot order. Returns
+    /// those that a rule may hold, together with all that follows them.
     fn check_source(
         &mut self,
         messages: &[(Unmatched, MessageId)],
-        options: &AuditOptions,
-    ) -> Result<()> {
+        deadlines: &Deadlines,
+    ) -> Result<Vec<Body>> {
         let LaterOutboxes { replayed_slot, message_ids } = self.replay_later_outboxes(messages)?;
         let is_held = self.is_held(messages[0].0.source);
         // The first source slot with a missing delivery to each shard. Channels deliver in order, so
         // the backlog behind it needs no look-ups.
         let mut stalled_slots = BTreeMap::new();
+        let (mut bodies, mut lookahead) = (Vec::new(), messages.iter().peekable());
         for &(Unmatched { source, source_slot, target, timestamp, side }, message_id) in messages {
-            let is_overdue = options.is_overdue(timestamp.max(self.policy_time));
+            while let Some((_, id)) =
+                lookahead.next_if(|(other, _)| other.source_slot == source_slot)
+            {
+                let body = self.restricted_bodies.remove(id);
+                bodies.extend(
+                    body.filter(|body| !bodies.iter().any(|other| has_same_rules(body, other))),
+                );
+            }
+            let is_overdue = deadlines.options.is_overdue(timestamp);
+            let has_expired = self.processes.get(&source).map_or(is_overdue, |audited| {
+                deadlines.has_expired(audited, source_slot, timestamp, &bodies)
+            });
             let is_blocked =
                 stalled_slots.get(&target.shard()).is_some_and(|slot| *slot < source_slot);
             match side {
@@ -97,9 +164,11 @@ impl Partition<'_> {
                     );
                     self.report.add_violation(Violation::at_slot(Promise::P4, target, slot, cause));
                 }
-                Side::Sent if is_held => self.report.held_count += 1,
+                Side::Sent if !has_expired && (is_held || is_overdue) => {
+                    self.report.held_count += 1
+                }
                 Side::Sent
-                    if is_overdue
+                    if has_expired
                         && (is_blocked
                             || self.verifier.find_message(message_id, Some(target))?.is_none()) =>
                 {
@@ -117,7 +186,7 @@ impl Partition<'_> {
                 Side::Sent => self.report.in_flight_count += 1,
             }
         }
-        Ok(())
+        Ok(bodies)
     }
 
     /// Whether the policy may be holding the outbox and the timer of `process`.
@@ -126,15 +195,22 @@ impl Partition<'_> {
         owner.is_some_and(|owner| self.registry.policy().describe_hold(process, owner).is_some())
     }
 
-    fn check_timers(&mut self, options: &AuditOptions) -> Result<()> {
+    fn check_timers(
+        &mut self,
+        deadlines: &Deadlines,
+        bodies: &BTreeMap<ProcessId, Vec<Body>>,
+    ) -> Result<()> {
+        let options = deadlines.options;
         for (process, audited) in &self.processes {
             let last_timer = audited.last_timer.filter(|_| audited.state.timer().is_some());
             let Some((timer, set_time)) = last_timer else { continue };
-            if timer.wake_time <= options.now && self.is_held(*process) {
-                self.report.held_count += 1;
-            } else if options.is_overdue(timer.wake_time.max(set_time).max(self.policy_time))
-                && self.verifier.get_last_slot(*process)? <= audited.state.slot()
-            {
+            // A unit sends a timer only once it has executed the last slot.
+            let due_time = timer.wake_time.max(set_time).max(audited.state.timestamp());
+            let bodies = bodies.get(process).map_or(&[][..], Vec::as_slice);
+            if !deadlines.has_expired(audited, audited.state.slot(), due_time, bodies) {
+                let is_held = timer.wake_time <= options.now && self.is_held(*process);
+                self.report.held_count += u64::from(is_held || options.is_overdue(due_time));
+            } else if self.verifier.get_last_slot(*process)? <= audited.state.slot() {
                 let cause = format!(
                     "missing delivery: the timer for time {} has not fired",
                     timer.wake_time

@@ -1,6 +1,7 @@
 //! The verifier against networks in memory whose nodes sign whatever a test gives them.
 
 mod audit;
+mod audit_deadlines;
 mod bundle;
 mod cascade;
 mod cascade_bundle;

@@ -1,0 +1,70 @@
+//! When the policy has held a process.
+
+use veract_protocol::{HashedBlock, Record, Registry, SECOND, Timestamp, policy::Policy};
+
+use crate::Result;
+
+/// The time in which nodes apply a command that releases a process.
+const RELEASE_DELAY: u64 = SECOND;
+
+pub(super) struct PolicyHistory {
+    /// The version that the audited blocks have reached.
+    registry: Registry,
+    /// Each policy with the time from which it applied, oldest first. It is never empty.
+    policies: Vec<(Timestamp, Policy)>,
+}
+
+impl PolicyHistory {
+    pub fn new(genesis_registry: Registry) -> Self {
+        let policies = vec![(0, genesis_registry.policy().clone())];
+        Self { registry: genesis_registry, policies }
+    }
+
+    pub fn apply_blocks(&mut self, blocks: &[HashedBlock]) -> Result<()> {
+        for block in blocks {
+            for record in &block.records {
+                if let Record::Registry(record) = record {
+                    self.registry = self.registry.apply_record(record)?;
+                    self.add_policy(block.metadata.time, self.registry.policy().clone());
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Appends `policy` if it is a later version.
+    pub fn add_policy(&mut self, time: Timestamp, policy: Policy) {
+        if policy.version() > self.get_current().version() {
+            self.policies.push((time, policy));
+        }
+    }
+
+    pub fn get_current(&self) -> &Policy {
+        &self.policies[self.policies.len() - 1].1
+    }
+
+    /// Whether `is_held` is false now, and has been for `duration` in all between `start` and `now`.
+    pub fn has_been_released_for(
+        &self,
+        duration: u64,
+        (start, now): (Timestamp, Timestamp),
+        is_held: impl Fn(&Policy) -> bool,
+    ) -> bool {
+        if start.saturating_add(duration) > now || is_held(self.get_current()) {
+            return false;
+        }
+        let (mut end, mut released_time) = (now, 0);
+        for (index, (time, policy)) in self.policies.iter().enumerate().rev() {
+            if !is_held(policy) {
+                let is_release = index > 0 && is_held(&self.policies[index - 1].1);
+                let effective_time = time.saturating_add(RELEASE_DELAY * u64::from(is_release));
+                released_time += end.saturating_sub(effective_time.max(start));
+            }
+            end = end.min(*time);
+            if released_time >= duration || end <= start {
+                break;
+            }
+        }
+        released_time >= duration
+    }
+}

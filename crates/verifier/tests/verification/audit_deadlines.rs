@@ -1,0 +1,195 @@
+//! When `audit` counts an undelivered message or timer as missing.
+
+use veract_protocol::{
+    policy::{OwnerLimits, PolicyAction, Runaway, Scope, Usage},
+    testing::derive_key,
+    *,
+};
+use veract_verifier::AuditOptions;
+
+use crate::network::Network;
+
+/// The violation count and the held count of an audit.
+const MISSING: (u64, u64) = (1, 0);
+const HELD: (u64, u64) = (0, 1);
+
+/// Two processes of the key "client".
+struct Case {
+    network: Network,
+    source: ProcessId,
+    target: ProcessId,
+}
+
+impl Case {
+    fn new() -> Self {
+        let mut network = Network::new();
+        let [source, target] = [0, 1].map(|shard| network.spawn_process(shard));
+        Self { network, source, target }
+    }
+
+    /// Returns a case with one undelivered message, and one with a timer that is due at once.
+    fn with_pending_work() -> [Self; 2] {
+        let [mut with_message, mut with_timer] = [Self::new(), Self::new()];
+        with_message.send_bytes(0);
+        let wake_time = with_timer.network.chain.time;
+        with_timer.network.send_message(with_timer.source, &wake_time.to_le_bytes());
+        [with_message, with_timer]
+    }
+
+    fn owner(&self) -> PublicKey {
+        self.network.key.public_key()
+    }
+
+    /// Makes the source send `byte_count` bytes to the target, which forwards none.
+    fn send_bytes(&mut self, byte_count: usize) -> HashedEntry {
+        self.network
+            .send_message(self.source, &[&self.target.0[..], &vec![255; byte_count]].concat())
+    }
+
+    fn deliver_next(&mut self) {
+        let delivery = self.network.outbox.pop_front().unwrap();
+        self.network.schedule_message(Message::Delivery(delivery));
+    }
+
+    fn advance_time(&mut self, seconds: u64) {
+        self.network.chain.time += seconds * SECOND;
+    }
+
+    fn change_policy(&mut self, signer: &str, action: PolicyAction) {
+        self.network.chain.change_policy(signer, action).unwrap();
+    }
+
+    fn set_rate(&mut self, bytes_per_second: Option<u64>) {
+        let limits = OwnerLimits { bytes_per_second, ..OwnerLimits::default() };
+        self.change_policy("administrator", PolicyAction::SetLimits(self.owner(), limits));
+    }
+
+    fn throttle_cascade(&mut self, cascade: CascadeId) {
+        let usage = Usage::Runaway(Runaway::Cascade(cascade));
+        self.network.chain.change_registry(RegistryChange::Usage(self.owner(), usage), None);
+    }
+
+    fn audit_after(&mut self, seconds: u64) -> (u64, u64) {
+        self.advance_time(seconds);
+        let options = AuditOptions::new(self.network.chain.time);
+        let report =
+            self.network.with_verifier(|verifier| verifier.audit(&options, &|_| Ok(()))).unwrap();
+        (report.violation_count, report.held_count)
+    }
+}
+
+#[test]
+fn commands_of_a_stranger_hide_nothing() {
+    for mut case in Case::with_pending_work() {
+        case.advance_time(40);
+        let scope = Scope::Owner(derive_key("stranger").public_key());
+        case.change_policy("stranger", PolicyAction::Pause(scope));
+        assert_eq!(case.audit_after(1), MISSING);
+    }
+}
+
+#[test]
+fn rule_that_cannot_hold_a_message_hides_nothing() {
+    let rules: [fn(&mut Case); 4] = [
+        |case| case.set_rate(Some(1_000_000_000)),
+        |case| case.throttle_cascade(CascadeId([7; 16])),
+        |case| case.change_policy("administrator", PolicyAction::SetClosed(true)),
+        |case| {
+            let limits = OwnerLimits { max_processes: Some(0), ..OwnerLimits::default() };
+            case.change_policy("administrator", PolicyAction::SetLimits(case.owner(), limits));
+        },
+    ];
+    for add_rule in rules {
+        for mut case in Case::with_pending_work() {
+            add_rule(&mut case);
+            assert_eq!(case.audit_after(35), MISSING);
+        }
+    }
+}
+
+#[test]
+fn pause_stops_the_timeout_and_does_not_restart_it() {
+    for mut case in Case::with_pending_work() {
+        for _ in 0..2 {
+            case.change_policy("client", PolicyAction::Pause(Scope::Process(case.source)));
+            assert_eq!(case.audit_after(100), HELD);
+            case.change_policy("client", PolicyAction::Resume(Scope::Process(case.source)));
+            assert_eq!(case.audit_after(12), HELD);
+        }
+        assert_eq!(case.audit_after(12), MISSING);
+    }
+}
+
+#[test]
+fn limit_holds_a_message_for_as_long_as_the_bytes_before_it_need() {
+    let mut case = Case::new();
+    case.set_rate(Some(600));
+    case.send_bytes(60_000);
+    case.send_bytes(0);
+    case.deliver_next();
+    assert_eq!(case.audit_after(120), HELD);
+    assert_eq!(case.audit_after(30), MISSING);
+}
+
+#[test]
+fn timeout_starts_when_a_limit_is_lifted() {
+    let mut case = Case::new();
+    case.set_rate(Some(600));
+    case.send_bytes(60_000);
+    case.send_bytes(0);
+    case.deliver_next();
+    case.advance_time(90);
+    case.set_rate(None);
+    assert_eq!(case.audit_after(20), HELD);
+    assert_eq!(case.audit_after(20), MISSING);
+}
+
+#[test]
+fn throttle_holds_the_slots_behind_a_runaway() {
+    let mut case = Case::new();
+    let entry = case.send_bytes(60_000);
+    case.throttle_cascade(entry.message.get_cascade(entry.message_id()));
+    case.send_bytes(0);
+    case.deliver_next();
+    // One of 20 shards gets 13,107 bytes per second.
+    assert_eq!(case.audit_after(33), HELD);
+    assert_eq!(case.audit_after(3), MISSING);
+}
+
+#[test]
+fn paced_backlog_is_held_while_it_drains() {
+    let mut case = Case::new();
+    for _ in 0..4 {
+        case.send_bytes(0);
+    }
+    case.deliver_next();
+    for held_count in [2, 1] {
+        case.advance_time(20);
+        case.deliver_next();
+        assert_eq!(case.audit_after(15), (0, held_count));
+    }
+    assert_eq!(case.audit_after(20), MISSING);
+}
+
+#[test]
+fn timer_is_held_while_the_backlog_before_it_drains() {
+    let [mut case, _] = Case::with_pending_work();
+    case.network.send_message(case.source, &case.network.chain.time.to_le_bytes());
+    case.advance_time(25);
+    case.deliver_next();
+    assert_eq!(case.audit_after(25), HELD);
+    assert_eq!(case.audit_after(10), MISSING);
+}
+
+#[test]
+fn later_traffic_of_the_owner_hides_nothing() {
+    let [mut case, _] = Case::with_pending_work();
+    case.network.outbox.clear();
+    for _ in 0..4 {
+        case.advance_time(5);
+        case.network.send_message(case.target, &case.source.0);
+        case.advance_time(5);
+        case.deliver_next();
+    }
+    assert_eq!(case.audit_after(0), MISSING);
+}
