@@ -22,9 +22,10 @@ impl From<Error> for Failure {
             Error::Invalid(_) | Error::Source(InvalidProof(_) | InvalidSignature(_)) => {
                 Self::check_failed(error)
             }
-            Error::Host(_) | Error::Compilation(_) | Error::Source(NotFound(_)) => {
-                Self::unavailable(error)
-            }
+            Error::Inconclusive(_)
+            | Error::Host(_)
+            | Error::Compilation(_)
+            | Error::Source(NotFound(_)) => Self::unavailable(error),
             Error::Source(cause) if cause.is_retryable() => Self::unavailable(error),
             Error::Source(_) => Self::invalid_input(error),
         }
@@ -49,10 +50,11 @@ impl From<ReplayLevel> for Level {
     }
 }
 
-/// A JSON object with the fields of `details` and `valid`.
+/// A JSON object with the fields of `details` and, if there is a verdict, `valid`.
 #[derive(Serialize)]
 pub struct WithValidity<T> {
-    pub valid: bool,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub valid: Option<bool>,
     #[serde(flatten)]
     pub details: T,
 }

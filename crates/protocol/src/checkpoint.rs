@@ -4,8 +4,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
 use crate::{
-    Domain, Hash, LaneId, NodeId, NodeRole, ProcessId, Registry, RegistryVersion, Result,
-    Signature, Slot, Statement, signed::verify_quorum,
+    Domain, Hash, LaneId, NodeId, NodeRole, ProcessId, Record, RecordProof, Registry,
+    RegistryVersion, Result, Signature, Slot, Statement, signed::verify_quorum,
 };
 
 /// The checkpointed state on which a statement builds. `None` in its position is the empty state.
@@ -45,6 +45,21 @@ impl CountedCheckpoint {
         let shard = self.checkpoint.process.shard();
         let members = &registry.get_committee_at(shard, self.registry_version)?.members;
         verify_quorum(registry, &self.checkpoint, &self.signatures, members, registry.threshold())
+    }
+}
+
+/// A checkpoint's record in its lane. Only this proves a `registry_version`, which units do not sign.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct CertifiedCheckpoint {
+    pub counted: CountedCheckpoint,
+    pub proof: RecordProof,
+}
+
+impl CertifiedCheckpoint {
+    /// Checks the certificate.
+    pub fn verify(&self, registry: &Registry) -> Result<()> {
+        let lane = registry.get_lane(self.counted.checkpoint.process.shard());
+        self.proof.verify(registry, lane, Record::Checkpoint(self.counted.clone()).compute_hash())
     }
 }
 

@@ -370,6 +370,8 @@ pub enum Request {
         #[borsh(deserialize_with = "deserialize_list::<MAX_BATCHED_QUERY_COUNT, _>")]
         Vec<(ProcessId, Slot, Bytes)>,
     ),
+    /// To any replica of the process's lane. `CertifiedCheckpoint`: the last one at `slot`, revoked or not.
+    ProveCheckpoint { process: ProcessId, slot: Slot },
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -412,4 +414,5 @@ pub enum Response {
         #[borsh(deserialize_with = "deserialize_list::<MAX_BATCHED_QUERY_COUNT, _>")]
         Vec<Option<Signed<StateAnswer>>>,
     ),
+    CertifiedCheckpoint(Box<crate::CertifiedCheckpoint>),
 }

@@ -3,10 +3,10 @@
 use std::{ops::RangeInclusive, sync::Arc};
 
 use veract_protocol::{
-    Assignment, BlockRange, Bytes, CertifiedGrant, CountedCheckpoint, Cursor, Entry, Error, Feed,
-    FeedBlock, Hash, HashedBlock, HashedEntry, Height, LaneCertificate, LaneProof, LogPage,
-    MessageId, NodeId, ProcessId, Record, RecordKey, RecordProof, Registry, RegistryUpdate,
-    RegistryVersion, Result, ShardId, Signed, Slot,
+    Assignment, BlockRange, Bytes, CertifiedCheckpoint, CertifiedGrant, CountedCheckpoint, Cursor,
+    Entry, Error, Feed, FeedBlock, Hash, HashedBlock, HashedEntry, Height, LaneCertificate,
+    LaneProof, LogPage, MessageId, NodeId, ProcessId, Record, RecordKey, RecordProof, Registry,
+    RegistryUpdate, RegistryVersion, Result, ShardId, Signed, Slot,
     limits::{MAX_BATCH_ITEMS, TARGET_BATCH_BYTES},
     wire::EntryRange,
 };
@@ -181,6 +181,21 @@ impl Reader {
             checkpoints.extend(self.read_checkpoints(key, height)?);
         }
         Ok(checkpoints)
+    }
+
+    /// Returns the record of the last certified checkpoint at `slot`, revoked or not.
+    pub fn prove_checkpoint(&self, process: ProcessId, slot: Slot) -> Result<CertifiedCheckpoint> {
+        let [first_key, last_key] =
+            [0, self.height()].map(|height| RecordKey::for_checkpoint(process, slot, height));
+        if let Some((key, _)) =
+            self.log.find_last_record(first_key..=last_key).map_err(convert_store_error)?
+            && let Some((block, index)) = self.read_record(key)?
+            && let Record::Checkpoint(counted) = &block.records[index]
+        {
+            let proof = self.prove_record(&block, index as u16)?;
+            return Ok(CertifiedCheckpoint { counted: counted.clone(), proof });
+        }
+        Err(Error::NotFound(format!("checkpoint of process {process} at slot {slot}")))
     }
 
     /// Returns the last checkpoint at or before `slot` that is not revoked. Units name it as an origin,

@@ -121,6 +121,9 @@ pub fn plan_request(
                 reader.find_checkpoint(&registry, process, slot, false)?,
             )))
         }),
+        Request::ProveCheckpoint { process, slot } => read_response(move |reader| {
+            Ok(Response::CertifiedCheckpoint(reader.prove_checkpoint(process, slot)?.into()))
+        }),
         Request::GetCursors { unit, after_height } => read_response(move |reader| {
             reader.read_cursors(unit, after_height).map(Response::Cursors)
         }),

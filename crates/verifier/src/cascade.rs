@@ -13,7 +13,8 @@ use veract_protocol::{
 use veract_vm::Process;
 
 use crate::{
-    Error, Excerpt, Level, LogDetail, Result, SlotEffects, Verifier, parallel::map_parallel,
+    Error, Excerpt, Level, LogDetail, Result, SlotEffects, TrustedState, Verifier,
+    parallel::map_parallel,
 };
 
 /// The largest cascade that is verified. A process may send messages without end.
@@ -101,7 +102,7 @@ type Hops = BTreeMap<ProcessId, Vec<Hop>>;
 /// The replay of one process's hops.
 struct ReplayedHops {
     state: Process,
-    level: Level,
+    trusted_state: Option<TrustedState>,
     messages: Vec<(VerifiedMessage, SentMessages)>,
 }
 
@@ -111,15 +112,24 @@ impl Verifier<'_> {
     /// A message id covers the whole message, so finding the id of a replayed outbox message in a
     /// certified log proves both that it was sent and that it was scheduled.
     pub fn verify_cascade(&self, message_id: MessageId, level: Level) -> Result<CascadeReport> {
+        Ok(self.replay_cascade(message_id, level)?.0)
+    }
+
+    /// Like [`Self::verify_cascade`], and also returns the start of each replay that does not begin at slot 1.
+    pub fn replay_cascade(
+        &self,
+        message_id: MessageId,
+        level: Level,
+    ) -> Result<(CascadeReport, Vec<TrustedState>)> {
         let (_, entry) = self.require_message(message_id, None)?.slice.entries.items.remove(0);
         let mut report =
             CascadeReport { level: Level::Full, messages: Vec::new(), pending: Vec::new() };
-        let mut states = BTreeMap::new();
+        let (mut states, mut trusted_states) = (BTreeMap::new(), Vec::new());
         let first = self.find_first_entry(entry)?;
         let hop = Hop { slot: first.slot, message_id: first.message_id(), parent: None };
         let mut hops = Hops::from([(first.process(), vec![hop])]);
         while !hops.is_empty() {
-            hops = self.replay_hops(hops, level, &mut states, &mut report)?;
+            hops = self.replay_hops(hops, level, &mut states, &mut trusted_states, &mut report)?;
         }
         ensure!(
             report.messages.iter().any(|message| message.message_id == message_id)
@@ -127,7 +137,7 @@ impl Verifier<'_> {
             InvalidProof,
             "message {message_id} is in the log, but the replay of its senders does not send it"
         );
-        Ok(report)
+        Ok((report, trusted_states))
     }
 
     /// Follows the claimed senders of `entry` back to a client message or timer.
@@ -155,6 +165,7 @@ impl Verifier<'_> {
         hops: Hops,
         level: Level,
         states: &mut BTreeMap<ProcessId, Process>,
+        trusted_states: &mut Vec<TrustedState>,
         report: &mut CascadeReport,
     ) -> Result<Hops> {
         let (depth, hop_count) = (report.depth() + 1, hops.values().map(Vec::len).sum::<usize>());
@@ -169,8 +180,11 @@ impl Verifier<'_> {
             });
         let mut messages = Vec::with_capacity(hop_count);
         for replayed in replays {
-            let ReplayedHops { state, level, messages: replayed } = replayed?;
-            report.level = report.level.min(level);
+            let ReplayedHops { state, trusted_state, messages: replayed } = replayed?;
+            if let Some(trusted_state) = trusted_state {
+                report.level = Level::Segment;
+                trusted_states.push(trusted_state);
+            }
             states.insert(state.id(), state);
             messages.extend(replayed);
         }
@@ -208,8 +222,8 @@ impl Verifier<'_> {
         message_count: &AtomicUsize,
     ) -> Result<ReplayedHops> {
         hops.sort_by_key(|hop| hop.slot);
-        let (mut state, level) = match state.filter(|state| state.slot() < hops[0].slot) {
-            Some(state) => (state, Level::Full),
+        let (mut state, trusted_state) = match state.filter(|state| state.slot() < hops[0].slot) {
+            Some(state) => (state, None),
             None => self.load_state(process, hops[0].slot.saturating_sub(1), level)?,
         };
         let mut messages = Vec::with_capacity(hops.len());
@@ -244,7 +258,7 @@ impl Verifier<'_> {
             InvalidProof,
             "the log of process {process} lacks a hop"
         );
-        Ok(ReplayedHops { state, level, messages })
+        Ok(ReplayedHops { state, trusted_state, messages })
     }
 }
 

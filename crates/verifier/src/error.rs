@@ -14,6 +14,9 @@ pub enum Error {
     /// The data source did not supply the data, or the request names data that it does not have.
     #[error(transparent)]
     Source(protocol::Error),
+    /// The data may be true, but the check exceeds its budget or would trust a discredited state.
+    #[error(transparent)]
+    Inconclusive(protocol::Error),
     /// This machine could not run the replay, for example for lack of memory.
     #[error("replay failed on this host: {0}")]
     Host(String),
@@ -25,7 +28,7 @@ pub enum Error {
 impl From<Error> for protocol::Error {
     fn from(error: Error) -> Self {
         match error {
-            Error::Invalid(error) | Error::Source(error) => error,
+            Error::Invalid(error) | Error::Source(error) | Error::Inconclusive(error) => error,
             Error::Host(_) | Error::Compilation(_) => Self::Unavailable(error.to_string()),
         }
     }
@@ -34,6 +37,10 @@ impl From<Error> for protocol::Error {
 /// Returns the error for data that contradicts what it claims to prove.
 pub(crate) fn build_invalid_proof(cause: impl Into<String>) -> Error {
     protocol::Error::InvalidProof(cause.into()).into()
+}
+
+pub(crate) fn build_inconclusive(cause: String) -> Error {
+    Error::Inconclusive(protocol::Error::Refused(cause))
 }
 
 impl From<HostError> for Error {

@@ -7,7 +7,7 @@ use veract_protocol::{
 use veract_vm::{Applied, HostError, Process, StateRestore, Vm};
 
 use crate::{
-    Error, LogDetail, Result, Verifier,
+    Error, LogDetail, Result, Verifier, are_all_convicted, list_checkpoint_signers,
     parallel::{map_parallel, stream_pages},
 };
 
@@ -102,13 +102,17 @@ impl Verifier<'_> {
         )
     }
 
-    /// Restores the last of `checkpoints` whose objects are intact, or else the empty state.
+    /// Restores the last of `checkpoints` whose objects are intact and whose signers are not all
+    /// convicted, or else the empty state.
     pub(crate) fn restore_latest<'c>(
         &self,
         process: ProcessId,
         checkpoints: &'c [CountedCheckpoint],
     ) -> Result<(Process, Option<&'c CountedCheckpoint>)> {
-        for counted in checkpoints.iter().rev() {
+        let registry = self.get_registry();
+        let is_credible =
+            |counted: &&_| !are_all_convicted(&registry, &list_checkpoint_signers(counted));
+        for counted in checkpoints.iter().rev().filter(is_credible) {
             self.verify_checkpoint(counted)?;
             match self.restore_state(process, get_checkpoint_state(counted)) {
                 Ok(state) => return Ok((state, Some(counted))),
@@ -116,7 +120,7 @@ impl Verifier<'_> {
                 Err(_) => {}
             }
         }
-        Ok((create_empty_state(&self.get_registry(), process), None))
+        Ok((create_empty_state(&registry, process), None))
     }
 
     /// Fetches a stored state. A failure costs only time, since replay can recompute any state.

@@ -4,7 +4,8 @@ use std::{
     ops::ControlFlow,
     sync::{
         OnceLock,
-        atomic::{AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+        mpsc::{Receiver, channel},
     },
 };
 
@@ -12,8 +13,13 @@ use veract_protocol::{CountedCheckpoint, Slot};
 use veract_vm::Process;
 
 use crate::{
-    LogDetail::Provenance, ProgressCallback, Result, Verifier, channel_order::ChannelOrder,
-    execution::get_checkpoint_state, parallel::map_parallel, process::CheckpointRoots,
+    Error,
+    LogDetail::Provenance,
+    ProgressCallback, Result, Verifier,
+    channel_order::ChannelOrder,
+    execution::get_checkpoint_state,
+    parallel::{join_tasks, map_parallel},
+    process::CheckpointRoots,
 };
 
 /// More segments than threads even out segments of unequal cost. Each one costs a state download.
@@ -22,7 +28,9 @@ const SEGMENTS_PER_THREAD: usize = 2;
 /// A checkpoint at which one segment ends and the next starts.
 struct Boundary<'a> {
     counted: &'a CountedCheckpoint,
-    /// Set once the worker of the next segment has tried to restore the checkpoint.
+    /// Whether a worker has taken the next segment.
+    is_claimed: AtomicBool,
+    /// Set once that worker has tried to restore the checkpoint, or has continued from its own state.
     is_restored: OnceLock<bool>,
 }
 
@@ -36,7 +44,7 @@ struct Observations {
 /// The work of one worker: one or more consecutive segments.
 struct Run {
     observations: Observations,
-    /// The final state, or the index of the segment that starts from the state reached.
+    /// The final state, or the index of the boundary whose state the run has reached.
     end: ControlFlow<Process, usize>,
 }
 
@@ -44,7 +52,8 @@ struct Run {
 ///
 /// A worker stops at a boundary only if it has reproduced that checkpoint and the next worker has
 /// restored it. Otherwise it continues from its own state. The result is the chain of runs that
-/// begins with the first, so runs from false checkpoints are discarded.
+/// begins with the first, so runs from false checkpoints are discarded. That chain never waits for
+/// them, and they are cancelled when it ends: a false state can make every slot use all its fuel.
 pub(crate) struct ParallelReplay<'a> {
     verifier: &'a Verifier<'a>,
     start: Process,
@@ -52,6 +61,7 @@ pub(crate) struct ParallelReplay<'a> {
     checkpoints: &'a [CountedCheckpoint],
     /// Boundary `k` ends segment `k`.
     boundaries: Vec<Boundary<'a>>,
+    is_finished: AtomicBool,
     replayed_count: AtomicU64,
     on_progress: Option<ProgressCallback<'a>>,
 }
@@ -69,7 +79,11 @@ impl<'a> ParallelReplay<'a> {
         let step = (checkpoints.len() + 1).div_ceil(segment_count);
         let boundaries = (checkpoints.iter().skip(step - 1).step_by(step))
             .filter(|counted| counted.checkpoint.slot < last_slot)
-            .map(|counted| Boundary { counted, is_restored: OnceLock::new() })
+            .map(|counted| Boundary {
+                counted,
+                is_claimed: AtomicBool::new(false),
+                is_restored: OnceLock::new(),
+            })
             .collect();
         Self {
             verifier,
@@ -77,54 +91,71 @@ impl<'a> ParallelReplay<'a> {
             last_slot,
             checkpoints,
             boundaries,
+            is_finished: AtomicBool::new(false),
             replayed_count: AtomicU64::new(0),
             on_progress,
         }
     }
 
     pub fn run(&self) -> Result<(Process, CheckpointRoots)> {
-        // Segments are claimed from last to first, so a worker never waits for an unclaimed one.
-        let indexes = (0..self.boundaries.len() + 1).rev();
-        let runs =
-            map_parallel(self.verifier.thread_count, indexes, |index| self.run_worker(index));
-        let (mut next_index, Observations { mut roots, mut channels }) = Default::default();
-        for (index, run) in runs.into_iter().rev().enumerate() {
-            if let Some(run) = run.filter(|_| index == next_index).transpose()? {
-                roots.extend(run.observations.roots);
-                channels.append_run(run.observations.channels)?;
-                match run.end {
-                    ControlFlow::Break(state) => return Ok((state, roots)),
-                    ControlFlow::Continue(index) => next_index = index,
-                }
-            }
-        }
-        unreachable!("a run ends at the last slot or at a restored boundary")
+        let (senders, receivers): (Vec<_>, Vec<_>) =
+            self.boundaries.iter().map(|_| channel()).unzip();
+        let thread_count = self.verifier.thread_count;
+        // The workers claim segments from last to first, and so meet the first run.
+        let run_workers = || {
+            map_parallel(
+                thread_count - 1,
+                senders.into_iter().enumerate().rev(),
+                |(index, sender)| self.run_worker(index).map(|run| _ = sender.send(run)),
+            )
+        };
+        let join_runs = || {
+            let result = self.join_runs(&receivers);
+            self.is_finished.store(true, Relaxed);
+            result
+        };
+        join_tasks(thread_count, run_workers, join_runs).1
     }
 
-    /// Returns `None` if the checkpoint that starts segment `index` cannot be restored.
+    /// Replays from the start, and appends each run that continues it. `runs` has one per boundary.
+    fn join_runs(&self, runs: &[Receiver<Result<Run>>]) -> Result<(Process, CheckpointRoots)> {
+        let Observations { mut roots, mut channels } = Observations::default();
+        let mut run = self.replay_from(self.start.clone(), 0)?;
+        loop {
+            roots.extend(run.observations.roots);
+            channels.append_run(run.observations.channels)?;
+            run = match run.end {
+                ControlFlow::Break(state) => return Ok((state, roots)),
+                ControlFlow::Continue(index) => {
+                    runs[index].recv().expect("a restored boundary has a run")?
+                }
+            };
+        }
+    }
+
+    /// Replays from boundary `index`. Returns `None` if it is claimed or cannot be restored.
     fn run_worker(&self, index: usize) -> Option<Result<Run>> {
-        let start = match index.checked_sub(1).map(|previous| &self.boundaries[previous]) {
-            None => self.start.clone(),
-            Some(Boundary { counted, is_restored }) => {
-                let restored = self
-                    .verifier
-                    .restore_state(self.start.id(), get_checkpoint_state(counted))
-                    .ok();
-                is_restored.get_or_init(|| restored.is_some());
-                restored?
-            }
-        };
-        Some(self.replay_from(start, index))
+        let Boundary { counted, is_claimed, is_restored } = &self.boundaries[index];
+        if self.is_finished.load(Relaxed) || is_claimed.swap(true, Relaxed) {
+            return None;
+        }
+        let restored =
+            self.verifier.restore_state(self.start.id(), get_checkpoint_state(counted)).ok();
+        is_restored.get_or_init(|| restored.is_some());
+        Some(self.replay_from(restored?, index + 1))
     }
 
     fn replay_from(&self, mut state: Process, first_index: usize) -> Result<Run> {
         let mut observations = Observations::default();
-        for (index, Boundary { counted, is_restored }) in
+        for (index, Boundary { counted, is_claimed, is_restored }) in
             self.boundaries.iter().enumerate().skip(first_index)
         {
             self.replay_segment(&mut state, counted.checkpoint.slot, &mut observations)?;
+            if !is_claimed.swap(true, Relaxed) {
+                is_restored.get_or_init(|| false);
+            }
             if state.get_state_root() == counted.checkpoint.state_root && *is_restored.wait() {
-                return Ok(Run { observations, end: ControlFlow::Continue(index + 1) });
+                return Ok(Run { observations, end: ControlFlow::Continue(index) });
             }
         }
         self.replay_segment(&mut state, self.last_slot, &mut observations)?;
@@ -146,6 +177,9 @@ impl<'a> ParallelReplay<'a> {
         let mut checkpoints = self.checkpoints[first_index..].iter().peekable();
         self.verifier.read_until(state, last_slot, Provenance, reader_count, |state, entries| {
             for entry in entries {
+                if self.is_finished.load(Relaxed) {
+                    return Err(Error::Host("the run was cancelled".to_owned()));
+                }
                 observations.channels.append_entry(entry)?;
                 self.verifier.apply_entry(state, entry)?;
                 while checkpoints.next_if(|counted| counted.checkpoint.slot == entry.slot).is_some()

@@ -7,7 +7,7 @@ use veract_protocol::{CountedCheckpoint, Error::SlotBeyondHead, Hash, NodeId, Pr
 use veract_vm::Process;
 
 use crate::{
-    CodeHistory, Error, ProgressCallback, Result, Verifier, parallel::map_parallel,
+    CodeHistory, Error, ProgressCallback, Result, TrustedState, Verifier, parallel::map_parallel,
     parallel_replay::ParallelReplay, proof::list_checkpoint_signers,
 };
 
@@ -56,6 +56,9 @@ pub struct ProcessReport {
     pub state_root: Hash,
     /// The slot of the trusted checkpoint; 0 for the empty state.
     pub start_slot: Slot,
+    /// The signers of that checkpoint.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub trusted_signers: Vec<NodeId>,
     pub checkpoint_count: usize,
     pub false_checkpoints: Vec<FalseCheckpoint>,
     #[serde(flatten)]
@@ -124,21 +127,20 @@ impl Verifier<'_> {
         self.replay_range(process, first_slot, slot, options.on_progress)
     }
 
-    /// Returns the state after `slot`, which the log has reached, and the level reached.
+    /// Returns the state after `slot`, which the log has reached, and the checkpoint that it trusts.
     pub(crate) fn load_state(
         &self,
         process: ProcessId,
         slot: Slot,
         level: Level,
-    ) -> Result<(Process, Level)> {
+    ) -> Result<(Process, Option<TrustedState>)> {
         if level == Level::Full {
-            return Ok((self.replay_range(process, 1, slot, None)?.1, level));
+            return Ok((self.replay_range(process, 1, slot, None)?.1, None));
         }
-        let (mut state, _) =
-            self.restore_latest(process, &self.list_checkpoints(process, 1..slot + 1)?)?;
-        let level = Level::from_start_slot(state.slot());
+        let checkpoints = self.list_checkpoints(process, 1..slot + 1)?;
+        let (mut state, trusted) = self.restore_latest(process, &checkpoints)?;
         self.advance_state(&mut state, slot)?;
-        Ok((state, level))
+        Ok((state, trusted.map(TrustedState::from)))
     }
 
     fn replay_range(
@@ -151,7 +153,7 @@ impl Verifier<'_> {
         let checkpoints = self.list_checkpoints(process, 1..slot + 1)?;
         let (earlier, checkpoints) = checkpoints
             .split_at(checkpoints.partition_point(|counted| counted.checkpoint.slot < first_slot));
-        let (start, _) = self.restore_latest(process, earlier)?;
+        let (start, trusted) = self.restore_latest(process, earlier)?;
         let start_slot = start.slot();
         let signature_checks = map_parallel(self.thread_count, checkpoints.iter(), |counted| {
             self.verify_checkpoint(counted)
@@ -174,6 +176,7 @@ impl Verifier<'_> {
             log_hash: state.log_hash(),
             state_root: state.get_state_root(),
             start_slot,
+            trusted_signers: trusted.map(list_checkpoint_signers).unwrap_or_default(),
             checkpoint_count: checkpoints.len(),
             false_checkpoints,
             code: (&state).into(),

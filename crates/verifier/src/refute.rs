@@ -12,8 +12,9 @@ use veract_vm::Process;
 
 use crate::{
     Basis, ComputeStatement, Cosigned, Error, FraudProof, FraudVerdict, Level, LogDetail, Proof,
-    ReplayOptions, Result, Subject, Verifier, check_start, error::build_invalid_proof,
-    execution::create_empty_state,
+    ReplayOptions, Result, Subject, Verifier, check_start,
+    error::build_invalid_proof,
+    execution::{create_empty_state, get_checkpoint_state},
 };
 
 /// A fraud proof that has been verified.
@@ -35,7 +36,10 @@ impl Verifier<'_> {
         let mut subject @ Subject { process, slot, log_hash, .. } = statement.get_subject()?;
         self.resolve_slot(process, Some(slot))?;
         let entry = self.read_entry(process, slot)?;
-        if log_hash.is_some_and(|signed| signed != entry.log_hash()) {
+        // Only a segment can hold the record of a checkpoint.
+        if log_hash.is_some_and(|signed| signed != entry.log_hash())
+            && self.prove_accused(&statement).is_none()
+        {
             let assignment = self.require_message(entry.message_id(), Some(process))?;
             return self.finish_proof(FraudProof::FalseLogHash { statement, assignment });
         }
@@ -92,7 +96,11 @@ impl Verifier<'_> {
             }
             Basis::Unbound => self.choose_start(&statement, process, slot)?,
         };
-        let segment = self.build_segment(&start, subject.get_last_slot(), LogDetail::Entries)?;
+        let prove_start = |counted| self.prove_unrevoked(process, get_checkpoint_state(counted));
+        let start_record = checkpoint.as_ref().map(prove_start).transpose()?.flatten();
+        let records = Vec::from_iter(start_record.or_else(|| self.prove_accused(&statement)));
+        let segment =
+            self.build_segment(&start, records, subject.get_last_slot(), LogDetail::Entries)?;
         let premises = statement
             .list_premises()
             .into_iter()
@@ -192,7 +200,7 @@ impl Verifier<'_> {
     ) -> Result<Option<Signed<StateAnswer>>> {
         let answer =
             self.source.read_state_root(unit, state.id(), state.slot()).map_err(Error::Source)?;
-        self.with_registry(|registry| Ok(answer.verify(registry)?))?;
+        answer.verify(&self.get_registry())?;
         let StateAnswer { process, slot, log_hash, .. } = answer.statement;
         let root = get_answered_root(&answer)
             .filter(|_| (answer.signer, process, slot) == (unit, state.id(), state.slot()));
@@ -210,7 +218,7 @@ impl Verifier<'_> {
         slot: Slot,
     ) -> Result<Cosigned<ExecutionResult>> {
         let batch = self.source.read_result(unit, process, slot).map_err(Error::Source)?;
-        self.with_registry(|registry| Ok(batch.verify(registry)?))?;
+        batch.verify(&self.get_registry())?;
         Cosigned::from_batch(&batch, |result| {
             (batch.signer, result.process, result.slot) == (unit, process, slot)
         })

@@ -1,9 +1,10 @@
 //! The untrusted origin of the data that a verifier checks.
 
 use veract_protocol::{
-    Assignment, Attested, BlockRange, Bytes, CertifiedGrant, CountedCheckpoint, ExecutionResult,
-    Hash, Height, LaneId, LogPage, MessageId, NodeId, OriginClaim, OriginDenial, ProcessId,
-    RegistryUpdate, RegistryVersion, Result, Signed, Slot, StateAnswer,
+    Assignment, Attested, BlockRange, Bytes, CertifiedCheckpoint, CertifiedGrant,
+    CountedCheckpoint, ExecutionResult, Hash, Height, LaneId, LogPage, MessageId, NodeId,
+    OriginClaim, OriginDenial, ProcessId, RegistryUpdate, RegistryVersion, Result, Signed, Slot,
+    StateAnswer,
 };
 
 /// What a log page proves.
@@ -22,6 +23,15 @@ pub trait DataSource: Sync {
     /// Returns some of the registry records after `after_version`, if there are any.
     fn get_registry_update(&self, after_version: RegistryVersion)
     -> Result<Option<RegistryUpdate>>;
+
+    /// Called when data names a version after `after_version`. A source that can be stale asks
+    /// further nodes for the records.
+    fn find_registry_update(
+        &self,
+        after_version: RegistryVersion,
+    ) -> Result<Option<RegistryUpdate>> {
+        self.get_registry_update(after_version)
+    }
 
     /// Returns a module or a published fraud proof.
     fn get_blob(&self, hash: Hash) -> Result<Bytes>;
@@ -85,6 +95,9 @@ pub trait DataSource: Sync {
         first_slot: Slot,
         last_slot: Slot,
     ) -> Result<Vec<CountedCheckpoint>>;
+
+    /// Returns the record of the last checkpoint that was counted at `slot`.
+    fn prove_checkpoint(&self, process: ProcessId, slot: Slot) -> Result<CertifiedCheckpoint>;
 
     /// Asks the storage node `replica` to state that its lane has not recorded the origin of `claim`.
     fn read_denial(&self, replica: NodeId, claim: OriginClaim) -> Result<Signed<OriginDenial>>;

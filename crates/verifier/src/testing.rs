@@ -34,6 +34,8 @@ pub struct MemorySource {
     process_blocks: BTreeMap<ProcessId, Vec<Arc<HashedBlock>>>,
     /// Heights to report instead of the true ones, as if those lanes grew after the question.
     pub reported_heights: BTreeMap<LaneId, Height>,
+    /// Whether only [`DataSource::find_registry_update`] returns records, as behind a deposed leader.
+    pub has_stale_leader: bool,
     /// The storage nodes that sign denials.
     pub replicas: Vec<Identity>,
     /// Checkpoint objects by hash.
@@ -83,6 +85,13 @@ impl MemorySource {
 
 impl DataSource for MemorySource {
     fn get_registry_update(
+        &self,
+        after_version: RegistryVersion,
+    ) -> Result<Option<RegistryUpdate>> {
+        if self.has_stale_leader { Ok(None) } else { self.find_registry_update(after_version) }
+    }
+
+    fn find_registry_update(
         &self,
         after_version: RegistryVersion,
     ) -> Result<Option<RegistryUpdate>> {
@@ -221,6 +230,21 @@ impl DataSource for MemorySource {
             .filter(|counted| (first_slot..=last_slot).contains(&counted.checkpoint.slot))
             .cloned()
             .collect())
+    }
+
+    fn prove_checkpoint(&self, process: ProcessId, slot: Slot) -> Result<CertifiedCheckpoint> {
+        let mut last = None;
+        for block in self.list_blocks() {
+            for (index, record) in (0..).zip(&block.records) {
+                if let Record::Checkpoint(counted) = record
+                    && (counted.checkpoint.process, counted.checkpoint.slot) == (process, slot)
+                {
+                    let proof = block.prove_record(index, self.prove_block(block));
+                    last = Some(CertifiedCheckpoint { counted: counted.clone(), proof });
+                }
+            }
+        }
+        last.ok_or_else(|| Error::NotFound(format!("checkpoint at slot {slot}")))
     }
 
     fn read_denial(&self, replica: NodeId, claim: OriginClaim) -> Result<Signed<OriginDenial>> {

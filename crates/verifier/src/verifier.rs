@@ -5,7 +5,7 @@ use std::ops::Range;
 use parking_lot::RwLock;
 use veract_protocol::{
     self as protocol, Assignment, Bytes, CountedCheckpoint, Genesis, Hash, HashedEntry, LogPage,
-    MessageId, ProcessId, Registry, RegistryUpdate, Slot, ensure, hash_object,
+    MessageId, ProcessId, Registry, RegistryUpdate, RegistryVersion, Slot, ensure, hash_object,
 };
 use veract_vm::Vm;
 
@@ -99,10 +99,16 @@ impl<'a> Verifier<'a> {
     }
 
     pub(crate) fn refresh_registry(&self) -> Result<Registry> {
+        self.update_registry(|version| self.source.get_registry_update(version))
+    }
+
+    /// Applies the updates that `fetch_update` returns for each version reached.
+    fn update_registry(
+        &self,
+        fetch_update: impl Fn(RegistryVersion) -> protocol::Result<Option<RegistryUpdate>>,
+    ) -> Result<Registry> {
         let (registry, history) = &mut *self.registry.write();
-        while let Some(update) =
-            self.source.get_registry_update(registry.version()).map_err(Error::Source)?
-        {
+        while let Some(update) = fetch_update(registry.version()).map_err(Error::Source)? {
             let next = registry.apply_update(&update)?;
             if next.version() == registry.version() {
                 break;
@@ -116,13 +122,23 @@ impl<'a> Verifier<'a> {
         Ok(registry.clone())
     }
 
-    /// Runs `check`, and once more with a refreshed registry if the data names a later one.
+    /// Runs `check`, and again with a later registry while the data names one. A registry that
+    /// the source cannot supply is no evidence against the data.
     pub(crate) fn with_registry<T>(&self, check: impl Fn(&Registry) -> Result<T>) -> Result<T> {
-        match check(&self.get_registry()) {
-            Err(Error::Invalid(protocol::Error::StaleRegistry(_))) => {
-                check(&self.refresh_registry()?)
+        let mut registry = self.get_registry();
+        loop {
+            let error = match check(&registry) {
+                Err(Error::Invalid(error @ protocol::Error::StaleRegistry(_))) => error,
+                result => return result,
+            };
+            let stale_version = registry.version();
+            registry = self.update_registry(|version| match version == stale_version {
+                true => self.source.find_registry_update(version),
+                false => Ok(None),
+            })?;
+            if registry.version() == stale_version {
+                return Err(Error::Source(error));
             }
-            result => result,
         }
     }
 

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::anyhow;
 use serde_json::json;
-use veract_protocol::{Hash, Message, MessageId, ProcessId, Registry, Slot};
+use veract_protocol::{Error::LimitExceeded, Hash, Message, MessageId, ProcessId, Registry, Slot};
 use veract_verifier::{
     CascadeReport, DEFAULT_MAX_FUEL, Error, Level, ProcessReport, ReplayOptions, Verdict, Vm,
 };
@@ -54,7 +54,7 @@ pub struct Arguments {
     /// Fail unless the state has this root
     #[arg(long, conflicts_with_all = ["message", "file"], value_name = "HASH")]
     state_root: Option<Hash>,
-    /// Refuse a file whose replay needs more fuel
+    /// Give no verdict on a file whose replay needs more fuel
     #[arg(long, conflicts_with_all = ["message", "process"], default_value_t = DEFAULT_MAX_FUEL, value_name = "N")]
     max_fuel: u64,
 }
@@ -160,13 +160,12 @@ async fn verify_process(
         .or_else(|| compare_claimed_root(arguments, report.state_root));
     report.valid = failure.is_none();
     options.output.print_result(&report, || {
-        format_state(
-            report.valid,
-            process,
-            report.slot,
-            report.state_root,
-            &format_trust(report.start_slot),
-        ) + &format_code_history(&report.code)
+        let mut trust = format_trust(report.start_slot);
+        if !report.trusted_signers.is_empty() {
+            let signers = format_nodes(&client.registry(), &report.trusted_signers);
+            trust += &format!("\ntrusts      {signers}, who signed that checkpoint");
+        }
+        format_state(report.valid, process, report.slot, report.state_root, &trust) + &format_code_history(&report.code)
             + "\nnot covered later slots, and whether other processes really sent the messages in this \
                log: their committees signed those, and `verify --message` replays them"
     });
@@ -202,18 +201,20 @@ async fn verify_cascade(
 ) -> CommandResult<Printed> {
     let client = connect_client(options).await?;
     let verification = client.run_verifier(move |verifier| {
-        let report = verifier.verify_cascade(message_id, level)?;
+        let (report, trusted_states) = verifier.replay_cascade(message_id, level)?;
         let first = &report.messages[0];
         let evidence = verifier.collect_evidence(first.process, first.slot)?;
-        let mut account = Account::from_cascade(&verifier.get_registry(), &report, &evidence, &[]);
+        let mut account =
+            Account::from_cascade(&verifier.get_registry(), &report, &evidence, &trusted_states);
         account.add_standing(verifier, &evidence);
         Ok((report, account))
     });
     let (report, account) = verification.await?;
     let details = WithEvidence { details: &report, evidence: Some(&account) };
-    options.output.print_result(&WithValidity { valid: report.is_settled(), details }, || {
-        format!("{account}\n\n{}", format_cascade(&report))
-    });
+    options.output.print_result(
+        &WithValidity { valid: report.is_settled().then_some(true), details },
+        || format!("{account}\n\n{}", format_cascade(&report)),
+    );
     Ok(report.pending.first().map(|pending| {
         Failure::unavailable(anyhow!(
             "the cascade is not settled: storage knows no slot for message {pending}"
@@ -270,21 +271,25 @@ fn verify_file(path: &Path, max_fuel: u64, options: &GlobalOptions) -> CommandRe
              from a source that you trust, other than the proof's sender, and pass --network FILE"
         ))
     })?;
-    let registry = veract_config::read_genesis_registry(&genesis_file).or_invalid_input()?;
+    let registry = veract_config::read_registry(&genesis_file).or_invalid_input()?;
     let vm = Vm::new(registry.parameters()).map_err(Error::from)?;
     let file = read_proof_file(path)?;
-    let verification =
-        veract_verifier::verify_file_with_registry(registry.genesis(), &vm, &file, max_fuel);
+    let verification = veract_verifier::verify_file_for_reader(&registry, &vm, &file, max_fuel);
     let (verdict, registry, update) = verification.map_err(|error| {
+        let note = match error {
+            Error::Inconclusive(LimitExceeded { .. }) => ": no verdict without a higher --max-fuel",
+            Error::Inconclusive(_) => ": no verdict",
+            _ => "",
+        };
         let Failure { kind, error } = error.into();
-        Failure { kind, error: error.context(path.display().to_string()) }
+        Failure { kind, error: error.context(format!("{}{note}", path.display())) }
     })?;
     let check = update.map(|update| check_registry(&genesis_file, &update));
     let also_trusts = check.transpose()?.flatten();
     let account = Account::from_verdict(&registry, &verdict);
     let details = FileVerdict { verdict: &verdict, also_trusts };
     let details = WithEvidence { details: &details, evidence: account.as_ref() };
-    options.output.print_result(&WithValidity { valid: true, details }, || {
+    options.output.print_result(&WithValidity { valid: Some(true), details }, || {
         let account = account.iter().map(|account| format!("\n\n{account}")).collect::<String>();
         let (path, network_id) = (escape_text(&path.display().to_string()), registry.network_id());
         let verdict = format_verdict(&registry, &verdict);

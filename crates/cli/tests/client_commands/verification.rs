@@ -229,8 +229,23 @@ async fn outsider_convicts_colluders_and_the_network_rebuilds_their_checkpoints(
     );
 
     run_failing_check(&fixture, &["dispute", "check", process_text, "--out", "fraud.proof"]);
+    fixture.run_text(&["dispute", "export", process_text, "--out", "revoked.bundle"]);
     fixture.run_text(&["dispute", "submit", "fraud.proof"]);
     assert_rebuilt(&fixture, process, interval, &report["state_root"]).await;
+    fixture.run_text(&["dispute", "export", process_text, "--out", "rebuilt.bundle"]);
+    let registry = fixture.client.refresh_registry().await.unwrap();
+    let updates = fixture.client.get_registry_history(registry.version()).await.unwrap();
+    veract_config::write_registry_file(
+        &fixture.cluster.network_file().with_extension("registry"),
+        &updates,
+    )
+    .unwrap();
+    fixture.assert_failure(&["verify", "--file", "revoked.bundle"], 1, "is revoked");
+    let rebuilt = fixture.run_json(&["verify", "--file", "rebuilt.bundle"]);
+    assert_eq!(
+        (&rebuilt["level"], &rebuilt["state_root"]),
+        (&json!("segment"), &report["state_root"])
+    );
     let published = fixture.run_json(&["dispute", "list"]);
     assert_eq!(published.as_array().unwrap().len(), 1);
     fixture.run_text(&[
@@ -342,4 +357,25 @@ async fn cascade_verifies_online_and_its_files_offline() {
         run_failing_check(&fixture, &["verify", "--file", "truncated.bundle"])["valid"],
         false
     );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn unsettled_cascade_and_exhausted_fuel_budget_get_no_verdict() {
+    let fixture = Fixture::start();
+    let process = fixture.spawn_example(&STRESS, 0).await;
+    for node in
+        fixture.cluster.registry().nodes().iter().filter(|node| node.role == NodeRole::Compute)
+    {
+        fixture.cluster.kill_node(&node.name).unwrap();
+    }
+    let sent = fixture.run_json(&["send", &process.to_string(), "--data", "send self echo"]);
+    fixture.run_text(&["dispute", "export", &process.to_string(), "--out", "state.bundle"]);
+    for arguments in [
+        &["verify", "--message", sent["message_id"].as_str().unwrap()][..],
+        &["verify", "--file", "state.bundle", "--max-fuel", "1"],
+    ] {
+        let output = fixture.build_command(arguments).arg("--json").output().unwrap();
+        let text = String::from_utf8_lossy(&output.stdout);
+        assert!(output.status.code() == Some(3) && !text.contains("\"valid\""), "{output:?}");
+    }
 }

@@ -4,9 +4,10 @@ use bytes::Bytes;
 use tokio::runtime::Handle;
 use veract_protocol::wire::{Request, Response};
 use veract_protocol::{
-    Assignment, Attested, BlockRange, CertifiedGrant, CountedCheckpoint, Error, ExecutionResult,
-    Hash, Height, LaneId, LogPage, MessageId, NodeId, OriginClaim, OriginDenial, ProcessId,
-    Registry, RegistryUpdate, RegistryVersion, Result, Signed, Slot, StateAnswer, ensure,
+    Assignment, Attested, BlockRange, CertifiedCheckpoint, CertifiedGrant, CountedCheckpoint,
+    Error, ExecutionResult, Hash, Height, LaneId, LogPage, MessageId, NodeId, OriginClaim,
+    OriginDenial, ProcessId, Registry, RegistryUpdate, RegistryVersion, Result, Signed, Slot,
+    StateAnswer, ensure,
 };
 use veract_verifier::{DataSource, LogDetail, Verifier, Vm};
 
@@ -98,6 +99,22 @@ impl DataSource for NetworkSource {
         self.wait_for(self.requester.get_registry_update(after_version))
     }
 
+    fn find_registry_update(
+        &self,
+        after_version: RegistryVersion,
+    ) -> Result<Option<RegistryUpdate>> {
+        let request = Request::GetRegistry { after_version };
+        self.read_from_replicas(LaneId::CONTROL, request, |response| {
+            let update = expect_response!(response, Registry)?;
+            ensure!(
+                update.is_some(),
+                Unavailable,
+                "replica has no registry version after {after_version}"
+            );
+            Ok(update)
+        })
+    }
+
     fn get_blob(&self, hash: Hash) -> Result<Bytes> {
         self.wait_for(self.requester.get_blob(hash))
     }
@@ -187,6 +204,13 @@ impl DataSource for NetworkSource {
         let request = Request::ListCheckpoints { process, first_slot, last_slot };
         let extract = |_: &Registry, response| expect_response!(response, Checkpoints);
         self.wait_for(self.requester.request_leader_first(lane, request, extract))
+    }
+
+    fn prove_checkpoint(&self, process: ProcessId, slot: Slot) -> Result<CertifiedCheckpoint> {
+        let lane = self.requester.registry().get_lane(process.shard());
+        let request = Request::ProveCheckpoint { process, slot };
+        let extract = |_: &Registry, response| expect_response!(response, CertifiedCheckpoint);
+        Ok(*self.wait_for(self.requester.request_leader_first(lane, request, extract))?)
     }
 
     fn read_denial(&self, replica: NodeId, claim: OriginClaim) -> Result<Signed<OriginDenial>> {

@@ -131,6 +131,9 @@ impl Bundle {
         let start = (trusted_state.as_ref())
             .map(|state| Parent { slot: state.slot, state_root: state.state_root });
         let segment = self.segment.expand(context.max_expanded_bytes)?;
+        if let Some(state) = &trusted_state {
+            self.start.check_convictions(context, state, &segment)?;
+        }
         let schedulers = list_schedulers(&segment.log);
         let (mut messages, mut summaries) = (Vec::new(), Vec::new());
         let observe = |entry: &HashedEntry, result: &ExecutionResult, state: &Process| {
@@ -247,8 +250,12 @@ impl Verifier<'_> {
         slot: Slot,
         max_log_bytes: u64,
     ) -> Result<(Bundle, BundleReplay)> {
+        let parents = start.list_checkpoints().into_iter();
+        let records =
+            parents.filter_map(|parent| self.prove_unrevoked(state.id(), parent).transpose());
+        let records = records.collect::<Result<_>>()?;
         let segment =
-            self.build_bounded_segment(state, slot, LogDetail::Provenance, max_log_bytes)?;
+            self.build_bounded_segment(state, records, slot, LogDetail::Provenance, max_log_bytes)?;
         let bundle = Bundle { process: state.id(), slot, state_root: Hash::ZERO, start, segment };
         let replay =
             self.with_proof_context(|context| bundle.replay(context, &HashSet::default(), None))?;

@@ -59,7 +59,8 @@ impl CascadeBundle {
             (HashMap::default(), Vec::new(), None);
         for bundle in &self.bundles {
             let replay = bundle.verify_messages(context, &expected_ids, Some(first_id))?;
-            check_limit("fuel used by the replay", replay.fuel_used, context.max_fuel)?;
+            check_limit("fuel used by the replay", replay.fuel_used, context.max_fuel)
+                .map_err(Error::Inconclusive)?;
             context.max_fuel -= replay.fuel_used;
             evidence = evidence.or(replay.evidence);
             trusted_states.extend(replay.verdict.trusted_state);

@@ -295,6 +295,9 @@ fn verify_false_execution(
         ),
     };
     let segment = segment.expand(context.max_expanded_bytes)?;
+    if let Some(counted) = checkpoint {
+        segment.check_unrevoked(context, process, get_checkpoint_state(counted), checkpoint)?;
+    }
     let end = segment.replay(
         context,
         SegmentBounds { process, start, last_slot: subject.get_last_slot() },

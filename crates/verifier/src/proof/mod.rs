@@ -5,6 +5,7 @@ mod cascade;
 mod compressed;
 mod fraud;
 mod publication;
+mod revocation;
 mod segment;
 mod start;
 mod statement;
@@ -29,6 +30,7 @@ pub use self::{
 };
 pub(crate) use self::{
     fraud::check_start,
+    revocation::are_all_convicted,
     statement::{Basis, Subject, compare_results, list_checkpoint_signers},
 };
 use crate::{Result, Verifier};
@@ -80,6 +82,8 @@ pub struct AssignedEntry {
 #[derive(Clone, Copy)]
 pub(crate) struct Context<'a> {
     pub registry: &'a Registry,
+    /// `registry`, or the reader's later version of it. Its convictions and revocations apply.
+    pub known_registry: &'a Registry,
     pub vm: &'a Vm,
     /// No slot starts after the replay has used more fuel than this.
     pub max_fuel: u64,
@@ -130,7 +134,7 @@ impl ProofFile {
     }
 }
 
-/// Verifies a proof file offline. A replay that needs more than `max_fuel` is refused.
+/// Verifies a proof file offline. A replay that needs more than `max_fuel` is [`crate::Error::Inconclusive`].
 pub fn verify_file(genesis: &Genesis, vm: &Vm, bytes: &[u8], max_fuel: u64) -> Result<Verdict> {
     Ok(verify_file_with_registry(genesis, vm, bytes, max_fuel)?.0)
 }
@@ -143,9 +147,23 @@ pub fn verify_file_with_registry(
     bytes: &[u8],
     max_fuel: u64,
 ) -> Result<(Verdict, Registry, Option<RegistryUpdate>)> {
-    let file = ProofFile::decode(bytes, genesis.compute_network_id())?;
-    let registry = &file.build_registry(genesis)?;
-    let context = Context { registry, vm, max_fuel, max_expanded_bytes: MAX_EXPANDED_BYTES };
+    verify_file_for_reader(&Registry::new(genesis.clone())?, vm, bytes, max_fuel)
+}
+
+/// Like [`verify_file_with_registry`], for a reader who has verified `reader_registry`. If that is
+/// later than the file's, its convictions and revocations apply too.
+pub fn verify_file_for_reader(
+    reader_registry: &Registry,
+    vm: &Vm,
+    bytes: &[u8],
+    max_fuel: u64,
+) -> Result<(Verdict, Registry, Option<RegistryUpdate>)> {
+    let file = ProofFile::decode(bytes, reader_registry.network_id())?;
+    let registry = &file.build_registry(reader_registry.genesis())?;
+    let known_registry =
+        std::cmp::max_by_key(reader_registry, registry, |registry| registry.version());
+    let context =
+        Context { registry, known_registry, vm, max_fuel, max_expanded_bytes: MAX_EXPANDED_BYTES };
     let verdict = match &file.proof {
         Proof::Assignment(assignment) => verify_assignment(registry, assignment),
         Proof::Bundle(bundle) => bundle.verify(context).map(Verdict::Bundle),

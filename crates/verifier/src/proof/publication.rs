@@ -15,6 +15,7 @@ use super::{Context, Proof, ProofFile};
 
 /// The last records stay in an abridged file, for a replica that has not committed them yet.
 const KEPT_RECORD_COUNT: usize = MAX_BATCH_ITEMS;
+const MAX_SUBMITTED_EXPANDED_BYTES: u64 = 512 << 20;
 
 impl ProofFile {
     /// Verifies this fraud proof, whose object hash is `hash`, within the limits for publication.
@@ -24,13 +25,13 @@ impl ProofFile {
         vm: &Vm,
         hash: Hash,
     ) -> protocol::Result<Conviction> {
-        const MAX_SUBMITTED_EXPANDED_BYTES: u64 = 512 << 20;
         let Proof::Fraud(proof) = &self.proof else {
             return Err(protocol::Error::Malformed("the file is not a fraud proof".into()));
         };
         let max_fuel = registry.parameters().checkpoint_fuel.saturating_mul(2);
         let verdict = proof.verify(Context {
             registry,
+            known_registry: registry,
             vm,
             max_fuel,
             max_expanded_bytes: MAX_SUBMITTED_EXPANDED_BYTES,
@@ -104,6 +105,16 @@ pub fn verify_fraud_proof<'a>(
         |update: &RegistryUpdate| update.base_version.saturating_add(update.records.len() as u64);
     registry.check_version(file.registry_update.as_ref().map_or(0, get_version))?;
     let conviction = file.derive_conviction(registry, vm, hash_object(bytes))?;
+    // A repeated submission succeeds without a second record.
+    let is_repeated = registry
+        .convictions()
+        .iter()
+        .any(|(_, earlier)| earlier.revoked_checkpoint == conviction.revoked_checkpoint);
+    if let (Proof::Fraud(proof), Some(_), false) =
+        (&file.proof, conviction.revoked_checkpoint, is_repeated)
+    {
+        proof.check_revocation(registry, MAX_SUBMITTED_EXPANDED_BYTES)?;
+    }
     // Rebuilding a registry is costly, so only a valid proof gets this far.
     file.restore_registry(records);
     let file_registry = &file.build_registry(registry.genesis())?;

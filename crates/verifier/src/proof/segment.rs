@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashMap;
 use veract_protocol::{
     Action, Bytes, Controller, Entry, ExecutionResult, Hash, HashedEntry, LogPage, Message, Parent,
-    ProcessId, Slot, ensure, get_encoded_size, hash_object,
+    ProcessId, Slot, Status, ensure, get_encoded_size, hash_object,
     limits::{check_limit, deserialize_list},
 };
 use veract_vm::{HostError, Process, restore_process};
@@ -23,7 +23,8 @@ const MAX_OBJECT_COUNT: usize = 1 << 17;
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Segment {
-    /// The objects of the start state, and the process's modules as they were uploaded.
+    /// The objects of the start state, the process's modules as they were uploaded, and the
+    /// certified records of checkpoints that follow a revocation.
     #[borsh(deserialize_with = "deserialize_list::<MAX_OBJECT_COUNT, _>")]
     pub objects: Vec<Bytes>,
     /// Every entry after the start state.
@@ -86,38 +87,43 @@ impl Segment {
                 slot,
             )?,
         };
-        for hash in list_modules(&state, entries.iter().map(|entry| &**entry)) {
+        let get_module = |hash| {
             ensure!(
                 registry.has_module(hash),
                 InvalidProof,
                 "module {hash} is not in the registry"
             );
-            ensure!(
-                objects.contains_key(&hash),
-                InvalidProof,
-                "module {hash} is missing or altered"
-            );
-        }
-        let load_module = |hash| {
             let error = || build_invalid_proof(format!("module {hash} is missing or altered"));
-            Ok::<_, Error>(context.vm.load_module(objects.get(&hash).ok_or_else(error)?)?)
+            objects.get(&hash).ok_or_else(error)
         };
+        let load_module = |hash| Ok::<_, Error>(context.vm.load_module(get_module(hash)?)?);
         state.module().map(load_module).transpose()?;
+        context.vm.check_state(&state)?;
         let (mut fuel_used, mut last_result) = (0_u64, None);
         for entry in &entries {
-            check_limit("fuel used by the replay", fuel_used, context.max_fuel)?;
+            check_limit("fuel used by the replay", fuel_used, context.max_fuel)
+                .map_err(Error::Inconclusive)?;
             let applied = loop {
                 match context.vm.apply(&mut state, entry) {
                     Err(HostError::ModuleNotLoaded(hash)) => load_module(hash)?,
                     applied => break applied?,
                 };
             };
+            // The verdict must not depend on the modules that the VM has already loaded.
+            find_used_module(entry, &applied.result).map(get_module).transpose()?;
             fuel_used = fuel_used.saturating_add(applied.total_fuel);
             observe(entry, &applied.result, &state);
             last_result = Some(applied.result);
         }
         Ok(SegmentEnd { state, last_result, entries, fuel_used, objects })
     }
+}
+
+/// Returns the module of a spawn or upgrade, unless its `result` shows that it was not loaded.
+fn find_used_module(entry: &Entry, result: &ExecutionResult) -> Option<Hash> {
+    use Status::{AlreadySpawned, Deferred, ModuleMissing, NotSpawned, Retired, Unauthorized};
+    let unused = [AlreadySpawned, Deferred, ModuleMissing, NotSpawned, Retired, Unauthorized];
+    entry.message.module().filter(|_| !unused.contains(&result.outcome.status))
 }
 
 /// Returns the modules that the replay may need. It omits the upgrades of senders that no controller
@@ -149,18 +155,27 @@ fn list_modules<'a>(start: &Process, entries: impl Iterator<Item = &'a Entry>) -
 
 impl Verifier<'_> {
     /// Collects the segment from `start` to `last_slot`. The caller verifies the finished proof.
+    /// `records` are those of the checkpoints on which it depends.
     pub(crate) fn build_segment(
         &self,
         start: &Process,
+        records: Vec<Bytes>,
         last_slot: Slot,
         detail: LogDetail,
     ) -> Result<Compressed> {
-        self.build_bounded_segment(start, last_slot, detail, self.export_limits.max_log_bytes)
+        self.build_bounded_segment(
+            start,
+            records,
+            last_slot,
+            detail,
+            self.export_limits.max_log_bytes,
+        )
     }
 
     pub(super) fn build_bounded_segment(
         &self,
         start: &Process,
+        records: Vec<Bytes>,
         last_slot: Slot,
         detail: LogDetail,
         max_log_bytes: u64,
@@ -182,25 +197,42 @@ impl Verifier<'_> {
             log.provenance.extend(page.provenance);
             log.anchor = page.anchor;
         }
-        let modules = list_modules(start, log.entries.iter());
+        let mut modules = list_modules(start, log.entries.iter());
+        if modules.len() > 1 {
+            modules = self.list_used_modules(start.fork(), &log.entries)?;
+        }
         let mut objects: Vec<_> = start.export_objects(None).map(|(_, bytes)| bytes).collect();
         for hash in modules {
             objects.push(self.fetch_blob(hash)?);
         }
+        objects.extend(records);
         Compressed::new(&Segment { objects, log }).map_err(Error::Source)
     }
 
+    /// Returns the modules that the replay of `entries` loads. Only it shows who is still the controller.
+    fn list_used_modules(&self, mut state: Process, entries: &[Entry]) -> Result<BTreeSet<Hash>> {
+        let (mut modules, mut fuel_used) = (BTreeSet::from_iter(state.module()), 0_u64);
+        for entry in entries {
+            check_limit("fuel used by the replay", fuel_used, self.export_limits.max_fuel)
+                .map_err(Error::Inconclusive)?;
+            let applied = self.apply_entry(&mut state, &HashedEntry::new(entry.clone()))?;
+            fuel_used = fuel_used.saturating_add(applied.total_fuel);
+            modules.extend(find_used_module(entry, &applied.result));
+        }
+        Ok(modules)
+    }
+
     /// Runs `check` on a proof that this verifier has built, with no limit on fuel.
-    pub(crate) fn with_proof_context<T>(
-        &self,
-        check: impl FnOnce(Context) -> Result<T>,
-    ) -> Result<T> {
-        let registry = &self.refresh_registry()?;
-        check(Context {
-            registry,
-            vm: self.vm,
-            max_fuel: self.export_limits.max_fuel,
-            max_expanded_bytes: MAX_EXPANDED_BYTES,
+    pub(crate) fn with_proof_context<T>(&self, check: impl Fn(Context) -> Result<T>) -> Result<T> {
+        self.refresh_registry()?;
+        self.with_registry(|registry| {
+            check(Context {
+                registry,
+                known_registry: registry,
+                vm: self.vm,
+                max_fuel: self.export_limits.max_fuel,
+                max_expanded_bytes: MAX_EXPANDED_BYTES,
+            })
         })
     }
 }

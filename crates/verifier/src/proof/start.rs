@@ -3,14 +3,18 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
 use veract_protocol::{
-    self as protocol, CountedCheckpoint, Hash, NodeId, NodeStatus, ProcessId, Registry,
+    self as protocol, CountedCheckpoint, Hash, NodeId, NodeStatus, Parent, ProcessId, Registry,
     RegistryVersion, Signed, Slot, StateAnswer, StateValue, ensure, limits::check_limit,
     limits::deserialize_list,
 };
 use veract_vm::Process;
 
+use super::{Context, Segment, are_all_convicted, list_checkpoint_signers};
 use crate::{
-    Error, LogDetail, Result, Verifier, error::build_invalid_proof, parallel::map_parallel,
+    Error, LogDetail, Result, Verifier,
+    error::{build_inconclusive, build_invalid_proof},
+    execution::get_checkpoint_state,
+    parallel::map_parallel,
 };
 
 /// The size of the largest committee.
@@ -41,6 +45,13 @@ pub struct TrustedState {
     pub signers: Vec<NodeId>,
 }
 
+impl From<&CountedCheckpoint> for TrustedState {
+    fn from(counted: &CountedCheckpoint) -> Self {
+        let protocol::Checkpoint { process, slot, state_root, .. } = counted.checkpoint;
+        Self { process, slot, state_root, signers: list_checkpoint_signers(counted) }
+    }
+}
+
 impl BundleStart {
     pub fn into_checkpoint(self) -> Option<CountedCheckpoint> {
         if let Self::Checkpoint(counted) = self { Some(counted) } else { None }
@@ -54,7 +65,7 @@ impl BundleStart {
     ) -> Result<Option<TrustedState>> {
         let state = match self {
             Self::Empty => return Ok(None),
-            Self::Checkpoint(counted) => verify_checkpoint(registry, counted)?,
+            Self::Checkpoint(counted) => counted.verify(registry).map(|()| counted.into())?,
             Self::Attested { registry_version, answers } => {
                 verify_answers(registry, *registry_version, answers)?
             }
@@ -65,20 +76,44 @@ impl BundleStart {
             "the checkpoint is for process {}",
             state.process
         );
+        ensure!(
+            state.slot > 0,
+            InvalidProof,
+            "a signed start has slot 0, which only the empty state has"
+        );
         Ok(Some(state))
     }
-}
 
-fn verify_checkpoint(registry: &Registry, counted: &CountedCheckpoint) -> Result<TrustedState> {
-    let protocol::Checkpoint { process, slot, state_root, .. } = counted.checkpoint;
-    counted.verify(registry)?;
-    ensure!(
-        !registry.is_revoked(counted),
-        InvalidProof,
-        "the checkpoint at slot {slot} is revoked"
-    );
-    let signers = counted.signatures.iter().map(|(signer, _)| *signer).collect();
-    Ok(TrustedState { process, slot, state_root, signers })
+    /// Returns the checkpoints from which this start follows, according to its signers.
+    pub(super) fn list_checkpoints(&self) -> Vec<Parent> {
+        match self {
+            Self::Empty => Vec::new(),
+            Self::Checkpoint(counted) => vec![get_checkpoint_state(counted)],
+            Self::Attested { answers, .. } => {
+                answers.iter().filter_map(|answer| answer.statement.parent).collect()
+            }
+        }
+    }
+
+    /// Checks that no conviction discredits this start, which has been verified as `state`.
+    pub(super) fn check_convictions(
+        &self,
+        context: Context,
+        state: &TrustedState,
+        segment: &Segment,
+    ) -> Result<()> {
+        let counted = if let Self::Checkpoint(counted) = self { Some(counted) } else { None };
+        for parent in self.list_checkpoints() {
+            segment.check_unrevoked(context, state.process, parent, counted)?;
+        }
+        if are_all_convicted(context.known_registry, &state.signers) {
+            return Err(build_inconclusive(format!(
+                "every signer of the state at slot {} is convicted; export the file again",
+                state.slot
+            )));
+        }
+        Ok(())
+    }
 }
 
 fn verify_answers(
@@ -147,7 +182,10 @@ impl Verifier<'_> {
             let statement = &answer.statement;
             let is_match = (answer.signer, statement.process, statement.slot, &statement.value)
                 == (unit, process, slot, &expected);
-            (is_match && answer.verify(&registry).is_ok()).then_some(answer)
+            let is_unrevoked = || {
+                statement.parent.is_none_or(|parent| self.prove_unrevoked(process, parent).is_ok())
+            };
+            (is_match && answer.verify(&registry).is_ok() && is_unrevoked()).then_some(answer)
         };
         let answers = map_parallel(self.thread_count, members.iter(), ask_unit);
         let answers = Vec::from_iter(answers.into_iter().flatten());

@@ -221,7 +221,7 @@ fn build_vector(genesis: &Genesis, name: &str, file: &[u8]) -> Value {
     }
 }
 
-fn build_vectors(files: &Files) -> Value {
+pub fn build_vectors(files: &Files) -> Value {
     let genesis = Network::new().registry().genesis().clone();
     let files: Vec<_> =
         files.iter().map(|(name, file)| build_vector(&genesis, name, file)).collect();
@@ -229,7 +229,7 @@ fn build_vectors(files: &Files) -> Value {
 }
 
 /// Compressors may differ, so the committed files are verified instead of compared with new ones.
-fn assert_same_verdicts(vectors: &Value) {
+pub fn assert_same_verdicts(vectors: &Value) {
     for vector in vectors["files"].as_array().unwrap() {
         let genesis = vector.get("genesis").unwrap_or(&vectors["genesis"]);
         let genesis = serde_json::from_value(genesis.clone()).unwrap();

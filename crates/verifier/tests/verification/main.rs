@@ -10,12 +10,15 @@ mod cuts;
 mod dispute;
 mod file_vectors;
 mod modules;
+mod mutated_files;
 mod network;
+mod no_verdict;
 mod origins;
 mod premises;
 mod protocol_vectors;
 mod replay;
 mod scheduler_fraud;
+mod starts;
 mod upgrades;
 
 /// Asserts that `result` is an error whose text contains `expected`.

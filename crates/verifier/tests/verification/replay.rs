@@ -2,7 +2,7 @@
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use veract_protocol::{Bytes, ProcessId};
+use veract_protocol::{Bytes, ProcessId, hash_object};
 use veract_verifier::{Level, ReplayOptions};
 
 use crate::{assert_error, network::Network};
@@ -138,4 +138,40 @@ fn unknown_process_and_slot_are_named() {
         network.with_verifier(|verifier| verifier.verify_process(process, &options)),
         "slot 4 is beyond",
     );
+}
+
+#[test]
+fn replay_does_not_wait_for_the_run_from_a_false_checkpoint() {
+    const LAST_SLOT: u64 = 600;
+    let (mut network, process) = Network::with_log(9);
+    network.records_checkpoints = false;
+    network.extend_log(process, LAST_SLOT);
+    // The false state runs a module that spends about 2 * 10^8 fuel on each slot.
+    let module = wat::parse_str(
+        r#"(module (memory (export "memory") 1) (global (mut i32) (i32.const 0))
+             (func (export "veract_handle") (param i32 i32)
+               (local.set 0 (i32.const 40000000))
+               (loop (br_if 0 (local.tee 0 (i32.sub (local.get 0) (i32.const 1)))))))"#,
+    );
+    let state = network.get_state(process, 10).fork();
+    let (true_module, module) =
+        (state.module().unwrap(), network.chain.upload_module(&module.unwrap()));
+    let mut objects = Vec::from_iter(state.export_objects(None).map(|(_, bytes)| bytes.to_vec()));
+    let root = objects.last_mut().unwrap();
+    let offset = root.windows(32).position(|window| window == true_module.0).unwrap();
+    root[offset..][..32].copy_from_slice(&module.0);
+    let state_root = hash_object(root);
+    let get_object = |hash| objects.iter().find(|bytes| hash_object(bytes) == hash);
+    network.record_checkpoint(&veract_vm::restore_process(state_root, get_object).unwrap());
+
+    // Progress counts every replayed page up to the total, so each call is one page of some run.
+    let page_count = AtomicU64::new(0);
+    let on_progress = |_, _| _ = page_count.fetch_add(1, Relaxed);
+    let options = ReplayOptions { on_progress: Some(&on_progress), ..Default::default() };
+    let report =
+        network.with_verifier(|verifier| verifier.verify_process(process, &options)).unwrap();
+    assert_eq!(report.state_root, network.get_state(process, LAST_SLOT).get_state_root());
+    assert_eq!(report.false_checkpoints.len(), 1);
+    // The true run has 7 or 8 pages, and the false one would have at least 6 more.
+    assert!(page_count.into_inner() < 13);
 }

@@ -104,3 +104,22 @@ fn false_result_at_or_after_an_upgrade_convicts_its_signer() {
         );
     }
 }
+
+#[test]
+fn bundle_omits_the_modules_of_a_former_controller() {
+    let (mut network, process, upgrade) = build_network();
+    let (key, network_id) = (network.key.clone(), network.registry().network_id());
+    let expires_at = network.chain.time + 60 * SECOND;
+    for action in [Action::SetController(None), Action::Upgrade(STRESS.hash())] {
+        let body = Body::new(action, "");
+        network.schedule_message(
+            ClientMessage::sign(network_id, &key, process, 1, expires_at, body).into(),
+        );
+    }
+    let bundle = export_bundle(&network, process, 27, Level::Full);
+    change_segment(&bundle, |segment| {
+        let hashes = Vec::from_iter(segment.objects.iter().map(|object| hash_object(object)));
+        assert!(hashes.contains(&upgrade.module) && !hashes.contains(&STRESS.hash()));
+    });
+    verify_offline(&network, &network.encode_proof(Proof::Bundle(bundle.into()))).unwrap();
+}

@@ -20,6 +20,7 @@ import {
   STATE_FORMAT,
 } from "./answers.js";
 import { encodeMessage, fetchBatchAnswer } from "./batch.js";
+import { fetchVerifiedBundle } from "./bundles.js";
 import { type AttestedResult, buildCascade, type Cascade, checkResults } from "./cascade.js";
 import { Connection, type ConnectOptions, type RefusalRule } from "./connection.js";
 import { checkCursor, type Cursor, HistoryChangedError, parseCursor } from "./cursor.js";
@@ -31,7 +32,7 @@ import {
   settleControl,
   type SpawnOverrides,
 } from "./control.js";
-import { decodeField, type GatewayRequest } from "./gateway.js";
+import { decodeField, type GatewayRequest, MAX_CASCADE_JSON_BYTES } from "./gateway.js";
 import { fetchHealth, type Health } from "./health.js";
 import {
   type LogEntries,
@@ -406,6 +407,17 @@ export class Client {
     );
   }
 
+  /** Like {@link downloadBundle}, and asks the next gateway while `verify` refuses the file. */
+  fetchVerifiedBundle<T>(
+    process: Hex,
+    slot: bigint,
+    verify: (file: Uint8Array) => Promise<T>,
+  ): Promise<T> {
+    const request = { path: `${getProcessPath(process)}/bundle`, query: { slot } };
+    const rule = defineReadRule(this.#connection, { process, slot });
+    return fetchVerifiedBundle(this.#connection, request, rule, verify);
+  }
+
   /** Like {@link downloadBundle}, for a message and all its descendants. It waits until they settle. */
   async downloadCascadeBundle(
     messageId: Hex,
@@ -466,7 +478,7 @@ export class Client {
     wait: boolean,
   ): Promise<Cascade> {
     const cascade = await this.#connection.fetchVerified(
-      { ...request, query: { ...request.query, wait } },
+      { ...request, query: { ...request.query, wait }, maxJsonBytes: MAX_CASCADE_JSON_BYTES },
       rule,
       (context, json, sinceVersion) => {
         const cascade = buildCascade(

@@ -13,6 +13,11 @@ import { concatenateBytes, decodeBase64 } from "../protocol/bytes.js";
 import { type Codec, decode } from "../protocol/codec.js";
 
 const MAX_RESPONSE_BYTES = 128 << 20;
+/**
+ * A gateway returns at most 48 MiB of signed results. Their base64 has 64 MiB, the JSON of the
+ * smallest events up to 5.5 times their size, and 100,000 messages add under 100 MiB.
+ */
+export const MAX_CASCADE_JSON_BYTES = 448 << 20;
 const MAX_ERROR_CHARACTERS = 500;
 /** Client errors that a proxy reports for a transient condition. */
 const RETRYABLE_STATUSES = [408, 429];
@@ -23,6 +28,8 @@ export interface GatewayRequest {
   query?: Record<string, string | number | bigint | boolean | undefined>;
   /** Makes the request a POST of these bytes, or of this value in JSON. */
   body?: Uint8Array | Record<string, unknown>;
+  /** The size limit of a JSON response, if it differs from the default. */
+  maxJsonBytes?: number;
 }
 
 export function getField(json: unknown, name: string): unknown {
@@ -68,7 +75,7 @@ export class Gateway {
   }
 
   async fetchJson(request: GatewayRequest): Promise<unknown> {
-    return this.#readJson(await this.#sendRequest(request));
+    return this.#readJson(await this.#sendRequest(request), request.maxJsonBytes);
   }
 
   /** Yields the JSON of each server-sent event, and undefined for each keep-alive comment. */
@@ -138,8 +145,8 @@ export class Gateway {
     return concatenateBytes(chunks);
   }
 
-  async #readJson(response: Response): Promise<unknown> {
-    return parseJson(new TextDecoder().decode(await this.#readBody(response, MAX_RESPONSE_BYTES)));
+  async #readJson(response: Response, maxBytes = MAX_RESPONSE_BYTES): Promise<unknown> {
+    return parseJson(new TextDecoder().decode(await this.#readBody(response, maxBytes)));
   }
 
   #throwUnavailable = (cause: unknown): never => {

@@ -82,20 +82,21 @@ async function replayFromStart(
   }
 }
 
-async function replayFromCheckpoint(
+function replayFromCheckpoint(
   client: Client,
   process: Hex,
   slot: bigint,
   options: ReplayOptions,
 ): Promise<VerifiedState> {
-  const file = await client.downloadBundle(process, slot);
-  // The client's registry may hold revocations that the file leaves out.
-  const { proof, registry } = await openProofFile(await client.refreshRegistry(), file);
-  ensure(
-    proof.kind === "bundle" && proof.process === process && proof.slot === slot,
-    `the file is not a bundle for slot ${slot} of ${process}`,
-  );
-  return verifyBundle(registry, proof, options);
+  return client.fetchVerifiedBundle(process, slot, async (file) => {
+    // The client's registry may hold revocations that the file leaves out.
+    const { proof, registry } = await openProofFile(await client.refreshRegistry(), file);
+    ensure(
+      proof.kind === "bundle" && proof.process === process && proof.slot === slot,
+      `the file is not a bundle for slot ${slot} of ${process}`,
+    );
+    return verifyBundle(registry, proof, options);
+  });
 }
 
 const REPLAY_FUNCTIONS = { full: replayFromStart, segment: replayFromCheckpoint };
@@ -141,25 +142,27 @@ export async function verifyCascade(
     results.map((result) => [result.messageId, hashExecutionResult(result)]),
   );
   const slots = new Map<Hex, ReplayedSlot>();
-  const onSlot = (slot: ReplayedSlot) => {
-    options.onSlot?.(slot);
-    const { messageId } = slot.result;
-    const attestedHash = unverified.get(messageId);
-    if (attestedHash && attestedHash === hashExecutionResult(slot.result)) {
-      unverified.delete(messageId);
-      slots.set(messageId, slot);
-    }
-  };
   const states: VerifiedState[] = [];
   // From the highest slot down, so that one replay covers the earlier results in its range.
   for (const result of results.toSorted((first, second) => Number(second.slot - first.slot))) {
     if (!unverified.has(result.messageId)) continue;
-    states.push(
-      await REPLAY_FUNCTIONS[options.level ?? "segment"](client, result.process, result.slot, {
-        ...options,
-        onSlot,
-      }),
-    );
+    const replayed = new Map<bigint, ReplayedSlot>();
+    const onSlot = (slot: ReplayedSlot) => {
+      options.onSlot?.(slot);
+      if (unverified.has(slot.result.messageId)) replayed.set(slot.entry.slot, slot);
+    };
+    const replay = REPLAY_FUNCTIONS[options.level ?? "segment"];
+    const state = await replay(client, result.process, result.slot, { ...options, onSlot });
+    states.push(state);
+    // A refused bundle may have left other slots. The accepted one has replaced those in its range.
+    for (const slot of replayed.values()) {
+      const { messageId } = slot.result;
+      const isMatch = unverified.get(messageId) === hashExecutionResult(slot.result);
+      if (isMatch && slot.entry.slot > state.startSlot) {
+        unverified.delete(messageId);
+        slots.set(messageId, slot);
+      }
+    }
     ensure(
       !unverified.has(result.messageId),
       `replay contradicts the result that nodes ${result.signers.join(", ")} signed for slot ${result.slot} of ${result.process}`,

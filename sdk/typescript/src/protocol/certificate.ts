@@ -9,7 +9,7 @@ import { CUT_LANE } from "./placement.js";
 import { type CheckContext, signaturesCodec } from "./signatures.js";
 
 /** The variant tags of the records that proofs contain. */
-export const RecordTag = { grant: 1, registry: 4, head: 6 } as const;
+export const RecordTag = { grant: 1, checkpoint: 3, registry: 4, head: 6 } as const;
 
 export const blockMetadataCodec = defineStruct({
   lane: u16,

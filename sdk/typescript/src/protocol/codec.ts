@@ -5,10 +5,11 @@ import { decodeHexInto, decodeText, encodeHex, encodePayload, type Hex } from ".
 
 /**
  * A list item of two bytes can become an object of a hundred. So an input may hold this many such
- * objects, and one more for every `MIN_BYTES_PER_OBJECT`. No valid value is denser.
+ * objects, and one more for every `MIN_BYTES_PER_OBJECT`. No valid value is denser: the
+ * smallest item that lists repeat without a bound is an event of 9 bytes.
  */
 const BASE_OBJECT_COUNT = 1 << 17;
-const MIN_BYTES_PER_OBJECT = 12;
+const MIN_BYTES_PER_OBJECT = 9;
 
 /** A cursor that refuses to read past the end of its bytes. */
 export class Reader {

@@ -1,6 +1,6 @@
 /** Dispute bundles. */
 
-import { ensure, ensureEqual } from "../errors.js";
+import { ensure, ensureEqual, UnavailableError } from "../errors.js";
 import type { Hex } from "../protocol/bytes.js";
 import { type Decoded, defineStruct, u64 } from "../protocol/codec.js";
 import { hashCodec, processIdCodec } from "../protocol/hash.js";
@@ -11,7 +11,7 @@ import type { CodeHistory } from "../vm/process.js";
 import { buildEvidence, type Evidence } from "./evidence.js";
 import type { ReplayOptions } from "./replay.js";
 import { compressedCodec, type ReplayedSegment, replaySegment } from "./segment.js";
-import { bundleStartCodec, checkStart, type TrustedState } from "./start.js";
+import { bundleStartCodec, checkStart, listDependencies, type TrustedState } from "./start.js";
 
 export const bundleCodec = defineStruct({
   process: processIdCodec,
@@ -47,10 +47,21 @@ export async function replayBundle(
 ): Promise<{ state: VerifiedState; segment: ReplayedSegment }> {
   const { process, slot, stateRoot } = bundle;
   const start = await runChecks(registry, (context) => checkStart(context, bundle.start, process));
+  ensure(start?.slot !== 0n, "a signed start has slot 0, which only the empty state has");
+  if (start?.signers.every((signer) => registry.getNode(signer).status === "convicted"))
+    throw new UnavailableError(
+      `every signer of the state at slot ${start.slot} is convicted; export the file again`,
+    );
   const segment = await replaySegment(
     registry,
     bundle.segment,
-    { process, start, lastSlot: slot, requiresProvenance: true },
+    {
+      process,
+      start,
+      dependencies: listDependencies(bundle.start),
+      lastSlot: slot,
+      requiresProvenance: true,
+    },
     options,
   );
   ensure(segment.lastResult, "the bundle has no entries");

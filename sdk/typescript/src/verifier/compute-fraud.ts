@@ -323,12 +323,13 @@ export async function verifyFalseExecution(
   const trustedCheckpoint =
     checkpoint && (await runChecks(registry, (context) => checkStart(context, claim, checkpoint)));
   const start = checkpoint?.checkpoint ?? claim.parent ?? null;
+  const dependencies = checkpoint ? [{ parent: checkpoint.checkpoint, counted: checkpoint }] : [];
   // A timer can be older than its origin.
   const lastSlot = statement.kind === "message" && start && start.slot > slot ? start.slot : slot;
   const replayed = await replaySegment(
     registry,
     segment,
-    { process, start, lastSlot, requiresProvenance: false },
+    { process, start, dependencies, lastSlot, requiresProvenance: false },
     options,
   );
   const contradiction = await findContradiction(statement, claim, replayed);

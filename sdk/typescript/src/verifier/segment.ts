@@ -18,6 +18,7 @@ import type { ExecutionResult, Parent } from "../protocol/statements.js";
 import { Process } from "../vm/process.js";
 import { type SlotSummary, summarizeSlot } from "./evidence.js";
 import { createEnvironment, replayEntries, type ReplayOptions } from "./replay.js";
+import { checkUnrevoked, type Dependency } from "./revocation.js";
 
 export const MAX_EXPANDED_BYTES = 1_900_000_000;
 const EXPANSION_ALLOWANCE_BYTES = 1 << 26;
@@ -35,6 +36,8 @@ interface SegmentRange {
   process: Hex;
   /** Null for the empty state. */
   start: Parent | null;
+  /** The checkpoints that the verdict trusts, directly or through the signers of `start`. */
+  dependencies: Dependency[];
   lastSlot: bigint;
   requiresProvenance: boolean;
 }
@@ -105,6 +108,8 @@ export async function replaySegment(
   options: ReplayOptions,
 ): Promise<ReplayedSegment> {
   const { objects, log } = decode(segmentCodec, decompressSegment(compressed));
+  for (const dependency of range.dependencies)
+    await checkUnrevoked(registry, objects, range.process, dependency);
   const startSlot = range.start?.slot ?? 0n;
   ensureEqual("entry count of the segment", BigInt(log.entries.length), range.lastSlot - startSlot);
   const checkLog = (context: CheckContext) => {

@@ -14,6 +14,7 @@ import {
   hashStateAnswer,
   stateAnswerCodec,
 } from "../protocol/statements.js";
+import type { Dependency } from "./revocation.js";
 
 const MAX_ANSWER_COUNT = 7;
 
@@ -85,4 +86,11 @@ export function checkStart(
   checkCounted(context, start);
   const { slot, stateRoot } = checkpoint;
   return { process, slot, stateRoot, signers: listSigners(signatures) };
+}
+
+/** Returns the checkpoints from which `start` follows, according to its signers. */
+export function listDependencies(start: Decoded<typeof bundleStartCodec>): Dependency[] {
+  if (start.kind === "empty") return [];
+  if (start.kind === "checkpoint") return [{ parent: start.checkpoint, counted: start }];
+  return start.answers.flatMap(({ statement: { parent } }) => (parent ? [{ parent }] : []));
 }

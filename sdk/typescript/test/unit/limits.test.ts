@@ -8,6 +8,7 @@ import {
 } from "../../src/protocol/bytes.js";
 import { bytes, decode, defineList, encode, u16 } from "../../src/protocol/codec.js";
 import { type Spawn, spawnCodec } from "../../src/protocol/message.js";
+import { executionResultCodec } from "../../src/protocol/statements.js";
 import { segmentCodec } from "../../src/verifier/segment.js";
 import { decodeRootObject } from "../../src/vm/state.js";
 
@@ -40,4 +41,21 @@ test("lists of tiny objects are refused, also when they are nested, and numbers 
 
 test("a segment with more objects than any state has is refused", () => {
   assert.throws(() => decode(segmentCodec, Uint8Array.of(1, 0, 2, 0)), /list length is 131073/);
+});
+
+test("results that hold only the smallest events are decoded", () => {
+  const hash = "00".repeat(32);
+  const result = {
+    process: "00".repeat(24),
+    slot: 1n,
+    logHash: hash,
+    messageId: hash,
+    cascade: "00".repeat(16),
+    outcome: { status: "success" as const, fuelUsed: 0n, output: EMPTY_BYTES },
+    outbox: [],
+    timers: [],
+    events: Array.from({ length: 3072 }, () => ({ tag: "e", data: EMPTY_BYTES })),
+  };
+  const [codec, results] = [defineList(executionResultCodec), Array(200).fill(result)];
+  assert.equal(decode(codec, encode(codec, results)).length, results.length);
 });

@@ -1,0 +1,174 @@
+//! Whether a fraud proof has revoked the state from which a replay starts.
+//!
+//! A revocation spares the checkpoints that were counted after it. No compute unit signs when that
+//! was, so a segment that depends on such a checkpoint holds its certified record.
+
+use veract_protocol::{
+    self as protocol, Bytes, CertifiedCheckpoint, Checkpoint, CountedCheckpoint, NodeId,
+    NodeStatus, Parent, ProcessId, Registry, RegistryVersion, Slot, decode, encode, ensure,
+};
+
+use super::{ComputeStatement, Context, FraudProof, Segment};
+use crate::{Error, Result, Verifier, error::build_inconclusive, execution::get_checkpoint_state};
+
+/// The tag and version of a segment's object that holds a [`CertifiedCheckpoint`].
+const RECORD_PREFIX: [u8; 2] = [b'C', 1];
+
+/// Returns the last version that revoked the checkpoints of `process` at `slot`.
+fn find_last_revocation(
+    registry: &Registry,
+    process: ProcessId,
+    slot: Slot,
+) -> Option<RegistryVersion> {
+    let found = registry.convictions().iter().rfind(|(_, conviction)| {
+        conviction
+            .revoked_checkpoint
+            .is_some_and(|revoked| revoked.0 == process && revoked.1 <= slot)
+    });
+    found.map(|(version, _)| *version)
+}
+
+/// Whether a signer of `counted` first joined its committee at `version` or later. A unit signs
+/// checkpoints only as a member, so that one knew `version`.
+fn has_later_signer(
+    registry: &Registry,
+    counted: &CountedCheckpoint,
+    version: RegistryVersion,
+) -> bool {
+    let committees = registry.get_committees(counted.checkpoint.process.shard());
+    counted.signatures.iter().any(|(signer, _)| {
+        let first = committees.iter().find(|committee| committee.members.contains(signer));
+        first.is_some_and(|committee| committee.version >= version)
+    })
+}
+
+/// Whether no honest unit's word supports what `signers` have signed.
+pub(crate) fn are_all_convicted(registry: &Registry, signers: &[NodeId]) -> bool {
+    signers.iter().all(|signer| {
+        registry.get_node(*signer).is_ok_and(|node| node.status == NodeStatus::Convicted)
+    })
+}
+
+/// Returns the checkpoint of `statement` if all its signers are convicted.
+fn find_convicted_checkpoint<'a>(
+    registry: &Registry,
+    statement: &'a ComputeStatement,
+) -> Option<&'a CountedCheckpoint> {
+    let ComputeStatement::Checkpoint(counted) = statement else { return None };
+    are_all_convicted(registry, &statement.list_signers()).then_some(counted)
+}
+
+fn encode_record(certified: CertifiedCheckpoint) -> Bytes {
+    encode(&(RECORD_PREFIX, certified)).into()
+}
+
+impl FraudProof {
+    /// Checks that this valid proof may revoke its checkpoint. Convicted units can sign any number of
+    /// false ones at no cost, so theirs must be in a lane, and not yet revoked.
+    pub(super) fn check_revocation(
+        &self,
+        registry: &Registry,
+        max_expanded_bytes: u64,
+    ) -> Result<()> {
+        let (statement, segment) = match self {
+            Self::FalseLogHash { statement, .. } => (statement, None),
+            Self::FalseExecution { statement, segment, .. } => (statement, Some(segment)),
+            _ => return Ok(()),
+        };
+        let Some(counted) = find_convicted_checkpoint(registry, statement) else { return Ok(()) };
+        let (process, parent) = (counted.checkpoint.process, get_checkpoint_state(counted));
+        let segment = segment.map(|segment| segment.expand(max_expanded_bytes)).transpose()?;
+        let record =
+            segment.map(|segment| segment.find_checkpoint_record(registry, process, parent));
+        ensure!(
+            record
+                .transpose()?
+                .flatten()
+                .is_some_and(|record| record.checkpoint == counted.checkpoint
+                    && !registry.is_revoked(&record)),
+            Unauthorized,
+            "the signers are already convicted, and the proof does not show that their checkpoint at \
+             slot {} is recorded and unrevoked; `veract dispute check` writes such a proof",
+            parent.slot
+        );
+        Ok(())
+    }
+}
+
+impl Segment {
+    /// Returns the verified record of the checkpoint `parent`, if this segment holds it.
+    fn find_checkpoint_record(
+        &self,
+        registry: &Registry,
+        process: ProcessId,
+        parent: Parent,
+    ) -> Result<Option<CountedCheckpoint>> {
+        let prefix = encode(&(RECORD_PREFIX, process, parent.slot));
+        let Some(object) = self.objects.iter().find(|object| object.starts_with(&prefix)) else {
+            return Ok(None);
+        };
+        let certified: CertifiedCheckpoint = decode(&object[RECORD_PREFIX.len()..])?;
+        certified.verify(registry)?;
+        Ok(Some(certified.counted).filter(|counted| get_checkpoint_state(counted) == parent))
+    }
+
+    /// Checks that the checkpoint `parent` is not revoked. `counted` is the proof's own copy of it.
+    pub(super) fn check_unrevoked(
+        &self,
+        Context { registry, known_registry, .. }: Context,
+        process: ProcessId,
+        parent: Parent,
+        counted: Option<&CountedCheckpoint>,
+    ) -> Result<()> {
+        let slot = parent.slot;
+        let Some(version) = find_last_revocation(known_registry, process, slot) else {
+            return Ok(());
+        };
+        let record = self.find_checkpoint_record(registry, process, parent)?;
+        let mut versions = record.iter().chain(counted).map(|counted| counted.registry_version);
+        ensure!(
+            registry.version() >= version && versions.all(|counted_at| counted_at >= version),
+            InvalidProof,
+            "the checkpoint at slot {slot} is revoked"
+        );
+        if record.is_some()
+            || counted.is_some_and(|counted| has_later_signer(registry, counted, version))
+        {
+            return Ok(());
+        }
+        Err(build_inconclusive(format!(
+            "registry version {version} revoked the checkpoints of process {process} at slot {slot}, \
+             and the file does not prove that its start was counted later; export it again"
+        )))
+    }
+}
+
+impl Verifier<'_> {
+    /// Returns the object that a segment needs to depend on the checkpoint `parent`, if it needs one.
+    pub(crate) fn prove_unrevoked(
+        &self,
+        process: ProcessId,
+        parent: Parent,
+    ) -> Result<Option<Bytes>> {
+        let (registry, slot) = (self.get_registry(), parent.slot);
+        if find_last_revocation(&registry, process, slot).is_none() {
+            return Ok(None);
+        }
+        let certified = self.source.prove_checkpoint(process, slot).map_err(Error::Source)?;
+        if get_checkpoint_state(&certified.counted) != parent
+            || registry.is_revoked(&certified.counted)
+        {
+            let cause =
+                format!("the checkpoint of process {process} at slot {slot} is not rebuilt yet");
+            return Err(Error::Source(protocol::Error::Unavailable(cause)));
+        }
+        Ok(Some(encode_record(certified)))
+    }
+
+    /// Returns the record that the publication of a proof against `statement` needs, if it needs one.
+    pub(crate) fn prove_accused(&self, statement: &ComputeStatement) -> Option<Bytes> {
+        let counted = find_convicted_checkpoint(&self.get_registry(), statement)?;
+        let Checkpoint { process, slot, .. } = counted.checkpoint;
+        self.source.prove_checkpoint(process, slot).ok().map(encode_record)
+    }
+}

@@ -1,0 +1,100 @@
+/**
+ * Whether a fraud proof has revoked the state from which a replay starts.
+ *
+ * A revocation spares the checkpoints that were counted after it. No compute unit signs when that
+ * was, so a segment that depends on such a checkpoint holds its certified record.
+ */
+
+import { ensure, UnavailableError } from "../errors.js";
+import { areBytesEqual, concatenateBytes, type Hex } from "../protocol/bytes.js";
+import {
+  checkRecordProof,
+  defineRecordHash,
+  recordProofCodec,
+  RecordTag,
+} from "../protocol/certificate.js";
+import { decode, defineStruct, encode, u64 } from "../protocol/codec.js";
+import { processIdCodec } from "../protocol/hash.js";
+import { getShard } from "../protocol/message.js";
+import type { Registry } from "../protocol/registry.js";
+import { runChecks } from "../protocol/signatures.js";
+import {
+  type CountedCheckpoint,
+  countedCheckpointCodec,
+  type Parent,
+} from "../protocol/statements.js";
+
+/** The tag and version of a segment's object that holds a certified checkpoint. */
+const RECORD_PREFIX = ["C".charCodeAt(0), 1];
+
+const certifiedCheckpointCodec = defineStruct({
+  counted: countedCheckpointCodec,
+  proof: recordProofCodec,
+});
+const hashCheckpointRecord = defineRecordHash(RecordTag.checkpoint, countedCheckpointCodec);
+
+/** A checkpoint on which a replay depends. `counted` is the proof's own copy of it. */
+export interface Dependency {
+  parent: Parent;
+  counted?: CountedCheckpoint;
+}
+
+/** Returns the verified record of the checkpoint `parent`, if `objects` hold it. */
+async function findCheckpointRecord(
+  registry: Registry,
+  objects: Uint8Array[],
+  process: Hex,
+  { slot, stateRoot }: Parent,
+): Promise<CountedCheckpoint | undefined> {
+  const prefix = concatenateBytes([
+    RECORD_PREFIX,
+    encode(processIdCodec, process),
+    encode(u64, slot),
+  ]);
+  const object = objects.find((bytes) => areBytesEqual(bytes.subarray(0, prefix.length), prefix));
+  if (!object) return undefined;
+  const { counted, proof } = decode(
+    certifiedCheckpointCodec,
+    object.subarray(RECORD_PREFIX.length),
+  );
+  const lane = getShard(process) % registry.parameters.laneCount;
+  await runChecks(registry, (context) =>
+    checkRecordProof(context, proof, hashCheckpointRecord(counted), lane),
+  );
+  return counted.checkpoint.stateRoot === stateRoot ? counted : undefined;
+}
+
+/**
+ * Whether a signer of `counted` first joined its committee at `version` or later. A unit signs
+ * checkpoints only as a member, so that one knew `version`.
+ */
+function hasLaterSigner(registry: Registry, counted: CountedCheckpoint, version: bigint): boolean {
+  const committees = registry.listCommittees(getShard(counted.checkpoint.process));
+  return counted.signatures.some(({ signer }) => {
+    const first = committees.find(({ members }) => members.includes(signer));
+    return first !== undefined && first.version >= version;
+  });
+}
+
+/** Checks that a checkpoint of `process` is not revoked, with the records among `objects`. */
+export async function checkUnrevoked(
+  registry: Registry,
+  objects: Uint8Array[],
+  process: Hex,
+  { parent, counted }: Dependency,
+): Promise<void> {
+  const conviction = registry.convictions.findLast(
+    ({ revokedCheckpoint: revoked }) => revoked?.process === process && revoked.slot <= parent.slot,
+  );
+  if (!conviction) return;
+  const { version, proof } = conviction;
+  const record = await findCheckpointRecord(registry, objects, process, parent);
+  ensure(
+    [record, counted].every((copy) => !copy || copy.registryVersion >= version),
+    `fraud proof ${proof} revoked the checkpoint at slot ${parent.slot}`,
+  );
+  if (record || (counted && hasLaterSigner(registry, counted, version))) return;
+  throw new UnavailableError(
+    `registry version ${version} revoked the checkpoints of process ${process} at slot ${parent.slot}, and the file does not prove that its start was counted later; export it again`,
+  );
+}
