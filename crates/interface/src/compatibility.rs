@@ -65,6 +65,10 @@ struct Comparison<'a> {
 
 impl Comparison<'_> {
     fn compare_types(&mut self, path: &str, old: &Type, new: &Type) {
+        let (writer, reader) = if self.is_input { (old, new) } else { (new, old) };
+        if is_more_restricted(reader, writer) {
+            return self.add_type_difference(path, old, new);
+        }
         match (&convert_to_version_1(old), &convert_to_version_1(new)) {
             (Type::Option(old), Type::Option(new)) | (Type::List(old), Type::List(new)) => {
                 self.compare_types(path, old, new)
@@ -82,11 +86,13 @@ impl Comparison<'_> {
                 self.compare_members(path, "variant", old.len(), old, new)
             }
             (old, new) if old == new || (self.is_input && is_wider_integer(old, new)) => {}
-            _ => {
-                let (old, new) = (format_kind(old), format_kind(new));
-                self.differences.push(format!("{path}: the type was {old}, and is {new}"));
-            }
+            _ => self.add_type_difference(path, old, new),
         }
+    }
+
+    fn add_type_difference(&mut self, path: &str, old: &Type, new: &Type) {
+        let (old, new) = (format_kind(old), format_kind(new));
+        self.differences.push(format!("{path}: the type was {old}, and is {new}"));
     }
 
     /// Compares the first `count` members. It stops at a changed name, since all later ones may have moved.
@@ -112,6 +118,16 @@ impl Comparison<'_> {
                 }
             }
         }
+    }
+}
+
+/// Whether `reader` would merge items or refuse text that the outermost type of `writer` allows.
+fn is_more_restricted(reader: &Type, writer: &Type) -> bool {
+    match reader {
+        Type::Char => !matches!(writer, Type::Char),
+        Type::Set(_) => !matches!(writer, Type::Set(_) | Type::Map(_)),
+        Type::Map(_) => !matches!(writer, Type::Map(_)),
+        _ => false,
     }
 }
 

@@ -59,6 +59,12 @@ function convertToVersion1(type: unknown): Member {
   return kind === "map" ? ["list", { tuple: content }] : [kind, content];
 }
 
+/** Whether a reader of `readerKind` would merge items or refuse text that `writerKind` allows. */
+function isMoreRestricted(readerKind: string, writerKind: string): boolean {
+  if (readerKind === "set") return writerKind !== "set" && writerKind !== "map";
+  return (readerKind === "char" || readerKind === "map") && writerKind !== readerKind;
+}
+
 /** Returns the type's key in a description, with its length if it has one. */
 function formatKind([kind = "", content]: Member | [] = []): string {
   if (kind === "fixed_bytes") return `${kind} ${content as number}`;
@@ -80,8 +86,11 @@ function compareTypes(
 ): string[] {
   const [[kind, oldContent], converted] = [convertToVersion1(oldType), convertToVersion1(newType)];
   const [newKind, newContent] = converted;
-  if (formatKind([kind, oldContent]) !== formatKind(converted)) {
-    const [oldText, newText] = [oldType, newType].map((type) => formatKind(splitVariant(type)));
+  const [oldText, newText] = [formatKind(splitVariant(oldType)), formatKind(splitVariant(newType))];
+  const isNarrowed = isInput
+    ? isMoreRestricted(newText, oldText)
+    : isMoreRestricted(oldText, newText);
+  if (isNarrowed || formatKind([kind, oldContent]) !== formatKind(converted)) {
     const isCompatible = isInput && isWiderInteger(kind, newKind);
     return isCompatible ? [] : [`${path}: the type was ${oldText}, and is ${newText}`];
   }
