@@ -24,7 +24,7 @@ veract_guest::export_interface! { message: Command<u64>, }
 
 #[derive(Serialize, Deserialize, Lossless, Clone)]
 enum Tree<T> {
-    Branch(Vec<Tree<T>>),
+    Branch(Vec<usize>),
     Leaf(T),
 }
 
@@ -32,6 +32,7 @@ enum Tree<T> {
 #[allow(dead_code)]
 struct Index {
     tree: Tree<(ProcessId, [u8; 4])>,
+    tickets: std::ops::Range<u64>,
     #[lossless(unchecked)]
     #[serde(skip)]
     cache: std::cell::OnceCell<u64>,
@@ -46,7 +47,7 @@ cp src/lib.rs valid.rs
 # Applies a Perl substitution to the valid source, and requires an error that contains the text.
 expect_compile_error() {
   perl -p -e "$1" valid.rs > src/lib.rs
-  cargo check --quiet --release 2> errors && { echo "this must not compile: $1" >&2; exit 1; }
+  cargo build --quiet --release 2> errors && { echo "this must not compile: $1" >&2; exit 1; }
   grep --fixed-strings -- "$2" errors
 }
 
@@ -56,3 +57,6 @@ expect_compile_error 's/^    Leaf/#[serde(untagged)] $&/' '#[serde(untagged)]` c
 expect_compile_error 's/^    tree/#[serde(flatten)] $&/' '#[serde(flatten)]` can lose a value'
 expect_compile_error 's/Deserialize, Lossless, Clone/Deserialize/' 'could lose a part of `Tree<'
 expect_compile_error 's/Deserialize, Lossless\)/Deserialize)/' 'could lose a part of `Tally`'
+expect_compile_error 's/ops::Range/$&Inclusive/' 'could lose a part of `std::ops::RangeInclusive<u64>`'
+expect_compile_error 's/^    total: u64,/$& #[serde(default)] next: Option<Box<Tally>>,/; s/total: 0 /total: 0, next: None /' \
+  'STATE_TYPE_MUST_NOT_BE_RECURSIVE'

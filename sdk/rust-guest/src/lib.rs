@@ -58,6 +58,9 @@ pub use ids::{ModuleHash, ProcessId, PublicKey, Sender, TimerId};
 pub use postcard_derive::Lossless;
 pub use replies::{Failure, Reply};
 #[cfg(any(feature = "serde", test))]
+#[doc(hidden)]
+pub use state::Builder;
+#[cfg(any(feature = "serde", test))]
 pub use state::Lossless;
 pub use upgrade::{StateReader, StateWriter};
 

@@ -100,12 +100,21 @@ pub struct StateReader {
     start: usize,
     offset: usize,
     size: usize,
+    /// Whether a nil is known not to stand for `Some(None)` or `Some(())`.
+    #[cfg_attr(not(feature = "serde"), allow(dead_code))]
+    pub(crate) is_none_exact: bool,
 }
 
 #[cfg_attr(not(feature = "serde"), allow(dead_code))]
 impl StateReader {
     pub(crate) fn new(size: usize) -> Self {
-        Self { buffer: [0; BUFFER_BYTES], start: BUFFER_BYTES, offset: 0, size }
+        Self {
+            buffer: [0; BUFFER_BYTES],
+            start: BUFFER_BYTES,
+            offset: 0,
+            size,
+            is_none_exact: false,
+        }
     }
 
     /// The number of unread bytes.

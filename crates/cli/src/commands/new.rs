@@ -28,9 +28,10 @@ const SDK_FILES: &[(&str, &str)] = embed_files!(
     "Cargo.toml", "src/abi.rs", "src/allocator.rs", "src/context.rs", "src/control.rs",
     "src/derive_id.rs", "src/error.rs", "src/ids.rs", "src/interface.rs", "src/lib.rs",
     "src/replies.rs", "src/runtime.rs", "src/testing.rs", "src/timers.rs", "src/upgrade.rs",
-    "src/state/decode.rs", "src/state/encode.rs", "src/state/items.rs", "src/state/lossless.rs", "src/state/mod.rs",
-    "src/state/tests.rs", "derive/Cargo.toml", "derive/src/attributes.rs", "derive/src/lib.rs",
-    "derive/src/lossless.rs", "derive/src/schema.rs"
+    "src/state/builder.rs", "src/state/decode.rs", "src/state/encode.rs", "src/state/items.rs",
+    "src/state/lossless.rs", "src/state/mod.rs", "src/state/nested_option.rs", "src/state/tests.rs",
+    "derive/Cargo.toml", "derive/src/attributes.rs", "derive/src/lib.rs", "derive/src/lossless.rs",
+    "derive/src/schema.rs"
 );
 
 /// Create a Rust project for a new process

@@ -22,34 +22,41 @@ pub fn build_implementation(mut input: DeriveInput) -> Result<TokenStream> {
             return Err(Error::new(data.union_token.span, "a union cannot be serialized"));
         }
     };
-    let checks = fields.into_iter().map(build_field_check).collect::<Result<Vec<_>>>()?;
+    let types = fields.into_iter().map(check_field).collect::<Result<Vec<_>>>()?;
+    let types = Vec::from_iter(types.into_iter().flatten());
     for parameter in input.generics.type_params_mut() {
         parameter.bounds.push(syn::parse_quote!(::veract_guest::Lossless));
     }
     let (identifier, (parameters, arguments, predicates)) =
         (&input.ident, input.generics.split_for_impl());
-    // As bounds of the implementation, the checks would have no solution for a recursive type.
     Ok(quote! {
         impl #parameters ::veract_guest::Lossless for #identifier #arguments #predicates {
-            fn check_fields() { #(#checks)* }
+            const STATE_TYPE_MUST_NOT_BE_RECURSIVE: () = {
+                #(let () = #types::STATE_TYPE_MUST_NOT_BE_RECURSIVE;)*
+            };
+
+            #[inline]
+            fn find_builder(
+                _function_type: ::core::any::TypeId,
+            ) -> ::core::option::Option<::veract_guest::Builder> {
+                ::core::option::Option::None #(.or_else(|| #types::find_builder(_function_type)))*
+            }
         }
     })
 }
 
-/// Returns a statement that compiles only if the type of `field` is lossless.
-fn build_field_check(field: &Field) -> Result<TokenStream> {
+/// Returns the type of `field` as a path that compiles only if it is lossless; `None` if it is exempt.
+fn check_field(field: &Field) -> Result<Option<TokenStream>> {
     if let Some(attribute) = field.attrs.iter().find(|item| item.path().is_ident("lossless")) {
         let option: syn::Ident = attribute.parse_args()?;
         return match option == "unchecked" {
-            true => Ok(TokenStream::new()),
+            true => Ok(None),
             false => Err(Error::new_spanned(option, "expected `unchecked`")),
         };
     }
     check_attributes(&field.attrs)?;
     let field_type = &field.ty;
-    Ok(quote_spanned! {field_type.span()=>
-        let _ = <#field_type as ::veract_guest::Lossless>::check_fields;
-    })
+    Ok(Some(quote_spanned!(field_type.span()=> <#field_type as ::veract_guest::Lossless>)))
 }
 
 fn check_attributes(attributes: &[Attribute]) -> Result<()> {

@@ -1,20 +1,25 @@
 //! Deserializes a state, and fails where the new type cannot hold a value of the old one.
 
-use std::any::TypeId;
+use std::any::{TypeId, type_name};
 use std::marker::PhantomData;
 use std::mem::{ManuallyDrop, transmute_copy};
 
 use serde::de::value::StrDeserializer;
 use serde::de::{self, DeserializeOwned, DeserializeSeed, Visitor};
 
+use super::builder::BuilderLookup;
 use super::items::{Items, check_remainder};
+use super::nested_option::is_nested_option;
 use super::*;
 use crate::StateReader;
 
 type Names = &'static [&'static str];
 
-pub(crate) fn decode_value<T: DeserializeOwned>(reader: &mut StateReader) -> Result<T> {
-    Decoder { reader }.read_value(PhantomData)
+pub(super) fn decode_value<T: DeserializeOwned>(
+    reader: &mut StateReader,
+    builders: Option<BuilderLookup>,
+) -> Result<T> {
+    Decoder { reader, builders }.read_value(PhantomData)
 }
 
 /// The start of a value, without the contents of a string or collection.
@@ -39,6 +44,8 @@ enum Header {
 
 pub(super) struct Decoder<'a> {
     pub reader: &'a mut StateReader,
+    /// Present if the state's type is [`Lossless`].
+    pub builders: Option<BuilderLookup>,
 }
 
 #[cold]
@@ -55,6 +62,17 @@ impl Decoder<'_> {
         let bytes = ManuallyDrop::new(self.read_byte_vector()?);
         // SAFETY: the `Value` of `PhantomData<Vec<u8>>` is `Vec<u8>`, and `bytes` is not dropped.
         Ok(unsafe { transmute_copy::<Vec<u8>, S::Value>(&bytes) })
+    }
+
+    /// Refuses `construct`, which [`Lossless`] admits only in a field that is marked as unchecked.
+    fn require_exemption(&self, construct: &str) -> Result {
+        match self.builders {
+            Some(_) => Ok(()),
+            None => Err(StateError::new(format_args!(
+                "{construct} can lose a value without an error; use `read_value`, and read the \
+                 field as another type or mark it `#[lossless(unchecked)]`"
+            ))),
+        }
     }
 
     fn read_byte_vector(&mut self) -> Result<Vec<u8>> {
@@ -85,6 +103,13 @@ impl Decoder<'_> {
     #[inline(always)]
     fn peek_marker(&mut self) -> Result<u8> {
         self.reader.peek_bytes(1).map(|bytes| bytes[0]).ok_or_else(build_truncation_error)
+    }
+
+    /// Reads the 32-bit length of an array or map, which is the version mark if it fits in 16 bits.
+    fn read_wide_length(&mut self) -> Result<usize> {
+        let length = u32::from_be_bytes(self.read_array()?);
+        self.reader.is_none_exact |= u16::try_from(length).is_ok();
+        Ok(length as usize)
     }
 
     fn read_header(&mut self) -> Result<Header> {
@@ -120,9 +145,9 @@ impl Decoder<'_> {
             STRING_16 => Header::String(read_number!(u16)),
             STRING_32 => Header::String(read_number!(u32)),
             ARRAY_16 => Header::Array(read_number!(u16)),
-            ARRAY_32 => Header::Array(read_number!(u32)),
+            ARRAY_32 => Header::Array(self.read_wide_length()?),
             MAP_16 => Header::Map(read_number!(u16)),
-            MAP_32 => Header::Map(read_number!(u32)),
+            MAP_32 => Header::Map(self.read_wide_length()?),
             0xe0.. => Header::Signed((marker as i8).into()),
             _ => return Err(StateError::new(format_args!("marker {marker:#04x} is unknown"))),
         })
@@ -266,6 +291,11 @@ impl<'de> de::Deserializer<'de> for &mut Decoder<'_> {
     }
 
     fn deserialize_any<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value> {
+        // Serde buffers such a value, and converts it without this decoder's checks.
+        let modules = ["serde::private::de::content::", "serde::__private::de::content::"];
+        if modules.iter().any(|module| type_name::<V>().starts_with(module)) {
+            self.require_exemption("`untagged`, `tag` or `flatten`")?;
+        }
         let header = self.read_header()?;
         self.visit_value(header, visitor)
     }
@@ -321,6 +351,12 @@ impl<'de> de::Deserializer<'de> for &mut Decoder<'_> {
 
     fn deserialize_option<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value> {
         let marker = self.peek_marker()?;
+        if marker == NIL && !self.reader.is_none_exact && is_nested_option(&visitor) {
+            return Err(StateError::new(
+                "an earlier SDK may have exported `Some(None)` or `Some(())` as this `None`; \
+                 call `accept_ambiguous_none` on the reader to take it as `None`",
+            ));
+        }
         self.reader.skip_peeked(matches!(marker, NIL | SOME).into());
         if marker == NIL { visitor.visit_none() } else { visitor.visit_some(self) }
     }
@@ -363,10 +399,13 @@ impl<'de> de::Deserializer<'de> for &mut Decoder<'_> {
 
     fn deserialize_struct<V: Visitor<'de>>(
         self,
-        _name: &str,
+        name: &str,
         names: Names,
         visitor: V,
     ) -> Result<V::Value> {
+        if type_name::<V>().starts_with("serde") && name == "RangeInclusive" {
+            self.require_exemption("a `RangeInclusive`")?;
+        }
         let length = match self.read_header()? {
             Header::Map(length) => length,
             header => return self.visit_value(header, visitor),
@@ -384,7 +423,11 @@ impl<'de> de::Deserializer<'de> for &mut Decoder<'_> {
     ) -> Result<V::Value> {
         let has_content = self.peek_marker()? == FIXED_MAP | 1;
         self.reader.skip_peeked(has_content.into());
-        let name = names[self.read_name("variant", names, 0)?];
+        let index = self.read_name("variant", names, 0)?;
+        let name = names[index];
+        if names[index + 1..].contains(&name) {
+            return Err(StateError::new(format_args!("two variants have the name `{name}`")));
+        }
         let result = match has_content {
             true => visitor.visit_enum(Variant { decoder: self, name }),
             false => visitor.visit_enum(StrDeserializer::new(name)),

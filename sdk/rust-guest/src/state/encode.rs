@@ -8,7 +8,7 @@ use super::*;
 use crate::StateWriter;
 
 pub(crate) fn encode_value(writer: &mut StateWriter, value: &impl Serialize) -> Result {
-    Encoder { writer, some_offset: 0, some_count: 0 }.write_value(value)
+    Encoder { writer, some_offset: 0, some_count: 0, has_version_mark: false }.write_value(value)
 }
 
 struct Encoder<'a> {
@@ -16,6 +16,7 @@ struct Encoder<'a> {
     /// `some_count` nested `Some` values start at `some_offset` of the output.
     some_offset: u64,
     some_count: u32,
+    has_version_mark: bool,
 }
 
 impl<'a> Encoder<'a> {
@@ -47,6 +48,10 @@ impl<'a> Encoder<'a> {
     #[inline]
     fn write_length(&mut self, [fixed_marker, marker_16, marker_32]: [u8; 3], length: usize) {
         match length {
+            0..0x1_0000 if !self.has_version_mark => {
+                self.has_version_mark = true;
+                self.write_marked(marker_32, (length as u32).to_be_bytes())
+            }
             0..16 => self.write_marked(fixed_marker | length as u8, []),
             16..0x1_0000 => self.write_marked(marker_16, (length as u16).to_be_bytes()),
             _ => self.write_marked(marker_32, (length as u32).to_be_bytes()),

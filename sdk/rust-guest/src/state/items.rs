@@ -2,12 +2,13 @@
 //! than it did before the upgrade. A state may have reached the memory limit.
 
 use std::any::type_name;
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::marker::PhantomData;
 use std::mem::{ManuallyDrop, transmute_copy};
 
 use serde::de::{DeserializeSeed, IntoDeserializer, MapAccess, SeqAccess};
 
+use super::builder::Builder;
 use super::decode::Decoder;
 use super::{Result, StateError};
 
@@ -24,10 +25,10 @@ pub(super) struct Items<'b, 'a, const IS_BINARY: bool, T> {
     /// Whether the visitor is Serde's own, and so does nothing but collect the items.
     is_standard_visitor: bool,
     passes: Option<TwoPasses>,
-    /// A `Vec` of the exact capacity. Serde would double a large one as it grows.
-    vector: Option<T>,
-    /// Returns the length of a set, which would drop the repeated items of a list.
-    get_set_length: Option<fn(&T) -> usize>,
+    /// One of the exact capacity, instead of the visitor's. Serde would double a large one as it grows.
+    collection: Option<T>,
+    /// Returns the length of a set or map, which would drop the items with equal keys.
+    get_length: Option<fn(&T) -> usize>,
 }
 
 impl<'b, 'a, const IS_BINARY: bool, T> Items<'b, 'a, IS_BINARY, T> {
@@ -52,8 +53,8 @@ impl<'b, 'a, const IS_BINARY: bool, T> Items<'b, 'a, IS_BINARY, T> {
             remaining_count: length,
             is_standard_visitor,
             passes,
-            vector: None,
-            get_set_length: None,
+            collection: None,
+            get_length: None,
         }
     }
 
@@ -61,13 +62,13 @@ impl<'b, 'a, const IS_BINARY: bool, T> Items<'b, 'a, IS_BINARY, T> {
     #[inline]
     pub fn finish(self, value: T) -> Result<T> {
         check_remainder(self.remaining_count, self.length)?;
-        if let Some(get_length) = self.get_set_length {
+        if let Some(get_length) = self.get_length {
             check_remainder(self.length - get_length(&value), self.length)?;
         }
         if let Some(offset) = self.passes.and_then(|passes| passes.end_offset) {
             self.decoder.reader.seek(offset);
         }
-        Ok(self.vector.unwrap_or(value))
+        Ok(self.collection.unwrap_or(value))
     }
 
     #[inline(always)]
@@ -79,6 +80,53 @@ impl<'b, 'a, const IS_BINARY: bool, T> Items<'b, 'a, IS_BINARY, T> {
         self.decoder.read_value(seed)
     }
 
+    #[inline(always)]
+    fn read_next_item<'de, S: DeserializeSeed<'de>>(
+        &mut self,
+        seed: S,
+    ) -> Result<Option<S::Value>> {
+        if self.remaining_count == 0 {
+            return Ok(None);
+        }
+        self.remaining_count -= 1;
+        if let Some(passes) = &mut self.passes {
+            passes.seek_next_item(self.decoder)?;
+        }
+        self.read_item(seed).map(Some)
+    }
+
+    /// Whether `T` may have a [`Builder`]. It is a constant, so other types get no code for one.
+    #[inline(always)]
+    fn may_have_builder(&self) -> bool {
+        let modules = [
+            "std::collections::hash::",
+            "alloc::collections::vec_deque::",
+            "alloc::collections::binary_heap::",
+        ];
+        self.is_standard_visitor
+            && modules.iter().any(|module| type_name::<T>().starts_with(module))
+    }
+
+    /// Reads all items into `collection` if none has been read and `T` has a [`Builder`]. Returns
+    /// whether it did.
+    fn build_collection<Item>(
+        &mut self,
+        mut read_item: impl FnMut(&mut Self) -> Result<Item>,
+    ) -> Result<bool> {
+        let lookup = self.decoder.builders.filter(|_| self.remaining_count == self.length);
+        let Some(build) = lookup.and_then(Builder::find_function::<T, Item>) else {
+            return Ok(false);
+        };
+        let (count, mut result) = (std::mem::take(&mut self.remaining_count), Ok(()));
+        let capacity = count.min(self.decoder.reader.remaining_bytes());
+        let mut items =
+            (0..count).map_while(|_| read_item(self).map_err(|error| result = Err(error)).ok());
+        let (collection, length) = build(capacity, &mut items);
+        result?;
+        self.collection = Some(collection);
+        check_remainder(count - length, count).map(|()| true)
+    }
+
     /// # Safety
     ///
     /// `S` must be `PhantomData<S::Value>`, and `T` must be `Vec<S::Value>`.
@@ -87,26 +135,37 @@ impl<'b, 'a, const IS_BINARY: bool, T> Items<'b, 'a, IS_BINARY, T> {
         let mut vector = Vec::with_capacity(length.min(self.decoder.reader.remaining_bytes()));
         for _ in 0..length {
             // SAFETY: the caller guarantees the type.
-            let seed: S = unsafe { transmute_copy(&PhantomData::<S::Value>) };
-            vector.push(self.read_item(seed)?);
+            vector.push(self.read_item(unsafe { create_seed::<S>() })?);
         }
         // SAFETY: the caller guarantees the type, and `vector` is not dropped.
         Ok(unsafe { transmute_copy::<Vec<S::Value>, T>(&ManuallyDrop::new(vector)) })
     }
 }
 
-/// Returns the `len` method of `T`, if `T` is a set of `Item`.
+/// Whether `S` is the seed of a type's own `Deserialize`.
 #[inline(always)]
-fn find_set_length<T, Item>() -> Option<fn(&T) -> usize> {
-    if typeid::of::<T>() == typeid::of::<BTreeSet<Item>>() {
-        // SAFETY: the types are compared above.
-        return Some(|set| unsafe { &*std::ptr::from_ref(set).cast::<BTreeSet<Item>>() }.len());
-    }
-    if typeid::of::<T>() == typeid::of::<HashSet<Item>>() {
-        // SAFETY: the types are compared above.
-        return Some(|set| unsafe { &*std::ptr::from_ref(set).cast::<HashSet<Item>>() }.len());
-    }
-    None
+fn is_plain_seed<'de, S: DeserializeSeed<'de>>() -> bool {
+    typeid::of::<S>() == typeid::of::<PhantomData<S::Value>>()
+}
+
+/// # Safety
+///
+/// [`is_plain_seed`] must hold for `S`.
+#[inline(always)]
+unsafe fn create_seed<'de, S: DeserializeSeed<'de>>() -> S {
+    // SAFETY: the caller guarantees the type.
+    unsafe { transmute_copy(&PhantomData::<S::Value>) }
+}
+
+/// Returns the `len` method of `T`, if `T` is one of the given collections.
+macro_rules! find_length {
+    ($($collection:ty),*) => {
+        None$(.or((typeid::of::<T>() == typeid::of::<$collection>()).then_some(
+            // SAFETY: the types are compared above.
+            (|value| unsafe { &*std::ptr::from_ref(value).cast::<$collection>() }.len())
+                as fn(&T) -> usize,
+        )))*
+    };
 }
 
 #[inline]
@@ -127,27 +186,34 @@ impl<'de, const IS_BINARY: bool, T> SeqAccess<'de> for Items<'_, '_, IS_BINARY, 
         }
         if self.is_standard_visitor
             && typeid::of::<T>() == typeid::of::<Vec<S::Value>>()
-            && typeid::of::<S>() == typeid::of::<PhantomData<S::Value>>()
+            && is_plain_seed::<S>()
         {
             // SAFETY: the types are compared above. A decoded value borrows nothing.
-            self.vector = Some(unsafe { self.read_vector::<S>() }?);
+            self.collection = Some(unsafe { self.read_vector::<S>() }?);
+            return Ok(None);
+        }
+        if self.may_have_builder()
+            && is_plain_seed::<S>()
+            // SAFETY: the seed's type is checked above.
+            && self.build_collection(|items| items.read_item(unsafe { create_seed::<S>() }))?
+        {
             return Ok(None);
         }
         if self.is_standard_visitor {
-            self.get_set_length = find_set_length::<T, S::Value>();
+            self.get_length = find_length!(BTreeSet<S::Value>, HashSet<S::Value>);
         }
-        self.remaining_count -= 1;
-        if let Some(passes) = &mut self.passes {
-            passes.seek_next_item(self.decoder)?;
-        }
-        self.read_item(seed).map(Some)
+        self.read_next_item(seed)
     }
 
     fn size_hint(&self) -> Option<usize> {
         let is_vector =
             self.is_standard_visitor && type_name::<T>().starts_with("alloc::vec::Vec<");
-        // The visitor's own vector stays empty.
-        Some(if is_vector { 0 } else { self.remaining_count })
+        // The visitor's own collection stays empty.
+        Some(if is_vector || (self.may_have_builder() && self.decoder.builders.is_some()) {
+            0
+        } else {
+            self.remaining_count
+        })
     }
 }
 
@@ -156,7 +222,7 @@ impl<'de, T> MapAccess<'de> for Items<'_, '_, false, T> {
 
     #[inline]
     fn next_key_seed<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Result<Option<S::Value>> {
-        self.next_element_seed(seed)
+        self.read_next_item(seed)
     }
 
     #[inline]
@@ -164,8 +230,34 @@ impl<'de, T> MapAccess<'de> for Items<'_, '_, false, T> {
         self.decoder.read_value(seed)
     }
 
+    #[inline]
+    fn next_entry_seed<K: DeserializeSeed<'de>, V: DeserializeSeed<'de>>(
+        &mut self,
+        key_seed: K,
+        value_seed: V,
+    ) -> Result<Option<(K::Value, V::Value)>> {
+        let read_entry = |items: &mut Self| {
+            // SAFETY: it is called only after the types of the seeds are checked.
+            let (key_seed, value_seed) = unsafe { (create_seed::<K>(), create_seed::<V>()) };
+            Ok((items.read_item(key_seed)?, items.read_item(value_seed)?))
+        };
+        if self.may_have_builder()
+            && is_plain_seed::<K>()
+            && is_plain_seed::<V>()
+            && self.build_collection(read_entry)?
+        {
+            return Ok(None);
+        }
+        if self.is_standard_visitor {
+            self.get_length =
+                find_length!(BTreeMap<K::Value, V::Value>, HashMap<K::Value, V::Value>);
+        }
+        let Some(key) = self.read_next_item(key_seed)? else { return Ok(None) };
+        Ok(Some((key, self.read_item(value_seed)?)))
+    }
+
     fn size_hint(&self) -> Option<usize> {
-        Some(self.remaining_count)
+        SeqAccess::size_hint(self)
     }
 }
 

@@ -1,7 +1,9 @@
 //! The encoding of an exported state: MessagePack with field and variant names.
 //!
 //! Plain MessagePack cannot tell some Rust values apart, so the encoding has three additions. A
-//! state that needs none of them is exactly what `rmp_serde::encode::write_named` writes.
+//! state that needs none of them is what `rmp_serde::encode::write_named` writes, except for the
+//! version mark: the first array or map with a length below 2^16 has a 32-bit length field, which every
+//! decoder accepts. Without that mark, a nil may also stand for `Some(None)` or `Some(())`.
 //!
 //! | Value | Encoding |
 //! | --- | --- |
@@ -9,15 +11,18 @@
 //! | A negative `i128`; a `u128` from 2^127 | A 16-byte extension of that type |
 //! | A `Vec<u8>` of at least [`MIN_BYTE_VECTOR_LENGTH`] | `bin 32`, which is copied and not parsed |
 
+mod builder;
 mod decode;
 mod encode;
 mod items;
 mod lossless;
+mod nested_option;
 #[cfg(test)]
 mod tests;
 
 use std::fmt::{self, Display};
 
+pub use builder::Builder;
 pub use lossless::Lossless;
 use serde::{Serialize, de::DeserializeOwned};
 
@@ -25,7 +30,8 @@ use crate::{StateReader, StateWriter};
 
 impl StateWriter {
     /// Writes `value` with field and variant names, so that a later version can add to them.
-    pub fn write_value(&mut self, value: &(impl Serialize + Lossless)) -> crate::Result {
+    pub fn write_value<T: Serialize + Lossless>(&mut self, value: &T) -> crate::Result {
+        let () = T::STATE_TYPE_MUST_NOT_BE_RECURSIVE;
         self.serialize(value)
     }
 
@@ -39,12 +45,20 @@ impl StateReader {
     /// Reads a value of [`StateWriter::write_value`], and fails if `T` cannot hold all of it. Mark a
     /// new field `#[serde(default)]`. To discard a field, give it the type `serde::de::IgnoredAny`.
     pub fn read_value<T: DeserializeOwned + Lossless>(&mut self) -> crate::Result<T> {
-        self.deserialize()
+        let () = T::STATE_TYPE_MUST_NOT_BE_RECURSIVE;
+        Ok(decode::decode_value(self, Some(T::find_builder))?)
     }
 
-    /// Like [`Self::read_value`], for any type. Its own Serde code may drop values without an error.
+    /// Like [`Self::read_value`], for any type. It fails on a value under `untagged`, `tag` or `flatten`,
+    /// and on a `RangeInclusive`. A skipped field and custom Serde code are not checked.
     pub fn deserialize<T: DeserializeOwned>(&mut self) -> crate::Result<T> {
-        Ok(decode::decode_value(self)?)
+        Ok(decode::decode_value(self, None)?)
+    }
+
+    /// Lets later reads accept the `None` of a type such as `Option<Option<T>>` or `Option<()>` from a
+    /// module of an earlier SDK, which may have exported `Some(None)` or `Some(())` as the same byte.
+    pub fn accept_ambiguous_none(&mut self) {
+        self.is_none_exact = true;
     }
 }
 

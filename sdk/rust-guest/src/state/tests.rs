@@ -1,11 +1,21 @@
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap, HashMap, HashSet, VecDeque};
 use std::fmt::Debug;
+use std::hash::{BuildHasherDefault, DefaultHasher};
 
 use serde::de::{DeserializeOwned, IgnoredAny};
 use serde::{Deserialize, Serialize};
 
 use crate::testing::EXPORTED_STATE;
-use crate::{StateReader, StateWriter};
+use crate::{Lossless, StateReader, StateWriter};
+
+type FixedHasher = BuildHasherDefault<DefaultHasher>;
+
+/// A field with `#[lossless(unchecked)]`.
+#[derive(Deserialize)]
+#[serde(transparent)]
+struct Unchecked<T>(T);
+
+impl<T> Lossless for Unchecked<T> {}
 
 fn export_value(value: &impl Serialize) -> Vec<u8> {
     EXPORTED_STATE.take();
@@ -16,15 +26,26 @@ fn export_value(value: &impl Serialize) -> Vec<u8> {
 }
 
 fn import_value<T: DeserializeOwned>(state: Vec<u8>) -> Result<T, String> {
+    import_with(state, StateReader::read_value).map(|Unchecked(value)| value)
+}
+
+fn import_with<T>(
+    state: Vec<u8>,
+    read_value: fn(&mut StateReader) -> crate::Result<T>,
+) -> Result<T, String> {
     let mut reader = StateReader::new(state.len());
     EXPORTED_STATE.set(state);
-    let value = reader.deserialize().map_err(|error| error.as_str().to_owned())?;
+    let value = read_value(&mut reader).map_err(|error| error.as_str().to_owned())?;
     assert_eq!(reader.remaining_bytes(), 0);
     Ok(value)
 }
 
 fn convert_value<T: DeserializeOwned>(value: impl Serialize) -> Result<T, String> {
     import_value(export_value(&value))
+}
+
+fn convert_lossless<T: DeserializeOwned + Lossless>(value: impl Serialize) -> Result<T, String> {
+    import_with(export_value(&value), StateReader::read_value)
 }
 
 #[track_caller]
@@ -114,7 +135,10 @@ fn released_encoding_is_read_and_written() {
         (Marker, Wrapper(1_u8), Account { balance: None::<u8> }),
     );
     let released = rmp_serde::to_vec_named(&value).unwrap();
-    assert!(export_value(&value) == released);
+    assert_eq!(released[0], 0x95);
+    let exported = export_value(&value);
+    assert!(exported == [&[0xdd, 0, 0, 0, 5], &released[1..]].concat());
+    assert!(rmp_serde::from_slice(&exported).ok().as_ref() == Some(&value));
     assert!(import_value(released) == Ok(value));
 
     let value =
@@ -168,7 +192,7 @@ fn conversion_that_would_lose_a_value_fails_with_its_path() {
     assert_refused::<u64>(1_u128 << 64, "expected u64");
     assert_refused::<Option<u8>>(Some(None::<u8>), "expected u8");
     assert_refused::<BTreeSet<u8>>([1, 2, 1], "drops 1 of 3 items");
-    assert_refused::<std::collections::HashSet<u8>>([7; 20], "drops 19 of 20 items");
+    assert_refused::<HashSet<u8>>([7; 20], "drops 19 of 20 items");
     assert_refused::<(u8, u8)>((1, 2, 3), "drops 1 of 3 items");
     assert_refused::<[u8; 16]>(vec![0_u8; 17], "drops 1 of 17 items");
 }
@@ -202,4 +226,129 @@ fn truncated_state_is_refused() {
     for length in 0..state.len() {
         assert!(import_value::<(Vec<u8>, String, Order, u128)>(state[..length].to_vec()).is_err());
     }
+}
+
+#[test]
+fn keys_that_become_equal_are_refused_in_every_map_and_set() {
+    #[derive(Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Deserialize)]
+    enum Asset {
+        #[serde(alias = "UsdLegacy")]
+        Usd,
+    }
+    impl Lossless for Asset {}
+
+    let map = BTreeMap::from([("Usd", 1_000), ("UsdLegacy", 7)]);
+    let set = Vec::from_iter(map.keys());
+    let errors = [
+        convert_lossless::<BTreeMap<Asset, u64>>(&map).err(),
+        convert_lossless::<HashMap<Asset, u64>>(&map).err(),
+        convert_lossless::<Vec<Option<HashMap<Asset, u64, FixedHasher>>>>([&map]).err(),
+        convert_lossless::<BTreeSet<Asset>>(&set).err(),
+        convert_lossless::<(u8, Box<HashSet<Asset, FixedHasher>>)>((1, &set)).err(),
+        convert_value::<HashMap<Asset, u64>>(&map).err(),
+    ];
+    let expected = Some("state: the new type drops 1 of 2 items");
+    assert_eq!(errors.each_ref().map(Option::as_deref), [expected; 6]);
+}
+
+#[test]
+#[allow(unreachable_patterns, reason = "the derive matches the name twice")]
+fn variants_with_one_name_are_refused() {
+    #[derive(Debug, Serialize, Deserialize)]
+    #[serde(rename_all = "lowercase")]
+    enum Unit {
+        Mbit,
+        MBit,
+    }
+    assert_refused::<Unit>(Unit::MBit, "two variants have the name `mbit`");
+}
+
+#[test]
+fn hash_tables_queues_and_heaps_are_kept_and_allocated_once() {
+    const LENGTH: u32 = 300_001;
+    let map: HashMap<u32, Vec<u32>, FixedHasher> =
+        (0..LENGTH).map(|key| (key, vec![key])).collect();
+    let (queue, heap) = (VecDeque::from_iter(0..LENGTH), BinaryHeap::from_iter(0..LENGTH));
+    let sets = [HashSet::new(), HashSet::from([1_u8, 200])];
+    let converted: (HashMap<_, _, _>, VecDeque<u32>, BinaryHeap<u32>, [HashSet<u8>; 2]) =
+        convert_lossless((&map, &queue, &heap, &sets)).unwrap();
+    assert_eq!([converted.1.capacity(), converted.2.capacity()], [LENGTH as usize; 2]);
+    assert!(converted.2.as_slice() == heap.as_slice());
+    assert!((converted.0, converted.1, converted.3) == (map, queue, sets));
+    let error =
+        convert_lossless::<HashMap<u8, u8>>(BTreeMap::from([(1, 1), (2, 256)])).unwrap_err();
+    assert!(error.contains("expected u8"), "{error}");
+}
+
+#[test]
+fn type_that_is_not_lossless_cannot_read_a_value_that_serde_may_change() {
+    #[derive(Debug, Serialize, Deserialize)]
+    #[serde(untagged)]
+    enum Amount {
+        Cents(u64),
+        Dollars(u64),
+    }
+    #[derive(Serialize)]
+    struct Extended {
+        kind: &'static str,
+        balance: u8,
+        debt: u8,
+    }
+    fn find_error<T: DeserializeOwned>(value: impl Serialize) -> Option<String> {
+        import_with::<T>(export_value(&value), StateReader::deserialize).err()
+    }
+
+    let (extended, mut tickets) = (Extended { kind: "Open", balance: 1, debt: 2 }, 1..=1);
+    tickets.next();
+    for error in [
+        find_error::<Amount>(Amount::Dollars(5)),
+        find_error::<Tagged<u8>>(&extended),
+        find_error::<Flattened<u8>>(&extended),
+        find_error::<std::ops::RangeInclusive<u8>>(tickets),
+    ] {
+        assert!(error.as_ref().is_some_and(|text| text.contains("can lose a value")), "{error:?}");
+    }
+    assert_eq!(find_error::<Account<Order>>(Account { balance: Order::Limit(1) }), None);
+}
+
+#[test]
+fn none_that_an_earlier_sdk_may_have_made_of_some_is_refused() {
+    fn check_value<T>(balance: T)
+    where
+        T: Serialize + DeserializeOwned + PartialEq + Debug,
+    {
+        let released = rmp_serde::to_vec_named(&Account { balance: Some(balance) }).unwrap();
+        for result in [
+            import_value::<Account<Option<T>>>(released.clone()),
+            import_with(released.clone(), StateReader::deserialize),
+        ] {
+            let error = result.unwrap_err();
+            assert!(error.starts_with("state.balance: an earlier SDK may have"), "{error}");
+        }
+        let accepted = import_with(released, |reader| {
+            reader.accept_ambiguous_none();
+            reader.deserialize()
+        });
+        assert_eq!(accepted, Ok(Account { balance: None::<T> }));
+        assert_round_trip(Account { balance: None::<T> });
+    }
+
+    check_value(None::<u8>);
+    check_value(());
+    check_value(Box::new(Wrapper(None::<String>)));
+    let unambiguous = (None::<u8>, None::<Marker>, None::<(Option<u8>,)>, Some(Some(1_u8)));
+    assert_eq!(import_value(rmp_serde::to_vec_named(&unambiguous).unwrap()), Ok(unambiguous));
+}
+
+/// An expected failure. New projects get a copy of this crate, so it cannot use `expect_failure!`.
+#[test]
+#[should_panic(expected = "known issue: the skipped field is reset")]
+fn skipped_field_is_kept_or_refused_without_lossless() {
+    #[derive(Serialize, Deserialize)]
+    struct Loan {
+        #[serde(skip)]
+        debt: u8,
+    }
+    let result = import_with::<Loan>(export_value(&Loan { debt: 7 }), StateReader::deserialize);
+    assert!(!result.is_ok_and(|loan| loan.debt != 7), "known issue: the skipped field is reset");
 }

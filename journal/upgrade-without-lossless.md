@@ -1,0 +1,31 @@
+# Upgrades that `Lossless` did not cover lost values
+
+Suspected by a model that read [the state's encoding](state-encoding.md), and reproduced in the SDK's tests.
+
+## Symptom
+
+1. With `serialize` and `deserialize`, `Dollars(5)` of an `untagged` enum came back as `Cents(5)`, an unknown field under `flatten` or `tag` vanished, and a skipped field was reset.
+2. The first SDK with upgrades exported `Some(None)` and `Some(())` as `None`. The migration succeeded.
+
+## Cause
+
+1. Serde buffers such a value, and converts it without the decoder's checks. It never tells a codec of a skipped field.
+2. Plain MessagePack has one nil, and an export did not say which SDK wrote it.
+
+## Fix
+
+1. `deserialize` fails on a buffered value and on a `RangeInclusive`. `read_value` still reads them in a field that is marked `#[lossless(unchecked)]`.
+2. An export has a version mark. Without it, the decoder refuses a nil for an option whose `Some` can be nil too, until the module calls `accept_ambiguous_none`.
+   A header byte would have ended every upgrade back to a module of an earlier SDK. So the mark is a 32-bit length of a short collection, which they read and the first never writes.
+
+**A skipped field is still reset without an error if the guest uses `serialize` and `deserialize`.** Serde's calls are the same as for a type without that field.
+Only a bound on those two methods could refuse it, and then no guest of the first SDK with upgrades would compile. `write_value` and `read_value` have that bound.
+
+## Tests
+
+`type_that_is_not_lossless_cannot_read_a_value_that_serde_may_change` and `none_that_an_earlier_sdk_may_have_made_of_some_is_refused` in
+`sdk/rust-guest/src/state/tests.rs`. `skipped_field_is_kept_or_refused_without_lossless` there is an expected failure.
+
+## Cost
+
+Both checks also refuse states that would have migrated correctly, and the new module then has to say so. An export has up to four more bytes per value.
