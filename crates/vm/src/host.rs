@@ -167,6 +167,19 @@ impl Transaction {
         Ok(written)
     }
 
+    pub fn read_payload_prefix(
+        &mut self,
+        memory: &mut [u8],
+        pointer: u32,
+        length: u32,
+    ) -> HostCallResult {
+        let prefix = self.call.payload.get(..length as usize);
+        let prefix = prefix.ok_or(Failure::from_limit("read beyond the payload"))?;
+        let written = write_bytes(memory, pointer, prefix)?;
+        self.charge_fuel(written.len());
+        Ok(written)
+    }
+
     pub fn write_output(&mut self, memory: &[u8], pointer: u32, length: u32) -> HostCallResult {
         check_limit(self.output.len() + length as usize <= MAX_OUTPUT_BYTES, "output too large")?;
         self.output.extend_from_slice(read_bytes(memory, pointer, length as usize)?);

@@ -12,12 +12,16 @@
 //! A query for an account outputs its balance. The empty query outputs the totals as JSON.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::io::{Cursor, Write};
 
 use serde::{Deserialize, Serialize};
 use veract_guest::{
     Context, Lossless, Process, ProcessId, PublicKey, Reply, Result, StateReader, StateWriter,
     bail, ensure, export_process,
 };
+
+/// The totals with the largest numbers have 231 bytes.
+const MAX_ANSWER_BYTES: usize = 256;
 
 /// Amounts are `u64` and sums `u128`, so no credit overflows.
 #[derive(Serialize, Deserialize, Lossless)]
@@ -58,7 +62,8 @@ impl Process for Ledger {
             }
             ["trust", ledger] => _ = self.trusted.insert(ledger.parse()?),
             ["transfer", account, amount, ledger, target_account, timeout_us] => {
-                self.totals.in_flight += self.debit_account(context, account, amount)?;
+                let amount = self.debit_account(context, account, amount)?;
+                self.totals.in_flight += amount;
                 let (deposit, refund) =
                     (format!("deposit {target_account} {amount}"), format!("{account} {amount}"));
                 context.send_request(
@@ -69,7 +74,8 @@ impl Process for Ledger {
                 );
             }
             ["lock", account, amount, delay_us] => {
-                self.totals.locked += self.debit_account(context, account, amount)?;
+                let amount = self.debit_account(context, account, amount)?;
+                self.totals.locked += amount;
                 context.start_timer(
                     context.timestamp_us.saturating_add(delay_us.parse()?),
                     format!("{account} {amount}"),
@@ -81,11 +87,10 @@ impl Process for Ledger {
     }
 
     fn handle_reply(&mut self, context: &Context, reply: Reply) -> Result {
-        let (account, amount) = parse_refund(reply.attachment)?;
-        self.totals.in_flight -= amount;
+        self.totals.in_flight -= parse_refund(reply.attachment)?.1;
         self.totals.late_reply_count += u64::from(reply.is_late);
         match reply.failure {
-            Some(_) => self.credit_account(context, account, amount),
+            Some(_) => self.refund_account(context, reply.attachment),
             None => Ok(()),
         }
     }
@@ -98,20 +103,25 @@ impl Process for Ledger {
     }
 
     fn handle_timer_message(&mut self, context: &Context, payload: &[u8]) -> Result {
-        let (account, amount) = parse_refund(payload)?;
-        self.totals.locked -= amount;
-        self.credit_account(context, account, amount)
+        self.totals.locked -= parse_refund(payload)?.1;
+        self.refund_account(context, payload)
     }
 
     fn handle_query(&self, context: &Context, payload: &[u8]) -> Result {
         let Totals { in_flight, locked, timeout_count, late_reply_count } = self.totals;
-        context.write_output(match str::from_utf8(payload)? {
-            "" => format!(
+        // The memory may be full, so the answer is formatted on the stack.
+        let mut answer = Cursor::new([0; MAX_ANSWER_BYTES]);
+        match str::from_utf8(payload)? {
+            "" => write!(
+                answer,
                 r#"{{"available":{},"in_flight":{in_flight},"locked":{locked},"timeout_count":{timeout_count},"late_reply_count":{late_reply_count}}}"#,
                 self.balances.values().sum::<u128>()
-            ),
-            account => self.balances.get(account).ok_or("the account is not open")?.to_string(),
-        });
+            )?,
+            account => {
+                write!(answer, "{}", self.balances.get(account).ok_or("the account is not open")?)?
+            }
+        }
+        context.write_output(&answer.get_ref()[..answer.position() as usize]);
         Ok(())
     }
 
@@ -134,6 +144,14 @@ impl Ledger {
     fn credit_account(&mut self, context: &Context, account: &str, amount: u128) -> Result {
         *self.find_balance(account)? += amount;
         context.emit_event("credit", format!("{account} {amount}"));
+        Ok(())
+    }
+
+    /// Credits `refund`, which is `ACCOUNT AMOUNT`. It allocates nothing, since the memory may be full.
+    fn refund_account(&mut self, context: &Context, refund: &[u8]) -> Result {
+        let (account, amount) = parse_refund(refund)?;
+        *self.find_balance(account)? += amount;
+        context.emit_event("credit", refund);
         Ok(())
     }
 

@@ -1,4 +1,4 @@
-//! The raw guest ABI, version 2.
+//! The raw guest ABI, version 4.
 
 pub const KIND_INIT: u32 = 0;
 pub const KIND_MESSAGE: u32 = 1;
@@ -13,6 +13,9 @@ pub const SENDER_PROCESS: u8 = 2;
 
 /// The `shard` argument of `spawn` that selects the parent's shard.
 pub const INHERIT_SHARD: i32 = -1;
+
+/// The limit of an attachment, and of a timer's payload.
+pub const MAX_ATTACHMENT_BYTES: usize = 1_024;
 
 /// The 80 bytes that `read_context` writes.
 #[derive(Default)]
@@ -31,7 +34,7 @@ const _: () = assert!(size_of::<RawContext>() == 80);
 #[link(wasm_import_module = "veract")]
 unsafe extern "C" {
     pub fn read_context(context: *mut RawContext);
-    pub fn read_payload(pointer: *mut u8);
+    pub fn read_payload_prefix(pointer: *mut u8, length: usize);
     // `send` and `abort` are also libc symbols, which a native build must not bind to.
     #[cfg_attr(target_arch = "wasm32", link_name = "send")]
     pub fn send_message(target: *const [u8; 24], pointer: *const u8, length: usize);

@@ -5,6 +5,7 @@
 
 use std::fmt;
 
+use crate::runtime::pass_concatenation;
 use crate::timers::{TIMEOUT_TAG, start_tagged_timer};
 use crate::{Context, Process, ProcessId, Result, TimerId, abi};
 
@@ -69,6 +70,8 @@ pub struct Reply<'a> {
     pub failure: Option<Failure>,
     /// What the target's handler output, or the text of its failure.
     pub output: &'a [u8],
+    /// Whether `output` is empty because the memory has no room for it. Up to 1,000 bytes always fit.
+    pub is_output_omitted: bool,
     /// Whether the timeout has fired.
     pub is_late: bool,
 }
@@ -101,7 +104,7 @@ impl Context {
 
     /// Gives the last message, spawn or upgrade of this handler the reply of [`Self::send_with_failure_reply`].
     pub fn request_failure_reply(&self, attachment: impl AsRef<[u8]>) {
-        call_request_reply(true, &[&[WITHOUT_TIMER], attachment.as_ref()].concat());
+        call_request_reply(true, &[&[WITHOUT_TIMER], attachment.as_ref()]);
     }
 
     /// Gives the last message, spawn or upgrade of this handler the reply of [`Self::send_request`].
@@ -109,16 +112,24 @@ impl Context {
         let (attachment, deadline_us) =
             (attachment.as_ref(), self.timestamp_us.saturating_add(timeout_us));
         let timer = start_tagged_timer(deadline_us, TIMEOUT_TAG, attachment);
-        call_request_reply(false, &[&[WITH_TIMER], &timer.0[..], attachment].concat());
+        call_request_reply(false, &[&[WITH_TIMER], &timer.0[..], attachment]);
     }
 }
 
-fn call_request_reply(is_failure_only: bool, bytes: &[u8]) {
-    // SAFETY: the host only reads the range, which is live for the call.
-    unsafe { abi::request_reply(is_failure_only.into(), bytes.as_ptr(), bytes.len()) }
+// Not inlined, so that its buffer stays out of the caller's stack frame.
+#[inline(never)]
+fn call_request_reply(is_failure_only: bool, parts: &[&[u8]]) {
+    pass_concatenation(parts, |bytes| {
+        // SAFETY: the host only reads the range, which is live for the call.
+        unsafe { abi::request_reply(is_failure_only.into(), bytes.as_ptr(), bytes.len()) }
+    })
 }
 
-fn decode_reply<'a>(context: &Context, payload: &'a [u8]) -> Option<Reply<'a>> {
+fn decode_reply<'a>(
+    context: &Context,
+    payload: &'a [u8],
+    is_output_omitted: bool,
+) -> Option<Reply<'a>> {
     let (status, rest) = payload.split_first()?;
     let (length, rest) = rest.split_first_chunk()?;
     let (attachment, output) = rest.split_at_checked(u32::from_le_bytes(*length) as usize)?;
@@ -129,7 +140,9 @@ fn decode_reply<'a>(context: &Context, payload: &'a [u8]) -> Option<Reply<'a>> {
         }
         (_, attachment) => (attachment, false),
     };
-    Some(Reply { attachment, failure: Failure::from_status(*status), output, is_late })
+    let (failure, output) =
+        (Failure::from_status(*status), if is_output_omitted { &[] } else { output });
+    Some(Reply { attachment, failure, output, is_output_omitted, is_late })
 }
 
 // Not inlined, so that it adds nothing to the stack frame of an ordinary message.
@@ -138,8 +151,9 @@ pub(crate) fn dispatch_reply(
     process: &mut impl Process,
     context: &Context,
     payload: &[u8],
+    is_truncated: bool,
 ) -> Result {
-    let reply =
-        decode_reply(context, payload).ok_or("the reply's attachment is not from this SDK")?;
+    let reply = decode_reply(context, payload, is_truncated)
+        .ok_or("the reply's attachment is not from this SDK")?;
     process.handle_reply(context, reply)
 }

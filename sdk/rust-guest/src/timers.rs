@@ -1,5 +1,6 @@
 //! Timers with payloads. The first byte of a host timer's payload selects its handler.
 
+use crate::runtime::pass_concatenation;
 use crate::{Context, Process, Result, TimerId, abi};
 
 const MESSAGE_TAG: u8 = 0;
@@ -21,10 +22,14 @@ impl Context {
     }
 }
 
+// Not inlined, so that its buffer stays out of the caller's stack frame.
+#[inline(never)]
 pub(crate) fn start_tagged_timer(wake_time_us: u64, tag: u8, payload: &[u8]) -> TimerId {
-    let (bytes, mut id) = ([&[tag], payload].concat(), [0; 16]);
-    // SAFETY: the host reads `bytes` and writes the 16 bytes of `id`.
-    unsafe { abi::start_timer(wake_time_us, bytes.as_ptr(), bytes.len(), &mut id) };
+    let mut id = [0; 16];
+    pass_concatenation(&[&[tag], payload], |bytes| {
+        // SAFETY: the host reads `bytes` and writes the 16 bytes of `id`.
+        unsafe { abi::start_timer(wake_time_us, bytes.as_ptr(), bytes.len(), &mut id) }
+    });
     TimerId(id)
 }
 

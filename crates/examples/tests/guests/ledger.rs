@@ -100,3 +100,57 @@ fn ledger_that_has_reached_its_memory_limit_can_be_upgraded() {
     assert!(!result.has_failure(), "{result:?}");
     assert_eq!(harness.query_process(ledger, "").unwrap().output, format_totals(account_count, 0));
 }
+
+/// Spawns a ledger of four pages with 1,000 in `account`, runs `command`, and fills its memory.
+fn fill_ledger_after(harness: &mut Harness, account: &str, command: String) -> ProcessId {
+    let operator = derive_public_key("operator");
+    let mut spawn = Spawn::new(LEDGER.hash(), operator);
+    (spawn.controller, spawn.limits.memory_pages) = (Some(Controller::Key(operator)), 4);
+    let ledger = harness.spawn_with_parameters(spawn, "").unwrap().process;
+    run_command(harness, ledger, format!("mint {account} 1000"));
+    run_command(harness, ledger, command);
+    let mut account_count = 0;
+    for name_length in [20_000, 4_000, 800, 160, 32, 4] {
+        let build_command = |index| format!("mint {index:0name_length$} 0");
+        while !harness
+            .send_message(operator, ledger, build_command(account_count))
+            .unwrap()
+            .has_failure()
+        {
+            account_count += 1;
+        }
+    }
+    ledger
+}
+
+#[test]
+fn replies_and_timers_run_when_the_memory_is_full() {
+    let (mut harness, [_, target]) = spawn_ledgers();
+    let verbose_module = wat::parse_str(
+        r#"(module
+          (import "veract" "write_output" (func $write_output (param i32 i32)))
+          (memory (export "memory") 16)
+          (func (export "veract_handle") (param i32 i32)
+            (call $write_output (i32.const 0) (i32.const 1048576))))"#,
+    );
+    let verbose_module = harness.load_module(&verbose_module.unwrap()).unwrap();
+    let spawn = Spawn::new(verbose_module, derive_public_key("operator"));
+    let verbose = harness.spawn_with_parameters(spawn, "").unwrap().process;
+    for account in ["a".repeat(64), "a".repeat(990)] {
+        for (command, available, timeout_count) in [
+            (format!("transfer {account} 400 {target} a 100"), 1_000, 1),
+            (format!("transfer {account} 400 {verbose} a 100"), 600, 1),
+            (format!("lock {account} 400 100"), 1_000, 0),
+        ] {
+            let ledger = fill_ledger_after(&mut harness, &account, command);
+            harness.skip_time(100);
+            harness.advance_time(1_000).unwrap();
+            let totals = harness.query_process(ledger, "").unwrap().output;
+            assert_eq!(totals, format_totals(available, timeout_count));
+            let (operator, upgrade) =
+                (derive_public_key("operator"), Action::Upgrade(LEDGER.hash()));
+            let result = harness.send_action(operator, ledger, upgrade, vec![0; 200]).unwrap();
+            assert!(!result.has_failure(), "{result:?}");
+        }
+    }
+}

@@ -258,7 +258,7 @@ fn find_host_function(import: &Import) -> Option<(u32, &'static [ValType])> {
 fn get_host_parameters(name: &str) -> Option<&'static [ValType]> {
     Some(match name {
         "read_context" | "read_payload" => &[ValType::I32],
-        "write_output" | "abort" => &[ValType::I32; 2],
+        "read_payload_prefix" | "write_output" | "abort" => &[ValType::I32; 2],
         "send" => &[ValType::I32; 3],
         "spawn" => &[ValType::I32; 5],
         "set_timer" => &[ValType::I64],

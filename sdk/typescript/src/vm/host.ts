@@ -134,10 +134,11 @@ export class HostCall {
     this.#chargeFuel(0);
   }
 
-  readPayload(pointer: number): void {
+  readPayload(pointer: number, length = this.transaction.payload.length): void {
     const { payload } = this.transaction;
-    this.#getRange(pointer, payload.length).set(payload);
-    this.#chargeFuel(payload.length);
+    checkLimit(length <= payload.length, "read beyond the payload");
+    this.#getRange(pointer, length).set(payload.subarray(0, length));
+    this.#chargeFuel(length);
   }
 
   sendMessage(targetPointer: number, pointer: number, length: number): void {
@@ -342,6 +343,8 @@ export function createImports(getCall: () => HostCall): WebAssembly.Imports {
     veract: {
       read_context: (pointer: number) => getCall().readContext(pointer),
       read_payload: (pointer: number) => getCall().readPayload(pointer),
+      read_payload_prefix: (pointer: number, length: number) =>
+        getCall().readPayload(pointer, length >>> 0),
       send: (target: number, pointer: number, length: number) =>
         getCall().sendMessage(target, pointer, length >>> 0),
       spawn: (module: number, shard: number, pointer: number, length: number, id: number) =>
