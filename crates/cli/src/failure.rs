@@ -64,6 +64,8 @@ impl From<veract_node::NodeError> for Failure {
     fn from(error: veract_node::NodeError) -> Self {
         use veract_node::NodeError::{Config, Excluded, InvalidLogFilter, Unregistered};
         match error {
+            // A supervisor does not restart a node after the exit code of invalid input.
+            Config(ref cause) if cause.is_transient() => Self::unavailable(error),
             Config(_) | InvalidLogFilter { .. } | Unregistered(_) | Excluded { .. } => {
                 Self::invalid_input(error)
             }

@@ -31,6 +31,24 @@ impl ConfigError {
         move |error| Self::Io { operation, path: path.to_owned(), error }
     }
 
+    /// Whether the state of a disk or of the host is the cause, so that a later attempt may succeed.
+    pub fn is_transient(&self) -> bool {
+        use io::ErrorKind::{AlreadyExists, PermissionDenied};
+        use io::ErrorKind::{InvalidFilename, InvalidInput, IsADirectory, NotADirectory, NotFound};
+        let Self::Io { error, .. } = self else { return false };
+        let is_wrong_path = matches!(
+            error.kind(),
+            AlreadyExists
+                | InvalidFilename
+                | InvalidInput
+                | IsADirectory
+                | NotADirectory
+                | NotFound
+                | PermissionDenied
+        );
+        error.raw_os_error().is_some() && !is_wrong_path
+    }
+
     pub(crate) fn invalid_file(path: &Path, reason: impl Display) -> Self {
         Self::InvalidFile { path: path.to_owned(), reason: reason.to_string() }
     }

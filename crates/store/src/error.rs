@@ -3,6 +3,7 @@
 use std::io::{self, ErrorKind};
 use std::ops::RangeInclusive;
 
+use rustix::io::Errno;
 use veract_protocol::{Height, LaneId};
 
 /// The result of a store call.
@@ -60,11 +61,34 @@ impl From<io::Error> for StoreError {
     }
 }
 
-/// Whether a failed read means that stored bytes are wrong or gone, rather than, for example, that
-/// the process has no free file descriptors.
+/// Whether a failed read shows that stored bytes are wrong or gone. An I/O error does not: the next
+/// read may succeed.
 pub(crate) fn is_damage(error: &io::Error) -> bool {
     matches!(error.kind(), ErrorKind::NotFound | ErrorKind::UnexpectedEof | ErrorKind::InvalidData)
-        || error.raw_os_error() == Some(rustix::io::Errno::IO.raw_os_error())
+}
+
+/// Whether a failed read is damage or an error of the disk. It is a reason to write an equal copy of
+/// the file, and never one to give up its contents.
+pub(crate) fn is_unreadable(error: &io::Error) -> bool {
+    is_damage(error) || (error.raw_os_error().is_some() && !is_resource_exhaustion(error))
+}
+
+/// Whether the process or host lacks descriptors or memory, which says nothing about a disk.
+pub(crate) fn is_resource_exhaustion(error: &io::Error) -> bool {
+    matches!(Errno::from_io_error(error), Some(Errno::MFILE | Errno::NFILE | Errno::NOMEM))
+}
+
+/// Maps the errors of [`is_unreadable`] to `None` and keeps the others.
+pub(crate) fn ignore_unreadable<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if is_unreadable(&error) => Ok(None),
+        result => result.map(Some),
+    }
+}
+
+/// Returns a function that names `file_name` in the error of a failed read.
+pub(crate) fn add_file_name(file_name: &str) -> impl FnOnce(io::Error) -> io::Error {
+    move |error| io::Error::new(error.kind(), format!("cannot read {file_name}: {error}"))
 }
 
 /// Maps damage to `None` and keeps other errors.

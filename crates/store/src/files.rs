@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::checksum::{append_record, compute_record_header, parse_record};
 use crate::disk::{Disk, DiskFile, Placement};
-use crate::error::{Result, StoreError, create_damage_error, ignore_damage};
+use crate::error::{Result, StoreError, add_file_name, create_damage_error, ignore_damage};
 use crate::pacing::{MIN_STEP_BYTES, Pacer};
 use crate::removed_files::RemovedFiles;
 
@@ -87,7 +87,8 @@ impl Files {
 
     /// Reads a file of [`Self::write_value`]. Returns `None` if it is missing or damaged.
     pub fn read_value<T: BorshDeserialize>(&self, name: &str, format: Format) -> Result<Option<T>> {
-        let bytes = ignore_damage(self.disk.open_file(name).and_then(|file| file.read_all()))?;
+        let bytes = ignore_damage(self.disk.open_file(name).and_then(|file| file.read_all()));
+        let bytes = bytes.map_err(add_file_name(name))?;
         self.parse_envelope(name, format, &bytes.unwrap_or_default())
     }
 
@@ -169,7 +170,7 @@ impl FileWriter {
         write_bytes(&mut self.buffer)
     }
 
-    /// Makes the file durable under its final name.
+    /// Makes the file durable under its final name. After an error it may have that name too.
     pub fn commit(mut self) -> io::Result<()> {
         self.write_back(self.buffer.len())?;
         self.files.disk.rename_file(&self.temporary_name, &self.name)?;

@@ -1,6 +1,6 @@
 //! The store of one storage node: its lanes, its objects, and their shared maintenance.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
@@ -13,12 +13,11 @@ use crate::disk::{Disk, Placement, VolumeStatus};
 use crate::error::{Result, StoreError, ignore_damage};
 use crate::files::Files;
 use crate::health::StoreHealth;
-use crate::lane::{
-    LaneLog, LaneState, Operation, SharedResources, list_sealed_lanes, scan_recent_segments,
-};
+use crate::lane::{LaneLog, LaneState, SharedResources};
 use crate::objects::{CollectionSummary, ObjectSet, ObjectStore};
 use crate::options::StoreOptions;
-use crate::wal::Wal;
+use crate::recovery::{DAMAGE_MARKER_NAME, recover_lanes};
+use crate::wal::FileEnd;
 
 /// Free space is measured again each time the log has grown by this fraction of the reserve.
 const SPACE_CHECK_DIVISOR: u64 = 16;
@@ -34,7 +33,8 @@ pub struct Store {
     shared: Arc<SharedResources>,
     lanes: RwLock<BTreeMap<LaneId, LaneLog>>,
     objects: ObjectStore,
-    wal_maintenance: Mutex<()>,
+    /// Held by whoever changes the log's files. It has the position of the log's scrub.
+    wal_maintenance: Mutex<FileEnd>,
     object_maintenance: Mutex<()>,
     /// The result of the last free space check.
     was_full: AtomicBool,
@@ -42,6 +42,10 @@ pub struct Store {
     checked_wal_bytes: AtomicU64,
     /// Set when sealing is behind in a lane and maintenance has failed.
     is_sealing_stalled: AtomicBool,
+    /// Present while the file [`DAMAGE_MARKER_NAME`] is. See [`Self::record_refill`].
+    refilled_logs: Mutex<Option<BTreeSet<LaneId>>>,
+    /// Whether that file is to be removed.
+    is_refilled: AtomicBool,
     volumes: Mutex<Vec<VolumeStatus>>,
     maintenance_error: Mutex<Option<String>>,
 }
@@ -83,25 +87,14 @@ impl Store {
             return Err(StoreError::Restored);
         }
         let files = Files::new(disk, network_id.0);
-        let (mut states, sealed_lanes) = (BTreeMap::new(), list_sealed_lanes(&files)?);
-        for &lane in &sealed_lanes {
-            states.insert(lane, LaneState::load(&files, lane)?);
-        }
-        let scan_sealed_blocks = |max_bytes, visit: &mut dyn FnMut(&[u8])| {
-            let mut lanes = sealed_lanes.iter();
-            lanes.try_for_each(|lane| scan_recent_segments(&files, *lane, max_bytes, visit))
-        };
-        let wal = Wal::open(&files, &options, &scan_sealed_blocks, |position, payload| {
-            let (lane, operation, body) = Operation::parse_record(payload)?;
-            let state = states.entry(lane).or_insert_with(|| LaneState::new(lane));
-            state.replay(position, operation, body)
-        })?;
-        states.values().for_each(|state| state.finish_replay(&wal));
+        let (states, wal) = recover_lanes(&files, &options)?;
+        let damage_marker = ignore_damage(files.disk.open_file(DAMAGE_MARKER_NAME))?;
         let shared = Arc::new(SharedResources::new(files, options, wal));
         let lanes: BTreeMap<_, _> = (states.into_iter())
             .map(|(lane, state)| (lane, LaneLog::new(shared.clone(), state)))
             .collect();
         lanes.values().try_for_each(LaneLog::load_index)?;
+        lanes.values().try_for_each(LaneLog::find_lost_segments)?;
         let pack_bytes = shared.options.segment_bytes;
         let store = Self {
             objects: ObjectStore::open(&shared.files, &shared.page_cache, pack_bytes)?,
@@ -113,6 +106,8 @@ impl Store {
             was_full: AtomicBool::new(false),
             checked_wal_bytes: AtomicU64::new(0),
             is_sealing_stalled: AtomicBool::new(false),
+            refilled_logs: Mutex::new(damage_marker.map(|_| BTreeSet::new())),
+            is_refilled: AtomicBool::new(false),
             maintenance_error: Mutex::default(),
         };
         store.measure_fullness();
@@ -148,6 +143,22 @@ impl Store {
     /// Three atomic loads unless it is full.
     pub fn is_full(&self) -> bool {
         self.is_backlog_over_limit() || self.is_unwritable()
+    }
+
+    /// Whether this start or an earlier one found that durable records are gone, and the lanes have
+    /// not been refilled since. The store then lacks changes that it may have acknowledged.
+    pub fn has_lost_records(&self) -> bool {
+        self.refilled_logs.lock().is_some()
+    }
+
+    /// Notes that the replicated log `lane` durably holds all that it lost. Once that is true of each
+    /// of `all_logs`, maintenance ends [`Self::has_lost_records`]. Does no I/O.
+    pub fn record_refill(&self, lane: LaneId, mut all_logs: impl Iterator<Item = LaneId>) {
+        if let Some(refilled_logs) = &mut *self.refilled_logs.lock() {
+            refilled_logs.insert(lane);
+            let is_complete = all_logs.all(|log| refilled_logs.contains(&log));
+            self.is_refilled.store(is_complete, Ordering::Relaxed);
+        }
     }
 
     /// Returns the state of the disks at the last [`Self::run_maintenance`]. Does no I/O.
@@ -202,6 +213,7 @@ impl Store {
     /// It is `false` on a full disk, where the periodic call retries instead.
     pub fn needs_maintenance(&self) -> bool {
         let has_work = (!self.wal_maintenance.is_locked() && self.needs_wal_maintenance())
+            || self.is_refilled.load(Ordering::Relaxed)
             || self.lanes.read().values().any(LaneLog::needs_maintenance)
             || (!self.object_maintenance.is_locked() && self.objects.needs_maintenance());
         has_work && !self.is_unwritable() && self.shared.wal.check_poison().is_ok()
@@ -212,7 +224,14 @@ impl Store {
     /// lanes. Blocking.
     pub fn run_maintenance(&self) -> Result<()> {
         let result = self.run_maintenance_tasks();
-        let volumes = self.shared.files.disk.check_volumes();
+        let mut volumes = self.shared.files.disk.check_volumes();
+        if let (Some(sequence), Err(error), Some(volume)) =
+            (self.shared.wal.pool.get_damaged_sequence(), &result, volumes.first_mut())
+        {
+            volume.error = Some(format!(
+                "write-ahead log file {sequence} is damaged, and its repair fails: {error}"
+            ));
+        }
         *self.volumes.lock() = volumes;
         *self.maintenance_error.lock() = result.as_ref().err().map(StoreError::to_string);
         let is_stalled =
@@ -235,13 +254,15 @@ impl Store {
                 break;
             }
         }
-        results.push(self.maintain_objects());
+        results.extend([self.maintain_objects(), self.remove_damage_marker()]);
         results.push(self.shared.files.removed.free_space(&self.shared.files).map(|()| false));
         self.measure_fullness();
-        let was_busy = results.into_iter().collect::<Result<Vec<_>>>()?.contains(&true);
-        let divisor = lanes.len().max(1) * if was_busy { BUSY_SCRUB_DIVISOR } else { 1 };
+        let divisor = if results.contains(&Ok(true)) { BUSY_SCRUB_DIVISOR } else { 1 };
         let scrub_bytes = self.shared.options.scrub_bytes / divisor;
-        lanes.iter().try_for_each(|lane| lane.scrub(scrub_bytes))
+        results.extend([self.scrub_wal(scrub_bytes).map(|()| false), self.maintain_wal()]);
+        let scrub_lane = |lane: &LaneLog| lane.scrub(scrub_bytes / lanes.len()).map(|()| false);
+        results.extend(lanes.iter().map(scrub_lane));
+        results.into_iter().try_for_each(|result| result.map(drop))
     }
 
     /// Returns current sizes and counters. Does no I/O.
@@ -293,6 +314,7 @@ impl Store {
 
     fn needs_wal_maintenance(&self) -> bool {
         self.shared.wal.pool.needs_spare_file()
+            || self.shared.wal.pool.get_damaged_sequence().is_some()
             || self.is_oldest_wal_file_unused()
             || self.is_wal_over_limit()
     }
@@ -313,10 +335,18 @@ impl Store {
         if guard.is_none() || !self.needs_wal_maintenance() {
             return Ok(false);
         }
+        let released = self.release_wal_files();
+        // Without a spare file the active one would grow for as long as the release fails.
+        let prepared = self.shared.wal.pool.prepare_spare_file(self.shared.options.reserve_bytes);
+        released.and(prepared.map_err(StoreError::from)).map(|()| true)
+    }
+
+    /// The caller holds `wal_maintenance`.
+    fn release_wal_files(&self) -> Result<()> {
         let wal = &self.shared.wal;
-        if self.is_wal_over_limit()
-            && let Some(position) = wal.pool.get_oldest_file_end()
-        {
+        wal.retire_damaged_file()?;
+        let oldest_end = wal.pool.get_oldest_file_end().filter(|_| self.is_wal_over_limit());
+        if let Some(position) = wal.pool.get_damaged_file_end().or(oldest_end) {
             self.list_lanes().iter().try_for_each(|lane| lane.release_records_before(position))?;
         }
         while self.is_oldest_wal_file_unused() {
@@ -324,8 +354,23 @@ impl Store {
             wal.wait_until_durable(&self.shared.files, wal.get_next_position())?;
             wal.pool.release_oldest_file()?;
         }
-        wal.pool.prepare_spare_file(self.shared.options.reserve_bytes)?;
+        Ok(())
+    }
+
+    /// Returns whether there was work.
+    fn remove_damage_marker(&self) -> Result<bool> {
+        if !self.is_refilled.load(Ordering::Relaxed) {
+            return Ok(false);
+        }
+        self.shared.files.disk.remove_file(DAMAGE_MARKER_NAME)?;
+        *self.refilled_logs.lock() = None;
+        self.is_refilled.store(false, Ordering::Relaxed);
         Ok(true)
+    }
+
+    fn scrub_wal(&self, max_bytes: usize) -> Result<()> {
+        let Some(mut cursor) = self.wal_maintenance.try_lock() else { return Ok(()) };
+        Ok(self.shared.wal.scrub(&self.shared.files, &mut cursor, max_bytes)?)
     }
 
     /// Returns whether there was work.

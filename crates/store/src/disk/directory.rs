@@ -13,8 +13,10 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 
+use super::directory_sync::get_parent;
 use super::volume::{Volume, VolumeFile};
 use super::{Disk, DiskFile, Placement, VolumeStatus, WriteTimes};
+use crate::error::is_resource_exhaustion;
 
 /// Absolute paths, each followed by a zero byte.
 const TOMBSTONE_FILE_NAME: &str = "store.tombstones";
@@ -25,8 +27,6 @@ pub struct DirectoryDisk {
     volumes: Vec<Arc<Volume>>,
     /// Removed files that are still on an added volume.
     tombstones: Mutex<BTreeSet<PathBuf>>,
-    /// Keeps one thread from using a new directory that another has not yet made durable.
-    directory_creation: Mutex<()>,
 }
 
 impl DirectoryDisk {
@@ -37,7 +37,7 @@ impl DirectoryDisk {
             .map(Volume::open)
             .collect::<io::Result<_>>()?;
         let tombstones = read_tombstones(data_directory)?.into();
-        Ok(Self { volumes, tombstones, directory_creation: Mutex::default() })
+        Ok(Self { volumes, tombstones })
     }
 
     /// Returns the times of each volume, the data directory first. It does no I/O, so it never blocks.
@@ -49,7 +49,9 @@ impl DirectoryDisk {
     fn rank_volumes(&self, placement: Placement) -> io::Result<Vec<(&Arc<Volume>, u64)>> {
         let mut ranked = vec![(&self.volumes[0], self.volumes[0].query_available_bytes()?)];
         if placement == Placement::AnyVolume {
-            let added = self.volumes[1..].iter().filter(|volume| !volume.has_failed());
+            let added = self.volumes[1..]
+                .iter()
+                .filter(|volume| !volume.has_failed() && !volume.is_stalled());
             ranked.extend(
                 added.filter_map(|volume| Some((volume, volume.query_available_bytes().ok()?))),
             );
@@ -59,37 +61,69 @@ impl DirectoryDisk {
         Ok(ranked)
     }
 
+    /// Returns the first volume that has file `name`. The file is missing only if no volume failed.
     fn find_volume(&self, name: &str) -> io::Result<&Arc<Volume>> {
-        self.volumes.iter().find(|volume| self.has_file(&volume.path.join(name))).ok_or_else(|| {
+        let mut first_error = None;
+        for volume in &self.volumes {
+            let path = volume.path.join(name);
+            match read_metadata(volume, &path) {
+                Ok(None) => {}
+                _ if self.tombstones.lock().contains(&path) => {}
+                Ok(Some(_)) => return Ok(volume),
+                Err(error) if self.is_primary(volume) => return Err(error),
+                Err(error) => first_error = first_error.or(Some(error)),
+            }
+        }
+        Err(first_error.unwrap_or_else(|| {
             io::Error::new(ErrorKind::NotFound, format!("file {name} is on no volume"))
-        })
+        }))
     }
 
-    fn has_file(&self, path: &Path) -> bool {
-        path.exists() && !self.tombstones.lock().contains(path)
+    fn is_primary(&self, volume: &Arc<Volume>) -> bool {
+        Arc::ptr_eq(volume, &self.volumes[0])
     }
 
     fn create_on_volume(&self, volume: &Arc<Volume>, name: &str) -> io::Result<Arc<dyn DiskFile>> {
         let path = volume.path.join(name);
-        let _creation_guard = self.directory_creation.lock();
-        create_directory(get_parent(&path))?;
+        volume.directories.create_directory(get_parent(&path))?;
         let file = File::create_new(&path)?;
         self.set_tombstone(&path, false)?;
         Ok(Arc::new(VolumeFile { file, volume: volume.clone() }))
     }
 
-    fn remove_from_volume(&self, volume: &Arc<Volume>, name: &str) -> io::Result<()> {
+    /// Makes the file `name` on `own_volume` the one that [`Self::find_volume`] finds.
+    fn remove_other_copies(&self, own_volume: &Arc<Volume>, name: &str) -> io::Result<()> {
+        let mut is_earlier = true;
+        for volume in &self.volumes {
+            if Arc::ptr_eq(volume, own_volume) {
+                is_earlier = false;
+            } else if !self.remove_from_volume(volume, name)? && is_earlier {
+                self.set_tombstone(&volume.path.join(name), true)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns `false` if `volume` is an added one that does not say whether it has file `name`.
+    fn remove_from_volume(&self, volume: &Arc<Volume>, name: &str) -> io::Result<bool> {
         let path = volume.path.join(name);
         // A read-only file system refuses to remove even a file that does not exist.
-        if !path.exists() {
-            return Ok(());
-        }
-        let Err(error) = remove_path(&path) else { return self.set_tombstone(&path, false) };
-        volume.record_failure(&error);
-        if Arc::ptr_eq(volume, &self.volumes[0]) {
-            Err(error)
-        } else {
-            self.set_tombstone(&path, true)
+        let result = match read_metadata(volume, &path) {
+            Ok(Some(_)) => volume.write_timer.run_write(|| remove_path(volume, &path)),
+            // An earlier call may have removed it, and then failed.
+            Ok(None) if self.is_primary(volume) => {
+                volume.write_timer.run_write(|| volume.directories.retry_failed_syncs(&path))
+            }
+            Ok(None) => return Ok(true),
+            Err(error) if self.is_primary(volume) => Err(error),
+            Err(error) => {
+                volume.record_failure(&error);
+                return Ok(false);
+            }
+        };
+        match result.inspect_err(|error| volume.record_failure(error)) {
+            Err(error) if self.is_primary(volume) => Err(error),
+            result => self.set_tombstone(&path, result.is_err()).map(|()| true),
         }
     }
 
@@ -107,7 +141,7 @@ impl DirectoryDisk {
         file.write_all(&Vec::from_iter(entries.flatten()))?;
         file.sync_all()?;
         fs::rename(temporary_path, &list_path)?;
-        sync_parent(&list_path)?;
+        self.volumes[0].directories.sync_directory(&self.volumes[0].path)?;
         *tombstones = updated;
         Ok(())
     }
@@ -117,7 +151,10 @@ impl Disk for DirectoryDisk {
     fn open_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
         let volume = self.find_volume(name)?.clone();
         let path = volume.path.join(name);
-        let file = match File::options().read(true).write(true).open(&path) {
+        let file = match volume
+            .write_timer
+            .run_write(|| File::options().read(true).write(true).open(&path))
+        {
             Err(error) if is_write_protection(&error) => {
                 volume.record_failure(&error);
                 File::open(path)?
@@ -131,9 +168,9 @@ impl Disk for DirectoryDisk {
         self.remove_file(name)?;
         let mut result = Err(ErrorKind::NotFound.into());
         for (volume, _) in self.rank_volumes(placement)?.into_iter().rev() {
-            result = self.create_on_volume(volume, name);
+            result = volume.write_timer.run_write(|| self.create_on_volume(volume, name));
             match &result {
-                Ok(_) => break,
+                Ok(_) => return self.remove_other_copies(volume, name).and(result),
                 Err(error) => volume.record_failure(error),
             }
         }
@@ -143,29 +180,34 @@ impl Disk for DirectoryDisk {
     fn rename_file(&self, old_name: &str, new_name: &str) -> io::Result<()> {
         let volume = self.find_volume(old_name)?;
         let new_path = volume.path.join(new_name);
-        fs::rename(volume.path.join(old_name), &new_path)
-            .and_then(|()| sync_parent(&new_path))
-            .inspect_err(|error| volume.record_failure(error))?;
+        let rename = || {
+            fs::rename(volume.path.join(old_name), &new_path)?;
+            volume.directories.sync_directory(get_parent(&new_path))
+        };
+        volume.write_timer.run_write(rename).inspect_err(|error| volume.record_failure(error))?;
         self.set_tombstone(&new_path, false)?;
-        let mut other_volumes = self.volumes.iter().filter(|other| !Arc::ptr_eq(other, volume));
-        other_volumes.try_for_each(|other| self.remove_from_volume(other, new_name))
+        self.remove_other_copies(volume, new_name)
     }
 
     fn remove_file(&self, name: &str) -> io::Result<()> {
-        self.volumes.iter().try_for_each(|volume| self.remove_from_volume(volume, name))
+        self.volumes.iter().try_for_each(|volume| self.remove_from_volume(volume, name).map(drop))
     }
 
     fn list_files(&self, directory: &str) -> io::Result<Vec<String>> {
         let mut names = Vec::new();
         for (index, volume) in self.volumes.iter().enumerate() {
             let path = volume.path.join(directory);
-            if !path.is_dir() && (index > 0 || !path.try_exists()?) {
+            if !read_metadata(volume, &path)?
+                .is_some_and(|metadata| index == 0 || metadata.is_dir())
+            {
                 continue;
             }
             // A killed process leaves names that are visible but not durable.
             let mut ancestors = path.ancestors().take_while(|path| path.starts_with(&volume.path));
-            match ancestors.try_for_each(sync_directory) {
-                Err(error) if index > 0 && is_write_protection(&error) => {
+            let sync_ancestors =
+                || ancestors.try_for_each(|path| volume.directories.sync_directory(path));
+            match volume.write_timer.run_write(sync_ancestors) {
+                Err(error) if index > 0 && !is_resource_exhaustion(&error) => {
                     volume.record_failure(&error);
                 }
                 result => result?,
@@ -187,6 +229,10 @@ impl Disk for DirectoryDisk {
 
     fn check_volumes(&self) -> Vec<VolumeStatus> {
         self.volumes.iter().map(|volume| volume.check_status()).collect()
+    }
+
+    fn is_stalled(&self) -> bool {
+        self.volumes.iter().any(|volume| volume.is_stalled())
     }
 
     fn pause_thread(&self, duration: std::time::Duration) {
@@ -220,32 +266,54 @@ fn is_write_protection(error: &io::Error) -> bool {
     matches!(error.kind(), ErrorKind::ReadOnlyFilesystem | ErrorKind::PermissionDenied)
 }
 
-/// Creates `directory` and its missing ancestors, and makes each of them durable.
-pub(super) fn create_directory(directory: &Path) -> io::Result<()> {
-    if directory.is_dir() {
-        return Ok(());
+/// Returns `None` only if nothing is at `path`.
+fn read_metadata(volume: &Volume, path: &Path) -> io::Result<Option<fs::Metadata>> {
+    match volume.write_timer.run_write(|| fs::metadata(path)) {
+        Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => {
+            Ok(None)
+        }
+        result => result.map(Some),
     }
-    create_directory(get_parent(directory))?;
-    fs::create_dir_all(directory)?;
-    sync_parent(directory)
 }
 
-fn remove_path(path: &Path) -> io::Result<()> {
+fn remove_path(volume: &Volume, path: &Path) -> io::Result<()> {
     match fs::remove_file(path) {
-        Ok(()) => sync_parent(path),
+        Ok(()) => volume.directories.sync_directory(get_parent(path)),
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
         Err(error) => Err(error),
     }
 }
 
-fn sync_parent(path: &Path) -> io::Result<()> {
-    sync_directory(get_parent(path))
-}
+#[cfg(test)]
+mod tests {
+    use super::*;
 
-fn sync_directory(directory: &Path) -> io::Result<()> {
-    File::open(directory)?.sync_all()
-}
+    /// Returns a disk on which the last fsync of the directories `a` and `a/b` has failed.
+    fn open_disk_with_unsynced_directories(root: &Path) -> DirectoryDisk {
+        let disk = DirectoryDisk::open(root, &[]).unwrap();
+        let Volume { path, directories, .. } = &*disk.volumes[0];
+        for name in ["a", "a/b"] {
+            assert!(directories.sync_directory(&path.join(name)).is_err());
+        }
+        fs::create_dir_all(path.join("a/b")).unwrap();
+        disk
+    }
 
-fn get_parent(path: &Path) -> &Path {
-    path.parent().unwrap_or(path)
+    #[test]
+    fn listing_creation_and_removal_sync_the_directories_whose_names_may_not_be_durable() {
+        let calls: [fn(&DirectoryDisk) -> io::Result<()>; 3] = [
+            |disk| disk.list_files("a/b").map(drop),
+            |disk| disk.create_file("a/b/file", Placement::Primary).map(drop),
+            |disk| disk.remove_file("a/b/removed"),
+        ];
+        for call in calls {
+            let root = tempfile::tempdir().unwrap();
+            let disk = open_disk_with_unsynced_directories(root.path());
+            call(&disk).unwrap();
+            // A retry of an fsync that is still due would fail without the directories.
+            let Volume { path, directories, .. } = &*disk.volumes[0];
+            fs::remove_dir_all(path.join("a")).unwrap();
+            directories.retry_failed_syncs(&path.join("a/b/file")).unwrap();
+        }
+    }
 }

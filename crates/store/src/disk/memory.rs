@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
+use std::ops::Range;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -41,6 +42,9 @@ struct FileState {
     synced_length: usize,
     /// The durable contents of each sector that was written since the last sync.
     original_sectors: BTreeMap<usize, Vec<u8>>,
+    /// The durable contents of each sector whose writeback failed. As on Linux, reads return the
+    /// cached contents until those are discarded, and no later fsync writes them.
+    unwritten_sectors: BTreeMap<usize, Vec<u8>>,
     is_name_durable: bool,
 }
 
@@ -118,7 +122,7 @@ impl MemoryDisk {
         self.0.lock().get_used_bytes()
     }
 
-    /// Makes every fsync fail, or succeed again.
+    /// Makes every fsync fail and leave its writes only in the cache, or succeed again.
     pub fn set_sync_failure(&self, is_failing: bool) {
         self.0.lock().is_sync_failing = is_failing;
     }
@@ -170,13 +174,26 @@ impl FileState {
         for sector in offset / SECTOR_BYTES..end.div_ceil(SECTOR_BYTES) {
             let suffix = self.bytes.get(sector * SECTOR_BYTES..).unwrap_or_default();
             let original = &suffix[..suffix.len().min(SECTOR_BYTES)];
-            self.original_sectors.entry(sector).or_insert_with(|| original.to_vec());
+            let unwritten = self.unwritten_sectors.remove(&sector);
+            let get_original = || unwritten.unwrap_or_else(|| original.to_vec());
+            self.original_sectors.entry(sector).or_insert_with(get_original);
         }
         self.bytes.resize(self.bytes.len().max(end), 0);
         self.bytes[offset..end].copy_from_slice(bytes);
     }
 
+    fn discard_cache(&mut self, range: Range<u64>) {
+        let sectors = range.start as usize / SECTOR_BYTES..range.end as usize / SECTOR_BYTES;
+        for (sector, mut original) in self.unwritten_sectors.extract_if(sectors, |_, _| true) {
+            if let Some(current) = self.bytes.chunks_mut(SECTOR_BYTES).nth(sector) {
+                original.resize(current.len(), 0);
+                current.copy_from_slice(&original);
+            }
+        }
+    }
+
     fn tear_unsynced_writes(&mut self, random: &mut StdRng) {
+        self.discard_cache(0..u64::MAX);
         let (loss_probability, length) = match random.random_range(0..4) {
             0 => (0.0, self.bytes.len()),
             1 => (0.3, random.random_range(self.synced_length..=self.bytes.len())),
@@ -282,13 +299,23 @@ impl DiskFile for MemoryFile {
     }
 
     fn sync_data(&self) -> io::Result<()> {
-        if self.lock_disk_for_write()?.is_sync_failing {
+        let is_failing = self.lock_disk_for_write()?.is_sync_failing;
+        let mut state = self.state.lock();
+        let mut original_sectors = std::mem::take(&mut state.original_sectors);
+        if is_failing {
+            state.unwritten_sectors.append(&mut original_sectors);
             return Err(io::Error::other("injected fsync failure"));
         }
-        let mut state = self.state.lock();
-        state.original_sectors.clear();
         state.synced_length = state.bytes.len();
         Ok(())
+    }
+
+    fn discard_cache(&self) {
+        self.discard_cached_range(0..u64::MAX);
+    }
+
+    fn discard_cached_range(&self, range: Range<u64>) {
+        self.state.lock().discard_cache(range);
     }
 
     fn truncate(&self, length: u64) -> io::Result<()> {

@@ -1,12 +1,14 @@
 //! The file operations that the store needs, on a real directory or in seeded memory.
 
 mod directory;
+mod directory_sync;
 mod memory;
 mod read_only;
 mod statistics;
 mod volume;
 
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -37,6 +39,8 @@ pub struct VolumeStatus {
 }
 
 /// A namespace of files. Names are relative paths with `/` separators, unique across volumes.
+///
+/// A modifying call that fails may have taken effect, durably or not.
 pub trait Disk: Send + Sync {
     /// Opens an existing file for reading and writing.
     fn open_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>>;
@@ -61,6 +65,11 @@ pub trait Disk: Send + Sync {
     /// Measures each volume, the data directory first, and retries those that have failed.
     fn check_volumes(&self) -> Vec<VolumeStatus>;
 
+    /// Whether a call to some volume has not returned for seconds. Does no I/O.
+    fn is_stalled(&self) -> bool {
+        false
+    }
+
     /// Returns bytes that nobody who supplies data to the store can predict.
     fn generate_nonce(&self) -> [u8; 16] {
         rand::random()
@@ -83,6 +92,19 @@ pub trait DiskFile: Send + Sync {
 
     /// Lets the operating system reuse the cache pages of all synced bytes.
     fn discard_cache(&self) {}
+
+    /// Like [`Self::discard_cache`], for the pages within `range`, which is not empty.
+    fn discard_cached_range(&self, _range: Range<u64>) {}
+
+    /// Makes later reads return only what is durable, also if the fsync fails.
+    ///
+    /// A killed process leaves writes that are readable but not durable. If one of its fsyncs failed,
+    /// it also leaves clean pages that the disk lacks, which no later fsync writes or reports.
+    fn sync_and_discard_cache(&self) -> io::Result<()> {
+        let result = self.sync_data();
+        self.discard_cache();
+        result
+    }
 
     /// Shortens a removed file to `length` bytes. Fails if the file still has a name.
     fn truncate(&self, length: u64) -> io::Result<()>;

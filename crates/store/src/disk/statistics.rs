@@ -35,7 +35,7 @@ impl FillRate {
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct WriteTimes {
-    /// The age of the oldest write or fsync that has not returned.
+    /// The age of the oldest call to the volume that has not returned.
     pub pending: Duration,
     /// The moving mean of the last few fsyncs.
     pub sync: Duration,

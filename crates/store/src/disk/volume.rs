@@ -2,6 +2,8 @@
 
 use std::fs::{self, File, TryLockError};
 use std::io::{self, ErrorKind};
+use std::num::NonZeroU64;
+use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -9,15 +11,17 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 
-use super::directory::create_directory;
+use super::directory_sync::Directories;
 use super::statistics::{FillRate, WriteTimer};
 use super::{DiskFile, VolumeStatus};
+use crate::error::is_resource_exhaustion;
 
 const LOCK_FILE_NAME: &str = "store.lock";
 const PROBE_FILE_NAME: &str = "store.probe";
 const MIN_LOGGED_SYNC_TIME: Duration = Duration::from_millis(5);
 /// A failed volume is tried again this long after its last failure.
 const PROBE_INTERVAL: Duration = Duration::from_secs(5);
+const STALL_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub(super) struct Volume {
     pub path: PathBuf,
@@ -26,13 +30,15 @@ pub(super) struct Volume {
     failure: Mutex<Option<(String, Instant)>>,
     fill_rate: Mutex<FillRate>,
     pub write_timer: WriteTimer,
+    pub directories: Directories,
 }
 
 impl Volume {
     /// Creates and locks the directory at `path`.
     pub fn open(path: &Path) -> io::Result<Arc<Self>> {
         let open = || {
-            create_directory(&std::path::absolute(path)?)?;
+            let directories = Directories::default();
+            directories.create_directory(&std::path::absolute(path)?)?;
             // Tombstones name their files by this path.
             let path = path.canonicalize()?;
             Ok(Arc::new(Self {
@@ -40,6 +46,7 @@ impl Volume {
                 failure: Mutex::default(),
                 fill_rate: Mutex::new(FillRate::new(Instant::now())),
                 write_timer: WriteTimer::default(),
+                directories,
                 path,
             }))
         };
@@ -50,17 +57,20 @@ impl Volume {
     }
 
     pub fn query_available_bytes(&self) -> io::Result<u64> {
-        Ok(query_space(&self.path)?.0)
+        Ok(self.write_timer.run_write(|| query_space(&self.path))?.0)
     }
 
     pub fn has_failed(&self) -> bool {
         self.failure.lock().is_some()
     }
 
+    pub fn is_stalled(&self) -> bool {
+        self.write_timer.get_times().pending >= STALL_TIMEOUT
+    }
+
     /// Records the failure of a modifying operation, unless its cause lies outside the volume.
     pub fn record_failure(&self, error: &io::Error) {
-        use rustix::io::Errno;
-        if matches!(Errno::from_io_error(error), Some(Errno::MFILE | Errno::NFILE | Errno::NOMEM)) {
+        if is_resource_exhaustion(error) {
             return;
         }
         if self.failure.lock().replace((error.to_string(), Instant::now())).is_none() {
@@ -70,6 +80,10 @@ impl Volume {
 
     /// Measures the volume, and finds out whether it has failed or recovered.
     pub fn check_status(&self) -> VolumeStatus {
+        self.write_timer.run_write(|| self.measure_status())
+    }
+
+    fn measure_status(&self) -> VolumeStatus {
         let failure_age = self.failure.lock().as_ref().map(|(_, time)| time.elapsed());
         let result = match failure_age {
             None => {
@@ -110,7 +124,7 @@ pub(super) struct VolumeFile {
 
 impl DiskFile for VolumeFile {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        self.file.read_exact_at(buffer, offset)
+        self.volume.write_timer.run_write(|| self.file.read_exact_at(buffer, offset))
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
@@ -134,9 +148,11 @@ impl DiskFile for VolumeFile {
     }
 
     fn discard_cache(&self) {
-        // It is only advice.
-        #[cfg(target_os = "linux")]
-        let _ = rustix::fs::fadvise(&self.file, 0, None, rustix::fs::Advice::DontNeed);
+        discard_pages(&self.file, 0, None);
+    }
+
+    fn discard_cached_range(&self, range: Range<u64>) {
+        discard_pages(&self.file, range.start, NonZeroU64::new(range.end - range.start));
     }
 
     fn truncate(&self, length: u64) -> io::Result<()> {
@@ -144,12 +160,20 @@ impl DiskFile for VolumeFile {
         if self.file.metadata()?.nlink() > 0 {
             return Err(ErrorKind::ResourceBusy.into());
         }
-        self.file.set_len(length)
+        self.volume.write_timer.run_write(|| self.file.set_len(length))
     }
 
     fn get_length(&self) -> io::Result<u64> {
         Ok(self.file.metadata()?.len())
     }
+}
+
+/// Drops the clean pages from `offset` on, up to `length` or the end of `file`.
+#[cfg_attr(not(target_os = "linux"), allow(unused_variables))]
+fn discard_pages(file: &File, offset: u64, length: Option<NonZeroU64>) {
+    // It fails only for a pipe or invalid arguments.
+    #[cfg(target_os = "linux")]
+    let _ = rustix::fs::fadvise(file, offset, length, rustix::fs::Advice::DontNeed);
 }
 
 /// Returns the free and the total bytes.

@@ -19,12 +19,16 @@ use self::merge::Merge;
 pub(crate) use self::run::{PageCache, Run};
 pub(crate) use self::writer::RunWriter;
 use crate::disk::Placement;
-use crate::error::ignore_damage;
+use crate::error::ignore_unreadable;
 use crate::files::Files;
 
 const RUN_SUFFIX: &str = ".index";
 const MERGE_FAN_IN: usize = 8;
 const MERGE_STEP_ROW_COUNT: usize = 1 << 20;
+
+/// Identifies the contents of a source. Its number does not: on another node's volume, or before a
+/// refill, the same number has other contents.
+pub(crate) type SourceId = u64;
 
 /// A table of `N`-byte rows, identified by its position in each run.
 #[derive(Clone, Copy)]
@@ -66,14 +70,23 @@ impl Index {
         }
     }
 
-    /// Opens the runs of sources `0..source_count`, and removes all other files.
-    pub fn load_runs(&self, source_count: u32) -> io::Result<()> {
+    /// Opens the runs of sources `0..source_count` if `is_current` accepts the number and id of each
+    /// of their sources, and removes all other files.
+    pub fn load_runs(
+        &self,
+        source_count: u32,
+        is_current: impl Fn(u32, SourceId) -> bool,
+    ) -> io::Result<()> {
+        let is_usable = |run: &Run| {
+            let mut sources = run.sources.clone().zip(&run.source_ids);
+            run.sources.end <= source_count && sources.all(|(number, id)| is_current(number, *id))
+        };
         let Self { files, cache, directory, .. } = self;
         let mut candidates = Vec::new();
         for stem in files.recover_directory(directory, RUN_SUFFIX)? {
             let name = format!("{directory}/{stem}{RUN_SUFFIX}");
-            match ignore_damage(Run::open(files, cache, &name))? {
-                Some(run) if run.sources.end <= source_count => candidates.push((run, name)),
+            match ignore_unreadable(Run::open(files, cache, &name))? {
+                Some(run) if is_usable(&run) => candidates.push((run, name)),
                 _ => files.disk.remove_file(&name)?,
             }
         }
@@ -108,9 +121,10 @@ impl Index {
     pub fn add_source(
         &self,
         source: u32,
+        source_id: SourceId,
         write_tables: impl FnOnce(&mut RunWriter) -> io::Result<()>,
     ) -> io::Result<()> {
-        let mut writer = self.create_writer(source..source + 1)?;
+        let mut writer = self.create_writer(source..source + 1, vec![source_id])?;
         write_tables(&mut writer)?;
         self.install_run(writer)
     }
@@ -132,14 +146,16 @@ impl Index {
             (Some(merge), _) => merge,
             (None, Some(inputs)) => {
                 let sources = inputs[0].sources.start..inputs[MERGE_FAN_IN - 1].sources.end;
-                Merge::new(inputs.to_vec(), self.create_writer(sources)?)
+                let source_ids = inputs.iter().flat_map(|run| &run.source_ids).copied().collect();
+                Merge::new(inputs.to_vec(), self.create_writer(sources, source_ids)?)
             }
             (None, None) => return Ok(()),
         };
-        match ignore_damage(merge.advance(MERGE_STEP_ROW_COUNT))? {
-            Some(true) => self.install_run(merge.writer)?,
-            Some(false) => *pending_merge = Some(merge),
-            None => {}
+        match merge.advance(MERGE_STEP_ROW_COUNT) {
+            Ok(true) => self.install_run(merge.writer)?,
+            Ok(false) => *pending_merge = Some(merge),
+            Err(_) if runs.iter().any(|run| run.is_damaged()) => {}
+            Err(error) => return Err(error),
         }
         Ok(())
     }
@@ -151,13 +167,13 @@ impl Index {
         let (mut skipped_count, mut read_bytes) = (*scrub_page, 0);
         for run in self.get_runs().iter() {
             let name = self.get_run_name(&run.sources);
-            if ignore_damage(Run::open(&self.files, &self.cache, &name))?.is_none() {
+            if ignore_unreadable(Run::open(&self.files, &self.cache, &name))?.is_none() {
                 run.mark_damaged();
             }
             for &extent in &run.tables {
                 for page_index in skipped_count..extent.get_page_count() {
                     *scrub_page += 1;
-                    let page = ignore_damage(run.read_page(extent, page_index))?;
+                    let page = ignore_unreadable(run.read_page(extent, page_index))?;
                     read_bytes += page.map_or(max_bytes, |page| page.len());
                     if read_bytes >= max_bytes {
                         return Ok(());
@@ -170,9 +186,13 @@ impl Index {
         Ok(())
     }
 
-    fn create_writer(&self, sources: Range<u32>) -> io::Result<RunWriter> {
+    fn create_writer(
+        &self,
+        sources: Range<u32>,
+        source_ids: Vec<SourceId>,
+    ) -> io::Result<RunWriter> {
         let file = self.files.create_writer(&self.get_run_name(&sources), Placement::AnyVolume)?;
-        Ok(RunWriter::new(file, sources))
+        Ok(RunWriter::new(file, sources, source_ids))
     }
 
     /// Commits a run, and removes those that it overlaps: merge inputs, or a damaged run.
@@ -212,7 +232,7 @@ pub(crate) fn list_run_files(
 }
 
 /// Returns how many sources, from the first, intact runs cover without a gap.
-fn count_covered_sources(runs: &[Arc<Run>]) -> u32 {
+pub(crate) fn count_covered_sources(runs: &[Arc<Run>]) -> u32 {
     runs.iter().fold(0, |count, run| {
         if run.sources.start == count && !run.is_damaged() { run.sources.end } else { count }
     })

@@ -7,14 +7,14 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::Table;
+use super::{SourceId, Table};
 use crate::cache::Cache;
 use crate::checksum::{RECORD_HEADER_BYTES, parse_record};
 use crate::disk::DiskFile;
-use crate::error::{create_damage_error, is_damage};
+use crate::error::{create_damage_error, is_unreadable};
 use crate::files::{Files, Format};
 
-pub(super) const RUN_FORMAT: Format = Format { magic: *b"VRCT-IDX", version: 1 };
+pub(super) const RUN_FORMAT: Format = Format { magic: *b"VRCT-IDX", version: 2 };
 const MAX_PAGE_BYTES: usize = 4096;
 
 /// Verified pages of all runs, by run id and file offset.
@@ -32,6 +32,8 @@ impl PageCache {
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(super) struct RunFooter {
     pub sources: Range<u32>,
+    /// One for each of `sources`.
+    pub source_ids: Vec<SourceId>,
     pub tables: Vec<TableExtent>,
 }
 
@@ -65,6 +67,7 @@ impl TableExtent {
 pub(crate) struct Run {
     /// The numbers of the segments or packs that this run indexes.
     pub sources: Range<u32>,
+    pub(super) source_ids: Vec<SourceId>,
     pub(super) tables: Vec<TableExtent>,
     pub(super) file_bytes: u64,
     id: u64,
@@ -75,9 +78,11 @@ pub(crate) struct Run {
 
 impl Run {
     pub(super) fn open(files: &Files, cache: &Arc<PageCache>, name: &str) -> io::Result<Self> {
-        let (file, RunFooter { sources, tables }) = files.open_with_footer(name, RUN_FORMAT)?;
+        let (file, RunFooter { sources, source_ids, tables }) =
+            files.open_with_footer(name, RUN_FORMAT)?;
         Ok(Self {
             sources,
+            source_ids,
             tables,
             file_bytes: file.get_length()?,
             id: cache.next_run_id.fetch_add(1, Ordering::Relaxed),
@@ -130,7 +135,7 @@ impl Run {
         let (offset, length) = extent.locate_page(page_index);
         let bytes = self.file.read_range(offset, length);
         let result = bytes.and_then(|bytes| Ok(parse_record(&bytes, offset)?.into()));
-        if result.as_ref().is_err_and(is_damage) {
+        if result.as_ref().is_err_and(is_unreadable) {
             self.mark_damaged();
         }
         result

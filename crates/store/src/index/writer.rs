@@ -3,12 +3,14 @@
 use std::io;
 use std::ops::Range;
 
+use super::SourceId;
 use super::run::{RUN_FORMAT, RunFooter, TableExtent};
 use crate::checksum::append_record;
 use crate::files::FileWriter;
 
 pub(crate) struct RunWriter {
     pub(super) sources: Range<u32>,
+    source_ids: Vec<SourceId>,
     file: FileWriter,
     tables: Vec<TableExtent>,
     page: Vec<u8>,
@@ -16,8 +18,8 @@ pub(crate) struct RunWriter {
 }
 
 impl RunWriter {
-    pub(super) fn new(file: FileWriter, sources: Range<u32>) -> Self {
-        Self { sources, file, tables: Vec::new(), page: Vec::new(), max_page_length: 0 }
+    pub(super) fn new(file: FileWriter, sources: Range<u32>, source_ids: Vec<SourceId>) -> Self {
+        Self { sources, source_ids, file, tables: Vec::new(), page: Vec::new(), max_page_length: 0 }
     }
 
     /// Writes the next table. `rows` must be in byte order.
@@ -46,7 +48,8 @@ impl RunWriter {
 
     pub(super) fn commit(mut self) -> io::Result<()> {
         self.flush_page()?;
-        let footer = RunFooter { sources: self.sources, tables: self.tables };
+        let footer =
+            RunFooter { sources: self.sources, source_ids: self.source_ids, tables: self.tables };
         self.file.commit_with_footer(RUN_FORMAT, footer).map(drop)
     }
 

@@ -11,7 +11,7 @@ use veract_protocol::{HashedBlock, Height, LaneId};
 use super::LaneLog;
 use super::manifest::Manifest;
 use super::recent_blocks::get_cache_weight;
-use crate::error::{Result, create_damage_error, ignore_damage, is_damage};
+use crate::error::{Result, create_damage_error, ignore_damage, is_unreadable};
 use crate::files::Files;
 use crate::segment::Segment;
 
@@ -81,7 +81,7 @@ impl LaneLog {
         read: impl FnOnce(&Segment) -> io::Result<T>,
     ) -> Result<T> {
         match self.get_segment(segment_number).and_then(|segment| read(&segment)) {
-            Err(error) if is_damage(&error) => Err(self.report_damage(segment_number, &error)),
+            Err(error) if is_unreadable(&error) => Err(self.report_damage(segment_number, &error)),
             result => Ok(result?),
         }
     }

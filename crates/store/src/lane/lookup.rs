@@ -7,7 +7,7 @@ use std::sync::Arc;
 use veract_protocol::{HashedEntry, Height, MessageId, ProcessId, RecordKey};
 
 use super::LaneLog;
-use crate::error::{Result, StoreError, ignore_damage};
+use crate::error::{Result, StoreError, ignore_unreadable};
 use crate::index::Run;
 use crate::segment::tables::{RECORD_TABLE, decode_record_row, encode_record_row};
 
@@ -94,7 +94,7 @@ impl LaneLog {
 
     /// Converts the result of an index read. A damaged run has marked itself for rebuilding.
     pub(super) fn check_index<T>(&self, result: io::Result<T>) -> Result<T> {
-        ignore_damage(result)?.ok_or(StoreError::IndexRebuilding { lane: self.0.id })
+        ignore_unreadable(result)?.ok_or(StoreError::IndexRebuilding { lane: self.0.id })
     }
 }
 

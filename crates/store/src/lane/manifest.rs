@@ -9,6 +9,7 @@ use veract_protocol::{Hash, Height, LaneId};
 
 use crate::error::{Result, StoreError};
 use crate::files::{Files, Format};
+use crate::index::SourceId;
 use crate::segment::Segment;
 
 const MANIFEST_FORMAT: Format = Format { magic: *b"VRCT-MAN", version: 1 };
@@ -88,10 +89,13 @@ impl Manifest {
             .try_for_each(|name| files.write_value(name, MANIFEST_FORMAT, self))
     }
 
-    /// Rewrites the copies if one differs from `self`.
+    /// Rewrites the copies if one is unreadable or differs from `self`.
     pub fn scrub(&self, files: &Files, lane: LaneId) -> Result<()> {
         let is_intact = self.segments.is_empty()
-            || Self::read_copies(files, lane)?.iter().all(|copy| copy.as_ref() == Some(self));
+            || match Self::read_copies(files, lane) {
+                Err(StoreError::Io { .. }) => false,
+                copies => copies?.iter().all(|copy| copy.as_ref() == Some(self)),
+            };
         if is_intact { Ok(()) } else { self.write(files, lane) }
     }
 
@@ -113,8 +117,16 @@ impl Manifest {
         earlier.last().map_or(0, |segment| segment.last_height) + 1..=later[0].last_height
     }
 
+    /// Identifies the blocks of a segment: the root covers all up to its last, and the first height
+    /// selects those that it holds.
+    pub fn get_source_id(&self, segment_number: u32) -> SourceId {
+        let root = self.segments[segment_number as usize].root;
+        u64::from_le_bytes(root.0.as_chunks().0[0]) ^ self.get_heights(segment_number).start()
+    }
+
     pub fn open_segment(&self, files: &Files, lane: LaneId, number: u32) -> io::Result<Segment> {
-        Segment::open(files, &get_segment_name(lane, number), self.segments[number as usize].root)
+        let (name, root) = (get_segment_name(lane, number), self.segments[number as usize].root);
+        Segment::open(files, &name, *self.get_heights(number).start(), root)
     }
 
     fn read_copies(files: &Files, lane: LaneId) -> Result<Vec<Option<Self>>> {

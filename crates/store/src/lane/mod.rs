@@ -19,7 +19,7 @@ mod tree;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
@@ -53,6 +53,8 @@ pub(crate) struct SharedResources {
     pub page_cache: Arc<PageCache>,
     /// The committed, unsealed blocks of all lanes, as of the last sync or maintenance task.
     pub backlog_bytes: AtomicU64,
+    /// The lanes that have been opened.
+    lane_count: AtomicU64,
     /// By lane, segment number and the lane's segment generation.
     open_segments: Cache<(LaneId, u32, u64), Arc<Segment>>,
     /// Committed blocks that were read after they had left their lane's cache.
@@ -64,6 +66,7 @@ impl SharedResources {
         Self {
             page_cache: Arc::new(PageCache::new(options.read_cache_bytes)),
             backlog_bytes: AtomicU64::new(0),
+            lane_count: AtomicU64::new(0),
             open_segments: Cache::new(MAX_OPEN_SEGMENT_COUNT, 1),
             decoded_blocks: Cache::new(options.read_cache_bytes, TYPICAL_BLOCK_BYTES),
             files,
@@ -91,6 +94,9 @@ struct Lane {
     segment_generation: AtomicU64,
     /// Held by whoever writes the lane's segments, index or manifest.
     maintenance: Mutex<ScrubCursor>,
+    /// The manifest of a seal that has written its segment and run. If its write fails, a copy may
+    /// be on the disk all the same, so the retry writes only this manifest again.
+    pending_manifest: Mutex<Option<Arc<Manifest>>>,
     snapshot_lock: Mutex<()>,
 }
 
@@ -98,6 +104,7 @@ impl LaneLog {
     /// Returns a log whose index has no runs yet; see [`Self::load_index`].
     pub(crate) fn new(shared: Arc<SharedResources>, state: LaneState) -> Self {
         let index_directory = get_lane_path(state.lane, INDEX_DIRECTORY);
+        shared.lane_count.fetch_add(1, Ordering::Relaxed);
         Self(Arc::new(Lane {
             id: state.lane,
             index: Index::new(&shared.files, &shared.page_cache, index_directory),
@@ -106,13 +113,16 @@ impl LaneLog {
             damaged_segments: Mutex::default(),
             segment_generation: AtomicU64::new(0),
             maintenance: Mutex::default(),
+            pending_manifest: Mutex::default(),
             snapshot_lock: Mutex::default(),
         }))
     }
 
-    /// Opens the index runs of the sealed segments and removes all other runs.
+    /// Opens the index runs that were built from the sealed segments, and removes all other runs.
     pub(crate) fn load_index(&self) -> Result<()> {
-        Ok(self.0.index.load_runs(self.get_manifest().get_segment_count())?)
+        let manifest = self.get_manifest();
+        let is_current = |number, source_id| manifest.get_source_id(number) == source_id;
+        Ok(self.0.index.load_runs(manifest.get_segment_count(), is_current)?)
     }
 
     /// Appends `block`.

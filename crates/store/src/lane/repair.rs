@@ -13,8 +13,8 @@ use super::LaneLog;
 use super::proofs::StoredTree;
 use super::sealing::compute_nodes;
 use super::tree::{count_nodes, get_peaks};
-use crate::error::{Result, StoreError, create_damage_error, ignore_damage};
-use crate::segment::{IndexedBlock, SegmentBuilder};
+use crate::error::{Result, StoreError, create_damage_error, ignore_unreadable, is_unreadable};
+use crate::segment::{IndexedBlock, Segment, SegmentBuilder};
 
 /// A segment that has to be rewritten. Damage is not stored: after a restart it is found again.
 #[derive(Default)]
@@ -22,6 +22,8 @@ pub(super) struct SegmentDamage {
     /// Unreadable blocks without a replacement. Empty if only derived data is damaged.
     missing_heights: HeightSet,
     replacements: BTreeMap<Height, Arc<IndexedBlock>>,
+    /// Whether the file is missing, cannot be opened or holds other blocks.
+    pub is_file_lost: bool,
 }
 
 type HeightSet = rangemap::RangeInclusiveSet<Height>;
@@ -32,6 +34,27 @@ impl LaneLog {
     pub fn get_damaged_ranges(&self) -> Vec<RangeInclusive<Height>> {
         let segments = self.0.damaged_segments.lock();
         segments.values().flat_map(|damage| damage.missing_heights.iter().cloned()).collect()
+    }
+
+    /// Returns the number of segments of which no block can be read, as after the loss of a volume.
+    /// It is complete when the store has been opened, and the scrub finds later losses.
+    pub fn count_lost_segments(&self) -> usize {
+        self.0.damaged_segments.lock().values().filter(|damage| damage.is_file_lost).count()
+    }
+
+    /// Opens each segment, and records those that are lost.
+    pub(crate) fn find_lost_segments(&self) -> Result<()> {
+        for segment_number in 0..self.get_manifest().get_segment_count() {
+            let error = match self.open_segment(segment_number) {
+                Ok(_) => continue,
+                Err(error) if is_unreadable(&error) => self.report_damage(segment_number, &error),
+                Err(error) => error.into(),
+            };
+            if !matches!(error, StoreError::Corrupt { .. }) {
+                return Err(error);
+            }
+        }
+        Ok(())
     }
 
     /// Takes untrusted replacements for damaged blocks, in any number of calls, and ignores other
@@ -55,7 +78,13 @@ impl LaneLog {
         let lane = self.0.id;
         let generation = self.0.segment_generation.load(Ordering::Acquire);
         let heights = self.get_manifest().get_heights(segment_number);
-        let damage = match self.find_unreadable_heights(segment_number, &heights) {
+        let find_damage = || -> io::Result<_> {
+            Ok(match ignore_unreadable(self.open_segment(segment_number))? {
+                Some(segment) => (find_unreadable_heights(&segment)?, false),
+                None => (Some(heights.clone().collect()), true),
+            })
+        };
+        let (damage, is_file_lost) = match find_damage() {
             Ok(damage) => damage,
             Err(error) => return error.into(),
         };
@@ -70,6 +99,7 @@ impl LaneLog {
             tracing::warn!(%lane, segment_number, %cause, "segment is damaged");
             SegmentDamage::default()
         });
+        damage.is_file_lost = is_file_lost;
         let unreplaced_heights =
             (unreadable_heights.iter()).filter(|height| !damage.replacements.contains_key(height));
         damage.missing_heights.extend(unreplaced_heights.map(|&height| height..=height));
@@ -97,17 +127,23 @@ impl LaneLog {
         if root != manifest.segments[segment_number as usize].root {
             // Without leaf hashes the false block is unknown, so all are fetched again.
             let missing_heights = HeightSet::from_iter([heights.clone()]);
-            let damage = SegmentDamage { missing_heights, replacements: BTreeMap::new() };
-            self.0.damaged_segments.lock().insert(segment_number, damage);
+            let mut segments = self.0.damaged_segments.lock();
+            let damage = segments.entry(segment_number).or_default();
+            (damage.missing_heights, damage.replacements) = (missing_heights, BTreeMap::new());
             return Err(StoreError::RepairMismatch { lane, heights });
         }
         let builder = SegmentBuilder::new(segment_number, &blocks);
         self.write_segment(segment_number, &builder, &nodes, root)?;
+        self.clear_damage(segment_number);
+        tracing::info!(%lane, segment_number, "segment was repaired");
+        Ok(())
+    }
+
+    /// Forgets the damage of a segment whose file is intact now.
+    pub(super) fn clear_damage(&self, segment_number: u32) {
         let mut segments = self.0.damaged_segments.lock();
         self.0.segment_generation.fetch_add(1, Ordering::Release);
         segments.remove(&segment_number);
-        tracing::info!(%lane, segment_number, "segment was repaired");
-        Ok(())
     }
 
     /// Returns all blocks of a segment, with replacements in place of damaged ones.
@@ -163,22 +199,15 @@ impl LaneLog {
             self.get_segment(segment_number).ok()?.create_cursor().read_node(node_index).ok()
         })
     }
+}
 
-    /// Returns the blocks in damaged frames, or `None` if the segment is intact.
-    fn find_unreadable_heights(
-        &self,
-        segment_number: u32,
-        heights: &RangeInclusive<Height>,
-    ) -> io::Result<Option<BTreeSet<Height>>> {
-        let Some(segment) = ignore_damage(self.open_segment(segment_number))? else {
-            return Ok(Some(heights.clone().collect()));
-        };
-        let (mut unreadable_heights, mut buffer) = (None::<BTreeSet<_>>, Vec::new());
-        for index in 0..segment.get_frame_count() {
-            if ignore_damage(segment.read_frame(index, &mut buffer))?.is_none() {
-                unreadable_heights.get_or_insert_default().extend(segment.get_frame_heights(index));
-            }
+/// Returns the blocks in damaged frames, or `None` if `segment` is intact.
+fn find_unreadable_heights(segment: &Segment) -> io::Result<Option<BTreeSet<Height>>> {
+    let (mut unreadable_heights, mut buffer) = (None::<BTreeSet<_>>, Vec::new());
+    for index in 0..segment.get_frame_count() {
+        if ignore_unreadable(segment.read_frame(index, &mut buffer))?.is_none() {
+            unreadable_heights.get_or_insert_default().extend(segment.get_frame_heights(index));
         }
-        Ok(unreadable_heights)
     }
+    Ok(unreadable_heights)
 }

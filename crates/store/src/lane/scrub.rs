@@ -3,13 +3,15 @@
 use std::io;
 
 use super::LaneLog;
-use crate::error::{Result, is_damage};
+use crate::error::{Result, is_unreadable};
 
 /// The next frame to check.
 #[derive(Default)]
 pub(super) struct ScrubCursor {
     segment_number: u32,
     frame_index: usize,
+    /// Whether the segment was known to be damaged when its first frame was checked.
+    was_damaged: bool,
 }
 
 impl LaneLog {
@@ -20,19 +22,28 @@ impl LaneLog {
         let (manifest, mut remaining_bytes) = (self.get_manifest(), max_bytes);
         self.0.index.scrub(max_bytes / 8)?;
         while cursor.segment_number < manifest.get_segment_count() {
-            let is_known = self.0.damaged_segments.lock().contains_key(&cursor.segment_number);
-            if !is_known {
-                match self.scrub_frames(&mut cursor, &mut remaining_bytes) {
-                    Ok(true) => {}
-                    Ok(false) => return Ok(()),
-                    Err(error) if !is_damage(&error) => return Err(error.into()),
-                    Err(error) => drop(self.report_damage(cursor.segment_number, &error)),
-                }
+            let number = cursor.segment_number;
+            let is_file_lost =
+                self.0.damaged_segments.lock().get(&number).map(|damage| damage.is_file_lost);
+            if cursor.frame_index == 0 {
+                cursor.was_damaged = is_file_lost.is_some();
             }
-            *cursor = ScrubCursor { segment_number: cursor.segment_number + 1, frame_index: 0 };
+            match self.scrub_frames(&mut cursor, &mut remaining_bytes) {
+                // The errors of a disk can end, and a volume can return.
+                Ok(true) if cursor.was_damaged => self.clear_damage(number),
+                Ok(true) => {}
+                Ok(false) => return Ok(()),
+                Err(error) if !is_unreadable(&error) => return Err(error.into()),
+                Err(_)
+                    if is_file_lost
+                        .is_some_and(|is_lost| is_lost || self.open_segment(number).is_ok()) => {}
+                Err(error) => drop(self.report_damage(number, &error)),
+            }
+            *cursor = ScrubCursor { segment_number: number + 1, ..ScrubCursor::default() };
         }
         *cursor = ScrubCursor::default();
-        manifest.scrub(&self.0.shared.files, self.0.id)
+        let pending_manifest = self.0.pending_manifest.lock().clone();
+        pending_manifest.unwrap_or(manifest).scrub(&self.0.shared.files, self.0.id)
     }
 
     /// Returns whether it reached the end of the cursor's segment.

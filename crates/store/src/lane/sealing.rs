@@ -80,7 +80,9 @@ impl LaneLog {
     }
 
     fn find_task(&self) -> Option<LaneTask> {
-        if self.count_sealable_bytes() >= self.0.shared.options.segment_bytes as u64 {
+        if self.0.pending_manifest.lock().is_some()
+            || self.count_sealable_bytes() >= self.get_sealing_threshold()
+        {
             return Some(LaneTask::Seal);
         }
         let (index, segment_count) = (&self.0.index, self.get_manifest().get_segment_count());
@@ -91,6 +93,19 @@ impl LaneLog {
             .or_else(|| index.needs_merge(segment_count).then_some(LaneTask::MergeRuns))
     }
 
+    /// Returns the size from which the committed blocks are sealed. Many lanes would reach the limit
+    /// on the backlog before any fills a segment. So from half of that limit on, a lane seals its
+    /// share of that half, which at least one lane has.
+    fn get_sealing_threshold(&self) -> u64 {
+        let SharedResources { options, backlog_bytes, lane_count, .. } = &*self.0.shared;
+        let (segment_bytes, half_bytes) =
+            (options.segment_bytes as u64, options.max_backlog_bytes / 2);
+        if backlog_bytes.load(Ordering::Relaxed) <= half_bytes {
+            return segment_bytes;
+        }
+        (half_bytes / lane_count.load(Ordering::Relaxed)).clamp(1, segment_bytes)
+    }
+
     /// Returns the size of the committed blocks that are not sealed.
     pub(crate) fn count_sealable_bytes(&self) -> u64 {
         let state = self.0.state.read();
@@ -99,6 +114,24 @@ impl LaneLog {
 
     /// Moves up to one segment of committed blocks, of which there is at least one, out of the tail.
     fn seal_segment(&self) -> Result<()> {
+        let shared = &self.0.shared;
+        let pending_manifest = self.0.pending_manifest.lock().clone();
+        let manifest = pending_manifest.map_or_else(|| self.write_next_segment(), Ok)?;
+        *self.0.pending_manifest.lock() = Some(manifest.clone());
+        manifest.write(&shared.files, self.0.id)?;
+        *self.0.pending_manifest.lock() = None;
+
+        let (mut state, last_height) = (self.0.state.write(), manifest.get_last_height());
+        let block_count = last_height - state.manifest.get_last_height();
+        state.manifest = manifest;
+        state.tail.remove_sealed(block_count as usize);
+        state.tree.advance_base(last_height.saturating_sub(shared.options.resident_tree_blocks));
+        state.rewrite_records(&shared.wal, 0);
+        Ok(())
+    }
+
+    /// Writes the next segment and its index run, and returns the manifest that commits them.
+    fn write_next_segment(&self) -> Result<Arc<Manifest>> {
         let shared = &self.0.shared;
         let state = self.0.state.read();
         let segment_bytes = shared.options.segment_bytes as u64;
@@ -112,26 +145,23 @@ impl LaneLog {
         let mut manifest = Manifest::clone(&self.get_manifest());
         let segment_number = manifest.get_segment_count();
         if segment_number == 0 {
-            // An added volume may hold runs from before the data directory was lost.
-            self.load_index()?;
+            // Frees the runs that an added volume holds from before the data directory was lost.
+            // None of them is in use, so a volume that fails here need not stop sealing.
+            _ = self.load_index();
         }
         let (root, nodes) = compute_nodes(std::mem::replace(&mut manifest.peaks, peaks), &blocks);
         let builder = SegmentBuilder::new(segment_number, &blocks);
         manifest.stored_bytes += self.write_segment(segment_number, &builder, &nodes, root)?;
-        self.0.index.add_source(segment_number, |writer| builder.write_tables(writer))?;
         manifest.segments.push(SegmentDescriptor { last_height, root });
+        let source_id = manifest.get_source_id(segment_number);
+        self.0
+            .index
+            .add_source(segment_number, source_id, |writer| builder.write_tables(writer))?;
         manifest.term_starts = term_starts;
         manifest.entry_count += blocks.iter().map(|block| block.entries.len() as u64).sum::<u64>();
         // Metadata that was set before these blocks must be durable no later than they are.
         shared.wal.wait_until_durable(&shared.files, wal_position)?;
-        manifest.write(&shared.files, self.0.id)?;
-
-        let mut state = self.0.state.write();
-        state.manifest = Arc::new(manifest);
-        state.tail.remove_sealed(blocks.len());
-        state.tree.advance_base(last_height.saturating_sub(shared.options.resident_tree_blocks));
-        state.rewrite_records(&shared.wal, 0);
-        Ok(())
+        Ok(Arc::new(manifest))
     }
 
     /// Creates or replaces a segment's file, and returns its length.
@@ -151,7 +181,11 @@ impl LaneLog {
     fn index_segment(&self, segment_number: u32) -> Result<()> {
         let blocks = self.load_segment_blocks(segment_number)?;
         let builder = SegmentBuilder::new(segment_number, &blocks);
-        Ok(self.0.index.add_source(segment_number, |writer| builder.write_tables(writer))?)
+        let source_id = self.get_manifest().get_source_id(segment_number);
+        Ok(self
+            .0
+            .index
+            .add_source(segment_number, source_id, |writer| builder.write_tables(writer))?)
     }
 }
 

@@ -6,7 +6,7 @@ use veract_protocol::{Hash, Height, get_encoded_size};
 
 use super::manifest::get_lane_path;
 use super::{LaneLog, SharedResources};
-use crate::error::Result;
+use crate::error::{Result, ignore_unreadable};
 use crate::files::Format;
 
 const SNAPSHOT_FORMAT: Format = Format { magic: *b"VRCT-SNP", version: 1 };
@@ -38,13 +38,16 @@ impl LaneLog {
         Ok(())
     }
 
-    /// Returns the snapshot and its height, or `None` if it is absent, damaged, or of blocks that
+    /// Returns the snapshot and its height, or `None` if it is absent, unreadable, or of blocks that
     /// this log does not hold. Blocking.
     pub fn read_snapshot(&self) -> Result<Option<(Height, Bytes)>> {
         let _snapshot_guard = self.0.snapshot_lock.lock();
         let name = get_lane_path(self.0.id, SNAPSHOT_NAME);
+        let files = &self.0.shared.files;
+        let bytes =
+            ignore_unreadable(files.disk.open_file(&name).and_then(|file| file.read_all()))?;
         let snapshot: Option<(Height, Hash, Vec<u8>)> =
-            self.0.shared.files.read_value(&name, SNAPSHOT_FORMAT)?;
+            files.parse_envelope(&name, SNAPSHOT_FORMAT, &bytes.unwrap_or_default())?;
         let Some((height, root, bytes)) = snapshot else { return Ok(None) };
         let is_current = height <= self.get_last_height() && self.get_root(height)? == root;
         Ok(is_current.then(|| (height, bytes.into())))

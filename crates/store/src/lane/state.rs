@@ -5,7 +5,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use veract_protocol::merkle::NodeSource;
-use veract_protocol::{Certificate, HashedBlock, Height, LaneId, decode, encode};
+use veract_protocol::{
+    Certificate, Hash, HashedBlock, Height, LaneHead, LaneId, Record, decode, encode,
+};
 
 use super::manifest::Manifest;
 use super::operation::Operation;
@@ -13,7 +15,6 @@ use super::recent_blocks::RecentBlocks;
 use super::tail::Tail;
 use super::tree::ResidentTree;
 use crate::error::{Result, StoreError, create_damage_error};
-use crate::files::Files;
 use crate::segment::IndexedBlock;
 use crate::wal::{Wal, WalPosition};
 
@@ -29,6 +30,8 @@ pub(crate) struct LaneState {
     pub(super) certificate: Option<(Certificate, WalPosition)>,
     pub(super) committed_height: Height,
     pub(super) recent_blocks: RecentBlocks,
+    /// The height that the lane had according to the replayed records, applied or not.
+    logged_height: Height,
 }
 
 impl LaneState {
@@ -38,11 +41,7 @@ impl LaneState {
     }
 
     /// Returns the sealed part of a lane, ready for [`Self::replay`].
-    pub fn load(files: &Files, lane: LaneId) -> Result<Self> {
-        Ok(Self::from_manifest(lane, Manifest::read(files, lane)?))
-    }
-
-    fn from_manifest(lane: LaneId, manifest: Manifest) -> Self {
+    pub fn from_manifest(lane: LaneId, manifest: Manifest) -> Self {
         Self {
             lane,
             tail: Tail::default(),
@@ -52,6 +51,7 @@ impl LaneState {
             certificate: None,
             committed_height: manifest.get_last_height(),
             recent_blocks: RecentBlocks::default(),
+            logged_height: 0,
             manifest: Arc::new(manifest),
         }
     }
@@ -65,29 +65,68 @@ impl LaneState {
     ) -> Result<()> {
         match operation {
             Operation::AppendBlock { height, previous_term } => {
-                if height == self.get_last_height() + 1
-                    && self.get_term(height - 1) == Some(previous_term)
+                self.logged_height = self.logged_height.max(height);
+                if height <= self.committed_height
+                    || self.get_term(height - 1) != Some(previous_term)
                 {
-                    let block = HashedBlock::decode(Bytes::copy_from_slice(body));
-                    let block = Arc::new(block.map_err(create_damage_error)?);
+                    return Ok(());
+                }
+                let block = HashedBlock::decode(Bytes::copy_from_slice(body));
+                let block = Arc::new(block.map_err(create_damage_error)?);
+                if self.get_term(height) != Some(block.metadata.term) {
+                    // A block of another term is in its place only if a truncation record is lost.
+                    if height <= self.get_last_height() {
+                        self.apply_truncation(height - 1);
+                    }
                     self.apply_block(IndexedBlock::new(&block), block, position);
                     self.evict_cached_blocks(0);
                 }
             }
             Operation::TruncateAfter { height } => {
+                self.logged_height = height;
                 self.apply_truncation(height.clamp(self.committed_height, self.get_last_height()));
             }
             Operation::SetMetadata => {
                 self.metadata = Some((Bytes::copy_from_slice(body), position))
             }
             Operation::SetCertificate => {
-                let certificate = decode(body).map_err(create_damage_error)?;
+                let certificate: Certificate = decode(body).map_err(create_damage_error)?;
+                self.logged_height = self.logged_height.max(certificate.vote.height);
                 if self.accepts_certificate(&certificate) {
                     self.apply_certificate(certificate, position);
                 }
             }
         }
         Ok(())
+    }
+
+    /// Whether the replayed records name a block that neither they nor the manifest supplied.
+    pub fn has_missing_blocks(&self) -> bool {
+        self.logged_height > self.get_last_height()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.get_last_height() == 0
+    }
+
+    /// Whether the lane has the blocks whose root at `height` is `root`.
+    pub fn has_root(&self, height: Height, root: Hash) -> bool {
+        // A root that is not resident belongs to sealed blocks, which are committed already.
+        height <= self.get_last_height()
+            && self.tree.get_range_root(0..height).map_or(true, |own_root| own_root == root)
+    }
+
+    /// Returns the heads of other lanes in the last unsealed block that has any.
+    pub fn list_last_heads(&self) -> Vec<LaneHead> {
+        let list_heads = |index| {
+            let block = HashedBlock::decode(self.tail.get_block(index).bytes.clone()).ok()?;
+            let heads = block.records.iter().filter_map(|record| match record {
+                Record::Head(head) => Some(*head),
+                _ => None,
+            });
+            Some(Vec::from_iter(heads)).filter(|heads| !heads.is_empty())
+        };
+        (0..self.tail.get_block_count()).rev().find_map(list_heads).unwrap_or_default()
     }
 
     /// Logs the recovered height, so that a later replay, from more sealed blocks, cannot apply
@@ -217,10 +256,8 @@ impl LaneState {
     }
 
     fn accepts_certificate(&self, Certificate { vote, .. }: &Certificate) -> bool {
-        // A root that is not resident belongs to sealed blocks, which are committed already.
-        vote.height <= self.get_last_height()
-            && self.certificate.as_ref().is_none_or(|(held, _)| held.vote.height <= vote.height)
-            && self.tree.get_range_root(0..vote.height).map_or(true, |root| root == vote.root)
+        self.certificate.as_ref().is_none_or(|(held, _)| held.vote.height <= vote.height)
+            && self.has_root(vote.height, vote.root)
     }
 
     fn apply_certificate(&mut self, certificate: Certificate, position: WalPosition) {

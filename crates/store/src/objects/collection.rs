@@ -12,7 +12,7 @@ use veract_protocol::Hash;
 use super::{ObjectStore, get_pack_name, list_pack_numbers};
 use crate::checksum::{RECORD_HEADER_BYTES, scan_records};
 use crate::compression::decompress_into;
-use crate::error::ignore_damage;
+use crate::error::{add_file_name, ignore_damage};
 use crate::pacing::MIN_STEP_BYTES;
 
 /// The current period and the three before it.
@@ -87,6 +87,10 @@ impl ObjectStore {
     pub fn retain_objects(&self, needed: &ObjectSet) -> io::Result<CollectionSummary> {
         let (mut summary, active_number) =
             (CollectionSummary::default(), self.get_sealed_pack_count());
+        // The caller finds the needed objects by reading others, so a wrong "absent" hides some.
+        if self.has_uncertain_miss.swap(false, Ordering::Relaxed) {
+            return Err(io::Error::other("objects were read while their index was being rebuilt"));
+        }
         let mut first_error = None;
         for number in
             list_pack_numbers(&self.files)?.into_iter().filter(|number| *number < active_number)
@@ -153,8 +157,9 @@ impl ObjectStore {
     }
 
     fn read_pack(&self, number: u32) -> io::Result<Vec<u8>> {
-        let file = self.files.disk.open_file(&get_pack_name(number));
-        Ok(ignore_damage(file.and_then(|file| file.read_all()))?.unwrap_or_default())
+        let name = get_pack_name(number);
+        let bytes = self.files.disk.open_file(&name).and_then(|file| file.read_all());
+        Ok(ignore_damage(bytes).map_err(add_file_name(&name))?.unwrap_or_default())
     }
 }
 

@@ -7,7 +7,8 @@ mod collection;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
@@ -18,15 +19,18 @@ pub use self::collection::{CollectionSummary, ObjectSet};
 use crate::checksum::{RECORD_HEADER_BYTES, append_record, parse_record, scan_records};
 use crate::compression::{Compression, compress_into, decompress_into};
 use crate::disk::{DiskFile, Placement};
-use crate::error::{Result, create_damage_error, ignore_damage};
+use crate::error::{
+    Result, StoreError, add_file_name, create_damage_error, ignore_damage, ignore_unreadable,
+};
 use crate::files::{Files, Format};
-use crate::index::{Index, PageCache, Table, join_fields, list_run_files};
+use crate::index::{Index, PageCache, Table, count_covered_sources, join_fields, list_run_files};
 use crate::pacing::MIN_STEP_BYTES;
 
 const PACK_FORMAT: Format = Format { magic: *b"VRCT-OBJ", version: 1 };
 const PACK_DIRECTORY: &str = "objects/packs";
 const INDEX_DIRECTORY: &str = "objects/index";
 const PACK_SUFFIX: &str = ".pack";
+const STALL_CHECK_INTERVAL: Duration = Duration::from_millis(5);
 
 /// Rows of hash prefix (8), pack (4), offset (4) and length (4).
 const OBJECT_TABLE: Table<20> = Table(0);
@@ -48,6 +52,8 @@ pub(crate) struct ObjectStore {
     pub stored_bytes: AtomicU64,
     /// Rises after a pack's objects have moved, and before it is removed.
     removed_pack_count: AtomicU64,
+    /// Whether an object has read as absent, since the last collection, while the index was incomplete.
+    has_uncertain_miss: AtomicBool,
 }
 
 /// The durable objects of one pack.
@@ -66,17 +72,27 @@ impl ObjectStore {
     pub fn open(files: &Files, cache: &Arc<PageCache>, max_pack_bytes: usize) -> Result<Self> {
         let stems = files.recover_directory(PACK_DIRECTORY, PACK_SUFFIX)?;
         let number = stems.iter().filter_map(|stem| stem.parse().ok()).max().unwrap_or(0);
-        let active_pack = RwLock::new(scan_pack(files, number)?);
-        let index = Index::new(files, cache, INDEX_DIRECTORY.to_owned());
-        index.load_runs(number)?;
-        let mut stored_bytes = 0;
+        let active_pack = match scan_pack(files, number) {
+            // The pack stays as it is, and maintenance indexes it once it can be read.
+            Err(StoreError::Io { .. }) => {
+                PackContents { number: number + 1, ..PackContents::default() }
+            }
+            result => result?,
+        };
+        let mut lengths = BTreeMap::new();
         for number in list_pack_numbers(files)? {
-            let file = files.disk.open_file(&get_pack_name(number));
-            stored_bytes += ignore_damage(file.and_then(|file| file.get_length()))?.unwrap_or(0);
+            let length = ignore_unreadable(read_pack_length(files, number))?.flatten();
+            lengths.extend(length.map(|length| (number, length)));
         }
+        let index = Index::new(files, cache, INDEX_DIRECTORY.to_owned());
+        // The rows of a pack that a collection has removed do no harm.
+        let is_current = |number, length| lengths.get(&number).is_none_or(|own| *own == length);
+        index.load_runs(active_pack.number, is_current)?;
+        let (stored_bytes, active_pack) = (lengths.values().sum::<u64>(), RwLock::new(active_pack));
         Ok(Self {
             stored_bytes: stored_bytes.into(),
             removed_pack_count: AtomicU64::new(0),
+            has_uncertain_miss: AtomicBool::new(false),
             active_pack,
             index,
             files: files.clone(),
@@ -91,10 +107,21 @@ impl ObjectStore {
         let hashes: Vec<_> = objects.iter().map(|object| hash_object(object)).collect();
         // The members of a committee put the same objects at the same time, so the lock also covers
         // the search for an existing copy.
-        let mut recent_puts = self.write_lock.lock();
+        let mut recent_puts = loop {
+            match self.write_lock.try_lock_for(STALL_CHECK_INTERVAL) {
+                Some(guard) => break guard,
+                // Puts that waited behind a hung one would take every thread of the caller's pool.
+                None if self.files.disk.is_stalled() => {
+                    return Err(io::Error::other("an earlier put waits for a stalled volume"));
+                }
+                None => {}
+            }
+        };
         for (object, hash) in objects.iter().zip(hashes) {
             recent_puts.insert(&hash);
-            if !seen_hashes.insert(hash) || self.read_object(&hash, &mut open_pack)?.is_some() {
+            if !seen_hashes.insert(hash)
+                || ignore_unreadable(self.read_object(&hash, &mut open_pack))?.flatten().is_some()
+            {
                 continue;
             }
             append_record(&mut batch, 0, |output| {
@@ -138,7 +165,10 @@ impl ObjectStore {
             (pack.number, pack.length, pack.is_closed)
         };
         if is_closed || offset >= self.max_pack_bytes {
-            self.index_pack(&self.active_pack.read())?;
+            // If the pack's volume has failed, maintenance indexes the pack once it can be read.
+            if ignore_unreadable(read_pack_length(&self.files, number))?.is_some() {
+                self.index_pack(&self.active_pack.read())?;
+            }
             (number, offset) = (number + 1, 0);
             *self.active_pack.write() = PackContents { number, ..PackContents::default() };
         }
@@ -177,10 +207,11 @@ impl ObjectStore {
                 &length.to_le_bytes(),
             ])
         });
-        self.index.add_source(pack.number, |writer| writer.write_table(OBJECT_TABLE, rows))
+        let length = read_pack_length(&self.files, pack.number)?.unwrap_or(0);
+        self.index.add_source(pack.number, length, |writer| writer.write_table(OBJECT_TABLE, rows))
     }
 
-    /// Returns the first intact copy of an object.
+    /// Returns the first intact copy of an object. A failed read is an error if there is no other.
     fn read_object(&self, hash: &Hash, open_pack: &mut OpenPack) -> io::Result<Option<Bytes>> {
         loop {
             let removed_pack_count = self.removed_pack_count.load(Ordering::SeqCst);
@@ -196,21 +227,31 @@ impl ObjectStore {
 
     fn find_object(&self, hash: &Hash, open_pack: &mut OpenPack) -> io::Result<Option<Bytes>> {
         // The active pack comes first: sealing adds its run before it clears its locations.
-        let mut locations = Vec::from_iter(self.active_pack.read().locations.get(hash).copied());
+        let active_pack = self.active_pack.read();
+        let mut locations = Vec::from_iter(active_pack.locations.get(hash).copied());
+        let pack_count = active_pack.number;
+        drop(active_pack);
         let prefix = &hash.0[..HASH_PREFIX_BYTES];
         let runs = self.index.get_runs();
-        let mut remaining_runs = runs.iter().rev();
+        let (mut remaining_runs, mut read_error) = (runs.iter().rev(), None);
         loop {
             for location in locations {
-                if let Some(data) = ignore_damage(self.read_record(hash, location, open_pack))? {
-                    return Ok(Some(data));
+                match ignore_damage(self.read_record(hash, location, open_pack)) {
+                    Ok(Some(data)) => return Ok(Some(data)),
+                    Ok(None) => {}
+                    Err(error) => read_error = Some(error),
                 }
             }
-            let Some(run) = remaining_runs.next() else { return Ok(None) };
+            let Some(run) = remaining_runs.next() else {
+                if count_covered_sources(&runs) < pack_count {
+                    self.has_uncertain_miss.store(true, Ordering::Relaxed);
+                }
+                return read_error.map_or(Ok(None), Err);
+            };
             let found_locations = run.scan_prefix(OBJECT_TABLE, prefix, prefix).and_then(|rows| {
                 rows.map(|row| borsh::from_slice(&row?[HASH_PREFIX_BYTES..])).collect()
             });
-            locations = ignore_damage(found_locations)?.unwrap_or_default();
+            locations = ignore_unreadable(found_locations)?.unwrap_or_default();
         }
     }
 
@@ -252,17 +293,24 @@ fn scan_pack(files: &Files, number: u32) -> Result<PackContents> {
     let name = get_pack_name(number);
     let read_pack = || {
         let file = files.disk.open_file(&name)?;
-        file.sync_data()?;
-        file.read_all()
+        // A volume that has turned read-only refuses the fsync, and still serves its files.
+        let is_writable = file.sync_and_discard_cache().is_ok();
+        Ok((file.read_all()?, is_writable))
     };
-    let bytes = ignore_damage(read_pack())?.unwrap_or_default();
+    let (bytes, is_writable) =
+        ignore_damage(read_pack()).map_err(add_file_name(&name))?.unwrap_or((Vec::new(), true));
     let mut pack = PackContents { number, ..PackContents::default() };
     if files.parse_envelope::<()>(&name, PACK_FORMAT, &bytes)?.is_some() {
         let offset = RECORD_HEADER_BYTES + parse_record(&bytes, 0)?.len();
         pack.add_records(&bytes[offset..], offset as u64);
-        pack.is_closed = pack.length < bytes.len() as u64;
     }
+    pack.is_closed = !is_writable || pack.length < bytes.len() as u64;
     Ok(pack)
+}
+
+/// Returns `None` if the pack is missing. The length of a closed pack is its id in the index.
+fn read_pack_length(files: &Files, number: u32) -> io::Result<Option<u64>> {
+    ignore_damage(files.disk.open_file(&get_pack_name(number)).and_then(|file| file.get_length()))
 }
 
 /// Returns the names of the index runs and then the packs, so that no run is newer than the packs.

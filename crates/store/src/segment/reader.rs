@@ -28,8 +28,14 @@ pub(crate) struct Segment {
 }
 
 impl Segment {
-    /// Opens file `name`, which must end at the block whose lane root is `expected_root`.
-    pub fn open(files: &Files, name: &str, expected_root: Hash) -> io::Result<Self> {
+    /// Opens file `name`, which must hold the blocks from `first_height` to the one whose lane root
+    /// is `expected_root`.
+    pub fn open(
+        files: &Files,
+        name: &str,
+        first_height: Height,
+        expected_root: Hash,
+    ) -> io::Result<Self> {
         let (file, footer, extension): (_, SegmentFooter, _) =
             match files.open_with_footer(name, SEGMENT_FORMAT) {
                 Ok((file, (footer, extension))) => (file, footer, Some(extension)),
@@ -39,7 +45,7 @@ impl Segment {
                     opened.map(|(file, footer)| (file, footer, None)).ok_or(error)?
                 }
             };
-        if footer.root != expected_root {
+        if (footer.first_height, footer.root) != (first_height, expected_root) {
             return Err(create_damage_error(format!("file {name} holds other blocks")));
         }
         Ok(Self { file, footer, extension })

@@ -6,12 +6,12 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::checksum::{RECORD_HEADER_BYTES, scan_records};
+use crate::checksum::{RECORD_HEADER_BYTES, parse_record, scan_records};
 use crate::disk::{DiskFile, Placement};
-use crate::error::{Result, StoreError, ignore_damage};
+use crate::error::{Result, StoreError};
 use crate::files::{Files, Format};
 
-pub(super) const WAL_FORMAT: Format = Format { magic: *b"VRCT-WAL", version: 3 };
+pub(super) const WAL_FORMAT: Format = Format { magic: *b"VRCT-WAL", version: 4 };
 pub(super) const WAL_DIRECTORY: &str = "wal";
 pub(super) const WAL_SUFFIX: &str = ".wal";
 
@@ -20,9 +20,10 @@ pub(super) const WAL_SUFFIX: &str = ".wal";
 pub(super) const VERSION_FILE_SEQUENCE: u64 = 0;
 
 const VERSION_1_FORMAT: Format = Format { version: 1, ..WAL_FORMAT };
-/// It differs from the current version only in that its blocks are canonical.
-const VERSION_2_FORMAT: Format = Format { version: 2, ..WAL_FORMAT };
+/// One sector, which a disk writes whole or not at all.
 const MAX_HEADER_BYTES: u64 = 512;
+/// A file below this length cannot hold a header and a record.
+const MIN_USED_FILE_BYTES: usize = 96;
 
 /// Starts the payload of every record in a file. It is drawn when the file is taken into use, so
 /// none of a recycled file's old bytes contains it, whoever chose them.
@@ -33,7 +34,7 @@ pub(super) type Nonce = [u8; 16];
 pub(super) struct WalHeader {
     /// Also the checksum salt of the file's records.
     pub sequence: u64,
-    /// Where the log ended before this file. Recovery cuts the log if it finds less than that.
+    /// Where the log ended before this file. The log is damaged if recovery finds less than that.
     pub previous_end: FileEnd,
     /// `None` in a file of version 1.
     pub nonce: Option<Nonce>,
@@ -48,35 +49,62 @@ impl WalHeader {
             Err(StoreError::UnsupportedVersion { found: 1, .. }) => files
                 .parse_envelope(&name, VERSION_1_FORMAT, bytes)?
                 .map(|(sequence, previous_end)| Self { sequence, previous_end, nonce: None }),
-            Err(StoreError::UnsupportedVersion { found: 2, .. }) => {
-                files.parse_envelope(&name, VERSION_2_FORMAT, bytes)?
+            // Neither version marks the start of a batch, and the blocks of version 2 are canonical.
+            Err(StoreError::UnsupportedVersion { found: version @ (2 | 3), .. }) => {
+                files.parse_envelope(&name, Format { version, ..WAL_FORMAT }, bytes)?
             }
             result => result?,
         };
         Ok(header.filter(|header| header.sequence == sequence))
     }
 
-    /// Like [`Self::parse`], from the disk.
-    pub fn read(files: &Files, sequence: u64) -> Result<Option<Self>> {
-        let file = WalFile::open(files, sequence)?;
-        let length = file.length.min(MAX_HEADER_BYTES) as usize;
-        let bytes = ignore_damage(file.handle.read_range(0, length))?.unwrap_or_default();
-        Self::parse(files, sequence, &bytes)
-    }
-
     /// Iterates over the valid records of the file `bytes`. Yields each payload without its nonce,
-    /// and the record's range in the file.
+    /// and the record's range in the file. An empty payload marks the start of a batch.
     pub fn scan_records<'a>(
         &'a self,
         bytes: &'a [u8],
     ) -> impl Iterator<Item = (&'a [u8], Range<usize>)> {
-        let nonce = self.nonce.as_ref().map_or(&[][..], |nonce| nonce);
-        scan_records(bytes, find_header_end(bytes), self.sequence).map_while(
-            move |(payload, end)| {
-                Some((payload.strip_prefix(nonce)?, end - payload.len() - RECORD_HEADER_BYTES..end))
-            },
-        )
+        self.scan_records_from(bytes, find_header_end(bytes))
     }
+
+    /// Like [`Self::scan_records`], from the record at `offset`.
+    pub fn scan_records_from<'a>(
+        &'a self,
+        bytes: &'a [u8],
+        offset: usize,
+    ) -> impl Iterator<Item = (&'a [u8], Range<usize>)> {
+        let nonce = self.nonce.as_ref().map_or(&[][..], |nonce| nonce);
+        scan_records(bytes, offset, self.sequence).map_while(move |(payload, end)| {
+            Some((payload.strip_prefix(nonce)?, end - payload.len() - RECORD_HEADER_BYTES..end))
+        })
+    }
+
+    /// Finds by their nonce the valid records of the file `bytes` that start after `offset`. Yields
+    /// each payload and the record's offset.
+    pub fn find_records_after<'a>(
+        &'a self,
+        bytes: &'a [u8],
+        offset: usize,
+    ) -> impl Iterator<Item = (&'a [u8], usize)> {
+        let suffix = bytes.get(offset + 1 + RECORD_HEADER_BYTES..).unwrap_or_default();
+        let indexes = self.nonce.iter().flat_map(|nonce| memchr::memmem::find_iter(suffix, nonce));
+        indexes.filter_map(move |index| {
+            let (payload, range) = self.scan_records_from(bytes, offset + 1 + index).next()?;
+            Some((payload, range.start))
+        })
+    }
+
+    /// Whether a batch starts after `offset`. A batch is written only when all earlier ones are
+    /// durable, so an invalid record at `offset` is then damage, and not a torn write.
+    pub fn has_batch_after(&self, bytes: &[u8], offset: usize) -> bool {
+        self.find_records_after(bytes, offset).any(|(payload, _)| payload.is_empty())
+    }
+}
+
+/// Whether the first bytes of a file are neither an envelope nor the zeros of a new file.
+pub(super) fn is_header_damaged(bytes: &[u8]) -> bool {
+    let start = bytes.get(..MIN_USED_FILE_BYTES).unwrap_or_default();
+    start.iter().any(|byte| *byte != 0) && parse_record(bytes, 0).is_err()
 }
 
 /// Returns the offset of the first record in the file `bytes`.
@@ -86,7 +114,7 @@ pub(super) fn find_header_end(bytes: &[u8]) -> usize {
 
 /// The end of the valid records in a file.
 #[derive(Clone, Copy, Default, PartialEq, BorshSerialize, BorshDeserialize)]
-pub(super) struct FileEnd {
+pub(crate) struct FileEnd {
     pub sequence: u64,
     pub offset: u64,
 }
@@ -102,6 +130,11 @@ impl WalFile {
     pub fn open(files: &Files, sequence: u64) -> io::Result<Self> {
         let handle = files.disk.open_file(&get_file_name(sequence))?;
         Ok(Self { sequence, length: handle.get_length()?, handle })
+    }
+
+    /// Returns the bytes that hold the header.
+    pub fn read_start(&self) -> io::Result<Vec<u8>> {
+        self.handle.read_range(0, self.length.min(MAX_HEADER_BYTES) as usize)
     }
 
     /// Creates a zero-filled file. Overwriting it changes no file system metadata, so fdatasync

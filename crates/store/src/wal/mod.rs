@@ -1,12 +1,13 @@
 //! The write-ahead log that all lanes share: an in-memory queue and a group commit.
 //!
-//! The log is read only at startup. Every start opens a new file, so bytes after a torn record are
-//! never mistaken for new records.
+//! Only recovery and the scrub read the log. Every start opens a new file, or clears the rest of the
+//! last one, so bytes after a torn record are never mistaken for new records.
 
 mod capture;
 mod file;
 mod pool;
 mod recovery;
+mod scrub;
 mod upgrade;
 mod writer;
 
@@ -16,9 +17,10 @@ use bytes::Bytes;
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
 pub(crate) use self::capture::{CapturedFiles, capture_log};
+pub(crate) use self::file::FileEnd;
 use self::file::WalFile;
 use self::pool::FilePool;
-pub(crate) use self::upgrade::SealedBlockScanner;
+pub(crate) use self::recovery::{DamagePolicy, RecoveredLog, StoredLog};
 use self::writer::WalWriter;
 use crate::StoreOptions;
 use crate::error::{Result, StoreError};
@@ -48,6 +50,8 @@ struct WalState {
     next_position: WalPosition,
     /// Records before this position are durable.
     durable_position: WalPosition,
+    /// The end of the durable records in the active file.
+    durable_end: FileEnd,
     /// `None` while a thread is committing a batch.
     writer: Option<WalWriter>,
     poison: Option<StoreError>,
@@ -62,25 +66,41 @@ pub(crate) struct WalCounters {
 }
 
 impl Wal {
-    /// Recovers the log, passing each record to `apply_record`, and starts a new file.
+    /// Continues `log`, a replay of `stored_log`, in a new file.
     pub fn open(
         files: &Files,
         options: &StoreOptions,
-        scan_sealed_blocks: SealedBlockScanner,
-        apply_record: impl FnMut(WalPosition, &[u8]) -> Result<()>,
+        stored_log: &StoredLog,
+        mut log: RecoveredLog,
     ) -> Result<Self> {
-        let log = recovery::recover_log(files, scan_sealed_blocks, apply_record)?;
-        let sequence = log.next_sequence;
-        // A node with a full disk still starts, to serve reads.
-        let file = WalFile::preallocate(files, sequence, options.wal_file_bytes as u64 / 16)
-            .or_else(|_| WalFile::preallocate(files, sequence, 0))?;
+        stored_log.quarantine_files(files, &log)?;
+        let (sequence, file_bytes) = (stored_log.next_sequence, options.wal_file_bytes as u64 / 16);
+        // A node with a full disk still starts, to serve reads. It needs space for the few records of
+        // an election for that, and takes it from the files that it has.
+        let new_file = WalFile::preallocate(files, sequence, file_bytes)
+            .or_else(|error| stored_log.reuse_unused_file(files).unwrap_or(Err(error)));
+        let writer = match new_file {
+            Ok(file) => WalWriter::new(files.clone(), file, log.end),
+            Err(_) => match log.resume_last_file(files) {
+                Some(writer) => writer,
+                None => WalWriter::new(
+                    files.clone(),
+                    WalFile::preallocate(files, sequence, 0)?,
+                    log.end,
+                ),
+            },
+        };
+        stored_log.remove_unused_files(files)?;
+        let pool = FilePool::new(files.clone(), options, log.retired_files, sequence + 1);
+        log.damaged_sequence.into_iter().for_each(|sequence| pool.mark_damaged(sequence));
         Ok(Self {
-            pool: FilePool::new(files.clone(), options, log.retired_files, sequence + 1),
+            pool,
             state: Mutex::new(WalState {
                 queue: Vec::new(),
                 next_position: log.next_position,
                 durable_position: log.next_position,
-                writer: Some(WalWriter::new(files.clone(), file, log.end)),
+                durable_end: writer.get_durable_end(),
+                writer: Some(writer),
                 poison: None,
                 counters: WalCounters::default(),
             }),
@@ -158,6 +178,7 @@ impl Wal {
             Err(StoreError::Full) => drop(state.queue.splice(..0, records)),
             Err(error) => state.poison = Some(error.clone()),
         }
+        state.durable_end = writer.get_durable_end();
         state.writer = Some(writer);
         self.commit_finished.notify_all();
         result.map(drop)

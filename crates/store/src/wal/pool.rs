@@ -6,10 +6,9 @@ use std::io;
 use parking_lot::Mutex;
 
 use super::WalPosition;
-use super::file::{WalFile, get_file_name};
+use super::file::{FileEnd, WalFile, get_file_name};
 use crate::StoreOptions;
 use crate::disk::Placement;
-use crate::error::ignore_damage;
 use crate::files::Files;
 
 /// Each restart adds a small file, so the file count needs a limit of its own.
@@ -21,6 +20,8 @@ const FILE_GROWTH_FACTOR: u64 = 4;
 pub(super) struct RetiredFile {
     pub sequence: u64,
     pub length: u64,
+    /// The offset after the file's last record.
+    pub end_offset: u64,
     /// The position after the file's last record.
     pub end_position: WalPosition,
 }
@@ -37,9 +38,13 @@ struct PoolState {
     retired_files: VecDeque<RetiredFile>,
     /// In rising sequence order.
     spare_files: VecDeque<WalFile>,
+    /// Rises only when a spare file is added. A failed attempt may leave a file with this number,
+    /// which the next attempt replaces.
     next_sequence: u64,
     /// The length of the spare file that the writer has asked for.
     requested_length: Option<u64>,
+    /// The last file that is known to be damaged, until it has been removed.
+    damaged_sequence: Option<u64>,
 }
 
 impl FilePool {
@@ -58,6 +63,7 @@ impl FilePool {
                 spare_files: VecDeque::new(),
                 next_sequence,
                 requested_length: None,
+                damaged_sequence: None,
             }),
         }
     }
@@ -87,10 +93,38 @@ impl FilePool {
     pub fn prepare_spare_file(&self, reserve_bytes: u64) -> io::Result<()> {
         let Some(length) = self.state.lock().requested_length.take() else { return Ok(()) };
         if self.files.disk.get_available_bytes(Placement::Primary)? >= reserve_bytes + length {
-            let sequence = self.allocate_sequence();
-            self.add_spare_file(WalFile::preallocate(&self.files, sequence, length)?);
+            self.create_spare_file(length)?;
         }
         Ok(())
+    }
+
+    /// Preallocates a small spare file if there is none. It may use the reserve.
+    pub(super) fn ensure_spare_file(&self) -> io::Result<()> {
+        let has_spare_file = !self.state.lock().spare_files.is_empty();
+        if has_spare_file { Ok(()) } else { self.create_spare_file(self.max_file_bytes / 16) }
+    }
+
+    pub(super) fn mark_damaged(&self, sequence: u64) {
+        let mut state = self.state.lock();
+        state.damaged_sequence = state.damaged_sequence.max(Some(sequence));
+    }
+
+    pub fn get_damaged_sequence(&self) -> Option<u64> {
+        self.state.lock().damaged_sequence
+    }
+
+    /// Returns the end position of the last damaged file, if that is retired.
+    pub fn get_damaged_file_end(&self) -> Option<WalPosition> {
+        let state = self.state.lock();
+        let is_damaged = |file: &&RetiredFile| Some(file.sequence) == state.damaged_sequence;
+        state.retired_files.iter().find(is_damaged).map(|file| file.end_position)
+    }
+
+    /// Returns the end of each retired file, oldest first.
+    pub(super) fn list_file_ends(&self) -> Vec<FileEnd> {
+        let get_end =
+            |file: &RetiredFile| FileEnd { sequence: file.sequence, offset: file.end_offset };
+        self.state.lock().retired_files.iter().map(get_end).collect()
     }
 
     /// Returns the end position of the oldest retired file.
@@ -111,33 +145,39 @@ impl FilePool {
     }
 
     /// Recycles or removes the oldest retired file, whose records must all be superseded durably.
+    /// The file stays the oldest until its name is durably gone, so the log never has a gap.
     pub fn release_oldest_file(&self) -> io::Result<()> {
-        let Some(file) = self.state.lock().retired_files.front().copied() else { return Ok(()) };
-        let spare_bytes: u64 = self.state.lock().spare_files.iter().map(|file| file.length).sum();
-        let name = get_file_name(file.sequence);
-        if file.length < self.max_file_bytes || spare_bytes >= self.max_retired_bytes / 2 {
+        let state = self.state.lock();
+        let Some(file) = state.retired_files.front().copied() else { return Ok(()) };
+        let spare_bytes: u64 = state.spare_files.iter().map(|file| file.length).sum();
+        let is_reusable = file.length >= self.max_file_bytes
+            && spare_bytes < self.max_retired_bytes / 2
+            && state.damaged_sequence.is_none();
+        let (name, sequence) = (get_file_name(file.sequence), state.next_sequence);
+        drop(state);
+        let is_renamed =
+            is_reusable && self.files.disk.rename_file(&name, &get_file_name(sequence)).is_ok();
+        if !is_renamed {
             self.files.disk.remove_file(&name)?;
-            self.state.lock().retired_files.pop_front();
-            return Ok(());
         }
-        let sequence = self.allocate_sequence();
-        let renamed = self.files.disk.rename_file(&name, &get_file_name(sequence));
-        let is_renamed = ignore_damage(renamed)?.is_some();
-        self.state.lock().retired_files.pop_front();
+        let mut state = self.state.lock();
+        state.retired_files.pop_front();
+        state.damaged_sequence.take_if(|damaged| *damaged <= file.sequence);
+        drop(state);
         if is_renamed {
             self.add_spare_file(WalFile::open(&self.files, sequence)?);
         }
         Ok(())
     }
 
-    fn allocate_sequence(&self) -> u64 {
-        let mut state = self.state.lock();
-        state.next_sequence += 1;
-        state.next_sequence - 1
+    fn create_spare_file(&self, length: u64) -> io::Result<()> {
+        let sequence = self.state.lock().next_sequence;
+        WalFile::preallocate(&self.files, sequence, length).map(|file| self.add_spare_file(file))
     }
 
     fn add_spare_file(&self, file: WalFile) {
         let mut state = self.state.lock();
+        state.next_sequence = file.sequence + 1;
         state.spare_files.push_back(file);
         state.requested_length = None;
     }

@@ -4,13 +4,15 @@
 //! a client shaped as further records. Those bytes are a copy of a block that was logged earlier,
 //! which exposes them: a true record is not a part of an older block.
 
+use std::collections::BTreeSet;
+use std::ops::Bound::{Included, Unbounded};
 use std::ops::Range;
 
-use foldhash::{HashMap, HashSet};
+use foldhash::HashSet;
 
 use super::file::{WalFile, WalHeader, get_file_name};
 use crate::checksum::RECORD_HEADER_BYTES;
-use crate::error::{Result, ignore_damage};
+use crate::error::Result;
 use crate::files::Files;
 
 /// Release 0.1 overwrites a file within about 400 MiB of log, all of which may be of one lane.
@@ -27,7 +29,7 @@ pub(super) fn find_imitated_records(
 ) -> Result<Option<u64>> {
     let read_file = |header: &WalHeader| -> Result<_> {
         let file = WalFile::open(files, header.sequence)?;
-        Ok(ignore_damage(file.handle.read_all())?.unwrap_or_default())
+        Ok(file.handle.read_all()?)
     };
     let scan_blocks = |visit: &mut dyn FnMut(&[u8])| {
         for header in headers {
@@ -47,19 +49,25 @@ pub(super) fn find_imitated_records(
     if !is_imitated {
         return Ok(None);
     }
-    let records = ranges.iter().map(|range| &bytes[range.clone()]);
-    let mut unmatched: HashMap<_, _> =
-        records.map(|record| (&record[..RECORD_HEADER_BYTES], record)).collect();
-    let mut matched = HashSet::default();
+    // A client can give many records one length and checksum, so a header only selects candidates.
+    let mut unmatched = BTreeSet::from_iter(ranges.iter().map(|range| &bytes[range.clone()]));
+    let record_headers: HashSet<_> =
+        unmatched.iter().map(|&record| &record[..RECORD_HEADER_BYTES]).collect();
     scan_blocks(&mut |block| {
         for (offset, window) in block.windows(RECORD_HEADER_BYTES).enumerate() {
-            if unmatched.get(window).is_some_and(|record| block[offset..].starts_with(record)) {
-                matched.extend(unmatched.remove(window));
+            // No record is a prefix of another, so only the last one in this range can match.
+            if record_headers.contains(window)
+                && let suffix = &block[offset..]
+                && let Some(&record) =
+                    unmatched.range::<[u8], _>((Unbounded, Included(suffix))).next_back()
+                && suffix.starts_with(record)
+            {
+                unmatched.remove(record);
             }
         }
     })?;
     let imitations =
-        ranges.iter().rev().take_while(|&range| matched.contains(&bytes[range.clone()]));
+        ranges.iter().rev().take_while(|&range| !unmatched.contains(&bytes[range.clone()]));
     Ok(imitations.last().map(|range| range.start as u64).inspect(|offset| {
         let file = get_file_name(header.sequence);
         tracing::warn!(file, offset, "ignoring payload bytes that imitate write-ahead log records");

@@ -1,5 +1,7 @@
 //! Writes and syncs one batch of records at the end of the write-ahead log.
 
+use bytes::Bytes;
+
 use super::file::{FileEnd, Nonce, WAL_FORMAT, WalFile, WalHeader};
 use super::pool::{FilePool, RetiredFile};
 use super::{QueuedRecord, WalPosition};
@@ -10,6 +12,12 @@ use crate::files::Files;
 /// A batch is written in parts of about this size, which stay in the CPU cache.
 const WRITE_BYTES: usize = 256 << 10;
 const RECORD_OVERHEAD_BYTES: usize = RECORD_HEADER_BYTES + size_of::<Nonce>();
+/// The first record of each batch. See [`WalHeader::has_batch_after`].
+static BATCH_MARKER: QueuedRecord = QueuedRecord { prefix: Vec::new(), body: Bytes::new() };
+
+fn prepend_marker(records: &[QueuedRecord]) -> impl Iterator<Item = &QueuedRecord> {
+    std::iter::once(&BATCH_MARKER).chain(records)
+}
 
 pub(super) struct WalWriter {
     files: Files,
@@ -27,6 +35,11 @@ impl WalWriter {
         Self { files, file, previous_end, nonce, offset: 0, buffer: Vec::new() }
     }
 
+    /// Continues `file`, whose records have `nonce` and end at `offset`. Only zeros may follow them.
+    pub fn resume(files: Files, file: WalFile, nonce: Nonce, offset: u64) -> Self {
+        Self { files, file, previous_end: FileEnd::default(), nonce, offset, buffer: Vec::new() }
+    }
+
     /// Makes `records` durable and returns their size. After [`StoreError::Full`] the call can be
     /// repeated; every other failure is [`StoreError::Poisoned`].
     pub fn commit_batch(
@@ -35,7 +48,7 @@ impl WalWriter {
         first_position: WalPosition,
         records: &[QueuedRecord],
     ) -> Result<u64> {
-        let batch_bytes = (records.iter())
+        let batch_bytes = prepend_marker(records)
             .map(|record| (RECORD_OVERHEAD_BYTES + record.prefix.len() + record.body.len()) as u64)
             .sum();
         if self.offset > 0 && self.offset + batch_bytes > self.file.length {
@@ -55,11 +68,16 @@ impl WalWriter {
         Ok(batch_bytes)
     }
 
+    pub fn get_durable_end(&self) -> FileEnd {
+        FileEnd { sequence: self.file.sequence, offset: self.offset }
+    }
+
     /// Without a spare file the active one grows, so a commit never waits for maintenance.
-    fn try_rotate(&mut self, pool: &FilePool, end_position: WalPosition) {
+    pub fn try_rotate(&mut self, pool: &FilePool, end_position: WalPosition) {
         let WalFile { sequence, length, .. } = self.file;
-        if let Some(file) = pool.rotate_file(RetiredFile { sequence, length, end_position }) {
-            self.previous_end = FileEnd { sequence, offset: self.offset };
+        let active_file = RetiredFile { sequence, length, end_offset: self.offset, end_position };
+        if let Some(file) = pool.rotate_file(active_file) {
+            self.previous_end = self.get_durable_end();
             self.file = file;
             self.nonce = self.files.disk.generate_nonce();
             self.offset = 0;
@@ -75,13 +93,13 @@ impl WalWriter {
                 WalHeader { sequence, previous_end: self.previous_end, nonce: Some(self.nonce) };
             self.files.append_envelope(&mut self.buffer, WAL_FORMAT, header);
         }
-        for (index, record) in records.iter().enumerate() {
+        for (index, record) in prepend_marker(records).enumerate() {
             append_record(&mut self.buffer, sequence, |output| {
                 output.extend_from_slice(&self.nonce);
                 output.extend_from_slice(&record.prefix);
                 output.extend_from_slice(&record.body);
             });
-            if self.buffer.len() >= WRITE_BYTES || index + 1 == records.len() {
+            if self.buffer.len() >= WRITE_BYTES || index == records.len() {
                 self.file.handle.write_at(offset, &self.buffer)?;
                 offset += self.buffer.len() as u64;
                 self.buffer.clear();

@@ -7,7 +7,7 @@ use rand::{Rng, SeedableRng};
 use veract_protocol::{LaneId, Record};
 use veract_store::{MemoryDisk, Store, StoreOptions};
 
-use crate::model::{LANE, LaneModel, finish_maintenance};
+use crate::model::{LANE, LaneModel, extend_lane, finish_maintenance};
 use crate::workload::{NETWORK_ID, Workload};
 
 const MIB: usize = 1 << 20;
@@ -69,4 +69,18 @@ fn only_a_leader_keeps_committed_blocks_decoded() {
     log.set_committed_height(7);
     assert_eq!(list_cached_heights(), [3, 4, 5, 6, 7, 8]);
     model.assert_equal(&log);
+}
+
+#[test]
+fn many_lanes_are_sealed_before_any_has_a_full_segment() {
+    let options = StoreOptions { max_backlog_bytes: 64 << 10, ..StoreOptions::for_simulation() };
+    let store = Store::open(Arc::new(MemoryDisk::new(1)), NETWORK_ID, options).unwrap();
+    let mut models = Vec::from_iter((0..40).map(|lane| LaneModel::new(LaneId(lane))));
+    for _ in 0..8 {
+        for model in &mut models {
+            extend_lane(&store, model, 1);
+            assert!(!store.is_full() && !store.open_lane(model.lane).is_sealing_behind());
+        }
+    }
+    models.iter().for_each(|model| model.assert_equal(&store.open_lane(model.lane)));
 }

@@ -3,7 +3,7 @@
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use veract_protocol::{Bytes, Hash};
-use veract_store::{MemoryDisk, ObjectSet, Store};
+use veract_store::{Disk, MemoryDisk, ObjectSet, Store};
 
 use crate::contract::build_objects;
 use crate::model::{finish_maintenance, open_store};
@@ -94,4 +94,20 @@ fn objects_that_are_read_or_put_during_a_collection_stay_readable() {
         });
         assert_present(&store, hashes.iter().copied().step_by(7));
     }
+}
+
+#[test]
+fn nothing_is_freed_after_a_read_that_an_incomplete_index_answered() {
+    let disk = MemoryDisk::new(1);
+    let (_, _, hashes, needed) = fill_store(&disk);
+    for name in disk.list_files("objects/index").unwrap() {
+        disk.remove_file(&format!("objects/index/{name}")).unwrap();
+    }
+    let store = open_store(&disk);
+    end_protection(&store);
+    assert_eq!(store.get_objects(&hashes[..1]).unwrap(), [None]);
+    finish_maintenance(&store);
+    assert!(store.retain_objects(&ObjectSet::default()).is_err());
+    assert_present(&store, hashes.into_iter());
+    assert!(store.retain_objects(&needed).unwrap().freed_bytes > 0);
 }

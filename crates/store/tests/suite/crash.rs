@@ -72,6 +72,7 @@ fn recovery_returns_a_prefix_of_the_changes_that_includes_the_last_sync() {
             drop(Store::open(Arc::new(disk.clone()), NETWORK_ID, StoreOptions::for_simulation()));
             disk.fail_after_operations(u64::MAX);
             store = open_store(&disk);
+            assert!(!store.has_lost_records(), "a crash is not damage");
             let is_recovered = |models: &Vec<LaneModel>| {
                 models.iter().all(|model| model.matches_state(&store.open_lane(model.lane)))
             };

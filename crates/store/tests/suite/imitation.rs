@@ -23,13 +23,13 @@ fn encode_metadata_record(sequence: u64, nonce: &[u8], metadata: &[u8]) -> Vec<u
     encode_record(sequence, &[nonce, &encode(&(LANE, SET_METADATA)), metadata].concat())
 }
 
-fn write_file(disk: &MemoryDisk, name: &str, bytes: &[u8]) {
+pub fn write_file(disk: &MemoryDisk, name: &str, bytes: &[u8]) {
     let file = disk.create_file("file.tmp", Placement::Primary).unwrap();
     file.write_at(0, bytes).and_then(|()| file.sync_data()).unwrap();
     disk.rename_file("file.tmp", name).unwrap();
 }
 
-fn copy_disk(disk: &MemoryDisk, seed: u64) -> MemoryDisk {
+pub fn copy_disk(disk: &MemoryDisk, seed: u64) -> MemoryDisk {
     let copy = MemoryDisk::new(seed);
     copy.restore_snapshot(&disk.take_snapshot());
     copy
@@ -71,10 +71,23 @@ fn payload_in_a_recycled_file_is_never_replayed() {
 #[test]
 fn imitations_after_the_end_of_a_version_1_log_are_ignored() {
     let unparsable = encode_record(9, &[0xff; 5]);
-    let imitations = [encode_metadata_record(9, &[], b"false").repeat(3), unparsable].concat();
+    check_version_1_log(&[encode_metadata_record(9, &[], b"false").repeat(3), unparsable].concat());
+}
+
+#[test]
+fn imitations_with_equal_checksums_are_all_ignored() {
+    // Adding the CRC-32 polynomial leaves the checksum unchanged.
+    let [first, second] = [[0; 5], [0x41, 0x06, 0x71, 0xdb, 0x01]]
+        .map(|metadata| encode_metadata_record(9, &[], &metadata));
+    assert!(first[..8] == second[..8] && first != second);
+    check_version_1_log(&[first, second].concat());
+}
+
+/// Opens a version 1 log that ends in `imitations`, which are also a part of a block.
+fn check_version_1_log(imitations: &[u8]) {
     for block_bytes in [1_000, 20_000] {
         let (disk, workload) = (MemoryDisk::new(1), &mut Workload::new(LANE, 1));
-        let blob = [imitations.clone(), vec![1; block_bytes]].concat();
+        let blob = [imitations.to_vec(), vec![1; block_bytes]].concat();
         // Only the larger block is sealed.
         let block = commit_blob(&open_store(&disk), workload, blob);
         for name in disk.list_files("wal").unwrap() {
@@ -87,7 +100,7 @@ fn imitations_after_the_end_of_a_version_1_log_are_ignored() {
             file.extend(encode_record(9, &[&operation, &encode(&**block)[..]].concat()));
         }
         file.extend(encode_metadata_record(9, &[], b"true"));
-        file.extend(&imitations);
+        file.extend(imitations);
         write_file(&disk, "wal/0000000000000009.wal", &file);
         for _ in 0..3 {
             let store = open_store(&disk);
@@ -151,7 +164,7 @@ fn release_directory_opens_whole_after_a_power_loss_at_any_step_of_its_upgrade()
             Ok(())
         });
         disk.simulate_power_loss();
-        if read_version(&disk, VERSION_FILE_NAME) != Some(3) {
+        if read_version(&disk, VERSION_FILE_NAME) != Some(4) {
             assert_eq!(list_files(&disk), list_files(&original), "release 0.1 would still start");
         }
         let has_version_1_file = (list_files(&disk).iter()).any(|name| {

@@ -7,6 +7,7 @@ use veract_protocol::{Entry, LaneId, NetworkId};
 use veract_store::{Disk, LaneLog, MemoryDisk, Store, StoreOptions};
 
 use crate::imitation::load_directory;
+use crate::model::finish_maintenance;
 
 /// Reads each entry of the lane through its index, and returns their number.
 fn check_entries(log: &LaneLog) -> usize {
@@ -33,7 +34,10 @@ fn index_of_a_released_segment_stays_valid_when_a_repair_makes_the_segment_compa
     let network_id = NetworkId(wal_file.read_range(20, 32).unwrap().try_into().unwrap());
     let open_log = || {
         let store = Store::open(Arc::new(disk.clone()), network_id, StoreOptions::for_simulation());
-        store.unwrap().open_lane(LaneId(0))
+        let store = store.unwrap();
+        // Runs of version 1 name no segments, so they are rebuilt.
+        finish_maintenance(&store);
+        store.open_lane(LaneId(0))
     };
     let log = open_log();
     let entry_count = check_entries(&log);

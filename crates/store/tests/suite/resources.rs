@@ -5,6 +5,7 @@ use std::sync::Arc;
 use veract_protocol::{Bytes, LaneId};
 use veract_store::*;
 
+use crate::crash::list_seeds;
 use crate::model::{LANE, LaneModel, extend_lane, finish_maintenance, open_store};
 use crate::workload::NETWORK_ID;
 
@@ -37,6 +38,33 @@ fn full_disk_is_reported_early_and_loses_nothing() {
     extend_lane(&store, &mut model, 5);
     disk.simulate_power_loss();
     model.assert_equal(&open_store(&disk).open_lane(LANE));
+}
+
+#[test]
+fn store_that_starts_on_a_full_disk_can_log_an_election_at_each_start() {
+    // With more blocks the log has a spare file.
+    for (seed, block_count) in list_seeds().zip([1, 30].into_iter().cycle()) {
+        let (disk, mut model) = (MemoryDisk::new(seed), LaneModel::new(LANE));
+        let options = StoreOptions { wal_file_bytes: 256 << 10, ..StoreOptions::for_simulation() };
+        let open = || Store::open(Arc::new(disk.clone()), NETWORK_ID, options.clone()).unwrap();
+        extend_lane(&open(), &mut model, block_count);
+        disk.set_capacity(0);
+        for term in 0..5 {
+            let store = open();
+            let log = store.open_lane(LANE);
+            assert!(!store.has_lost_records());
+            model.assert_equal(&log);
+            log.set_metadata(model.metadata.insert(vec![term; 40].into()).clone());
+            log.append(model.build_block(0));
+            store.sync().unwrap();
+
+            // The next start finds a torn batch.
+            (0..20).for_each(|_| store.open_lane(LaneId(1)).set_metadata(vec![term; 40].into()));
+            disk.fail_after_operations(1);
+            assert!(store.sync().is_err());
+            disk.simulate_power_loss();
+        }
+    }
 }
 
 #[test]

@@ -2,12 +2,16 @@
 //! so a file in the place of a directory causes the failures.
 
 use std::fs;
+use std::io::ErrorKind;
+use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use veract_store::{DirectoryDisk, Disk, Placement, Store, StoreOptions};
+use veract_store::{DirectoryDisk, Disk, MemoryDisk, Placement, Store, StoreError, StoreOptions};
 
-use crate::model::{LANE, LaneModel, extend_lane};
+use crate::contract::build_objects;
+use crate::imitation::write_file;
+use crate::model::{self, LANE, LaneModel, extend_lane, finish_maintenance};
 use crate::workload::NETWORK_ID;
 
 fn open_store(data_directory: &Path, volumes: &[PathBuf]) -> Arc<Store> {
@@ -66,4 +70,83 @@ fn file_that_a_volume_refuses_to_delete_stays_removed() {
     disk.create_file("runs/new", Placement::AnyVolume).unwrap().write_at(0, b"new").unwrap();
     disk.rename_file("runs/new", "runs/stale").unwrap();
     assert_eq!(disk.open_file("runs/stale").unwrap().read_all().unwrap(), b"new");
+}
+
+/// A link to itself makes every call on the paths below it fail, as on a volume that is offline.
+#[test]
+fn failed_lookup_is_not_a_missing_file() {
+    let root = tempfile::tempdir().unwrap();
+    let (data_directory, volumes) = (root.path().join("data"), [root.path().join("volume")]);
+    let disk = DirectoryDisk::open(&data_directory, &volumes).unwrap();
+    symlink("wal", data_directory.join("wal")).unwrap();
+    symlink("packs", volumes[0].join("packs")).unwrap();
+    assert!(disk.remove_file("wal/file").is_err() && disk.list_files("packs").is_err());
+    for name in ["wal/file", "packs/file"] {
+        assert_ne!(disk.open_file(name).err().unwrap().kind(), ErrorKind::NotFound);
+    }
+    disk.create_file("packs/file", Placement::Primary).unwrap().write_at(0, b"new").unwrap();
+    assert_eq!(disk.open_file("packs/file").unwrap().read_all().unwrap(), b"new");
+}
+
+#[test]
+fn segments_of_an_empty_volume_count_as_lost_until_they_are_repaired_or_return() {
+    let (disk, mut model) = (MemoryDisk::new(1), LaneModel::new(LANE));
+    extend_lane(&model::open_store(&disk), &mut model, 60);
+    let (original, names) =
+        (crate::imitation::copy_disk(&disk, 1), list_paths(&disk, "lane-0/segments"));
+    names.iter().for_each(|name| disk.remove_file(name).unwrap());
+    let store = model::open_store(&disk);
+    let log = store.open_lane(LANE);
+    assert!(names.len() > 3 && log.count_lost_segments() == names.len());
+
+    write_file(&disk, &names[0], &original.open_file(&names[0]).unwrap().read_all().unwrap());
+    store.run_maintenance().unwrap();
+    assert_eq!(log.count_lost_segments(), names.len() - 1);
+    log.repair(&model.blocks).unwrap();
+    assert_eq!(log.count_lost_segments(), 0);
+    model.assert_equal(&log);
+}
+
+fn list_paths(disk: &MemoryDisk, directory: &str) -> Vec<String> {
+    disk.list_files(directory).unwrap().iter().map(|name| format!("{directory}/{name}")).collect()
+}
+
+fn replace_files(source: &MemoryDisk, destination: &MemoryDisk, directory: &str) {
+    list_paths(destination, directory)
+        .iter()
+        .for_each(|name| destination.remove_file(name).unwrap());
+    for name in list_paths(source, directory) {
+        write_file(destination, &name, &source.open_file(&name).unwrap().read_all().unwrap());
+    }
+}
+
+#[test]
+fn indexes_of_another_nodes_volume_are_rebuilt() {
+    let (objects, hashes) = build_objects(300);
+    let [(other_disk, _), (disk, model)] = [12, 16].map(|segment_kib| {
+        let (disk, mut model) = (MemoryDisk::new(1), LaneModel::new(LANE));
+        let options =
+            StoreOptions { segment_bytes: segment_kib << 10, ..StoreOptions::for_simulation() };
+        let store = Store::open(Arc::new(disk.clone()), NETWORK_ID, options).unwrap();
+        objects.chunks(10).for_each(|batch| store.put_objects(batch).unwrap());
+        extend_lane(&store, &mut model, 100);
+        (disk, model)
+    });
+    for directory in ["lane-0/segments", "lane-0/index", "objects/index"] {
+        replace_files(&other_disk, &disk, directory);
+    }
+    let store = model::open_store(&disk);
+    let log = store.open_lane(LANE);
+    for _ in 0..3 {
+        store.run_maintenance().unwrap();
+        log.repair(&model.blocks).unwrap();
+        let errors = model.compare_reads(&log);
+        let is_expected = |error: &StoreError| {
+            matches!(error, StoreError::IndexRebuilding { .. } | StoreError::Corrupt { .. })
+        };
+        assert!(errors.iter().all(is_expected), "{errors:?}");
+    }
+    finish_maintenance(&store);
+    model.assert_equal(&log);
+    assert!(store.get_objects(&hashes).unwrap().iter().flatten().eq(&objects));
 }
