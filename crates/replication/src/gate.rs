@@ -42,6 +42,8 @@ pub enum DiskOrigin {
     Restored,
     /// Like `Restored`, and an operator has accepted the loss of those blocks.
     RestoredWithConsent,
+    /// A start found that records which were durable are gone.
+    Damaged,
 }
 
 /// A member's state, taken after it recorded the poller's incarnation.
@@ -124,8 +126,9 @@ impl Poll {
     /// Like [`Self::is_complete`], if disks whose loss an operator has accepted count as intact.
     pub fn is_complete_with_consent(&self, poller: NodeId, replica_sets: &[Vec<NodeId>]) -> bool {
         self.answers.values().any(|answer| answer.origin == DiskOrigin::RestoredWithConsent)
-            && self
-                .covers_sets(poller, replica_sets, |answer| answer.origin != DiskOrigin::Restored)
+            && self.covers_sets(poller, replica_sets, |answer| {
+                matches!(answer.origin, DiskOrigin::Live | DiskOrigin::RestoredWithConsent)
+            })
     }
 
     pub fn has_restored_disk(&self) -> bool {

@@ -19,6 +19,15 @@ pub enum GateStatus {
         restored: Vec<NodeId>,
         waiting_for: Vec<NodeId>,
     },
+    /// Like `Polling`, and the answers of `damaged` do not count, because their disks have lost records.
+    LostRecords {
+        damaged: Vec<NodeId>,
+        waiting_for: Vec<NodeId>,
+    },
+    /// The node lacks sealed blocks, as after the loss of a volume, and fetches them from its peers.
+    Repairing {
+        segment_count: usize,
+    },
     /// The poll is complete, and the replica has not caught up with a leader.
     CatchingUp,
     /// The leader's log contradicts a block that this replica holds as committed. It takes more
@@ -57,6 +66,23 @@ impl fmt::Display for GateStatus {
                     format_nodes(restored)
                 )
             }
+            Self::LostRecords { damaged, waiting_for } => {
+                write!(formatter, "restart gate is waiting ")?;
+                if !waiting_for.is_empty() {
+                    write!(formatter, "for nodes {}, or ", format_nodes(waiting_for))?;
+                }
+                write!(
+                    formatter,
+                    "for an operator to accept data loss, because the disks of nodes {} have lost \
+                     records; see \"Damaged disks\" in docs/operations.md",
+                    format_nodes(damaged)
+                )
+            }
+            Self::Repairing { segment_count } => write!(
+                formatter,
+                "{segment_count} segments are missing or unreadable, and are being fetched from \
+                 peers; check that every volume is mounted"
+            ),
             Self::CatchingUp => {
                 write!(formatter, "restart gate is waiting to catch up with a leader")
             }

@@ -151,6 +151,8 @@ impl Replica {
         let mut raft =
             Raft::new(&config, log, &logger).expect("the Raft configuration is constant and valid");
         raft.become_follower(metadata.term.max(raft.store().get_last().term), raft::INVALID_ID);
+        let disk_origin =
+            if store.has_lost_records() { DiskOrigin::Damaged } else { DiskOrigin::Live };
         let mut replica = Self {
             lane,
             identity,
@@ -168,7 +170,7 @@ impl Replica {
             max_fan_out: DEFAULT_MAX_FAN_OUT,
             is_started: false,
             gate: Gate::Polling,
-            disk_origin: DiskOrigin::Live,
+            disk_origin,
             poll: None,
             is_data_loss_accepted: false,
             is_gate_overridden: false,
@@ -187,6 +189,7 @@ impl Replica {
             prober: Prober::default(),
         };
         replica.refresh_membership(registry);
+        replica.update_lost_segment_count(registry);
         replica
     }
 

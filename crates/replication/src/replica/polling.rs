@@ -19,9 +19,10 @@ const LEADERLESS_TIMEOUT: u64 = SECOND;
 const OVERRIDE_DELAY: u64 = SECOND;
 
 impl Replica {
-    /// Tells the restart gate of this replica and of its peers where the log comes from.
+    /// Tells the restart gate of this replica and of its peers where the log comes from. `Live` does
+    /// not override the store's own knowledge of lost records.
     pub fn with_disk_origin(self, disk_origin: DiskOrigin) -> Self {
-        Self { disk_origin, ..self }
+        if disk_origin == DiskOrigin::Live { self } else { Self { disk_origin, ..self } }
     }
 
     /// Lets the restart gate proceed with the members that answer. Blocks that only the other
@@ -125,12 +126,15 @@ impl Replica {
 
         let registry = context.registry.clone();
         let replica_sets = registry.get_replica_sets(self.lane);
-        if poll.is_complete(self.identity.node_id, replica_sets)
+        // A vote counts this replica as a holder of all earlier blocks.
+        let has_all_segments = self.gate != Gate::Polling || self.repair.lost_segment_count == 0;
+        if has_all_segments
+            && poll.is_complete(self.identity.node_id, replica_sets)
             && poll.has_latest_membership(self.identity.node_id, &registry, self.lane)
         {
             return self.complete_poll(context, &poll);
         }
-        if poll.is_complete_with_consent(self.identity.node_id, replica_sets) {
+        if has_all_segments && poll.is_complete_with_consent(self.identity.node_id, replica_sets) {
             tracing::warn!(lane = %self.lane, "continuing from restored disks");
             return self.complete_poll(context, &poll);
         }
@@ -141,6 +145,7 @@ impl Replica {
             tracing::warn!(lane = %self.lane, answer_count = poll.answers.len() - 1, "operator overrode the restart gate");
             context.count("replication_gate_overrides", 1);
             self.is_gate_overridden = true;
+            self.repair.accepted_segment_count = self.repair.lost_segment_count;
             return self.complete_poll(context, &poll);
         }
         if now >= poll.retry_at {
@@ -207,8 +212,11 @@ impl Replica {
             GateStatus::NotMember
         } else if let Some(height) = self.diverged_height {
             GateStatus::Diverged { height }
+        } else if self.repair.lost_segment_count > self.repair.accepted_segment_count {
+            GateStatus::Repairing { segment_count: self.repair.lost_segment_count }
         } else if self.gate == Gate::Ready {
-            GateStatus::Ready
+            // Until the store has removed its mark, a restart would count this disk as damaged again.
+            if self.store.has_lost_records() { GateStatus::CatchingUp } else { GateStatus::Ready }
         } else if self.needs_poll() {
             let has_answered = |node: &NodeId| {
                 self.poll.as_ref().is_some_and(|poll| poll.answers.contains_key(node))
@@ -220,11 +228,19 @@ impl Replica {
                 .copied()
                 .filter(|node| *node != self.identity.node_id);
             let waiting_for = others.filter(|node| !has_answered(node)).collect();
-            let answers = self.poll.iter().flat_map(|poll| &poll.answers);
-            let restored = answers.filter(|(_, answer)| answer.origin == DiskOrigin::Restored);
-            match Vec::from_iter(restored.map(|(node, _)| *node)) {
-                restored if restored.is_empty() => GateStatus::Polling { waiting_for },
-                restored => GateStatus::AwaitingConsent { restored, waiting_for },
+            let list_nodes = |origin| {
+                let answers = self.poll.iter().flat_map(|poll| &poll.answers);
+                let answers = answers.filter(|(_, answer)| answer.origin == origin);
+                Vec::from_iter(answers.map(|(node, _)| *node))
+            };
+            match [DiskOrigin::Restored, DiskOrigin::Damaged].map(list_nodes) {
+                [restored, _] if !restored.is_empty() => {
+                    GateStatus::AwaitingConsent { restored, waiting_for }
+                }
+                [_, damaged] if !damaged.is_empty() => {
+                    GateStatus::LostRecords { damaged, waiting_for }
+                }
+                _ => GateStatus::Polling { waiting_for },
             }
         } else {
             GateStatus::CatchingUp

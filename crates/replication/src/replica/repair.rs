@@ -20,6 +20,10 @@ pub(super) struct Repair {
     is_writing: bool,
     /// The peers for which a read is running.
     served_peers: BTreeSet<NodeId>,
+    /// The segments of the repaired lanes of which no block can be read, as of the last check.
+    pub lost_segment_count: usize,
+    /// How many of those an operator has given up.
+    pub accepted_segment_count: usize,
 }
 
 impl Replica {
@@ -29,11 +33,32 @@ impl Replica {
         [self.lane].into_iter().chain(registry.parameters().lanes().filter(move |_| has_data_lanes))
     }
 
+    pub(super) fn update_lost_segment_count(&mut self, registry: &Registry) {
+        let count_segments = |lane| self.store.open_lane(lane).count_lost_segments();
+        self.repair.lost_segment_count =
+            self.list_repaired_lanes(registry).map(count_segments).sum();
+        self.repair.accepted_segment_count =
+            self.repair.accepted_segment_count.min(self.repair.lost_segment_count);
+    }
+
+    /// Tells the store that this log has passed its gate, and which other logs have to.
+    fn record_refill(&self, registry: &Registry) {
+        let lanes = [LaneId::CONTROL].into_iter().chain(registry.parameters().lanes());
+        let logs = lanes
+            .filter(|lane| registry.get_replicas(*lane).contains(&self.identity.node_id))
+            .map(|lane| registry.parameters().get_committing_lane(lane));
+        self.store.record_refill(self.lane, logs);
+    }
+
     pub(super) fn run_repair<C>(&mut self, context: &mut Context<C>) {
         if self.repair.is_writing || self.clock.uptime < self.repair.request_at {
             return;
         }
         self.repair.request_at = self.clock.uptime + RETRY_INTERVAL;
+        self.update_lost_segment_count(&context.registry);
+        if self.is_ready() {
+            self.record_refill(&context.registry);
+        }
         let find_damage = |lane| {
             let heights = self.store.open_lane(lane).get_damaged_ranges().into_iter().next()?;
             Some((lane, heights))

@@ -1,6 +1,8 @@
 //! Damaged, full and failing disks.
 
 use veract_protocol::{MILLISECOND, SECOND};
+use veract_replication::GateStatus;
+use veract_store::Disk;
 
 use crate::cluster::Cluster;
 
@@ -81,4 +83,88 @@ fn leader_with_a_full_disk_resigns_and_catches_up_later() {
     disk.set_capacity(u64::MAX);
     cluster.wait_until_converged(SECOND);
     assert_eq!(cluster.halt_reasons, [""; 0]);
+}
+
+/// Removes the segments of node `index`, and returns their number.
+fn remove_segments(cluster: &Cluster, index: usize) -> usize {
+    let (disk, directory) = (&cluster.nodes[index].disk, format!("lane-{}/segments", cluster.lane));
+    let names = disk.list_files(&directory).unwrap();
+    names.iter().for_each(|name| disk.remove_file(&format!("{directory}/{name}")).unwrap());
+    assert!(!names.is_empty());
+    names.len()
+}
+
+#[test]
+fn member_without_its_segments_is_ready_only_after_their_repair() {
+    let mut cluster = start_with_sealed_blocks();
+    for index in 0..5 {
+        cluster.kill_node(index);
+        let segment_count = remove_segments(&cluster, index);
+        cluster.start_node(index);
+        let status = cluster.get_replica(index).get_status().gate;
+        assert_eq!(status, GateStatus::Repairing { segment_count });
+        cluster.wait_until(5 * SECOND, |cluster| cluster.get_replica(index).is_ready());
+        assert_eq!(cluster.get_process(index).log.count_lost_segments(), 0);
+    }
+    assert_eq!(count_unreadable_blocks(&cluster, 0, 4), 0);
+}
+
+#[test]
+fn members_without_segments_form_no_quorum_until_an_operator_accepts_the_loss() {
+    let mut cluster = start_with_sealed_blocks();
+    for index in 0..5 {
+        cluster.kill_node(index);
+        let name = format!("lane-{}/segments/0000000000.segment", cluster.lane);
+        cluster.nodes[index].disk.remove_file(&name).unwrap();
+    }
+    (0..5).for_each(|index| cluster.start_node(index));
+    cluster.run_for(10 * SECOND);
+    assert_eq!(cluster.find_leader(), None);
+    accept_data_loss(&mut cluster);
+    assert_eq!(cluster.get_replica(0).get_status().gate, GateStatus::Ready);
+}
+
+#[test]
+fn member_that_loses_its_segments_while_it_runs_is_not_reported_ready() {
+    let mut cluster = start_with_sealed_blocks();
+    let segment_count = remove_segments(&cluster, 4);
+    cluster.connect_only(&[&[0, 1, 2, 3]]);
+    (0..2).for_each(|_| cluster.run_maintenance());
+    cluster.run_for(SECOND);
+    assert_eq!(cluster.get_replica(4).get_status().gate, GateStatus::Repairing { segment_count });
+    cluster.blocked_links.clear();
+    cluster.wait_until(5 * SECOND, |cluster| {
+        cluster.get_replica(4).get_status().gate == GateStatus::Ready
+    });
+    assert_eq!(count_unreadable_blocks(&cluster, 4, 0), 0);
+}
+
+fn accept_data_loss(cluster: &mut Cluster) {
+    let processes = cluster.nodes.iter_mut().filter_map(|node| node.process.as_mut());
+    processes.for_each(|process| process.replica.accept_data_loss());
+    cluster.wait_until_converged(7 * SECOND);
+}
+
+#[test]
+fn tier_stops_if_a_majority_knows_of_lost_records() {
+    for (node_count, damaged_count) in [(1, 1), (3, 2), (3, 3), (5, 3)] {
+        let mut cluster = Cluster::start(node_count);
+        (0..10).for_each(|_| cluster.commit_blocks(1));
+        (0..node_count).for_each(|index| cluster.kill_node(index));
+        for node in &cluster.nodes[..damaged_count] {
+            let file = node.disk.open_file("wal/0000000000000001.wal").unwrap();
+            file.write_at(130, b"damage").unwrap();
+        }
+        // The second start finds a log without damage, and still knows of the loss.
+        for _ in 0..2 {
+            (0..node_count).for_each(|index| cluster.start_node(index));
+            cluster.run_for(10 * SECOND + 500 * MILLISECOND);
+            cluster.run_maintenance();
+            assert_eq!(cluster.find_leader(), None);
+        }
+        let damaged = cluster.nodes[..damaged_count].iter().map(|node| node.id).collect();
+        let expected = GateStatus::LostRecords { damaged, waiting_for: Vec::new() };
+        assert_eq!(cluster.get_replica(0).get_status().gate, expected);
+        accept_data_loss(&mut cluster);
+    }
 }
