@@ -87,15 +87,12 @@ fn volume_that_hangs_in_the_creation_of_a_file_is_reported() {
         user.run_lines(&format!("send {process} --wait"));
         user.directory.join("creation.blocked").exists()
     });
-    // A disk counts as stalled after 3 s.
-    sleep(Duration::from_secs(6));
-    let is_reported = holds_throughout(Duration::from_secs(10), || {
+    wait_until("the status names the stalled disk", || {
         let output = user.build_command("network status").output().unwrap();
         assert!(matches!(output.status.code(), Some(0 | 1)), "{output:?}");
         String::from_utf8_lossy(&output.stdout).contains("disk_stalled")
     });
     node.kill().and_then(|()| node.wait()).unwrap();
-    expect_failure!(assert!(is_reported));
 }
 
 #[test]
@@ -118,7 +115,7 @@ fn storage_node_starts_after_an_added_volume_has_turned_read_only() {
     }
     assert_eq!(find_startup_exit_code(&cluster, "storage-0", "none"), None);
     let exit_code = find_startup_exit_code(&cluster, "storage-0", "read_only_volume");
-    expect_failure!(assert_eq!(exit_code, None));
+    assert_eq!(exit_code, None);
 }
 
 /// `deploy/veract@.service` does not restart a node that exits with 2.
@@ -127,7 +124,7 @@ fn full_disk_does_not_end_a_node_with_the_exit_code_of_invalid_input() {
     let cluster = start_cluster(MINIMAL_LAYOUT);
     assert_eq!(find_startup_exit_code(&cluster, "compute-0", "none"), None);
     let exit_code = find_startup_exit_code(&cluster, "compute-0", "full_disk");
-    expect_failure!(assert!(exit_code != Some(2)));
+    assert_ne!(exit_code, Some(2));
 }
 
 #[test]
