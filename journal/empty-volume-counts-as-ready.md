@@ -16,4 +16,4 @@ needs both peers. Such a node keeps voting for new blocks, which it does store.
 `member_without_its_segments_is_ready_only_after_their_repair`, `members_without_segments_form_no_quorum_until_an_operator_accepts_the_loss` and
 `member_that_loses_its_segments_while_it_runs_is_not_reported_ready`.
 
-**Cost.** A start reads one footer per segment, about 35,000 per terabyte. A node that starts without a volume is out of the quorum for the whole repair.
+**Cost,** derived from the design and not timed. A start reads one footer per segment, about 35,000 per terabyte. A node that starts without a volume is out of the quorum for the whole repair.

@@ -19,5 +19,5 @@ tolerance without a mark.
 **Tests.** The store's `log_damage` module, and replication `tier_stops_if_a_majority_knows_of_lost_records`. The seeded crash test now also
 requires that no crash counts as damage.
 
-**Cost.** 24 bytes per fsync. An idle node reads up to 8 MiB/s more from its disk. A majority that finds damage at a start needs
+**Cost,** derived from the design and not timed. 24 bytes per fsync. An idle node reads up to 8 MiB/s more from its disk. A majority that finds damage at a start needs
 `accept-data-loss` even if the lost records were superseded, since nothing can show that. Earlier releases refuse the directory.

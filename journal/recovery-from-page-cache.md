@@ -15,4 +15,4 @@ acknowledged records on a device that has just failed a write.
 
 **Tests.** `pages_of_a_failed_fsync_are_not_recovered_from_the_cache` and `objects_that_follow_a_failed_fsync_survive_a_power_loss`.
 
-**Cost.** A restart reads the log, up to about 256 MiB, and one pack from the disk even if they were cached.
+**Cost,** derived from the design and not timed. A restart reads the log, up to about 256 MiB, and one pack from the disk even if they were cached.

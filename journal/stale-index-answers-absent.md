@@ -13,5 +13,5 @@ give only a segment's size, which equal payloads make equal.
 
 **Tests.** `indexes_of_another_nodes_volume_are_rebuilt`.
 
-**Cost.** The first start after the upgrade rebuilds all indexes, which reads every segment and pack once. Until a lane is done, lookups in its
+**Cost,** derived from the design and not timed. The first start after the upgrade rebuilds all indexes, which reads every segment and pack once. Until a lane is done, lookups in its
 sealed blocks are refused as unavailable, and old checkpoints are not found.
