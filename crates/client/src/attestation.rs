@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use smallvec::SmallVec;
 use veract_protocol::{
-    Attestable, Attested, ExecutionResult, Hash, NodeId, NodeRole, NodeStatus, PublicKey, Registry,
-    RegistryVersion, Result, ShardId, Signature, SignatureBatch,
+    Attestable, Attested, ExecutionResult, Hash, NetworkId, NodeId, NodeRole, NodeStatus,
+    PublicKey, Registry, RegistryVersion, Result, ShardId, Signature, SignatureBatch,
 };
 
 use crate::budget::Reservation;
@@ -101,7 +101,7 @@ impl std::fmt::Debug for AttestedResult {
 
 /// Verifies the signatures of result batches together, and each distinct signature once.
 pub(crate) struct ResultVerifier {
-    verified: quick_cache::sync::Cache<SignedDigest, ()>,
+    verified: quick_cache::sync::Cache<(NetworkId, SignedDigest), ()>,
 }
 
 impl ResultVerifier {
@@ -115,10 +115,11 @@ impl ResultVerifier {
         registry: &Registry,
         batches: impl Iterator<Item = &'a Attested<ExecutionResult>>,
     ) -> Vec<Result<Vec<Hash>>> {
-        let mut signatures = SignatureBatch::new(registry.network_id());
+        let history_id = registry.history_id();
+        let mut signatures = SignatureBatch::new(history_id);
         let queue_signature = |attested| {
             let (leaves, signed) = hash_batch(registry, attested)?;
-            let unverified = (!self.verified.contains_key(&signed)).then_some(signed);
+            let unverified = (!self.verified.contains_key(&(history_id, signed))).then_some(signed);
             Ok((
                 leaves,
                 unverified
@@ -131,9 +132,9 @@ impl ResultVerifier {
             let (leaves, unverified) = queued?;
             if let Some(signed @ (key, digest, signature)) = unverified {
                 if !are_all_valid {
-                    key.verify(registry.network_id(), digest, &signature)?;
+                    key.verify(history_id, digest, &signature)?;
                 }
-                self.verified.insert(signed, ());
+                self.verified.insert((history_id, signed), ());
             }
             Ok(leaves)
         };

@@ -26,9 +26,10 @@ pub fn read_registry(network_file: &Path) -> Result<Registry> {
     apply_registry_file(read_genesis_registry(network_file)?, &get_registry_path(network_file))
 }
 
-/// Verifies and applies the registry file at `path`, if it exists. It may overlap `registry`.
+/// Verifies and applies the registry file at `path`, if it exists. It may overlap `registry`, or
+/// replace it by a later history.
 pub fn apply_registry_file(registry: Registry, path: &Path) -> Result<Registry> {
-    let apply_update = |registry: Registry, update| registry.apply_update(update);
+    let apply_update = |registry: Registry, update| registry.apply_storage_update(update);
     let updates = read_registry_updates(path)?;
     updates.iter().try_fold(registry, apply_update).map_err(|error| describe_damage(path, error))
 }
@@ -45,7 +46,7 @@ pub fn read_registry_updates(path: &Path) -> Result<Vec<RegistryUpdate>> {
 }
 
 fn describe_damage(path: &Path, error: veract_protocol::Error) -> ConfigError {
-    ConfigError::invalid_file(path, format_args!("{error}; the file can be deleted"))
+    ConfigError::invalid_file(path, format_args!("{error}; rename the file to go on without it"))
 }
 
 /// Replaces the registry file beside `network_file` with `updates`, which start at version 0.

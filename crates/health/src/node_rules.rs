@@ -372,8 +372,9 @@ fn describe_lost_registry(survey: &Survey) -> Option<Problem> {
             "the network's registry ends at version {version}, but that of {holders} has later \
              records, which a restore has lost"
         ),
-        remedy: "Delete every network.registry, beside the genesis file and in the data \
-                 directories, and restart the programs that have read one."
+        remedy: "Keep a copy of each such network.registry, which may be the only record of those \
+                 changes. Then remove it from beside the genesis file, the node's key and its \
+                 data, and restart the programs that have read it."
             .to_owned(),
         nodes,
     })

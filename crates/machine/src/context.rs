@@ -131,7 +131,7 @@ impl<C> Context<C> {
     }
 
     pub fn publish_registry(&mut self, registry: Arc<Registry>) {
-        if registry.version() > self.registry.version() {
+        if registry.is_later_than(&self.registry) {
             self.registry = registry.clone();
             self.effects.push(Effect::PublishRegistry(registry));
         }

@@ -56,7 +56,7 @@ impl RegistryFollower {
                 }
             }
             Packet::Ping => send_heartbeat(context, from),
-            Packet::Registry(update) => match context.registry.apply_update(&update) {
+            Packet::Registry(update) => match context.registry.apply_storage_update(&update) {
                 Ok(registry) => context.publish_registry(Arc::new(registry)),
                 Err(error) => tracing::debug!(%replica, %error, "registry update was not applied"),
             },
@@ -94,5 +94,6 @@ impl RegistryFollower {
 
 fn send_heartbeat<C>(context: &mut Context<C>, target: Address) {
     let registry_version = context.registry.version();
-    context.send(target, Packet::Heartbeat { registry_version, epochs: Vec::new() });
+    let epochs = Vec::from_iter(Some(context.registry.recovery_epoch()).filter(|epoch| *epoch > 0));
+    context.send(target, Packet::Heartbeat { registry_version, epochs });
 }

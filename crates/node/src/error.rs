@@ -33,6 +33,8 @@ pub enum NodeError {
     Runtime(io::Error),
     #[error("cannot open data directory {}: {reason}", path.display())]
     DataDirectory { path: PathBuf, reason: String },
+    #[error("cannot restart after the network's recovery: {0}; start the node again")]
+    Restart(io::Error),
     #[error("node halted: {0}")]
     Halted(String),
 }

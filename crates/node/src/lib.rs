@@ -9,6 +9,7 @@ mod node;
 mod object_collector;
 mod operator;
 mod pid_file;
+mod recovery;
 mod registry_cache;
 mod registry_offers;
 mod resources;

@@ -23,6 +23,7 @@ use crate::logging::{Logger, initialize_logging};
 use crate::monitor::{Monitor, RoleSources};
 use crate::object_collector::start_object_collector;
 use crate::pid_file::{lock_pid_file, retry_while_busy};
+use crate::recovery::restart_process;
 use crate::registry_cache::{
     self, apply_cached_registry, apply_node_registry, maintain_registry_cache,
 };
@@ -80,7 +81,7 @@ impl Node {
         }
         Ok(Self {
             config,
-            identity: Identity { network_id: registry.network_id(), node_id: node.id, secret_key },
+            identity: Identity::new(&registry, node.id, secret_key),
             descriptor: node.descriptor,
             registry,
             resources,
@@ -105,6 +106,7 @@ impl Node {
         };
         let store = self.sources.store.clone();
         let host = Host::new(role, options);
+        host.set_accepts_offers(self.disk_origin != DiskOrigin::RestoredWithConsent);
         let _runtime_guard = self.client_runtime.enter();
         let monitor = Monitor::start(
             &host,
@@ -150,7 +152,14 @@ impl Node {
         tokio::spawn(serve_http(http_listener, router, self.resources.max_http_connections));
         let NodeDescriptor { name, role, .. } = &self.descriptor;
         tracing::info!(name, %role, %listen_address, %http_listen_address, "node started");
-        self.client_runtime.block_on(wait_for_stop(&host))
+        let result = self.client_runtime.block_on(wait_for_stop(&host));
+        match host.get_recovered_registry().filter(|_| result.is_err()) {
+            Some(registry) => {
+                let cache_file = self.config.data_directory.join(registry_cache::FILE_NAME);
+                Err(restart_process(registry, &cache_file, self._logger))
+            }
+            None => result,
+        }
     }
 }
 

@@ -7,7 +7,7 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use rustix::fs::{FlockOperation, fcntl_lock};
-use rustix::io::Errno;
+use rustix::io::{Errno, FdFlags, fcntl_setfd};
 use veract_config::ConfigError;
 
 use crate::NodeError;
@@ -36,6 +36,8 @@ pub(crate) fn lock_pid_file(path: &Path) -> Result<(), NodeError> {
         file.set_len(0)?;
         file.rewind()?;
         writeln!(file, "{}", std::process::id())?;
+        // The lock outlasts the restart after a recovery, which replaces the program of this process.
+        fcntl_setfd(&file, FdFlags::empty())?;
         Ok(Some(file))
     };
     let file = lock().map_err(ConfigError::from_io("lock", path))?;

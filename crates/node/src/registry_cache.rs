@@ -1,4 +1,4 @@
-//! Keeps the last membership change or conviction in the data directory.
+//! Keeps the last membership change, conviction or recovery in the data directory.
 //!
 //! Without it, a restarted node would accept removed and convicted keys until it reached a storage
 //! node, and could not start once every storage node of the genesis file had been replaced.
@@ -16,7 +16,7 @@ use veract_client::Client;
 use veract_config::{
     ConfigError, apply_registry_file, get_node_registry_path, write_registry_file,
 };
-use veract_protocol::{PublicKey, Registry, RegistryVersion};
+use veract_protocol::{PublicKey, RecoveryEpoch, Registry, RegistryVersion};
 
 pub(crate) const FILE_NAME: &str = "network.registry";
 const RETRY_DELAY: Duration = Duration::from_secs(5);
@@ -45,8 +45,8 @@ pub(crate) fn apply_node_registry(registry: Registry, key_file: &Path) -> Regist
         .unwrap_or(registry)
 }
 
-fn count_changes(registry: &Registry) -> (u64, usize) {
-    (registry.command_count(), registry.convictions().len())
+fn count_changes(registry: &Registry) -> (u64, usize, RecoveryEpoch) {
+    (registry.command_count(), registry.convictions().len(), registry.recovery_epoch())
 }
 
 /// Rewrites the registry file at `path` whenever it lacks a change to the set of admitted keys.

@@ -32,6 +32,7 @@ pub(crate) fn remove_record_when_ready<R: Role>(host: Arc<Host<R>>, data_directo
     while host.list_lane_reports().iter().any(|report| report.unready_reason.is_some()) {
         std::thread::sleep(POLL_INTERVAL);
     }
+    host.set_accepts_offers(true);
     if let Err(error) = BackupRecord::remove(&data_directory) {
         tracing::warn!(%error, "the next start counts this disk as restored again");
     }

@@ -72,7 +72,7 @@ pub(crate) fn apply_stored_registry(
             .map_err(|error| describe_disk_error(config, error))?;
     let stored = read_stored_registry(&store, &registry)
         .map_err(|error| describe_disk_error(config, error))?;
-    Ok(if stored.version() > registry.version() { Arc::unwrap_or_clone(stored) } else { registry })
+    Ok(if stored.is_later_than(&registry) { Arc::unwrap_or_clone(stored) } else { registry })
 }
 
 fn open_disk(config: &NodeConfig) -> Result<DirectoryDisk, NodeError> {

@@ -137,7 +137,12 @@ impl Fixture {
         let genesis = Genesis::new(administrator, parameters, nodes.collect());
         let network_id = genesis.compute_network_id();
         let options = HostOptions {
-            identity: Identity { network_id, node_id: NodeId(0), secret_key: derive_key(0) },
+            identity: Identity {
+                network_id,
+                history_id: network_id,
+                node_id: NodeId(0),
+                secret_key: derive_key(0),
+            },
             registry: Registry::new(genesis).unwrap().into(),
             thread_count: 1,
             limits: Limits::default(),

@@ -128,7 +128,13 @@ impl<T> Attested<T> {
     ) -> Self {
         let (batch, root) = (Pruned::from_values(values), merkle::compute_root(leaves));
         let digest = compute_attestation_digest(origins.is_some(), premise, batch.leaf_count, root);
-        Self { signer: identity.node_id, signature: identity.sign(digest), origins, premise, batch }
+        Self {
+            signer: identity.node_id,
+            signature: identity.sign_in_history(digest),
+            origins,
+            premise,
+            batch,
+        }
     }
 
     pub fn get_origin(&self, leaf_index: u16) -> Option<Parent> {
@@ -164,7 +170,7 @@ impl<T> Attested<T> {
     pub fn verify_hashes(&self, registry: &Registry, hashes: &[Hash]) -> Result<()> {
         let digest = self.compute_digest(hashes)?;
         let key = registry.get_key(self.signer, NodeRole::Compute)?;
-        key.verify(registry.network_id(), digest, &self.signature)
+        key.verify(registry.history_id(), digest, &self.signature)
     }
 
     /// Returns this attestation with `batch`, which is a part of its own.

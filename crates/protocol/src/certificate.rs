@@ -6,8 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
     BlockHeader, Domain, Error, Hash, Height, LaneHead, LaneId, NodeId, NodeRole, Record,
-    RecordLocation, Registry, Result, Signature, Statement, ensure, merkle::compute_proven_root,
-    signed::verify_quorum,
+    RecordLocation, Registry, Result, Signature, Statement, ensure, get_term_epoch,
+    merkle::compute_proven_root, signed::verify_quorum,
 };
 
 /// States that the signer durably stores the blocks up to `height`, whose tree has `root`.
@@ -35,9 +35,21 @@ pub struct Certificate {
 }
 
 impl Certificate {
-    /// Checks the quorum and signatures. `registry` caches success.
+    /// Checks the history, the quorum and the signatures. `registry` caches success.
     pub fn verify(&self, registry: &Registry) -> Result<()> {
-        let Vote { lane, membership, .. } = self.vote;
+        let Vote { lane, term, membership, .. } = self.vote;
+        let (epoch, known_epoch) = (get_term_epoch(term), registry.recovery_epoch());
+        ensure!(
+            epoch >= known_epoch,
+            InvalidProof,
+            "the certificate precedes the recovery of epoch {known_epoch}, which may have lost its blocks"
+        );
+        // The control lane's later certificates also prove the records before a recovery.
+        ensure!(
+            epoch == known_epoch || lane == LaneId::CONTROL,
+            StaleRegistry,
+            "the certificate follows the recovery of epoch {epoch}, which the registry lacks"
+        );
         let replicas =
             registry.get_replica_sets(lane).get(membership as usize).ok_or_else(|| {
                 Error::StaleRegistry(format!("lane {lane} has no replica set {membership}"))

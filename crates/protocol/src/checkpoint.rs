@@ -5,7 +5,7 @@ use bytes::Bytes;
 
 use crate::{
     Domain, Hash, LaneId, NodeId, NodeRole, ProcessId, Record, RecordProof, Registry,
-    RegistryVersion, Result, Signature, Slot, Statement, signed::verify_quorum,
+    RegistryVersion, Result, Signature, Slot, Statement, signed::verify_quorum_in_history,
 };
 
 /// The checkpointed state on which a statement builds. `None` in its position is the empty state.
@@ -44,7 +44,15 @@ impl CountedCheckpoint {
     pub fn verify(&self, registry: &Registry) -> Result<()> {
         let shard = self.checkpoint.process.shard();
         let members = &registry.get_committee_at(shard, self.registry_version)?.members;
-        verify_quorum(registry, &self.checkpoint, &self.signatures, members, registry.threshold())
+        let history_id = registry.get_history_id_at(self.registry_version);
+        verify_quorum_in_history(
+            registry,
+            history_id,
+            &self.checkpoint,
+            &self.signatures,
+            members,
+            registry.threshold(),
+        )
     }
 }
 

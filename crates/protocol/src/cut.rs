@@ -2,7 +2,10 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Block, BlockId, Hash, Height, LaneId, NodeId, Parameters, Record, Result, ensure};
+use crate::{
+    Block, BlockId, Hash, Height, LaneId, NodeId, Parameters, Record, Result, ensure,
+    get_first_term, get_term_epoch,
+};
 
 /// A prefix of a lane: the blocks up to `height`, whose tree has `root`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -36,7 +39,18 @@ impl Generation {
     /// Returns the number of the generation that the leader of Raft term `term` starts after
     /// generation `previous`. A term has one leader, so no two generations share a number.
     pub fn compute_next_number(previous: u64, term: u64) -> u64 {
-        (previous + 1).max(term.saturating_mul(Self::MIN_NUMBER))
+        // After a recovery, a term counts as a millisecond from the epoch on, and has 2^20 generations.
+        let first = match get_term_epoch(term) {
+            0 => term * Self::MIN_NUMBER,
+            epoch => (epoch * 1_000 + term - get_first_term(epoch)) << 20,
+        };
+        (previous + 1).max(first)
+    }
+
+    /// Whether generation `number` started before the recovery in whose epoch Raft term `term` lies.
+    pub fn precedes_recovery(number: u64, term: u64) -> bool {
+        let epoch = get_term_epoch(term);
+        epoch > 0 && number < Self::compute_next_number(0, get_first_term(epoch))
     }
 }
 

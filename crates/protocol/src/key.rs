@@ -8,7 +8,7 @@ use curve25519_dalek::constants::EIGHT_TORSION;
 use rayon::prelude::*;
 
 use crate::{
-    Error, Hash, NetworkId, NodeId, PROTOCOL_VERSION, Result,
+    Error, Hash, NetworkId, NodeId, PROTOCOL_VERSION, Registry, Result,
     encoding::define_byte_array,
     ensure,
     work::{Operation, record_work},
@@ -104,11 +104,23 @@ pub fn build_signed_bytes(network_id: NetworkId, digest: Hash) -> Vec<u8> {
 #[derive(Clone, Debug)]
 pub struct Identity {
     pub network_id: NetworkId,
+    /// [`Registry::history_id`] when the process started. A compute unit restarts when it changes.
+    pub history_id: NetworkId,
     pub node_id: NodeId,
     pub secret_key: SecretKey,
 }
 
 impl Identity {
+    pub fn new(registry: &Registry, node_id: NodeId, secret_key: SecretKey) -> Self {
+        let (network_id, history_id) = (registry.network_id(), registry.history_id());
+        Self { network_id, history_id, node_id, secret_key }
+    }
+
+    /// Signs what follows from a log, which is only true in one history.
+    pub fn sign_in_history(&self, digest: Hash) -> Signature {
+        self.secret_key.sign(self.history_id, digest)
+    }
+
     pub fn sign(&self, digest: Hash) -> Signature {
         self.secret_key.sign(self.network_id, digest)
     }
@@ -118,8 +130,11 @@ impl Identity {
 #[must_use]
 pub struct SignatureBatch {
     network_id: NetworkId,
-    items: Vec<(PublicKey, Hash, Signature)>,
+    items: Vec<BatchItem>,
 }
+
+/// A signature with its key, its digest and its network id or history id.
+pub(crate) type BatchItem = (PublicKey, Hash, Signature, NetworkId);
 
 impl SignatureBatch {
     pub fn new(network_id: NetworkId) -> Self {
@@ -127,7 +142,18 @@ impl SignatureBatch {
     }
 
     pub fn push(&mut self, key: PublicKey, digest: Hash, signature: Signature) {
-        self.items.push((key, digest, signature));
+        self.push_in_history(self.network_id, key, digest, signature);
+    }
+
+    /// Like [`Self::push`], for a signature that covers `history_id` instead of this batch's id.
+    pub fn push_in_history(
+        &mut self,
+        history_id: NetworkId,
+        key: PublicKey,
+        digest: Hash,
+        signature: Signature,
+    ) {
+        self.items.push((key, digest, signature, history_id));
     }
 
     /// Succeeds if every signature is valid; otherwise names the key of an invalid one.
@@ -138,7 +164,7 @@ impl SignatureBatch {
         record_work(Operation::SignatureCheck, self.items.len());
         if crate::HAS_SIGNATURE_CACHE {
             let items = std::mem::take(&mut self.items);
-            return crate::signature_cache::verify_uncached(self.network_id, items, |items| {
+            return crate::signature_cache::verify_uncached(items, |items| {
                 self.verify_chunk(items)
             });
         }
@@ -156,20 +182,19 @@ impl SignatureBatch {
         self.verify_chunk(&self.items)
     }
 
-    fn verify_chunk(&self, items: &[(PublicKey, Hash, Signature)]) -> Result<()> {
+    fn verify_chunk(&self, items: &[BatchItem]) -> Result<()> {
         items.iter().try_for_each(|(key, ..)| key.validate())?;
-        let describe_failure = |key: &PublicKey| {
-            let network_id = self.network_id;
+        let describe_failure = |(key, .., network_id): &BatchItem| {
             Error::InvalidSignature(format!(
                 "key {key} did not sign this content for network {network_id}"
             ))
         };
-        let decode_item = |(key, digest, signature): &(PublicKey, Hash, Signature)| {
-            let signed_bytes = build_signed_bytes(self.network_id, *digest);
-            Equation::decode(*key, &signed_bytes, signature).ok_or_else(|| describe_failure(key))
+        let decode_item = |item @ (key, digest, signature, network_id): &BatchItem| {
+            let signed_bytes = build_signed_bytes(*network_id, *digest);
+            Equation::decode(*key, &signed_bytes, signature).ok_or_else(|| describe_failure(item))
         };
         let equations = items.iter().map(decode_item).collect::<Result<Vec<_>>>()?;
         Equation::find_unsatisfied(&equations)
-            .map_or(Ok(()), |index| Err(describe_failure(&items[index].0)))
+            .map_or(Ok(()), |index| Err(describe_failure(&items[index])))
     }
 }

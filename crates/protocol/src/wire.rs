@@ -67,7 +67,8 @@ pub enum Packet {
     Deliver(Attested<Message>),
 
     /// Scheduler to lane leader, or any node to the control lane's leader, with the epochs of the
-    /// grants under which it works. The reply is `Status`, and from any replica of the control
+    /// grants under which it works, or to the control lane with its recovery epoch unless that is 0.
+    /// The reply is `Status`, and from any replica of the control
     /// lane also `Registry` if the sender is behind.
     Heartbeat {
         registry_version: RegistryVersion,

@@ -6,7 +6,7 @@ use std::{
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use veract_protocol::{LaneId, NodeId, Registry};
+use veract_protocol::{LaneId, NodeId, Registry, get_term_epoch};
 
 use crate::{
     clock::Uptime,
@@ -30,6 +30,17 @@ pub(crate) enum Gate {
         offset: WriteOffset,
     },
     Ready,
+}
+
+impl Gate {
+    /// Returns the lowest log that gets a ballot, or `None` until the poll has ended.
+    pub fn get_floor(self) -> Option<Position> {
+        match self {
+            Self::Polling => None,
+            Self::CatchingUp { floor } => Some(floor),
+            Self::Syncing { .. } | Self::Ready => Some(Position::default()),
+        }
+    }
 }
 
 /// Where a member's log comes from, until the member has passed its gate.
@@ -61,7 +72,7 @@ pub(crate) struct PollAnswer {
 
 /// One round of a poll. Answers expire with their round, which bounds the interval during which
 /// at most [`get_rollback_tolerance`] disks are assumed to be rolled back.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Poll {
     /// Also identifies the round in requests and answers.
     pub started_at: Uptime,
@@ -70,6 +81,8 @@ pub(crate) struct Poll {
     pub prompted: BTreeSet<NodeId>,
     /// The poller's own state, and the answers of incarnations that are not known to be superseded.
     pub answers: BTreeMap<NodeId, PollAnswer>,
+    /// The index of the replica set that counts instead of those which the answers report.
+    pub forced_membership: Option<u32>,
 }
 
 /// Returns how many of `member_count` disks may be rolled back and not yet caught up at once.
@@ -109,9 +122,30 @@ pub fn is_restart_quorum(
 impl Poll {
     /// Returns the indexes of the replica sets in which an earlier incarnation may have counted.
     pub fn get_memberships(&self) -> RangeInclusive<usize> {
-        let certified = self.answers.values().map(|answer| answer.certified_membership).max();
-        let last = self.answers.values().map(|answer| answer.last_membership).max();
+        if let Some(forced) = self.forced_membership {
+            return get_active_range(forced, forced);
+        }
+        // A log of an earlier epoch may name sets of an abandoned registry.
+        let get_epoch = |answer: &PollAnswer| get_term_epoch(answer.last.term);
+        let epoch = self.answers.values().map(get_epoch).max();
+        let answers = self.answers.values().filter(|answer| Some(get_epoch(answer)) == epoch);
+        let certified = answers.clone().map(|answer| answer.certified_membership).max();
+        let last = answers.map(|answer| answer.last_membership).max();
         get_active_range(certified.unwrap_or(0), last.unwrap_or(0))
+    }
+
+    /// Returns the poll that decides on a loss. It counts the latest of `replica_sets` if that holds
+    /// a restored log, because the nodes of the backup's set may have been replaced.
+    pub fn to_recovery_poll(&self, replica_sets: &[Vec<NodeId>]) -> Self {
+        let forced =
+            Self { forced_membership: Some(replica_sets.len() as u32 - 1), ..self.clone() };
+        let restored = self.answers.values().filter(|answer| {
+            matches!(answer.origin, DiskOrigin::Restored | DiskOrigin::RestoredWithConsent)
+        });
+        match restored.map(|answer| answer.last).max() {
+            Some(last) if last <= forced.get_floor(replica_sets) => forced,
+            _ => self.clone(),
+        }
     }
 
     /// Returns whether the answers intersect every quorum that can have included `poller`.

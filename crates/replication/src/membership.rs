@@ -5,7 +5,7 @@ use std::{
     ops::RangeInclusive,
 };
 
-use veract_protocol::{LaneId, NodeId, Registry, RegistryVersion, SiteId};
+use veract_protocol::{LaneId, NodeId, RecoveryEpoch, Registry, RegistryVersion, SiteId};
 
 use crate::compute_short_hash;
 
@@ -46,7 +46,7 @@ fn assign_relay_groups(
 #[derive(Default)]
 pub(crate) struct Membership {
     /// The arguments from which this view was derived.
-    source: Option<(RangeInclusive<usize>, u32, RegistryVersion)>,
+    source: Option<(RangeInclusive<usize>, u32, RegistryVersion, RecoveryEpoch)>,
     /// One set, or two during a change. Empty while the registry is behind the log.
     active_sets: Vec<Vec<NodeId>>,
     /// The next step towards the registry's latest set.
@@ -94,7 +94,7 @@ impl Membership {
         });
         let replicas = active_sets.iter().chain(&next_set).flatten().copied().collect();
         Self {
-            source: Some((active, announced, registry.version())),
+            source: Some((active, announced, registry.version(), registry.recovery_epoch())),
             relay_groups: assign_relay_groups(registry, &replicas, max_fan_out),
             is_shared_log,
             replicas,
@@ -112,7 +112,7 @@ impl Membership {
         active: RangeInclusive<usize>,
         announced: u32,
     ) -> bool {
-        self.source == Some((active, announced, registry.version()))
+        self.source == Some((active, announced, registry.version(), registry.recovery_epoch()))
     }
 
     /// Returns the set that the last block names.

@@ -30,8 +30,14 @@ pub enum GateStatus {
     },
     /// The poll is complete, and the replica has not caught up with a leader.
     CatchingUp,
+    /// The log continues once the registry has recorded a recovery, and a block of its epoch is certified.
+    AwaitingRecovery,
+    /// Like `Diverged`, and the leader's log is of a later recovery epoch.
+    Abandoned {
+        height: Height,
+    },
     /// The leader's log contradicts a block that this replica holds as committed. It takes more
-    /// lost disks than the gate tolerates, or an operator's acceptance of data loss.
+    /// lost disks than the gate tolerates.
     Diverged {
         height: Height,
     },
@@ -86,6 +92,15 @@ impl fmt::Display for GateStatus {
             Self::CatchingUp => {
                 write!(formatter, "restart gate is waiting to catch up with a leader")
             }
+            Self::AwaitingRecovery => {
+                write!(formatter, "waiting for the control lane and a leader to certify a recovery")
+            }
+            Self::Abandoned { height } => write!(
+                formatter,
+                "a recovery has abandoned this log from height {height}, and it may be the only copy \
+                 of those blocks; keep this data directory, and see \"After a recovery\" in \
+                 docs/operations.md"
+            ),
             Self::Diverged { height } => write!(
                 formatter,
                 "log contradicts the leader's at committed height {height}, and either may hold the \

@@ -24,8 +24,8 @@ pub fn run_pause_scenario(seed: u64, layout: Layout) -> u64 {
             let (registry, key) = (world.oracle.registry(), derive_key("ledger operator"));
             let sequence = registry.policy().get_next_sequence(&key.public_key());
             let action = build_action(Scope::Process(ledger));
-            let command = PolicyCommand::sign(registry.network_id(), &key, sequence, action);
-            world.client.queue_control_request(Request::ChangePolicy(command.clone()));
+            let command = PolicyCommand::sign(registry.history_id(), &key, sequence, action);
+            world.client.queue_control_request(Request::ChangePolicy(command));
             generator.inject_random_fault(world);
             for _ in 0..BURSTS_PER_PHASE {
                 ledgers.submit_commands(world);
@@ -35,7 +35,7 @@ pub fn run_pause_scenario(seed: u64, layout: Layout) -> u64 {
             }
             world.end_all_faults();
             world.wait_until("changing the policy", 60 * SECOND, |world| {
-                world.oracle.registry().policy().has_command(&command)
+                world.oracle.registry().policy().get_next_sequence(&key.public_key()) > sequence
             });
             max_deferred_count =
                 max_deferred_count.max(world.oracle.count_deferred_messages(ledger));

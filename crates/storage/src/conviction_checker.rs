@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use veract_machine::TaskKind;
 use veract_protocol::{
     Bytes, Conviction, Error, Genesis, HashedBlock, NodeId, Record, RegistryChange, RegistryRecord,
-    Result, ensure, hash_object,
+    Result, ensure, get_term_epoch, hash_object,
 };
 use veract_replication::Prepared;
 use veract_vm::Vm;
@@ -40,8 +40,14 @@ impl ConvictionChecker {
             self.valid_convictions.contains(conviction)
                 || registry.convictions().iter().any(|(_, certified)| certified == conviction)
         };
+        // A recovery restores lost convictions without their proofs.
+        let is_restoration = |block: &HashedBlock| {
+            get_term_epoch(block.metadata.term) > registry.recovery_epoch()
+                && list_blobs(block).is_empty()
+        };
         let unchecked = message
             .appended_blocks()
+            .filter(|block| !is_restoration(block))
             .flat_map(list_convictions)
             .find(|(conviction, _)| !is_valid(conviction));
         let Some((conviction, block)) = unchecked else { return Some(message) };

@@ -228,11 +228,17 @@ impl Lane {
         input: LeaderInput,
     ) {
         // Every replica answers, because the sender's registry may not list the leader.
-        if let LeaderInput::Heartbeat { registry_version, .. } = input
-            && !ledger.registry_log.get_records_after(registry_version).is_empty()
+        if let LeaderInput::Heartbeat { registry_version, epochs, .. } = &input
+            && self.shared.id == LaneId::CONTROL
         {
-            let request = Completion::OutdatedRegistry(from, registry_version);
-            context.send_local(LaneId::NODE_REQUESTS, request);
+            // The records of a sender that has missed a recovery may differ at any version.
+            let epoch = ledger.registry_log.registry().recovery_epoch();
+            let is_same_history = epochs.first().unwrap_or(&0) >= &epoch;
+            let version = if is_same_history { *registry_version } else { 0 };
+            if !ledger.registry_log.get_records_after(version).is_empty() {
+                let request = Completion::OutdatedRegistry(from, version);
+                context.send_local(LaneId::NODE_REQUESTS, request);
+            }
         }
         let expects_status =
             matches!(input, LeaderInput::Heartbeat { .. } | LeaderInput::Subscribe { .. });

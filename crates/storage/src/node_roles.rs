@@ -1,8 +1,10 @@
-//! Tells the replicas of the cuts and of the control lane what else their node leads.
+//! Tells the Raft replicas of a node what else it leads, and which recovery it has started.
 
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use veract_replication::{OtherRoles, Replica};
+
+use crate::Context;
 
 #[derive(Default)]
 pub struct NodeRoles {
@@ -10,6 +12,10 @@ pub struct NodeRoles {
     leads_cuts: AtomicBool,
     leads_control: AtomicBool,
     is_excluded: AtomicBool,
+    /// The lowest recovery epoch in which every data log that waits for one can continue.
+    required_epoch: AtomicU64,
+    /// The last recovery epoch that the replica of the control lane has started.
+    started_epoch: AtomicU64,
 }
 
 impl NodeRoles {
@@ -18,8 +24,23 @@ impl NodeRoles {
         self.leads_cuts.load(Relaxed) || self.leads_control.load(Relaxed)
     }
 
+    /// Passes a data log's need for a recovery to the `replica` of the control lane.
+    pub fn exchange_control_epochs(&self, context: &Context, replica: &mut Replica) {
+        replica.start_recovery(context, self.required_epoch.load(Relaxed));
+        self.started_epoch.store(replica.get_started_epoch(), Relaxed);
+    }
+
+    /// Passes the control lane's recovery to the `replica` of a data log.
+    pub fn exchange_data_epochs(&self, replica: &mut Replica) {
+        if let Some(epoch) = replica.get_required_epoch() {
+            self.required_epoch.fetch_max(epoch, Relaxed);
+        }
+        replica.set_started_epoch(self.started_epoch.load(Relaxed));
+    }
+
     /// Publishes the roles of the `replica` of the cuts, and gives it that of the control lane.
     pub fn exchange_for_cuts(&self, replica: &mut Replica, leads_lane: bool) {
+        self.exchange_data_epochs(replica);
         self.leads_lane.store(leads_lane, Relaxed);
         self.leads_cuts.store(replica.get_leading_term().is_some(), Relaxed);
         let is_excluded = replica.is_excluded(replica.get_appointment().node);

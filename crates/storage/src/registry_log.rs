@@ -54,10 +54,12 @@ impl RegistryLog {
 }
 
 /// Returns the prefix of `records` for one update. It exceeds [`MAX_BATCH_ITEMS`] only to reach the
-/// last membership change, without which its receiver may not know the signers of the certificate.
+/// last membership change or recovery, without which its receiver may not know the signers of the
+/// certificate, or that its own history has ended.
 pub fn select_update_prefix(records: &[LocatedRecord]) -> &[LocatedRecord] {
-    let is_membership =
-        |located: &LocatedRecord| matches!(located.record.change, RegistryChange::Membership(_));
-    let required_count = records.iter().rposition(is_membership).map_or(0, |index| index + 1);
+    let is_required = |located: &LocatedRecord| {
+        matches!(located.record.change, RegistryChange::Membership(_) | RegistryChange::Recovery(_))
+    };
+    let required_count = records.iter().rposition(is_required).map_or(0, |index| index + 1);
     &records[..records.len().min(MAX_BATCH_ITEMS).max(required_count)]
 }

@@ -169,7 +169,7 @@ fn plan_control_request(
             plan_upload(registry, module, Some(signature))
         }
         Request::ChangePolicy(command) => {
-            command.verify_signature(registry.network_id())?;
+            command.verify_signature(registry.history_id())?;
             Append::Registry(RegistryChange::Policy(command), None).into()
         }
         Request::SubmitFraudProof(proof) => {

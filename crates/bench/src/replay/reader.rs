@@ -33,7 +33,7 @@ impl ColdReader {
         let key = read_key_file(&cluster.directory().administrator_key_file())?;
         let change = MembershipChange::Add(descriptor);
         let join_command = AdministratorCommand::sign(
-            registry.network_id(),
+            registry.history_id(),
             &key,
             registry.command_count(),
             change,

@@ -7,10 +7,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::anyhow;
-use veract_config::{
-    BackupRecord, ConfigError, NodeConfig, get_node_registry_path, read_key_file, read_registry,
-    remove_file_durably,
-};
+use veract_config::{BackupRecord, NodeConfig, read_key_file, read_registry};
 use veract_protocol::NodeRole;
 use veract_store::ReadOnlyDisk;
 
@@ -53,12 +50,6 @@ pub fn run(
     let source = ReadOnlyDisk::open(&backup, &[]).or_invalid_input()?;
     let directory = &config.data_directory;
     let destination = lock_empty_directories(directory, &config.added_volumes)?;
-    // It may hold membership changes that the backup lacks.
-    let registry_file = get_node_registry_path(&config.key_file);
-    if registry_file.exists() {
-        remove_file_durably(&registry_file)
-            .map_err(ConfigError::from_io("remove", &registry_file))?;
-    }
     let (record, _) = copy_node_data(
         (source, &backup),
         (destination, directory),

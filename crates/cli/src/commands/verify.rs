@@ -284,8 +284,7 @@ fn verify_file(path: &Path, max_fuel: u64, options: &GlobalOptions) -> CommandRe
         let Failure { kind, error } = error.into();
         Failure { kind, error: error.context(format!("{}{note}", path.display())) }
     })?;
-    let check = update.map(|update| check_registry(&genesis_file, &update));
-    let also_trusts = check.transpose()?.flatten();
+    let also_trusts = check_registry(&genesis_file, update.as_ref())?;
     let account = Account::from_verdict(&registry, &verdict);
     let details = FileVerdict { verdict: &verdict, also_trusts };
     let details = WithEvidence { details: &details, evidence: account.as_ref() };

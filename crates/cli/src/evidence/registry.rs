@@ -11,13 +11,20 @@ use veract_protocol::RegistryUpdate;
 use crate::failure::{Classify, CommandResult, Failure};
 
 /// Refuses `update`, which is valid from genesis, if the registry file beside `network_file`
-/// contradicts it. Returns what the verdict also trusts if no known storage node has certified it.
+/// contradicts it. Returns what the verdict also trusts if no known storage node has certified it,
+/// or if it precedes a known recovery.
 pub fn check_registry(
     network_file: &Path,
-    update: &RegistryUpdate,
+    update: Option<&RegistryUpdate>,
 ) -> CommandResult<Option<&'static str>> {
     // A damaged registry file is an error, like a damaged genesis file.
     let known = veract_config::read_registry(network_file).or_invalid_input()?;
+    let version = update.map_or(0, |update| update.records.len() as u64);
+    let lost_history = (version < known.recovery_version()).then_some(
+        "a history that has ended: the network has recovered from a loss of data since this file was \
+         written, and may have bound its slots to other messages",
+    );
+    let Some(update) = update else { return Ok(lost_history) };
     let registry_file = veract_config::get_registry_path(network_file);
     for known_update in veract_config::read_registry_updates(&registry_file).or_invalid_input()? {
         let records = update.records.iter().skip(known_update.base_version as usize);
@@ -34,5 +41,5 @@ pub fn check_registry(
     Ok((!has_known_signer).then_some(
         "every past administrator key, because only storage nodes that the file itself adds have \
          certified its registry; a current network.registry beside the genesis file avoids that",
-    ))
+    ).or(lost_history))
 }

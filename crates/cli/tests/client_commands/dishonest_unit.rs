@@ -38,7 +38,7 @@ impl DishonestUnit {
                 .unwrap();
         let (registry, secret_key) =
             (fixture.client.registry(), veract_config::read_key_file(&config.key_file).unwrap());
-        let identity = Identity { network_id: registry.network_id(), node_id: node.id, secret_key };
+        let identity = Identity::new(&registry, node.id, secret_key);
         let unit = Arc::new(Self {
             identity,
             registry,

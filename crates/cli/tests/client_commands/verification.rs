@@ -75,11 +75,7 @@ fn read_identity(fixture: &Fixture, node_id: NodeId) -> Identity {
     let registry = fixture.client.registry();
     let node = fixture.cluster.find_node(&registry.get_node(node_id).unwrap().name).unwrap();
     let key_file = veract_config::NodeConfig::read(&node.config).unwrap().key_file;
-    Identity {
-        network_id: registry.network_id(),
-        node_id,
-        secret_key: veract_config::read_key_file(&key_file).unwrap(),
-    }
+    Identity::new(&registry, node_id, veract_config::read_key_file(&key_file).unwrap())
 }
 
 /// Sends `request` to every replica of `lane` with the key of a stopped unit.

@@ -40,18 +40,15 @@ fn network_restored_from_a_backup_taken_under_load_passes_the_audit() {
     load.wait_for_progress();
     run_documented_commands(path, "## Backups");
     load.finish_and_verify(&cluster);
-    // The backup lacks these changes.
+    // The backup lacks these changes. The registry file keeps the second.
     let lost_send = spawn_counter(path);
     run_json(path, "network remove-node scheduler-1 --no-wait");
-    let lost_registry = fs::read(path.join("network.registry")).unwrap();
 
     run_documented_commands(path, "### Restoring the whole network");
-    fs::write(path.join("network.registry"), lost_registry).unwrap();
-    assert_failure(path, "policy show", 1, "delete every network.registry");
-    let status = build_command(path, "network status").output().unwrap();
-    let status = String::from_utf8_lossy(&status.stdout);
-    assert!(status.contains("but that of this program has later records"), "{status}");
-    fs::remove_file(path.join("network.registry")).unwrap();
+    let nodes = wait_for_healthy_status(path)["nodes"].take();
+    let is_running =
+        |node: &serde_json::Value| node["name"] == "scheduler-1" && node["status"] != "removed";
+    assert!(!nodes.as_array().unwrap().iter().any(is_running), "{nodes}");
     assert_failure(path, &lost_send, 2, "unknown process");
     assert_eq!(run_json(path, &spawn_counter(path))["slot"], 2);
     assert!(run_json(path, "audit")["slot_count"].as_u64().unwrap() > 20);

@@ -12,6 +12,7 @@ mod durability;
 mod grown_tiers;
 mod guest_project;
 mod health;
+mod histories;
 mod load;
 mod logging;
 mod membership;

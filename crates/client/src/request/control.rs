@@ -55,7 +55,7 @@ impl Requester {
     /// Adopts `registry`, which the caller has verified, if it is a later version for this network.
     pub fn adopt_registry(&self, registry: Arc<Registry>) {
         let mut current = self.shared.registry.current.write();
-        if registry.network_id() == current.network_id() && registry.version() > current.version() {
+        if registry.network_id() == current.network_id() && registry.is_later_than(&current) {
             *current = registry;
         }
     }
@@ -71,10 +71,9 @@ impl Requester {
     pub async fn synchronize(&self) -> Result<()> {
         let (requester, lane) = (self.with_lookup_timeout(1), LaneId::CONTROL);
         let (nodes, version) = (self.list_leader_first(lane), self.registry().version());
-        // A cached registry may be ahead of a restored network, and so may the version in a status.
-        // So the first request also asks for the last record that this client has.
-        let is_unchecked = version > 0 && self.shared.registry.refreshed_at.lock().is_none();
-        let after_version = version - u64::from(is_unchecked);
+        // A registry may be ahead of a restored network, and so may the version in a status. So the
+        // request also asks for the last record that this client has.
+        let after_version = version.saturating_sub(1);
         let verify = |registry: &Registry, response| {
             self.apply_registry_response(registry, after_version, response)
         };
@@ -87,9 +86,9 @@ impl Requester {
             Ok((status, (_, update))) => {
                 self.wait_for_registry(status.registry_version).await?;
                 self.check_clock(status.time).await;
-                status.registry_version < version || (is_unchecked && update.is_none())
+                status.registry_version < version || update.is_none()
             }
-            Err(_) => self.refresh_registry().await.map(|_| is_unchecked)?,
+            Err(_) => self.refresh_registry().await.map(|_| true)?,
         };
         if is_doubtful {
             requester.check_stored_version(version).await?;
@@ -185,6 +184,10 @@ impl Requester {
         check_limit("module size in bytes", module.len(), MAX_MODULE_BYTES)
             .map_err(ClientError::Rejected)?;
         let hash = hash_object(&module);
+        if self.registry().has_module(hash) {
+            // A recovery may have lost it since the last refresh.
+            self.with_lookup_timeout(1).check_stored_version(self.registry().version()).await?;
+        }
         if !self.registry().has_module(hash) {
             let request = match signature {
                 Some(signature) => Request::UploadSignedModule(module, signature),

@@ -40,7 +40,7 @@ impl Requester {
         let mut registry = self.refresh_registry().await?;
         loop {
             let sequence = registry.policy().get_next_sequence(&signer);
-            let command = PolicyCommand::sign(registry.network_id(), key, sequence, action);
+            let command = PolicyCommand::sign(registry.history_id(), key, sequence, action);
             let outcome = self.submit_policy_command(command).await;
             registry = self.registry();
             // A concurrent command of the same key may have taken the sequence number.

@@ -253,7 +253,7 @@ fn verify_reply(
 ) -> Result<Vec<Option<Signed<StateAnswer>>>, Error> {
     let answers = expect_response!(response, Answers)?;
     let key = registry.get_key(member, NodeRole::Compute)?;
-    let mut signatures = SignatureBatch::new(registry.network_id());
+    let mut signatures = SignatureBatch::new(registry.history_id());
     for Signed { statement, signer, signature } in answers.iter().flatten() {
         ensure!(
             *signer == member,

@@ -6,7 +6,8 @@ use std::time::Duration;
 use veract_protocol::limits::MAX_BATCH_ITEMS;
 use veract_protocol::wire::Request;
 use veract_protocol::{
-    Attested, Error, ExecutionResult, Hash, ProcessId, Registry, RegistryVersion, Slot, Timestamp,
+    Attested, Error, ExecutionResult, Hash, HashedEntry, ProcessId, Registry, RegistryVersion,
+    Slot, Timestamp,
 };
 use veract_verifier::Cursor;
 
@@ -90,14 +91,12 @@ impl ResultReader {
             read_entry,
             requester.request_result_page(process, next_slot, last_slot)
         )?;
-        if page.results[0].log_hash != entry.log_hash() {
-            return Err(ClientError::InvalidAnswer(Error::InvalidProof(format!(
-                "the committee signed log hash {} for slot {next_slot}, but storage has {}",
-                page.results[0].log_hash,
-                entry.log_hash()
-            ))));
+        let last_result = &page.results[page.results.len() - 1];
+        check_log_hash(&page.results[0], &entry)?;
+        if last_result.slot > next_slot {
+            check_log_hash(last_result, &requester.read_entry(process, last_result.slot).await?)?;
         }
-        self.position.seek_after(Cursor::from(&*page.results[page.results.len() - 1]));
+        self.position.seek_after(Cursor::from(&**last_result));
         let link =
             ResultLink { previous: entry.previous, timestamp: entry.timestamp, flags: entry.flags };
         Ok(Some(ResultPage { last_slot: self.head_slot, link: Some(link), ..page }))
@@ -209,6 +208,18 @@ impl Requester {
             }
         }
     }
+}
+
+/// Refuses a `result` of another log than that of the certified `entry`.
+fn check_log_hash(result: &ExecutionResult, entry: &HashedEntry) -> Result<()> {
+    let (signed, stored) = (result.log_hash, entry.log_hash());
+    if signed == stored {
+        return Ok(());
+    }
+    Err(ClientError::InvalidAnswer(Error::InvalidProof(format!(
+        "the committee signed log hash {signed} for slot {}, but storage has {stored}",
+        entry.slot
+    ))))
 }
 
 /// Returns the longest run from `first_slot` on in which each slot has the same quorum among `replies`.

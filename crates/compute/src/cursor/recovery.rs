@@ -180,7 +180,7 @@ pub async fn fetch_cursors(
                     InvalidProof,
                     "cursor at height {height} is not that of unit {unit} in lane {lane}"
                 );
-                record.verify(&registry)?;
+                record.verify_stored(&registry)?;
                 reader.add_record(&record.statement);
             }
             Ok(reader)

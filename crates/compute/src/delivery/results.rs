@@ -162,8 +162,12 @@ fn send_batch(context: &mut Context, identity: &Identity, batch: &[(ResultRoute,
         *leaf = bind_origin(*leaf, *origin);
     }
     let (signer, tree) = (identity.node_id, Tree::new(leaves));
-    let signature =
-        identity.sign(compute_attestation_digest(true, None, batch.len() as u16, tree.root()));
+    let signature = identity.sign_in_history(compute_attestation_digest(
+        true,
+        None,
+        batch.len() as u16,
+        tree.root(),
+    ));
     let mut indexes = 0..;
     for part in batch.chunk_by(|left, right| left.0.shares_packet(&right.0)) {
         let items =

@@ -73,6 +73,7 @@ impl<R: Role> Dispatcher<R> {
             |error: veract_protocol::Error| TransportError::MalformedFrame(error.to_string());
         if let Envelope { packet: Packet::Registry(update), .. } =
             decode(frame).map_err(describe)?
+            && self.0.accepts_offers.load(Ordering::Relaxed)
         {
             let registry = self.0.get_registry().apply_offered_update(&update).map_err(describe)?;
             self.0.publish_registry(Arc::new(registry));

@@ -10,7 +10,7 @@ mod pool;
 mod round_statistics;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::{SystemTime, UNIX_EPOCH};
 
@@ -20,7 +20,7 @@ use tokio::sync::{SetOnce, watch};
 use veract_config::{LaneReport, NodeReport};
 use veract_machine::{Instant, Peer, Role};
 use veract_protocol::wire::Envelope;
-use veract_protocol::{Identity, LaneId, MILLISECOND, NodeId, Registry, Timestamp};
+use veract_protocol::{Identity, LaneId, MILLISECOND, NodeId, NodeRole, Registry, Timestamp};
 use veract_transport::{Endpoint, EndpointOptions, EndpointStatistics, Limits};
 
 use self::dispatch::Dispatcher;
@@ -45,7 +45,7 @@ pub struct HostOptions {
 pub struct Host<R: Role> {
     role: R,
     node_id: NodeId,
-    /// Its version never decreases.
+    /// Only a later one replaces it.
     registry: watch::Sender<Arc<Registry>>,
     lanes: RwLock<BTreeMap<LaneId, Arc<Lane<R>>>>,
     pools: Pools,
@@ -53,6 +53,10 @@ pub struct Host<R: Role> {
     endpoint: OnceLock<Arc<Endpoint>>,
     start_time: std::time::Instant,
     halt_reason: SetOnce<String>,
+    /// The registry of a later history, if that has halted this host.
+    recovered_registry: OnceLock<Arc<Registry>>,
+    /// Cleared from the operator's consent to a restore until the node has caught up.
+    accepts_offers: AtomicBool,
     rejected_packet_count: AtomicU64,
     refusing_nodes: Mutex<BTreeSet<NodeId>>,
     monitoring: OnceLock<monitoring_requests::MonitoringServer>,
@@ -82,11 +86,13 @@ impl<R: Role> Host<R> {
             endpoint: OnceLock::new(),
             start_time: std::time::Instant::now(),
             halt_reason: SetOnce::new(),
+            recovered_registry: OnceLock::new(),
+            accepts_offers: AtomicBool::new(true),
             rejected_packet_count: AtomicU64::new(0),
             refusing_nodes: Mutex::default(),
             monitoring: OnceLock::new(),
         });
-        let Identity { network_id, node_id: node, secret_key: ref key } = identity;
+        let Identity { network_id, node_id: node, secret_key: ref key, .. } = identity;
         let options =
             EndpointOptions { network_id, node, key, limits, node_runtimes, client_runtime };
         host.endpoint.get_or_init(|| Endpoint::new(options, Arc::new(Dispatcher(host.clone()))));
@@ -125,6 +131,16 @@ impl<R: Role> Host<R> {
     /// Returns the reason once the host has halted.
     pub async fn wait_for_halt(&self) -> String {
         self.halt_reason.wait().await.clone()
+    }
+
+    /// Returns the registry under which the node must restart, if a recovery has halted the host.
+    pub(crate) fn get_recovered_registry(&self) -> Option<&Arc<Registry>> {
+        self.recovered_registry.get()
+    }
+
+    /// A recovery keeps the records that the registry has, so no anonymous peer may choose them.
+    pub(crate) fn set_accepts_offers(&self, accepts_offers: bool) {
+        self.accepts_offers.store(accepts_offers, Ordering::Relaxed);
     }
 
     /// Collects every machine's status. It blocks while a machine is inside a round.
@@ -195,9 +211,18 @@ impl<R: Role> Host<R> {
     }
 
     fn publish_registry(self: &Arc<Self>, registry: Arc<Registry>) {
-        let version = registry.version();
+        let (version, current) = (registry.version(), self.get_registry());
+        if registry.recovery_epoch() > current.recovery_epoch() {
+            // Only storage keeps its state: that of the other roles may follow from lost blocks.
+            let get_storage_key =
+                |registry: &Registry| registry.get_key(self.node_id, NodeRole::Storage).ok();
+            if get_storage_key(&current).is_none_or(|key| Some(key) != get_storage_key(&registry)) {
+                let _ = self.recovered_registry.set(registry);
+                return self.halt("the network has recovered from a loss of data".to_owned());
+            }
+        }
         let replace_if_older = |current: &mut Arc<Registry>| {
-            (current.version() < version).then(|| *current = registry).is_some()
+            registry.is_later_than(current).then(|| *current = registry).is_some()
         };
         if self.registry.send_if_modified(replace_if_older) {
             tracing::info!(version, "registry updated");

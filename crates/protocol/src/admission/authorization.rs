@@ -55,7 +55,8 @@ pub fn check_authorization(
     for attestation in evidence {
         let leaves = count_attestation(registry, version, entries, attestation, &mut member_masks)?;
         let digest = attestation.compute_digest(&leaves)?;
-        batch.push(
+        batch.push_in_history(
+            registry.get_history_id_at(version),
             registry.get_key(attestation.signer, NodeRole::Compute)?,
             digest,
             attestation.signature,

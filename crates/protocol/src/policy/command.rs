@@ -73,20 +73,21 @@ pub struct PolicyCommand {
 }
 
 impl PolicyCommand {
+    /// `history_id` is [`crate::Registry::history_id`], so the command is void after a recovery.
     pub fn sign(
-        network_id: NetworkId,
+        history_id: NetworkId,
         key: &SecretKey,
         sequence: u64,
         action: PolicyAction,
     ) -> Self {
         let (signer, signature) = (key.public_key(), Signature([0; 64]));
         let mut command = Self { signer, sequence, action, signature };
-        command.signature = key.sign(network_id, command.compute_digest());
+        command.signature = key.sign(history_id, command.compute_digest());
         command
     }
 
-    pub fn verify_signature(&self, network_id: NetworkId) -> Result<()> {
-        self.signer.verify(network_id, self.compute_digest(), &self.signature)
+    pub fn verify_signature(&self, history_id: NetworkId) -> Result<()> {
+        self.signer.verify(history_id, self.compute_digest(), &self.signature)
     }
 
     fn compute_digest(&self) -> Hash {

@@ -35,12 +35,12 @@ impl Policy {
     /// After an error the policy is unspecified.
     pub(crate) fn apply_command(
         &mut self,
-        network_id: NetworkId,
+        history_id: NetworkId,
         version: RegistryVersion,
         command: &PolicyCommand,
     ) -> Result<()> {
         let PolicyCommand { signer, sequence, action, signature } = *command;
-        command.verify_signature(network_id)?;
+        command.verify_signature(history_id)?;
         let expected = self.get_next_sequence(&signer);
         ensure!(
             sequence == expected,

@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::SiteAssignment;
+use super::{Recovery, SiteAssignment};
 use crate::{
     Domain, Hash, NetworkId, NodeDescriptor, NodeId, ProcessId, PublicKey, RecordProof, SecretKey,
     Signature, Slot, hash_value,
@@ -43,13 +43,14 @@ pub struct AdministratorCommand {
 }
 
 impl AdministratorCommand {
+    /// `history_id` is [`super::Registry::history_id`], so the command is void after a recovery.
     pub fn sign(
-        network_id: NetworkId,
+        history_id: NetworkId,
         key: &SecretKey,
         sequence: u64,
         change: MembershipChange,
     ) -> Self {
-        let signature = key.sign(network_id, Self::compute_digest(sequence, &change));
+        let signature = key.sign(history_id, Self::compute_digest(sequence, &change));
         Self { sequence, change, signature }
     }
 
@@ -83,6 +84,7 @@ pub enum RegistryChange {
     /// Like `Module`, with the key that signed the upload.
     OwnedModule(Hash, PublicKey),
     Usage(PublicKey, Usage),
+    Recovery(Recovery),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -2,6 +2,7 @@
 
 mod change;
 mod placement;
+mod recovery;
 mod rotation;
 mod sites;
 mod update;
@@ -11,17 +12,19 @@ use std::sync::Arc;
 pub use change::*;
 pub use placement::Committee;
 use placement::Placement;
+use recovery::History;
+pub use recovery::{Recovery, RecoveryEpoch, get_first_term, get_term_epoch};
 pub use sites::{SiteAssignment, SiteId};
 
 use crate::{
     CountedCheckpoint, Error, Genesis, Hash, LaneId, NetworkId, NodeDescriptor, NodeId, NodeRole,
-    Parameters, ProcessId, PublicKey, RegistryVersion, Result, ShardId, SignatureBatch, ensure,
-    policy::Policy,
+    Parameters, ProcessId, PublicKey, RecordProof, RegistryVersion, Result, ShardId,
+    SignatureBatch, ensure, policy::Policy,
 };
 
 /// What to do about a registry whose records the network no longer has.
-pub const RESTORE_REMEDY: &str = "if the network was restored from a backup, delete every \
-                                  network.registry and restart this program";
+pub const RESTORE_REMEDY: &str = "if the network was restored from a backup or has accepted data \
+                                  loss, rename network.registry and restart this program";
 
 /// Number of storage nodes that hold the checkpoint objects of one process.
 const OBJECT_REPLICA_COUNT: usize = 3;
@@ -76,13 +79,19 @@ pub struct Registry {
     network_id: NetworkId,
     version: RegistryVersion,
     last_record_hash: Hash,
+    /// Kept so that a recovery can restore those that the control lane has lost.
+    records: imbl::Vector<Arc<RegistryRecord>>,
+    /// That of the last record, if an update has supplied it.
+    proof: Option<Arc<RecordProof>>,
+    /// Oldest first. There is at least one.
+    histories: Arc<Vec<History>>,
     command_count: u64,
     nodes: Arc<Vec<Node>>,
     /// Indexed by [`SiteId`].
     site_names: Arc<Vec<String>>,
     placement: Arc<Placement>,
-    /// The version that added each module.
-    modules: imbl::OrdMap<Hash, RegistryVersion>,
+    /// The versions that added each module, alternating with those of recoveries that lost it.
+    modules: imbl::OrdMap<Hash, Vec<RegistryVersion>>,
     convictions: Arc<Vec<(RegistryVersion, Conviction)>>,
     policy: Policy,
     verified_quorums: Arc<quick_cache::sync::Cache<Hash, ()>>,
@@ -260,11 +269,17 @@ impl Registry {
     }
 
     pub fn has_module(&self, module: Hash) -> bool {
-        self.modules.contains_key(&module)
+        self.has_module_at(module, self.version)
     }
 
     pub fn has_module_at(&self, module: Hash, version: RegistryVersion) -> bool {
-        self.modules.get(&module).is_some_and(|added| *added <= version)
+        let changes = self.modules.get(&module);
+        changes.is_some_and(|changes| changes.partition_point(|change| *change <= version) % 2 == 1)
+    }
+
+    /// Makes `module` present from this version on if it is absent, and the reverse.
+    fn toggle_module(&mut self, module: Hash) {
+        self.modules.entry(module).or_default().push(self.version);
     }
 
     /// Whether `counted` is, or may descend from, a refuted checkpoint.

@@ -3,8 +3,8 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use super::{
-    AdministratorCommand, MembershipChange, Node, NodeStatus, Placement, RESTORE_REMEDY, Registry,
-    RegistryChange, RegistryRecord, RegistryUpdate,
+    AdministratorCommand, History, MembershipChange, Node, NodeStatus, Placement, RESTORE_REMEDY,
+    Registry, RegistryChange, RegistryRecord, RegistryUpdate,
 };
 use crate::{
     Genesis, Hash, LaneId, NodeDescriptor, NodeId, NodeRole, PublicKey, Record, Result, ensure,
@@ -25,6 +25,9 @@ impl Registry {
             network_id,
             version: 0,
             last_record_hash: Hash(network_id.0),
+            records: imbl::Vector::new(),
+            proof: None,
+            histories: Arc::new(vec![History { epoch: 0, first_version: 0, id: network_id }]),
             command_count: 0,
             nodes: Arc::default(),
             site_names: Arc::default(),
@@ -58,13 +61,16 @@ impl Registry {
         let mut next = self.clone();
         next.version += 1;
         next.last_record_hash = Record::Registry(record.clone()).compute_hash();
+        next.records.push_back(Arc::new(record.clone()));
+        next.proof = None;
         match &record.change {
+            RegistryChange::Recovery(recovery) => return next.apply_recovery(recovery),
             RegistryChange::Module(hash) => return next.add_module(*hash, None),
             RegistryChange::OwnedModule(hash, owner) => {
                 return next.add_module(*hash, Some(*owner));
             }
             RegistryChange::Policy(command) => {
-                next.policy.apply_command(next.network_id, next.version, command)?;
+                next.policy.apply_command(self.history_id(), next.version, command)?;
                 return Ok(next);
             }
             RegistryChange::Usage(owner, usage) => {
@@ -96,19 +102,22 @@ impl Registry {
     pub fn apply_update(&self, update: &RegistryUpdate) -> Result<Self> {
         self.check_version(update.base_version)?;
         let known_count = (self.version - update.base_version) as usize;
-        if let Some(last) = known_count.checked_sub(1).and_then(|index| update.records.get(index)) {
+        // Equal records have equal predecessors, so the last one that both have decides.
+        let shared_count = known_count.min(update.records.len());
+        if let Some(index) = shared_count.checked_sub(1) {
+            let version = update.base_version + shared_count as u64;
             ensure!(
-                Record::Registry(last.clone()).compute_hash() == self.last_record_hash,
+                update.records[index] == *self.records[version as usize - 1],
                 InvalidProof,
-                "registry update has another record at version {}; {RESTORE_REMEDY}",
-                self.version
+                "registry update has another record at version {version}; {RESTORE_REMEDY}"
             );
         }
         let mut records = update.records.iter().skip(known_count);
-        let next =
+        let mut next =
             records.try_fold(self.clone(), |registry, record| registry.apply_record(record))?;
         if next.version > self.version {
             update.proof.verify(&next, LaneId::CONTROL, next.last_record_hash)?;
+            next.proof = Some(Arc::new(update.proof.clone()));
         }
         Ok(next)
     }
@@ -124,7 +133,7 @@ impl Registry {
         });
         let is_signed = |command: &AdministratorCommand| {
             let digest = AdministratorCommand::compute_digest(command.sequence, &command.change);
-            self.administrator().verify(self.network_id, digest, &command.signature).is_ok()
+            self.administrator().verify(self.history_id(), digest, &command.signature).is_ok()
         };
         ensure!(
             command.is_some_and(is_signed),
@@ -137,7 +146,9 @@ impl Registry {
 
     fn add_module(mut self, hash: Hash, owner: Option<PublicKey>) -> Result<Self> {
         self.policy.add_module(owner)?;
-        self.modules.entry(hash).or_insert(self.version);
+        if !self.has_module(hash) {
+            self.toggle_module(hash);
+        }
         Ok(self)
     }
 
@@ -145,7 +156,7 @@ impl Registry {
         let digest = AdministratorCommand::compute_digest(command.sequence, &command.change);
         let administrator = self.administrator();
         ensure!(
-            administrator.verify(self.network_id, digest, &command.signature).is_ok(),
+            administrator.verify(self.history_id(), digest, &command.signature).is_ok(),
             Unauthorized,
             "command is not signed by the administrator key {administrator}"
         );

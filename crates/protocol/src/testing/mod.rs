@@ -45,7 +45,7 @@ pub fn build_descriptor(role: NodeRole, index: usize) -> NodeDescriptor {
 
 pub fn build_identity(registry: &Registry, node_id: NodeId) -> Identity {
     let secret_key = derive_key(&registry.nodes()[usize::from(node_id.0)].name);
-    Identity { network_id: registry.network_id(), node_id, secret_key }
+    Identity::new(registry, node_id, secret_key)
 }
 
 /// Builds certified lanes without running nodes.
@@ -140,11 +140,19 @@ impl TestNetwork {
     pub fn change_policy(&mut self, signer: &str, action: policy::PolicyAction) -> Result<()> {
         let (key, registry) = (derive_key(signer), &self.registry);
         let sequence = registry.policy().get_next_sequence(&key.public_key());
-        let command = policy::PolicyCommand::sign(registry.network_id(), &key, sequence, action);
+        let command = policy::PolicyCommand::sign(registry.history_id(), &key, sequence, action);
         let change = RegistryChange::Policy(command);
         registry.apply_record(&registry.build_record(change.clone()))?;
         self.change_registry(change, None);
         Ok(())
+    }
+
+    /// Records a recovery. Each lane's next block starts a term of `epoch`, and a new grant.
+    pub fn record_recovery(&mut self, epoch: RecoveryEpoch) -> RegistryUpdate {
+        self.next_headers.clear();
+        self.generation = get_first_term(epoch) + 1;
+        let recovery = Recovery { epoch, missing_modules: Vec::new() };
+        self.change_registry(RegistryChange::Recovery(recovery), None)
     }
 
     pub fn upload_module(&mut self, module: &[u8]) -> Hash {
@@ -238,7 +246,11 @@ impl TestNetwork {
         let metadata = BlockMetadata {
             lane,
             height,
-            term: if lane.0 < self.registry.parameters().lane_count { self.generation } else { 1 },
+            term: if lane.0 < self.registry.parameters().lane_count {
+                self.generation
+            } else {
+                get_first_term(self.registry.recovery_epoch()) + 1
+            },
             time: self.time,
             registry_version: 0,
             membership,

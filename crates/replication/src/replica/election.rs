@@ -124,6 +124,7 @@ impl Replica {
     pub(super) fn can_campaign(&self) -> bool {
         self.is_member()
             && self.is_application_complete
+            && self.is_recorded_term(self.raft.term)
             && self.membership.is_voter(self.identity.node_id)
             && self.can_support(self.log().get_last())
             && self.log().get_last_metadata().is_some()

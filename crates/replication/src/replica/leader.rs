@@ -223,7 +223,7 @@ impl Replica {
 
     /// Returns the lower median of the wall clocks of a quorum or more, so that a minority of
     /// them can neither advance block time nor stop it.
-    fn estimate_median_time<C>(&self, context: &Context<C>) -> Option<Timestamp> {
+    pub(super) fn estimate_median_time<C>(&self, context: &Context<C>) -> Option<Timestamp> {
         let voters = self.membership.get_voters();
         let peers = voters.iter().filter_map(|node| self.get_connected_peer(*node));
         let mut times: Vec<i128> = peers
@@ -283,7 +283,7 @@ impl Replica {
         let started_at = self.clock.uptime;
         self.leadership = Some(Leadership { started_at, term_offset, ..Leadership::default() });
         self.update_block_clock(context);
-        self.append_empty_block(context, application, self.log().get_last_membership());
+        self.append_empty_block(context, application, *self.get_active_memberships().end() as u32);
     }
 
     pub(super) fn end_leadership(&mut self) {

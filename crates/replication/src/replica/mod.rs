@@ -12,6 +12,7 @@ mod polling;
 mod probing;
 mod progress;
 mod reconfiguration;
+mod recovery;
 mod refill;
 mod relay;
 mod repair;
@@ -36,6 +37,7 @@ use self::{
     leader::Leadership,
     messaging::Peer,
     probing::{Prober, send_probe_message},
+    recovery::Epochs,
     relay::DeferredAppends,
     repair::Repair,
 };
@@ -98,6 +100,7 @@ pub struct Replica {
     is_gate_overridden: bool,
     is_application_complete: bool,
     diverged_height: Option<Height>,
+    epochs: Epochs,
 
     sync_queue: SyncQueue<Output>,
     /// The term and incarnations digest that were last written.
@@ -176,6 +179,7 @@ impl Replica {
             is_gate_overridden: false,
             is_application_complete: true,
             diverged_height: None,
+            epochs: Epochs::default(),
             sync_queue: SyncQueue::new(),
             written_metadata: Default::default(),
             election: Election::default(),
@@ -357,7 +361,10 @@ impl Replica {
 
     /// Returns whether this replica is a member, is past its restart gate and may answer clients.
     pub fn is_ready(&self) -> bool {
-        self.is_past_gate() && self.is_member() && self.is_application_complete
+        self.is_past_gate()
+            && self.is_in_current_history()
+            && self.is_member()
+            && self.is_application_complete
     }
 
     /// Returns whether this node is in the lane's current replica set or a later one.
@@ -414,6 +421,7 @@ impl Replica {
 
     fn observe_context<C>(&mut self, context: &Context<C>) {
         self.clock.advance_to(context.now);
+        self.follow_recovery(context);
         self.refresh_membership(&context.registry);
         if !self.is_started {
             self.is_started = true;

@@ -1,7 +1,7 @@
 //! Drives a replica through the restart gate.
 
 use veract_machine::Context;
-use veract_protocol::{NodeId, SECOND, Timestamp};
+use veract_protocol::{NodeId, SECOND, Timestamp, get_term_epoch};
 
 use super::Replica;
 use crate::{
@@ -28,6 +28,9 @@ impl Replica {
     /// Lets the restart gate proceed with the members that answer. Blocks that only the other
     /// members hold may be lost. An election still needs a majority.
     pub fn accept_data_loss(&mut self) {
+        if !self.is_data_loss_accepted {
+            self.epochs.mark_recorded_as_used();
+        }
         self.is_data_loss_accepted =
             self.is_member() && matches!(self.gate, Gate::Polling | Gate::CatchingUp { .. });
     }
@@ -40,7 +43,11 @@ impl Replica {
     /// Closes the gate under an incarnation above every one that this replica knows of itself.
     pub(super) fn start_incarnation(&mut self, wall_time: Timestamp) {
         let node_id = self.identity.node_id;
-        let number = self.incarnations.get(node_id).number.saturating_add(1);
+        let mut number = self.incarnations.get(node_id).number.saturating_add(1);
+        if self.disk_origin != DiskOrigin::Live {
+            // A host that missed the restore knows later incarnations than the backup.
+            number = number.max((wall_time / SECOND) as u32);
+        }
         let nonce = compute_short_hash(&(self.seed, wall_time));
         self.incarnations.merge([(node_id, Incarnation { number, nonce })]);
         self.step_down(self.raft.term);
@@ -51,11 +58,7 @@ impl Replica {
 
     /// Returns whether the gate allows a ballot for a candidate whose log ends at `last`.
     pub(super) fn can_support(&self, last: Position) -> bool {
-        match self.gate {
-            Gate::Polling => false,
-            Gate::CatchingUp { floor } => last >= floor,
-            Gate::Syncing { .. } | Gate::Ready => true,
-        }
+        self.gate.get_floor().is_some_and(|floor| last >= floor)
     }
 
     pub(super) fn is_past_gate(&self) -> bool {
@@ -117,6 +120,7 @@ impl Replica {
     pub(super) fn advance_poll<C>(&mut self, context: &mut Context<C>) {
         let current = self.poll.take();
         if !self.needs_poll() {
+            self.epochs.is_required = false;
             return;
         }
         let now = self.clock.uptime;
@@ -134,19 +138,26 @@ impl Replica {
         {
             return self.complete_poll(context, &poll);
         }
-        if has_all_segments && poll.is_complete_with_consent(self.identity.node_id, replica_sets) {
+        let recovery_poll = poll.to_recovery_poll(replica_sets);
+        if has_all_segments
+            && recovery_poll.is_complete_with_consent(self.identity.node_id, replica_sets)
+            && self.prepare_recovery(context, &recovery_poll)
+        {
             tracing::warn!(lane = %self.lane, "continuing from restored disks");
-            return self.complete_poll(context, &poll);
+            return self.complete_poll(context, &recovery_poll);
         }
         // A majority's override applies to the others too: one of them may hold that majority's floor.
         let is_overridden = self.is_data_loss_accepted
-            || self.gate == Gate::Polling && poll.is_overridden(replica_sets);
-        if is_overridden && now - poll.started_at >= OVERRIDE_DELAY {
+            || self.gate == Gate::Polling && recovery_poll.is_overridden(replica_sets);
+        if is_overridden
+            && now - poll.started_at >= OVERRIDE_DELAY
+            && self.prepare_recovery(context, &recovery_poll)
+        {
             tracing::warn!(lane = %self.lane, answer_count = poll.answers.len() - 1, "operator overrode the restart gate");
             context.count("replication_gate_overrides", 1);
             self.is_gate_overridden = true;
             self.repair.accepted_segment_count = self.repair.lost_segment_count;
-            return self.complete_poll(context, &poll);
+            return self.complete_poll(context, &recovery_poll);
         }
         if now >= poll.retry_at {
             poll.retry_at = now + RETRY_INTERVAL;
@@ -179,6 +190,8 @@ impl Replica {
             floor: poll.get_floor(context.registry.get_replica_sets(self.lane)),
         };
         self.is_data_loss_accepted = false;
+        (self.epochs.is_required, self.epochs.forced_membership) = (false, poll.forced_membership);
+        self.refresh_membership(&context.registry);
         if self.get_leader().is_none() {
             self.election.leaderless_since = self.clock.uptime;
             self.suspect_leader();
@@ -211,9 +224,16 @@ impl Replica {
         if !self.is_member() {
             GateStatus::NotMember
         } else if let Some(height) = self.diverged_height {
-            GateStatus::Diverged { height }
+            match get_term_epoch(self.log().get_last().term) < get_term_epoch(self.raft.term) {
+                true => GateStatus::Abandoned { height },
+                false => GateStatus::Diverged { height },
+            }
         } else if self.repair.lost_segment_count > self.repair.accepted_segment_count {
             GateStatus::Repairing { segment_count: self.repair.lost_segment_count }
+        } else if self.epochs.is_required
+            || self.gate == Gate::Ready && !self.is_in_current_history()
+        {
+            GateStatus::AwaitingRecovery
         } else if self.gate == Gate::Ready {
             // Until the store has removed its mark, a restart would count this disk as damaged again.
             if self.store.has_lost_records() { GateStatus::CatchingUp } else { GateStatus::Ready }

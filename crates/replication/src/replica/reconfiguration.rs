@@ -10,7 +10,7 @@ use veract_protocol::{NodeId, Registry};
 use super::{Replica, certification::Tally, to_node_id, to_raft_id};
 use crate::{
     Application,
-    membership::{Membership, get_active_range, has_majority},
+    membership::{Membership, has_majority},
     wire::Body,
 };
 
@@ -20,10 +20,7 @@ const MAX_CAUGHT_UP_LAG: u64 = 32;
 impl Replica {
     /// Derives the membership again if the log or the registry has changed it.
     pub(super) fn refresh_membership(&mut self, registry: &Registry) {
-        let active = get_active_range(
-            self.log().get_certified_membership(),
-            self.log().get_last_membership(),
-        );
+        let active = self.get_active_memberships();
         if self.membership.is_current(registry, active.clone(), self.announced_membership) {
             return;
         }

@@ -9,7 +9,7 @@ use rand::{RngExt, SeedableRng, rngs::StdRng};
 use veract_machine::{Context, Effect, TaskKind};
 use veract_protocol::{
     Bytes, Hash, HashedBlock, Height, LaneId, MILLISECOND, NodeId, NodeRole, Parameters, Record,
-    Registry, SECOND,
+    Recovery, Registry, RegistryChange, SECOND, get_term_epoch,
     testing::{START_TIME, build_genesis},
     wire::Packet,
 };
@@ -283,6 +283,16 @@ impl Cluster {
             replica.get_deadline().is_none_or(|deadline| deadline > self.now),
             "flush left a deadline due"
         );
+        if let Some(required_epoch) = replica.get_required_epoch() {
+            // This stands in for the control lane of the node.
+            let epoch = (wall_time / SECOND).max(required_epoch);
+            replica.set_started_epoch(epoch);
+            if epoch > self.registry.recovery_epoch() {
+                let change = RegistryChange::Recovery(Recovery { epoch, missing_modules: vec![] });
+                let record = self.registry.build_record(change);
+                self.registry = Arc::new(self.registry.apply_record(&record).unwrap());
+            }
+        }
         self.check_safety(index);
         self.perform_effects(index, context.effects);
     }
@@ -358,6 +368,11 @@ impl Cluster {
         let Some(certificate) = process.replica.get_certificate() else { return };
         let vote = certificate.vote;
         if vote.height == std::mem::replace(&mut process.checked_height, vote.height) {
+            return;
+        }
+        // A node may still hold a certificate of an abandoned history.
+        let epoch = self.leaders.last_key_value().map_or(0, |(term, _)| get_term_epoch(*term));
+        if get_term_epoch(vote.term) < epoch.max(self.registry.recovery_epoch()) {
             return;
         }
         certificate.verify(&self.registry).unwrap();

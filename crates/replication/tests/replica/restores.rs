@@ -1,9 +1,13 @@
 //! Members whose disks a backup has filled.
 
-use veract_protocol::{MILLISECOND, SECOND};
+use veract_protocol::{LaneId, MILLISECOND, SECOND, get_term_epoch, testing::START_TIME};
 use veract_replication::{DiskOrigin, GateStatus};
+use veract_store::DiskSnapshot;
 
-use crate::cluster::Cluster;
+use crate::{
+    cluster::Cluster,
+    membership::{add_node, drain_node, wait_for_latest_set},
+};
 
 /// Stops the nodes with `indexes` and returns their disks to the state before `run_later_steps`.
 fn restore_disks(
@@ -67,4 +71,111 @@ fn restored_minority_catches_up_without_consent_after_a_restart_of_all() {
     restore_disks(&mut cluster, &[0, 1], DiskOrigin::Restored, |cluster| cluster.commit_blocks(5));
     (0..5).for_each(|index| cluster.start_node(index));
     cluster.wait_until_converged(SECOND);
+}
+
+fn start_log(node_count: usize, lane: LaneId) -> Cluster {
+    let mut cluster = Cluster::new(node_count, lane, 1);
+    (0..node_count).for_each(|index| cluster.start_node(index));
+    cluster.commit_blocks(3);
+    cluster.run_for(10 * MILLISECOND);
+    cluster
+}
+
+/// Stops all nodes, and starts those with `indexes` from `backup` with consent.
+fn restore_tier(cluster: &mut Cluster, backup: &DiskSnapshot, indexes: &[usize]) {
+    (0..cluster.nodes.len()).for_each(|index| cluster.kill_node(index));
+    cluster.certified_roots.clear();
+    cluster.run_for(2 * SECOND);
+    for &index in indexes {
+        cluster.nodes[index].disk.restore_snapshot(backup);
+        cluster.nodes[index].disk_origin = DiskOrigin::RestoredWithConsent;
+        cluster.start_node(index);
+    }
+}
+
+/// Raises the term and the incarnations, and commits a block in each term.
+fn restart_leaders(cluster: &mut Cluster, restart_count: usize) {
+    for _ in 0..restart_count {
+        let leader = cluster.find_leader().unwrap();
+        cluster.kill_node(leader);
+        cluster.nodes[leader].disk_origin = DiskOrigin::Live;
+        cluster.start_node(leader);
+        cluster.wait_until_converged(2 * SECOND);
+        cluster.commit_blocks(1);
+        // A restored incarnation is the time in seconds, so it allows for one restart per second.
+        cluster.run_for(SECOND);
+    }
+}
+
+#[test]
+fn host_of_an_abandoned_history_neither_leads_nor_closes_a_gate() {
+    for (lane, earlier_restore_count) in
+        [(LaneId::CONTROL, 0), (LaneId(0), 0), (LaneId::CONTROL, 1)]
+    {
+        let mut cluster = start_log(5, lane);
+        let backup = cluster.nodes[0].disk.take_snapshot();
+        for _ in 0..earlier_restore_count {
+            restore_tier(&mut cluster, &backup, &[0, 1, 2, 3, 4]);
+            cluster.wait_until_converged(2 * SECOND);
+        }
+        restart_leaders(&mut cluster, 6);
+        restore_tier(&mut cluster, &backup, &[0, 1, 2, 3]);
+        cluster.run_for(10 * SECOND);
+        assert_eq!(cluster.find_leader(), None);
+        let processes = cluster.nodes.iter_mut().filter_map(|node| node.process.as_mut());
+        processes.for_each(|process| process.replica.accept_data_loss());
+        cluster.wait_until_converged(3 * SECOND);
+        cluster.commit_blocks(2);
+
+        let poll_count = cluster.get_count("replication_polls");
+        cluster.nodes[4].disk_origin = DiskOrigin::Live;
+        cluster.start_node(4);
+        cluster.run_for(5 * SECOND);
+        cluster.commit_blocks(2);
+        assert!((0..4).all(|index| cluster.get_replica(index).is_ready()));
+        assert_eq!(cluster.get_count("replication_polls"), poll_count + 1);
+        let gate = cluster.get_replica(4).get_status().gate;
+        assert!(matches!(gate, GateStatus::Abandoned { .. }), "{gate}");
+    }
+}
+
+#[test]
+fn needless_consent_starts_no_recovery() {
+    let mut cluster = start_log(3, LaneId::CONTROL);
+    restore_disks(&mut cluster, &[1], DiskOrigin::RestoredWithConsent, |cluster| {
+        cluster.commit_blocks(5)
+    });
+    cluster.start_node(1);
+    cluster.wait_until_converged(2 * SECOND);
+    assert_eq!(get_term_epoch(cluster.get_replica(1).get_term()), 0);
+}
+
+#[test]
+fn one_wrong_clock_does_not_set_the_epoch() {
+    let mut cluster = start_log(3, LaneId::CONTROL);
+    let backup = cluster.nodes[0].disk.take_snapshot();
+    cluster.nodes[0].wall_clock_offset = (1_000_000 * SECOND) as i64;
+    restore_tier(&mut cluster, &backup, &[0, 1, 2]);
+    cluster.wait_until_converged(2 * SECOND);
+    let epoch = get_term_epoch(cluster.get_replica(0).get_term());
+    assert_eq!(epoch, (START_TIME + cluster.now) / SECOND);
+}
+
+#[test]
+fn backup_continues_on_the_nodes_that_have_replaced_its_replica_set() {
+    for lane in [LaneId::CONTROL, LaneId(0)] {
+        let mut cluster = start_log(3, lane);
+        let backup = cluster.nodes[0].disk.take_snapshot();
+        for index in 0..3 {
+            let added = add_node(&mut cluster);
+            cluster.start_node(added);
+            wait_for_latest_set(&mut cluster, 5 * SECOND);
+            drain_node(&mut cluster, index);
+            wait_for_latest_set(&mut cluster, 5 * SECOND);
+        }
+        restore_tier(&mut cluster, &backup, &[3, 4, 5]);
+        wait_for_latest_set(&mut cluster, 2 * SECOND);
+        cluster.wait_until_converged(SECOND);
+        cluster.commit_blocks(1);
+    }
 }

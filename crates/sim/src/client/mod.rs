@@ -8,9 +8,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use rand::{RngExt, seq::IndexedRandom};
 use veract_machine::{Address, Instant, Peer};
 use veract_protocol::{
-    ClientMessage, LaneId, MILLISECOND, MessageId, NodeId, NodeRole, ProcessId, Registry, Slot,
-    hash_object,
+    AdministratorCommand, ClientMessage, LaneId, MILLISECOND, MessageId, NodeId, NodeRole,
+    ProcessId, RecoveryEpoch, Registry, Slot, hash_object,
     limits::MAX_BATCH_ITEMS,
+    policy::PolicyCommand,
+    testing::derive_key,
     wire::{LanePosition, LaneStatus, Packet, PageQuery, Request},
 };
 
@@ -44,6 +46,8 @@ pub struct Client {
     required_reads: BTreeSet<(NodeId, ProcessId, Slot)>,
     statuses: BTreeMap<LaneId, LaneStatus>,
     accused: BTreeSet<NodeId>,
+    /// That of `control_requests`.
+    recovery_epoch: RecoveryEpoch,
 }
 
 impl Client {
@@ -59,6 +63,36 @@ impl Client {
 
     pub(crate) fn queue_control_request(&mut self, request: Request) {
         self.control_requests.push(request);
+    }
+
+    /// Signs pending commands again and drops pending fraud proofs, which a recovery has voided.
+    fn follow_recovery(&mut self, registry: &Registry) {
+        let epoch = registry.recovery_epoch();
+        if std::mem::replace(&mut self.recovery_epoch, epoch) == epoch {
+            return;
+        }
+        self.control_requests.retain(|request| !matches!(request, Request::SubmitFraudProof(_)));
+        let culprits = registry.convictions().iter().flat_map(|(_, proven)| &proven.culprits);
+        self.accused = culprits.copied().collect();
+        for request in &mut self.control_requests {
+            if let Request::ChangePolicy(command) = request {
+                let key = derive_key("ledger operator");
+                *command = PolicyCommand::sign(
+                    registry.history_id(),
+                    &key,
+                    command.sequence,
+                    command.action,
+                );
+            } else if let Request::ChangeMembership(command) = request {
+                let (key, change) = (derive_key("administrator"), command.change.clone());
+                *command = AdministratorCommand::sign(
+                    registry.history_id(),
+                    &key,
+                    command.sequence,
+                    change,
+                );
+            }
+        }
     }
 
     pub(crate) fn has_control_requests(&self) -> bool {
@@ -201,6 +235,7 @@ impl World {
             return;
         }
         self.client.control_requests.retain(|request| !is_applied(request, &registry));
+        self.client.follow_recovery(&registry);
         self.repeat_probes();
         self.send_gate_overrides();
         self.advance_collusion();

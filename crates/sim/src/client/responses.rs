@@ -2,7 +2,7 @@
 
 use veract_machine::{Address, Peer};
 use veract_protocol::{
-    Assignment, Attested, ExecutionResult, NodeId, Signed, StateAnswer, StateValue,
+    Assignment, Attested, ExecutionResult, NodeId, Registry, Signed, StateAnswer, StateValue,
     wire::{Packet, Request, Response},
 };
 use veract_verifier::{ComputeStatement, Cosigned, Refutation};
@@ -41,7 +41,9 @@ impl World {
     }
 
     fn handle_assignment(&mut self, sender: NodeId, assignment: &Assignment) {
-        if let Err(error) = assignment.verify(self.oracle.registry()) {
+        if let Err(error) =
+            self.oracle.verify_in_any_history(|registry| assignment.verify(registry))
+        {
             assert!(
                 self.nodes[&sender].lie.is_some(),
                 "P1: honest node {sender} sent an invalid assignment: {error}"
@@ -65,6 +67,7 @@ impl World {
 
     fn handle_results(&mut self, results: &Attested<ExecutionResult>) {
         if self.should_accuse(results.signer)
+            && !self.precedes_recovery(|registry| results.verify(registry).is_ok())
             && let Some(result) =
                 Cosigned::from_batch(results, |result| self.oracle.check_result(result).is_err())
         {
@@ -77,14 +80,24 @@ impl World {
         self.add_count("sim_state_reads", 1);
         self.client.required_reads.remove(&(*signer, statement.process, statement.slot));
         // The signer may not have known of any revocation.
-        if self.should_accuse(*signer) && self.oracle.check_state(statement, 0).is_err() {
+        if self.should_accuse(*signer)
+            && !self.precedes_recovery(|registry| answer.verify(registry).is_ok())
+            && self.oracle.check_state(statement, 0).is_err()
+        {
             let query = if let StateValue::Root(_) = statement.value { &[] } else { QUERY };
             self.refute_statement(*signer, ComputeStatement::State { query: query.into(), answer });
         }
     }
 
     fn should_accuse(&self, node: NodeId) -> bool {
-        self.client.submits_fraud_proofs && !self.client.accused.contains(&node)
+        self.client.submits_fraud_proofs
+            && !self.client.accused.contains(&node)
+            && !self.oracle.is_recovering()
+    }
+
+    /// Whether a statement may be of an earlier history, and so convicts nobody.
+    fn precedes_recovery(&self, is_valid: impl Fn(&Registry) -> bool) -> bool {
+        self.oracle.registry().recovery_epoch() > 0 && !is_valid(self.oracle.registry())
     }
 
     fn refute_statement(&mut self, signer: NodeId, statement: ComputeStatement) {

@@ -93,7 +93,7 @@ impl World {
 
     fn refute_forgery(&mut self) {
         let Some(counted) = self.oracle.find_unrevoked_forgery() else { return };
-        if self.client.has_control_requests() {
+        if self.client.has_control_requests() || self.oracle.is_recovering() {
             return;
         }
         let statement = ComputeStatement::Checkpoint(counted.clone());

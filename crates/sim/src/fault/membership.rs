@@ -15,7 +15,7 @@ impl World {
     pub fn change_membership(&mut self, change: MembershipChange) {
         let (registry, key) = (self.oracle.registry(), derive_key("administrator"));
         let command = AdministratorCommand::sign(
-            registry.network_id(),
+            registry.history_id(),
             &key,
             registry.command_count(),
             change,

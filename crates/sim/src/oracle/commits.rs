@@ -35,7 +35,8 @@ impl Oracle {
             return None;
         }
         let certificate = log.get_certificate().filter(|certificate| {
-            certificate.vote.height == height && certificate.verify(&self.registry).is_ok()
+            certificate.vote.height == height
+                && self.verify_in_any_history(|registry| certificate.verify(registry)).is_ok()
         });
         let certificate = Arc::new(certificate.unwrap_or_else(|| {
             panic!("P1: node {node} committed block {height} of lane {lane} without a certificate")

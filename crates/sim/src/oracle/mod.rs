@@ -18,7 +18,8 @@ use std::{
 use veract_protocol::{
     Attested, BlockId, CountedCheckpoint, Delivery, ExecutionResult, Grant, Hash, HashedBlock,
     HashedEntry, Height, LaneCertificate, LaneId, Message, MessageId, NodeId, ProcessId,
-    ProposalLink, Record, Registry, ShardId, Slot, limits::MAX_TIMESTAMP_SKEW,
+    ProposalLink, Record, Registry, RegistryChange, ShardId, Slot, get_term_epoch,
+    limits::MAX_TIMESTAMP_SKEW,
 };
 use veract_store::LaneLog;
 use veract_verifier::{Verifier, testing::MemorySource};
@@ -37,6 +38,8 @@ struct LaneHistory {
 
 pub struct Oracle {
     registry: Arc<Registry>,
+    /// The last registry of each earlier history. No simulated recovery loses a certified block.
+    earlier_registries: Vec<Arc<Registry>>,
     vm: Arc<Vm>,
     lanes: BTreeMap<LaneId, LaneHistory>,
     processes: BTreeMap<ProcessId, ProcessHistory>,
@@ -73,6 +76,7 @@ impl Oracle {
         ) = Default::default();
         Self {
             registry,
+            earlier_registries: Vec::new(),
             vm,
             lanes,
             processes,
@@ -159,6 +163,23 @@ impl Oracle {
         run(&verifier)
     }
 
+    /// Runs `verify` under each history, since a node may not have learned of a recovery yet.
+    pub(crate) fn verify_in_any_history<T>(
+        &self,
+        verify: impl Fn(&Registry) -> veract_protocol::Result<T>,
+    ) -> veract_protocol::Result<T> {
+        verify(&self.registry).or_else(|error| {
+            self.earlier_registries.iter().find_map(|registry| verify(registry).ok()).ok_or(error)
+        })
+    }
+
+    /// Whether a lane has no certificate of the registry's history yet.
+    pub(crate) fn is_recovering(&self) -> bool {
+        let mut certificates = self.lanes.values().filter_map(|lane| lane.certificate.as_ref());
+        certificates
+            .any(|lane| get_term_epoch(lane.certificate.vote.term) < self.registry.recovery_epoch())
+    }
+
     /// Records that a client signed this message.
     pub fn add_client_message(&mut self, message_id: MessageId) {
         self.genuine_messages.insert(message_id);
@@ -215,6 +236,9 @@ impl Oracle {
                 Record::Checkpoint(counted) => self.add_checkpoint(counted),
                 Record::Registry(record) => {
                     tracing::info!(?record.change, "certified a registry change");
+                    if let RegistryChange::Recovery(_) = record.change {
+                        self.earlier_registries.push(self.registry.clone());
+                    }
                     self.registry = self
                         .registry
                         .apply_record(record)

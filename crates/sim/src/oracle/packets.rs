@@ -139,7 +139,8 @@ impl Oracle {
     /// A relayed attestation was checked when its signer sent it. A valid signature shows that it
     /// is that statement, and that the relay has not altered it.
     fn check_relayed<T: Attestable>(&self, attested: &Attested<T>) -> Verdict {
-        let verification = attested.verify(&self.registry).map(drop);
+        let verification =
+            self.verify_in_any_history(|registry| attested.verify(registry)).map(drop);
         verification.map_err(|error| format!("P5: a relayed attestation is altered: {error}"))
     }
 
@@ -232,8 +233,9 @@ impl Oracle {
             "P2: last_slot {} of process {process} is not certified",
             page.last_slot
         )?;
-        let entries =
-            page.clone().verify(&self.registry, process, first.slot, !page.provenance.is_empty());
+        let entries = self.verify_in_any_history(|registry| {
+            page.clone().verify(registry, process, first.slot, !page.provenance.is_empty())
+        });
         let entries = entries
             .map_err(|error| format!("P2: a page of process {process} is invalid: {error}"))?;
         (first.slot..).zip(entries).try_for_each(|(slot, entry)| {

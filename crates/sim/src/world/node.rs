@@ -407,6 +407,15 @@ impl World {
                     self.schedule_lane_event(time, id, lane, LaneEvent::Task(kind, task));
                 }
                 Effect::PublishRegistry(registry) => {
+                    // As on a real host, a worker caches the registry of a recovery and restarts.
+                    let node = self.get_node_mut(id);
+                    if node.role != NodeRole::Storage
+                        && registry.recovery_epoch() > node.initial_registry.recovery_epoch()
+                    {
+                        node.initial_registry = registry;
+                        self.stop_node(id, true);
+                        return self.start_node(id);
+                    }
                     if let Some(process) = &mut self.get_node_mut(id).process {
                         process.registry = registry;
                     }

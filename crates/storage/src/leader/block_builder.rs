@@ -13,7 +13,10 @@ use veract_protocol::{
     wire::{Packet, Response},
 };
 
-use super::credits::Credits;
+use super::{
+    credits::Credits,
+    recovery::{is_recovery_due, list_recovery_changes},
+};
 use crate::{Context, ledger::Ledger, step::Caller};
 
 /// Time that schedulers have to adopt a registry version before the lane requires it.
@@ -117,8 +120,14 @@ impl BlockBuilder {
         mut handle_refusal: impl FnMut(ProposalHeader),
     ) -> Option<(Arc<HashedBlock>, Responses)> {
         self.update_required_version(context.now);
-        block.metadata.registry_version =
-            self.required_version.max(ledger.state.metadata().registry_version);
+        // A recovery has no notice, because earlier versions admit attestations of the lost log.
+        block.metadata.registry_version = (self.required_version)
+            .max(ledger.state.metadata().registry_version)
+            .max(context.registry.recovery_version());
+        let recovery_changes = match is_recovery_due(ledger, block.metadata.term) {
+            true => list_recovery_changes(ledger, &context.registry, block.metadata.term),
+            false => Vec::new(),
+        };
         let undo = ledger
             .state
             .begin_block(block.metadata)
@@ -134,8 +143,16 @@ impl BlockBuilder {
             responses: Vec::new(),
         };
         let initial_bytes = self.queue.byte_count();
+        let is_recovery = !recovery_changes.is_empty();
+        for change in recovery_changes {
+            if let Err(error) = draft.add_recovery_change(change) {
+                context.halt(format!("cannot record the recovery: {error}"));
+                break;
+            }
+        }
         // A registry change takes up to two records.
-        while initial_bytes - self.queue.byte_count() < TARGET_BATCH_BYTES
+        while !is_recovery
+            && initial_bytes - self.queue.byte_count() < TARGET_BATCH_BYTES
             && draft.block.records.len() + 2 <= MAX_BATCH_ITEMS
             && let Some((_, pending)) =
                 self.queue.pop_eligible(|_, pending| pending.has_credit(&self.credits))
@@ -248,6 +265,12 @@ impl Draft<'_> {
         );
     }
 
+    fn add_recovery_change(&mut self, change: RegistryChange) -> Result<()> {
+        let record = self.registry.build_record(change);
+        self.registry = Arc::new(self.registry.apply_record(&record)?);
+        self.add_record(Record::Registry(record))
+    }
+
     fn add_registry_change(
         &mut self,
         now: Instant,
@@ -274,7 +297,7 @@ fn is_recorded(registry: &Registry, change: &RegistryChange) -> bool {
         ids.iter().all(|id| registry.get_node(*id).is_ok_and(|node| node.status == status))
     };
     match change {
-        RegistryChange::Membership(_) => false,
+        RegistryChange::Membership(_) | RegistryChange::Recovery(_) => false,
         RegistryChange::Module(hash) | RegistryChange::OwnedModule(hash, _) => {
             registry.has_module(*hash)
         }

@@ -49,6 +49,12 @@ impl CheckpointCollector {
         for (member, _) in &signatures {
             self.signatures.entry(*member).or_default().retain(|(other, _)| *other != digest);
         }
-        Ok(Some(CountedCheckpoint { checkpoint, registry_version: registry.version(), signatures }))
+        let counted =
+            CountedCheckpoint { checkpoint, registry_version: registry.version(), signatures };
+        // A signature may have been verified before the registry had the recovery.
+        if registry.recovery_epoch() > 0 {
+            counted.verify(registry)?;
+        }
+        Ok(Some(counted))
     }
 }

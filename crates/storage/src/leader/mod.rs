@@ -8,6 +8,7 @@ mod escalations;
 mod grants;
 mod handover;
 mod receipts;
+mod recovery;
 mod renewals;
 mod seats;
 mod service;
@@ -23,6 +24,7 @@ use escalations::Escalations;
 use grants::GrantManager;
 use handover::{Handovers, send_page};
 use receipts::{repeat_receipt, send_receipts};
+use recovery::is_recovery_due;
 use renewals::Renewals;
 use subscriptions::Subscriptions;
 use usage::UsageCollector;
@@ -340,7 +342,7 @@ impl Leader {
 
     /// Whether a block is due. The control lane builds on committed state only, one block at a time.
     pub fn has_queued_records(&self, ledger: &Ledger) -> bool {
-        self.builder.has_eligible_records()
+        (self.builder.has_eligible_records() || is_recovery_due(ledger, self.term))
             && (self.lane != LaneId::CONTROL || ledger.tail().len() == 0)
     }
 

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use veract_machine::{Address, Instant, MachineStatus, Peer};
-use veract_protocol::{HashedBlock, Height, LaneId, NodeId, Registry, Result};
-use veract_replication::{Admission, Application, Prepared, Replica};
+use veract_protocol::{HashedBlock, Height, LaneId, NodeId, Registry, Result, ensure};
+use veract_replication::{Admission, Application, DiskOrigin, Prepared, Replica};
 
 use super::{job::StorageJob, maintenance::Maintenance};
 use crate::{
@@ -42,6 +42,14 @@ impl RaftLaneMachine {
     pub fn open(node: Arc<SharedNode>, registry: &Registry, id: LaneId, seed: u64) -> Result<Self> {
         let replica_state = Arc::default();
         let shared = node.open_lane(registry, id, Arc::clone(&replica_state))?;
+        // A recovery continues in the replica sets of `registry`, so it must be able to keep its records.
+        ensure!(
+            node.disk_origin != DiskOrigin::RestoredWithConsent
+                || registry.is_compatible_with(shared.ledger.read().registry_log.registry()),
+            Inadmissible,
+            "the backup and a network.registry of this node are of different histories; to go on \
+             with the backup's, rename that file beside the genesis file and beside the node's key"
+        );
         Ok(Self {
             replica: node.open_replica(registry, id, seed),
             replica_state,
@@ -165,6 +173,9 @@ impl StorageJob for RaftLaneMachine {
         self.follow_replica(context);
         if self.is_control_lane() {
             self.node.roles.exchange_for_control(&mut self.replica);
+            self.node.roles.exchange_control_epochs(context, &mut self.replica);
+        } else {
+            self.node.roles.exchange_data_epochs(&mut self.replica);
         }
         self.run_leader(context);
         self.replica.flush(context, &mut self.lane);

@@ -66,7 +66,7 @@ fn check_records(
         match record {
             Record::Proposal(proposal) => check_proposal(registry, proposal, batch)?,
             Record::Checkpoint(counted) => counted.verify(registry)?,
-            Record::Cursor(cursor) => cursor.verify(registry)?,
+            Record::Cursor(cursor) => cursor.verify_stored(registry)?,
             _ => {}
         }
     }

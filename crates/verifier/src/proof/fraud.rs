@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
 use veract_protocol::{
-    Assignment, BlockProof, CertifiedGrant, CountedCheckpoint, DenialQuorum, HashedEntry, NodeId,
-    NodeStatus, ProcessId, ProposalSlice, Registry, Slot, ensure,
+    Assignment, BlockProof, CertifiedGrant, CountedCheckpoint, DenialQuorum, Hash, HashedEntry,
+    NodeId, NodeStatus, ProcessId, ProposalSlice, Registry, Slot, ensure,
 };
 
 use super::{
@@ -253,6 +253,17 @@ fn convict_signers(
     })
 }
 
+/// Refuses a `statement` from before a recovery unless the current log, with `log_hash`, has kept its slot.
+fn check_history(registry: &Registry, statement: &ComputeStatement, log_hash: Hash) -> Result<()> {
+    ensure!(
+        !statement.precedes_recovery(registry)
+            || statement.get_subject()?.log_hash == Some(log_hash),
+        InvalidProof,
+        "the statement precedes a recovery, and may be about a lost log"
+    );
+    Ok(())
+}
+
 /// An honest unit executes only certified entries, and those never change.
 fn verify_false_log_hash(
     registry: &Registry,
@@ -270,6 +281,7 @@ fn verify_false_log_hash(
         })?
         .log_hash();
     ensure!(signed != certified, InvalidProof, "the statement has the certified log hash");
+    check_history(registry, statement, certified)?;
     let cause = format!("signed log hash is {signed}, and the certified one is {certified}");
     convict_signers(registry, "false_log_hash", statement, cause)
 }
@@ -303,6 +315,7 @@ fn verify_false_execution(
         SegmentBounds { process, start, last_slot: subject.get_last_slot() },
         LogDetail::Entries,
     )?;
+    check_history(context.registry, statement, end.state.log_hash())?;
     let cause = statement.find_contradiction(context.vm, &end)?;
     let cause = cause.ok_or_else(|| build_invalid_proof("replay agrees with the statement"))?;
     Ok(FraudVerdict {

@@ -141,6 +141,12 @@ impl ComputeStatement {
         }
     }
 
+    /// Whether it may be about a log that a recovery has replaced. Of all statements from before a
+    /// recovery, only the signatures of checkpoints stay valid, because the log keeps those.
+    pub(crate) fn precedes_recovery(&self, registry: &Registry) -> bool {
+        matches!(self, Self::Checkpoint(counted) if counted.registry_version < registry.recovery_version())
+    }
+
     fn get_attestations(&self) -> &[Attested<()>] {
         match self {
             Self::ResultV1(cosigned) => &cosigned.attestations,
@@ -300,7 +306,7 @@ pub(super) fn verify_checkpoint_signatures(
     let digest = counted.checkpoint.compute_digest();
     for (signer, signature) in &counted.signatures {
         registry.get_key(*signer, NodeRole::Compute)?.verify(
-            registry.network_id(),
+            registry.get_history_id_at(counted.registry_version),
             digest,
             signature,
         )?;

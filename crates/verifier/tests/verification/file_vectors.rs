@@ -279,3 +279,9 @@ fn committed_files_with_linked_proposals_keep_their_verdicts() {
         || build_vectors(&build_link_files()),
     ));
 }
+
+#[test]
+fn committed_files_across_a_recovery_keep_their_verdicts() {
+    let vectors = build_vectors(&crate::recoveries::build_files());
+    assert_same_verdicts(&load_vectors("proof-files-recovery.json", || vectors));
+}

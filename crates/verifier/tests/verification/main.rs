@@ -16,6 +16,7 @@ mod no_verdict;
 mod origins;
 mod premises;
 mod protocol_vectors;
+mod recoveries;
 mod replay;
 mod scheduler_fraud;
 mod starts;

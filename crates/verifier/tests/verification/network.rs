@@ -144,9 +144,9 @@ impl Network {
             state_root: state.get_state_root(),
             parent: self.get_parent(state),
         };
-        let signatures = signers
-            .iter()
-            .map(|id| (*id, self.chain.get_identity(*id).sign(checkpoint.compute_digest())));
+        let signatures = signers.iter().map(|id| {
+            (*id, self.chain.get_identity(*id).sign_in_history(checkpoint.compute_digest()))
+        });
         CountedCheckpoint {
             checkpoint,
             registry_version: self.registry().version(),

@@ -512,6 +512,11 @@ export class Client {
           throw new StaleAnswerError(
             `the answer at slot ${answer.slot} precedes the known slot ${minimumSlot}`,
           );
+        const known = this.#cursors.get(process);
+        if (known?.slot === answer.slot && known.logHash !== answer.logHash)
+          throw new StaleAnswerError(
+            `the answer is about another log than the known slot ${known.slot}`,
+          );
         return {
           process,
           slot: answer.slot,

@@ -1,9 +1,15 @@
 /** Requests whose responses are verified under an up-to-date registry. */
 
-import { describeError, ensureEqual, InvalidInputError, VerificationError } from "../errors.js";
+import {
+  describeError,
+  ensure,
+  ensureEqual,
+  InvalidInputError,
+  VerificationError,
+} from "../errors.js";
 import type { Hex } from "../protocol/bytes.js";
 import { computeNetworkId, type Genesis, genesisCodec } from "../protocol/genesis.js";
-import { Registry, registryUpdateCodec } from "../protocol/registry.js";
+import { Registry, registryUpdateCodec, RESTORE_REMEDY } from "../protocol/registry.js";
 import { MAX_TIMESTAMP_SKEW, ReportQuorum, reportsCodec } from "../protocol/report.js";
 import { type CheckContext, runChecks } from "../protocol/signatures.js";
 import { GatewayPool, isGatewayFailure, UnprovenRefusalError } from "./gateway-pool.js";
@@ -72,18 +78,22 @@ export class Connection {
     });
   }
 
-  /** Applies every registry update that `gateway` has. */
+  /** Applies every registry update that `gateway` has. Fails if a recovery has lost a known record. */
   async refreshRegistry(gateway: Gateway): Promise<Registry> {
     for (;;) {
       const base = this.registry;
+      // The last known record shows whether the network still has it.
       const json = await gateway.fetchJson({
         path: "registry",
-        query: { after_version: base.version },
+        query: { after_version: base.version > 0n ? base.version - 1n : 0n },
       });
       const differenceUs =
         Number(getField(json, "time")) - (Date.now() + this.#clockOffsetMs) * 1000;
       this.#isClockDoubtful = Math.abs(differenceUs) > MAX_TIMESTAMP_SKEW;
-      if (getField(json, "proof") === null) break;
+      if (getField(json, "proof") === null) {
+        if (base.version > 0n) await this.#checkStoredVersion(gateway, base);
+        break;
+      }
       const next = await base.applyUpdate(decodeField(registryUpdateCodec, json));
       if (next === base) break;
       if (next.version > this.registry.version) this.registry = next;
@@ -94,6 +104,21 @@ export class Connection {
 
   /** Returns fresh reports on the lane of `process`, or on the control lane. */
   async fetchReports(gateway: Gateway, process?: Hex, messageId?: Hex): Promise<ReportQuorum> {
+    return this.verifyResponse(gateway, await this.#requestReports(gateway, process, messageId));
+  }
+
+  /** Tells a `gateway` that lags from a network that has lost the last records of `registry`. */
+  async #checkStoredVersion(gateway: Gateway, registry: Registry): Promise<void> {
+    const reports = await runChecks(registry, await this.#requestReports(gateway));
+    const version = reports.getMaximum(({ registryVersion }) => registryVersion);
+    ensure(
+      version >= registry.version,
+      `the network's registry ends at version ${version}, and this client has version ${registry.version}; ${RESTORE_REMEDY}`,
+    );
+  }
+
+  /** Returns the check of the reports that `gateway` sends. */
+  async #requestReports(gateway: Gateway, process?: Hex, messageId?: Hex) {
     const query = {
       nonce: generateNonce(),
       process: process ?? null,
@@ -103,10 +128,8 @@ export class Connection {
       path: "reports",
       query: { nonce: query.nonce, process, message_id: messageId },
     });
-    return this.verifyResponse(
-      gateway,
-      (context) => new ReportQuorum(context, query, decodeField(reportsCodec, json)),
-    );
+    return (context: CheckContext) =>
+      new ReportQuorum(context, query, decodeField(reportsCodec, json));
   }
 
   /** A gateway's time only prompts a check. The correction comes from a storage majority. */

@@ -21,7 +21,7 @@ export async function changePolicy(
   for (;;) {
     const index = listSignatures(registry).length;
     const fields = { signer, sequence: BigInt(index), action };
-    const signature = await key.signDigest(registry.networkId, hashPolicyCommand(fields));
+    const signature = await key.signDigest(registry.getHistoryId(), hashPolicyCommand(fields));
     const body = { command: encodeBase64(encode(policyCommandCodec, { ...fields, signature })) };
     registry = await pool.runOperation(async (gateway) => {
       let refusal: Error | undefined;

@@ -1,11 +1,11 @@
 /** Proofs that a quorum of storage nodes certified a record. */
 
-import { ensureEqual } from "../errors.js";
+import { ensure, ensureEqual } from "../errors.js";
 import type { Hex } from "./bytes.js";
 import { type Codec, type Decoded, defineList, defineStruct, u16, u32, u64, u8 } from "./codec.js";
 import { defineHash, hashCodec, HashTag } from "./hash.js";
 import { computePathRoot } from "./merkle.js";
-import { CUT_LANE } from "./placement.js";
+import { CONTROL_LANE, CUT_LANE } from "./placement.js";
 import { type CheckContext, signaturesCodec } from "./signatures.js";
 
 /** The variant tags of the records that proofs contain. */
@@ -106,6 +106,9 @@ function checkBlockPath(header: BlockHeader, path: Hex[], head: LaneHead): Hex {
   return hash;
 }
 
+/** The low bits of a term count the elections within its recovery epoch. */
+const ELECTION_BIT_COUNT = 30n;
+
 /** Returns the certified prefix of a lane. */
 function checkLaneCertificate(
   context: CheckContext,
@@ -116,6 +119,16 @@ function checkLaneCertificate(
     checkRecordLocation(cut.location, hashHeadRecord(cut.head));
     checkBlockPath(cut.location.header, cut.path, vote);
   }
+  const [epoch, knownEpoch] = [vote.term >> ELECTION_BIT_COUNT, context.registry.recoveryEpoch];
+  ensure(
+    epoch >= knownEpoch,
+    `the certificate precedes the recovery of epoch ${knownEpoch}, which may have lost its blocks`,
+  );
+  // The control lane's later certificates also prove the records before a recovery.
+  ensure(
+    epoch === knownEpoch || vote.lane === CONTROL_LANE,
+    `the certificate follows the recovery of epoch ${epoch}, which the registry lacks`,
+  );
   const replicas = context.registry.getReplicaSet(vote.lane, vote.membership);
   context.requireQuorum(
     "storage",

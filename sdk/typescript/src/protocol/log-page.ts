@@ -113,7 +113,7 @@ function checkEvidence(
   const signersByEntry = new Map<HashedEntry, number[]>();
   for (const attested of evidence) {
     const { signer } = attested;
-    checkAttestation(context, attested, (index) => {
+    const getLeaf = (index: number) => {
       const entry = run[index];
       const source = entry && getSource(entry.message);
       ensure(entry && source, () => `evidence index ${index} is not a delivery or timer`);
@@ -126,7 +126,8 @@ function checkEvidence(
       ensure(!signers.includes(signer), () => `node ${signer} attests slot ${entry.slot} twice`);
       signersByEntry.set(entry, [...signers, signer]);
       return entry.messageId;
-    });
+    };
+    checkAttestation(context, attested, getLeaf, header.registryVersion);
   }
   return signersByEntry;
 }

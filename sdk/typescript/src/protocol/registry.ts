@@ -54,6 +54,9 @@ import { type CheckContext, runChecks } from "./signatures.js";
 
 const MAX_NODE_COUNT = 20_000;
 const MAX_SITE_COUNT = 1_024;
+/** What to do about a registry whose records the network no longer has. */
+export const RESTORE_REMEDY =
+  "if the network was restored from a backup or has accepted data loss, create a new client";
 
 const siteAssignmentsCodec = defineStruct({
   assignments: defineList(defineStruct({ site: defineOption(text), nodes: defineList(u16) })),
@@ -87,6 +90,7 @@ export const registryRecordCodec = defineStruct({
     policy: policyCommandCodec,
     ownedModule: defineStruct({ module: hashCodec, owner: publicKeyCodec }),
     usage: usageCodec,
+    recovery: defineStruct({ epoch: u64, missingModules: defineList(hashCodec) }),
   }),
 });
 export const registryUpdateCodec = defineStruct({
@@ -119,7 +123,9 @@ export class Registry {
     nodes: [] as RegisteredNode[],
     lowercaseNames: new Set<string>(),
     publicKeys: new Set<Hex>(),
-    moduleVersions: new Map<Hex, bigint>(),
+    /** The versions that added each module, alternating with those of recoveries that lost it. */
+    moduleVersions: new Map<Hex, bigint[]>(),
+    recoveries: [] as { epoch: bigint; version: bigint; historyId: Hex }[],
     convictions: [] as Conviction[],
     placement: createPlacement(),
     policy: createPolicy("", undefined),
@@ -153,6 +159,22 @@ export class Registry {
     return this.#state.policy;
   }
 
+  /** Orders the network's histories: 0 for the first, and about the time of each recovery in seconds. */
+  get recoveryEpoch(): bigint {
+    return this.#state.recoveries.at(-1)?.epoch ?? 0n;
+  }
+
+  /** The version that recorded the last recovery; 0 without one. */
+  get recoveryVersion(): bigint {
+    return this.#state.recoveries.at(-1)?.version ?? 0n;
+  }
+
+  /** Returns what replaces the network id in the signatures of compute units and of commands. */
+  getHistoryId(version = this.version): Hex {
+    const last = this.#state.recoveries.findLast((recovery) => recovery.version <= version);
+    return last?.historyId ?? this.networkId;
+  }
+
   getNode(id: number): RegisteredNode {
     const node = this.nodes[id];
     ensure(node, () => `node ${id} is unknown at registry version ${this.version}`);
@@ -183,7 +205,8 @@ export class Registry {
   }
 
   hasModule(module: Hex, version = this.version): boolean {
-    return (this.#state.moduleVersions.get(module) ?? Infinity) <= version;
+    const changes = this.#state.moduleVersions.get(module) ?? [];
+    return changes.filter((change) => change <= version).length % 2 === 1;
   }
 
   checkVersion(version: bigint): void {
@@ -200,7 +223,13 @@ export class Registry {
     proof,
   }: Decoded<typeof registryUpdateCodec>): Promise<Registry> {
     this.checkVersion(baseVersion);
-    const newRecords = records.slice(Number(this.version - baseVersion));
+    const knownCount = Number(this.version - baseVersion);
+    const lastKnown = records[knownCount - 1];
+    ensure(
+      !lastKnown || hashRegistryRecord(lastKnown) === this.#state.lastRecordHash,
+      `registry update has another record at version ${this.version}; ${RESTORE_REMEDY}`,
+    );
+    const newRecords = records.slice(knownCount);
     if (newRecords.length === 0) return this;
     const next = new Registry(this.genesis);
     next.#state = structuredClone(this.#state);
@@ -217,8 +246,7 @@ export class Registry {
     const state = this.#state;
     ensure(
       record.previous === state.lastRecordHash,
-      () =>
-        `registry record does not follow version ${state.version}; if the network was restored from a backup, create a new client`,
+      () => `registry record does not follow version ${state.version}; ${RESTORE_REMEDY}`,
     );
     state.lastRecordHash = hashRegistryRecord(record);
     state.version++;
@@ -231,8 +259,18 @@ export class Registry {
         return;
       case "module":
       case "ownedModule":
-        if (!this.hasModule(change.module)) state.moduleVersions.set(change.module, state.version);
+        if (!this.hasModule(change.module)) this.#toggleModule(change.module);
         return;
+      case "recovery": {
+        const { epoch, missingModules } = change;
+        ensure(
+          epoch > this.recoveryEpoch,
+          `recovery epoch ${epoch} is not above ${this.recoveryEpoch}`,
+        );
+        state.recoveries.push({ epoch, version: state.version, historyId: state.lastRecordHash });
+        for (const module of missingModules) if (this.hasModule(module)) this.#toggleModule(module);
+        return;
+      }
       case "command":
         this.#applyCommand(context, change);
         break;
@@ -254,6 +292,11 @@ export class Registry {
     this.#updatePlacement();
   }
 
+  #toggleModule(module: Hex): void {
+    const { moduleVersions, version } = this.#state;
+    moduleVersions.set(module, [...(moduleVersions.get(module) ?? []), version]);
+  }
+
   #applyCommand(context: CheckContext, command: Decoded<typeof commandCodec>): void {
     const { sequence, change, signature } = command;
     ensureEqual("administrator command sequence", sequence, this.#state.commandCount++);
@@ -262,6 +305,7 @@ export class Registry {
       hashCommand(command),
       signature,
       "the administrator",
+      this.getHistoryId(),
     );
     if (change.kind === "add") {
       this.#addNode(change.descriptor);

@@ -19,19 +19,35 @@ export type NodeSignature = Decoded<typeof signaturesCodec>[number];
 class CheckContext {
   readonly required = new Map<
     string,
-    { publicKey: Hex; digest: Hex; signature: Hex; signerName: string }
+    { publicKey: Hex; digest: Hex; signature: Hex; signerName: string; id: Hex }
   >();
 
   constructor(readonly registry: Registry) {}
 
-  requireSignature(publicKey: Hex, digest: Hex, signature: Hex, signerName = publicKey): void {
-    this.required.set(publicKey + digest + signature, { publicKey, digest, signature, signerName });
+  /** `id` is the network id or the history id that the signature covers. */
+  requireSignature(
+    publicKey: Hex,
+    digest: Hex,
+    signature: Hex,
+    signerName = publicKey,
+    id = this.registry.networkId,
+  ): void {
+    const required = { publicKey, digest, signature, signerName, id };
+    this.required.set(publicKey + digest + signature + id, required);
   }
 
-  requireNodeSignature(role: Role, { signer, signature }: NodeSignature, digest: Hex): void {
-    const node = this.registry.getNode(signer);
+  /** A compute unit's signature must belong to the history of registry `version`. */
+  requireNodeSignature(
+    role: Role,
+    { signer, signature }: NodeSignature,
+    digest: Hex,
+    version = this.registry.version,
+  ): void {
+    const { registry } = this;
+    const node = registry.getNode(signer);
     ensure(node.role === role, () => `signer ${node.name} does not have the role ${role}`);
-    this.requireSignature(node.publicKey, digest, signature, node.name);
+    const id = role === "compute" ? registry.getHistoryId(version) : registry.networkId;
+    this.requireSignature(node.publicKey, digest, signature, node.name, id);
   }
 
   requireQuorum(
@@ -40,6 +56,7 @@ class CheckContext {
     digest: Hex,
     members: readonly number[],
     quorumSize: number,
+    version = this.registry.version,
   ): void {
     ensure(
       signatures.length >= quorumSize,
@@ -51,7 +68,7 @@ class CheckContext {
         members.includes(signature.signer),
         () => `signer ${signature.signer} is not among the members ${members.join(", ")}`,
       );
-      this.requireNodeSignature(role, signature, digest);
+      this.requireNodeSignature(role, signature, digest, version);
     }
   }
 }
@@ -74,8 +91,8 @@ export async function runChecks<T>(
   for (let start = 0; start < required.length; start += MAX_CONCURRENT_VERIFICATIONS) {
     const batch = required.slice(start, start + MAX_CONCURRENT_VERIFICATIONS);
     await Promise.all(
-      batch.map(async ({ publicKey, digest, signature, signerName }) => {
-        const isValid = await isSignatureValid(registry.networkId, publicKey, digest, signature);
+      batch.map(async ({ publicKey, digest, signature, signerName, id }) => {
+        const isValid = await isSignatureValid(id, publicKey, digest, signature);
         ensure(isValid, () => `invalid signature by ${signerName} on digest ${digest}`);
       }),
     );

@@ -167,6 +167,7 @@ export function checkAttestation<T>(
   context: CheckContext,
   attested: Attested<T>,
   getLeaf: (value: T) => Hex,
+  registryVersion = context.registry.version,
 ): Hex {
   const { origins, premise, batch } = attested;
   let originCount = 0;
@@ -186,7 +187,7 @@ export function checkAttestation<T>(
     leafCount: batch.leafCount,
     root,
   });
-  context.requireNodeSignature("compute", attested, digest);
+  context.requireNodeSignature("compute", attested, digest, registryVersion);
   return digest;
 }
 
@@ -203,6 +204,7 @@ export function checkCounted(
     hashCheckpoint(checkpoint),
     committee,
     registry.parameters.committeeThreshold,
+    registryVersion,
   );
 }
 

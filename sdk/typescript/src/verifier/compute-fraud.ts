@@ -115,10 +115,11 @@ function checkCosigners(
 
 function checkCheckpointSigners(
   context: CheckContext,
-  { checkpoint, signatures }: CountedCheckpoint,
+  { checkpoint, registryVersion, signatures }: CountedCheckpoint,
 ): number[] {
   const digest = hashCheckpoint(checkpoint);
-  for (const signature of signatures) context.requireNodeSignature("compute", signature, digest);
+  for (const signature of signatures)
+    context.requireNodeSignature("compute", signature, digest, registryVersion);
   return checkSignerList(signatures);
 }
 
@@ -278,6 +279,16 @@ async function isCountedCheckpoint(registry: Registry, statement: Statement): Pr
   }
 }
 
+/** Of all statements from before a recovery, only checkpoints stay valid, because the log keeps them. */
+function checkHistory(registry: Registry, statement: Statement, logHash: Hex): void {
+  ensure(
+    statement.kind !== "checkpoint" ||
+      statement.registryVersion >= registry.recoveryVersion ||
+      statement.checkpoint.logHash === logHash,
+    "the statement precedes a recovery, and may be about a lost log",
+  );
+}
+
 export async function verifyFalseLogHash(
   registry: Registry,
   { statement, assignment }: Decoded<typeof falseLogHashCodec>,
@@ -292,6 +303,7 @@ export async function verifyFalseLogHash(
     logHash !== undefined && logHash !== entry.logHash,
     "the assignment agrees with the statement",
   );
+  checkHistory(registry, statement, entry.logHash);
   const cause = `signed log hash is ${logHash}, and the certified one is ${entry.logHash}`;
   return {
     process,
@@ -332,6 +344,7 @@ export async function verifyFalseExecution(
     { process, start, dependencies, lastSlot, requiresProvenance: false },
     options,
   );
+  checkHistory(registry, statement, replayed.process.position.logHash);
   const contradiction = await findContradiction(statement, claim, replayed);
   ensure(contradiction, "replay agrees with the statement");
   const cause = `replay contradicts the signed ${contradiction}`;

@@ -58,6 +58,19 @@ for (const process of [longer, equal, shorter, await spawnCounter()]) {
 const lostProof = await fetchResultProof(longer, 3);
 const staleClient = await Client.connect({ genesis, timeoutMs: 5000 });
 await staleClient.readState(shorter);
+const lostState = (await (
+  await fetch(`${gatewayUrl}/v1/processes/${equal}/state`)
+).json()) as Record<string, unknown>;
+// After the restore, the first client has as many records as the network, and the last has more.
+const uploaders: [Client, Uint8Array][] = [];
+for (const name of ["ledger", "stress", "escrow"]) {
+  const [uploader, lostModule] = [
+    await cluster.connectClient([gatewayUrl]),
+    await readModule(name),
+  ];
+  await uploader.uploadModule(lostModule);
+  uploaders.push([uploader, lostModule]);
+}
 await restoreNetwork();
 const client = await cluster.connectClient();
 await sendMessages(client, longer, 3);
@@ -119,4 +132,19 @@ test("a gateway cannot splice two histories, between pages or within one", async
     const deceived = await cluster.connectClient([url]);
     await assert.rejects(deceived.readResults(longer, { after }), VerificationError);
   }
+});
+
+test("an answer about a lost slot is refused", async (context) => {
+  const url = await startMockGateway(context, async (request) => {
+    const response = await forwardRequest(request, gatewayUrl);
+    return request.url?.includes("/state") ? { status: 200, json: lostState } : response;
+  });
+  const deceived = await cluster.connectClient([url]);
+  assert.equal((await deceived.readLog(equal)).entries.length, 3);
+  await assert.rejects(deceived.readState(equal), VerificationError);
+});
+
+test("a client whose registry has lost records reports no upload", async () => {
+  for (const [uploader, lostModule] of uploaders)
+    await assert.rejects(uploader.uploadModule(lostModule), /restored from a backup/);
 });

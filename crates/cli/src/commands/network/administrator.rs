@@ -73,7 +73,7 @@ impl Administrator {
         let registry = self.client.registry();
         let sequence = registry.command_count();
         let command =
-            AdministratorCommand::sign(registry.network_id(), &self.key, sequence, change);
+            AdministratorCommand::sign(registry.history_id(), &self.key, sequence, change);
         let record = registry.build_record(RegistryChange::Membership(command.clone()));
         registry.apply_record(&record).or_invalid_input()?;
         Ok(command)

@@ -115,6 +115,7 @@ impl Lookup {
             }
             if let Some(state) = live.filter(|state| lists_upgrades_since(state, slot))
                 && let Some((result, _)) = sources.recent.get_result(process, slot)
+                && result.log_hash == entry.log_hash()
             {
                 let code = SlotCode::find(&entry, result.outcome.status, state);
                 let step = code.map(|code| Step::Executed((code, result).into()));

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use veract_machine::{Address, Instant};
 use veract_protocol::{
-    Appointment, Cut, Height, LaneHead, LaneId, NodeId,
+    Appointment, Cut, Generation, Height, LaneHead, LaneId, NodeId,
     wire::{CutPacket, InstructionId, LeaderInstruction, LeaderReport, Packet},
 };
 use veract_replication::{Replica, timing::HEARTBEAT_INTERVAL};
@@ -74,6 +74,7 @@ impl Supervisor {
         if let Some(cut) = last {
             supervisor.begin_generation(now, cut, 0);
             supervisor.await_first_reports(now, TERM_TIMEOUT);
+            supervisor.is_rollback_due = Generation::precedes_recovery(cut.generation.number, term);
         }
         supervisor
     }

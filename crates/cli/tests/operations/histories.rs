@@ -1,0 +1,276 @@
+//! A network that has recovered from a loss of data, beside what is left of its abandoned history.
+
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+
+use serde_json::Value;
+use veract_client::{Client, ClientError};
+use veract_cluster::Cluster;
+use veract_protocol::policy::{PolicyAction, PolicyCommand};
+use veract_protocol::{NodeRole, SecretKey};
+
+use crate::support::*;
+
+const ALL_STORAGE: [&str; 3] = ["storage-0", "storage-1", "storage-2"];
+
+fn start_network(options: &str) -> (ClusterDirectory, Cluster) {
+    let directory = ClusterDirectory::new();
+    let layout = "--schedulers 2 --compute 3 --storage 3";
+    run_json(directory.path(), &format!("cluster up --dir . {layout}{options}"));
+    run_json(directory.path(), "key generate --out user.key");
+    let cluster = directory.open_cluster().unwrap();
+    (directory, cluster)
+}
+
+fn spawn_process(directory: &Path) -> String {
+    let spawned = run_json(directory, "spawn example:stress --key user.key --wait");
+    spawned["process"].as_str().unwrap().to_owned()
+}
+
+/// Sends `command` to a stress process, waits for its cascade, and returns its slot.
+fn settle_command(directory: &Path, process: &str, command: &str) -> u64 {
+    let payload = hex::encode(command);
+    let arguments = format!("send {process} --key user.key --wait --data-hex {payload}");
+    run_json(directory, &arguments)["slot"].as_u64().unwrap()
+}
+
+/// Returns the message ids that a listing command prints, and whether it succeeds.
+fn list_message_ids(directory: &Path, arguments: &str) -> (Vec<Value>, bool) {
+    let output = build_command(directory, arguments).arg("--json").output().unwrap();
+    let rows = serde_json::Deserializer::from_slice(&output.stdout).into_iter::<Value>();
+    let ids = rows.filter_map(|row| row.unwrap().get("message_id").cloned());
+    (ids.collect(), output.status.success())
+}
+
+/// Restarts storage-0, so that it has every block, and backs it up to `name`.
+fn create_backup(directory: &Path, name: &str) {
+    run_json(directory, "cluster restart --dir . storage-0");
+    run_json(directory, &format!("backup --config nodes/storage-0/node.toml --out {name}"));
+}
+
+fn accept_data_loss(directory: &Path, name: &str) {
+    run_json(directory, &format!("network accept-data-loss --config nodes/{name}/node.toml --yes"));
+}
+
+/// Fills the disks of `names` from `backup`, in a stopped network. Other storage nodes keep theirs.
+fn restore_network(directory: &Path, backup: &str, names: &[&str], keeps_registry: bool) {
+    run_json(directory, "cluster down --dir .");
+    for node in Cluster::open(Path::new(EXECUTABLE), directory).unwrap().nodes() {
+        let name = node.name.as_str();
+        if node.role != NodeRole::Storage || names.contains(&name) {
+            fs::remove_dir_all(&node.data_directory).unwrap();
+        }
+        if names.contains(&name) {
+            run_json(directory, &format!("restore {backup} --config nodes/{name}/node.toml"));
+            accept_data_loss(directory, name);
+        }
+        if !keeps_registry {
+            _ = fs::remove_file(node.config.with_file_name("network.registry"));
+        }
+    }
+    if !keeps_registry {
+        _ = fs::remove_file(directory.join("network.registry"));
+    }
+}
+
+fn read_status(directory: &Path) -> String {
+    let output = build_command(directory, "network status").output().unwrap();
+    String::from_utf8_lossy(&output.stdout).into_owned()
+}
+
+#[test]
+fn running_workers_start_over_after_accepted_data_loss() {
+    for options in ["", " --replication-factor 3"] {
+        let (directory, cluster) = start_network(options);
+        let path = directory.path();
+        let (source, target) = (spawn_process(path), spawn_process(path));
+        run_json(path, "cluster restart --dir . storage-0");
+        cluster.kill_node("storage-0").unwrap();
+        // The workers see slots, deliveries and a registry record that storage then loses.
+        run_json(path, "spawn example:counter --key user.key --wait");
+        for _ in 0..8 {
+            settle_command(path, &source, &format!("send {target} echo lost"));
+        }
+        let list_pids = || {
+            let workers = cluster.nodes().into_iter().filter(|node| node.role != NodeRole::Storage);
+            Vec::from_iter(workers.map(|node| node.find_pid().unwrap()))
+        };
+        let pids = list_pids();
+        ALL_STORAGE.iter().for_each(|name| cluster.kill_node(name).unwrap());
+        fs::remove_dir_all(path.join("data/storage-1")).unwrap();
+        for name in &ALL_STORAGE[..2] {
+            cluster.start_node(name).unwrap();
+            let command = format!("network accept-data-loss --config nodes/{name}/node.toml --yes");
+            wait_until("the node takes the command", || {
+                let report = veract_cluster::fetch_report(
+                    &cluster.find_node(name).unwrap().http_url,
+                    cluster.registry().network_id(),
+                );
+                report.is_ok() && build_command(path, &command).output().unwrap().status.success()
+            });
+        }
+        cluster.wait_until_ready(TEST_TIMEOUT).unwrap();
+
+        for slot in 2..5 {
+            assert_eq!(settle_command(path, &source, &format!("send {target} echo kept")), slot);
+        }
+        for process in [&source, &target] {
+            let log = list_message_ids(path, &format!("log {process}"));
+            assert_eq!(log.0.len(), 4);
+            assert_eq!(list_message_ids(path, &format!("results {process}")), log);
+        }
+        run_json(path, "spawn example:counter --key user.key --wait");
+        assert_eq!(run_json(path, "audit")["violations"], Value::Array(Vec::new()));
+        assert_eq!(run_json(path, "dispute list"), Value::Array(Vec::new()));
+        assert_eq!(list_pids(), pids);
+    }
+}
+
+#[test]
+fn backup_of_an_abandoned_history_does_not_take_over() {
+    let (directory, cluster) = start_network("");
+    let path = directory.path();
+    let process = spawn_process(path);
+    create_backup(path, "monday");
+    for _ in 0..4 {
+        cluster.restart_all_nodes().unwrap();
+        settle_command(path, &process, "echo abandoned");
+    }
+    create_backup(path, "tuesday");
+    restore_network(path, "monday", &ALL_STORAGE, true);
+    run_json(path, "cluster up --dir .");
+    assert_eq!(settle_command(path, &process, "echo kept"), 2);
+
+    cluster.kill_node("storage-0").unwrap();
+    fs::remove_dir_all(path.join("data/storage-0")).unwrap();
+    run_json(path, "restore tuesday --config nodes/storage-0/node.toml");
+    cluster.start_node("storage-0").unwrap();
+    wait_until("the status names the abandoned log", || {
+        read_status(path).contains("storage-0 is not ready: lane")
+            && read_status(path).contains("a recovery has abandoned this log")
+    });
+    assert_eq!(settle_command(path, &process, "echo kept"), 3);
+    assert_eq!(read_status(path).matches(" is not ready: ").count(), 1);
+
+    cluster.kill_node("storage-0").unwrap();
+    fs::rename(path.join("data/storage-0"), path.join("abandoned")).unwrap();
+    run_json(path, "cluster up --dir .");
+    assert_eq!(settle_command(path, &process, "echo kept"), 4);
+}
+
+#[test]
+fn added_host_of_an_abandoned_history_changes_no_registry() {
+    let (directory, _) = start_network("");
+    let path = directory.path();
+    let process = spawn_process(path);
+    create_backup(path, "saved");
+    run_json(path, "network add-node --role storage --host 127.0.0.1 --name storage-3");
+    run_json(path, "cluster up --dir .");
+    let grown = directory.open_cluster().unwrap();
+    let cache_file = path.join("data/storage-3/network.registry");
+    wait_until("the added node caches the registry", || cache_file.exists());
+    let lost_registry = fs::read(path.join("network.registry")).unwrap();
+    restore_network(path, "saved", &ALL_STORAGE, false);
+    run_json(path, "cluster up --dir .");
+
+    grown.start_node("storage-3").unwrap();
+    // It offers its registry every two seconds.
+    std::thread::sleep(std::time::Duration::from_secs(5));
+    assert_eq!(settle_command(path, &process, "echo kept"), 2);
+    assert_eq!(wait_for_healthy_status(path)["nodes"].as_array().unwrap().len(), 8);
+    grown.kill_node("storage-3").unwrap();
+
+    fs::write(path.join("network.registry"), lost_registry).unwrap();
+    assert_failure(path, "policy show", 1, "rename network.registry");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nothing_that_was_signed_or_seen_before_a_restore_counts_after_it() {
+    let (directory, cluster) = start_network("");
+    let path = directory.path();
+    let process = spawn_process(path);
+    create_backup(path, "saved");
+    let old_client = Client::new(cluster.registry().clone());
+    let administrator = veract_config::read_key_file(&path.join("administrator.key")).unwrap();
+    let action = PolicyAction::SetAdmitted(SecretKey::generate().public_key(), true);
+    let command = PolicyCommand::sign(cluster.registry().history_id(), &administrator, 0, action);
+    old_client.submit_policy_command(command.clone()).await.unwrap();
+    old_client.upload_module(veract_examples::COUNTER.bytes).await.unwrap();
+    run_json(path, &format!("send {process} --key user.key --data lost --out lost.assignment"));
+    restore_network(path, "saved", &ALL_STORAGE, false);
+    run_json(path, "cluster up --dir .");
+
+    let client = Client::new(cluster.registry().clone());
+    assert!(client.submit_policy_command(command).await.is_err());
+    let registry = client.refresh_registry().await.unwrap();
+    assert_eq!(registry.policy().get_next_sequence(&administrator.public_key()), 0);
+    client.change_policy(&administrator, action).await.unwrap();
+    let upload = old_client.upload_module(veract_examples::COUNTER.bytes).await;
+    assert!(matches!(upload, Err(ClientError::InvalidAnswer(_))), "{upload:?}");
+
+    // The administrator's command writes the registry file, with the recovery.
+    run_json(path, "network drain-node scheduler-1");
+    assert_failure(path, "verify --file lost.assignment", 1, "a restore has lost its records");
+}
+
+#[test]
+fn restore_keeps_the_changes_in_registry_files() {
+    let (directory, _) = start_network("");
+    let path = directory.path();
+    let process = spawn_process(path);
+    run_json(path, &format!("send {process} --key user.key --data kept --out old.assignment"));
+    create_backup(path, "saved");
+    run_json(path, "spawn example:counter --key user.key --wait");
+    // Two of the backup's three storage nodes are replaced, and the administrator's key too.
+    for (added, removed) in [("storage-3", "storage-0"), ("storage-4", "storage-1")] {
+        run_json(path, &format!("network add-node --role storage --host 127.0.0.1 --name {added}"));
+        run_json(path, "cluster up --dir .");
+        run_json(path, &format!("network remove-node {removed}"));
+    }
+    run_json(path, "key generate --out new.key");
+    run_json(path, "network rotate-administrator new.key");
+    fs::rename(path.join("new.key"), path.join("administrator.key")).unwrap();
+    restore_network(path, "saved", &["storage-2", "storage-3", "storage-4"], true);
+    run_json(path, "cluster up --dir .");
+
+    assert_eq!(settle_command(path, &process, "echo kept"), 3);
+    // The module's record has survived without its blob, so this uploads it again.
+    run_json(path, "spawn example:counter --key user.key --wait");
+    run_json(path, "network drain-node scheduler-1");
+    assert_eq!(run_json(path, "audit")["violations"], Value::Array(Vec::new()));
+    let verdict = run_json(path, "verify --file old.assignment");
+    assert!(verdict["also_trusts"].as_str().unwrap().contains("a history that has ended"));
+}
+
+#[test]
+fn results_of_lost_slots_are_not_printed_after_a_rollback_of_all_disks() {
+    let (directory, cluster) = start_network("");
+    let path = directory.path();
+    let process = spawn_process(path);
+    let copy_disks = |from: &str, to: &str| {
+        fs::create_dir_all(path.join(to)).unwrap();
+        for name in ALL_STORAGE {
+            cluster.kill_node(name).unwrap();
+            _ = fs::remove_dir_all(path.join(to).join(name));
+            let mut command = Command::new("cp");
+            command.arg("-a").arg(path.join(from).join(name)).arg(path.join(to));
+            assert!(command.status().unwrap().success());
+        }
+        ALL_STORAGE.iter().for_each(|name| cluster.start_node(name).unwrap());
+        cluster.wait_until_ready(TEST_TIMEOUT).unwrap();
+    };
+    copy_disks("data", "snapshots");
+    for _ in 0..20 {
+        settle_command(path, &process, "echo lost");
+    }
+    copy_disks("snapshots", "data");
+    for _ in 0..3 {
+        run_json(path, &format!("send {process} --key user.key --data other"));
+    }
+    let (log, _) = list_message_ids(path, &format!("log {process}"));
+    for filter in [process.as_str(), "--module example:stress"] {
+        let (results, _) = list_message_ids(path, &format!("results {filter} --timeout 3"));
+        assert!(log.starts_with(&results), "{filter}: {results:?}, expected {log:?}");
+    }
+}

@@ -1,0 +1,123 @@
+//! Recoveries: each starts a history that no signature, command or certificate of an earlier one
+//! belongs to (docs/replication.md).
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use super::{Registry, RegistryChange, RegistryRecord, RegistryUpdate};
+use crate::{Hash, NetworkId, RegistryVersion, Result, ensure};
+
+/// Orders the histories of a network. It is 0 for the first, and about the time of the recovery,
+/// in seconds since 1970, for each later one.
+pub type RecoveryEpoch = u64;
+
+/// The low bits of a Raft term count the elections within its epoch.
+const ELECTION_BIT_COUNT: u32 = 30;
+
+pub fn get_term_epoch(term: u64) -> RecoveryEpoch {
+    term >> ELECTION_BIT_COUNT
+}
+
+/// Returns the lowest Raft term of `epoch`, in which nobody leads.
+pub fn get_first_term(epoch: RecoveryEpoch) -> u64 {
+    epoch << ELECTION_BIT_COUNT
+}
+
+/// Records that storage has continued from logs which may lack certified blocks.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Recovery {
+    pub epoch: RecoveryEpoch,
+    /// Modules whose records have survived without their blobs. Each is absent until its next upload.
+    pub missing_modules: Vec<Hash>,
+}
+
+/// The part of the registry from one recovery to the next.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct History {
+    pub epoch: RecoveryEpoch,
+    /// That of the recovery's record; 0 in the first history.
+    pub first_version: RegistryVersion,
+    pub id: NetworkId,
+}
+
+impl Registry {
+    pub fn recovery_epoch(&self) -> RecoveryEpoch {
+        self.get_history_at(self.version).epoch
+    }
+
+    /// The version that recorded the last recovery; 0 without one.
+    pub fn recovery_version(&self) -> RegistryVersion {
+        self.get_history_at(self.version).first_version
+    }
+
+    /// What takes the place of the network id in the signatures of compute units and of commands:
+    /// the hash of the last recovery's record, or without one the network id.
+    pub fn history_id(&self) -> NetworkId {
+        self.get_history_id_at(self.version)
+    }
+
+    pub fn get_history_id_at(&self, version: RegistryVersion) -> NetworkId {
+        self.get_history_at(version).id
+    }
+
+    /// The ids of the current history and of those that it continues, latest first.
+    pub fn history_ids(&self) -> impl Iterator<Item = NetworkId> {
+        self.histories.iter().rev().map(|history| history.id)
+    }
+
+    /// Whether this registry replaces `other`. An abandoned history may have more versions.
+    pub fn is_later_than(&self, other: &Self) -> bool {
+        (self.recovery_epoch(), self.version) > (other.recovery_epoch(), other.version)
+    }
+
+    /// Whether one of the two registries is a version of the other.
+    pub fn is_compatible_with(&self, other: &Self) -> bool {
+        let index = self.version.min(other.version).checked_sub(1);
+        index.is_none_or(|index| self.records[index as usize] == other.records[index as usize])
+    }
+
+    pub fn get_records_after(
+        &self,
+        version: RegistryVersion,
+    ) -> impl Iterator<Item = &RegistryRecord> {
+        (version..self.version).map(|index| &*self.records[index as usize])
+    }
+
+    /// Returns the update from genesis to this version, if an update has produced this version.
+    pub fn to_update(&self) -> Option<RegistryUpdate> {
+        let proof = self.proof.as_deref()?.clone();
+        let records = self.get_records_after(0).cloned().collect();
+        Some(RegistryUpdate { base_version: 0, records, proof })
+    }
+
+    /// Like [`Self::apply_update`], and also leaves this history for a later one that `update`
+    /// holds from genesis on. A replaced administrator key can forge such an update, so it must
+    /// come from a storage node that this registry admits.
+    pub fn apply_storage_update(&self, update: &RegistryUpdate) -> Result<Self> {
+        let is_later_recovery = |record: &RegistryRecord| matches!(&record.change, RegistryChange::Recovery(recovery) if recovery.epoch > self.recovery_epoch());
+        match update.base_version == 0 && update.records.iter().any(is_later_recovery) {
+            true => Self::new(self.genesis().clone())?.apply_update(update),
+            false => self.apply_update(update),
+        }
+    }
+
+    /// Starts the history of `recovery`, whose record is the last.
+    pub(super) fn apply_recovery(mut self, recovery: &Recovery) -> Result<Self> {
+        let (epoch, previous) = (recovery.epoch, self.recovery_epoch());
+        ensure!(epoch > previous, Malformed, "recovery epoch {epoch} is not above {previous}");
+        let id = NetworkId(self.last_record_hash.0);
+        Arc::make_mut(&mut self.histories).push(History { epoch, first_version: self.version, id });
+        for module in &recovery.missing_modules {
+            if self.has_module(*module) {
+                self.toggle_module(*module);
+            }
+        }
+        Ok(self)
+    }
+
+    fn get_history_at(&self, version: RegistryVersion) -> &History {
+        let count = self.histories.partition_point(|history| history.first_version <= version);
+        &self.histories[count - 1]
+    }
+}

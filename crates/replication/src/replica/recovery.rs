@@ -1,0 +1,128 @@
+//! Keeps a log that continues without certified blocks apart from the history that had them.
+//!
+//! The control lane moves to the terms of a new epoch, and its leader records that in the registry.
+//! A data log continues only in the registry's epoch. Every block of an epoch is more up to date than
+//! all blocks of earlier ones, so an abandoned log wins no election.
+
+use std::ops::RangeInclusive;
+
+use veract_machine::Context;
+use veract_protocol::{LaneId, RecoveryEpoch, SECOND, get_first_term, get_term_epoch};
+
+use super::Replica;
+use crate::{gate::Poll, membership::get_active_range};
+
+#[derive(Default)]
+pub(super) struct Epochs {
+    /// That of the registry.
+    recorded: RecoveryEpoch,
+    /// The last one that the control lane's replica in this process has started.
+    started: RecoveryEpoch,
+    /// The last one in which no further poll of this replica may end with a loss.
+    used: RecoveryEpoch,
+    /// Whether the poll of this data log waits for an epoch above `used`.
+    pub is_required: bool,
+    /// The replica set in which a log from a backup continues, without the steps that lead to it.
+    pub forced_membership: Option<u32>,
+}
+
+impl Epochs {
+    /// Makes the next loss wait for a new epoch, because the log may have grown in the recorded one.
+    pub fn mark_recorded_as_used(&mut self) {
+        self.used = self.used.max(self.recorded);
+    }
+}
+
+impl Replica {
+    /// On a data log, returns the lowest epoch that its node must start before the log can continue.
+    pub fn get_required_epoch(&self) -> Option<RecoveryEpoch> {
+        self.epochs.is_required.then_some(self.epochs.used + 1)
+    }
+
+    /// On a data log, sets the result of [`Self::get_started_epoch`] for the node's control lane.
+    pub fn set_started_epoch(&mut self, epoch: RecoveryEpoch) {
+        self.epochs.started = epoch;
+    }
+
+    pub fn get_started_epoch(&self) -> RecoveryEpoch {
+        self.epochs.started
+    }
+
+    /// On the control lane, starts an epoch unless this process has started `required_epoch` or a
+    /// later one. It first waits for the end of the poll, which reports the earlier epochs.
+    pub fn start_recovery<C>(&mut self, context: &Context<C>, required_epoch: RecoveryEpoch) {
+        if self.epochs.started < required_epoch
+            && let Some(floor) = self.gate.get_floor()
+        {
+            self.start_epoch(context, floor.term);
+        }
+    }
+
+    /// Returns whether `poll` may end with a loss now.
+    pub(super) fn prepare_recovery<C>(&mut self, context: &Context<C>, poll: &Poll) -> bool {
+        if self.lane == LaneId::CONTROL {
+            let terms = poll.answers.values().map(|answer| answer.last.term);
+            self.start_epoch(context, terms.max().unwrap_or(0));
+            return true;
+        }
+        let epochs = &mut self.epochs;
+        epochs.is_required = epochs.started <= epochs.used || epochs.recorded < epochs.started;
+        if !epochs.is_required {
+            epochs.used = epochs.started;
+        }
+        !epochs.is_required
+    }
+
+    /// Returns the indexes of the replica sets that must each supply a quorum.
+    pub(super) fn get_active_memberships(&self) -> RangeInclusive<usize> {
+        let (certified, last) =
+            (self.log().get_certified_membership(), self.log().get_last_membership());
+        match self.epochs.forced_membership {
+            Some(forced) if certified < forced && last <= forced => {
+                get_active_range(forced, forced)
+            }
+            _ => get_active_range(certified, last),
+        }
+    }
+
+    /// Moves a data log to the epoch of the registry.
+    pub(super) fn follow_recovery<C>(&mut self, context: &Context<C>) {
+        self.epochs.recorded = context.registry.recovery_epoch();
+        if let Some(forced) = &mut self.epochs.forced_membership {
+            // The leader may have recorded the recovery without a set that only this node knew.
+            *forced = (*forced).min(context.registry.get_replica_sets(self.lane).len() as u32 - 1);
+        }
+        if self.lane != LaneId::CONTROL {
+            self.enter_epoch(self.epochs.recorded);
+        }
+    }
+
+    /// Whether a data log may have a leader in `term`, and may serve a certificate of it.
+    pub(super) fn is_recorded_term(&self, term: u64) -> bool {
+        self.lane == LaneId::CONTROL || get_term_epoch(term) == self.epochs.recorded
+    }
+
+    /// Whether the term and the last certificate belong to the registry's history.
+    pub(super) fn is_in_current_history(&self) -> bool {
+        let certified_term = self.get_certificate().map(|certificate| certificate.vote.term);
+        self.is_recorded_term(self.raft.term)
+            && self.is_recorded_term(certified_term.unwrap_or_default())
+    }
+
+    /// Only the clocks order two recoveries from one backup, so a single wrong one must not decide.
+    fn start_epoch<C>(&mut self, context: &Context<C>, floor_term: u64) {
+        let time = self.estimate_median_time(context).unwrap_or(context.wall_time);
+        let logged_epoch = get_term_epoch(floor_term.max(self.log().get_last().term));
+        let known_epoch = logged_epoch.max(self.epochs.recorded).max(self.epochs.started);
+        self.epochs.started = (time / SECOND).max(known_epoch + 1);
+        tracing::warn!(epoch = self.epochs.started, "starting a recovery");
+        self.enter_epoch(self.epochs.started);
+    }
+
+    fn enter_epoch(&mut self, epoch: RecoveryEpoch) {
+        if get_term_epoch(self.raft.term) < epoch {
+            self.observe_term(get_first_term(epoch));
+            self.suspect_leader();
+        }
+    }
+}
