@@ -8,12 +8,13 @@ use veract_protocol::{
     Attested, CertifiedGrant, Error, ExecutionResult, Hash, Identity, LaneId, Message, MessageId,
     NodeId, Result, SECOND, ShardId, Timestamp,
     limits::MAX_BATCH_ITEMS,
-    wire::{Credit, LaneBase, LaneStatus, Packet, SCHEDULER_HEARTBEAT_INTERVAL},
+    wire::{Credit, LaneBase, LaneStatus, Packet, Response, SCHEDULER_HEARTBEAT_INTERVAL},
 };
 
 use crate::{
     Context, Input,
     delivery_pool::VerifiedDeliveries,
+    registry_probe::RegistryProbe,
     relay::Relay,
     result_buffer::ResultBuffer,
     sequencer::{LaneView, Rejections, Sequencer, Submission},
@@ -53,6 +54,9 @@ pub struct LaneScheduler {
     is_lane_elsewhere: bool,
     /// The compute units whose premises the lane's leader refuses.
     distrusted_units: BTreeSet<NodeId>,
+    registry_probe: Option<RegistryProbe>,
+    /// The start of the last complete probe.
+    registry_current_at: Option<Instant>,
     next_heartbeat: Instant,
     next_cleanup: Instant,
 }
@@ -74,6 +78,8 @@ impl LaneScheduler {
             home_shards: Vec::new(),
             is_lane_elsewhere: false,
             distrusted_units: BTreeSet::new(),
+            registry_probe: None,
+            registry_current_at: None,
             next_heartbeat: 0,
             next_cleanup: 0,
         }
@@ -132,6 +138,7 @@ impl LaneScheduler {
                 );
             }
         }
+        self.advance_registry_probe(context);
         for (client, results) in self.relay.early_results.take_due(context.now) {
             self.send_results(context, client, vec![results]);
         }
@@ -211,7 +218,24 @@ impl LaneScheduler {
             leader: self.tracker.get_leader()?,
             time: status.time.saturating_add(context.now - received_at),
             registry_version: status.registry_version.min(context.registry.version()),
+            registry_current_at: self.registry_current_at,
         })
+    }
+
+    /// Starts a probe if a delivery needs one, and retries the deliveries once it is complete.
+    fn advance_registry_probe(&mut self, context: &mut Context) {
+        for sequencer in &mut self.sequencers {
+            if std::mem::take(&mut sequencer.needs_registry_probe) {
+                self.registry_probe
+                    .get_or_insert_with(|| RegistryProbe::new(context.now, self.random.random()));
+            }
+        }
+        let Some(probe) = &mut self.registry_probe else { return };
+        probe.send_requests(context);
+        if probe.is_complete(&context.registry) {
+            self.registry_current_at = self.registry_probe.take().map(|probe| probe.started_at);
+            self.sequencers.iter_mut().for_each(Sequencer::retry_early_timers);
+        }
     }
 
     fn queue_message(
@@ -325,6 +349,13 @@ impl LaneScheduler {
     fn handle_storage_packet(&mut self, context: &mut Context, replica: NodeId, packet: Packet) {
         match packet {
             Packet::Status(status) => self.handle_status(context, replica, status),
+            Packet::Response { response, .. } => {
+                if let (Some(probe), Ok(Response::Report(report))) =
+                    (&mut self.registry_probe, *response)
+                {
+                    probe.add_report(&context.registry, *report);
+                }
+            }
             Packet::DistrustedUnits(units) => self.distrusted_units.extend(units),
             Packet::Credit(credit)
                 if self.tracker.get_leader() == Some(Address::for_node(replica, self.lane)) =>

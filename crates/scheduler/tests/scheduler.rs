@@ -6,7 +6,7 @@ use veract_machine::{Address, Context, Effect, Machine, Peer, Role};
 use veract_protocol::{
     admission::{ShardSnapshot, ShardState, verify_proposal},
     testing::{TestNetwork, derive_key},
-    wire::{Credit, LaneStatus, Packet},
+    wire::{Credit, LaneStatus, Packet, Request, Response, SCHEDULER_HEARTBEAT_INTERVAL},
     *,
 };
 use veract_scheduler::{SchedulerMachine, SchedulerRole};
@@ -376,4 +376,110 @@ fn leader_that_lacks_the_grant_gets_no_proposal() {
         let packets = harness.run_round([(Peer::Node(other), Packet::Status(status))]);
         assert_eq!(list_targets(&packets).len(), expected_count, "at height {height}");
     }
+}
+
+/// Returns the committee's attestations of a guest's spawn of `module`, or of its upgrade to it.
+fn attest_module_use(harness: &Harness, module: Hash, is_spawn: bool) -> Vec<(Peer, Packet)> {
+    let (source, spawn) = (harness.process, Spawn::new(module, derive_key("client").public_key()));
+    let creator = Creator::Process { process: source, slot: 1, outbox_index: 0 };
+    let (target, action) = match is_spawn {
+        true => (spawn.derive_process_id(SHARD, creator, b""), Action::Spawn(spawn)),
+        false => (source, Action::Upgrade(module)),
+    };
+    let delivery = Message::Delivery(Delivery {
+        source,
+        source_slot: 1,
+        outbox_index: 0,
+        target,
+        sequence: 1,
+        cascade: CascadeId([0; 16]),
+        body: Body::new(action, ""),
+    });
+    let attest_delivery = |unit: &NodeId| {
+        let attested = Attested::sign(&harness.network.get_identity(*unit), vec![delivery.clone()]);
+        (Peer::Node(*unit), Packet::Deliver(attested))
+    };
+    harness.network.registry.get_committee(SHARD).iter().map(attest_delivery).collect()
+}
+
+/// Lets every replica answer the query in `packets`, and returns the packets of two rounds.
+fn answer_probe(harness: &mut Harness, packets: &[Packet], registry_version: u64) -> Vec<Packet> {
+    let find_query = |packet: &Packet| {
+        let Packet::Request { request, .. } = packet else { return None };
+        if let Request::GetReport(query) = **request { Some(query) } else { None }
+    };
+    let report = LaneReport {
+        query: packets.iter().find_map(find_query).unwrap(),
+        membership: 0,
+        term: 1,
+        block_time: 0,
+        clock_time: 0,
+        leader: None,
+        registry_version,
+        last_slot: 0,
+        is_spawned: false,
+        message_slot: None,
+    };
+    let sign_report = |replica: &NodeId| {
+        let report = Signed::new(&harness.network.get_identity(*replica), report);
+        let response = Box::new(Ok(Response::Report(report.into())));
+        (Peer::Node(*replica), Packet::Response { id: 0, response })
+    };
+    let replicas = harness.network.registry.get_replicas(LaneId::CONTROL);
+    let responses = Vec::from_iter(replicas.iter().map(sign_report));
+    let mut packets = harness.run_round(responses);
+    packets.extend(harness.run_round([]));
+    packets
+}
+
+#[test]
+fn guests_use_of_a_new_module_waits_for_the_registries_of_scheduler_and_leader() {
+    for (is_spawn, is_scheduler_stale) in
+        [(true, false), (true, true), (false, false), (false, true)]
+    {
+        let mut harness = Harness::with_active_grant();
+        let stale_registry = harness.network.registry.clone();
+        let module = harness.network.upload_module(b"new module");
+        let current_registry = harness.network.registry.clone();
+        let registry_version = current_registry.version();
+        if is_scheduler_stale {
+            harness.network.registry = stale_registry;
+        }
+        let packets = harness.run_round(attest_module_use(&harness, module, is_spawn));
+        assert!(find_proposal(&packets).is_none());
+        if is_scheduler_stale {
+            assert!(
+                find_proposal(&answer_probe(&mut harness, &packets, registry_version)).is_none()
+            );
+        }
+
+        harness.network.registry = current_registry;
+        harness.now += SCHEDULER_HEARTBEAT_INTERVAL;
+        let epoch = harness.network.get_height(LANE);
+        let status = LaneStatus {
+            leader: Some(harness.network.registry.get_replicas(LANE)[0]),
+            height: epoch,
+            certified_time: harness.network.time,
+            time: harness.network.time,
+            registry_version,
+            holders: vec![Some(wire::Holder { scheduler: SCHEDULER, epoch })],
+        };
+        let mut packets = harness.run_round([(harness.leader, Packet::Status(status))]);
+        packets.extend(harness.run_round([]));
+        assert!(!find_proposal(&packets).unwrap().entries[0].flags.is_module_missing());
+    }
+}
+
+#[test]
+fn module_is_missing_once_a_majority_reports_no_later_registry() {
+    let mut harness = Harness::with_active_grant();
+    let module = hash_object(b"unknown module");
+    let packets = harness.run_round(attest_module_use(&harness, module, true));
+    assert!(find_proposal(&packets).is_none());
+    // A resend during the probe needs no further one.
+    harness.now += MILLISECOND;
+    harness.run_round(attest_module_use(&harness, module, true));
+    let registry_version = harness.network.registry.version();
+    let packets = answer_probe(&mut harness, &packets, registry_version);
+    assert!(find_proposal(&packets).unwrap().entries[0].flags.is_module_missing());
 }

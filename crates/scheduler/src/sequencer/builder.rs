@@ -179,6 +179,16 @@ impl Sequencer {
             self.early_timers.insert(position);
             return;
         }
+        if message.module().is_some_and(|module| !registry.has_module(module)) {
+            let received_at = quorum.iter().map(Attestation::received_at).fold(0, Instant::max);
+            let arrived_at = *self.unknown_module_arrivals.entry(message_id).or_insert(received_at);
+            if view.registry_current_at < Some(arrived_at) {
+                self.needs_registry_probe = true;
+                self.early_timers.insert(position);
+                return;
+            }
+            self.unknown_module_arrivals.remove(&message_id);
+        }
         let appended = self.append_message(registry, view, draft, message.clone(), message_id);
         if let Err(Error::StaleRegistry(_)) = appended {
             // Like an early timer, it is admissible once the lane has caught up.
@@ -206,16 +216,15 @@ impl Sequencer {
         let shard = message.target().shard();
         let state = self.shards.get_mut(&shard).ok_or(Error::NotHolder(shard))?;
         let head = state.check_message(&message, message_id, view.time, EXPIRY_MARGIN)?;
-        let is_module_missing = check_module(registry, view.registry_version, &message).map_err(
-            |error| match error {
-                Error::UnknownModule(module) if registry.has_module(module) => {
-                    Error::StaleRegistry(format!(
-                        "the lane's leader does not have module {module} yet"
-                    ))
-                }
-                error => error,
-            },
-        )?;
+        if let Some(module) = message.module()
+            && !registry.has_module_at(module, view.registry_version)
+            && registry.has_module(module)
+        {
+            return Err(Error::StaleRegistry(format!(
+                "the lane's leader does not have module {module} yet"
+            )));
+        }
+        let is_module_missing = check_module(registry, view.registry_version, &message)?;
         let is_paused = registry.policy().is_paused(message.target(), head.owner);
         if is_paused && view.registry_version < registry.version() {
             return Err(Error::StaleRegistry(

@@ -28,6 +28,8 @@ use crate::{
 const MAX_QUEUED_BYTES_PER_FLOW: usize = 4 << 20;
 /// While storage is overloaded, a flow whose first message has waited this long is refused others.
 const MAX_OVERLOAD_WAIT: u64 = SECOND;
+/// A delivery whose premise was false never takes a slot, so its arrival time expires.
+const ARRIVAL_TIME_RETENTION: u64 = 60 * SECOND;
 
 /// A verified client message that waits for its slot.
 pub struct Submission {
@@ -48,6 +50,8 @@ pub struct LaneView {
     pub time: Timestamp,
     /// A version that both this scheduler and the leader have.
     pub registry_version: RegistryVersion,
+    /// This scheduler's registry has every record that was certified before this time.
+    pub registry_current_at: Option<Instant>,
 }
 
 /// A grant whose certificate is verified.
@@ -80,6 +84,10 @@ pub struct Sequencer {
     shards: BTreeMap<ShardId, ShardState>,
     /// Attested timers whose wake time the lane has not reached.
     early_timers: BTreeSet<ChannelPosition>,
+    /// The first arrival of each waiting delivery with an unknown module. A resend does not change it.
+    unknown_module_arrivals: BTreeMap<MessageId, Instant>,
+    /// Whether such a delivery has arrived after `LaneView::registry_current_at`.
+    pub needs_registry_probe: bool,
     limiter: ClientLimiter,
 }
 
@@ -95,6 +103,8 @@ impl Sequencer {
             grant: None,
             shards: shards.iter().map(|shard| (*shard, ShardState::new(network_id))).collect(),
             early_timers: BTreeSet::new(),
+            unknown_module_arrivals: BTreeMap::new(),
+            needs_registry_probe: false,
             limiter: ClientLimiter::default(),
         }
     }
@@ -260,6 +270,7 @@ impl Sequencer {
 
     pub fn remove_expired(&mut self, now: Instant, certified_time: Timestamp) {
         self.pool.remove_expired(now);
+        self.unknown_module_arrivals.retain(|_, time| now < *time + ARRIVAL_TIME_RETENTION);
         self.shards.values_mut().for_each(|state| state.remove_expired(certified_time));
     }
 
