@@ -199,7 +199,12 @@ impl Runner {
         let decoded = outcome.as_ref().and_then(|outcome| self.decode_output(step, outcome));
         let output = match &decoded {
             Some(value) => value.to_string(),
-            None => outcomes.first().map(|outcome| format_output(outcome)).unwrap_or_default(),
+            None => {
+                // Held messages may run before the first timer.
+                let timer = executions.iter().find_map(|execution| execution.result.timers.first());
+                let compared = outcome.as_ref().or(timer.map(|timer| &timer.outcome));
+                compared.map(format_output).unwrap_or_default()
+            }
         };
         let is_output = |expected: &str| match &decoded {
             Some(value) => self.is_json_output(step, value, expected),
@@ -365,6 +370,18 @@ mod tests {
             {advance_ms=4, expect_output=''},
             {advance_ms=1, expect_output='fired'}";
         assert_eq!(find_problem(steps), None);
+    }
+
+    #[test]
+    fn expected_output_is_that_of_the_call_or_else_of_the_first_timer() {
+        let held = "{send='a', data='timer 5000 echo fired; send ${b} echo held', hold=true}";
+        for step in [
+            "{advance_ms=5, expect_output='fired'}",
+            "{advance_ms=4, expect_output=''}",
+            "{send='b', data='timer 0 echo fired', expect_output=''}",
+        ] {
+            assert_eq!(find_problem(&format!("{held}, {step}")), None);
+        }
     }
 
     #[test]
