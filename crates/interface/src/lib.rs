@@ -118,6 +118,11 @@ struct Description {
 impl Interface {
     /// Returns the description in `module`, if it has one. It does not validate the module.
     pub fn from_module(module: &[u8]) -> Result<Option<Self>> {
+        Self::find_section(module)?.map(Self::parse).transpose()
+    }
+
+    /// Returns the contents of the custom section of `module`, without parsing them.
+    pub fn find_section(module: &[u8]) -> Result<Option<&[u8]>> {
         let payloads = Parser::new(0).parse_all(module).map_while(std::result::Result::ok);
         let mut sections = payloads.filter_map(|payload| match payload {
             Payload::CustomSection(section) if section.name() == SECTION_NAME => {
@@ -126,7 +131,7 @@ impl Interface {
             _ => None,
         });
         match (sections.next(), sections.next()) {
-            (section, None) => section.map(Self::parse).transpose(),
+            (section, None) => Ok(section),
             _ => Err(InterfaceError::new("the module has two such sections").within(SECTION_NAME)),
         }
     }

@@ -366,6 +366,26 @@ fn scheduler_can_neither_invent_a_pause_nor_withhold_the_limits_of_an_upgrade() 
 }
 
 #[test]
+fn scheduler_cannot_withhold_the_interface_check_of_a_delivered_upgrade() {
+    let Fixture { mut network, process, module, .. } = Fixture::new();
+    let entry = network.build_entry(Message::Delivery(Delivery {
+        source: process,
+        source_slot: 1,
+        outbox_index: 0,
+        target: process,
+        sequence: 1,
+        cascade: CascadeId([0; 16]),
+        body: Body::new(Action::Upgrade(module), ""),
+    }));
+    for (flags, is_admissible) in [(entry.flags, true), (EntryFlags::SCALED_LIMITS, false)] {
+        let entry = HashedEntry::new(Entry { flags, ..entry.clone().into_entry() });
+        let proposal = network.build_proposal(vec![entry]);
+        let result = admission::check_flags(&network.registry, &proposal, |_| None);
+        assert_eq!(result.is_ok(), is_admissible);
+    }
+}
+
+#[test]
 fn deferred_upgrade_does_not_need_the_admission_of_its_target() {
     let mut fixture = Fixture::new();
     let owner = get_key("owner");

@@ -62,7 +62,8 @@ pub(crate) fn apply_entry(
     };
     let outcome = executor.run_slot(&mut process.guest, input)?;
     let total_fuel = executor.total_fuel;
-    let cost = total_fuel + executor.written_chunk_count * WRITE_COST_PER_CHUNK;
+    let cost =
+        total_fuel + executor.comparison_cost + executor.written_chunk_count * WRITE_COST_PER_CHUNK;
     let is_checkpoint_slot = advance_record(process, entry, total_fuel, &vm.parameters);
     let cascade = entry.message.get_cascade(entry.message_id());
     let (timers, events) =
@@ -182,6 +183,8 @@ struct Executor<'a> {
     sent_bytes: usize,
     total_fuel: u64,
     written_chunk_count: u64,
+    /// The host's cost of comparing interface descriptions, in fuel.
+    comparison_cost: u64,
 }
 
 impl<'a> Executor<'a> {
@@ -210,6 +213,7 @@ impl<'a> Executor<'a> {
             sent_bytes: 0,
             total_fuel: 0,
             written_chunk_count: 0,
+            comparison_cost: 0,
         }
     }
 

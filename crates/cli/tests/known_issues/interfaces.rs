@@ -42,5 +42,5 @@ fn controlling_process_cannot_upgrade_to_an_incompatible_interface() {
     let command = hex::encode(format!("upgrade {process} {module}"));
     user.run_lines(&format!("send {parent} --wait --data-hex {command}"));
     let results = user.run_lines(&format!("results {process}"));
-    expect_failure!(assert!(results[1]["status"] != "success"));
+    assert_eq!(results[1]["status"], "not_upgradable");
 }

@@ -2,7 +2,7 @@
 
 use crate::{Body, EntryFlags, ProcessId, Proposal, PublicKey, Registry, Result, ensure};
 
-/// Refuses a proposal that withholds an upgrade's limits, or defers the messages of a process that
+/// Refuses a proposal that withholds an upgrade's limits or check, or defers the messages of a process that
 /// is not paused. `find_owner` returns the owner of a process.
 ///
 /// A registry has no history of its pauses, so those of a proposal with another version pass. The
@@ -18,6 +18,13 @@ pub fn check_flags(
             entry.flags.contains(EntryFlags::SCALED_LIMITS) == is_upgrade,
             Inadmissible,
             "exactly the entry of an upgrade has scaled limits, unlike that of message {}",
+            entry.message_id()
+        );
+        ensure!(
+            entry.flags.contains(EntryFlags::CHECKED_INTERFACE)
+                == (is_upgrade && entry.message.source().is_some()),
+            Inadmissible,
+            "exactly the entry of a delivered upgrade has a checked interface, unlike that of message {}",
             entry.message_id()
         );
         if entry.flags.contains(EntryFlags::PAUSED)

@@ -72,13 +72,17 @@ pub struct CompiledModule {
     /// The memory that the table takes in each instance once all its elements were called.
     pub table_bytes: usize,
     pub tracer: Option<ModuleTracer>,
+    /// The interface description. It is empty if the module has none.
+    pub interface_section: Box<[u8]>,
 }
 
 impl CompiledModule {
-    /// Returns the size of the machine code and the memory image.
+    /// Returns the size of the machine code, the memory image and the interface description.
     pub fn get_byte_count(&self) -> usize {
         let code = self.instance_template.module().image_range();
-        code.end.addr() - code.start.addr() + self.image.get_byte_count()
+        code.end.addr() - code.start.addr()
+            + self.image.get_byte_count()
+            + self.interface_section.len()
     }
 
     /// Returns the page count that a process with the parameters `spawn` may reach.
@@ -127,7 +131,9 @@ impl Compiler {
         let instance_template = run_compilation(class, compile)?.map_err(|error| {
             HostError::CompilationFailed { module: hash, reason: format!("{error:#}") }
         })?;
+        let interface_section = veract_interface::Interface::find_section(bytes).ok().flatten();
         Ok(CompiledModule {
+            interface_section: interface_section.unwrap_or_default().into(),
             instance_template,
             image: MemoryImage::from_segments(&info.data_segments),
             initial_globals: info

@@ -1,5 +1,6 @@
 //! The messages that only a process's controller may send.
 
+use veract_interface::{Interface, check_upgrade};
 use veract_protocol::limits::MAX_FUEL_PER_MESSAGE;
 use veract_protocol::{
     Action, Body, Controller, EntryFlags, Hash, Outcome, Payload, Spawn, Status, Upgrade,
@@ -16,6 +17,8 @@ use crate::process::GuestState;
 const TRANSFER_FUEL_PER_BYTE: u64 = 1_024;
 /// An exported state repeats the names of fields, so it may be this many times the memory limit.
 const MAX_EXPORT_EXPANSION: usize = 16;
+/// The host's cost of parsing and comparing one byte of an interface description, in fuel.
+const COMPARISON_COST_PER_BYTE: u64 = 256;
 
 /// A state may outgrow the limits of one message, and must remain upgradable.
 fn compute_transfer_limits(guest: &GuestState, flags: EntryFlags) -> TransferLimits {
@@ -91,6 +94,18 @@ impl Executor<'_> {
         Ok(build_outcome(Status::Success.into(), 0))
     }
 
+    /// Whether every payload of the first of `modules` keeps its meaning in the second.
+    fn compare_interfaces(&mut self, modules: [Hash; 2]) -> Result<bool, HostError> {
+        let modules = [self.vm.get_module(modules[0])?, self.vm.get_module(modules[1])?];
+        let byte_count: usize = modules.iter().map(|module| module.interface_section.len()).sum();
+        self.comparison_cost = byte_count as u64 * COMPARISON_COST_PER_BYTE;
+        if self.comparison_cost > self.fuel_budget {
+            return Err(HostError::BudgetExceeded);
+        }
+        let [old, new] = modules.map(|module| Interface::parse(&module.interface_section).ok());
+        Ok(check_upgrade(old.as_ref(), new.as_ref()).is_ok())
+    }
+
     /// Replaces `guest` by an instance of `module`, if the export and the migration both succeed.
     fn upgrade_guest(
         &mut self,
@@ -101,6 +116,14 @@ impl Executor<'_> {
     ) -> Result<Outcome, HostError> {
         if self.flags.is_module_missing() {
             return Ok(build_outcome(Status::ModuleMissing.into(), 0));
+        }
+        // A key's client compares them before it signs, and has an override.
+        if self.flags.contains(EntryFlags::CHECKED_INTERFACE)
+            && matches!(sender, Sender::Process(_))
+            && !self.compare_interfaces([guest.spawn.module, module])?
+        {
+            let text = "the new module's interface is incompatible with the current one";
+            return Ok(build_outcome(Failure::new(Status::NotUpgradable, text), 0));
         }
         let mut upgraded = match self.create_guest(Spawn { module, ..guest.spawn })? {
             Ok(upgraded) => GuestState {

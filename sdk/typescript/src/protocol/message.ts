@@ -63,11 +63,16 @@ const creatorCodec = defineUnion({
   delivery: defineStruct(originFields),
 });
 /** The bits of an entry's `flags`. */
-export const EntryFlag = { moduleMissing: 1, paused: 2, scaledLimits: 4 } as const;
+export const EntryFlag = {
+  moduleMissing: 1,
+  paused: 2,
+  scaledLimits: 4,
+  checkedInterface: 8,
+} as const;
 export const entryFlagsCodec: Codec<number> = {
   read(reader) {
     const flags = u8.read(reader);
-    ensureAtMost("flags of an entry", flags, 7);
+    ensureAtMost("flags of an entry", flags, 15);
     return flags;
   },
   write: (writer, flags) => u8.write(writer, flags),

@@ -1,6 +1,7 @@
 /** Runs transactions on the host's WebAssembly engine. */
 
 import { describeError, ResourceError } from "../errors.js";
+import { ModuleInterface } from "../interface/interface.js";
 import { concatenateBytes, EMPTY_BYTES } from "../protocol/bytes.js";
 import type { Outcome } from "../protocol/statements.js";
 import {
@@ -19,6 +20,8 @@ const LARGER_STACK_ADVICE =
 
 export interface CompiledModule extends RewrittenModule {
   compiled: WebAssembly.Module;
+  /** Undefined if the module has no valid description. */
+  moduleInterface: ModuleInterface | undefined;
 }
 
 /** A guest's memory and mutable globals. */
@@ -53,9 +56,19 @@ interface GuestExports {
 export async function compileModule(module: Uint8Array): Promise<CompiledModule> {
   try {
     const rewritten = rewriteModule(module);
-    return { ...rewritten, compiled: await WebAssembly.compile(rewritten.bytes) };
+    const moduleInterface = findValidInterface(module);
+    return { ...rewritten, moduleInterface, compiled: await WebAssembly.compile(rewritten.bytes) };
   } catch (error) {
     throwHostFailure(error);
+  }
+}
+
+/** A module that was stored before uploads checked descriptions may have an invalid one. */
+function findValidInterface(module: Uint8Array): ModuleInterface | undefined {
+  try {
+    return ModuleInterface.fromModule(module);
+  } catch {
+    return undefined;
   }
 }
 

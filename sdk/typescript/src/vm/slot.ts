@@ -1,5 +1,6 @@
 /** The rules of one slot: which transactions run, and what each does to the state. */
 
+import { listIncompatibilities } from "../interface/compatibility.js";
 import {
   type Body,
   type ControlAction,
@@ -216,13 +217,20 @@ export class Executor {
     if (!spawn.controller) return createOutcome("unauthorized", "the process is immutable");
     if (spawn.controller !== input.sender)
       return createOutcome("unauthorized", "the sender is not the controller");
-    if (action.kind === "upgrade")
-      return flags & EntryFlag.moduleMissing
-        ? createOutcome("module_missing")
-        : this.#upgradeGuest(state, action.module, {
-            ...input,
-            limits: await computeTransferLimits(state, flags),
-          });
+    if (action.kind === "upgrade") {
+      if (flags & EntryFlag.moduleMissing) return createOutcome("module_missing");
+      if (flags & EntryFlag.checkedInterface && input.senderKind === SenderKind.process) {
+        const oldModule = await this.context.loadModule(spawn.module);
+        const newModule = await this.context.loadModule(action.module);
+        if (listIncompatibilities(oldModule.moduleInterface, newModule.moduleInterface).length > 0)
+          return createOutcome(
+            "not_upgradable",
+            "the new module's interface is incompatible with the current one",
+          );
+      }
+      const limits = await computeTransferLimits(state, flags);
+      return this.#upgradeGuest(state, action.module, { ...input, limits });
+    }
     if (action.kind === "setController") {
       state.spawn = withController(spawn, action.controller);
       if (action.controller) markControllerQueue(state.deferred, action.controller);

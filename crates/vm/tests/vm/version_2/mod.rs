@@ -2,6 +2,7 @@
 
 mod control;
 mod generated;
+mod interfaces;
 mod pauses;
 mod payload_prefix;
 mod replies;
@@ -28,15 +29,25 @@ const PEER: ProcessId =
     ProcessId([0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 0, 1, 2, 3]);
 const LIMITS: ProcessLimits = ProcessLimits { memory_pages: 4, fuel_per_message: 10_000_000 };
 
-/// The calls module with 1, 2 and 5 pages of memory, a module of version 1, and one that
-/// reads a prefix of its payload.
-static MODULES: LazyLock<[Vec<u8>; 5]> = LazyLock::new(|| {
+/// The calls module with 1, 2 and 5 pages of memory, a module of version 1, one that
+/// reads a prefix of its payload, and three with interface descriptions.
+static MODULES: LazyLock<[Vec<u8>; 8]> = LazyLock::new(|| {
     let build_module = |page_count| {
         wat::parse_str(CALLS_TEXT.replace("\"memory\") 1", &format!("\"memory\") {page_count}")))
             .unwrap()
     };
     let prefix_module = wat::parse_str(payload_prefix::MODULE_TEXT).unwrap();
-    [build_module(1), build_module(2), build_module(5), SCRIPT_MODULE.clone(), prefix_module]
+    let [original, swapped, extended] = interfaces::VARIANTS.map(interfaces::build_module);
+    [
+        build_module(1),
+        build_module(2),
+        build_module(5),
+        SCRIPT_MODULE.clone(),
+        prefix_module,
+        original,
+        swapped,
+        extended,
+    ]
 });
 
 fn load_module(index: usize) -> Hash {

@@ -3,7 +3,7 @@
 use rand::prelude::*;
 use veract_protocol::{
     Action, Body, CascadeId, Controller, Delivery, Entry, EntryFlags, HashedEntry, Message,
-    ProcessId, ReplyRequest, Status,
+    ProcessId, ReplyRequest, Status, decode, encode,
 };
 use veract_vm::Applied;
 
@@ -12,14 +12,17 @@ use super::{PEER, assert_outcome, load_module, spawn_controlled};
 use crate::harness::TestProcess;
 
 impl TestProcess {
-    /// Applies `message` with the flags that a scheduler sets.
+    /// Applies `message` with the flags that a scheduler sets, except `CHECKED_INTERFACE`, which is
+    /// newer than the golden logs.
     fn schedule_message(&mut self, message: impl Into<Message>, is_paused: bool) -> Applied {
         let entry = self.build_entry(message.into()).into_entry();
         let flags = EntryFlags::new(&entry.message, false, is_paused);
+        let flags =
+            decode(&[encode(&flags)[0] & !encode(&EntryFlags::CHECKED_INTERFACE)[0]]).unwrap();
         self.apply_entry(HashedEntry::new(Entry { flags, ..entry }))
     }
 
-    fn build_delivery(&self, source: ProcessId, body: Body) -> Message {
+    pub(super) fn build_delivery(&self, source: ProcessId, body: Body) -> Message {
         let (target, sequence, cascade) =
             (self.process.id(), self.process.slot(), CascadeId([1; 16]));
         Message::Delivery(Delivery {
