@@ -205,10 +205,21 @@ impl CascadeTracker {
     }
 
     /// Continues under the committees from `registry` on. Returns `None` if a conviction since the
-    /// start may void a result that was counted.
+    /// start may void a result that was counted, or if its signers are no longer a quorum.
     pub fn resume_at(mut self, registry: &Registry) -> Option<Self> {
         let last_conviction = registry.convictions().last();
         if last_conviction.is_some_and(|(version, _)| *version > self.since_version) {
+            return None;
+        }
+        let is_outdated = |message: &CascadeMessage| {
+            let has_signed =
+                |unit| message.attestations.iter().any(|result| result.signer() == unit);
+            message.is_attested
+                && find_quorum(registry, message.process.shard(), registry.version(), has_signed)
+                    .is_none()
+        };
+        if registry.version() > self.since_version && self.cascade.messages.iter().any(is_outdated)
+        {
             return None;
         }
         self.since_version = self.since_version.max(registry.version());
@@ -334,5 +345,48 @@ impl CascadeTracker {
             attestations,
             is_attested: false,
         });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use veract_protocol::testing::TestNetwork;
+    use veract_protocol::{CascadeId, Hash, Outcome, Parameters, RegistryChange, Status};
+
+    use super::*;
+    use crate::{attestation::ResultBatch, budget::MemoryBudget};
+
+    #[test]
+    fn tracker_resumes_only_while_its_results_have_a_current_quorum() {
+        let (process, message_id) = (ProcessId([0; 24]), MessageId([0; 32]));
+        let result = ExecutionResult {
+            process,
+            slot: 1,
+            log_hash: Hash::ZERO,
+            message_id,
+            cascade: CascadeId([0; 16]),
+            outcome: Outcome { status: Status::Success, fuel_used: 0, output: "".into() },
+            outbox: Default::default(),
+            timers: Vec::new(),
+            events: Vec::new(),
+        };
+        for (suspended_index, is_resumed) in [(0, false), (2, true)] {
+            let mut network = TestNetwork::new(Parameters::default());
+            let members = network.registry.get_committee(process.shard()).to_vec();
+            let mut tracker = CascadeTracker::new(process, message_id, 0);
+            for member in &members[..2] {
+                let attested = Attested::sign(&network.get_identity(*member), vec![result.clone()]);
+                let leaves = attested.verify(&network.registry).unwrap();
+                let reservation = MemoryBudget::new(1).reserve_bytes(0).unwrap();
+                for result in ResultBatch::new(attested, leaves, reservation).results() {
+                    tracker.add_result(&network.registry, &result);
+                }
+            }
+            assert_eq!(tracker.attested_count(), 1);
+            let suspended = vec![members[suspended_index]];
+            network
+                .change_registry(RegistryChange::Liveness { suspended, resumed: Vec::new() }, None);
+            assert_eq!(tracker.resume_at(&network.registry).is_some(), is_resumed);
+        }
     }
 }

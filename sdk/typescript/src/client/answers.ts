@@ -1,6 +1,6 @@
 /** Accepts a statement once the threshold of one committee has signed it. */
 
-import { ensure, ensureEqual } from "../errors.js";
+import { ensure, ensureEqual, UnavailableError } from "../errors.js";
 import type { Hex } from "../protocol/bytes.js";
 import { type Codec, defineList } from "../protocol/codec.js";
 import { getShard } from "../protocol/message.js";
@@ -48,7 +48,8 @@ export const DRY_RUN_FORMAT: AnswerFormat<DryRunAnswer> = {
 /**
  * Returns those of `signers` that reach the threshold in one committee of `process`.
  *
- * Committees that ended before `sinceVersion` do not count, and neither do convicted units.
+ * Committees that ended before `sinceVersion` do not count, and neither do convicted units. An honest
+ * gateway with an older registry may send their quorum, so that is an {@link UnavailableError}.
  */
 export function findQuorum(
   registry: Registry,
@@ -68,10 +69,20 @@ export function findShardQuorum(
   const committees = registry.listCommittees(shard);
   const isCounted = (unit: number) =>
     signers.has(unit) && registry.getNode(unit).status !== "convicted";
-  return committees
+  const { committeeThreshold } = registry.parameters;
+  const quorum = committees
     .slice(committees.findLastIndex(({ version }) => version <= sinceVersion))
     .map(({ members }) => members.filter(isCounted))
-    .findLast((counted) => counted.length >= registry.parameters.committeeThreshold);
+    .findLast((counted) => counted.length >= committeeThreshold);
+  const hasSigned = (unit: number) => signers.has(unit);
+  if (
+    !quorum &&
+    committees.some(({ members }) => members.filter(hasSigned).length >= committeeThreshold)
+  )
+    throw new UnavailableError(
+      `signers ${[...signers].join(", ")} are no longer a quorum of shard ${shard}`,
+    );
+  return quorum;
 }
 
 export function checkAnswer<T extends Omit<Answer, "signers">>(

@@ -1,13 +1,20 @@
-/** Honest evidence verifies, also when it is large or one gateway alters it. */
+/** Honest evidence verifies, also when it is large or outdated, or one gateway alters it. */
 
 import assert from "node:assert/strict";
 import { after, test } from "node:test";
-import { SecretKey, VerificationError, verifyCascade, verifyProcess } from "@veract/sdk";
+import {
+  getShard,
+  SecretKey,
+  signMessage,
+  VerificationError,
+  verifyCascade,
+  verifyProcess,
+} from "@veract/sdk";
 import { TestCluster } from "../support/cluster.js";
 import { readModule } from "../support/fixtures.js";
-import { forwardRequest, startMockGateway } from "../support/mock-gateway.js";
+import { forwardRequest, type MockResponse, startMockGateway } from "../support/mock-gateway.js";
 
-const cluster = await TestCluster.start();
+const cluster = await TestCluster.start(["--schedulers", "1", "--compute", "5", "--storage", "3"]);
 after(() => cluster.stop());
 const honestUrl = cluster.getNode("storage-0").http_url;
 const honestClient = await cluster.connectClient([honestUrl]);
@@ -39,4 +46,39 @@ test("a cascade whose JSON exceeds the limit of other responses is read", async 
   });
   const client = await cluster.connectClient([url]);
   assert((await client.readCascade(entry.messageId, { process })).isSettled);
+});
+
+test("signatures of a former committee are requested again, and are not invalid", async (context) => {
+  const message = await signMessage(honestClient.registry, key, process, "echo 1");
+  const recorded = new Map<string, MockResponse>();
+  let isRecording = true;
+  const url = await startMockGateway(context, async (request) => {
+    const path = request.url ?? "";
+    const outdated = recorded.get(path);
+    if (outdated && !isRecording && recorded.delete(path)) return outdated;
+    const response = await forwardRequest(request, honestUrl);
+    if (isRecording && /\/(messages|state)\b/.test(path)) recorded.set(path, response);
+    return response;
+  });
+  const client = await cluster.connectClient([url]);
+  const fetchSigners = async () => [
+    ...((await client.settleSigned(message)).messages[0]?.result?.signers ?? []),
+    ...(await client.readState(process, { slot: 1n })).signers,
+  ];
+  await fetchSigners();
+  isRecording = false;
+  const removed = client.registry.getCommittee(getShard(process)).slice(1);
+  for (const unit of removed) {
+    const { name } = client.registry.getNode(unit);
+    const { exitCode, stderr } = await cluster.runCommand("network", "remove-node", name);
+    assert.equal(exitCode, 0, stderr);
+  }
+  while (
+    (await client.refreshRegistry())
+      .getCommittee(getShard(process))
+      .some((unit) => removed.includes(unit))
+  );
+  const signers = await fetchSigners();
+  assert(signers.length >= 4 && !signers.some((unit) => removed.includes(unit)));
+  assert.equal(recorded.size, 0);
 });
