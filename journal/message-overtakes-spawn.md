@@ -25,8 +25,17 @@ the last message in flight. No rule of the VM changes, so logs replay as before.
 | One queue per source behind each spawn | A process that spawns and replies in every slot would handle one slot per poll. |
 | **Each message waits in its own channel for the spawns before it** | Many slots share one wait. |
 
-A client can still read the id from a result or a query before the spawn is stored. Its own message is then refused, but one that it has another
-process send fails as `not_spawned`. A unit that answers a read by replay knows nothing about deliveries, so such a client waits for the cascade to settle.
+The first version [serialized spawns](spawn-backlog.md), so the waits are bounded.
+
+## Still open
+
+Each has an expected failure in `crates/compute/tests/compute/known_issues.rs`. A sender that requests a failure reply learns of both.
+
+- A client can read the id from a result or a query before the spawn is stored. Its own message is then refused, but one that it has another
+  process send fails as `not_spawned`. Holding results back would not close that: anyone can replay the parent's log, also while a pause holds its outbox.
+- An id is passed on without a wait if its spawn is behind more than 64 stages, or behind fewer if the id is neither bytes nor hexadecimal.
+
+Only the target could close both, by keeping early messages in the state of a process that may never exist. That is a new state format, and was not tried.
 
 ## Tests
 
@@ -36,5 +45,5 @@ one and in a sibling's init payload; from a feed, a tentative block and a recove
 ## Cost
 
 - A message to another shard after a spawn waits for one commit and one poll, and for as long as the child's shard is unavailable.
-- Spawns that alternate between shards, with different payloads of 20 bytes or more, take one such wait each.
+- A fan-out of spawns across shards, with different payloads of 20 bytes or more, takes one such wait in all.
 - Every delivery costs two lookups in a table that is empty without spawns. `RequestAttestations` has one more field.

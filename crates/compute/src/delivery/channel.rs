@@ -114,6 +114,10 @@ impl Channel {
         self.messages.front().map(|(message, _)| message)
     }
 
+    pub fn get_last_dependency(&self) -> SpawnNumber {
+        self.messages.back().map_or(0, |(_, dependency)| *dependency)
+    }
+
     /// Whether the oldest unconfirmed message waits for a spawn in another channel.
     pub fn is_waiting_for_spawn(&self) -> bool {
         self.messages.front().is_some_and(|(_, dependency)| *dependency >= self.spawn_barrier)

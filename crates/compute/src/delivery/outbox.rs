@@ -173,7 +173,7 @@ impl Outbox {
             target.recent_owners[0] = (owner, now + SHARING_PERIOD);
             Channel::new(source, owner, now)
         });
-        let dependency = self.spawn_order.add_delivery(delivery);
+        let dependency = self.spawn_order.add_delivery(delivery, channel.get_last_dependency());
         channel.spawn_barrier = self.spawn_order.find_barrier((delivery.source, shard));
         channel.push_message(message, dependency, is_sent);
         self.batches

@@ -3,6 +3,9 @@
 //! Channels are independent, so a message that carries the id could overtake the spawn, and its
 //! receiver's message to the child would fail as `NotSpawned`. A message is therefore sent only once
 //! storage has confirmed the earlier spawns of its source in all other channels.
+//!
+//! A spawn that waits, by itself or behind another message, starts a new **stage**. Stages are confirmed
+//! one after the other, so a message waits only for the first few, and no backlog can build up.
 
 use std::collections::VecDeque;
 
@@ -13,15 +16,24 @@ use super::channel::ChannelId;
 
 /// The unpredictable part of a process id has at least this many bytes.
 const MIN_ID_BYTES: usize = 20;
+/// The stages for which a message waits if its payload has a child's id as bytes or in hexadecimal.
+const MAX_STAGE_COUNT: usize = 64;
+/// The stages for which a spawn waits in any case, since it may have an id in another encoding.
+const SPAWN_STAGE_COUNT: usize = 1;
+/// Likewise for any other message. It exceeds `SPAWN_STAGE_COUNT`, and so covers a whole fan-out.
+const MESSAGE_STAGE_COUNT: usize = 3;
 
 /// Numbers the spawns of all sources from 1, in the order of their addition. 0 is no spawn.
 pub type SpawnNumber = u64;
 
+/// The last eight bytes of a process id, in big-endian order.
+type IdSuffix = u64;
+
 /// Consecutive unconfirmed spawns of one source into one shard.
 struct SpawnRun {
     shard: ShardId,
-    /// The number and the channel's sequence number of each. It is never empty.
-    spawns: VecDeque<(SpawnNumber, u64)>,
+    /// The number, the channel's sequence number and the child of each. It is never empty.
+    spawns: VecDeque<(SpawnNumber, u64, IdSuffix)>,
 }
 
 struct UnconfirmedSpawns {
@@ -29,6 +41,49 @@ struct UnconfirmedSpawns {
     runs: VecDeque<SpawnRun>,
     /// The payload of the source's last spawn, and the dependency of that spawn.
     last_spawn: (Payload, SpawnNumber),
+    /// The spawns of `runs`, by child.
+    numbers: HashMap<IdSuffix, SpawnNumber>,
+    /// The first spawn of each stage.
+    stage_starts: VecDeque<SpawnNumber>,
+}
+
+impl UnconfirmedSpawns {
+    /// Returns the last spawn, up to `last_number`, for which the payload of `delivery` has to wait.
+    fn find_dependency(&self, delivery: &Delivery, last_number: SpawnNumber) -> SpawnNumber {
+        let (is_spawn, payload) = (delivery.body.spawn().is_some(), &delivery.body.payload);
+        // An id is a hash of its spawn's payload, so an equal payload cannot contain it.
+        if is_spawn && *payload == self.last_spawn.0 {
+            return self.last_spawn.1;
+        }
+        let get_last_spawn =
+            |stage_count| self.stage_starts.get(stage_count).map_or(last_number, |start| start - 1);
+        let minimum =
+            get_last_spawn(if is_spawn { SPAWN_STAGE_COUNT } else { MESSAGE_STAGE_COUNT });
+        if minimum == last_number {
+            return minimum;
+        }
+        self.find_named_spawn(payload).clamp(minimum, get_last_spawn(MAX_STAGE_COUNT))
+    }
+
+    /// Returns the last spawn whose child's id is in `payload`, as bytes or in hexadecimal.
+    fn find_named_spawn(&self, payload: &[u8]) -> SpawnNumber {
+        let (mut binary, mut hexadecimal, mut last_number): (IdSuffix, IdSuffix, _) = (0, 0, 0);
+        for byte in payload {
+            binary = binary << 8 | u64::from(*byte);
+            hexadecimal = hexadecimal << 4 | u64::from(char::from(*byte).to_digit(16).unwrap_or(0));
+            for suffix in [binary, hexadecimal] {
+                last_number = last_number.max(self.numbers.get(&suffix).copied().unwrap_or(0));
+            }
+        }
+        last_number
+    }
+
+    /// Whether a spawn into `shard` with `dependency` waits for a spawn of the last stage.
+    fn needs_new_stage(&self, shard: ShardId, dependency: SpawnNumber) -> bool {
+        let other_run = self.runs.iter().rfind(|run| run.shard != shard);
+        let other_number = other_run.and_then(|run| run.spawns.back()).map_or(0, |spawn| spawn.0);
+        self.stage_starts.back().is_none_or(|start| *start <= dependency.min(other_number))
+    }
 }
 
 #[derive(Default)]
@@ -37,27 +92,27 @@ pub struct SpawnOrder {
     last_number: SpawnNumber,
 }
 
-/// Whether `delivery` could carry the id of a child. Spawns into several shards would otherwise take
-/// one confirmation time each, even with an empty payload.
+/// Whether `delivery` could carry the id of a child to another process.
 fn may_carry_id(delivery: &Delivery) -> bool {
-    delivery.body.spawn().is_none() || delivery.body.payload.len() >= MIN_ID_BYTES
+    delivery.target != delivery.source
+        && (delivery.body.spawn().is_none() || delivery.body.payload.len() >= MIN_ID_BYTES)
 }
 
 impl SpawnOrder {
     /// Adds the next outbox message of its source, and returns its dependency: the message waits for
-    /// the source's spawns up to that number.
-    pub fn add_delivery(&mut self, delivery: &Delivery) -> SpawnNumber {
-        let (is_spawn, payload) = (delivery.body.spawn().is_some(), &delivery.body.payload);
-        let dependency = match self.sources.get(&delivery.source).map(|source| &source.last_spawn) {
-            // An id is a hash of its spawn's payload, so an equal payload cannot contain it.
-            Some((last_payload, dependency)) if is_spawn && payload == last_payload => *dependency,
-            Some(_) if may_carry_id(delivery) => self.last_number,
-            _ => 0,
-        };
-        if is_spawn {
-            self.add_spawn(delivery, dependency);
+    /// the source's spawns up to that number. `channel_dependency` is that of the one before it in its channel.
+    pub fn add_delivery(
+        &mut self,
+        delivery: &Delivery,
+        channel_dependency: SpawnNumber,
+    ) -> SpawnNumber {
+        let source = self.sources.get(&delivery.source).filter(|_| may_carry_id(delivery));
+        let dependency =
+            source.map_or(0, |source| source.find_dependency(delivery, self.last_number));
+        if delivery.body.spawn().is_some() {
+            self.add_spawn(delivery, dependency, channel_dependency);
         }
-        dependency
+        dependency.max(channel_dependency)
     }
 
     /// Returns the lowest dependency with which a message of the channel has to wait.
@@ -91,11 +146,21 @@ impl SpawnOrder {
         source: ProcessId,
         find_first_sequence: impl Fn(ShardId) -> Option<u64>,
     ) {
-        let Some(UnconfirmedSpawns { runs, .. }) = self.sources.get_mut(&source) else { return };
+        let Some(UnconfirmedSpawns { runs, numbers, stage_starts, .. }) =
+            self.sources.get_mut(&source)
+        else {
+            return;
+        };
         while let Some(SpawnRun { shard, spawns }) = runs.front_mut() {
             let first_sequence = find_first_sequence(*shard).unwrap_or(u64::MAX);
-            spawns.drain(..spawns.partition_point(|(_, sequence)| *sequence < first_sequence));
-            if !spawns.is_empty() {
+            let confirmed_count =
+                spawns.partition_point(|(_, sequence, _)| *sequence < first_sequence);
+            for (.., suffix) in spawns.drain(..confirmed_count) {
+                numbers.remove(&suffix);
+            }
+            if let Some((first_number, ..)) = spawns.front() {
+                stage_starts
+                    .drain(..stage_starts.partition_point(|start| start <= first_number) - 1);
                 return;
             }
             runs.pop_front();
@@ -107,15 +172,29 @@ impl SpawnOrder {
         self.sources.retain(|source, _| !is_source(*source));
     }
 
-    fn add_spawn(&mut self, delivery: &Delivery, dependency: SpawnNumber) {
+    fn add_spawn(
+        &mut self,
+        delivery: &Delivery,
+        dependency: SpawnNumber,
+        channel_dependency: SpawnNumber,
+    ) {
         self.last_number += 1;
         let last_spawn = (delivery.body.payload.clone(), dependency);
         let source = self.sources.entry(delivery.source).or_insert_with(|| UnconfirmedSpawns {
             runs: VecDeque::with_capacity(1),
             last_spawn: last_spawn.clone(),
+            numbers: HashMap::default(),
+            stage_starts: VecDeque::new(),
         });
         source.last_spawn = last_spawn;
-        let (shard, spawn) = (delivery.target.shard(), (self.last_number, delivery.sequence));
+        let suffix =
+            IdSuffix::from_be_bytes(*delivery.target.0.last_chunk().expect("an id has 24 bytes"));
+        let (shard, spawn) =
+            (delivery.target.shard(), (self.last_number, delivery.sequence, suffix));
+        source.numbers.insert(suffix, self.last_number);
+        if source.needs_new_stage(shard, dependency.max(channel_dependency)) {
+            source.stage_starts.push_back(self.last_number);
+        }
         match source.runs.back_mut().filter(|run| run.shard == shard) {
             Some(run) => run.spawns.push_back(spawn),
             None => source.runs.push_back(SpawnRun { shard, spawns: [spawn].into() }),

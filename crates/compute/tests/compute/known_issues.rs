@@ -16,6 +16,7 @@ use veract_protocol::{
 };
 
 use crate::harness::Harness;
+use crate::spawns;
 
 fn get_owner() -> PublicKey {
     derive_key("owner").public_key()
@@ -186,4 +187,31 @@ fn byte_limit_applies_to_a_throttled_runaway() {
     let byte_count = (harness.get_head_slot(process) - initial_slot) * route.len() as u64;
     // A burst of one second and one more message are allowed.
     expect_failure!(assert!(byte_count <= 12 * BYTES_PER_SECOND, "{byte_count} bytes in 10 s"));
+}
+
+#[test]
+fn child_id_that_a_client_has_read_is_usable_at_once() {
+    let mut harness = Harness::new();
+    let [parent, sender] = [0, 2].map(|shard| harness.spawn_process("owner", shard));
+    let child = spawns::derive_child_id(&harness, parent, 0, "");
+    spawns::drop_spawns(&mut harness);
+    harness.send_command(parent, &format!("spawn {} {}", STRESS.hash(), spawns::CHILD_SHARD.0));
+    // The result of that slot has the id in its outbox.
+    harness.run_for(SECOND);
+    harness.send_command(sender, &format!("send {child}"));
+    harness.run_for(SECOND);
+    harness.drop_deliveries(false);
+    harness.run_for(3 * SECOND);
+    expect_failure!(assert_eq!(spawns::list_statuses(&harness, child), [Status::Success; 2]));
+}
+
+#[test]
+fn child_id_at_the_end_of_a_long_chain_waits_for_its_spawn() {
+    let mut harness = Harness::new();
+    let [parent, directory] = [0, 0].map(|shard| harness.spawn_process("owner", shard));
+    let child = spawns::spawn_chain(&mut harness, parent, 101)[100];
+    spawns::drop_spawn_of(&mut harness, child);
+    harness.send_command(parent, &format!("send {directory} echo {child}"));
+    harness.run_for(3 * SECOND);
+    expect_failure!(assert_eq!(harness.get_head_slot(directory), 1));
 }

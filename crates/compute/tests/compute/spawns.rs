@@ -20,10 +20,10 @@ enum EntrySource {
 
 const ENTRY_SOURCES: [EntrySource; 3] =
     [EntrySource::Feed, EntrySource::TentativeBlock, EntrySource::Recovery];
-const CHILD_SHARD: ShardId = ShardId(1);
+pub const CHILD_SHARD: ShardId = ShardId(1);
 
 /// Returns the id of the child that the next slot of `parent` spawns at `outbox_index`.
-fn derive_child_id(
+pub fn derive_child_id(
     harness: &Harness,
     parent: ProcessId,
     outbox_index: u16,
@@ -52,9 +52,44 @@ fn schedule_block(harness: &mut Harness, source: EntrySource, messages: Vec<Mess
     harness.run_for(3 * SECOND);
 }
 
-fn list_statuses(harness: &Harness, process: ProcessId) -> Vec<Status> {
+pub fn list_statuses(harness: &Harness, process: ProcessId) -> Vec<Status> {
     let (_, slots) = harness.replay_log(process, harness.get_head_slot(process));
     slots.iter().map(|applied| applied.result.outcome.status).collect()
+}
+
+/// Drops every packet with a spawn into [`CHILD_SHARD`].
+pub fn drop_spawns(harness: &mut Harness) {
+    harness.is_lost = Box::new(|_, _, packet| {
+        matches!(packet, Packet::Deliver(attested)
+                if attested.batch.values().any(|message| message.spawn().is_some()
+                    && message.target().shard() == CHILD_SHARD))
+    });
+}
+
+/// Has `parent` spawn `child_count` children in two shards, each of which sends its predecessor a
+/// message. Returns their ids.
+pub fn spawn_chain(harness: &mut Harness, parent: ProcessId, child_count: u16) -> Vec<ProcessId> {
+    let (slot, mut children) = (harness.get_head_slot(parent) + 1, Vec::<ProcessId>::new());
+    let spawn = Spawn::new(STRESS.hash(), derive_key("owner").public_key());
+    let build_spawn = |outbox_index| {
+        let payload = children.last().map_or("echo".to_owned(), |child| format!("send {child}"));
+        let (shard, creator) = (
+            ShardId(1 + outbox_index % 2),
+            Creator::Process { process: parent, slot, outbox_index },
+        );
+        children.push(spawn.derive_process_id(shard, creator, payload.as_bytes()));
+        format!("spawn {} {} {payload};", STRESS.hash(), shard.0)
+    };
+    harness.send_command(parent, &String::from_iter((0..child_count).map(build_spawn)));
+    children
+}
+
+/// Drops every packet with the spawn of `child`.
+pub fn drop_spawn_of(harness: &mut Harness, child: ProcessId) {
+    harness.is_lost = Box::new(move |_, _, packet| {
+        matches!(packet, Packet::Deliver(attested)
+            if attested.batch.values().any(|message| message.spawn().is_some() && message.target() == child))
+    });
 }
 
 #[test]
@@ -70,11 +105,7 @@ fn message_to_a_child_id_that_was_passed_on_follows_the_spawn() {
         let [parent, directory] = [0, 2].map(|shard| harness.spawn_process("owner", shard));
         let child = derive_child_id(&harness, parent, 0, "");
         // The lane of `child` has no other traffic, so only its spawn is lost.
-        harness.is_lost = Box::new(|_, _, packet| {
-            matches!(packet, Packet::Deliver(attested)
-                if attested.batch.values().any(|message| message.spawn().is_some()
-                    && message.target().shard() == CHILD_SHARD))
-        });
+        drop_spawns(&mut harness);
         let sign_command = |command: &String| {
             let command = command.replace("DIRECTORY", &directory.to_string());
             let command = command.replace("CHILD", &child.to_string());
@@ -105,6 +136,58 @@ fn spawns_that_cannot_carry_an_id_do_not_wait_for_each_other() {
         harness.send_command(parent, &String::from_iter((0..100).map(build_spawn)));
         harness.run_until(10 * MILLISECOND, |harness| harness.backend.logs.len() == 101);
     }
+}
+
+#[test]
+fn fan_out_across_shards_takes_a_bounded_number_of_confirmations() {
+    for has_messages in [false, true] {
+        let mut harness = Harness::new();
+        let [parent, peers @ ..] = [0, 1, 2].map(|shard| harness.spawn_process("owner", shard));
+        let build_commands = |index: usize| {
+            let message = format!("send {};", peers[(index + 1) % 2]).repeat(has_messages.into());
+            format!("spawn {} {} echo {index:020}; {message}", STRESS.hash(), 1 + index % 2)
+        };
+        harness.send_command(parent, &String::from_iter((0..500).map(build_commands)));
+        harness.run_until(200 * MILLISECOND, |harness| harness.backend.logs.len() == 503);
+    }
+}
+
+#[test]
+fn message_after_a_fan_out_waits_for_its_last_spawn() {
+    let mut harness = Harness::new();
+    let [parent, directory] = [0, 0].map(|shard| harness.spawn_process("owner", shard));
+    let build_payload = |index: u16| format!("echo {index:020}");
+    let last_child = derive_child_id(&harness, parent, 100, &build_payload(100));
+    drop_spawn_of(&mut harness, last_child);
+    let build_spawn =
+        |index| format!("spawn {} {} {};", STRESS.hash(), 1 + index % 2, build_payload(index));
+    let spawns = String::from_iter((0..=100).map(build_spawn));
+    harness.send_command(parent, &format!("{spawns} send {directory}"));
+    harness.run_for(3 * SECOND);
+    assert_eq!(harness.get_head_slot(directory), 1);
+    harness.drop_deliveries(false);
+    harness.run_until(3 * SECOND, |harness| harness.get_head_slot(directory) == 2);
+}
+
+#[test]
+fn spawn_waits_for_the_sibling_that_it_names_and_a_long_chain_builds_no_backlog() {
+    let mut harness = Harness::new();
+    let parent = harness.spawn_process("owner", 0);
+    let children = spawn_chain(&mut harness, parent, 1_000);
+    drop_spawn_of(&mut harness, children[62]);
+    harness.run_for(3 * SECOND);
+    assert_eq!(harness.backend.logs.len(), 1 + 62);
+    harness.drop_deliveries(false);
+    harness.run_until(3 * SECOND, |harness| harness.backend.logs.len() == 1 + children.len());
+}
+
+#[test]
+fn message_to_the_process_itself_does_not_wait_for_a_spawn() {
+    let mut harness = Harness::new();
+    let parent = harness.spawn_process("owner", 0);
+    drop_spawns(&mut harness);
+    harness.send_command(parent, &format!("spawn {} {}; send self", STRESS.hash(), CHILD_SHARD.0));
+    harness.run_until(SECOND, |harness| harness.get_head_slot(parent) == 3);
 }
 
 #[test]
