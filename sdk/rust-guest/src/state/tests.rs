@@ -1,6 +1,7 @@
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap, HashMap, HashSet, VecDeque};
 use std::fmt::Debug;
-use std::hash::{BuildHasherDefault, DefaultHasher};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
 use serde::de::{DeserializeOwned, IgnoredAny};
 use serde::{Deserialize, Serialize};
@@ -351,4 +352,28 @@ fn skipped_field_is_kept_or_refused_without_lossless() {
     }
     let result = import_with::<Loan>(export_value(&Loan { debt: 7 }), StateReader::deserialize);
     assert!(!result.is_ok_and(|loan| loan.debt != 7), "known issue: the skipped field is reset");
+}
+
+#[derive(Default)]
+struct HashCounter(Cell<u32>);
+
+impl BuildHasher for HashCounter {
+    type Hasher = DefaultHasher;
+
+    fn build_hasher(&self) -> DefaultHasher {
+        self.0.set(self.0.get() + 1);
+        DefaultHasher::new()
+    }
+}
+
+/// An expected failure. A table that grows holds its old and its new storage, for which a process
+/// at its memory limit has no room.
+#[test]
+#[should_panic(expected = "the table was rehashed")]
+fn large_hash_map_is_imported_without_rehashing() {
+    const ENTRY_COUNT: u32 = 300_000;
+    let entries = BTreeMap::from_iter((0..ENTRY_COUNT).zip(0_u64..));
+    let map: HashMap<u32, u64, HashCounter> = convert_value(entries).unwrap();
+    assert_eq!(map.len(), ENTRY_COUNT as usize);
+    assert_eq!(map.hasher().0.get(), ENTRY_COUNT, "the table was rehashed");
 }

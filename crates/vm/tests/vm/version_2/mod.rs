@@ -1,5 +1,6 @@
 //! What version 2 adds. The TypeScript VM is the second implementation: it replays the golden logs.
 
+mod arrival_order;
 mod control;
 mod generated;
 mod interfaces;

@@ -1,0 +1,161 @@
+//! The order of messages and timers, and the time that a guest sees.
+
+#[macro_use]
+#[path = "../../../../cli/tests/known_issues/expect_failure.rs"]
+mod expect_failure;
+
+use std::collections::VecDeque;
+
+use veract_protocol::{Body, Controller, Entry, EntryFlags, HashedEntry, Message, ProcessId};
+
+use super::script::{Operation::*, SCRATCH, Script};
+use super::{PEER, create_process, spawn_controlled};
+use crate::harness::{OWNER, SHARED_VM, TestProcess};
+
+/// Schedules a process's entries with the flags of a scheduler, and collects its events.
+struct Scheduler {
+    process: TestProcess,
+    is_paused: bool,
+    /// The messages that the process has sent itself.
+    outbox: VecDeque<Message>,
+    events: Vec<u32>,
+}
+
+impl Scheduler {
+    fn new(process: TestProcess) -> Self {
+        Self { process, is_paused: false, outbox: VecDeque::new(), events: Vec::new() }
+    }
+
+    /// Spawns a guest that emits and outputs the timestamp of each later call.
+    fn with_clock_guest() -> Self {
+        let module = wat::parse_str(
+            r#"(module
+              (import "veract" "read_context" (func $read_context (param i32)))
+              (import "veract" "emit_event" (func $emit_event (param i32 i32 i32 i32)))
+              (import "veract" "write_output" (func $write_output (param i32 i32)))
+              (import "veract" "write_state" (func $write_state (param i32 i32)))
+              (import "veract" "read_state_size" (func $read_state_size (param i32)))
+              (memory (export "memory") 1)
+              (data (i32.const 100) "t")
+              (func (export "veract_handle") (param i32 i32)
+                (br_if 0 (i32.eqz (local.get 0)))
+                (call $read_context (i32.const 0))
+                (call $emit_event (i32.const 100) (i32.const 1) (i32.const 8) (i32.const 4))
+                (call $write_output (i32.const 8) (i32.const 4))
+                (if (i32.eq (local.get 0) (i32.const 4)) (then (call $write_state (i32.const 0) (i32.const 0))))
+                (if (i32.eq (local.get 0) (i32.const 5)) (then (call $read_state_size (i32.const 0))))))"#,
+        );
+        let mut process = create_process(0, Some(Controller::Key(OWNER)));
+        process.spawn.module = SHARED_VM.load_module(&module.unwrap()).unwrap();
+        process.send_spawn(&[]);
+        Self::new(process)
+    }
+
+    fn schedule_message(&mut self, message: Message) {
+        let entry = self.process.build_entry(message).into_entry();
+        let flags = EntryFlags::new(&entry.message, false, self.is_paused);
+        let applied = self.process.apply_entry(HashedEntry::new(Entry { flags, ..entry }));
+        let events = applied.result.events.iter();
+        self.events
+            .extend(events.map(|event| u32::from_le_bytes(event.data[..].try_into().unwrap())));
+        self.outbox.extend(applied.deliveries.into_iter().map(|(_, copy)| Message::Delivery(copy)));
+    }
+
+    fn send_from_key(&mut self, script: Script) {
+        self.schedule_message(self.process.build_message(Body::from_payload(script.encode())));
+    }
+
+    fn send_from_process(&mut self, source: ProcessId, script: Script) {
+        self.schedule_message(
+            self.process.build_delivery(source, Body::from_payload(script.encode())),
+        );
+    }
+
+    fn deliver_copy(&mut self) {
+        let copy = self.outbox.pop_front().unwrap();
+        self.schedule_message(copy);
+    }
+
+    fn find_due_wakeup(&self) -> Option<Message> {
+        let wakeup = self.process.process.timer()?;
+        (wakeup.wake_time <= self.process.timestamp).then_some(Message::Timer(wakeup))
+    }
+
+    /// Ends a pause, runs every copy and due timer, and returns all events.
+    fn run_until_idle(&mut self) -> &[u32] {
+        self.is_paused = false;
+        while let Some(message) = self.outbox.pop_front().or_else(|| self.find_due_wakeup()) {
+            self.schedule_message(message);
+        }
+        assert_eq!(self.process.process.describe_code().deferred_count, 0);
+        &self.events
+    }
+}
+
+fn build_event(number: u32) -> Script {
+    Script::with_data([&number.to_le_bytes()[..], b"t"].concat())
+        .add_call(EmitEvent, &[Script::DATA + 4, 1, Script::DATA, 4])
+}
+
+/// Returns a paused process with a timer that emits 100, and a deferred message on each side of its wake time.
+fn pause_across_timer() -> Scheduler {
+    let mut scheduler = Scheduler::new(spawn_controlled());
+    scheduler.send_from_key(build_event(100).defer_until(2_000, SCRATCH));
+    scheduler.is_paused = true;
+    scheduler.send_from_process(PEER, build_event(1));
+    scheduler.process.timestamp = 3_000;
+    scheduler.send_from_process(ProcessId([0; 24]), build_event(2));
+    scheduler
+}
+
+#[test]
+fn messages_of_a_key_keep_their_order_after_a_pause() {
+    let mut scheduler = pause_across_timer();
+    scheduler.is_paused = false;
+    scheduler.send_from_key(build_event(3));
+    scheduler.deliver_copy();
+    scheduler.deliver_copy();
+    scheduler.send_from_key(build_event(4));
+    expect_failure!(assert_eq!(scheduler.run_until_idle(), [1, 100, 2, 3, 4]));
+}
+
+#[test]
+fn timer_does_not_overtake_a_copy_that_is_deferred_again() {
+    let mut scheduler = pause_across_timer();
+    scheduler.deliver_copy();
+    expect_failure!(assert_eq!(scheduler.run_until_idle(), [1, 100, 2]));
+}
+
+#[test]
+fn message_waits_for_more_timers_than_a_slot_fires() {
+    let mut scheduler = Scheduler::new(spawn_controlled());
+    for _ in 0..2 {
+        scheduler
+            .send_from_key(Script::default().defer_until(1_500, SCRATCH).repeat_call(1_100, 0));
+    }
+    scheduler.send_from_key(build_event(100).defer_until(2_000, SCRATCH));
+    scheduler.process.timestamp = 3_000;
+    scheduler.send_from_key(build_event(1));
+    expect_failure!(assert_eq!(scheduler.run_until_idle(), [100, 1]));
+}
+
+#[test]
+fn timer_that_a_timer_sets_fires_by_its_wake_time() {
+    let mut scheduler = Scheduler::new(spawn_controlled());
+    scheduler
+        .send_from_key(build_event(100).defer_until(1_800, SCRATCH).defer_until(1_500, SCRATCH));
+    scheduler.send_from_key(build_event(101).defer_until(2_000, SCRATCH));
+    scheduler.process.timestamp = 3_000;
+    scheduler.send_from_key(build_event(1));
+    expect_failure!(assert_eq!(scheduler.run_until_idle(), [100, 101, 1]));
+}
+
+#[test]
+fn deferred_message_sees_the_time_of_its_arrival() {
+    let mut scheduler = Scheduler::with_clock_guest();
+    (scheduler.is_paused, scheduler.process.timestamp) = (true, 2_000);
+    scheduler.send_from_process(PEER, Script::default());
+    (scheduler.is_paused, scheduler.process.timestamp) = (false, 3_000);
+    scheduler.send_from_key(Script::default());
+    expect_failure!(assert_eq!(scheduler.run_until_idle(), [2_000, 3_000]));
+}
