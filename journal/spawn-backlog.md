@@ -25,3 +25,6 @@ and `message_to_the_process_itself_does_not_wait_for_a_spawn`. `message_after_a_
 ## Cost
 
 Beyond those bounds, an id can overtake its spawn as it could before the first fix. A unit scans a payload for ids while its source has more stages than the message waits for anyway.
+
+A fan-out of 4,000 spawns settles in a median of 0.26 to 0.27 s across two shards, and 0.29 to 0.33 s in one, where nothing waits. Those are two series of seven runs each,
+with the `dev` profile, on 32 cores at a load average of 70 to 100.

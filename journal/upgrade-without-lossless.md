@@ -1,6 +1,6 @@
 # Upgrades that `Lossless` did not cover lost values
 
-Suspected by a model that read [the state's encoding](state-encoding.md), and reproduced in the SDK's tests.
+Suspected by a model that read [the state's encoding](state-encoding.md), and reproduced on a cluster (the `untagged` enum and `Some(None)`) and in the SDK's tests.
 
 ## Symptom
 
