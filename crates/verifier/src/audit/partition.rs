@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet, hash_map};
 
 use foldhash::HashMap;
 use veract_protocol::{
-    Body, CountedCheckpoint, HashedBlock, HashedEntry, Message, MessageId, ProcessId, Record,
-    Registry, Slot, Timer, Timestamp,
+    Body, CountedCheckpoint, HashedBlock, HashedEntry, Message, MessageId, ProcessId, PublicKey,
+    Record, Registry, Slot, Timer, Timestamp,
     policy::{Policy, Runaway},
 };
 use veract_vm::{Applied, HostError, Process};
@@ -74,6 +74,8 @@ pub(super) enum Side {
 
 pub(super) struct AuditedProcess {
     pub state: Process,
+    /// From the spawn's entry. The policy also applies to a failed spawn, whose state has no owner.
+    pub owner: Option<PublicKey>,
     /// The timer that the process set last, even if it has fired, and the time at which it did so.
     pub last_timer: Option<(Timer, Timestamp)>,
     /// The first slot that may belong to a throttled runaway. The later ones wait behind it.
@@ -84,7 +86,7 @@ pub(super) struct AuditedProcess {
 impl AuditedProcess {
     /// Iterates over the queues in which `slot` may wait under `policy`.
     pub fn list_queues(&self, policy: &Policy, slot: Slot) -> impl Iterator<Item = Queue> + use<> {
-        let queues = self.state.owner().map(|owner| {
+        let queues = self.owner.map(|owner| {
             let shard = self.state.id().shard();
             let rules = policy.has_restrictions().then(|| policy.find_owner(&owner)).flatten();
             let has_limit = rules.is_some_and(|rules| rules.limits.bytes_per_second.is_some());
@@ -106,7 +108,7 @@ impl AuditedProcess {
         traffic: &mut Traffic,
     ) {
         if policy.has_restrictions()
-            && let Some(rules) = self.state.owner().and_then(|owner| policy.find_owner(&owner))
+            && let Some(rules) = self.owner.and_then(|owner| policy.find_owner(&owner))
             && [Runaway::Cascade(applied.result.cascade), Runaway::Timers]
                 .iter()
                 .any(|runaway| rules.runaways.contains(runaway))
@@ -177,11 +179,13 @@ impl<'a> Partition<'a> {
             let state = create_empty_state(&self.registry, source);
             Box::new(AuditedProcess {
                 state,
+                owner: None,
                 last_timer: None,
                 first_runaway_slot: Slot::MAX,
                 checkpoint_roots: CheckpointRoots::new(),
             })
         });
+        audited.owner = audited.owner.or(entry.message.spawn().map(|spawn| spawn.owner));
         // A timer that a later one replaced may still be delivered. It changes nothing.
         if let Message::Timer(timer) = &entry.message
             && !audited

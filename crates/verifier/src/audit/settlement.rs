@@ -39,7 +39,15 @@ impl Deadlines<'_> {
         bodies: &[Body],
     ) -> bool {
         let (process, current) = (audited.state.id(), self.history.get_current());
-        let Some(owner) = audited.state.owner() else { return self.options.is_overdue(due_time) };
+        let Some(owner) = audited.owner else {
+            let AuditOptions { delivery_timeout, now, .. } = *self.options;
+            let is_paused = |policy: &Policy| policy.is_paused(process, None);
+            return self.history.has_been_released_for(
+                delivery_timeout,
+                (due_time, now),
+                is_paused,
+            );
+        };
         let get_rate = |policy: &Policy| {
             policy.find_owner(&owner).and_then(|rules| rules.get_shard_rate()).unwrap_or(u64::MAX)
         };
@@ -191,7 +199,7 @@ impl Partition<'_> {
 
     /// Whether the policy may be holding the outbox and the timer of `process`.
     fn is_held(&self, process: ProcessId) -> bool {
-        let owner = self.processes.get(&process).and_then(|audited| audited.state.owner());
+        let owner = self.processes.get(&process).and_then(|audited| audited.owner);
         owner.is_some_and(|owner| self.registry.policy().describe_hold(process, owner).is_some())
     }
 

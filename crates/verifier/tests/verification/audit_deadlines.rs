@@ -193,3 +193,44 @@ fn later_traffic_of_the_owner_hides_nothing() {
     }
     assert_eq!(case.audit_after(0), MISSING);
 }
+
+/// Sends a request to the process whose id is the payload.
+const REQUESTER: &str = r#"(module
+  (import "veract" "read_payload" (func $read_payload (param i32)))
+  (import "veract" "send" (func $send (param i32 i32 i32)))
+  (import "veract" "request_reply" (func $request_reply (param i32 i32 i32)))
+  (memory (export "memory") 1)
+  (func (export "veract_handle") (param i32 i32)
+    (call $read_payload (i32.const 0))
+    (call $send (i32.const 0) (i32.const 0) (i32.const 0))
+    (call $request_reply (i32.const 0) (i32.const 0) (i32.const 0))))"#;
+
+#[test]
+fn pause_holds_the_failure_reply_of_a_process_without_a_state() {
+    for is_spawn_stored in [true, false] {
+        let mut case = Case::new();
+        let (network, bytes) = (&mut case.network, wat::parse_str(REQUESTER).unwrap());
+        let relay = network.get_state(case.source, 1).module().unwrap();
+        // An init payload of one byte traps.
+        let spawn = network.chain.sign_spawn(&network.key, ShardId(2), relay, b"1");
+        let target = spawn.target;
+        if is_spawn_stored {
+            network.schedule_message(spawn.into());
+        }
+        network.vm.load_module(&bytes).unwrap();
+        let module = network.chain.upload_module(&bytes);
+        let spawn =
+            network.chain.sign_spawn(&derive_key("stranger"), ShardId(3), module, &target.0);
+        network.schedule_message(spawn.into());
+        case.deliver_next();
+        assert_eq!(case.network.outbox[0].source, target);
+        let (signer, scope) = match is_spawn_stored {
+            true => ("client", Scope::Owner(case.owner())),
+            false => ("administrator", Scope::Process(target)),
+        };
+        case.change_policy(signer, PolicyAction::Pause(scope));
+        assert_eq!(case.audit_after(100), HELD);
+        case.change_policy(signer, PolicyAction::Resume(scope));
+        assert_eq!(case.audit_after(35), MISSING);
+    }
+}
