@@ -18,10 +18,14 @@ Rejected designs:
 - Signing the version would make members at different versions disagree, and leaves stored checkpoints unprotected.
 - Refusing every checkpoint after a revocation would make that process's bundles and fraud proofs grow without a bound.
 
-**Limit.** A file of an earlier release has no record. It stays valid if a signer joined the committee after the revocation, as the culprits'
-replacements do. The verdict then rests on that signer alone, so a dishonest replacement can add its signature to that of a deceived unit.
+Files of earlier releases have no record and must stay valid. So the first fix also accepted a start with a signer that joined the committee after
+the revocation. That let one dishonest replacement add its signature to that of a deceived unit. New revocations are therefore of version 2, which requires the record.
+
+**Limit.** That attack remains after a revocation that an earlier release published: no signed data tells that release's honest files from forged ones.
+`dishonest_replacement_cannot_undo_a_revocation_of_an_earlier_release` is its expected failure.
 
 **Tests.** `starts.rs` in `crates/verifier`, `forged-files.test.ts`, and `outsider_convicts_colluders_and_the_network_rebuilds_their_checkpoints`.
-Seeded changes to every accepted vector file now compare both verifiers; one run of 5,400 changes showed no difference.
+`mutated_files.rs` makes 16 seeded changes to each accepted vector file, and both verifiers reach the same outcomes.
 
-**Cost.** About 1 kB in a bundle after a revocation. An earlier file without such a signer, or whose signers are all convicted, gets no verdict and must be exported again.
+**Cost.** A bundle after a revocation holds one more certified record. An earlier file without a later signer, or whose signers are all convicted, gets no verdict
+and must be exported again. Clients of earlier releases cannot read a registry with a new revocation.

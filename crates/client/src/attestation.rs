@@ -218,8 +218,12 @@ mod tests {
     fn convicted_unit_never_counts() {
         let mut network = TestNetwork::new(Parameters::default());
         let old = network.registry.get_committee(SHARD).to_vec();
-        let conviction =
-            Conviction { proof: Hash::ZERO, culprits: vec![old[0]], revoked_checkpoint: None };
+        let conviction = Conviction {
+            proof: Hash::ZERO,
+            culprits: vec![old[0]],
+            revoked_checkpoint: None,
+            requires_records: false,
+        };
         network.change_registry(RegistryChange::Conviction(conviction), None);
         assert!(!has_quorum(&network, 0, [old[0], old[1]]));
     }

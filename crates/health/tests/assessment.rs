@@ -75,8 +75,12 @@ fn change_registry(survey: &mut Survey, change: RegistryChange) {
 
 fn convict_node(survey: &mut Survey, name: &str) {
     let id = find_id(survey, name);
-    let conviction =
-        Conviction { proof: Hash([id.0 as u8; 32]), culprits: vec![id], revoked_checkpoint: None };
+    let conviction = Conviction {
+        proof: Hash([id.0 as u8; 32]),
+        culprits: vec![id],
+        revoked_checkpoint: None,
+        requires_records: false,
+    };
     change_registry(survey, RegistryChange::Conviction(conviction));
     survey.answers.remove(&id);
 }

@@ -115,6 +115,8 @@ fn check_conviction<'a>(
         proof.ok_or_else(|| Error::InvalidProof("the block lacks the fraud proof".to_owned()))?;
     let vm = Vm::new(&genesis.parameters).map_err(|error| Error::Unavailable(error.to_string()))?;
     let expected = veract_verifier::verify_published_proof(genesis, records, &vm, proof)?;
+    // An earlier release may have left the block uncertified.
+    let expected = Conviction { requires_records: conviction.requires_records, ..expected };
     ensure!(*conviction == expected, InvalidProof, "found {conviction:?}, expected {expected:?}");
     Ok(())
 }

@@ -165,8 +165,12 @@ fn revocation_discards_derived_states_and_rebuilds_the_chain() {
     );
 
     culprits.iter().for_each(|culprit| harness.stop_unit(*culprit));
-    let conviction =
-        Conviction { proof: Hash::ZERO, culprits, revoked_checkpoint: Some((process, 800)) };
+    let conviction = Conviction {
+        proof: Hash::ZERO,
+        culprits,
+        revoked_checkpoint: Some((process, 800)),
+        requires_records: true,
+    };
     harness.change_registry(RegistryChange::Conviction(conviction));
     harness.send_commands(process, "echo", 100);
     harness.run_for(2 * SECOND);

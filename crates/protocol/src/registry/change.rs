@@ -1,5 +1,7 @@
 //! The records that change the registry.
 
+use std::io;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::{Recovery, SiteAssignment};
@@ -60,13 +62,45 @@ impl AdministratorCommand {
 }
 
 /// The effect of a verified fraud proof.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Conviction {
     /// The object hash of the proof, which is a blob in the control lane.
     pub proof: Hash,
     pub culprits: Vec<NodeId>,
     /// The process and slot of a refuted checkpoint.
     pub revoked_checkpoint: Option<(ProcessId, Slot)>,
+    /// Whether only its certified record shows that a checkpoint follows this revocation. It is false
+    /// in version 1, whose proof files have no such records.
+    pub requires_records: bool,
+}
+
+/// The encoding of a conviction's last two fields.
+#[derive(BorshSerialize, BorshDeserialize)]
+enum Revocation {
+    None,
+    Version1((ProcessId, Slot)),
+    Version2((ProcessId, Slot)),
+}
+
+impl BorshSerialize for Conviction {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let version =
+            if self.requires_records { Revocation::Version2 } else { Revocation::Version1 };
+        let revocation = self.revoked_checkpoint.map_or(Revocation::None, version);
+        (self.proof, &self.culprits, revocation).serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Conviction {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (proof, culprits, revocation) = BorshDeserialize::deserialize_reader(reader)?;
+        let (revoked_checkpoint, requires_records) = match revocation {
+            Revocation::None => (None, false),
+            Revocation::Version1(revoked) => (Some(revoked), false),
+            Revocation::Version2(revoked) => (Some(revoked), true),
+        };
+        Ok(Self { proof, culprits, revoked_checkpoint, requires_records })
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -163,8 +163,12 @@ fn conviction_is_certified_only_with_a_proof_against_its_culprit() {
         (0, None, false),
     ] {
         let proof = hash_object(blob.as_ref().unwrap_or(&file));
-        let conviction =
-            Conviction { proof, culprits: vec![NodeId(culprit)], revoked_checkpoint: None };
+        let conviction = Conviction {
+            proof,
+            culprits: vec![NodeId(culprit)],
+            revoked_checkpoint: None,
+            requires_records: false,
+        };
         let mut extended = network.clone();
         extended.change_registry(RegistryChange::Conviction(conviction), blob);
         assert_eq!(is_last_block_certified(&network, &extended, LaneId::CONTROL), expected);

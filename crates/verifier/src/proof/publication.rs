@@ -38,7 +38,12 @@ impl ProofFile {
         })?;
         let revoked_checkpoint =
             verdict.revokes_checkpoint.then_some((verdict.process, verdict.slot));
-        Ok(Conviction { proof: hash, culprits: verdict.culprits, revoked_checkpoint })
+        Ok(Conviction {
+            proof: hash,
+            culprits: verdict.culprits,
+            revoked_checkpoint,
+            requires_records: verdict.revokes_checkpoint,
+        })
     }
 
     /// Adds the records that an abridged file omits, if `records` has them. Those that do not continue
@@ -135,6 +140,7 @@ pub fn verify_fraud_proof<'a>(
 }
 
 /// Returns the conviction that [`verify_fraud_proof`] returned for `bytes`, at whatever registry version.
+/// Only `requires_records` may differ, if an earlier release published it.
 pub fn verify_published_proof<'a>(
     genesis: &Genesis,
     records: impl IntoIterator<Item = &'a RegistryRecord>,

@@ -4,8 +4,8 @@
 //! was, so a segment that depends on such a checkpoint holds its certified record.
 
 use veract_protocol::{
-    self as protocol, Bytes, CertifiedCheckpoint, Checkpoint, CountedCheckpoint, NodeId,
-    NodeStatus, Parent, ProcessId, Registry, RegistryVersion, Slot, decode, encode, ensure,
+    self as protocol, Bytes, CertifiedCheckpoint, Checkpoint, Conviction, CountedCheckpoint,
+    NodeId, NodeStatus, Parent, ProcessId, Registry, RegistryVersion, Slot, decode, encode, ensure,
 };
 
 use super::{ComputeStatement, Context, FraudProof, Segment};
@@ -14,18 +14,17 @@ use crate::{Error, Result, Verifier, error::build_inconclusive, execution::get_c
 /// The tag and version of a segment's object that holds a [`CertifiedCheckpoint`].
 const RECORD_PREFIX: [u8; 2] = [b'C', 1];
 
-/// Returns the last version that revoked the checkpoints of `process` at `slot`.
+/// Returns the last conviction that revoked the checkpoints of `process` at `slot`, and its version.
 fn find_last_revocation(
     registry: &Registry,
     process: ProcessId,
     slot: Slot,
-) -> Option<RegistryVersion> {
-    let found = registry.convictions().iter().rfind(|(_, conviction)| {
+) -> Option<&(RegistryVersion, Conviction)> {
+    registry.convictions().iter().rfind(|(_, conviction)| {
         conviction
             .revoked_checkpoint
             .is_some_and(|revoked| revoked.0 == process && revoked.1 <= slot)
-    });
-    found.map(|(version, _)| *version)
+    })
 }
 
 /// Whether a signer of `counted` first joined its committee at `version` or later. A unit signs
@@ -121,7 +120,9 @@ impl Segment {
         counted: Option<&CountedCheckpoint>,
     ) -> Result<()> {
         let slot = parent.slot;
-        let Some(version) = find_last_revocation(known_registry, process, slot) else {
+        let Some(&(version, Conviction { requires_records, .. })) =
+            find_last_revocation(known_registry, process, slot)
+        else {
             return Ok(());
         };
         let record = self.find_checkpoint_record(registry, process, parent)?;
@@ -132,7 +133,8 @@ impl Segment {
             "the checkpoint at slot {slot} is revoked"
         );
         if record.is_some()
-            || counted.is_some_and(|counted| has_later_signer(registry, counted, version))
+            || !requires_records
+                && counted.is_some_and(|counted| has_later_signer(registry, counted, version))
         {
             return Ok(());
         }

@@ -115,6 +115,7 @@ fn every_kind_of_false_statement_convicts_its_signer() {
             proof: hash_object(&file),
             culprits: vec![unit],
             revoked_checkpoint: None,
+            requires_records: false,
         };
         assert_eq!(network.publish_proof(&file).unwrap(), expected);
         assert!(!network.get_committee(process).contains(&unit));
@@ -265,6 +266,7 @@ fn proof_is_published_although_the_registry_exceeds_a_blob() {
                 proof: Hash([0; 32]),
                 culprits: culprits.clone(),
                 revoked_checkpoint: None,
+                requires_records: false,
             }),
             _ => RegistryChange::Module(Hash([0; 32])),
         };

@@ -9,6 +9,7 @@ mod compute_fraud;
 mod cuts;
 mod dispute;
 mod file_vectors;
+mod known_issues;
 mod modules;
 mod mutated_files;
 mod network;

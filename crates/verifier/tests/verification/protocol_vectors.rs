@@ -166,6 +166,7 @@ fn build_placement_vector(replication_factor: Option<u16>, compute_count: u16) -
             proof: Hash::ZERO,
             culprits: vec![NodeId(0), NodeId(3)],
             revoked_checkpoint: None,
+            requires_records: false,
         }),
         sign_command(1, MembershipChange::Add(build_descriptor(NodeRole::Scheduler, 99))),
         sign_command(2, MembershipChange::Add(build_descriptor(NodeRole::Storage, 99))),

@@ -19,13 +19,18 @@ fn encode_bundle(network: &Network, bundle: Bundle) -> Vec<u8> {
     network.encode_proof(Proof::Bundle(bundle.into()))
 }
 
-fn record_conviction(
+/// Records a conviction of version 1.
+pub fn record_conviction(
     network: &mut Network,
     culprits: &[NodeId],
     revoked: Option<(ProcessId, Slot)>,
 ) {
-    let conviction =
-        Conviction { proof: Hash::ZERO, culprits: culprits.into(), revoked_checkpoint: revoked };
+    let conviction = Conviction {
+        proof: Hash::ZERO,
+        culprits: culprits.into(),
+        revoked_checkpoint: revoked,
+        requires_records: false,
+    };
     network.chain.change_registry(RegistryChange::Conviction(conviction), None);
 }
 
@@ -215,8 +220,51 @@ fn build_replacement_files() -> Files {
     bundles.map(|(name, bundle)| (name.to_owned(), encode_bundle(&network, bundle))).into()
 }
 
+/// Returns a bundle whose start descends from the checkpoint that `revoke_checkpoint` revokes. It has
+/// the signatures of a deceived unit and of a dishonest replacement.
+pub fn build_cosigned_forgery(
+    revoke_checkpoint: impl FnOnce(&mut Network, CountedCheckpoint),
+) -> (Network, Bundle) {
+    let (mut network, process) = Network::with_false_checkpoints(35, 20);
+    let members = network.get_committee(process);
+    let state = &network.build_false_history(process, 20)[10];
+    let counted = network.checkpoints[&(process, 20)].clone();
+    revoke_checkpoint(&mut network, counted);
+    let replacement =
+        network.get_committee(process).into_iter().find(|unit| !members.contains(unit));
+    let mut signers = [members[2], replacement.unwrap()];
+    signers.sort();
+    let start = BundleStart::Checkpoint(network.sign_checkpoint(state, &signers));
+    let forged = build_bundle(&network, state, start, 35);
+    (network, forged)
+}
+
+fn build_publication_files() -> Files {
+    let (mut network, forged) = build_cosigned_forgery(|network, counted| {
+        let statement = ComputeStatement::Checkpoint(counted);
+        let refutation = network.with_verifier(|verifier| verifier.refute_statement(statement));
+        network.publish_proof(&refutation.unwrap().file).unwrap();
+    });
+    let process = forged.process;
+    network.record_checkpoint(&network.get_state(process, 20).fork());
+    let bundles = [
+        (
+            "record after a published revocation",
+            export_bundle(&network, process, 25, Level::Segment),
+        ),
+        ("refused without a verdict: revoked checkpoint with a new signer", forged),
+    ];
+    bundles.map(|(name, bundle)| (name.to_owned(), encode_bundle(&network, bundle))).into()
+}
+
 fn build_files() -> Files {
-    [build_slot_zero_files(), build_revocation_files(), build_replacement_files()].concat()
+    [
+        build_slot_zero_files(),
+        build_revocation_files(),
+        build_replacement_files(),
+        build_publication_files(),
+    ]
+    .concat()
 }
 
 #[test]
@@ -230,7 +278,9 @@ fn signed_start_at_slot_zero_is_refused() {
 #[test]
 fn only_signed_data_shows_that_a_start_follows_a_revocation() {
     let network = Network::new();
-    for (name, file) in [build_revocation_files(), build_replacement_files()].concat() {
+    for (name, file) in
+        [build_revocation_files(), build_replacement_files(), build_publication_files()].concat()
+    {
         let expected = name.split_once(':').map_or("accepted", |(outcome, _)| outcome);
         let actual = match network.verify_file(&file) {
             Ok(_) => "accepted",

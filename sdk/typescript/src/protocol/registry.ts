@@ -4,7 +4,9 @@ import { ensure, ensureAtMost, ensureEqual } from "../errors.js";
 import type { Hex } from "./bytes.js";
 import { checkRecordProof, defineRecordHash, recordProofCodec, RecordTag } from "./certificate.js";
 import {
+  type Codec,
   type Decoded,
+  defineEnum,
   defineList,
   defineOption,
   defineStruct,
@@ -75,10 +77,27 @@ const commandFields = {
   }),
 };
 const commandCodec = defineStruct({ ...commandFields, signature: signatureCodec });
+const revocationVersionCodec = defineEnum([0, 1, 2]);
+const revokedSlotCodec = defineStruct({ process: processIdCodec, slot: u64 });
+/** With `requiresRecords`, only its certified record shows that a checkpoint follows the revocation. */
+const revocationCodec: Codec<
+  (Decoded<typeof revokedSlotCodec> & { requiresRecords: boolean }) | null
+> = {
+  read(reader) {
+    const version = revocationVersionCodec.read(reader);
+    return version === 0
+      ? null
+      : { ...revokedSlotCodec.read(reader), requiresRecords: version === 2 };
+  },
+  write(writer, revoked) {
+    revocationVersionCodec.write(writer, revoked ? (revoked.requiresRecords ? 2 : 1) : 0);
+    if (revoked) revokedSlotCodec.write(writer, revoked);
+  },
+};
 const convictionCodec = defineStruct({
   proof: hashCodec,
   culprits: defineList(u16),
-  revokedCheckpoint: defineOption(defineStruct({ process: processIdCodec, slot: u64 })),
+  revokedCheckpoint: revocationCodec,
 });
 export const registryRecordCodec = defineStruct({
   previous: hashCodec,

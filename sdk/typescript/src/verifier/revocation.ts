@@ -87,13 +87,15 @@ export async function checkUnrevoked(
     ({ revokedCheckpoint: revoked }) => revoked?.process === process && revoked.slot <= parent.slot,
   );
   if (!conviction) return;
-  const { version, proof } = conviction;
+  const { version, proof, revokedCheckpoint } = conviction;
   const record = await findCheckpointRecord(registry, objects, process, parent);
   ensure(
     [record, counted].every((copy) => !copy || copy.registryVersion >= version),
     `fraud proof ${proof} revoked the checkpoint at slot ${parent.slot}`,
   );
-  if (record || (counted && hasLaterSigner(registry, counted, version))) return;
+  if (record) return;
+  if (!revokedCheckpoint?.requiresRecords && counted && hasLaterSigner(registry, counted, version))
+    return;
   throw new UnavailableError(
     `registry version ${version} revoked the checkpoints of process ${process} at slot ${parent.slot}, and the file does not prove that its start was counted later; export it again`,
   );
