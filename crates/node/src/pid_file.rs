@@ -33,9 +33,11 @@ pub(crate) fn lock_pid_file(path: &Path) -> Result<(), NodeError> {
         if !content.trim_ascii().iter().all(|byte| byte.is_ascii_digit() || *byte == 0) {
             return Err(io::Error::other("it is not a pid file and is never overwritten"));
         }
-        file.set_len(0)?;
+        // A full disk would not give back the block of a file that was emptied first.
+        let line = format!("{}\n", std::process::id());
         file.rewind()?;
-        writeln!(file, "{}", std::process::id())?;
+        file.write_all(line.as_bytes())?;
+        file.set_len(line.len() as u64)?;
         // The lock outlasts the restart after a recovery, which replaces the program of this process.
         fcntl_setfd(&file, FdFlags::empty())?;
         Ok(Some(file))

@@ -9,6 +9,7 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -50,8 +51,11 @@ int fdatasync(int descriptor) {
   return syscall(SYS_fdatasync, descriptor);
 }
 
+// With `no_free_block`, only a write that needs a new block fails.
 ssize_t write(int descriptor, const void *bytes, size_t length) {
-  if (has_fault("full_disk") && has_path_part(descriptor, ".pid")) {
+  struct stat status;
+  int lacks_block = has_fault("no_free_block") && fstat(descriptor, &status) == 0 && !status.st_size;
+  if ((has_fault("full_disk") || lacks_block) && has_path_part(descriptor, ".pid")) {
     errno = ENOSPC;
     return -1;
   }

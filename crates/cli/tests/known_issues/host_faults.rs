@@ -39,12 +39,18 @@ fn fetch_path(cluster: &Cluster, name: &str, path: &str) -> Option<String> {
     agent.get(url).call().ok()?.body_mut().read_to_string().ok()
 }
 
-/// Restarts the node `name` with `fault`. Returns its exit code, or `None` once it is ready.
+/// Restarts the node `name` with `fault`. Returns its exit code, or `None` once its lanes are
+/// ready. `/ready` fails while a volume refuses writes.
 fn find_startup_exit_code(cluster: &Cluster, name: &str, fault: &str) -> Option<i32> {
     let (mut node, mut exit_status) = (restart_with_fault(cluster, name, fault), None);
     wait_until("the node exits or is ready", || {
         exit_status = node.try_wait().unwrap();
-        exit_status.is_some() || fetch_path(cluster, name, "ready").is_some()
+        let url = cluster.find_node(name).unwrap().http_url;
+        let report = veract_cluster::fetch_report(&url, cluster.registry().network_id());
+        exit_status.is_some()
+            || report.is_ok_and(|report| {
+                !report.lanes.is_empty() && report.get_lane_unready_reason().is_none()
+            })
     });
     node.wait().unwrap();
     exit_status.map(|status| status.code().unwrap())
@@ -123,6 +129,7 @@ fn storage_node_starts_after_an_added_volume_has_turned_read_only() {
 fn full_disk_does_not_end_a_node_with_the_exit_code_of_invalid_input() {
     let cluster = start_cluster(MINIMAL_LAYOUT);
     assert_eq!(find_startup_exit_code(&cluster, "compute-0", "none"), None);
+    assert_eq!(find_startup_exit_code(&cluster, "compute-0", "no_free_block"), None);
     let exit_code = find_startup_exit_code(&cluster, "compute-0", "full_disk");
     assert_ne!(exit_code, Some(2));
 }
