@@ -7,7 +7,7 @@ use std::fmt;
 use std::path::Path;
 
 use serde::{Deserialize, Serialize};
-use veract_protocol::{Height, LaneId, NetworkId};
+use veract_protocol::{Height, LaneId, NetworkId, PublicKey};
 
 use crate::file::{WriteMode, check_version, read_toml, write_file, write_toml};
 use crate::{ConfigError, Result, format_lane};
@@ -16,6 +16,8 @@ const BACKUP_RECORD_VERSION: u32 = 1;
 const FILE_NAME: &str = "backup.toml";
 /// An empty file, present once an operator has accepted the loss of the blocks after the backup.
 const CONSENT_FILE_NAME: &str = "backup.accepted";
+/// The public key of the node that was copied. Backups of earlier releases lack it.
+const NODE_FILE_NAME: &str = "backup.node";
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -24,7 +26,8 @@ pub struct BackupRecord {
     pub network_id: NetworkId,
     /// Seconds since the Unix epoch. The backup holds everything that the node had stored by then.
     pub created_at: u64,
-    /// The height of the last block, by lane.
+    /// The height of the last block of each lane that the backup covers. In a restored directory,
+    /// these are the lanes of all backups from which it was filled.
     pub heights: BTreeMap<String, Height>,
 }
 
@@ -33,6 +36,10 @@ impl BackupRecord {
         let heights =
             heights.into_iter().map(|(lane, height)| (format_lane(lane), height)).collect();
         Self { version: BACKUP_RECORD_VERSION, network_id, created_at, heights }
+    }
+
+    pub fn get_height(&self, lane: LaneId) -> Option<Height> {
+        self.heights.get(&format_lane(lane)).copied()
     }
 
     pub fn read(directory: &Path) -> Result<Self> {
@@ -51,6 +58,23 @@ impl BackupRecord {
             Err(ConfigError::IncompleteBackup(_)) => Ok(None),
             result => result.map(Some),
         }
+    }
+
+    pub fn write_node_key(directory: &Path, key: &PublicKey) -> Result<()> {
+        write_file(
+            &directory.join(NODE_FILE_NAME),
+            format!("{key}\n").as_bytes(),
+            WriteMode::Create,
+        )
+    }
+
+    pub fn read_node_key(directory: &Path) -> Result<Option<PublicKey>> {
+        let path = directory.join(NODE_FILE_NAME);
+        let text = match std::fs::read_to_string(&path) {
+            Err(error) if error.kind() == std::io::ErrorKind::NotFound => return Ok(None),
+            result => result.map_err(ConfigError::from_io("read", &path))?,
+        };
+        text.trim().parse().map(Some).map_err(|error| ConfigError::invalid_file(&path, error))
     }
 
     /// Records in the restored `directory` that the blocks after the backup may be lost.

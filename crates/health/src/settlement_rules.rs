@@ -56,8 +56,10 @@ fn find_inability(survey: &Survey, node: NodeId, lane: LaneId) -> Option<Inabili
         ![id, lane].contains(&LaneId::CONTROL) && id.0 >= survey.registry.parameters().lane_count
     };
     let reports = answer.observation.report.lanes.iter();
-    let mut reports = reports.filter(|report| report.lane == lane || is_shared(report.lane));
+    let reports = reports.filter(|report| report.lane == lane || is_shared(report.lane));
     reports
+        // A replica that is behind still votes, and is not the cause if its lane has no leader.
+        .filter(|report| report.get_gauge("replication_is_behind") == 0)
         .find_map(|report| Some(Inability::Unready(sanitize_text(report.unready_reason.as_ref()?))))
         .or_else(|| Some(Inability::Lagging(survey.get_name(survey.find_feed_lag(node, lane)?))))
 }

@@ -123,6 +123,10 @@ pub struct Status {
     pub certified_height: Height,
     /// Certified blocks that this replica knows of but does not hold.
     pub lag: u64,
+    /// Whether for seconds it has followed no leader, or has not reached what one had certified.
+    pub is_behind: bool,
+    /// Whether its disk was restored or has lost records, and it has not passed its gate since.
+    pub has_old_disk: bool,
     /// On the leader: for each other replica, the blocks that it has not acknowledged.
     pub peer_lags: Vec<(NodeId, u64)>,
     /// Index of the last block's replica set.
@@ -141,11 +145,14 @@ impl From<Status> for MachineStatus {
     /// A lane that the node does not replicate never makes the node unready.
     fn from(status: Status) -> Self {
         let is_gated = !matches!(status.gate, GateStatus::Ready | GateStatus::NotMember);
+        let is_behind = status.gate == GateStatus::Ready && status.is_behind;
         let gauges = vec![
             ("replication_term", status.term),
             ("replication_is_leader", status.is_leader.into()),
             ("replication_is_demoted", status.is_demoted.into()),
             ("replication_is_gated", is_gated.into()),
+            ("replication_is_behind", is_behind.into()),
+            ("replication_has_old_disk", status.has_old_disk.into()),
             ("replication_last_height", status.last_height),
             ("replication_certified_height", status.certified_height),
             ("replication_lag_blocks", status.lag),
@@ -159,6 +166,14 @@ impl From<Status> for MachineStatus {
             ("replication_damaged_ranges", status.damaged_range_count as u64),
         ];
         let disk_note = if status.is_disk_full { "; the disk is full" } else { "" };
-        Self { unready_reason: is_gated.then(|| format!("{}{disk_note}", status.gate)), gauges }
+        let reason = match status.leader {
+            _ if is_gated => Some(status.gate.to_string()),
+            None if is_behind => Some("hears no leader, so its log may be behind".to_owned()),
+            Some(leader) if is_behind => {
+                Some(format!("log is seconds behind that of its leader, node {leader}"))
+            }
+            _ => None,
+        };
+        Self { unready_reason: reason.map(|reason| reason + disk_note), gauges }
     }
 }

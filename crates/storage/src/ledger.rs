@@ -8,7 +8,8 @@ use std::{
 use borsh::{BorshDeserialize, BorshSerialize};
 use rayon::prelude::*;
 use veract_protocol::{
-    BlockMetadata, Hash, HashedBlock, Height, LaneId, NodeId, Registry, Result,
+    Block, BlockMetadata, Hash, HashedBlock, Height, LaneId, NodeId, Record, Registry,
+    RegistryVersion, Result,
     admission::{BlockUndo, LaneCopy, LaneSnapshot, LaneState, ShardState},
     decode, ensure,
 };
@@ -89,6 +90,8 @@ pub struct Ledger {
     /// The last block that [`Ledger::append_block`] added. A later leader's generation has other
     /// grants, so the proposals up to it need no receipts.
     followed_height: Height,
+    /// The highest registry version that a block has named since the snapshot.
+    named_version: RegistryVersion,
     /// False while a damaged block keeps `state` behind the log.
     is_current: bool,
     bytes_since_snapshot: usize,
@@ -124,6 +127,7 @@ impl Ledger {
             leader_generation: None,
             recent_proposals: BTreeMap::new(),
             followed_height: 0,
+            named_version: 0,
             is_current: false,
             bytes_since_snapshot: 0,
             snapshot_interval_bytes: SNAPSHOT_INTERVAL_BYTES
@@ -166,6 +170,16 @@ impl Ledger {
         &self.committed
     }
 
+    /// Returns the registry version that the control lane holds, or that a data lane's blocks need.
+    pub fn get_registry_version(&self) -> RegistryVersion {
+        if self.lane() != LaneId::CONTROL {
+            return self.named_version.max(self.state.metadata().registry_version);
+        }
+        let uncommitted = self.tail().flat_map(|block| &block.without_evidence().records);
+        let uncommitted = uncommitted.filter(|record| matches!(record, Record::Registry(_)));
+        self.registry_log.registry().version() + uncommitted.count() as u64
+    }
+
     pub fn lane(&self) -> LaneId {
         self.committed.lane
     }
@@ -202,6 +216,7 @@ impl Ledger {
     pub fn push_block(&mut self, block: Arc<HashedBlock>, undo: BlockUndo) {
         self.bytes_since_snapshot += block.canonical_size();
         self.tail_bytes += block.bytes().len();
+        self.named_version = self.named_version.max(get_required_version(block.without_evidence()));
         self.tail.push_back(TailBlock { block, undo });
     }
 
@@ -363,4 +378,14 @@ fn read_blocks_after(log: &LaneLog, height: Height) -> Result<Vec<Arc<HashedBloc
         .map(decode_chunk)
         .collect::<Result<Vec<_>>>()?
         .concat())
+}
+
+/// Returns the highest registry version that `block` names.
+pub(crate) fn get_required_version(block: &Block) -> RegistryVersion {
+    let versions = block.records.iter().filter_map(|record| match record {
+        Record::Proposal(proposal) => Some(proposal.header.registry_version),
+        Record::Checkpoint(checkpoint) => Some(checkpoint.registry_version),
+        _ => None,
+    });
+    versions.fold(block.metadata.registry_version, RegistryVersion::max)
 }

@@ -5,6 +5,7 @@
 mod clock;
 mod commits;
 mod completion;
+mod consistent_prefix;
 mod conviction_checker;
 mod cut_packets;
 mod cuts;
@@ -34,6 +35,7 @@ mod stored_registry;
 
 pub use completion::Completion;
 use completion::Context;
+pub use consistent_prefix::{LanePrefix, Prefix};
 pub use input::{Input, verify_scheduler_signatures};
 pub use ledger::Ledger;
 pub use machine::StorageMachine;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use veract_protocol::{
-    LaneReport, Record, Registry, ReportQuery, Result, Signed, ensure,
+    LaneReport, Registry, ReportQuery, Result, Signed, ensure,
     wire::{LaneStatus, Response},
 };
 
@@ -37,7 +37,7 @@ pub fn plan_report(
         block_time: block.time,
         clock_time: status.time,
         leader: status.leader,
-        registry_version: if head.is_none() { count_registry_records(ledger) } else { 0 },
+        registry_version: if head.is_none() { ledger.get_registry_version() } else { 0 },
         last_slot: head.map_or(0, |head| head.slot),
         is_spawned: head.is_some_and(|head| head.is_spawned),
         message_slot: None,
@@ -51,10 +51,4 @@ pub fn plan_report(
         Ok(Response::Report(Box::new(report)).into())
     }));
     Ok(Step::AfterCertification(*block, Box::new(sign_report)))
-}
-
-fn count_registry_records(ledger: &Ledger) -> u64 {
-    let uncommitted = ledger.tail().flat_map(|block| &block.without_evidence().records);
-    let uncommitted = uncommitted.filter(|record| matches!(record, Record::Registry(_)));
-    ledger.registry_log.registry().version() + uncommitted.count() as u64
 }

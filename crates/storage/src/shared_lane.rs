@@ -222,6 +222,7 @@ impl SharedLane {
         let process_count = ledger.state.shards().iter().map(|shard| shard.process_count() as u64);
         status.gauges.extend([
             ("storage_processes", process_count.sum()),
+            ("storage_registry_version", ledger.get_registry_version()),
             ("storage_backlog_bytes", self.view.lock().backlog_bytes.unwrap_or(0) as u64),
         ]);
         status

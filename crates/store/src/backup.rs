@@ -3,23 +3,18 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use veract_protocol::{Height, LaneId, NetworkId};
 
 use crate::disk::{Disk, MemoryDisk, Placement};
 use crate::error::{Result, StoreError, ignore_damage, is_damage};
 use crate::files::Files;
-use crate::lane::{Manifest, get_segment_name, list_derived_files, read_manifests};
+use crate::image::{StoreImage, capture_state};
+use crate::lane::{Manifest, get_segment_name, list_derived_files};
 use crate::objects::list_object_files;
-use crate::wal::{CapturedFiles, capture_log};
-use crate::{Store, StoreOptions};
+use crate::wal::CapturedFiles;
+use crate::{RESTORE_MARKER_NAME, Store, StoreOptions};
 
-/// A copy lacks later blocks, so [`Store::open`] refuses it until this file has been removed.
-pub const RESTORE_MARKER_NAME: &str = "store.restored";
-
-const MAX_CAPTURE_ATTEMPTS: usize = 100;
-const CAPTURE_RETRY_DELAY: Duration = Duration::from_millis(10);
 /// Bounds the writeback for which a node on the same disk may have to wait.
 const SYNC_BYTES: usize = 4 << 20;
 
@@ -33,44 +28,66 @@ pub struct CopySummary {
 
 /// Durably copies the store on `source` to `destination`, which holds nothing but segments.
 /// Segments are verified, and those that `destination` already has intact are kept. Every change
-/// that was durable when the call began is in the copy. Blocking.
+/// that was durable when the call began is in the copy, or the call fails. Blocking.
 pub fn copy_store(
     source: Arc<dyn Disk>,
     destination: Arc<dyn Disk>,
     network_id: NetworkId,
 ) -> Result<CopySummary> {
-    let [source, destination] = [source, destination].map(|disk| Files::new(disk, network_id.0));
-    let mut copier =
-        Copier { source, destination, segment_counts: BTreeMap::new(), written_bytes: 0 };
+    let mut copier = Copier::new(Files::new(source, network_id.0), destination);
     // Refuses a store of another network before anything is written.
-    let (manifests, _) = copier.capture_state()?;
+    let (manifests, _) = capture_state(&copier.source)?;
     copier.write_file(RESTORE_MARKER_NAME, Placement::Primary, &[])?;
 
     // The bulk comes first, so that the log is as recent as possible.
-    copier.copy_segments(&manifests)?;
-    let mut optional_files = list_object_files(&copier.source)?;
-    for (&lane, manifest) in &manifests {
-        optional_files.extend(list_derived_files(&copier.source, lane, manifest)?);
-    }
-    for (name, placement) in optional_files {
-        // Files that have been replaced since are rebuilt or recomputed.
-        ignore_damage(copier.copy_file(&name, placement))?;
-    }
+    copier.copy_objects()?;
+    copier.copy_sealed_files(&manifests)?;
 
-    let (manifests, log_files) = copier.capture_state()?;
+    let (manifests, log_files) = capture_state(&copier.source)?;
     copier.copy_segments(&manifests)?;
-    let scratch = Files::new(Arc::new(MemoryDisk::new(0)), network_id.0);
-    for (name, bytes) in log_files {
-        copier.write_file(&name, Placement::Primary, &bytes)?;
-        scratch.disk.create_file(&name, Placement::Primary)?.write_at(0, &bytes)?;
+    copier.write_state(manifests, log_files)
+}
+
+/// Durably fills the empty `destination` with each of `lanes` up to its height, and with the objects
+/// of `object_source`. No source may be running. Blocking.
+pub fn copy_lanes(
+    lanes: &[(&StoreImage, LaneId, Height)],
+    object_source: &StoreImage,
+    destination: Arc<dyn Disk>,
+) -> Result<CopySummary> {
+    let mut copier = Copier::new(object_source.source.clone(), destination);
+    copier.write_file(RESTORE_MARKER_NAME, Placement::Primary, &[])?;
+    copier.copy_objects()?;
+
+    // The seed selects the nonce of the log's records, which must be unpredictable.
+    let scratch = Files::new(Arc::new(MemoryDisk::new(rand::random())), copier.source.network_id);
+    let mut manifests = BTreeMap::new();
+    for &(image, lane, height) in lanes {
+        let Some(manifest) = image.manifests.get(&lane) else { continue };
+        let manifest = image.store().open_lane(lane).truncate_manifest(manifest, height)?;
+        if manifest.get_segment_count() > 0 {
+            manifest.write(&scratch, lane)?;
+            let mut sealed = BTreeMap::from([(lane, manifest)]);
+            copier.source = image.source.clone();
+            copier.copy_sealed_files(&sealed)?;
+            manifests.append(&mut sealed);
+        }
     }
-    for (lane, manifest) in &manifests {
-        manifest.write(&copier.destination, *lane)?;
-        manifest.write(&scratch, *lane)?;
+    let store =
+        Store::open(scratch.disk.clone(), NetworkId(scratch.network_id), StoreOptions::default())?;
+    for &(image, lane, height) in lanes {
+        let (source, log) = (image.store().open_lane(lane), store.open_lane(lane));
+        for height in log.get_last_height() + 1..=height {
+            log.append(source.read_block(height)?);
+        }
+        source.get_metadata().into_iter().for_each(|metadata| log.set_metadata(metadata));
+        // A certificate of blocks above `height` is ignored.
+        source.get_certificate().into_iter().for_each(|last| log.set_certificate(last));
     }
-    // Opening the copy itself would upgrade one of release 0.1.
-    let heights = Store::open(scratch.disk, network_id, StoreOptions::default())?.list_heights();
-    Ok(CopySummary { heights, written_bytes: copier.written_bytes })
+    store.sync()?;
+    let (_, log_files) = capture_state(&scratch)?;
+    drop((store, scratch));
+    copier.write_state(manifests, log_files)
 }
 
 struct Copier {
@@ -82,14 +99,46 @@ struct Copier {
 }
 
 impl Copier {
-    fn capture_state(&self) -> Result<(BTreeMap<LaneId, Manifest>, CapturedFiles)> {
-        for _ in 0..MAX_CAPTURE_ATTEMPTS {
-            if let Some(state) = capture_log(&self.source, || read_manifests(&self.source))? {
-                return Ok(state);
-            }
-            self.destination.disk.pause_thread(CAPTURE_RETRY_DELAY);
+    fn new(source: Files, destination: Arc<dyn Disk>) -> Self {
+        let destination = Files::new(destination, source.network_id);
+        Self { source, destination, segment_counts: BTreeMap::new(), written_bytes: 0 }
+    }
+
+    fn copy_objects(&mut self) -> Result<()> {
+        self.copy_optional_files(list_object_files(&self.source)?)
+    }
+
+    /// Copies the segments of `manifests`, and the files that are derived from them.
+    fn copy_sealed_files(&mut self, manifests: &BTreeMap<LaneId, Manifest>) -> Result<()> {
+        self.copy_segments(manifests)?;
+        manifests.iter().try_for_each(|(lane, manifest)| {
+            self.copy_optional_files(list_derived_files(&self.source, *lane, manifest)?)
+        })
+    }
+
+    /// Files that have been replaced since they were listed are rebuilt or recomputed.
+    fn copy_optional_files(&mut self, files: Vec<(String, Placement)>) -> Result<()> {
+        for (name, placement) in files {
+            ignore_damage(self.copy_file(&name, placement))?;
         }
-        Err(StoreError::DamagedSource { file_name: "the write-ahead log".to_owned() })
+        Ok(())
+    }
+
+    /// Completes the copy, and checks that its log continues its manifests.
+    fn write_state(
+        mut self,
+        manifests: BTreeMap<LaneId, Manifest>,
+        log_files: CapturedFiles,
+    ) -> Result<CopySummary> {
+        for (name, bytes) in &log_files {
+            self.write_file(name, Placement::Primary, bytes)?;
+        }
+        for (lane, manifest) in &manifests {
+            manifest.write(&self.destination, *lane)?;
+        }
+        // Opening the copy itself would upgrade one of an earlier release.
+        let image = StoreImage::from_state(self.destination, manifests, log_files)?;
+        Ok(CopySummary { heights: image.list_heights(), written_bytes: self.written_bytes })
     }
 
     fn copy_segments(&mut self, manifests: &BTreeMap<LaneId, Manifest>) -> Result<()> {

@@ -12,6 +12,7 @@ mod disk;
 mod error;
 mod files;
 mod health;
+mod image;
 mod index;
 mod lane;
 mod objects;
@@ -23,7 +24,7 @@ mod segment;
 mod store;
 mod wal;
 
-pub use backup::{CopySummary, RESTORE_MARKER_NAME, copy_store};
+pub use backup::{CopySummary, copy_lanes, copy_store};
 pub use compression::Compression;
 pub use disk::{
     DirectoryDisk, Disk, DiskFile, DiskSnapshot, MemoryDisk, Placement, ReadOnlyDisk, VolumeStatus,
@@ -31,8 +32,9 @@ pub use disk::{
 };
 pub use error::{Result, StoreError};
 pub use health::StoreHealth;
+pub use image::StoreImage;
 pub use lane::LaneLog;
 pub use objects::{CollectionSummary, ObjectSet};
 pub use options::StoreOptions;
 pub use recovery::DAMAGE_MARKER_NAME;
-pub use store::{Store, StoreStatistics};
+pub use store::{RESTORE_MARKER_NAME, Store, StoreStatistics};

@@ -8,7 +8,6 @@ use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 use veract_protocol::{Hash, Height, LaneId, NetworkId};
 
-use crate::backup::RESTORE_MARKER_NAME;
 use crate::disk::{Disk, Placement, VolumeStatus};
 use crate::error::{Result, StoreError, ignore_damage};
 use crate::files::Files;
@@ -18,6 +17,9 @@ use crate::objects::{CollectionSummary, ObjectSet, ObjectStore};
 use crate::options::StoreOptions;
 use crate::recovery::{DAMAGE_MARKER_NAME, recover_lanes};
 use crate::wal::FileEnd;
+
+/// A copy lacks later blocks, so [`Store::open`] refuses it until this file has been removed.
+pub const RESTORE_MARKER_NAME: &str = "store.restored";
 
 /// Free space is measured again each time the log has grown by this fraction of the reserve.
 const SPACE_CHECK_DIVISOR: u64 = 16;

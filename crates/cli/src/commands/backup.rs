@@ -1,17 +1,26 @@
 //! `veract backup`.
 
+mod base;
+mod completeness;
+
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::UNIX_EPOCH;
+use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, anyhow};
+use veract_client::Client;
 use veract_config::{
-    BackupRecord, NodeConfig, create_directory_durably, read_registry, write_file_durably,
+    BackupRecord, NodeConfig, apply_registry_file, create_directory_durably,
+    get_node_registry_path, read_key_file, read_registry, write_file_durably,
 };
-use veract_protocol::NetworkId;
-use veract_store::{DirectoryDisk, ReadOnlyDisk, StoreError, copy_store};
+use veract_protocol::{LaneId, NetworkId, PublicKey, Registry};
+use veract_store::{
+    CopySummary, DirectoryDisk, Disk, ReadOnlyDisk, StoreError, StoreImage, copy_store,
+};
 
+use self::base::read_base_ends;
+use self::completeness::Requirements;
 use crate::failure::{Classify, CommandResult, Failure};
 use crate::options::GlobalOptions;
 
@@ -19,7 +28,9 @@ const EXAMPLES: &str = "Examples:
   veract backup --config nodes/storage-0/node.toml --out /backups/monday
   veract backup --config nodes/storage-0/node.toml --out /backups/tuesday --base /backups/monday";
 
-const REGISTRY_CACHE_NAME: &str = "network.registry";
+pub(super) const REGISTRY_CACHE_NAME: &str = "network.registry";
+/// It outlasts an election.
+const NETWORK_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Copy the data of a running or stopped storage node on this machine
 #[derive(clap::Args)]
@@ -34,13 +45,16 @@ pub struct Arguments {
     /// An earlier backup of this node on the same file system, whose segments are shared as hard links
     #[arg(long, value_name = "DIRECTORY")]
     base: Option<PathBuf>,
+    /// Copy a node that lacks blocks of the network, such as the survivor of a loss
+    #[arg(long)]
+    allow_incomplete: bool,
 }
 
 pub fn run(arguments: Arguments, options: &GlobalOptions) -> CommandResult {
-    let Arguments { config, output_directory, base } = arguments;
+    let Arguments { config, output_directory, base, allow_incomplete } = arguments;
     let config = NodeConfig::read(&config)?;
-    let network_id = read_registry(&config.network_file)?.network_id();
-    let data_directory = &config.data_directory;
+    let registry = read_node_registry(&config)?;
+    let (network_id, data_directory) = (registry.network_id(), &config.data_directory);
     let source = ReadOnlyDisk::open(data_directory, &config.added_volumes).or_invalid_input()?;
     if !data_directory.join("wal").try_exists().or_invalid_input()? {
         return Err(Failure::invalid_input(anyhow!(
@@ -48,31 +62,152 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> CommandResult {
             data_directory.display()
         )));
     }
-    base.as_deref().map(BackupRecord::read).transpose()?;
+    let base_ends = base.as_deref().map(|base| read_base_ends(base, &registry)).transpose()?;
     let destination = lock_empty_directories(&output_directory, &[])?;
+    let created_at = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+    let source: Arc<dyn Disk> = Arc::new(source);
+    let requirements = match allow_incomplete {
+        true => None,
+        false => Some(Requirements::wait_until_met(&config, &source, &registry)?),
+    };
     if let Some(base) = &base {
         link_segments(base, &output_directory)
             .with_context(|| format!("cannot link to the segments of {}", base.display()))
             .or_invalid_input()?;
     }
-    let created_at = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
-    let (record, written_bytes) = copy_node_data(
-        (source, data_directory),
-        (destination, &output_directory),
-        network_id,
-        created_at,
-    )?;
+
+    let registry_cache = fs::read(data_directory.join(REGISTRY_CACHE_NAME)).ok();
+    let destination: Arc<dyn Disk> = Arc::new(destination);
+    let CopySummary { mut heights, written_bytes } =
+        copy_store(source, destination.clone(), network_id)
+            .map_err(|error| describe_copy_error(error, data_directory, &output_directory))?;
+    let image = open_image(destination, &output_directory, network_id)?;
+    let check_copy = || {
+        requirements.iter().try_for_each(|requirements| requirements.check_image(&image))?;
+        base_ends.iter().flatten().try_for_each(|end| end.check_image(&image))
+    };
+    check_copy().map_err(|Failure { kind, error }| {
+        let directory = output_directory.display();
+        Failure {
+            kind,
+            error: error.context(format!("{directory} is no backup and can be deleted")),
+        }
+    })?;
+    // A node keeps the old blocks of a lane that it has left.
+    heights.retain(|lane, _| requirements.iter().all(|required| required.lanes.contains(lane)));
+    if let Some(bytes) = registry_cache {
+        write_file_durably(&output_directory.join(REGISTRY_CACHE_NAME), &bytes).or_unavailable()?;
+    }
+    // Under full replication the backup's user needs no access to the key.
+    if let Ok(key) = read_key_file(&config.key_file) {
+        BackupRecord::write_node_key(&output_directory, &key.public_key())?;
+    }
+    let record = BackupRecord::new(network_id, created_at, heights);
+    record.write(&output_directory)?;
+
+    let is_current = requirements.is_some_and(|requirements| requirements.is_confirmed());
     let mut result = serde_json::json!(record);
     result["directory"] = output_directory.to_string_lossy().into();
     result["written_bytes"] = written_bytes.into();
+    result["is_current"] = is_current.into();
     options.output.print_result(&result, || {
+        let note = match is_current {
+            true => "",
+            false => "\nIt was not compared with the network, so other nodes may hold later blocks.",
+        };
         format!(
-            "Wrote {written_bytes} bytes to {}: {record}.\nA backup holds no key; keep a copy of {}.",
+            "Wrote {written_bytes} bytes to {}: {record}.{note}\nA backup holds no key; keep a copy of {}.",
             output_directory.display(),
             config.key_file.display()
         )
     });
     Ok(())
+}
+
+/// Returns the latest registry in the files of the storage node of `config`. As at a start, a copy
+/// that is damaged or of another history is ignored.
+pub(super) fn read_node_registry(config: &NodeConfig) -> CommandResult<Registry> {
+    let copies =
+        [config.data_directory.join(REGISTRY_CACHE_NAME), get_node_registry_path(&config.key_file)];
+    Ok(copies.iter().fold(read_registry(&config.network_file)?, |registry, path| {
+        apply_registry_file(registry.clone(), path).unwrap_or(registry)
+    }))
+}
+
+/// Returns a client that gives up soon, because the network may be down. It needs a runtime.
+pub(super) fn create_client(registry: Registry) -> Client {
+    Client::new(registry).with_timeout(NETWORK_TIMEOUT)
+}
+
+/// Returns the Raft logs and data lanes of the network of `registry`.
+pub(super) fn list_all_lanes(registry: &Registry) -> Vec<LaneId> {
+    let parameters = registry.parameters();
+    let cuts = parameters.has_cuts().then_some(LaneId::CUTS);
+    parameters.lanes().chain(cuts).chain([LaneId::CONTROL]).collect()
+}
+
+/// Returns the lanes that the storage node with `key` must hold. Those of an unlisted key are unknown.
+pub(super) fn list_node_lanes(registry: &Registry, key: &PublicKey) -> Option<Vec<LaneId>> {
+    let (node, mut lanes) = (registry.find_node_by_key(key)?, list_all_lanes(registry));
+    lanes.retain(|lane| {
+        registry.parameters().has_cuts()
+            || *lane == LaneId::CONTROL
+            || registry.get_replicas(*lane).contains(&node.id)
+    });
+    Some(lanes)
+}
+
+/// Opens the store on `disk`, whose data directory is `directory`, without changing it.
+pub(super) fn open_image(
+    disk: Arc<dyn Disk>,
+    directory: &Path,
+    network_id: NetworkId,
+) -> CommandResult<StoreImage> {
+    StoreImage::open(disk, network_id).map_err(|error| {
+        classify_error(&error, anyhow!("cannot read {}: {error}", directory.display()))
+    })
+}
+
+/// Opens the backup in `directory`, and checks that it holds what its record says.
+pub(super) fn open_backup(
+    directory: &Path,
+    network_id: NetworkId,
+) -> CommandResult<(BackupRecord, StoreImage)> {
+    let (record, name) = (BackupRecord::read(directory)?, directory.display());
+    if record.network_id != network_id {
+        let error =
+            anyhow!("the backup {name} is of network {}, not of {network_id}", record.network_id);
+        return Err(Failure::invalid_input(error));
+    }
+    let disk = ReadOnlyDisk::open(directory, &[]).or_invalid_input()?;
+    let image = open_image(Arc::new(disk), directory, network_id)?;
+    let found = BackupRecord::new(network_id, record.created_at, image.list_heights());
+    if record.heights.iter().any(|(lane, height)| found.heights.get(lane).unwrap_or(&0) != height) {
+        return Err(Failure::check_failed(anyhow!(
+            "the backup {name} is damaged: it should hold {record}, and holds {found}"
+        )));
+    }
+    Ok((record, image))
+}
+
+pub(super) fn describe_copy_error(error: StoreError, source: &Path, destination: &Path) -> Failure {
+    let (source, destination) = (source.display(), destination.display());
+    let description = anyhow!(
+        "cannot copy {source} to {destination}, which is incomplete and can be deleted: {error}"
+    );
+    classify_error(&error, description)
+}
+
+fn classify_error(error: &StoreError, description: anyhow::Error) -> Failure {
+    match error {
+        StoreError::DamagedSource { .. } | StoreError::Corrupt { .. } => {
+            Failure::check_failed(description)
+        }
+        StoreError::WrongNetwork { .. } | StoreError::UnsupportedVersion { .. } => {
+            Failure::invalid_input(description)
+        }
+        _ => Failure::unavailable(description),
+    }
 }
 
 /// Creates and locks directories that hold no data yet.
@@ -92,40 +227,6 @@ pub(super) fn lock_empty_directories(
         }
     }
     DirectoryDisk::open(directory, added_volumes).or_invalid_input()
-}
-
-/// Copies a store and its cached registry, then writes the record that marks the copy complete.
-/// Each disk comes with its data directory. Returns the record and the number of bytes written.
-pub(super) fn copy_node_data(
-    (source, source_directory): (ReadOnlyDisk, &Path),
-    (destination, directory): (DirectoryDisk, &Path),
-    network_id: NetworkId,
-    created_at: u64,
-) -> CommandResult<(BackupRecord, u64)> {
-    // Read first, so that it holds no change that the copied control lane lacks.
-    let registry_cache = fs::read(source_directory.join(REGISTRY_CACHE_NAME)).ok();
-    let destination = Arc::new(destination);
-    let summary =
-        copy_store(Arc::new(source), destination.clone(), network_id).map_err(|error| {
-            let classify = match error {
-                StoreError::DamagedSource { .. } => Failure::check_failed,
-                StoreError::WrongNetwork { .. } | StoreError::UnsupportedVersion { .. } => {
-                    Failure::invalid_input
-                }
-                _ => Failure::unavailable,
-            };
-            classify(anyhow!(
-                "cannot copy {} to {}, which is incomplete and can be deleted: {error}",
-                source_directory.display(),
-                directory.display()
-            ))
-        })?;
-    if let Some(bytes) = registry_cache {
-        write_file_durably(&directory.join(REGISTRY_CACHE_NAME), &bytes).or_unavailable()?;
-    }
-    let record = BackupRecord::new(network_id, created_at, summary.heights);
-    record.write(directory)?;
-    Ok((record, summary.written_bytes))
 }
 
 /// Durably links each segment of `base` into `directory`.

@@ -4,89 +4,203 @@
 //! gates know that it was restored, and wait until its peers can refill it or an operator accepts
 //! the loss.
 
+mod registry;
+
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::anyhow;
-use veract_config::{BackupRecord, NodeConfig, read_key_file, read_registry};
-use veract_protocol::NodeRole;
-use veract_store::ReadOnlyDisk;
+use veract_config::{BackupRecord, NodeConfig, format_lane, read_key_file, read_registry};
+use veract_protocol::{LaneId, NodeRole, PublicKey, Registry};
+use veract_storage::Prefix;
+use veract_store::{ReadOnlyDisk, StoreImage, copy_lanes, copy_store};
 
-use super::backup::{copy_node_data, lock_empty_directories};
+use self::registry::LatestRegistry;
+use super::backup::{
+    create_client, describe_copy_error, list_all_lanes, list_node_lanes, lock_empty_directories,
+    open_backup,
+};
+use super::block_on;
 use crate::failure::{Classify, CommandResult, Failure};
 use crate::options::GlobalOptions;
 
 pub(super) const LOSS_DESCRIPTION: &str = "Later messages that no other storage node holds are lost, although \
     their senders hold assignments, and their slots are bound to other messages.";
 
-/// Fill the empty data directory of a stopped storage node from a backup
+const EXAMPLES: &str = "Examples:
+  veract restore /backups/monday --config nodes/storage-0/node.toml
+  veract restore /backups/monday/storage-* --config nodes/storage-0/node.toml";
+
+/// Fill the empty data directory of a stopped storage node from backups
 #[derive(clap::Args)]
-#[command(
-    after_help = "Example:\n  veract restore /backups/monday --config nodes/storage-0/node.toml"
-)]
+#[command(after_help = EXAMPLES)]
 pub struct Arguments {
-    /// A directory that `veract backup` wrote, for any storage node of the network
-    backup: PathBuf,
+    /// Directories that `veract backup` wrote, at most one per storage node. Together they must hold
+    /// every lane. Checkpoints come from this node's own backup, or else from the first
+    #[arg(required = true, value_name = "BACKUP")]
+    backups: Vec<PathBuf>,
     /// The storage node's configuration
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
+    /// Restore as empty each lane that no backup holds, and leave out the blocks that depend on it
+    #[arg(long)]
+    allow_incomplete: bool,
 }
 
-pub fn run(
-    Arguments { backup, config: config_file }: Arguments,
-    options: &GlobalOptions,
-) -> CommandResult {
-    let (config, original) = (NodeConfig::read(&config_file)?, BackupRecord::read(&backup)?);
-    let registry = read_registry(&config.network_file)?;
-    let network_id = registry.network_id();
-    if original.network_id != network_id {
-        let error =
-            anyhow!("the backup is of network {}, not of {network_id}", original.network_id);
-        return Err(Failure::invalid_input(error));
-    }
-    let node = registry.find_node_by_key(&read_key_file(&config.key_file)?.public_key());
+struct Backup {
+    directory: PathBuf,
+    record: BackupRecord,
+    node_key: Option<PublicKey>,
+    image: StoreImage,
+}
+
+pub fn run(arguments: Arguments, options: &GlobalOptions) -> CommandResult {
+    let config = NodeConfig::read(&arguments.config)?;
+    let known = read_registry(&config.network_file)?;
+    let (network_id, all_lanes) = (known.network_id(), list_all_lanes(&known));
+    let key = read_key_file(&config.key_file)?.public_key();
+    let backups = open_backups(&arguments.backups, &known, &key)?;
+    let copies = backups.iter().flat_map(|Backup { record, image, .. }| {
+        let lanes = all_lanes.iter().filter(|lane| record.get_height(**lane).is_some());
+        lanes.map(move |lane| (image, *lane))
+    });
+    let mut prefix = Prefix::select(&Vec::from_iter(copies), &known).or_check_failed()?;
+    let latest = LatestRegistry::find(&config, &backups, &prefix)?;
+    let node = latest.registry.find_node_by_key(&key);
     if let Some(node) = node.filter(|node| node.role != NodeRole::Storage) {
         return Err(Failure::invalid_input(anyhow!("{} is not a storage node", node.name)));
     }
-    let source = ReadOnlyDisk::open(&backup, &[]).or_invalid_input()?;
-    let directory = &config.data_directory;
-    let destination = lock_empty_directories(directory, &config.added_volumes)?;
-    let (record, _) = copy_node_data(
-        (source, &backup),
-        (destination, directory),
-        network_id,
-        original.created_at,
-    )?;
-    if record != original {
-        BackupRecord::remove(directory)?;
-        return Err(Failure::check_failed(anyhow!(
-            "the backup is damaged: it should hold {original}, and holds {record}"
-        )));
+    let own_lanes = list_node_lanes(&latest.registry, &key).unwrap_or(all_lanes.clone());
+    // The data of release 0.1 has no log of cuts.
+    let is_missing = |lane: &&LaneId| **lane != LaneId::CUTS && !prefix.lanes.contains_key(lane);
+    let missing_lanes = Vec::from_iter(all_lanes.iter().filter(is_missing).copied());
+    let mut heights = BTreeMap::new();
+    if missing_lanes.is_empty() || arguments.allow_incomplete {
+        prefix.exclude_orphaned_deliveries().or_check_failed()?;
+        heights.extend(missing_lanes.iter().map(|lane| (*lane, 0)));
+    } else {
+        check_missing_lanes(&missing_lanes, &own_lanes, &latest.registry)?;
     }
-    options.output.print_result(&record, || {
+    heights.extend(prefix.lanes.iter().map(|(lane, selected)| (*lane, selected.height)));
+
+    fill_directory(&config, &backups, &prefix, &own_lanes)?;
+    let registry_note = latest.install(&config)?;
+    let created_at = backups.iter().map(|backup| backup.record.created_at).min().unwrap_or(0);
+    let record = BackupRecord::new(network_id, created_at, heights);
+    record.write(&config.data_directory)?;
+
+    let excluded_count = prefix.count_excluded_blocks();
+    let mut result = serde_json::json!(record);
+    result["excluded_block_count"] = excluded_count.into();
+    options.output.print_result(&result, || {
+        let exclusion_note = match excluded_count {
+            0 => String::new(),
+            _ => format!(" {excluded_count} later blocks depend on missing ones, and stay only in the backups."),
+        };
         format!(
-            "Restored {record}.\nStart the node. It loses nothing if enough other storage nodes are \
-             ready to refill it, and otherwise waits for them.\n{}",
-            describe_consent(&config_file)
+            "Restored {record}.{exclusion_note}{registry_note}\nStart the node. It loses nothing if enough \
+             other storage nodes are ready to refill it, and otherwise waits for them.\n{}",
+            describe_consent(&arguments.config)
         )
     });
     Ok(())
 }
 
-/// Records the operator's consent if the node of `config` was restored and has not caught up since.
-/// Returns its backup in that case.
+/// Opens each of `directories` once. The backup of the node with `key` comes first.
+fn open_backups(
+    directories: &[PathBuf],
+    registry: &Registry,
+    key: &PublicKey,
+) -> CommandResult<Vec<Backup>> {
+    let mut seen = BTreeSet::new();
+    let is_new = |path: &&PathBuf| seen.insert(path.canonicalize().unwrap_or(path.to_path_buf()));
+    let open = |directory: &PathBuf| {
+        let (record, image) = open_backup(directory, registry.network_id())?;
+        let node_key = BackupRecord::read_node_key(directory)?;
+        Ok(Backup { directory: directory.clone(), record, node_key, image })
+    };
+    let mut backups =
+        directories.iter().filter(is_new).map(open).collect::<CommandResult<Vec<_>>>()?;
+    // Two copies from one node would count as two replicas of a block.
+    let mut directories_by_key = BTreeMap::new();
+    for Backup { directory, node_key, .. } in &backups {
+        if let Some(other) = node_key.and_then(|key| directories_by_key.insert(key, directory)) {
+            return Err(Failure::invalid_input(anyhow!(
+                "{} and {} are backups of the same node; pass only the later one",
+                other.display(),
+                directory.display()
+            )));
+        }
+    }
+    backups.sort_by_key(|backup| backup.node_key != Some(*key));
+    Ok(backups)
+}
+
+/// Allows backups without `missing_lanes` only if those are other nodes' lanes, and have leaders.
+fn check_missing_lanes(
+    missing_lanes: &[LaneId],
+    own_lanes: &[LaneId],
+    registry: &Registry,
+) -> CommandResult {
+    let is_served = !missing_lanes.iter().any(|lane| own_lanes.contains(lane))
+        && block_on(async {
+            let client = create_client(registry.clone());
+            let statuses = missing_lanes.iter().map(|lane| client.get_lane_status(*lane));
+            Ok(futures::future::try_join_all(statuses).await.is_ok())
+        })?;
+    match is_served {
+        true => Ok(()),
+        false => Err(Failure::invalid_input(anyhow!(
+            "no backup holds lanes {}. Pass the backups of all storage nodes, so that the lanes end \
+             consistently. If no copy of those lanes exists, add --allow-incomplete",
+            format_lanes(missing_lanes)
+        ))),
+    }
+}
+
+/// Copies `own_lanes` of `prefix` to the empty directories of `config`.
+fn fill_directory(
+    config: &NodeConfig,
+    backups: &[Backup],
+    prefix: &Prefix,
+    own_lanes: &[LaneId],
+) -> CommandResult {
+    let (first, directory) = (&backups[0], &config.data_directory);
+    let destination = Arc::new(lock_empty_directories(directory, &config.added_volumes)?);
+    let is_whole = backups.len() == 1
+        && prefix.count_excluded_blocks() == 0
+        && first.image.list_heights().keys().all(|lane| prefix.lanes.contains_key(lane));
+    // An unchanged copy keeps its format, so the release that wrote it can still open it.
+    let summary = if is_whole {
+        let source = ReadOnlyDisk::open(&first.directory, &[]).or_invalid_input()?;
+        copy_store(Arc::new(source), destination, first.record.network_id)
+    } else {
+        let lanes = prefix.lanes.iter().filter(|(lane, _)| own_lanes.contains(lane));
+        let lanes = lanes.map(|(lane, selected)| (selected.image, *lane, selected.height));
+        copy_lanes(&Vec::from_iter(lanes), &first.image, destination)
+    };
+    let source = if backups.len() == 1 { &first.directory } else { Path::new("the backups") };
+    summary.map(drop).map_err(|error| describe_copy_error(error, source, directory))
+}
+
+pub(super) fn format_lanes(lanes: &[LaneId]) -> String {
+    Vec::from_iter(lanes.iter().copied().map(format_lane)).join(", ")
+}
+
+/// Records the operator's consent for the node of `config`, which was restored from `record`.
 pub(super) fn accept_restore(
     config: &NodeConfig,
+    record: &BackupRecord,
     is_confirmed: bool,
-) -> CommandResult<Option<BackupRecord>> {
-    let Some(record) = BackupRecord::find(&config.data_directory)? else { return Ok(None) };
+) -> CommandResult {
     if !is_confirmed {
         return Err(Failure::invalid_input(anyhow!(
             "this node was restored from a backup with {record}. {LOSS_DESCRIPTION} To accept that, \
              repeat this command with --yes."
         )));
     }
-    BackupRecord::write_consent(&config.data_directory)?;
-    Ok(Some(record))
+    Ok(BackupRecord::write_consent(&config.data_directory)?)
 }
 
 fn describe_consent(config_file: &Path) -> String {

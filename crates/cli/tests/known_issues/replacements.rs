@@ -69,3 +69,36 @@ fn client_with_only_the_genesis_file_connects_through_a_drained_node() {
     });
     expect_failure!(assert!(failure.is_none(), "{failure:?}"));
 }
+
+#[test]
+fn backup_of_one_node_of_five_keeps_every_checkpoint() {
+    let layout = Layout { storage_count: 5, checkpoint_slots: Some(2), ..SMALL_LAYOUT };
+    let cluster = start_cluster(layout);
+    let (user, registry) = (User::new(&cluster), cluster.registry());
+    let process = wait_for_checkpoint(&user);
+    let holders = &registry.get_object_holders(process.parse().unwrap())[..3];
+    let names = Vec::from_iter((0..5).map(|index| format!("storage-{index}")));
+    let is_holder = |name: &str| holders.contains(&registry.find_node_by_name(name).unwrap().id);
+    let source = names.iter().find(|name| !is_holder(name)).unwrap();
+    run_json(user.directory, &format!("backup --config nodes/{source}/node.toml --out saved"));
+    // On a loaded machine, the node may have got a copy in place of a slow holder.
+    if user.directory.join("data").join(source).join("objects/packs").exists() {
+        _ = fs::remove_dir_all(user.directory.join("saved/objects"));
+    }
+    let state = user.run_lines(&format!("state {process} --slot 2")).remove(0);
+    let state_root = state["state_root"].as_str().unwrap().parse().unwrap();
+    cluster.kill_all_nodes().unwrap();
+    fs::remove_dir_all(user.directory.join("data")).unwrap();
+    for name in &names {
+        let config = format!("--config nodes/{name}/node.toml");
+        run_json(user.directory, &format!("restore saved {config}"));
+        run_json(user.directory, &format!("network accept-data-loss {config} --yes"));
+        cluster.start_node(name).unwrap();
+    }
+    wait_for_storage_nodes(&user, 5);
+    let has_root_object = tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let client = Client::new(registry.clone());
+        client.get_objects(process.parse().unwrap(), &[state_root]).await.is_ok()
+    });
+    expect_failure!(assert!(has_root_object));
+}

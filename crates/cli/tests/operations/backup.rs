@@ -8,7 +8,7 @@ use crate::load::Load;
 use crate::support::*;
 
 /// Runs the `sh` block that follows `heading` in docs/operations.md.
-fn run_documented_commands(directory: &Path, heading: &str) {
+pub fn run_documented_commands(directory: &Path, heading: &str) {
     let (_, section) = include_str!("../../../../docs/operations.md").split_once(heading).unwrap();
     let script = section.split("```").nth(1).unwrap().strip_prefix("sh").unwrap();
     let executable_directory = Path::new(EXECUTABLE).parent().unwrap().display();
@@ -19,7 +19,7 @@ fn run_documented_commands(directory: &Path, heading: &str) {
     assert!(output.status.success(), "{script}{}", String::from_utf8_lossy(&output.stderr));
 }
 
-fn start_network() -> ClusterDirectory {
+pub fn start_network() -> ClusterDirectory {
     let directory = ClusterDirectory::new();
     run_json(directory.path(), "cluster up --dir . --schedulers 2 --compute 3 --storage 3");
     run_json(directory.path(), "key generate --out user.key");
@@ -27,7 +27,7 @@ fn start_network() -> ClusterDirectory {
 }
 
 /// Spawns a process, and returns the command that sends it a message.
-fn spawn_counter(directory: &Path) -> String {
+pub fn spawn_counter(directory: &Path) -> String {
     let spawned = run_json(directory, "spawn example:counter --key user.key --wait");
     format!("send {} --key user.key --wait", spawned["process"].as_str().unwrap())
 }
@@ -61,7 +61,7 @@ fn restored_node_rejoins_a_running_tier_and_loses_nothing() {
     let send = spawn_counter(path);
     run_documented_commands(path, "## Backups");
     assert_eq!(run_json(path, &send)["slot"], 2);
-    let restore = "restore backups/monday --config nodes/storage-0/node.toml";
+    let restore = "restore backups/monday/storage-0 --config nodes/storage-0/node.toml";
     assert_failure(path, restore, 2, "is not empty");
     cluster.kill_node("storage-0").unwrap();
     run_documented_commands(path, "### Restoring one node");

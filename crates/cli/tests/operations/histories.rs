@@ -10,6 +10,7 @@ use veract_cluster::Cluster;
 use veract_protocol::policy::{PolicyAction, PolicyCommand};
 use veract_protocol::{NodeRole, SecretKey};
 
+use crate::restore_inputs::remove_registry_files;
 use crate::support::*;
 
 const ALL_STORAGE: [&str; 3] = ["storage-0", "storage-1", "storage-2"];
@@ -56,7 +57,11 @@ fn accept_data_loss(directory: &Path, name: &str) {
 /// Fills the disks of `names` from `backup`, in a stopped network. Other storage nodes keep theirs.
 fn restore_network(directory: &Path, backup: &str, names: &[&str], keeps_registry: bool) {
     run_json(directory, "cluster down --dir .");
-    for node in Cluster::open(Path::new(EXECUTABLE), directory).unwrap().nodes() {
+    let nodes = Cluster::open(Path::new(EXECUTABLE), directory).unwrap().nodes();
+    if !keeps_registry {
+        remove_registry_files(directory);
+    }
+    for node in nodes {
         let name = node.name.as_str();
         if node.role != NodeRole::Storage || names.contains(&name) {
             fs::remove_dir_all(&node.data_directory).unwrap();
@@ -65,12 +70,6 @@ fn restore_network(directory: &Path, backup: &str, names: &[&str], keeps_registr
             run_json(directory, &format!("restore {backup} --config nodes/{name}/node.toml"));
             accept_data_loss(directory, name);
         }
-        if !keeps_registry {
-            _ = fs::remove_file(node.config.with_file_name("network.registry"));
-        }
-    }
-    if !keeps_registry {
-        _ = fs::remove_file(directory.join("network.registry"));
     }
 }
 
@@ -99,6 +98,17 @@ fn running_workers_start_over_after_accepted_data_loss() {
         let pids = list_pids();
         ALL_STORAGE.iter().for_each(|name| cluster.kill_node(name).unwrap());
         fs::remove_dir_all(path.join("data/storage-1")).unwrap();
+        // Without cuts, only a restore makes the survivor's lanes fit each other.
+        if !cluster.registry().parameters().has_cuts() {
+            run_json(
+                path,
+                "backup --config nodes/storage-0/node.toml --out saved --allow-incomplete",
+            );
+            fs::remove_dir_all(path.join("data/storage-0")).unwrap();
+            for name in &ALL_STORAGE[..2] {
+                run_json(path, &format!("restore saved --config nodes/{name}/node.toml"));
+            }
+        }
         for name in &ALL_STORAGE[..2] {
             cluster.start_node(name).unwrap();
             let command = format!("network accept-data-loss --config nodes/{name}/node.toml --yes");

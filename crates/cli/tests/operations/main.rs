@@ -3,6 +3,7 @@
 mod addresses;
 mod authorization;
 mod backup;
+mod backup_completeness;
 mod benchmarks;
 mod checkpoint_space;
 mod cluster_commands;
@@ -20,6 +21,7 @@ mod mistakes;
 mod monitoring;
 mod policy;
 mod recovery;
+mod restore_inputs;
 mod runaways;
 mod sites;
 mod slowness;

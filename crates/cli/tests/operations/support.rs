@@ -70,6 +70,16 @@ pub fn wait_for_healthy_status(directory: &Path) -> Value {
     serde_json::from_slice(&stdout).unwrap()
 }
 
+/// Waits until the node `name` reports the restart gates of its logs.
+pub fn wait_for_report(cluster: &Cluster, name: &str) {
+    let url = cluster.find_node(name).unwrap().http_url;
+    wait_until("the node reports its gates", || {
+        let report = veract_cluster::fetch_report(&url, cluster.registry().network_id());
+        let reason = report.ok().and_then(|report| report.get_lane_unready_reason());
+        reason.is_some_and(|reason| reason.contains("restart gate"))
+    });
+}
+
 pub fn assert_failure(directory: &Path, arguments: &str, exit_code: i32, expected_text: &str) {
     let output = build_command(directory, arguments).output().unwrap();
     let text = format_output(&output);

@@ -5,6 +5,7 @@ mod certification;
 mod durability;
 mod election;
 mod follower;
+mod lag;
 mod leader;
 mod messaging;
 mod peers;
@@ -120,6 +121,7 @@ pub struct Replica {
     deferred_appends: Option<DeferredAppends>,
     repair: Repair,
     prober: Prober,
+    lag_meter: lag::LagMeter,
 }
 
 /// The `raft` crate reserves id 0.
@@ -191,6 +193,7 @@ impl Replica {
             deferred_appends: None,
             repair: Repair::default(),
             prober: Prober::default(),
+            lag_meter: lag::LagMeter::default(),
         };
         replica.refresh_membership(registry);
         replica.update_lost_segment_count(registry);
@@ -323,6 +326,7 @@ impl Replica {
             self.send_deferred_appends(context);
         }
         self.advance_gate(context);
+        self.measure_lag();
     }
 
     /// Returns when [`Self::flush`] is next due, or `None` if this node has no part in the lane.
@@ -400,6 +404,8 @@ impl Replica {
             last_height,
             certified_height: self.log().get_certified_height(),
             lag: self.announced_height.saturating_sub(self.get_committed_height()),
+            is_behind: self.is_behind(),
+            has_old_disk: self.disk_origin != DiskOrigin::Live,
             peer_lags: followers.map(|node| (node, self.get_peer_lag(node))).collect(),
             membership: self.get_last_membership(),
             is_changing_membership: self.is_member()

@@ -168,3 +168,21 @@ fn tier_stops_if_a_majority_knows_of_lost_records() {
         accept_data_loss(&mut cluster);
     }
 }
+
+#[test]
+fn member_that_hears_no_leader_is_not_reported_ready() {
+    let mut cluster = Cluster::start(3);
+    let index = (cluster.find_leader().unwrap() + 1) % 3;
+    let is_ready = |cluster: &Cluster, index: usize| {
+        let status = veract_machine::MachineStatus::from(cluster.get_replica(index).get_status());
+        status.unready_reason.is_none()
+    };
+    cluster.run_for(10 * SECOND);
+    assert!((0..3).all(|index| is_ready(&cluster, index)), "an idle lane stays ready");
+    cluster.connect_only(&[&[(index + 1) % 3, (index + 2) % 3]]);
+    cluster.commit_blocks(1);
+    cluster.run_for(5 * SECOND);
+    assert!(!is_ready(&cluster, index));
+    cluster.blocked_links.clear();
+    cluster.wait_until(2 * SECOND, |cluster| is_ready(cluster, index));
+}

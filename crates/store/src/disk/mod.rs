@@ -3,6 +3,7 @@
 mod directory;
 mod directory_sync;
 mod memory;
+mod overlay;
 mod read_only;
 mod statistics;
 mod volume;
@@ -14,6 +15,7 @@ use std::time::Duration;
 
 pub use directory::DirectoryDisk;
 pub use memory::{DiskSnapshot, MemoryDisk};
+pub(crate) use overlay::OverlayDisk;
 pub use read_only::ReadOnlyDisk;
 pub use statistics::WriteTimes;
 

@@ -6,6 +6,7 @@ use std::io::{self, ErrorKind};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use super::directory::{list_directory, read_tombstones};
 use super::{Disk, DiskFile, Placement, VolumeStatus};
@@ -74,6 +75,10 @@ impl Disk for ReadOnlyDisk {
 
     fn check_volumes(&self) -> Vec<VolumeStatus> {
         Vec::new()
+    }
+
+    fn pause_thread(&self, duration: Duration) {
+        std::thread::sleep(duration);
     }
 }
 

@@ -6,6 +6,7 @@ mod fingerprint_index;
 mod lookup;
 mod manifest;
 mod operation;
+mod prefix;
 mod proofs;
 mod recent_blocks;
 mod repair;

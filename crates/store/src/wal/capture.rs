@@ -2,16 +2,16 @@
 
 use super::file::{
     FileEnd, VERSION_FILE_SEQUENCE, WAL_DIRECTORY, WAL_SUFFIX, WalHeader, find_header_end,
-    get_file_name, parse_sequences,
+    get_file_name, is_header_damaged, parse_sequences,
 };
-use crate::error::{Result, ignore_damage};
+use crate::error::{Result, StoreError, ignore_damage};
 use crate::files::Files;
 
 /// Files by name.
 pub(crate) type CapturedFiles = Vec<(String, Vec<u8>)>;
 
 /// Runs `read_other_files`, and returns its result with the log's valid records from before that
-/// call until after it. Returns `None` if the log changed too much meanwhile, or is damaged.
+/// call until after it. Returns `None` if the log changed too much meanwhile, or has a gap.
 ///
 /// A file that is released before the call is superseded by manifests and records from before the
 /// call. A manifest that the call reads follows an fsync of all earlier records of all lanes.
@@ -32,6 +32,7 @@ pub(crate) fn capture_log<T>(
         return Ok(None);
     }
     let (mut captured, mut end, mut has_unused_file) = (Vec::new(), None::<FileEnd>, false);
+    let mut last_damaged_header = None;
     for sequence in sequences {
         let name = get_file_name(sequence);
         let Some(mut bytes) = read_file(&name)? else { return Ok(None) };
@@ -40,6 +41,9 @@ pub(crate) fn capture_log<T>(
             return Ok(None);
         }
         let Some(header) = WalHeader::parse(files, sequence, &bytes)? else {
+            if is_header_damaged(&bytes) {
+                return Ok(None);
+            }
             has_unused_file = true;
             continue;
         };
@@ -50,12 +54,34 @@ pub(crate) fn capture_log<T>(
             return Ok(None);
         }
         let last_record = header.scan_records(&bytes).last();
-        bytes.truncate(last_record.map_or(find_header_end(&bytes), |(_, range)| range.end));
+        let end_offset = last_record.map_or(find_header_end(&bytes), |(_, range)| range.end);
+        last_damaged_header = has_later_records(&header, &bytes, end_offset).then_some(header);
+        bytes.truncate(end_offset);
         bytes.shrink_to_fit();
         end = Some(FileEnd { sequence, offset: bytes.len() as u64 });
         captured.push((name, bytes));
     }
+    // No header names the end of the last file. Its invalid record may also have been read too early.
+    if let Some((header, end)) = last_damaged_header.zip(end) {
+        let file_name = get_file_name(end.sequence);
+        let Some(bytes) = read_file(&file_name)? else { return Ok(None) };
+        if header.scan_records_from(&bytes, end.offset as usize).next().is_none() {
+            return match ignore_damage(files.disk.open_file(&file_name))? {
+                Some(_) => Err(StoreError::DamagedSource { file_name }),
+                None => Ok(None),
+            };
+        }
+    }
     let name = get_file_name(VERSION_FILE_SEQUENCE);
     captured.splice(..0, read_file(&name)?.map(|bytes| (name, bytes)));
     Ok(Some((other_files, captured)))
+}
+
+/// Whether the file `bytes` has a record that was written after the one at `offset` was durable.
+/// Earlier releases marked no batches, so in their files every later record counts.
+fn has_later_records(header: &WalHeader, bytes: &[u8], offset: usize) -> bool {
+    match header.scan_records(bytes).next() {
+        Some(([], _)) => header.has_batch_after(bytes, offset),
+        _ => header.find_records_after(bytes, offset).next().is_some(),
+    }
 }

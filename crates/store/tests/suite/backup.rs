@@ -11,6 +11,7 @@ use veract_store::*;
 
 use crate::contract::build_objects;
 use crate::crash::list_seeds;
+use crate::log_damage::damage_record;
 use crate::model::{LANE, LaneModel, extend_lane, finish_maintenance, open_store};
 use crate::workload::NETWORK_ID;
 
@@ -167,4 +168,73 @@ fn damaged_or_foreign_source_is_refused() {
     assert!(matches!(result, Err(StoreError::WrongNetwork { .. })) && copy.get_used_bytes() == 0);
     let file_name = disk.flip_random_bit("segments").unwrap();
     assert_eq!(copy_disk(&disk, &copy), Err(StoreError::DamagedSource { file_name }));
+}
+
+#[test]
+fn source_with_a_damaged_or_incomplete_log_is_refused() {
+    let (disk, mut model) = (MemoryDisk::new(1), LaneModel::new(LANE));
+    (0..2).for_each(|_| extend_lane(&open_store(&disk), &mut model, 3));
+    let faults: [&dyn Fn(&MemoryDisk); 3] = [
+        &|disk| damage_record(disk, model.blocks[3].bytes()),
+        &|disk| damage_record(disk, model.blocks[0].bytes()),
+        &|disk| disk.remove_file("wal/0000000000000001.wal").unwrap(),
+    ];
+    for inject_fault in faults {
+        let source = crate::imitation::copy_disk(&disk, 1);
+        assert_eq!(copy_disk(&source, &MemoryDisk::new(1)).unwrap().heights[&LANE], 6);
+        inject_fault(&source);
+        let result = copy_disk(&source, &MemoryDisk::new(1));
+        assert!(matches!(result, Err(StoreError::DamagedSource { .. })), "{result:?}");
+    }
+}
+
+#[test]
+fn source_without_the_manifests_of_a_lane_is_refused() {
+    let disk = MemoryDisk::new(1);
+    extend_lane(&open_store(&disk), &mut LaneModel::new(LANE), 100);
+    disk.remove_file("manifests/0.manifest").unwrap();
+    disk.remove_file("manifests/0.manifest-copy").unwrap();
+    let result = copy_disk(&disk, &MemoryDisk::new(1));
+    assert!(matches!(result, Err(StoreError::DamagedSource { .. })), "{result:?}");
+}
+
+#[test]
+fn existing_segment_that_starts_at_another_block_is_replaced() {
+    let (copy, mut model) = (MemoryDisk::new(1), LaneModel::new(LANE));
+    let sizes = [20, 1, 100].map(|entry_count| model.build_block(entry_count).bytes().len());
+    // The second segment ends at block 3 on both disks, and starts at block 3 or at block 2.
+    for segment_bytes in [sizes[0] + 1, sizes[0]] {
+        let disk = MemoryDisk::new(1);
+        let options = StoreOptions { segment_bytes, ..StoreOptions::for_simulation() };
+        let store = Store::open(Arc::new(disk.clone()), NETWORK_ID, options).unwrap();
+        let log = store.open_lane(LANE);
+        model.blocks.iter().for_each(|block| log.append(block.clone()));
+        log.set_certificate(model.certify(3));
+        store.sync().unwrap();
+        finish_maintenance(&store);
+        assert_eq!(disk.list_files("lane-0/segments").unwrap().len(), 2);
+        copy_disk(&disk, &copy).unwrap();
+    }
+    copy.remove_file(RESTORE_MARKER_NAME).unwrap();
+    model.assert_equal(&open_store(&copy).open_lane(LANE));
+}
+
+#[test]
+fn copy_of_lanes_ends_at_any_sealed_or_unsealed_height() {
+    let (disk, mut model) = (MemoryDisk::new(1), LaneModel::new(LANE));
+    extend_lane(&open_store(&disk), &mut model, 30);
+    let image = StoreImage::open(Arc::new(disk), NETWORK_ID).unwrap();
+    for height in (0..=30).rev() {
+        let copy = MemoryDisk::new(1);
+        copy_lanes(&[(&image, LANE, height)], &image, Arc::new(copy.clone())).unwrap();
+        copy.simulate_power_loss();
+        copy.remove_file(RESTORE_MARKER_NAME).unwrap();
+        let (store, mut prefix) = (open_store(&copy), model.clone());
+        prefix.certificate.take_if(|_| height < 30);
+        prefix.truncate_after(height);
+        finish_maintenance(&store);
+        prefix.assert_equal(&store.open_lane(LANE));
+        extend_lane(&store, &mut prefix, 10);
+        prefix.assert_equal(&open_store(&copy).open_lane(LANE));
+    }
 }

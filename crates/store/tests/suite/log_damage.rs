@@ -27,7 +27,7 @@ fn list_log_files(disk: &MemoryDisk, suffix: &str) -> Vec<(String, Vec<u8>)> {
 }
 
 /// Flips a bit in each copy of `pattern` in the log.
-fn damage_record(disk: &MemoryDisk, pattern: &[u8]) {
+pub fn damage_record(disk: &MemoryDisk, pattern: &[u8]) {
     for (name, mut bytes) in list_log_files(disk, ".wal") {
         for offset in Vec::from_iter(memchr::memmem::find_iter(&bytes, pattern)) {
             bytes[offset] ^= 1;

@@ -5,9 +5,11 @@ use std::path::PathBuf;
 use anyhow::anyhow;
 use serde_json::json;
 use veract_cluster::fetch_local_report;
-use veract_config::{NodeConfig, format_lane, read_registry};
+use veract_config::{BackupRecord, LaneReport, NodeConfig, format_lane, read_key_file};
 use veract_protocol::NodeRole;
 
+use super::loss_check::LossCheck;
+use crate::commands::backup::{list_node_lanes, read_node_registry};
 use crate::commands::block_on;
 use crate::commands::restore::{LOSS_DESCRIPTION, accept_restore};
 use crate::failure::{Classify, CommandResult, Failure};
@@ -26,27 +28,38 @@ pub struct Arguments {
 
 pub fn run(arguments: Arguments, options: &GlobalOptions) -> CommandResult {
     let config = NodeConfig::read(&arguments.config)?;
-    let backup = accept_restore(&config, arguments.yes)?;
-    let network_id = read_registry(&config.network_file)?.network_id();
-    let report = fetch_local_report(&config, network_id);
-    if let (Some(record), Err(_)) = (backup, &report) {
+    let registry = read_node_registry(&config)?;
+    let backup = BackupRecord::find(&config.data_directory)?;
+    let report = fetch_local_report(&config, registry.network_id());
+    let check = LossCheck::new(&registry, report.as_ref().ok(), backup.as_ref());
+    if let Some(record) = &backup {
+        let key = read_key_file(&config.key_file)?.public_key();
+        check.check_deliveries(&list_node_lanes(&registry, &key).unwrap_or_default())?;
+        accept_restore(&config, record, arguments.yes)?;
+    }
+    if let (Some(record), Err(_)) = (&backup, &report) {
         options.output.print_result(&json!({ "backup": record }), || {
             format!("The node will start from {record}. {LOSS_DESCRIPTION}")
         });
         return Ok(());
     }
-    let report = report.map_err(anyhow::Error::msg).or_unavailable()?;
+    let report = report.as_ref().map_err(|error| anyhow!("{error}")).or_unavailable()?;
     let name = &report.name;
-    let reason = report.get_unready_reason().filter(|_| report.role == NodeRole::Storage);
+    let is_gated = |lane: &&LaneReport| {
+        lane.unready_reason.is_some() && lane.get_gauge("replication_is_behind") == 0
+    };
+    let lanes = Vec::from_iter(report.lanes.iter().filter(is_gated).map(|lane| lane.lane));
+    let reason = report.get_unready_reason();
+    let reason = reason.filter(|_| report.role == NodeRole::Storage && !lanes.is_empty());
     let reason = reason.ok_or(anyhow!("{name} is not a gated storage node")).or_invalid_input()?;
+    check.check_deliveries(&lanes)?;
+    check.check_registry_version(&lanes)?;
     if !arguments.yes {
         return Err(Failure::invalid_input(anyhow!(
             "{name}: {reason}.\nContinuing without those nodes can lose assignments that clients \
              hold. Start them if at all possible; otherwise repeat this command with --yes."
         )));
     }
-    let gated_lanes = report.lanes.iter().filter(|lane| lane.unready_reason.is_some());
-    let lanes: Vec<_> = gated_lanes.map(|lane| lane.lane).collect();
     block_on(async { Ok(veract_node::accept_data_loss(&config, &lanes).await?) })?;
     let lanes: Vec<_> = lanes.into_iter().map(format_lane).collect();
     options.output.print_result(&json!({ "name": name, "lanes": lanes }), || {

@@ -4,6 +4,7 @@ mod accept_data_loss;
 mod add_node;
 mod administrator;
 mod init;
+mod loss_check;
 mod remove_node;
 mod restart;
 mod rotate_administrator;

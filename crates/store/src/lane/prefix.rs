@@ -1,0 +1,32 @@
+//! Describes the sealed part of a prefix of a lane.
+
+use veract_protocol::Height;
+
+use super::LaneLog;
+use super::manifest::{Manifest, get_segment_name};
+use super::proofs::StoredTree;
+use super::tree::get_peaks;
+use crate::error::Result;
+
+impl LaneLog {
+    /// Returns `manifest`, which this log has had, without the segments that end above `height`. Blocking.
+    pub(crate) fn truncate_manifest(
+        &self,
+        manifest: &Manifest,
+        height: Height,
+    ) -> Result<Manifest> {
+        let mut prefix = manifest.clone();
+        prefix.segments.retain(|segment| segment.last_height <= height);
+        let last_height = prefix.get_last_height();
+        prefix.peaks = get_peaks(&StoredTree(self), last_height)?;
+        prefix.term_starts.retain(|(first_height, _)| *first_height <= last_height);
+        for number in prefix.get_segment_count()..manifest.get_segment_count() {
+            let file = self.0.shared.files.disk.open_file(&get_segment_name(self.0.id, number))?;
+            prefix.stored_bytes = prefix.stored_bytes.saturating_sub(file.get_length()?);
+            for height in manifest.get_heights(number) {
+                prefix.entry_count -= self.read_block(height)?.entries().count() as u64;
+            }
+        }
+        Ok(prefix)
+    }
+}
