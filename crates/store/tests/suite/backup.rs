@@ -173,7 +173,14 @@ fn damaged_or_foreign_source_is_refused() {
 #[test]
 fn source_with_a_damaged_or_incomplete_log_is_refused() {
     let (disk, mut model) = (MemoryDisk::new(1), LaneModel::new(LANE));
-    (0..2).for_each(|_| extend_lane(&open_store(&disk), &mut model, 3));
+    // Without maintenance, each start writes one file.
+    for _ in 0..2 {
+        let store = open_store(&disk);
+        for _ in 0..3 {
+            store.open_lane(LANE).append(model.build_block(1));
+            store.sync().unwrap();
+        }
+    }
     let faults: [&dyn Fn(&MemoryDisk); 3] = [
         &|disk| damage_record(disk, model.blocks[3].bytes()),
         &|disk| damage_record(disk, model.blocks[0].bytes()),
@@ -201,9 +208,9 @@ fn source_without_the_manifests_of_a_lane_is_refused() {
 #[test]
 fn existing_segment_that_starts_at_another_block_is_replaced() {
     let (copy, mut model) = (MemoryDisk::new(1), LaneModel::new(LANE));
-    let sizes = [20, 1, 100].map(|entry_count| model.build_block(entry_count).bytes().len());
+    let sizes = [20, 10, 200].map(|entry_count| model.build_block(entry_count).bytes().len());
     // The second segment ends at block 3 on both disks, and starts at block 3 or at block 2.
-    for segment_bytes in [sizes[0] + 1, sizes[0]] {
+    let lengths = [sizes[0] + sizes[1], sizes[0]].map(|segment_bytes| {
         let disk = MemoryDisk::new(1);
         let options = StoreOptions { segment_bytes, ..StoreOptions::for_simulation() };
         let store = Store::open(Arc::new(disk.clone()), NETWORK_ID, options).unwrap();
@@ -214,7 +221,9 @@ fn existing_segment_that_starts_at_another_block_is_replaced() {
         finish_maintenance(&store);
         assert_eq!(disk.list_files("lane-0/segments").unwrap().len(), 2);
         copy_disk(&disk, &copy).unwrap();
-    }
+        disk.open_file("lane-0/segments/0000000001.segment").unwrap().get_length().unwrap()
+    });
+    assert!(lengths[0] < lengths[1], "{lengths:?}");
     copy.remove_file(RESTORE_MARKER_NAME).unwrap();
     model.assert_equal(&open_store(&copy).open_lane(LANE));
 }
