@@ -170,7 +170,12 @@ async fn complete_registry(registry: Registry, key: PublicKey) -> Arc<Registry> 
     }
     tracing::info!(%key, "the genesis file does not list this key; fetching the registry");
     let client = Client::new(registry);
-    while let Err(error) = client.refresh_registry().await {
+    // One replica's registry proves that it has the key, but only a majority that none has it.
+    let fetch_registry = async || match client.refresh_registry().await?.find_node_by_key(&key) {
+        Some(_) => Ok(()),
+        None => client.get_current_registry().await.map(drop),
+    };
+    while let Err(error) = fetch_registry().await {
         tracing::warn!(%key, %error, "cannot fetch the registry to look up this key");
         tokio::time::sleep(REGISTRY_RETRY_DELAY).await;
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tokio::sync::watch;
 use veract_client::Client;
-use veract_protocol::{AdministratorCommand, Registry};
+use veract_protocol::{AdministratorCommand, Registry, SiteId};
 
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 
@@ -17,6 +17,11 @@ pub(crate) async fn submit_site_command(
     loop {
         let registry = registries.borrow().clone();
         if registry.command_count() > command.sequence {
+            if registry.get_site_name(SiteId(0)).is_none() {
+                tracing::warn!(
+                    "another command preceded the inventory's sites; record them with `veract network set-site`"
+                );
+            }
             return;
         }
         // Every storage node submits it, so all but one are refused.

@@ -1,6 +1,7 @@
 //! Operating a network through the `veract` binary, with one OS process per node.
 
 mod addresses;
+mod administration;
 mod authorization;
 mod backup;
 mod backup_completeness;

@@ -16,8 +16,8 @@ use veract_protocol::{
     MembershipChange, NodeDescriptor, NodeRole, NodeStatus, PublicKey, Registry, RegistryVersion,
 };
 
-use super::administrator::{Administrator, AdministratorArguments};
-use crate::failure::{CommandResult, Failure, FailureKind};
+use super::administrator::{Administrator, AdministratorArguments, lock_path};
+use crate::failure::{Classify, CommandResult, Failure, FailureKind};
 use crate::options::GlobalOptions;
 
 const LOCAL_HOST: &str = "127.0.0.1";
@@ -50,18 +50,22 @@ pub struct Arguments {
 }
 
 pub async fn run(arguments: Arguments, options: &GlobalOptions) -> CommandResult {
+    // Concurrent commands would choose the same name, and write each other's files.
+    let network_file = std::path::absolute(options.find_network_file()?).or_invalid_input()?;
+    let _lock = network_file.parent().map(lock_path).transpose()?;
     let administrator = Administrator::connect(&arguments.administrator, options).await?;
     let (directory, registry) = (&administrator.directory, administrator.client.registry());
     let group = build_group(&arguments, directory, &registry)?;
     let (descriptor, registry_version) = match find_registered_node(&group, &registry)? {
-        Some(descriptor) => (descriptor, registry.version()),
+        Some(descriptor) => {
+            administrator.save_registry(registry.version()).await?;
+            (descriptor, registry.version())
+        }
         None => register_node(&arguments, group, &administrator).await?,
     };
     if descriptor.role == NodeRole::Storage {
         administrator.save_node_registry(&descriptor.name).await?;
     }
-    // Best effort: a leftover marker makes one later command report this node again.
-    let _ = remove_file_durably(&get_pending_marker(directory, &descriptor.name));
 
     let config = directory.node_config_file(&descriptor.name);
     let config = config.to_string_lossy();
@@ -77,6 +81,9 @@ pub async fn run(arguments: Arguments, options: &GlobalOptions) -> CommandResult
              local cluster with `veract cluster up`."
         )
     });
+    // After the output, whose failure the caller answers with a repetition. Best effort: a leftover
+    // marker makes one later command report this node again.
+    let _ = remove_file_durably(&get_pending_marker(directory, name));
     Ok(())
 }
 

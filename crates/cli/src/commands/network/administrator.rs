@@ -1,15 +1,16 @@
 //! Signs and applies membership changes.
 
+use std::fs::File;
 use std::path::{Path, PathBuf};
 
 use anyhow::anyhow;
 use veract_client::Client;
 use veract_config::{
-    NetworkDirectory, get_node_registry_path, read_key_file, read_registry, write_registry_file,
-    write_registry_updates,
+    ConfigError, NetworkDirectory, get_node_registry_path, read_key_file, read_registry,
+    read_site_command, write_registry_file, write_registry_updates,
 };
 use veract_protocol::{
-    AdministratorCommand, MembershipChange, RegistryChange, RegistryVersion, SecretKey,
+    AdministratorCommand, MembershipChange, Registry, RegistryChange, RegistryVersion, SecretKey,
 };
 
 use crate::failure::{Classify, CommandResult, Failure};
@@ -65,6 +66,12 @@ impl Administrator {
         client.refresh_registry().await?;
         // Commands are checked against this registry, so it must not be a deposed leader's.
         client.get_current_registry().await?;
+        // The inventory's sites are signed as the first command, and any other would void them.
+        if client.registry().command_count() == 0
+            && let Some(command) = find_site_command(&directory, &client.registry())?
+        {
+            client.change_membership(command).await?;
+        }
         Ok(Self { client, directory, network_file, key, output: options.output })
     }
 
@@ -95,7 +102,10 @@ impl Administrator {
 
     /// Updates the registry file beside the genesis file.
     pub async fn save_registry(&self, minimum_version: RegistryVersion) -> CommandResult {
-        let updates = self.client.get_registry_history(minimum_version).await?;
+        // Otherwise a slower command could replace the file with an older registry.
+        let _lock = lock_path(&self.network_file)?;
+        let version = self.client.get_current_registry().await?.version().max(minimum_version);
+        let updates = self.client.get_registry_history(version).await?;
         write_registry_updates(&self.network_file, &updates)?;
         Ok(())
     }
@@ -111,4 +121,19 @@ impl Administrator {
         }
         Ok(())
     }
+}
+
+/// Waits until no other command holds `path`, and holds it until the result is dropped.
+pub fn lock_path(path: &Path) -> CommandResult<File> {
+    let file = File::open(path).and_then(|file| file.lock().map(|()| file));
+    Ok(file.map_err(ConfigError::from_io("lock", path))?)
+}
+
+fn find_site_command(
+    directory: &NetworkDirectory,
+    registry: &Registry,
+) -> CommandResult<Option<AdministratorCommand>> {
+    let nodes = registry.nodes().iter();
+    let mut commands = nodes.map(|node| read_site_command(&directory.node_config_file(&node.name)));
+    Ok(commands.find_map(Result::transpose).transpose()?)
 }

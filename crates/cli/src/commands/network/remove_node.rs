@@ -124,6 +124,10 @@ async fn drain_node(administrator: &Administrator, arguments: &Arguments) -> Com
         let command = administrator.sign_change(MembershipChange::Drain(node.id))?;
         administrator.apply_command(command).await?;
     }
+    if node.status >= NodeStatus::Draining {
+        // An earlier attempt may have ended before it wrote the file.
+        administrator.save_registry(administrator.client.registry().version()).await?;
+    }
     if !arguments.no_wait {
         let timeout = Duration::from_secs(arguments.timeout.into());
         tokio::time::timeout(timeout, wait_until_drained(&administrator.client, &node))

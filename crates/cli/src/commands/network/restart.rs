@@ -1,12 +1,14 @@
 //! `veract network restart`: a rolling restart through the operator's own remote command.
 
 use std::process::Command;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::anyhow;
 use serde_json::json;
 use veract_cluster::{fetch_report, fetch_reports};
-use veract_protocol::{Node, NodeStatus, Registry};
+use veract_config::NodeReport;
+use veract_protocol::{Node, NodeStatus, Registry, RegistryVersion};
 
 use super::remove_node::find_node;
 use super::status::load_latest_registry;
@@ -29,20 +31,26 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments, options: &GlobalOptions) -> CommandResult {
-    let registry = load_latest_registry(options)?;
-    let nodes: Vec<Node> = match arguments.names.as_slice() {
-        [] => list_members(&registry).cloned().collect(),
-        names => names.iter().map(|name| find_node(&registry, name)).collect::<Result<_, _>>()?,
-    };
-    let timeout = Duration::from_secs(arguments.timeout);
-    for node in &nodes {
-        wait_until_ok(timeout, || check_peers_ready(&registry, node))?;
+    let mut registry = load_latest_registry(options)?;
+    let named_nodes = arguments.names.iter().map(|name| find_node(&registry, name));
+    let mut named_nodes = named_nodes.collect::<Result<Vec<_>, _>>()?.into_iter();
+    let (timeout, mut names) = (Duration::from_secs(arguments.timeout), Vec::new());
+    // The list of members may grow when the registry is updated.
+    while let Some(node) = match arguments.names.is_empty() {
+        true => list_members(&registry).find(|node| !names.contains(&node.name)).cloned(),
+        false => named_nodes.next(),
+    } {
+        wait_until_ok(timeout, || {
+            let reported_version = check_peers_ready(&registry, &node)?;
+            update_registry(&mut registry, reported_version, options)
+        })?;
+        let node = &find_node(&registry, &node.name)?;
         options.output.print_progress(format_args!("Restarting {}", node.name));
         let restart_time = Instant::now();
         run_restart_command(&arguments.command, node)?;
         wait_until_ok(timeout, || check_restarted(&registry, node, restart_time))?;
+        names.push(node.name.clone());
     }
-    let names: Vec<_> = nodes.iter().map(|node| &node.name).collect();
     let result = json!({ "restarted": names });
     options.output.print_result(&result, || format!("Restarted {} nodes.", names.len()));
     Ok(())
@@ -68,16 +76,42 @@ fn run_restart_command(command: &str, node: &Node) -> CommandResult {
 }
 
 /// Checks that every other node of `node`'s role is ready, so that stopping it is the only outage.
-fn check_peers_ready(registry: &Registry, node: &Node) -> Result<(), String> {
-    let is_peer = |peer: &&Node| peer.role == node.role && peer.id != node.id;
-    let peers: Vec<_> = list_members(registry).filter(is_peer).collect();
+/// Returns the latest registry version that any of them, or `node`, reports.
+fn check_peers_ready(registry: &Registry, node: &Node) -> Result<RegistryVersion, String> {
+    let peers: Vec<_> = list_members(registry).filter(|peer| peer.role == node.role).collect();
     let urls: Vec<_> = peers.iter().map(|peer| peer.http_url.as_str()).collect();
+    let mut version = 0;
     for (peer, report) in peers.iter().zip(fetch_reports(&urls, registry.network_id())) {
-        if let Some(reason) = report.map_or_else(Some, |report| report.get_unready_reason()) {
+        version = version.max(report.as_ref().map_or(0, |report| report.registry_version));
+        if let Some(reason) = find_unready_reason(peer, report).filter(|_| peer.id != node.id) {
             return Err(format!("{} is not ready: {reason}", peer.name));
         }
     }
-    Ok(())
+    Ok(version)
+}
+
+fn find_unready_reason(node: &Node, report: Result<NodeReport, String>) -> Option<String> {
+    report.map_or_else(Some, |report| match report.node_id == node.id {
+        true => report.get_unready_reason(),
+        false => Some(format!("{} answers at its address", report.name)),
+    })
+}
+
+/// Advances `registry` to `version`, and fails if the members that were checked may not be the current ones.
+fn update_registry(
+    registry: &mut Arc<Registry>,
+    version: RegistryVersion,
+    options: &GlobalOptions,
+) -> Result<(), String> {
+    let command_count = registry.command_count();
+    if registry.version() < version {
+        *registry =
+            load_latest_registry(options).map_err(|failure| format!("{:#}", failure.error))?;
+    }
+    let is_current = registry.version() >= version && registry.command_count() == command_count;
+    is_current
+        .then_some(())
+        .ok_or_else(|| format!("the node list is older than registry version {version}"))
 }
 
 fn check_restarted(registry: &Registry, node: &Node, restart_time: Instant) -> Result<(), String> {
@@ -85,13 +119,15 @@ fn check_restarted(registry: &Registry, node: &Node, restart_time: Instant) -> R
         Ok(report) if Duration::from_millis(report.uptime_ms) > restart_time.elapsed() => {
             Some("the old process still runs".to_owned())
         }
-        Ok(report) => report.get_unready_reason(),
-        Err(reason) => Some(reason),
+        report => find_unready_reason(node, report),
     };
     reason.map_or(Ok(()), |reason| Err(format!("{} is not ready: {reason}", node.name)))
 }
 
-fn wait_until_ok(timeout: Duration, check: impl Fn() -> Result<(), String>) -> CommandResult {
+fn wait_until_ok(
+    timeout: Duration,
+    mut check: impl FnMut() -> Result<(), String>,
+) -> CommandResult {
     let start_time = Instant::now();
     while let Err(reason) = check() {
         if start_time.elapsed() >= timeout {

@@ -1,0 +1,116 @@
+//! The administrator's commands when they are repeated, concurrent or ahead of some nodes.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::path::Path;
+use std::time::Duration;
+
+use veract_cluster::reserve_port_pairs;
+use veract_config::{NodeConfig, read_key_file, read_registry};
+
+use crate::support::*;
+
+fn start_in_directory() -> ClusterDirectory {
+    let directory = ClusterDirectory::new();
+    run_json(directory.path(), "cluster up --dir . --schedulers 1 --compute 3 --storage 3");
+    directory
+}
+
+fn count_saved_commands(path: &Path) -> u64 {
+    read_registry(&path.join("network.toml")).unwrap().command_count()
+}
+
+#[test]
+fn repeated_command_writes_the_registry_file_that_the_first_attempt_did_not() {
+    let directory = start_in_directory();
+    let path = directory.path();
+    for arguments in [
+        "network add-node --role compute --host 127.0.0.1 --name extra",
+        "network remove-node extra --no-wait",
+    ] {
+        run_json(path, arguments);
+        let expected_count = count_saved_commands(path);
+        fs::remove_file(path.join("network.registry")).unwrap();
+        run_json(path, arguments);
+        assert_eq!(count_saved_commands(path), expected_count, "{arguments}");
+    }
+}
+
+#[test]
+fn concurrent_commands_add_nodes_with_their_own_names_and_files() {
+    let directory = start_in_directory();
+    let path = directory.path();
+    let add_node = || run_json(path, "network add-node --role scheduler --host 127.0.0.1");
+    let results = std::thread::scope(|scope| {
+        [(); 4].map(|()| scope.spawn(add_node)).map(|thread| thread.join().unwrap())
+    });
+    let names = BTreeSet::from_iter(results.iter().map(|result| result["name"].as_str().unwrap()));
+    assert_eq!(names.len(), results.len());
+    let registry = read_registry(&path.join("network.toml")).unwrap();
+    for name in names {
+        let (node, files) =
+            (registry.find_node_by_name(name).unwrap(), path.join("nodes").join(name));
+        let config = NodeConfig::read(&files.join("node.toml")).unwrap();
+        assert_eq!(read_key_file(&config.key_file).unwrap().public_key(), node.public_key);
+        assert!(node.address.ends_with(&format!(":{}", config.listen_address.port())));
+    }
+}
+
+#[test]
+fn rolling_restart_waits_for_a_member_that_its_first_node_list_lacked() {
+    let directory = start_in_directory();
+    // `cluster restart` would wait for the added node itself.
+    let script = r#""$VERACT" network add-node --role compute --host 127.0.0.1 --name extra &&
+        rm -r network.registry nodes/extra && "$VERACT" cluster restart --dir . "$VERACT_NODE""#;
+    let arguments = "network restart compute-0 compute-1 --timeout 15 --command";
+    let mut command = build_command(directory.path(), arguments);
+    let output = command.arg(script).env("VERACT", EXECUTABLE).output().unwrap();
+    let stderr = String::from_utf8_lossy(&output.stderr);
+    assert_eq!(output.status.code(), Some(3), "{stderr}");
+    assert!(stderr.contains("extra is not ready"), "{stderr}");
+    assert!(!stderr.contains("Restarting compute-1"), "{stderr}");
+}
+
+#[test]
+fn added_node_does_not_exit_on_the_registry_of_one_lagging_replica() {
+    let directory = start_in_directory();
+    let path = directory.path();
+    directory.open_cluster().unwrap().pause_node("storage-0").unwrap();
+    run_json(path, "network add-node --role compute --host 127.0.0.1 --name extra");
+    let cluster = directory.open_cluster().unwrap();
+    fs::remove_file(path.join("network.registry")).unwrap();
+    cluster.kill_node("storage-1").unwrap();
+    cluster.kill_node("storage-2").unwrap();
+    cluster.resume_node("storage-0").unwrap();
+    cluster.start_node("extra").unwrap();
+    // The node asks the only running replica meanwhile.
+    std::thread::sleep(Duration::from_secs(3));
+
+    cluster.start_node("storage-1").unwrap();
+    cluster.start_node("storage-2").unwrap();
+    cluster.wait_until_ready(TEST_TIMEOUT).unwrap();
+}
+
+#[test]
+fn command_that_precedes_the_nodes_own_records_the_sites_of_the_inventory() {
+    let directory = ClusterDirectory::new();
+    let path = directory.path();
+    let roles = ["scheduler", "compute", "compute", "compute", "storage"];
+    let groups =
+        roles.iter().zip(reserve_port_pairs(path, roles.len()).unwrap()).map(|(role, port)| {
+            format!(
+                "[[nodes]]\nrole = '{role}'\nhosts = ['127.0.0.1']\nport = {port}\nsite = 'eu'\n"
+            )
+        });
+    fs::write(path.join("inventory.toml"), String::from_iter(groups)).unwrap();
+    run_json(path, "network init inventory.toml --out .");
+    // Without its copy, the storage node is as late as it can be.
+    let (site_file, moved_file) = (path.join("nodes/storage-0/sites.command"), path.join("moved"));
+    fs::rename(&site_file, &moved_file).unwrap();
+    run_json(path, "cluster up --dir .");
+    fs::rename(&moved_file, &site_file).unwrap();
+
+    run_json(path, "network add-node --role compute --host 127.0.0.1");
+    let registry = read_registry(&path.join("network.toml")).unwrap();
+    assert_eq!(registry.get_site_name(veract_protocol::SiteId(0)), Some("eu"));
+}
