@@ -3,6 +3,7 @@
 import {
   type Client,
   decodeText,
+  type ExecutionResult,
   type HashedEntry,
   type Message,
   type Neighbor,
@@ -85,12 +86,20 @@ export interface Standing extends AuctionStatus {
   isLeading: boolean;
 }
 
-export async function fetchStanding(client: Client, bid: HashedEntry): Promise<Standing> {
+/** `cascade` has the bid's messages. A deferred bid runs in the slot of a later one. */
+export async function fetchStanding(
+  client: Client,
+  bid: HashedEntry,
+  cascade: { result: ExecutionResult | null }[],
+): Promise<Standing> {
   const { outcome, slot } = await client.runQuery(bid.process, STATUS_QUERY);
   if (outcome.status !== "success")
     throw new Error(`the auction's status query ended with ${outcome.status}`);
   const status = decodeAuctionStatus(outcome.output);
-  return { ...status, slot, isLeading: status.leader?.slot === bid.slot };
+  const isLeading = cascade.some(
+    ({ result }) => result?.process === bid.process && result.slot === status.leader?.slot,
+  );
+  return { ...status, slot, isLeading };
 }
 
 export function renderStanding({ phase, isLeading, leader, slot }: Standing): HTMLElement {

@@ -72,8 +72,9 @@ export function decodeMarketMessage(
   const name = getMessageName(moduleName, payload);
   if (!name) return undefined;
   const fields = new Map<string, bigint>();
-  const reader = new VarintReader(payload, 1);
-  for (const fieldName of FIELD_NAMES[name] ?? []) {
+  const reader = new VarintReader(payload, 0);
+  // The tag precedes the fields.
+  for (const fieldName of ["", ...(FIELD_NAMES[name] ?? [])]) {
     const value = reader.readInteger();
     if (value === undefined) return undefined;
     if (fieldName) fields.set(fieldName, value);

@@ -81,10 +81,11 @@ export class VerificationPanel {
 
 /** Returns undefined unless `result` is about a bid whose auction answers. */
 async function loadStanding(result: TaskResult): Promise<Standing | undefined> {
-  const first = result.kind === "cascade" ? result.messages[0] : undefined;
+  const messages = result.kind === "cascade" ? result.messages : [];
+  const [first] = messages;
   if (!first || !isBid(first.entry.message, { name: getModuleName(first.module) }))
     return undefined;
-  return fetchStanding(await getClient(), first.entry).catch(() => undefined);
+  return fetchStanding(await getClient(), first.entry, messages).catch(() => undefined);
 }
 
 function runWorker(

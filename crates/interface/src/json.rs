@@ -20,6 +20,10 @@ impl FromStr for JsonText {
 }
 
 impl JsonText {
+    pub fn as_str(&self) -> &str {
+        self.0.get()
+    }
+
     pub(crate) fn get_root(&self) -> Json<'_> {
         Json(&self.0)
     }

@@ -5,6 +5,8 @@ use crate::json::Json;
 /// The largest integer that a number with a fraction or an exponent may spell. Above it, the text
 /// probably comes from a program that has already rounded the integer.
 const MAX_SAFE_INTEGER: f64 = ((1_u64 << 53) - 1) as f64;
+/// JavaScript prints every digit of a smaller integer.
+const MIN_EXPONENTIAL_INTEGER: f64 = 1e21;
 /// No `f64` has more significant digits.
 const MAX_DIGIT_COUNT: usize = 767;
 
@@ -45,12 +47,31 @@ pub(crate) fn parse_f64(text: &str) -> Option<f64> {
     is_held.then_some(number)
 }
 
-/// Returns the nearest `f32`, if it differs by less than one unit of the number's last digit.
-/// JavaScript has only the `f64` of `text`, so the rule is stated for that.
+/// Returns the nearest `f32`, if it is exact or rounds to the digits of `text`. Every digit of an
+/// integer counts, as far as JavaScript prints them.
 pub(crate) fn parse_f32(text: &str) -> Option<f32> {
-    let (double, single) = (parse_f64(text)?, text.parse::<f32>().ok()?);
-    let unit: f64 = format!("1e{}", Decimal::from_f64(double)?.exponent).parse().ok()?;
-    ((f64::from(single) - double).abs() < unit && single == double as f32).then_some(single)
+    let double = parse_f64(text)?;
+    let single =
+        text.parse::<f32>().ok().filter(|single| single.is_finite() && *single == double as f32)?;
+    if f64::from(single) == double {
+        return Some(single);
+    }
+    let mantissa = text.split(['e', 'E']).next()?;
+    let digit_count = match mantissa.contains('.') {
+        true => mantissa.replace('.', "").trim_start_matches(['-', '0']).len(),
+        false => Decimal::parse(text)?.digits.len(),
+    };
+    let is_integer = double.fract() == 0.0 && double.abs() < MIN_EXPONENTIAL_INTEGER;
+    (!is_integer && round_half_up(single.abs(), digit_count)? == double.abs()).then_some(single)
+}
+
+/// Rounds to `digit_count` significant digits like JavaScript's `toPrecision`.
+fn round_half_up(number: f32, digit_count: usize) -> Option<f64> {
+    // No `f32` has more digits, so this text is exact.
+    let exact = format!("{number:.120e}").replace('.', "");
+    let (digits, exponent) = exact.split_once('e')?;
+    let rounded = (digits.get(..=digit_count)?.parse::<u128>().ok()? + 5) / 10;
+    format!("{rounded}e{}", exponent.parse::<i64>().ok()? + 1 - digit_count as i64).parse().ok()
 }
 
 /// Returns whether a number or a decimal string is negative, and its magnitude.

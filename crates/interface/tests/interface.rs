@@ -81,6 +81,12 @@ fn text_that_a_json_parser_would_change_is_refused() {
         (json!("f64"), "1e-400", "f64"),
         (json!("f64"), "1e400", "f64"),
         (json!("f32"), "1.00000005960464477539062500001", "f32"),
+        (json!("f32"), "200000.01", "f32"),
+        (json!("f32"), "200000.10", "f32"),
+        (json!("f32"), "2097152.2", "f32"),
+        (json!("f32"), "0.30000002", "f32"),
+        (json!("f32"), "100000010", "f32"),
+        (json!("f32"), "1e11", "f32"),
         (json!("string"), r#""\ud800""#, "valid Unicode"),
     ] {
         assert_error(encode_text(value_type, text), &json!({ "error": error, "text": text }));
@@ -99,9 +105,16 @@ fn numbers_in_text_are_encoded_exactly() {
             for text in [format!("{double:e}"), format!("{double:.16e}"), format!("{double}")] {
                 assert_eq!(encode_text(json!("f64"), &text).unwrap(), double.to_le_bytes());
             }
-            for text in [format!("{single:e}"), format!("{:e}", f64::from(single))] {
-                assert_eq!(encode_text(json!("f32"), &text).unwrap(), single.to_le_bytes());
-            }
+            let (exact, shortest) = (f64::from(single), format!("{single:e}"));
+            assert_eq!(
+                encode_text(json!("f32"), &format!("{exact:e}")).unwrap(),
+                single.to_le_bytes()
+            );
+            // The shortest form of a large integer ends in zeros that are not its digits.
+            let typed: f64 = shortest.parse().unwrap();
+            let changes_digits = typed != exact && typed.fract() == 0.0 && typed.abs() < 1e21;
+            let expected = (!changes_digits).then(|| single.to_le_bytes().to_vec());
+            assert_eq!(encode_text(json!("f32"), &shortest).ok(), expected, "{shortest}");
         }
     }
 }

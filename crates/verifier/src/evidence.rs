@@ -5,8 +5,8 @@ use std::ops::{Deref, RangeInclusive};
 
 use foldhash::HashMap;
 use veract_protocol::{
-    Bytes, ExecutionResult, Hash, HashedEntry, LogPage, Message, NodeId, ProcessId, Slot, Status,
-    ensure,
+    Bytes, Controller, ExecutionResult, Hash, HashedEntry, LogPage, Message, NodeId, ProcessId,
+    Slot, Status, ensure,
 };
 use veract_vm::Process;
 
@@ -32,6 +32,8 @@ pub struct Evidence {
     pub neighbors: Vec<Neighbor>,
     /// The nearest of `neighbors` before and after the entry that did not fail.
     pub rivals: Vec<Neighbor>,
+    /// The first output of each cascade from the start of `searched_slots` on, whoever has started it.
+    pub answers: BTreeMap<Slot, Excerpt>,
     /// The slots in which rivals were sought.
     pub searched_slots: RangeInclusive<Slot>,
     /// The slots whose outcomes were replayed. Earlier ones are trusted, and later ones unknown.
@@ -44,6 +46,7 @@ pub struct Evidence {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Neighbor {
     pub entry: HashedEntry,
+    /// That of the last replayed copy if the message was deferred, like `status`.
     pub module: Option<Hash>,
     pub status: Status,
     /// The first replayed slot of this process in the message's cascade that has an output.
@@ -78,6 +81,12 @@ pub(crate) fn list_schedulers(page: &LogPage) -> Vec<NodeId> {
     runs.flat_map(|run| run.positions.items.iter().map(|_| run.header.scheduler)).collect()
 }
 
+/// Whether `message` is a client's, or a deferred copy of one. A cascade has only one such message.
+fn is_from_key(message: &Message) -> bool {
+    let sender = message.body().and_then(|body| body.deferral()).map(|deferral| deferral.sender);
+    matches!(message, Message::Client(_)) || matches!(sender, Some(Controller::Key(_)))
+}
+
 impl Evidence {
     /// `entries` are consecutive, with one summary each. `scheduler` is that of the one at `index`.
     pub(crate) fn new(
@@ -97,20 +106,21 @@ impl Evidence {
         let end_index =
             (index + 1..entries.len()).filter(is_signed).nth(limit).unwrap_or(entries.len());
         let get_cascade = |entry: &HashedEntry| entry.message.get_cascade(entry.message_id());
-        let mut answers = HashMap::default();
+        let (mut answers, mut signed_summaries) = (HashMap::default(), HashMap::default());
         for (entry, summary) in entries.iter().zip(summaries).skip(first_index) {
-            let is_answer =
-                summary.status == Status::Success || matches!(entry.message, Message::Client(_));
-            if is_answer && summary.output.size > 0 {
+            let has_key_sender = is_from_key(&entry.message);
+            if has_key_sender {
+                signed_summaries.insert(get_cascade(entry), summary);
+            }
+            if (summary.status == Status::Success || has_key_sender) && summary.output.size > 0 {
                 answers.entry(get_cascade(entry)).or_insert((entry.slot, &summary.output));
             }
         }
-        let build_neighbor = |index: usize| Neighbor {
-            entry: entries[index].clone(),
-            module: summaries[index].module,
-            status: summaries[index].status,
-            answer: (answers.get(&get_cascade(&entries[index])))
-                .map(|(slot, output)| (*slot, Excerpt::clone(output))),
+        let copy_answer = |(slot, output): &(Slot, &Excerpt)| (*slot, Excerpt::clone(output));
+        let build_neighbor = |index: usize| {
+            let (entry, cascade) = (entries[index].clone(), get_cascade(&entries[index]));
+            let SlotSummary { module, status, .. } = *signed_summaries[&cascade];
+            Neighbor { entry, module, status, answer: answers.get(&cascade).map(copy_answer) }
         };
         let indexes = (first_index..end_index).filter(is_signed).filter(|other| *other != index);
         let (neighbors, module) =
@@ -123,6 +133,7 @@ impl Evidence {
             module,
             neighbors,
             rivals: Vec::new(),
+            answers: answers.values().map(copy_answer).collect(),
             searched_slots: entries[first_index].slot..=entries[end_index - 1].slot,
             replayed_slots: entries[0].slot..=entries[entries.len() - 1].slot,
             modules: hashes

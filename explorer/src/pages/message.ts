@@ -147,7 +147,7 @@ export async function renderMessagePage(
   });
   const loadStanding = async () =>
     findBidOutcome(view.steps) === LEADING
-      ? [renderStanding(await fetchStanding(client, entry))]
+      ? [renderStanding(await fetchStanding(client, entry, view.steps))]
       : [];
   const standing = new LiveContent(loadStanding, { placeholder: [], isVolatile: true });
 

@@ -2,7 +2,9 @@
 
 import type { Client } from "./client/client.js";
 import { InvalidInputError } from "./errors.js";
+import { readVarint } from "./interface/scalars.js";
 import { concatenateBytes, decodeHex, type Hex } from "./protocol/bytes.js";
+import { Reader } from "./protocol/codec.js";
 import type { SecretKey } from "./protocol/keys.js";
 import { getShard } from "./protocol/message.js";
 
@@ -82,7 +84,12 @@ export function encodeBid(escrow: Escrow, amount: bigint): Uint8Array {
 
 /** Returns the name that `payload` has as a message to the market module `moduleName`. */
 export function getMessageName(moduleName: string, payload: Uint8Array): string | undefined {
-  return MESSAGE_NAMES[moduleName]?.[payload[0] ?? -1];
+  try {
+    // The guests also accept a tag that has more bytes than it needs.
+    return MESSAGE_NAMES[moduleName]?.[Number(readVarint(new Reader(payload), 32, "u32"))];
+  } catch {
+    return undefined;
+  }
 }
 
 /** Spawns the processes of one operator's market. */

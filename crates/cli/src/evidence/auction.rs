@@ -3,7 +3,7 @@
 use veract_examples::messages::auction::{AuctionMessage, AuctionStatus, Phase};
 use veract_examples::messages::{STATUS_QUERY, decode_payload};
 use veract_examples::{AUCTION, find_module_by_hash};
-use veract_protocol::{Action, Hash, Message, Status};
+use veract_protocol::{Action, Hash, Message, Slot, Status};
 use veract_verifier::{
     CascadeReport, Evidence, Level, Neighbor, ReplayOptions, Result, VerifiedMessage, Verifier,
 };
@@ -39,9 +39,24 @@ pub fn is_rejected_bid(neighbor: &Neighbor) -> bool {
     matches!(get_bid_answer(neighbor), Some(b"closed" | b"unfunded"))
 }
 
+/// Bids take the lead in the order of their answers, which need not be that of their slots.
+fn describe_successor(evidence: &Evidence, lead_slot: Slot) -> String {
+    let mut later_answers = evidence.answers.range(lead_slot + 1..);
+    let Some((&slot, _)) = later_answers.find(|(_, output)| output.get_whole() == Some(b"leading"))
+    else {
+        return "which does not mean that it won".to_owned();
+    };
+    let is_successor =
+        |other: &&Neighbor| other.answer.as_ref().is_some_and(|answer| answer.0 == slot);
+    match evidence.neighbors.iter().find(is_successor) {
+        Some(other) => format!("and lost it to the bid in slot {}", other.slot),
+        None => format!("and lost it in slot {slot}"),
+    }
+}
+
 /// Says what the cascade of a bid, and the slots around it, show about that bid.
 pub fn explain_bid(report: &CascadeReport, evidence: &Evidence) -> Option<String> {
-    let Evidence { entry, module, neighbors, .. } = evidence;
+    let Evidence { entry, module, .. } = evidence;
     if !is_bid(&entry.message, *module) {
         return None;
     }
@@ -49,13 +64,7 @@ pub fn explain_bid(report: &CascadeReport, evidence: &Evidence) -> Option<String
         let output = Some(&*message.output).filter(|_| message.process == entry.process());
         let cause = match (message.status, output) {
             (Status::Success, Some("leading")) => {
-                let successor = neighbors.iter().find(|other| {
-                    get_bid_answer(other) == Some(b"leading")
-                        && other.answer.as_ref().is_some_and(|(slot, _)| *slot > message.slot)
-                });
-                let end = successor.map_or("which does not mean that it won".to_owned(), |other| {
-                    format!("and lost it to the bid in slot {}", other.slot)
-                });
+                let end = describe_successor(evidence, message.slot);
                 return Some(format!("the bid took the lead in slot {}, {end}", message.slot));
             }
             (Status::Success, Some("outbid")) => {
@@ -78,7 +87,12 @@ pub fn explain_bid(report: &CascadeReport, evidence: &Evidence) -> Option<String
 }
 
 /// For a bid, replays its auction to the last slot, and says whether the bid leads or has won.
-pub fn read_standing(verifier: &Verifier, evidence: &Evidence) -> Result<Option<String>> {
+/// `cascade_slots` are the auction's slots in the bid's cascade: a deferred bid runs in a later one.
+pub fn read_standing(
+    verifier: &Verifier,
+    evidence: &Evidence,
+    cascade_slots: &[Slot],
+) -> Result<Option<String>> {
     let Evidence { entry, module, .. } = evidence;
     if !is_bid(&entry.message, *module) {
         return Ok(None);
@@ -89,12 +103,13 @@ pub fn read_standing(verifier: &Verifier, evidence: &Evidence) -> Result<Option<
     let status = decode_payload(&answer.output).ok().filter(|_| state.module() == *module);
     let Some(AuctionStatus { phase, leader, .. }) = status else { return Ok(None) };
     let is_closed = phase == Phase::Closed;
-    let verdict = match (leader.is_some_and(|leader| leader.slot == entry.slot), is_closed) {
-        (true, true) => "the bid won",
-        (true, false) => "the bid leads, and has not won yet",
-        (false, true) => "the bid lost",
-        (false, false) => "the bid does not lead",
-    };
+    let verdict =
+        match (leader.is_some_and(|leader| cascade_slots.contains(&leader.slot)), is_closed) {
+            (true, true) => "the bid won",
+            (true, false) => "the bid leads, and has not won yet",
+            (false, true) => "the bid lost",
+            (false, false) => "the bid does not lead",
+        };
     let leader = leader.map_or("no bid".to_owned(), |leader| {
         format!("the bid of {} in slot {}", leader.amount, leader.slot)
     });

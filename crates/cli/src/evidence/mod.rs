@@ -55,6 +55,9 @@ pub struct Account {
     rejected_slots: Vec<Slot>,
     /// The first and last slot in which rivals were sought.
     searched_slots: [Slot; 2],
+    /// The slots of `process` in the message's cascade.
+    #[serde(skip)]
+    cascade_slots: Vec<Slot>,
     outcomes: Vec<String>,
     /// For a bid and with access to the network: what has become of it since. No file proves this.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -245,6 +248,8 @@ impl Account {
             messages.iter().flat_map(|message| list_outcomes(message, evidence, &decoder));
         account.outcomes = shorten_list(outcomes.collect());
         account.outcomes.extend(explain_bid(report, evidence));
+        let own_messages = messages.iter().filter(|message| message.process == first.process());
+        account.cascade_slots = own_messages.map(|message| message.slot).collect();
         let last_time = messages.iter().map(|message| message.timestamp).max().unwrap_or(0);
         let subject = if let Message::Delivery(_) = first.message { "this part is " } else { "" };
         account.outcomes.push(match report.is_settled() {
@@ -270,9 +275,10 @@ impl Account {
 
     /// Adds what has become of a bid since, which only the network knows.
     pub fn add_standing(&mut self, verifier: &Verifier, evidence: &Evidence) {
-        self.standing = read_standing(verifier, evidence).unwrap_or_else(|error| {
-            Some(format!("unknown, because the auction's replay failed: {error}"))
-        });
+        self.standing =
+            read_standing(verifier, evidence, &self.cascade_slots).unwrap_or_else(|error| {
+                Some(format!("unknown, because the auction's replay failed: {error}"))
+            });
     }
 
     fn new(registry: &Registry, evidence: &Evidence, decoder: &Decoder) -> Self {
@@ -288,6 +294,7 @@ impl Account {
             rivals: rivals.iter().map(|rival| MessageAccount::from_rival(rival, decoder)).collect(),
             rejected_slots: rejected.map(|other| other.slot).collect(),
             searched_slots: [*searched_slots.start(), *searched_slots.end()],
+            cascade_slots: Vec::new(),
             outcomes: Vec::new(),
             standing: None,
             trusts: Vec::new(),

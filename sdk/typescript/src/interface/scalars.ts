@@ -55,7 +55,7 @@ export function ensureMatch(
   });
 }
 
-function readVarint(reader: Reader, bitCount: number, name: string): bigint {
+export function readVarint(reader: Reader, bitCount: number, name: string): bigint {
   let bits = 0n;
   for (let shift = 0; ; shift += 7) {
     const byte = reader.readByte();
@@ -126,11 +126,12 @@ function defineInteger(name: string): Converter {
   };
 }
 
-/** Whether the nearest f32 differs from `value` by less than one unit of its last decimal digit. */
+/** Whether the nearest f32 is exact, or rounds to the digits of `value`. Those of an integer all count. */
 function isSinglePrecision(value: number): boolean {
-  const [mantissa = "", exponent] = Math.abs(value).toExponential().split("e");
-  const digitCount = mantissa.replace(".", "").length;
-  return Math.abs(Math.fround(value) - value) < Number(`1e${Number(exponent) - digitCount + 1}`);
+  const single = Math.fround(value);
+  if (Number.isInteger(value) && Math.abs(value) < 1e21) return single === value;
+  const [mantissa = ""] = Math.abs(value).toExponential().split("e");
+  return single === value || Number(single.toPrecision(mantissa.replace(".", "").length)) === value;
 }
 
 function defineFloat(bitCount: 32 | 64): Converter {

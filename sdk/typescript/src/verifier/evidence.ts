@@ -1,7 +1,7 @@
 /** Who sent a message, when, and between which other messages. */
 
 import { ensure } from "../errors.js";
-import { isFailure } from "../protocol/body.js";
+import { isFailure, PUBLIC_KEY_DIGITS } from "../protocol/body.js";
 import type { Hex } from "../protocol/bytes.js";
 import { getCascadeId, getSpawn, type HashedEntry } from "../protocol/message.js";
 import type { Outcome } from "../protocol/statements.js";
@@ -24,7 +24,7 @@ export interface OutputExcerpt {
 export interface Neighbor extends HashedEntry {
   /** Null unless it is known. */
   module: Hex | null;
-  /** Null without a result. */
+  /** Null without a result. That of the last examined copy if the message was deferred, like `module`. */
   status: Outcome["status"] | null;
   /** The first examined output of this process in the message's cascade. */
   answer: OutputExcerpt | null;
@@ -108,7 +108,10 @@ export function buildEvidence(
     const { module, status, output } = summary;
     if (message.kind === "delivery") {
       const neighbor = neighbors.get(message.cascade);
-      if (neighbor && status === "success") neighbor.answer ??= output;
+      // The only message of a key in a cascade is its first.
+      const isCopy = message.body.deferral?.sender.length === PUBLIC_KEY_DIGITS;
+      if (neighbor && isCopy) Object.assign(neighbor, { module, status });
+      if (neighbor && (isCopy || status === "success")) neighbor.answer ??= output;
     } else if (other <= lastIndex && isNeighbor(otherEntry, other)) {
       neighbors.set(getCascadeId(otherEntry), { ...otherEntry, module, status, answer: output });
     }
