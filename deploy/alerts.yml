@@ -4,7 +4,10 @@ groups:
   - name: veract
     rules:
       - alert: VeractOutage
-        expr: max by (job, kind) (veract_problem{severity="outage", kind!="isolated"})
+        # An isolated node is an outage only if every node that answers is one.
+        expr: >-
+          max by (job, kind) (veract_problem{severity="outage", kind!="isolated"})
+          or count by (job, kind) (veract_problem{kind="isolated"}) >= on (job) group_left count by (job) (up == 1)
         for: 10s
         labels: { severity: critical }
         annotations:

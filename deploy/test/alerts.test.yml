@@ -39,6 +39,31 @@ tests:
             exp_annotations:
               summary: "compute-0 has the problem isolated"
               remedy: Run `veract network status`, which names the cause and the remedy.
+  - name: isolation is an outage once every node that answers reports it
+    interval: 5s
+    input_series:
+      - series: 'veract_problem{job="veract", instance="a", kind="isolated", severity="outage", node="compute-0"}'
+        values: 1x20
+      - series: 'veract_problem{job="veract", instance="b", kind="isolated", severity="outage", node="compute-1"}'
+        values: _x13 1x7
+      - series: 'up{job="veract", instance="a"}'
+        values: 1x20
+      - series: 'up{job="veract", instance="b"}'
+        values: 1x6 0x5 1x7
+    alert_rule_test:
+      - alertname: VeractOutage
+        eval_time: 30s
+        exp_alerts: []
+      - alertname: VeractOutage
+        eval_time: 55s
+        exp_alerts: &isolation
+          - exp_labels: { job: veract, severity: critical, kind: isolated }
+            exp_annotations:
+              summary: "Messages cannot settle: isolated"
+              remedy: Run `veract network status`, which names the nodes, the cause and the remedy.
+      - alertname: VeractOutage
+        eval_time: 95s
+        exp_alerts: *isolation
   - name: a node has a minute to catch up
     interval: 5s
     input_series:

@@ -46,7 +46,8 @@ impl Failure {
 
 impl From<veract_config::ConfigError> for Failure {
     fn from(error: veract_config::ConfigError) -> Self {
-        Self::invalid_input(error)
+        // Neither a script nor a supervisor retries after the exit code of invalid input.
+        if error.is_transient() { Self::unavailable(error) } else { Self::invalid_input(error) }
     }
 }
 
@@ -54,7 +55,8 @@ impl From<veract_cluster::ClusterError> for Failure {
     fn from(error: veract_cluster::ClusterError) -> Self {
         use veract_cluster::ClusterError::{Config, NotFound, UnknownNode};
         match error {
-            Config(_) | NotFound(_) | UnknownNode(_) => Self::invalid_input(error),
+            Config(error) => error.into(),
+            NotFound(_) | UnknownNode(_) => Self::invalid_input(error),
             _ => Self::unavailable(error),
         }
     }
@@ -64,9 +66,8 @@ impl From<veract_node::NodeError> for Failure {
     fn from(error: veract_node::NodeError) -> Self {
         use veract_node::NodeError::{Config, Excluded, InvalidLogFilter, Unregistered};
         match error {
-            // A supervisor does not restart a node after the exit code of invalid input.
-            Config(ref cause) if cause.is_transient() => Self::unavailable(error),
-            Config(_) | InvalidLogFilter { .. } | Unregistered(_) | Excluded { .. } => {
+            Config(error) => error.into(),
+            InvalidLogFilter { .. } | Unregistered(_) | Excluded { .. } => {
                 Self::invalid_input(error)
             }
             _ => Self::unavailable(error),

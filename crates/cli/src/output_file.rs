@@ -9,12 +9,12 @@ use std::path::Path;
 use std::sync::Mutex;
 
 use anyhow::{Context, anyhow};
-use veract_config::write_file_durably;
+use veract_config::{ConfigError, write_file_durably};
 
 use crate::failure::{Classify, CommandResult, Failure};
 
-/// Enough of a file to recognize it.
-const INSPECTED_BYTES: u64 = 4096;
+/// The size of the largest configuration file.
+const INSPECTED_BYTES: u64 = 8 << 20;
 
 /// The device and inode of each file that this process has read, so that links to it match too.
 static INPUT_FILES: Mutex<Vec<(u64, u64)>> = Mutex::new(Vec::new());
@@ -35,15 +35,17 @@ pub fn check_output(path: &Path) -> CommandResult {
         Ok(_) => OpenOptions::new().write(true).open(path).map(drop),
         Err(_) => File::create_new(path).and_then(|_| fs::remove_file(path)),
     };
-    check.with_context(|| format!("cannot write {}", path.display())).or_invalid_input()
+    check.map_err(|error| convert_write_error(path, error))
 }
 
 /// Durably writes `bytes` to `path`. It may replace an earlier output, and nothing that is protected.
 pub fn write_file(path: &Path, bytes: &[u8]) -> CommandResult {
     check_unprotected(path)?;
-    write_file_durably(path, bytes)
-        .with_context(|| format!("cannot write {}", path.display()))
-        .or_invalid_input()
+    write_file_durably(path, bytes).map_err(|error| convert_write_error(path, error))
+}
+
+fn convert_write_error(path: &Path, error: std::io::Error) -> Failure {
+    ConfigError::from_io("write", path)(error).into()
 }
 
 fn check_unprotected(path: &Path) -> CommandResult {
@@ -73,10 +75,10 @@ fn describe_protected_file(path: &Path) -> std::io::Result<Option<&'static str>>
     }
     let mut prefix = Vec::new();
     File::open(&path)?.take(INSPECTED_BYTES).read_to_end(&mut prefix)?;
+    // An earlier output is binary, and the payloads in it must not protect it.
+    let prefix = prefix.into_iter().take_while(|byte| !matches!(byte, 1..9 | 14..27));
     // Dropping zeros and bytes above ASCII also reads UTF-16 and byte order marks.
-    let text = String::from_iter(
-        prefix.into_iter().filter(|byte| (1..128).contains(byte)).map(char::from),
-    );
+    let text = String::from_iter(prefix.filter(|byte| (1..128).contains(byte)).map(char::from));
     let has_line = |start: &str| text.lines().any(|line| line.trim_start().starts_with(start));
     let is_pem_key = has_line("-----BEGIN ") && text.contains("PRIVATE KEY-----");
     let descriptions = [

@@ -271,6 +271,7 @@ impl Cluster {
     }
 
     fn terminate_nodes(&self, nodes: &[LocalNode], grace_period: Option<Duration>) -> Result<()> {
+        nodes.iter().try_for_each(LocalNode::check_visible)?;
         self.inactive_nodes.lock().extend(nodes.iter().map(|node| node.name.clone()));
         *self.stopped_cpu_time.lock() += nodes.iter().map(LocalNode::get_cpu_time).sum();
         if let Some(timeout) = grace_period {

@@ -14,7 +14,7 @@ use serde::Serialize;
 use veract_config::{ConfigError, NetworkDirectory, NodeConfig};
 use veract_protocol::{NetworkId, NodeDescriptor, NodeRole};
 
-use crate::probe::{ProbeResult, check_local_process, find_lock_holder};
+use crate::probe::{ProbeResult, check_local_process, find_lock_holder, read_lock_holder};
 use crate::{ClusterError, Result, fetch_report};
 
 const LOG_TAIL_BYTES: u64 = 4096;
@@ -25,8 +25,11 @@ const PORT_POLL_INTERVAL: Duration = Duration::from_millis(20);
 pub struct LocalNode {
     pub name: String,
     pub role: NodeRole,
+    #[serde(serialize_with = "serialize_path")]
     pub config: PathBuf,
+    #[serde(serialize_with = "serialize_path")]
     pub data_directory: PathBuf,
+    #[serde(serialize_with = "serialize_path")]
     pub log_file: PathBuf,
     pub address: String,
     pub http_url: String,
@@ -44,6 +47,14 @@ pub struct NodeState {
     pub pid: Option<u32>,
     pub ready: bool,
     pub unready_reason: Option<String>,
+}
+
+/// JSON cannot hold a name that is not UTF-8, so such bytes become replacement characters.
+fn serialize_path<S: serde::Serializer>(
+    path: &Path,
+    serializer: S,
+) -> std::result::Result<S::Ok, S::Error> {
+    serializer.collect_str(&path.display())
 }
 
 impl LocalNode {
@@ -77,6 +88,14 @@ impl LocalNode {
     /// pid file's lock, so the answer is never a dead or reused id.
     pub fn find_pid(&self) -> Option<u32> {
         find_lock_holder(&self.pid_file).map(|pid| pid.as_raw_pid().unsigned_abs())
+    }
+
+    /// Fails if the node may run as a process that [`Self::find_pid`] cannot see.
+    pub fn check_visible(&self) -> Result<()> {
+        let name = self.name.clone();
+        read_lock_holder(&self.pid_file)
+            .map(drop)
+            .map_err(|error| ClusterError::Signal { name, error })
     }
 
     /// Waits until `deadline` for the ports of this stopped node, which an exiting process releases

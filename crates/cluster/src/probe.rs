@@ -1,6 +1,7 @@
 //! Reads nodes' status reports over HTTP.
 
 use std::fs::File;
+use std::io;
 use std::path::Path;
 use std::sync::LazyLock;
 use std::time::Duration;
@@ -68,6 +69,16 @@ pub(crate) fn check_local_process(report: NodeReport, pid_file: &Path) -> ProbeR
 }
 
 pub(crate) fn find_lock_holder(pid_file: &Path) -> Option<Pid> {
-    let file = File::open(pid_file).ok()?;
-    fcntl_getlk(&file, &FlockType::WriteLock.into()).ok()??.pid
+    read_lock_holder(pid_file).ok()?
+}
+
+/// Returns the process that has locked `pid_file`. It fails if one may have, and cannot be named.
+pub(crate) fn read_lock_holder(pid_file: &Path) -> io::Result<Option<Pid>> {
+    let file = match File::open(pid_file) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+        result => result?,
+    };
+    let lock = fcntl_getlk(&file, &FlockType::WriteLock.into())?;
+    lock.map(|lock| lock.pid.ok_or_else(|| io::Error::other("it runs in another pid namespace")))
+        .transpose()
 }

@@ -221,6 +221,7 @@ impl LaneUnit {
     pub(crate) fn get_status(&self) -> MachineStatus {
         let load_count = self.executor.count_recovery_loads();
         let unready_reason = (self.registry_version.is_none().then(|| "starting".to_owned()))
+            .or_else(|| self.io.find_engine_failure())
             .or_else(|| self.subscription.get_unready_reason())
             .or_else(|| {
                 (load_count > 0).then(|| format!("loading {load_count} recovered processes"))

@@ -252,7 +252,10 @@ impl Replay {
                 permit.acquire(&io.replay_gate, self.kind).await;
                 Ok(false)
             }
-            SliceEnd::Error(error) => Err(Error::Unavailable(error.to_string())),
+            SliceEnd::Error(error) => {
+                io.record_host_error(&error);
+                Err(Error::Unavailable(error.to_string()))
+            }
         }
     }
 

@@ -21,7 +21,7 @@ use veract_protocol::{
     Error, Identity, LaneId, Registry, Result,
     wire::{Packet, Request, Response},
 };
-use veract_vm::Vm;
+use veract_vm::{HostError, Vm};
 
 use crate::{
     Context,
@@ -29,6 +29,9 @@ use crate::{
     replay_gate::ReplayGate,
     replicas::ReplicaSelector,
 };
+
+/// A failure of the engine counts for this long, which spans several retries of its slot.
+const ENGINE_FAILURE_RETENTION: u64 = 3 * veract_protocol::SECOND;
 
 /// The result of a worker's closure, on its way to the task that awaits it.
 pub struct Completion(Box<dyn FnOnce() + Send>);
@@ -67,6 +70,7 @@ struct Mailbox {
     new_tasks: Vec<BoxFuture<'static, ()>>,
     effects: Vec<Effect<Completion>>,
     events: Vec<Event>,
+    last_engine_failure: Option<(Instant, String)>,
 }
 
 impl Mailbox {
@@ -133,6 +137,7 @@ impl Io {
             new_tasks,
             effects,
             events,
+            last_engine_failure: None,
         };
         let replicas = ReplicaSelector::new(identity.node_id).into();
         Self(Arc::new(Environment {
@@ -145,6 +150,21 @@ impl Io {
             standby_shards: Mutex::default(),
             mailbox: mailbox.into(),
         }))
+    }
+
+    /// Keeps `error` for [`Self::find_engine_failure`] if it is this host's, and not one module's or state's.
+    pub fn record_host_error(&self, error: &HostError) {
+        if let HostError::Engine(_) = error {
+            let mut mailbox = self.mailbox.lock();
+            mailbox.last_engine_failure = Some((mailbox.now, error.to_string()));
+        }
+    }
+
+    /// Returns why a guest could not run, unless the retries have ceased to fail.
+    pub fn find_engine_failure(&self) -> Option<String> {
+        let mailbox = self.mailbox.lock();
+        let (time, cause) = mailbox.last_engine_failure.as_ref()?;
+        (mailbox.now < time + ENGINE_FAILURE_RETENTION).then(|| cause.clone())
     }
 
     pub fn vm(&self) -> &Vm {

@@ -46,7 +46,10 @@ impl ConfigError {
                 | NotFound
                 | PermissionDenied
         );
-        error.raw_os_error().is_some() && !is_wrong_path
+        // The errors of `tempfile` keep their kind, and lose their code.
+        let is_full =
+            matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded);
+        is_full || (error.raw_os_error().is_some() && !is_wrong_path)
     }
 
     pub(crate) fn invalid_file(path: &Path, reason: impl Display) -> Self {

@@ -75,25 +75,48 @@ pub(crate) fn write_toml(
 pub(crate) fn write_file(path: &Path, bytes: &[u8], mode: WriteMode) -> Result<()> {
     let directory = get_parent(path);
     create_directory_durably(directory).map_err(ConfigError::from_io("create", directory))?;
-    let write = || -> io::Result<()> {
-        let permissions = if mode == WriteMode::CreatePrivate { 0o600 } else { 0o644 };
-        let mut file = tempfile::Builder::new()
-            .permissions(Permissions::from_mode(permissions))
-            .tempfile_in(directory)?;
-        file.write_all(bytes)?;
-        file.as_file().sync_all()?;
-        if mode == WriteMode::Replace { file.persist(path) } else { file.persist_noclobber(path) }?;
-        sync_parent(path)
-    };
-    write().map_err(|error| match error.kind() {
-        io::ErrorKind::AlreadyExists => ConfigError::AlreadyExists(path.to_owned()),
-        _ => ConfigError::from_io("write", path)(error),
+    let permissions = if mode == WriteMode::CreatePrivate { 0o600 } else { 0o644 };
+    write_atomically(path, bytes, Permissions::from_mode(permissions), mode).map_err(|error| {
+        match error.kind() {
+            io::ErrorKind::AlreadyExists => ConfigError::AlreadyExists(path.to_owned()),
+            _ => ConfigError::from_io("write", path)(error),
+        }
     })
 }
 
-/// Like [`fs::write`], and then syncs the file and its directory. Unlike an atomic replacement, it
-/// follows a symbolic link, and `path` may be a pipe or a device, which is not synced.
+fn write_atomically(
+    path: &Path,
+    bytes: &[u8],
+    permissions: Permissions,
+    mode: WriteMode,
+) -> io::Result<()> {
+    let mut file =
+        tempfile::Builder::new().permissions(permissions).tempfile_in(get_parent(path))?;
+    file.as_file_mut().write_all(bytes)?;
+    file.as_file().sync_all()?;
+    if mode == WriteMode::Replace { file.persist(path) } else { file.persist_noclobber(path) }?;
+    sync_parent(path)
+}
+
+/// Like [`fs::write`], and then syncs the file and its directory. A failure leaves an earlier file
+/// as it was. It follows a symbolic link, and `path` may be a pipe or a device, which is not synced.
 pub fn write_file_durably(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    // Such a path names an open file, whose holder would not see a replacement.
+    let is_descriptor = ["/dev/stdout", "/dev/stderr", "/dev/fd", "/proc"]
+        .iter()
+        .any(|prefix| path.starts_with(prefix));
+    if let Some(metadata) =
+        path.metadata().ok().filter(|metadata| metadata.is_file() && !is_descriptor)
+    {
+        // A rename would also replace a read-only file.
+        File::options().write(true).open(path)?;
+        return write_atomically(
+            &path.canonicalize()?,
+            bytes,
+            metadata.permissions(),
+            WriteMode::Replace,
+        );
+    }
     let mut file = File::create(path)?;
     file.write_all(bytes)?;
     if !file.metadata()?.is_file() {

@@ -74,7 +74,7 @@ impl LayoutArguments {
 
 #[derive(Serialize)]
 struct Status {
-    network: PathBuf,
+    network: String,
     network_id: NetworkId,
     ready: bool,
     nodes: Vec<NodeState>,
@@ -92,6 +92,8 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> CommandResult {
         ),
         _ => Cluster::open(&executable, &directory),
     }?;
+    // Every command would take such a node for a stopped one.
+    cluster.nodes().iter().try_for_each(|node| node.check_visible())?;
     match command {
         Command::Up(layout) => {
             warn_about_ignored_layout(&cluster, &layout, output);
@@ -172,7 +174,7 @@ fn print_network_hint(cluster: &Cluster, directory: &Path, output: Output) {
 fn print_status(cluster: &Cluster, output: Output) {
     let nodes = cluster.get_node_states();
     let status = Status {
-        network: cluster.network_file(),
+        network: cluster.network_file().display().to_string(),
         network_id: cluster.registry().network_id(),
         ready: nodes.iter().all(|state| state.ready),
         nodes,

@@ -50,7 +50,9 @@ pub fn run(Arguments { directory }: Arguments, options: &GlobalOptions) -> Comma
     write_project(&directory, &package, &module)
         .with_context(|| format!("cannot create a project in {}", directory.display()))
         .or_invalid_input()?;
-    options.output.print_result(&json!({ "directory": directory, "module": directory.join(&module) }), || {
+    let module_path = directory.join(&module);
+    let result = json!({ "directory": directory.to_string_lossy(), "module": module_path.to_string_lossy() });
+    options.output.print_result(&result, || {
         format!(
             "Created {}. In that directory, run:\n  rustup target add wasm32-unknown-unknown\n  \
              cargo build --release\n  veract test",

@@ -157,5 +157,5 @@ fn unit_that_cannot_run_any_guest_is_not_ready() {
         fetch_path(&cluster, "compute-0", "ready").is_none()
     });
     assert!(fetch_path(&cluster, "compute-0", "health").is_some());
-    expect_failure!(assert!(is_unready));
+    assert!(is_unready);
 }

@@ -10,7 +10,6 @@ mod feeds;
 mod host_faults;
 mod interfaces;
 mod marker;
-mod output_files;
 mod policy;
 mod replacements;
 #[allow(dead_code, reason = "the suite `operations` uses the remaining items")]

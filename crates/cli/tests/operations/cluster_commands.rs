@@ -118,3 +118,42 @@ fn node_that_was_still_exiting_when_its_cluster_started_is_started_again() {
     killer.kill_node("storage-0").unwrap();
     starter.wait_until_ready(TEST_TIMEOUT).unwrap();
 }
+
+#[test]
+fn commands_in_another_pid_namespace_fail_instead_of_missing_the_nodes() {
+    let directory = ClusterDirectory::new();
+    run_json(directory.path(), "cluster up --dir . --schedulers 1 --compute 3 --storage 1");
+    for action in ["down", "restart", "status"] {
+        let mut command = std::process::Command::new("unshare");
+        command.args([
+            "--map-current-user",
+            "--pid",
+            "--fork",
+            EXECUTABLE,
+            "cluster",
+            action,
+            "--dir",
+        ]);
+        let output = command.arg(directory.path()).output().unwrap();
+        let stderr = String::from_utf8_lossy(&output.stderr);
+        assert_eq!(output.status.code(), Some(3), "{action}: {stderr}");
+        assert!(stderr.contains("another pid namespace"), "{action}: {stderr}");
+    }
+}
+
+#[test]
+fn json_results_name_a_directory_that_is_not_utf8() {
+    use std::os::unix::ffi::OsStrExt;
+
+    let parent = tempfile::TempDir::new().unwrap();
+    let path = parent.path().join(std::ffi::OsStr::from_bytes(b"caf\xe9/project"));
+    let outputs =
+        ["new", "cluster up --schedulers 1 --compute 3 --storage 1 --dir", "cluster down --dir"]
+            .map(|arguments| {
+                build_command(parent.path(), arguments).arg(&path).arg("--json").output().unwrap()
+            });
+    for output in &outputs[..2] {
+        assert!(output.status.success(), "{output:?}");
+        assert!(str::from_utf8(&output.stdout).unwrap().contains("caf\u{fffd}"), "{output:?}");
+    }
+}

@@ -98,8 +98,9 @@ impl LogReader {
         {
             let page = task.await;
             self.prefetched_pages.pop_front();
-            if let Ok(page) = page {
-                return page;
+            // Its timeout may have passed while the caller kept the runtime from running it.
+            if let Ok(Ok(page)) = page {
+                return Ok(page);
             }
         }
         let last_slot = self.prefetched_pages.front().map_or(self.end_slot, |(slot, _)| slot - 1);

@@ -261,6 +261,7 @@ impl Executor {
         let record = &self.records[key];
         tracing::warn!(process = %record.id, slot = record.next_slot, %error, "execution failed on this host");
         self.io.count("compute_host_failures", 1);
+        self.io.record_host_error(error);
         self.io.start_task(async move |io| {
             io.sleep(HOST_FAILURE_RETRY_DELAY).await;
             io.emit_event(ExecutionEvent::RetryDue(key));
