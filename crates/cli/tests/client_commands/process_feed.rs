@@ -237,3 +237,51 @@ async fn example_indexer_of_an_owner_ends_equal_to_the_states_despite_kills() {
     // The audit replays every log, and so confirms the states that the queries have read.
     fixture.run_text(&["audit"]);
 }
+
+#[tokio::test]
+async fn failed_spawn_has_all_its_slots_in_feeds_and_is_not_listed_under_its_module() {
+    let fixture = Fixture::start();
+    let spawned = fixture.run_json(&["spawn", "example:stress", "--data", "trap"]);
+    let process = spawned["process"].as_str().unwrap();
+    for _ in 0..3 {
+        fixture.run_text(&["send", process]);
+    }
+    let owner =
+        fixture.client.get_head(process.parse().unwrap()).await.unwrap().owner.unwrap().to_string();
+    let list_slots =
+        |lines: &[Value]| Vec::from_iter(lines.iter().map(|line| line["slot"].clone()));
+    for filter in [["--owner", &owner], ["--module", "example:stress"]] {
+        let lines = read_lines(&fixture, &filter);
+        assert_eq!(list_slots(&lines), [1, 2, 3, 4]);
+        // This page lacks the spawn, and after the restart no unit has its results in memory.
+        fixture.cluster.restart_all_nodes().unwrap();
+        let after = ["--after", lines[1]["cursor"].as_str().unwrap()];
+        assert_eq!(list_slots(&read_lines(&fixture, &[filter, after].concat())), [3, 4]);
+    }
+    let running = fixture.run_json(&["spawn", "example:stress", "--wait"]);
+    let list = fixture.run_text(&["processes", "--module", "example:stress"]);
+    assert!(
+        list.contains(running["process"].as_str().unwrap()) && !list.contains(process),
+        "{list}"
+    );
+}
+
+/// To the readers and to the last replica, the paused nodes are a majority behind a partition.
+#[tokio::test]
+async fn readers_that_reach_only_a_minority_fail_instead_of_waiting_or_ending() {
+    let fixture = Fixture::start();
+    let process = fixture.spawn_example(&COUNTER, 0).await;
+    let client = fixture.client.with_timeout(Duration::from_secs(5));
+    let mut reader = client.open_log(process, 1..=u64::MAX);
+    assert!(reader.wait_for_page().await.unwrap().is_some());
+    let leader = client.get_lane_status(veract_protocol::LaneId(0)).await.unwrap().leader;
+    for node in client.registry().nodes() {
+        if node.role == veract_protocol::NodeRole::Storage && Some(node.id) != leader {
+            fixture.cluster.pause_node(&node.name).unwrap();
+        }
+    }
+    let outcome = tokio::time::timeout(Duration::from_secs(60), reader.wait_for_page()).await;
+    assert!(outcome.expect("the reader waits at one replica").is_err());
+    let arguments = ["results", "--module", "example:counter", "--timeout", "3"];
+    fixture.assert_failure(&arguments, 3, "");
+}

@@ -20,20 +20,6 @@ fn send_text(user: &User, process: &str, payload: &str) {
 }
 
 #[test]
-fn feed_of_an_owner_has_the_slots_after_a_failed_initialization() {
-    let cluster = start_cluster(MINIMAL_LAYOUT);
-    let user = User::new(&cluster);
-    let process = user.spawn_process("example:stress --data trap");
-    user.run_lines(&format!("send {process}"));
-    let list_slots = |selection: &str| {
-        let rows = user.run_lines(&format!("results {selection}"));
-        Vec::from_iter(rows.iter().map(|row| row["slot"].as_u64().unwrap()))
-    };
-    assert_eq!(list_slots(&process), [1, 2]);
-    expect_failure!(assert_eq!(list_slots(&format!("--owner {}", user.public_key)), [1, 2]));
-}
-
-#[test]
 fn indexer_counts_only_the_ledgers_of_an_owner() {
     let cluster = start_cluster(MINIMAL_LAYOUT);
     let user = User::new(&cluster);

@@ -11,6 +11,7 @@ mod feed_cursor;
 mod feed_page;
 pub(crate) mod interface;
 mod lane;
+mod leader_check;
 mod log;
 mod log_reader;
 mod peer;
@@ -84,6 +85,7 @@ struct Shared {
     leaders: Mutex<HashMap<LaneId, NodeId>>,
     /// Locked during the search for a lane's leader, so that concurrent calls share one.
     leader_searches: Mutex<HashMap<LaneId, Arc<tokio::sync::Mutex<()>>>>,
+    leader_checks: Mutex<HashMap<LaneId, leader_check::LeaderCheck>>,
     peers: Peers,
     /// Microseconds from this machine's clock to the network's.
     clock_offset: AtomicI64,
@@ -113,6 +115,7 @@ impl Requester {
             connections: ConnectionPool::new(peers.clone()),
             leaders: Mutex::default(),
             leader_searches: Mutex::default(),
+            leader_checks: Mutex::default(),
             peers,
             clock_offset: AtomicI64::new(0),
             progress: SavedProgress::new([push_budget.clone(), pull_budget.clone()]),

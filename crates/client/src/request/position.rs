@@ -6,6 +6,7 @@ use veract_protocol::wire::Request;
 use veract_protocol::{Error, Hash, HashedEntry, ProcessId, Registry, Slot};
 use veract_verifier::{Cursor, HistoryChange, LogDivergence};
 
+use super::leader_check::LEADER_CHECK_INTERVAL;
 use super::{Requester, expect_response};
 use crate::timing::Backoff;
 use crate::{ClientError, Result};
@@ -107,6 +108,8 @@ impl LogPosition {
             if last_slot >= slot {
                 return Ok(());
             }
+            // The replica that has answered may be cut off, and never learn of the slot.
+            Box::pin(self.requester.confirm_leader(lane, LEADER_CHECK_INTERVAL)).await?;
             // A reader that starts at the end of the log adopts the history that it finds there.
             if self.log_hash.is_none() && last_slot > 0 && last_slot + 1 == slot {
                 let entry = Box::pin(self.requester.read_entry(process, last_slot)).await?;

@@ -18,6 +18,7 @@ use veract_protocol::{Height, LaneId, Registry, ShardId, Timestamp, get_encoded_
 
 use super::feed_cursor::FeedCursor;
 use super::feed_page::VerifiedPage;
+use super::leader_check::LEADER_CHECK_INTERVAL;
 use super::{Requester, expect_response};
 use crate::{ClientError, Result};
 
@@ -191,11 +192,16 @@ impl ProcessFeed {
 
     async fn start_round(&mut self) -> Result<()> {
         let (requester, parameters) = (&self.requester, *self.requester.registry().parameters());
+        // The first round fixes the end of a backfill.
+        let max_age =
+            if self.end_heights.is_empty() { Duration::ZERO } else { LEADER_CHECK_INTERVAL };
         let plan_round = async |(lane, start): (LaneId, LanePosition)| {
+            let confirmed_height = requester.confirm_leader(lane, max_age).await?;
             let verify = |_: &Registry, response| expect_response!(response, Status);
             let status = requester.request_leader_first(lane, Request::GetStatus, verify).await?;
+            let certified_height = status.height.max(confirmed_height);
             let last_height =
-                status.height.clamp(start.height, start.height.saturating_add(MAX_ROUND_BLOCKS));
+                certified_height.clamp(start.height, start.height.saturating_add(MAX_ROUND_BLOCKS));
             // Without new blocks, one committee suffices to confirm the history and the height.
             let shard_count = if start.has_passed(last_height) { 1 } else { usize::MAX };
             let build_progress = |shard| ShardProgress {
@@ -206,7 +212,6 @@ impl ProcessFeed {
             };
             let shards =
                 parameters.get_shards(lane).take(shard_count).map(build_progress).collect();
-            let certified_height = status.height;
             Ok::<_, ClientError>(LaneRound {
                 last_height,
                 last_time: None,

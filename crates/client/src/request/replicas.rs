@@ -205,6 +205,7 @@ impl Requester {
 
     /// Returns `None` if no leader answers soon. Any replica then still serves what it has.
     pub(super) async fn discover_leader(&self, lane: LaneId) -> Option<NodeId> {
+        self.check_cached_leader(lane).await;
         if let Some(leader) = self.get_cached_leader(lane) {
             return Some(leader);
         }

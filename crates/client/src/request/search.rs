@@ -34,14 +34,24 @@ impl Requester {
         }
         if let Some(module) = filter.module {
             let check_module = |item: (ProcessId, Head)| async move {
-                Ok((self.find_module(item.0, None).await? == Some(module)).then_some(item))
-                    as Result<_>
+                Ok(self.runs_module(item.0, module).await?.then_some(item)) as Result<_>
             };
             let matches =
                 stream::iter(page.processes).map(check_module).buffered(MAX_CONCURRENT_READS);
             page.processes = matches.try_collect::<Vec<_>>().await?.into_iter().flatten().collect();
         }
         Ok(page)
+    }
+
+    async fn runs_module(&self, process: ProcessId, module: Hash) -> Result<bool> {
+        // A spawn can rule a process out, but only its committee knows whether it has succeeded.
+        if process.is_immutable()
+            && self.find_module(process, None).await?.is_some_and(|other| other != module)
+        {
+            return Ok(false);
+        }
+        let code = self.read_code(process, None).await?.value;
+        Ok(code.module == Some(module) && !code.is_retired)
     }
 
     async fn request_process_page(

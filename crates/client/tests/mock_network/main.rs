@@ -1,7 +1,7 @@
 //! The client against mock nodes that fail, stall and lie.
 
 mod feed;
-mod known_issues;
+mod former_leader;
 mod model;
 mod proxy;
 mod reads;

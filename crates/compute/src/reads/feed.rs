@@ -2,6 +2,7 @@
 //! in caches.
 
 mod blocks;
+mod failed_spawns;
 mod lookup;
 mod page;
 mod rows;

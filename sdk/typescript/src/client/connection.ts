@@ -13,7 +13,7 @@ import { Registry, registryUpdateCodec, RESTORE_REMEDY } from "../protocol/regis
 import { MAX_TIMESTAMP_SKEW, ReportQuorum, reportsCodec } from "../protocol/report.js";
 import { type CheckContext, runChecks } from "../protocol/signatures.js";
 import { GatewayPool, isGatewayFailure, UnprovenRefusalError } from "./gateway-pool.js";
-import { decodeField, type Gateway, type GatewayRequest, getField } from "./gateway.js";
+import { decodeField, type Gateway, type GatewayRequest, getField, readNumber } from "./gateway.js";
 import { generateNonce } from "./signing.js";
 
 const DEFAULT_TIMEOUT_MS = 30_000;
@@ -88,7 +88,7 @@ export class Connection {
         query: { after_version: base.version > 0n ? base.version - 1n : 0n },
       });
       const differenceUs =
-        Number(getField(json, "time")) - (Date.now() + this.#clockOffsetMs) * 1000;
+        readNumber(getField(json, "time")) - (Date.now() + this.#clockOffsetMs) * 1000;
       this.#isClockDoubtful = Math.abs(differenceUs) > MAX_TIMESTAMP_SKEW;
       if (getField(json, "proof") === null) {
         if (base.version > 0n) await this.#checkStoredVersion(gateway, base);

@@ -36,13 +36,11 @@ function checkSigners(context: CheckContext, { statements }: FeedPage, request: 
   const statement = statements[0]?.statement;
   ensure(statement, "a page has no signature");
   const { query, outcome } = statement;
-  let { certifiedHeight } = statement;
   for (const signed of statements) {
-    // Signers may differ only in the height. The lowest is at most an honest one's.
+    // Signers may differ only in the height.
     const height = signed.statement.certifiedHeight;
     const digest = hashPageStatement({ query, outcome, certifiedHeight: height });
     context.requireNodeSignature("compute", signed, digest);
-    if (height < certifiedHeight) certifiedHeight = height;
   }
   const { registry } = context;
   ensure(query.shard < registry.parameters.shardCount, `unknown shard ${query.shard}`);
@@ -54,6 +52,11 @@ function checkSigners(context: CheckContext, { statements }: FeedPage, request: 
     areBytesEqual(encode(feedFilterCodec, query.filter), encode(feedFilterCodec, request.filter)),
     "a page has another filter",
   );
+  // The lowest is at most an honest member's. A unit without a seat may not follow the lane.
+  const certifiedHeight = statements
+    .filter(({ signer }) => signers.includes(signer))
+    .map(({ statement }) => statement.certifiedHeight)
+    .reduce((lowest, height) => (height < lowest ? height : lowest));
   return { query, outcome, signers, certifiedHeight };
 }
 

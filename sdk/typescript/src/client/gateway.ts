@@ -38,6 +38,11 @@ export function getField(json: unknown, name: string): unknown {
     : undefined;
 }
 
+/** Returns NaN for any other JSON value than a number. */
+export function readNumber(json: unknown): number {
+  return typeof json === "number" ? json : NaN;
+}
+
 /** Decodes the base64 field `name` of a response. */
 export function decodeField<T>(codec: Codec<T>, json: unknown, name = "proof"): T {
   const field = getField(json, name);
@@ -45,11 +50,13 @@ export function decodeField<T>(codec: Codec<T>, json: unknown, name = "proof"): 
   return decode(codec, decodeBase64(field));
 }
 
-/** Converts a gateway's error body, whose text is made safe for terminals. */
+/** Returns the start of a gateway's text, safe for terminals. Any other JSON value is empty. */
+export function readText(json: unknown, maxLength: number): string {
+  return typeof json === "string" ? json.slice(0, maxLength).replace(/\p{C}/gu, "?") : "";
+}
+
 export function convertErrorBody(body: unknown): Error {
-  const message = String(getField(body, "error"))
-    .slice(0, MAX_ERROR_CHARACTERS)
-    .replace(/\p{C}/gu, "?");
+  const message = readText(getField(body, "error"), MAX_ERROR_CHARACTERS);
   const kind = getField(body, "kind");
   if (kind === "not_found") return new NotFoundError(message);
   return kind === "invalid_input" ? new InvalidInputError(message) : new UnavailableError(message);

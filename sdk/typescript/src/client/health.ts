@@ -1,7 +1,7 @@
 /** A gateway's assessment of the network, which has no proof. */
 
 import { ensure } from "../errors.js";
-import { Gateway, getField } from "./gateway.js";
+import { Gateway, getField, readText } from "./gateway.js";
 
 const SEVERITIES = ["outage", "degraded", "notice"] as const;
 const MAX_TEXT_CHARACTERS = 1000;
@@ -27,7 +27,7 @@ export interface Health {
 }
 
 function convertText(json: unknown): string {
-  return String(json).slice(0, MAX_TEXT_CHARACTERS).replace(/\p{C}/gu, "?");
+  return readText(json, MAX_TEXT_CHARACTERS);
 }
 
 function convertProblem(json: unknown): Problem {

@@ -26,6 +26,8 @@ import { defineReadRule } from "./refusals.js";
 
 /** Gateways send a keep-alive comment every 15 s. */
 const STREAM_IDLE_TIMEOUT_MS = 20_000;
+/** Comments prove nothing, so after this many in a row another gateway is asked. */
+const MAX_KEEP_ALIVE_COUNT = 4;
 const RECONNECT_DELAY_MS = 100;
 
 export interface LogRange extends Start {
@@ -129,10 +131,12 @@ async function* streamPages<T extends Cursor>(
     );
   };
   try {
-    while (!signal?.aborted) {
+    let emptyPageCount = 0;
+    while (!signal?.aborted && emptyPageCount < MAX_KEEP_ALIVE_COUNT) {
       const page = await raceWithTimeout([readPage()], STREAM_IDLE_TIMEOUT_MS);
       if (!page) return;
       if (page.length > 0) Object.assign(position, resolveStart({ after: page.at(-1) }));
+      emptyPageCount = page.length > 0 ? 0 : emptyPageCount + 1;
       yield page;
     }
   } catch (error) {
@@ -152,6 +156,7 @@ export async function* subscribePages<T extends Cursor>(
   check: PageCheck<T>,
 ): AsyncGenerator<T[], void> {
   const [path, position] = [getProcessPath(process), resolveStart(start)];
+  checkRange(position.from, undefined);
   const rule = defineReadRule(connection, { process, slot: 1n });
   while (!signal?.aborted) {
     // A stream of another history fails like any invalid one, and this check then names the cause.

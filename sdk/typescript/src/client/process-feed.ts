@@ -54,6 +54,10 @@ interface LaneState {
   knownHeight: bigint;
 }
 
+function getMaximum(first: bigint, second = 0n): bigint {
+  return first > second ? first : second;
+}
+
 function validateFilter({ owner, module, tags = [], failed = false }: FeedOptions): FeedFilter {
   if (!Array.isArray(tags) || !tags.every(isUnicodeText))
     throw new InvalidInputError("tags must be an array of strings without lone surrogates");
@@ -98,18 +102,20 @@ async function fetchProgress(
         if (!next) return { changedLane: lane, height: position.height };
         progress.push(next);
       }
+      const heights = getField(json, "heights");
+      ensure(Array.isArray(heights) && heights.every(Number.isSafeInteger), "invalid heights");
+      const claimedHeights = heights.map((height) => BigInt(height as number));
       for (const [lane, { position, knownHeight }] of lanes.entries()) {
         const { end = position, certifiedHeight } = progress[lane] ?? {};
         ensure(certifiedHeight !== undefined, `the response has no page of lane ${lane}`);
-        if (comparePositions(end, position) === 0 && !hasPassed(position, knownHeight)) {
+        const height = getMaximum(knownHeight, claimedHeights[lane]);
+        if (comparePositions(end, position) === 0 && !hasPassed(position, height)) {
           throw new StaleAnswerError(
-            `the gateway withholds lane ${lane} from height ${position.height} to ${knownHeight}`,
+            `the gateway withholds lane ${lane} from height ${position.height} to ${height}`,
           );
         }
       }
-      const heights = getField(json, "heights");
-      ensure(Array.isArray(heights) && heights.every(Number.isSafeInteger), "invalid heights");
-      return { progress, claimedHeights: heights.map((height) => BigInt(height as number)) };
+      return { progress, claimedHeights };
     },
   );
   if (outcome.progress) return outcome;
@@ -128,7 +134,8 @@ export async function* readProcessFeed(
   const positions = parseFeedCursor(after, scope, connection.registry.parameters.laneCount);
   const lanes = positions.map((position) => ({ position, knownHeight: 0n }));
   const cursorParts = [...positions.map(formatPosition), scope];
-  let endHeights: bigint[] | undefined;
+  let signedHeights: bigint[] | undefined;
+  let claimedHeights: bigint[] = [];
   while (!signal?.aborted) {
     const response = await fetchProgress(connection, filter, lanes, cursorParts.join("."));
     for (const [lane, { rows, end, certifiedHeight = 0n }] of response.progress.entries()) {
@@ -145,11 +152,13 @@ export async function* readProcessFeed(
     const hasReached = (heights: bigint[]) =>
       lanes.every(({ position }, lane) => hasPassed(position, heights[lane] ?? 0n));
     // Neither the gateway nor one unit can lower the end alone.
-    endHeights ??= lanes.map(({ knownHeight }, lane) => {
-      const claimedHeight = response.claimedHeights[lane] ?? 0n;
-      return claimedHeight > knownHeight ? claimedHeight : knownHeight;
+    signedHeights ??= lanes.map(({ knownHeight }) => knownHeight);
+    // A claim has no proof, so a later and lower one replaces it.
+    claimedHeights = response.claimedHeights.map((height, lane) => {
+      const earlierHeight = claimedHeights[lane] ?? height;
+      return earlierHeight < height ? earlierHeight : height;
     });
-    if (!follow && hasReached(endHeights)) return;
+    if (!follow && hasReached(signedHeights) && hasReached(claimedHeights)) return;
     if (follow && hasReached(response.claimedHeights)) await raceWithTimeout([], POLL_INTERVAL_MS);
   }
 }

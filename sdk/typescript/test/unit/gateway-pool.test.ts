@@ -60,3 +60,21 @@ test("gateway URLs are validated", () => {
   for (const urls of [[], ["localhost:1"], ["http://"]])
     assert.throws(() => new GatewayPool(urls, 1), InvalidInputError);
 });
+
+test("a request passes a gateway whose error is not a string", async (context) => {
+  const answer = { value: 1 };
+  const honestUrl = await startMockGateway(context, () =>
+    Promise.resolve({ status: 200, json: answer }),
+  );
+  const requestPastError = async (error: unknown) => {
+    const faultyUrl = await startMockGateway(context, () =>
+      Promise.resolve({ status: 503, json: { kind: "unavailable", error } }),
+    );
+    return new GatewayPool([faultyUrl, honestUrl], 20_000)
+      .runOperation((gateway) => gateway.fetchJson({ path: "network" }))
+      .catch((error: unknown) => error);
+  };
+  assert.deepEqual(await requestPastError("overloaded"), answer);
+  const outcome = await requestPastError({ toString: 0 });
+  assert.deepEqual(outcome, answer);
+});

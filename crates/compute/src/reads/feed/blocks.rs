@@ -18,6 +18,8 @@ const MAX_ENTRY_BYTES: usize = 4 << 20;
 /// The first wait for a replica or an execution that lags. It doubles with each of the attempts.
 pub const INITIAL_WAIT: u64 = 2 * MILLISECOND;
 pub const MAX_WAIT_COUNT: u32 = 5;
+/// The attempts to read a block that precede those at the leader.
+const REPLICA_ATTEMPT_COUNT: u32 = 3;
 
 /// An entry, and the point after it.
 pub type PositionedEntry = (LanePosition, HashedEntry);
@@ -33,7 +35,12 @@ pub struct PageEntries {
 /// Returns `None` if the lane does not contain the start of `query`.
 pub async fn read_page_entries(io: &Io, query: &PageQuery) -> Result<Option<PageEntries>> {
     let &PageQuery { shard, after, last_height, .. } = query;
-    let certified_height = io.replicas.lock().leader_height;
+    let mut certified_height = io.replicas.lock().leader_height;
+    // A backfill ends at the signed height, so a unit that has not heard from the leader must ask.
+    if certified_height == 0 {
+        let response = storage::request_from_replicas(io, io.lane, Request::GetStatus).await?;
+        certified_height = unpack_response!(response, Response::Status(status) => status.height)?;
+    }
     let mut page =
         PageEntries { entries: VecDeque::new(), end: after, last_time: 0, certified_height };
     // The block of `after` is read again, because it shows whether the history is the same.
@@ -81,7 +88,11 @@ async fn read_blocks(
     let (first_height, last_height) = heights.into_inner();
     let request = Request::ReadFeed { shards: shards.clone(), first_height, last_height };
     for attempt in 0..MAX_WAIT_COUNT {
-        let response = storage::request_from_replicas(io, io.lane, request.clone()).await?;
+        // A replica that is cut off may lack a few blocks for good.
+        let response = match attempt < REPLICA_ATTEMPT_COUNT {
+            true => storage::request_from_replicas(io, io.lane, request.clone()).await?,
+            false => storage::request_from_leader(io, request.clone()).await?,
+        };
         let Some(feed) = unpack_response!(response, Response::Feed(feed) => feed)? else {
             // The caller has learned of the block from the leader, which is a little ahead.
             io.sleep(INITIAL_WAIT << attempt).await;

@@ -25,10 +25,14 @@ pub struct SlotCode {
 }
 
 impl SlotCode {
-    /// Returns `None` for a slot before the spawn. `state` is at the slot or later, and lists its upgrades since.
+    pub fn from_spawn(spawn: &veract_protocol::Spawn) -> Self {
+        Self { owner: spawn.owner, module: spawn.module, previous_module: None }
+    }
+
+    /// Returns `None` for any other slot before a successful spawn. `state` is at the slot or later, and lists its upgrades since.
     pub fn find(entry: &HashedEntry, status: Status, state: &Process) -> Option<Self> {
         if let Some(spawn) = entry.message.spawn().filter(|_| status != Status::AlreadySpawned) {
-            return Some(Self { owner: spawn.owner, module: spawn.module, previous_module: None });
+            return Some(Self::from_spawn(spawn));
         }
         let spawn = state.spawn().filter(|_| status != Status::NotSpawned)?;
         let (module, previous_module) =
@@ -64,7 +68,7 @@ fn is_excluded(entry: &HashedEntry, live: Option<&Process>, filter: ProcessFilte
 
 pub enum Step {
     /// The result is cached.
-    Executed(Box<(SlotCode, ExecutionResult)>),
+    Executed(Box<(Option<SlotCode>, ExecutionResult)>),
     /// The entry runs on the [`Base`] of its process.
     Replay,
 }
@@ -118,8 +122,7 @@ impl Lookup {
                 && result.log_hash == entry.log_hash()
             {
                 let code = SlotCode::find(&entry, result.outcome.status, state);
-                let step = code.map(|code| Step::Executed((code, result).into()));
-                chunk.steps.extend(step.map(|step| ((position, entry), step)));
+                chunk.steps.push(((position, entry), Step::Executed((code, result).into())));
                 continue;
             }
             let is_pending = match sources.executor.get_backlog_status(process, slot) {

@@ -19,6 +19,7 @@ use veract_vm::HostError;
 
 use super::{
     blocks::{INITIAL_WAIT, MAX_WAIT_COUNT, PageEntries, read_page_entries},
+    failed_spawns::load_failed_spawn,
     lookup::{Base, Chunk, Lookup},
     rows::{RowWriter, Stop},
     states::StateCache,
@@ -141,7 +142,7 @@ impl PageTask {
             let states = self.states.clone();
             let run_steps = move |io: &Io| {
                 let stop = writer.run_steps(io.vm());
-                if !matches!(stop, Stop::NeedsBase(_) | Stop::Failed(_)) {
+                if !matches!(stop, Stop::NeedsBase(_) | Stop::NeedsSpawn(..) | Stop::Failed(_)) {
                     writer.release_states(&states);
                 }
                 (writer, stop)
@@ -156,6 +157,9 @@ impl PageTask {
                     }
                     _ => unreachable!("only a base that is behind is needed"),
                 },
+                Stop::NeedsSpawn(process, slot) => {
+                    load_failed_spawn(io, &mut writer, process, slot).await
+                }
                 Stop::Failed(HostError::ModuleNotLoaded(module)) => {
                     load_module(io, module).await.map(drop)
                 }

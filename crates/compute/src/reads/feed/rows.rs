@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use borsh::BorshSerialize;
 use parking_lot::Mutex;
 use veract_protocol::{
-    Action, Bytes, ExecutionResult, HashedEntry, ProcessId, get_encoded_size,
+    Action, Bytes, ExecutionResult, HashedEntry, ProcessId, Slot, Status, get_encoded_size,
     wire::{FeedRow, LanePosition, PageQuery},
 };
 use veract_vm::{HostError, Vm};
@@ -32,6 +32,8 @@ pub enum Stop {
     Memory,
     /// The base of the next step has to be replayed outside this worker.
     NeedsBase(ProcessId),
+    /// The log before this slot of the next step has to be searched for a failed spawn.
+    NeedsSpawn(ProcessId, Slot),
     Failed(HostError),
 }
 
@@ -39,6 +41,8 @@ pub struct RowWriter {
     pub query: PageQuery,
     pub steps: VecDeque<(PositionedEntry, Step)>,
     pub bases: BTreeMap<ProcessId, Base>,
+    /// For processes that are not spawned, the code of any earlier spawn that the query may select.
+    pub failed_spawns: BTreeMap<ProcessId, Option<SlotCode>>,
     pub replayed_slot_count: u64,
     /// Starts with room for `row_count`.
     bytes: Vec<u8>,
@@ -56,6 +60,7 @@ impl RowWriter {
             query,
             steps,
             bases,
+            failed_spawns: BTreeMap::new(),
             replayed_slot_count,
             bytes: vec![0; 4],
             row_count,
@@ -72,8 +77,8 @@ impl RowWriter {
     /// Consumes `steps` in order.
     pub fn run_steps(&mut self, vm: &Vm) -> Stop {
         while let Some(((position, entry), step)) = self.steps.pop_front() {
-            let (code, result) = match step {
-                Step::Executed(executed) => (Some(executed.0), executed.1),
+            let (mut code, result) = match step {
+                Step::Executed(executed) => *executed,
                 Step::Replay => match self.replay_entry(vm, &entry) {
                     Ok(replayed) => replayed,
                     Err(stop) => {
@@ -82,6 +87,18 @@ impl RowWriter {
                     }
                 },
             };
+            let (process, status) = (entry.process(), result.outcome.status);
+            if entry.message.spawn().is_some() && status.is_failure() {
+                self.failed_spawns.insert(process, code);
+            } else if status == Status::NotSpawned {
+                let Some(spawn_code) = self.failed_spawns.get(&process) else {
+                    let stop = Stop::NeedsSpawn(process, entry.slot);
+                    self.steps
+                        .push_front(((position, entry), Step::Executed((None, result).into())));
+                    return stop;
+                };
+                code = *spawn_code;
+            }
             let Some(code) = code.filter(|code| code.is_match(self.query.processes)) else {
                 continue;
             };

@@ -311,6 +311,7 @@ impl Harness {
                         }
                     }
                     Some(Response::Entries(logs)) => logs.iter_mut().for_each(Vec::clear),
+                    Some(Response::Feed(feed)) => *feed = None,
                     _ => {}
                 }
                 self.push_input(from, Input::Packet(to, Packet::Response { id, response }));

@@ -87,3 +87,16 @@ fn reader_that_stops_leaves_no_states_and_a_flood_is_refused() {
         assert!(response[0].as_ref().unwrap_err().to_string().contains(cause), "{response:?}");
     }
 }
+
+#[test]
+fn page_is_built_while_the_followers_lack_a_few_blocks() {
+    let mut harness = Harness::new();
+    let process = harness.spawn_process("owner", 0);
+    harness.lagging_replicas = harness.registry().get_replicas(LaneId(0)).to_vec();
+    let leader = harness.backend.get_leader();
+    harness.lagging_replicas.retain(|replica| *replica != leader);
+    for member in harness.list_members(process) {
+        let query = build_query(&harness, "owner", 1 << 20);
+        assert_eq!(read_pages(&mut harness, member, query).1.len(), 1);
+    }
+}

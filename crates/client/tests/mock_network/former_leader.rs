@@ -1,8 +1,4 @@
-//! Expected failures, for known issues of the README.
-
-#[macro_use]
-#[path = "../../../cli/tests/known_issues/expect_failure.rs"]
-mod expect_failure;
+//! Readers and a leader that has lost its lane.
 
 use veract_protocol::wire::{Request, Response};
 use veract_protocol::{LaneId, NodeId};
@@ -34,5 +30,5 @@ async fn backfill_does_not_end_at_the_height_of_a_deposed_leader() {
             matches!(request, Request::ReadFeedPage(query) if query.last_height >= height)
         })
     });
-    expect_failure!(assert!(has_failed || is_complete));
+    assert!(has_failed || is_complete);
 }
