@@ -10,6 +10,7 @@ use crate::connection::TimeoutArguments;
 use crate::display::format_outcome;
 use crate::failure::{Classify, CommandResult};
 use crate::input::KeyArguments;
+use crate::message_template::MessageTemplate;
 use crate::options::GlobalOptions;
 use crate::submission::SubmissionArguments;
 
@@ -70,18 +71,20 @@ pub struct ControlArguments {
 
 impl ControlArguments {
     /// Sends `process` the body that `build_body` returns for the signer, and fails unless the
-    /// process accepts it. `operation` names it in the output.
+    /// process accepts it. `operation` names it in the output. `prepare` checks a new message.
     pub fn run_operation(
         self,
         options: &GlobalOptions,
         operation: &str,
         process: ProcessId,
-        build_body: impl AsyncFnOnce(&Client, &SecretKey) -> CommandResult<Body>,
+        build_body: impl FnOnce(PublicKey) -> Body,
+        prepare: impl AsyncFnOnce(&Client, &SecretKey) -> CommandResult,
     ) -> CommandResult {
         let (key, submission) = (self.key.read_key()?, self.submission.with_wait());
         self.timeout.run_client(options, async |client| {
-            let (body, nonce) = (build_body(client, &key).await?, submission.choose_nonce());
-            let receipt = submission.submit_message(client, &key, process, nonce, body).await?;
+            let template = MessageTemplate::Body(process, build_body(key.public_key()));
+            let prepare = async || prepare(client, &key).await;
+            let receipt = submission.submit_message(client, &key, &template, prepare).await?;
             receipt
                 .print(options.output, format!("{operation} has slot {}", receipt.assigned.slot()));
             let result = receipt.cascade.as_ref().and_then(|cascade| cascade.root().result());

@@ -59,7 +59,7 @@ pub fn require_interface(interface: Option<Interface>) -> CommandResult<Interfac
     })
 }
 
-fn encode_value(interface: &Interface, role: Role, value: &JsonText) -> CommandResult<Bytes> {
+pub fn encode_value(interface: &Interface, role: Role, value: &JsonText) -> CommandResult<Bytes> {
     let payload =
         interface.encode_text(role, value).context("--data-json does not match the interface");
     payload.map(Bytes::from).or_invalid_input()

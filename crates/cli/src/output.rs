@@ -5,6 +5,7 @@
 
 use std::fmt::{Display, Write as _};
 use std::io::{self, Write};
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use serde::Serialize;
@@ -13,6 +14,9 @@ use crate::failure::{Failure, FailureKind};
 
 /// Whether standard output already holds a JSON value, which a failure must not add to.
 static HAS_PRINTED_JSON: AtomicBool = AtomicBool::new(false);
+
+/// What the command has already done, which its caller must learn even if standard output fails.
+static OUTPUT_FAILURE_NOTE: OnceLock<String> = OnceLock::new();
 
 /// The exit code that a shell reports for a process ended by SIGPIPE.
 const BROKEN_PIPE_EXIT_CODE: i32 = 141;
@@ -131,18 +135,24 @@ fn encode_json<T: Serialize>(value: &T) -> String {
     })
 }
 
-/// Writes one line, and exits if it cannot: quietly when the reader closed the pipe.
+/// Sets the text that goes to standard error if a later write to standard output fails.
+pub fn set_output_failure_note(note: String) {
+    _ = OUTPUT_FAILURE_NOTE.set(note);
+}
+
+/// Writes one line, and exits if it cannot: quietly when the reader closed the pipe, unless there is a note.
 fn write_stdout(line: &str) {
-    match writeln!(io::stdout(), "{line}") {
-        Ok(()) => {}
-        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => {
-            std::process::exit(BROKEN_PIPE_EXIT_CODE)
-        }
-        Err(error) => {
-            let _ = writeln!(io::stderr(), "error: cannot write to standard output: {error}");
-            std::process::exit(FailureKind::Unavailable as i32)
-        }
+    let Err(error) = writeln!(io::stdout(), "{line}") else { return };
+    let is_closed = error.kind() == io::ErrorKind::BrokenPipe;
+    let note = OUTPUT_FAILURE_NOTE.get().map(|note| format!("; {note}")).unwrap_or_default();
+    if !is_closed || !note.is_empty() {
+        let _ = writeln!(io::stderr(), "error: cannot write to standard output: {error}{note}");
     }
+    std::process::exit(if is_closed {
+        BROKEN_PIPE_EXIT_CODE
+    } else {
+        FailureKind::Unavailable as i32
+    })
 }
 
 #[cfg(test)]

@@ -7,15 +7,16 @@ use serde::Serialize;
 use veract_client::{AssignedMessage, Cascade, Client, ClientError};
 use veract_gateway::view::{AssignmentView, CascadeView, EffectsView};
 use veract_interface::{Interface, Role};
-use veract_protocol::limits::DEFAULT_TTL;
-use veract_protocol::{Body, ClientMessage, ProcessId, SecretKey, Timestamp};
+use veract_protocol::SecretKey;
 use veract_verifier::Proof;
 
 use crate::display::format_cascade;
 use crate::failure::{Classify, CommandResult, Failure};
 use crate::json_payload::DecodedEffects;
-use crate::output::Output;
+use crate::message_template::MessageTemplate;
+use crate::output::{Output, set_output_failure_note};
 use crate::output_file::{check_output, write_file};
+use crate::retry::RetryArguments;
 
 #[derive(clap::Args)]
 pub struct SubmissionArguments {
@@ -25,18 +26,16 @@ pub struct SubmissionArguments {
     /// Save the assignment, which `veract verify --file` checks offline
     #[arg(long, value_name = "FILE")]
     out: Option<PathBuf>,
-    /// With --expires-at, repeats a message exactly, so that it takes one slot at most [default: random]
-    #[arg(long, value_name = "NUMBER", requires = "expires_at")]
-    nonce: Option<u64>,
-    /// Expiry time in microseconds since the Unix epoch [default: in 60 seconds]
-    #[arg(long, value_name = "TIME")]
-    expires_at: Option<Timestamp>,
+    #[command(flatten)]
+    retry: RetryArguments,
 }
 
 /// A submitted message; `cascade` is present after `--wait`.
 pub struct Receipt {
     pub assigned: AssignedMessage,
     pub cascade: Option<Cascade>,
+    /// The interface that encoded the payload, which also decodes the output and events.
+    pub interface: Option<Interface>,
 }
 
 #[derive(Serialize)]
@@ -52,11 +51,7 @@ struct ReceiptView {
 impl Receipt {
     /// Prints the receipt. Its text form is `heading` and the cascade.
     pub fn print(&self, output: Output, heading: String) {
-        self.print_decoded(output, None, heading);
-    }
-
-    /// Like [`Self::print`], with the message's output and events as `interface` describes them.
-    pub fn print_decoded(&self, output: Output, interface: Option<&Interface>, heading: String) {
+        let interface = self.interface.as_ref();
         let cascade = self.cascade.as_ref();
         let view = ReceiptView {
             assignment: self.assigned.entry().into(),
@@ -81,47 +76,36 @@ impl SubmissionArguments {
         Self { wait: true, ..self }
     }
 
-    pub fn choose_nonce(&self) -> u64 {
-        self.nonce.unwrap_or_else(rand::random)
-    }
-
-    /// Signs and submits a message, and saves its assignment.
+    /// Signs and submits a message, and saves its assignment. `prepare` runs the checks and uploads
+    /// that precede a new message.
     pub async fn submit_message(
         &self,
         client: &Client,
         key: &SecretKey,
-        target: ProcessId,
-        nonce: u64,
-        body: Body,
+        template: &MessageTemplate,
+        prepare: impl AsyncFnOnce() -> CommandResult,
     ) -> CommandResult<Receipt> {
         self.out.as_deref().map(check_output).transpose()?;
-        let expires_at = self.expires_at.unwrap_or_else(|| client.get_network_time() + DEFAULT_TTL);
-        let message = ClientMessage::sign(
-            client.registry().network_id(),
-            key,
-            target,
-            nonce,
-            expires_at,
-            body,
+        let (message, interface) = self.retry.sign_message(client, key, template, prepare).await?;
+        let retry_hint = format!(
+            "to retry safely, repeat the command with --nonce {} --expires-at {}",
+            message.nonce, message.expires_at
         );
-        let receipt = if self.wait {
+        let outcome = if self.wait {
             let settled = match message.body.is_control() {
                 true => client.settle_control(message).await,
                 false => client.settle(message).await,
             };
-            settled.map(|(assigned, cascade)| Receipt { assigned, cascade: Some(cascade) })
+            settled.map(|(assigned, cascade)| (assigned, Some(cascade)))
         } else {
-            client.submit(message).await.map(|assigned| Receipt { assigned, cascade: None })
+            client.submit(message).await.map(|assigned| (assigned, None))
         };
-        let retry_hint = format!(
-            "to retry safely, repeat the command with --nonce {nonce} --expires-at {expires_at}"
-        );
-        let receipt = receipt.map_err(|error| match error {
-            ClientError::OutcomeUnknown { .. } | ClientError::Unsettled { .. } => {
-                Failure::unavailable(anyhow!("{error}; {retry_hint}"))
-            }
-            _ => error.into(),
+        let (assigned, cascade) = outcome.map_err(|error| match error {
+            ClientError::Rejected(_) => error.into(),
+            _ => Failure { error: anyhow!("{error}; {retry_hint}"), ..error.into() },
         })?;
+        set_output_failure_note(format!("the message has slot {}; {retry_hint}", assigned.slot()));
+        let receipt = Receipt { assigned, cascade, interface };
         if let Some(path) = &self.out {
             let saved = save_assignment(client, &receipt.assigned, path).await;
             let slot = receipt.assigned.slot();

@@ -215,14 +215,19 @@ impl Client {
     ) -> Result<(AssignedMessage, Option<Cascade>)> {
         let (submitter, mut events) =
             self.open_stream(StreamOptions { completion, capacity: 1, timeout: self.timeout() });
-        let (target, message_id) = (message.target, submitter.submit(message, 0).await);
+        let (target, message_id) = (message.target, submitter.submit(message.clone(), 0).await);
         drop(submitter);
         let (mut assigned, mut cascade) = (None, None);
         while let Some(event) = events.receive().await {
             match event.kind {
                 EventKind::Assigned(message) => assigned = Some(message),
                 EventKind::Settled(settled) => cascade = Some(settled),
-                EventKind::Failed(error) => return Err(self.explain_hold(target, error).await),
+                EventKind::Failed(error) => {
+                    return Err(self
+                        .explain_hold(target, error)
+                        .await
+                        .with_signed_message(message));
+                }
             }
         }
         Ok((assigned.ok_or_else(|| build_shutdown_error(message_id))?, cascade))
@@ -239,6 +244,7 @@ impl Deref for Client {
 
 fn build_shutdown_error(message_id: MessageId) -> ClientError {
     ClientError::OutcomeUnknown {
+        message: None,
         message_id,
         cause: "the client's async runtime has shut down".to_owned(),
     }

@@ -127,7 +127,7 @@ impl Client {
         if !matches!(self.describe_hold(message.target).await, Ok(Some(_))) {
             return self.settle(message).await;
         }
-        let assigned = self.submit(message).await?;
+        let assigned = self.submit(message.clone()).await?;
         let (message_id, slot) = (assigned.entry().message_id(), assigned.slot());
         let read_cascade = async {
             self.open_results(assigned.entry().process(), slot..=slot)?.wait_for_page().await?;
@@ -138,7 +138,7 @@ impl Client {
             Ok(cascade) => cascade.describe_pending(self.timeout()),
             Err(error) => error.to_string(),
         };
-        Err(ClientError::Unsettled { message_id, slot, cause })
+        Err(ClientError::Unsettled { message_id, slot, cause, message: Some(Box::new(message)) })
     }
 
     async fn apply_action(

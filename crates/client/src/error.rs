@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use veract_protocol::{Error, Height, LaneId, MessageId, Slot};
+use veract_protocol::{ClientMessage, Error, Height, LaneId, MessageId, Slot};
 use veract_verifier::HistoryChange;
 
 pub type Result<T, E = ClientError> = std::result::Result<T, E>;
@@ -32,10 +32,15 @@ pub enum ClientError {
     Timeout { timeout: Duration, cause: String },
     /// The message may have a slot. Submitting the same bytes again is safe; signing again is not.
     #[error("outcome of message {message_id} is unknown: {cause}")]
-    OutcomeUnknown { message_id: MessageId, cause: String },
+    OutcomeUnknown { message_id: MessageId, cause: String, message: Option<Box<ClientMessage>> },
     /// The message has a slot, and its cascade continues without the client.
     #[error("message {message_id} has slot {slot}, but its settlement is not verified: {cause}")]
-    Unsettled { message_id: MessageId, slot: Slot, cause: String },
+    Unsettled {
+        message_id: MessageId,
+        slot: Slot,
+        cause: String,
+        message: Option<Box<ClientMessage>>,
+    },
 }
 
 /// What the caller should conclude from a [`ClientError`].
@@ -49,6 +54,23 @@ pub enum ErrorKind {
 }
 
 impl ClientError {
+    /// Returns the message to submit again, after a call that submitted a single one.
+    pub fn get_signed_message(&self) -> Option<&ClientMessage> {
+        match self {
+            Self::OutcomeUnknown { message, .. } | Self::Unsettled { message, .. } => {
+                message.as_deref()
+            }
+            _ => None,
+        }
+    }
+
+    pub(crate) fn with_signed_message(mut self, signed: ClientMessage) -> Self {
+        if let Self::OutcomeUnknown { message, .. } | Self::Unsettled { message, .. } = &mut self {
+            *message = Some(Box::new(signed));
+        }
+        self
+    }
+
     pub fn kind(&self) -> ErrorKind {
         match self {
             Self::Rejected(_) => ErrorKind::InvalidInput,

@@ -52,6 +52,7 @@ pub enum Domain {
     LaneReport = 40,
     PolicyCommand = 80,
     ModuleUpload = 81,
+    PolicyConfirmation = 82,
 }
 
 /// Collects short fields before it hashes them, so that writing one is an inlined copy.

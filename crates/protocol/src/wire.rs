@@ -373,6 +373,8 @@ pub enum Request {
     ),
     /// To any replica of the process's lane. `CertifiedCheckpoint`: the last one at `slot`, revoked or not.
     ProveCheckpoint { process: ProcessId, slot: Slot },
+    /// Like `ChangePolicy`, for a key whose permissions may have changed since its last command.
+    ChangeConfirmedPolicy(PolicyCommand, crate::policy::PolicyConfirmation),
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

@@ -170,7 +170,12 @@ fn plan_control_request(
         }
         Request::ChangePolicy(command) => {
             command.verify_signature(registry.history_id())?;
-            Append::Registry(RegistryChange::Policy(command), None).into()
+            Append::Policy(command, None).into()
+        }
+        Request::ChangeConfirmedPolicy(command, confirmation) => {
+            command.verify_signature(registry.history_id())?;
+            confirmation.verify(registry.network_id(), &command)?;
+            Append::Policy(command, Some(confirmation.registry_version)).into()
         }
         Request::SubmitFraudProof(proof) => {
             let registry_log = state.read(1, |ledger| Ok(ledger.registry_log.clone()))?;

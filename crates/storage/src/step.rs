@@ -76,6 +76,8 @@ pub enum Append {
     Checkpoint(Signed<Checkpoint>, RegistryVersion),
     /// A change, with the blob that it names.
     Registry(RegistryChange, Option<Bytes>),
+    /// With the registry version of its confirmation.
+    Policy(veract_protocol::policy::PolicyCommand, Option<RegistryVersion>),
 }
 
 /// A step that continues once `block` is certified.

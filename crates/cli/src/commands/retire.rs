@@ -22,7 +22,6 @@ pub struct Arguments {
 }
 
 pub fn run(Arguments { process, control }: Arguments, options: &GlobalOptions) -> CommandResult {
-    control.run_operation(options, "the retirement", process, async |_, _| {
-        Ok(Body::new(Action::Retire, ""))
-    })
+    let build_body = |_| Body::new(Action::Retire, "");
+    control.run_operation(options, "the retirement", process, build_body, async |_, _| Ok(()))
 }

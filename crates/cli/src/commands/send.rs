@@ -1,11 +1,11 @@
 //! `veract send`.
 
-use veract_interface::Role;
-use veract_protocol::{Body, ProcessId};
+use veract_protocol::ProcessId;
 
 use crate::connection::TimeoutArguments;
 use crate::failure::CommandResult;
 use crate::input::{KeyArguments, PayloadArguments};
+use crate::message_template::MessageTemplate;
 use crate::options::GlobalOptions;
 use crate::submission::SubmissionArguments;
 
@@ -35,17 +35,12 @@ pub fn run(
 ) -> CommandResult {
     let (input, key) = (payload.read_input()?, key.read_key()?);
     timeout.run_client_for(options, Some(process), async |client| {
-        let (payload, interface) =
-            input.encode_for_process(client, process, None, Role::Message).await?;
-        let body = Body::from_payload(payload);
-        let receipt = submission
-            .submit_message(client, &key, process, submission.choose_nonce(), body)
-            .await?;
+        let template = MessageTemplate::from_input(process, input);
+        let receipt = submission.submit_message(client, &key, &template, async || Ok(())).await?;
         super::policy::warn_of_hold(client, process, options).await;
         let entry = receipt.assigned.entry();
-        receipt.print_decoded(
+        receipt.print(
             options.output,
-            interface.as_ref(),
             format!("message {} has slot {}", entry.message_id(), entry.slot),
         );
         Ok(())

@@ -31,12 +31,18 @@ pub fn run(
     Arguments { process, controller, allow_missing, control }: Arguments,
     options: &GlobalOptions,
 ) -> CommandResult {
-    control.run_operation(options, "the change of controller", process, async |client, signer| {
-        let controller = controller.resolve(signer.public_key());
-        if !allow_missing {
-            let check = client.check_controller(controller).await;
-            suggest_override(check, "--allow-missing passes it nevertheless")?;
-        }
-        Ok(Body::new(Action::SetController(controller), ""))
-    })
+    let build_body = |signer| Body::new(Action::SetController(controller.resolve(signer)), "");
+    control.run_operation(
+        options,
+        "the change of controller",
+        process,
+        build_body,
+        async |client, signer| {
+            if !allow_missing {
+                let check = client.check_controller(controller.resolve(signer.public_key())).await;
+                suggest_override(check, "--allow-missing passes it nevertheless")?;
+            }
+            Ok(())
+        },
+    )
 }

@@ -7,13 +7,14 @@ use anyhow::anyhow;
 use veract_client::Cascade;
 use veract_examples::{EXAMPLE_MODULES, find_module};
 use veract_protocol::limits::{MAX_FUEL_PER_MESSAGE, MAX_MEMORY_PAGES, MAX_MODULE_BYTES};
-use veract_protocol::{Body, Bytes, Creator, ProcessLimits, Spawn, Status};
+use veract_protocol::{Bytes, ProcessLimits, Spawn, Status, hash_object};
 
 use crate::connection::TimeoutArguments;
 use crate::control::{ControllerArgument, check_upgradable, suggest_override};
 use crate::display::format_outcome;
 use crate::failure::{Classify, CommandResult, Failure};
 use crate::input::{KeyArguments, PayloadArguments, read_limited_file};
+use crate::message_template::MessageTemplate;
 use crate::options::GlobalOptions;
 use crate::submission::SubmissionArguments;
 
@@ -64,26 +65,27 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> CommandResult {
     let Arguments { memory_pages, fuel_per_message, submission, .. } = arguments;
     let module = read_module(Path::new(""), &arguments.module)?;
     let payload = arguments.payload.read_input()?.encode_for_module(&module)?;
-    let (key, nonce) = (arguments.key.read_key()?, submission.choose_nonce());
+    let key = arguments.key.read_key()?;
     arguments.timeout.run_client(options, async |client| {
-        let shard = client.resolve_shard(arguments.scheduler.as_deref(), nonce).await?;
         let limits = ProcessLimits { memory_pages, fuel_per_message };
         let controller = arguments.controller.resolve(key.public_key());
-        if !arguments.allow_missing {
-            let check = client.check_controller(controller).await;
-            suggest_override(check, "--allow-missing spawns nevertheless")?;
-        }
-        let hash = client.upload_module_as(&key, module.clone()).await?;
-        // After the upload, whose error says more about an invalid module.
-        if controller.is_some() && !arguments.allow_final {
-            check_upgradable(&module)?;
-        }
-        let spawn = Spawn { limits, controller, ..Spawn::new(hash, key.public_key()) };
-        let process =
-            spawn.derive_process_id(shard, Creator::Key { key: spawn.owner, nonce }, &payload);
-        let body = Body::from_spawn(spawn, payload);
-        let receipt = submission.submit_message(client, &key, process, nonce, body).await?;
-        receipt.print(options.output, process.to_string());
+        let prepare = async || {
+            if !arguments.allow_missing {
+                let check = client.check_controller(controller).await;
+                suggest_override(check, "--allow-missing spawns nevertheless")?;
+            }
+            client.upload_module_as(&key, module.clone()).await?;
+            // After the upload, whose error says more about an invalid module.
+            if controller.is_some() && !arguments.allow_final {
+                check_upgradable(&module)?;
+            }
+            Ok(())
+        };
+        let spawn =
+            Spawn { limits, controller, ..Spawn::new(hash_object(&module), key.public_key()) };
+        let template = MessageTemplate::Spawn { spawn, payload, scheduler: arguments.scheduler };
+        let receipt = submission.submit_message(client, &key, &template, prepare).await?;
+        receipt.print(options.output, receipt.assigned.entry().process().to_string());
         if let Some(cascade) = &receipt.cascade {
             return check_initialization(cascade).or_check_failed();
         }

@@ -39,7 +39,7 @@ pub fn run(
         } else {
             client.trace(&assigned).await?
         };
-        Receipt { assigned, cascade: Some(cascade) }
+        Receipt { assigned, cascade: Some(cascade), interface: None }
             .print(options.output, format!("message {message}"));
         Ok(())
     })

@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use veract_protocol::{Action, Body, ProcessId};
+use veract_protocol::{Action, Body, ProcessId, hash_object};
 
 use super::spawn::read_module;
 use crate::control::{ControlArguments, check_upgradable, suggest_override};
@@ -44,14 +44,22 @@ pub fn run(
     options: &GlobalOptions,
 ) -> CommandResult {
     let (module, payload) = (read_module(Path::new(""), &module)?, payload.read_payload()?);
-    control.run_operation(options, "the upgrade", process, async |client, key| {
-        if !allow_incompatible {
-            let check = client.check_upgrade(process, &module).await;
-            suggest_override(check, "--allow-incompatible upgrades nevertheless")?;
-        }
-        if !allow_final && veract_interface::can_migrate(&module) {
-            check_upgradable(&module)?;
-        }
-        Ok(Body::new(Action::Upgrade(client.upload_module_as(key, module).await?), payload))
-    })
+    let body = Body::new(Action::Upgrade(hash_object(&module)), payload);
+    control.run_operation(
+        options,
+        "the upgrade",
+        process,
+        |_| body,
+        async |client, key| {
+            if !allow_incompatible {
+                let check = client.check_upgrade(process, &module).await;
+                suggest_override(check, "--allow-incompatible upgrades nevertheless")?;
+            }
+            if !allow_final && veract_interface::can_migrate(&module) {
+                check_upgradable(&module)?;
+            }
+            client.upload_module_as(key, module).await?;
+            Ok(())
+        },
+    )
 }

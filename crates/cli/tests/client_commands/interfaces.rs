@@ -5,7 +5,7 @@ use serde_json::{Value, json};
 use crate::Fixture;
 
 /// Returns a module that writes its payload as its output and as the event `seen`, and that can be upgraded.
-fn build_echo_module(description: &Value) -> Vec<u8> {
+pub fn build_echo_module(description: &Value) -> Vec<u8> {
     let section = description.to_string().replace('"', "\\\"");
     wat::parse_str(format!(
         r#"(module

@@ -51,6 +51,7 @@ impl Dispatcher {
                 &message.signature,
             );
             let collision = || ClientError::OutcomeUnknown {
+                message: None,
                 message_id: subscriber.message_id,
                 cause: format!("another message in flight has cascade id {cascade}"),
             };

@@ -176,6 +176,7 @@ impl Submission {
         let error = match refusal {
             Refusal::Temporary(error) if self.sent_count > self.rejection_count => {
                 ClientError::OutcomeUnknown {
+                    message: None,
                     message_id: self.message_id,
                     cause: format!(
                         "{error}; an unanswered copy takes a slot if that changes before it expires"
@@ -218,6 +219,7 @@ impl Submission {
         let message_id = self.message_id;
         if let Some((assigned, tracker)) = self.assigned.as_ref().zip(self.tracker.as_ref()) {
             return ClientError::Unsettled {
+                message: None,
                 message_id,
                 slot: assigned.slot(),
                 cause: tracker.cascade().describe_pending(elapsed),
@@ -234,6 +236,7 @@ impl Submission {
             (None, None) => "the scheduler did not respond".to_owned(),
         };
         ClientError::OutcomeUnknown {
+            message: None,
             message_id,
             cause: format!("no assignment within {elapsed:?}; {detail}"),
         }

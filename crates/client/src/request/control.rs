@@ -255,7 +255,9 @@ impl Requester {
         };
         // The replica may lag, or an earlier attempt may have applied the command.
         let registry = self.get_current_registry().await?;
-        if let Some(version) = self.find_command(&command).await? {
+        if let Some(version) =
+            self.find_change(&RegistryChange::Membership(command.clone())).await?
+        {
             return Ok(version);
         }
         let record = registry.build_record(RegistryChange::Membership(command.clone()));
@@ -352,12 +354,12 @@ impl Requester {
         Ok(self.registry())
     }
 
-    /// Returns the registry version that `command` produced, if the current registry has it.
-    async fn find_command(
+    /// Returns the registry version that `change` produced, if this client's registry has it.
+    pub(super) async fn find_change(
         &self,
-        command: &AdministratorCommand,
+        change: &RegistryChange,
     ) -> Result<Option<RegistryVersion>> {
-        let is_match = |record: &RegistryRecord| matches!(&record.change, RegistryChange::Membership(applied) if applied == command);
+        let is_match = |record: &RegistryRecord| record.change == *change;
         let updates = self.get_registry_history(self.registry().version()).await?;
         Ok(updates.iter().find_map(|update| {
             Some(update.base_version + update.records.iter().position(is_match)? as u64 + 1)

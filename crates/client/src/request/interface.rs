@@ -18,7 +18,7 @@ impl Requester {
     }
 
     /// Returns the module that `process` has after `slot`, by default the last.
-    pub(crate) async fn find_module(
+    pub async fn find_module(
         &self,
         process: ProcessId,
         slot: Option<Slot>,

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::future::join_all;
-use veract_protocol::policy::{PolicyAction, PolicyCommand, Scope};
+use veract_protocol::policy::{Policy, PolicyAction, PolicyCommand, PolicyConfirmation, Scope};
 use veract_protocol::wire::{Request, Response};
 use veract_protocol::{
     ClientMessage, Error, LaneId, NodeId, ProcessId, PublicKey, Registry, RegistryChange,
@@ -36,28 +36,58 @@ impl Requester {
         key: &SecretKey,
         action: PolicyAction,
     ) -> Result<RegistryVersion> {
+        self.change_policy_with(key, |_| action).await
+    }
+
+    /// Like [`Self::change_policy`], with the action that `build_action` derives from the current
+    /// policy. It is called again if another command of `key` comes first.
+    pub async fn change_policy_with(
+        &self,
+        key: &SecretKey,
+        mut build_action: impl FnMut(&Policy) -> PolicyAction,
+    ) -> Result<RegistryVersion> {
         let signer = key.public_key();
-        let mut registry = self.refresh_registry().await?;
+        // Under an old sequence number, an equal earlier command would pass for this one.
+        let mut registry = self.get_current_registry().await?;
         loop {
+            let (network_id, version) = (registry.network_id(), registry.version());
             let sequence = registry.policy().get_next_sequence(&signer);
-            let command = PolicyCommand::sign(registry.history_id(), key, sequence, action);
-            let outcome = self.submit_policy_command(command).await;
+            let command = PolicyCommand::sign(
+                registry.history_id(),
+                key,
+                sequence,
+                build_action(registry.policy()),
+            );
+            let confirmation = PolicyConfirmation::sign(network_id, key, &command, version);
+            let outcome =
+                self.submit_confirmed_policy_command(command.clone(), Some(confirmation)).await;
             registry = self.registry();
-            // A concurrent command of the same key may have taken the sequence number.
-            let is_overtaken = registry.policy().get_next_sequence(&signer) > sequence;
+            // A concurrent command may have taken the sequence number, or voided the confirmation.
+            let is_overtaken = registry.policy().get_next_sequence(&signer) > sequence
+                || registry.policy().check_permission_version(&command, Some(version)).is_err();
             if !(is_overtaken && matches!(outcome, Err(ClientError::Rejected(_)))) {
                 return outcome;
             }
         }
     }
 
+    /// Like [`Self::submit_confirmed_policy_command`], without a confirmation.
+    pub async fn submit_policy_command(&self, command: PolicyCommand) -> Result<RegistryVersion> {
+        self.submit_confirmed_policy_command(command, None).await
+    }
+
     /// Applies `command`, and returns a registry version that includes it. Repeating the call is safe.
+    /// It needs a `confirmation` if its signer's permissions have changed since its last command.
     ///
     /// A pause returns once the schedulers of its shards defer messages, and otherwise times out. A
     /// process's resumption waits up to 1.5 s until it has handled those.
-    pub async fn submit_policy_command(&self, command: PolicyCommand) -> Result<RegistryVersion> {
+    pub async fn submit_confirmed_policy_command(
+        &self,
+        command: PolicyCommand,
+        confirmation: Option<PolicyConfirmation>,
+    ) -> Result<RegistryVersion> {
         let action = command.action;
-        let version = self.record_policy_command(command).await?;
+        let version = self.record_policy_command(command, confirmation).await?;
         let wait_for_effect = async {
             match action {
                 PolicyAction::Pause(_) => self.wait_for_schedulers(version).await,
@@ -133,18 +163,46 @@ impl Requester {
         }
     }
 
-    async fn record_policy_command(&self, command: PolicyCommand) -> Result<RegistryVersion> {
+    async fn record_policy_command(
+        &self,
+        command: PolicyCommand,
+        confirmation: Option<PolicyConfirmation>,
+    ) -> Result<RegistryVersion> {
+        let request = match confirmation {
+            Some(confirmation) => Request::ChangeConfirmedPolicy(command.clone(), confirmation),
+            None => Request::ChangePolicy(command.clone()),
+        };
         self.check_process_owner(&command).await?;
-        let claim = match self.change_registry(Request::ChangePolicy(command.clone())).await {
+        let claim = match self.change_registry(request).await {
             Err(ClientError::Rejected(claim)) => claim,
             outcome => return outcome,
         };
         let registry = self.get_current_registry().await?;
-        if registry.policy().has_command(&command) {
-            return Ok(registry.version());
+        let (network_id, change) = (registry.network_id(), RegistryChange::Policy(command.clone()));
+        command.verify_signature(registry.history_id()).map_err(ClientError::Rejected)?;
+        let next_sequence = registry.policy().get_next_sequence(&command.signer);
+        // An attempt whose response was lost may have applied it, and later commands may follow it.
+        if command.sequence < next_sequence
+            && let Some(version) = self.find_change(&change).await?
+        {
+            return Ok(version);
         }
-        let record = registry.build_record(RegistryChange::Policy(command));
-        registry.apply_record(&record).map_err(ClientError::Rejected)?;
+        let confirmed_version = confirmation.map(|confirmation| confirmation.registry_version);
+        if command.sequence > next_sequence || confirmed_version > Some(registry.version()) {
+            let cause = format!(
+                "the command is for a later registry than version {}, in which the sequence of its \
+                 key is {next_sequence}; it can still apply later",
+                registry.version()
+            );
+            return Err(ClientError::Timeout { timeout: self.timeout, cause });
+        }
+        let check_command = || {
+            registry.apply_record(&registry.build_record(change))?;
+            confirmation
+                .map_or(Ok(()), |confirmation| confirmation.verify(network_id, &command))?;
+            registry.policy().check_permission_version(&command, confirmed_version)
+        };
+        check_command().map_err(ClientError::Rejected)?;
         let cause = format!("a storage node refused a valid command: {claim}");
         Err(ClientError::Timeout { timeout: self.timeout, cause })
     }
@@ -204,6 +262,13 @@ impl Requester {
         };
         let (signer, owner) = (command.signer, self.get_owner(process).await?);
         if signer == owner || signer == self.registry().administrator() {
+            return Ok(());
+        }
+        // This registry may lack the key's appointment, or the command may precede its replacement.
+        let registry = self.get_current_registry().await?;
+        if signer == registry.administrator()
+            || command.sequence < registry.policy().get_next_sequence(&signer)
+        {
             return Ok(());
         }
         Err(ClientError::Rejected(Error::Unauthorized(format!(

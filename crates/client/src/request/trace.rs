@@ -50,6 +50,7 @@ impl Requester {
         }
         let cause = cascade.describe_pending(self.timeout);
         Err(ClientError::Unsettled {
+            message: None,
             message_id: root.entry().message_id(),
             slot: root.slot(),
             cause,

@@ -359,7 +359,9 @@ impl Model {
                 Response::Answers(queries.into_iter().map(sign_answer).collect())
             }
             Request::ReadFeedPage(query) => Response::FeedPage(self.build_page(node, query)),
-            Request::SubmitFraudProof(_) | Request::ChangePolicy(_) => Response::Registered(0),
+            Request::SubmitFraudProof(_) | Request::ChangeConfirmedPolicy(..) => {
+                Response::Registered(0)
+            }
             Request::GetObservation => {
                 Response::Json(r#"{"report":{"registry_version":0}}"#.into())
             }

@@ -44,6 +44,9 @@ pub(super) async fn get_policy(
 pub(super) struct CommandRequest {
     /// `PolicyCommand`.
     command: Base64,
+    /// `PolicyConfirmation`. It is required if the administrator has changed what the signer may do
+    /// since the signer's last command.
+    confirmation: Option<Base64>,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -60,5 +63,8 @@ pub(super) async fn submit_command(
     Json(request): Json<CommandRequest>,
 ) -> ApiResult<Json<CommandResponse>> {
     let command = decode(&request.command.0).map_err(ApiError::from_invalid_input)?;
-    Ok(Json(CommandResponse { registry_version: client.submit_policy_command(command).await? }))
+    let confirmation = request.confirmation.map(|bytes| decode(&bytes.0)).transpose();
+    let confirmation = confirmation.map_err(ApiError::from_invalid_input)?;
+    let registry_version = client.submit_confirmed_policy_command(command, confirmation).await?;
+    Ok(Json(CommandResponse { registry_version }))
 }

@@ -4,7 +4,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
 
 use crate::{
-    Domain, Hash, NetworkId, ProcessId, PublicKey, Result, SecretKey, Signature, hash_value,
+    Domain, Hash, NetworkId, ProcessId, PublicKey, RegistryVersion, Result, SecretKey, Signature,
+    hash_value,
 };
 
 /// The processes to which a pause or a bound applies.
@@ -92,6 +93,35 @@ impl PolicyCommand {
 
     fn compute_digest(&self) -> Hash {
         hash_value(Domain::PolicyCommand, &(self.signer, self.sequence, self.action))
+    }
+}
+
+/// The signer's statement that it wants a command applied under the permissions of `registry_version`.
+/// It is sent with the command, and not stored.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct PolicyConfirmation {
+    pub registry_version: RegistryVersion,
+    pub signature: Signature,
+}
+
+impl PolicyConfirmation {
+    pub fn sign(
+        network_id: NetworkId,
+        key: &SecretKey,
+        command: &PolicyCommand,
+        registry_version: RegistryVersion,
+    ) -> Self {
+        let signature = key.sign(network_id, Self::compute_digest(command, registry_version));
+        Self { registry_version, signature }
+    }
+
+    pub fn verify(&self, network_id: NetworkId, command: &PolicyCommand) -> Result<()> {
+        let digest = Self::compute_digest(command, self.registry_version);
+        command.signer.verify(network_id, digest, &self.signature)
+    }
+
+    fn compute_digest(command: &PolicyCommand, registry_version: RegistryVersion) -> Hash {
+        hash_value(Domain::PolicyConfirmation, &(command.signature, registry_version))
     }
 }
 

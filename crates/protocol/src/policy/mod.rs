@@ -7,6 +7,7 @@ mod bucket;
 mod client_limiter;
 mod command;
 mod contention;
+mod permissions;
 mod record_limiter;
 mod rotation;
 mod update;
@@ -63,6 +64,9 @@ pub struct OwnerPolicy {
     /// The processes that this key has paused one by one, and not yet resumed.
     paused_process_count: u64,
     last_signature: Option<Signature>,
+    last_command_version: RegistryVersion,
+    /// The last version at which this key may have gained a permission.
+    permission_version: RegistryVersion,
 }
 
 impl OwnerPolicy {
@@ -126,6 +130,10 @@ pub struct Policy {
     owner_command_count: u64,
     /// The owners that have a pause, a limit, a bound or a runaway.
     restricted_owners: OrdSet<PublicKey>,
+    /// The last version at which all keys may have gained a permission.
+    permission_version: RegistryVersion,
+    /// The last version at which the administrator resumed a process, whose owner the registry lacks.
+    resumption_version: RegistryVersion,
 }
 
 impl Policy {
@@ -142,6 +150,8 @@ impl Policy {
             processes: OrdMap::new(),
             owner_command_count: 0,
             restricted_owners: OrdSet::new(),
+            permission_version: 0,
+            resumption_version: 0,
         }
     }
 

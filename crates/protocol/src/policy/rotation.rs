@@ -22,6 +22,7 @@ impl Policy {
         if previous != key && !self.find_owner(&previous).is_some_and(|policy| policy.is_admitted) {
             self.set_admitted(previous, false);
         }
+        self.record_permission_change(version, key);
         self.version = version;
     }
 }

@@ -50,9 +50,12 @@ impl Policy {
         if signer != self.administrator {
             self.authorize_owner(signer, action)?;
             self.owner_command_count += 1;
+        } else {
+            self.record_administrator_action(version, action);
         }
         self.update_owner(signer, |policy| {
-            (policy.command_count, policy.last_signature) = (sequence + 1, Some(signature))
+            (policy.command_count, policy.last_signature) = (sequence + 1, Some(signature));
+            policy.last_command_version = version;
         });
         self.version = version;
         self.apply_action(signer, action)
@@ -194,7 +197,7 @@ impl Policy {
         Ok(())
     }
 
-    fn update_owner(&mut self, owner: PublicKey, update: impl FnOnce(&mut OwnerPolicy)) {
+    pub(super) fn update_owner(&mut self, owner: PublicKey, update: impl FnOnce(&mut OwnerPolicy)) {
         let policy = self.owners.entry(owner).or_default();
         update(policy);
         let is_restricted = policy.is_paused_by_administrator

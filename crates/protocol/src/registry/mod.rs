@@ -268,6 +268,10 @@ impl Registry {
         self.modules.len()
     }
 
+    pub fn list_modules(&self) -> impl Iterator<Item = Hash> {
+        self.modules.keys().copied()
+    }
+
     pub fn has_module(&self, module: Hash) -> bool {
         self.has_module_at(module, self.version)
     }

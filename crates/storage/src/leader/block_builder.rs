@@ -9,6 +9,7 @@ use veract_protocol::{
     admission::{BlockUndo, LaneState, check_flags},
     get_encoded_size,
     limits::{MAX_BATCH_ITEMS, MAX_PROPOSAL_BYTES, TARGET_BATCH_BYTES},
+    policy::PolicyCommand,
     policy::RecordLimiter,
     wire::{Packet, Response},
 };
@@ -37,6 +38,11 @@ pub enum Pending {
         change: RegistryChange,
         blob: Option<Bytes>,
         caller: Option<Caller>,
+    },
+    Policy {
+        command: PolicyCommand,
+        confirmed_version: Option<RegistryVersion>,
+        caller: Caller,
     },
 }
 
@@ -91,6 +97,7 @@ impl BlockBuilder {
             Pending::Record(record, _) => get_encoded_size(record),
             Pending::Grant { shards, .. } => get_encoded_size(shards),
             Pending::Registry { change, blob, .. } => get_encoded_size(&(change, blob)),
+            Pending::Policy { command, .. } => get_encoded_size(command),
         };
         self.queue.push(peer, size, pending)
     }
@@ -103,6 +110,7 @@ impl BlockBuilder {
     pub fn refuse_queued(&mut self, context: &mut Context) {
         while let Some(pending) = self.queue.pop() {
             if let Pending::Record(_, Some((caller, _)))
+            | Pending::Policy { caller, .. }
             | Pending::Registry { caller: Some(caller), .. } = pending
             {
                 caller.send_response(context, Err(Error::NotLeader { leader: None }));
@@ -231,6 +239,17 @@ impl Draft<'_> {
                 {
                     tracing::error!(%lane, %error, "an offered grant is inadmissible");
                 }
+            }
+            Pending::Policy { command, confirmed_version, caller } => {
+                let policy = self.registry.policy();
+                if !policy.has_command(&command)
+                    && let Err(error) = policy.check_permission_version(&command, confirmed_version)
+                {
+                    return caller.send_response(context, Err(error));
+                }
+                let (change, caller) = (RegistryChange::Policy(command), Some(caller));
+                let pending = Pending::Registry { change, blob: None, caller };
+                self.add_pending(context, pending, handle_refusal)
             }
             Pending::Registry { change, blob, caller } => {
                 let result = self.add_registry_change(context.now, change, blob);

@@ -300,7 +300,7 @@ impl Leader {
         let unit_record = match &append {
             Append::Cursor(signed) => Some((signed.signer, get_encoded_size(signed))),
             Append::Checkpoint(signed, _) => Some((signed.signer, get_encoded_size(signed))),
-            Append::Registry(..) => None,
+            Append::Registry(..) | Append::Policy(..) => None,
         };
         if let Some((unit, size)) = unit_record {
             let credits = &mut self.builder.credits;
@@ -312,6 +312,9 @@ impl Leader {
             }
             Append::Registry(change, blob) => {
                 Pending::Registry { change, blob, caller: Some(caller) }
+            }
+            Append::Policy(command, confirmed_version) => {
+                Pending::Policy { command, confirmed_version, caller }
             }
             Append::Checkpoint(signed, version) => {
                 // The child of a checkpoint that was revoked meanwhile would escape that revocation.

@@ -10,6 +10,7 @@ import { decodeField, getField } from "./gateway.js";
 
 const MAX_BATCH_MESSAGES = 4096;
 const MAX_BODY_BYTES = 8 << 20;
+const MAX_GATEWAY_TIMEOUT_MS = 100_000;
 const assignmentsCodec = defineList(assignmentCodec);
 
 export function encodeMessage(message: ClientMessage): string {
@@ -33,14 +34,19 @@ export async function fetchBatchAnswer(
     );
   }
   const body = { messages: messages.map(encodeMessage) };
+  // The gateway must answer for the other messages before a slow one ends the whole request.
+  const gatewayTimeoutMs = Math.min(
+    Math.ceil(connection.pool.timeoutMs / 2),
+    MAX_GATEWAY_TIMEOUT_MS,
+  );
   let attemptCount = 0;
   const proveRefusal = () => {
     const size = JSON.stringify(body).length;
     const cause = `batch size in bytes is ${size}, above the limit of ${MAX_BODY_BYTES}`;
     return Promise.resolve(size > MAX_BODY_BYTES ? new InvalidInputError(cause) : undefined);
   };
-  return connection.fetchVerified(
-    { path: "messages/batch", body },
+  const answer = connection.fetchVerified<BatchAnswer>(
+    { path: "messages/batch", query: { timeout_ms: gatewayTimeoutMs }, body },
     { recordAttempt: () => attemptCount++, proveRefusal },
     (context, json) => {
       const assignments = decodeField(assignmentsCodec, json);
@@ -57,4 +63,9 @@ export async function fetchBatchAnswer(
       };
     },
   );
+  // Any message may have a slot, so each must end with its own outcome.
+  return answer.catch((error: unknown) => {
+    if (error instanceof InvalidInputError) throw error;
+    return { entries: new Map(), countUnanswered: () => attemptCount };
+  });
 }

@@ -56,6 +56,7 @@ import { findProcesses, type ProcessFilter } from "./search.js";
 import {
   awaitSubmission,
   type ControlOptions,
+  copyArguments,
   type MessageOptions,
   signControl,
   signMessage,
@@ -109,6 +110,7 @@ export class Client {
 
   /** Uploads `module` unless the registry has it, and returns its hash. A closed network needs `key`. */
   async uploadModule(module: Uint8Array, key?: SecretKey): Promise<Hex> {
+    module = new Uint8Array(module);
     const hash = hashObject(module);
     if ((await this.refreshRegistry()).hasModule(hash)) return hash;
     const signature = await key?.signDigest(this.registry.networkId, hashModuleUpload(hash));
@@ -142,6 +144,7 @@ export class Client {
     module: Uint8Array | Hex,
     options?: SpawnOptions & SpawnOverrides,
   ): Promise<{ process: Hex; outcome: Outcome }> {
+    [module, options] = copyArguments(module, options);
     const hash = typeof module === "string" ? module : await this.uploadModule(module, key);
     await checkSpawn(this, module, options);
     const { entry, outcome } = await this.settleSigned(
@@ -160,6 +163,7 @@ export class Client {
     module: Uint8Array | Hex,
     options?: ControlOptions & { allowIncompatible?: boolean; allowFinal?: boolean },
   ): Promise<Cascade & { outcome: Outcome }> {
+    [module, options] = copyArguments(module, options);
     if (!options?.allowIncompatible) await checkUpgrade(this, process, module);
     const hash = typeof module === "string" ? module : await this.uploadModule(module, key);
     if (!options?.allowFinal) await checkUpgradable(this, module, { isUpgrade: true });
@@ -219,8 +223,9 @@ export class Client {
     payload: Payload,
     options?: MessageOptions,
   ): Promise<HashedEntry> {
+    const bytes = encodePayload(payload);
     return this.submitSigned(
-      await signMessage(this.registry, key, process, payload, await this.#addSigningTime(options)),
+      await signMessage(this.registry, key, process, bytes, await this.#addSigningTime(options)),
     );
   }
 
@@ -231,8 +236,9 @@ export class Client {
     payload: Payload,
     options?: MessageOptions,
   ): Promise<Cascade & { outcome: Outcome }> {
+    const bytes = encodePayload(payload);
     return this.settleSigned(
-      await signMessage(this.registry, key, process, payload, await this.#addSigningTime(options)),
+      await signMessage(this.registry, key, process, bytes, await this.#addSigningTime(options)),
     );
   }
 
@@ -298,22 +304,26 @@ export class Client {
   }
 
   /** Returns one page of the log. */
-  readLog(process: Hex, range: LogRange = {}): Promise<LogEntries> {
-    return this.#readFromKnownSlot(process, (slot) =>
+  async readLog(process: Hex, range: LogRange = {}): Promise<LogEntries> {
+    const page = await this.#readFromKnownSlot(process, (slot) =>
       readLog(this.#connection, process, range, slot),
     );
+    for (const entry of page.entries.slice(-1)) this.#recordSlot(entry);
+    return page;
   }
 
   /** Yields each entry once, in order, as the log grows. It resumes at another gateway on failure. */
   subscribeLog(process: Hex, options: SubscribeOptions = {}): AsyncGenerator<HashedEntry, void> {
-    return subscribeLog(this.#connection, process, options);
+    return this.#recordSlots(subscribeLog(this.#connection, process, options));
   }
 
   /** Returns the attested results of a prefix of `range`, which is empty beyond the end of the log. */
-  readResults(process: Hex, range: ResultRange = {}): Promise<AttestedResult[]> {
-    return this.#readFromKnownSlot(process, (slot) =>
+  async readResults(process: Hex, range: ResultRange = {}): Promise<AttestedResult[]> {
+    const results = await this.#readFromKnownSlot(process, (slot) =>
       readResults(this.#connection, process, range, slot),
     );
+    for (const result of results.slice(-1)) this.#recordSlot(result);
+    return results;
   }
 
   /** Yields each slot's attested result once, in order, as the log grows. It survives failures like `subscribeLog`. */
@@ -321,7 +331,7 @@ export class Client {
     process: Hex,
     options: ResultSubscription = {},
   ): AsyncGenerator<AttestedResult, void> {
-    return subscribeResults(this.#connection, process, options);
+    return this.#recordSlots(subscribeResults(this.#connection, process, options));
   }
 
   /**
@@ -329,7 +339,7 @@ export class Client {
    * order. The committees sign that none is missing.
    */
   readProcessFeed(options: FeedOptions): AsyncGenerator<FeedItem, void> {
-    return readProcessFeed(this.#connection, options);
+    return this.#recordSlots(readProcessFeed(this.#connection, options));
   }
 
   /** Yields the ids of the spawned processes that match `filter`, ascending. They are not verified. */
@@ -554,5 +564,11 @@ export class Client {
     if (cursors.size > MAX_TRACKED_PROCESS_COUNT)
       cursors.delete(cursors.keys().next().value ?? process);
     return position;
+  }
+
+  async *#recordSlots<T extends Cursor & { process: Hex }>(
+    positions: AsyncIterable<T>,
+  ): AsyncGenerator<T, void> {
+    for await (const position of positions) yield this.#recordSlot(position);
   }
 }

@@ -11,6 +11,7 @@ import type { Cascade } from "./cascade.js";
 import type { Client } from "./client.js";
 import { readInterface } from "./interface.js";
 import { getProcessPath } from "./paths.js";
+import { awaitSubmission } from "./signing.js";
 
 const PROCESS_ID_DIGITS = 48;
 
@@ -58,11 +59,14 @@ export async function settleControl(
   if (!view || !isPaused(policy, process, (view as { owner: Hex }).owner))
     return client.settleSigned(message);
   const { messageId, slot } = await client.submitSigned(message);
-  await client.readResults(process, { from: slot, to: slot });
-  const cascade = await client.readCascade(messageId, { process });
-  const outcome = cascade.messages[0]?.result?.outcome;
-  if (outcome) return { ...cascade, outcome };
-  throw new UnavailableError(`message ${messageId} has slot ${slot}, but no result yet`);
+  const readOutcome = async () => {
+    await client.readResults(process, { from: slot, to: slot });
+    const cascade = await client.readCascade(messageId, { process });
+    const outcome = cascade.messages[0]?.result?.outcome;
+    if (outcome) return { ...cascade, outcome };
+    throw new UnavailableError(`message ${messageId} has slot ${slot}, but no result yet`);
+  };
+  return awaitSubmission(message, readOutcome());
 }
 
 /**

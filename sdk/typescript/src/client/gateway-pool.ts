@@ -54,7 +54,7 @@ export class GatewayPool {
 
   constructor(
     urls: readonly string[],
-    private readonly timeoutMs: number,
+    readonly timeoutMs: number,
   ) {
     if (urls.length === 0 || !urls.every((url) => /^https?:\/\//.test(url) && URL.canParse(url))) {
       throw new InvalidInputError(

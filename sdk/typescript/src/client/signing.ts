@@ -74,6 +74,17 @@ export function getSignedMessage(error: unknown): ClientMessage | undefined {
   return (error as { signedMessage?: ClientMessage } | null | undefined)?.signedMessage;
 }
 
+/** Copies the buffers of a call, which its caller may reuse before they are signed. */
+export function copyArguments<Options extends { payload?: Payload }>(
+  module: Uint8Array | Hex,
+  options: Options | undefined,
+): [Uint8Array | Hex, Options | undefined] {
+  return [
+    typeof module === "string" ? module : new Uint8Array(module),
+    options && { ...options, payload: encodePayload(options.payload ?? "") },
+  ];
+}
+
 export function generateNonce(): bigint {
   return new DataView(crypto.getRandomValues(new Uint8Array(8)).buffer).getBigUint64(0);
 }

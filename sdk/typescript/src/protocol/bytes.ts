@@ -74,11 +74,11 @@ export function isUnicodeText(value: unknown): value is string {
   return typeof value === "string" && !/\p{Surrogate}/u.test(value);
 }
 
-/** Refuses whatever it could encode only by changing it. */
+/** Returns bytes that the caller cannot change afterwards. Refuses whatever it could encode only by changing it. */
 export function encodePayload(payload: Payload): Uint8Array {
   if (isUnicodeText(payload)) return encoder.encode(payload);
   // `instanceof` would refuse an array of another realm.
-  if (getTypeTag(payload) === "Uint8Array") return payload;
+  if (getTypeTag(payload) === "Uint8Array") return new Uint8Array(payload);
   throw new InvalidInputError(
     typeof payload === "string"
       ? "the payload has a lone surrogate, which UTF-8 cannot encode"

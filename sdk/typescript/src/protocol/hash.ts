@@ -35,6 +35,7 @@ export const HashTag = {
   laneReport: 40,
   policyCommand: 80,
   moduleUpload: 81,
+  policyConfirmation: 82,
 } as const;
 
 export const hashCodec = defineHex(32);

@@ -46,6 +46,10 @@ const actionCodec = defineUnion({
 });
 const commandFields = { signer: publicKeyCodec, sequence: u64, action: actionCodec };
 export const policyCommandCodec = defineStruct({ ...commandFields, signature: signatureCodec });
+export const policyConfirmationCodec = defineStruct({
+  registryVersion: u64,
+  signature: signatureCodec,
+});
 const runawayCodec = defineUnion({
   cascade: defineStruct({ cascade: cascadeIdCodec }),
   timers: defineStruct({}),
@@ -64,6 +68,10 @@ export type PolicyCommand = Decoded<typeof policyCommandCodec>;
 export type Runaway = Decoded<typeof runawayCodec>;
 
 export const hashPolicyCommand = defineHash(HashTag.policyCommand, defineStruct(commandFields));
+export const hashPolicyConfirmation = defineHash(
+  HashTag.policyConfirmation,
+  defineStruct({ commandSignature: signatureCodec, registryVersion: u64 }),
+);
 export const hashModuleUpload = defineHash(HashTag.moduleUpload, hashCodec);
 
 /** What the certified registry records say about admission, pauses and throttles. */

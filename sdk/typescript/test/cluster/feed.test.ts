@@ -1,5 +1,8 @@
 import assert from "node:assert/strict";
-import { after, test } from "node:test";
+import { readFile } from "node:fs/promises";
+import { get } from "node:http";
+import { join } from "node:path";
+import { after, test, type TestContext } from "node:test";
 import {
   Client,
   decodeBase64,
@@ -17,12 +20,18 @@ import {
   feedPagesCodec,
   type FeedRow,
   feedRowsCodec,
+  hashPageStatement,
 } from "../../src/protocol/feed-page.js";
 import { hashObject } from "../../src/protocol/hash.js";
 import { getLast } from "../support/alterations.js";
 import { TestCluster } from "../support/cluster.js";
 import { readModule } from "../support/fixtures.js";
-import { forwardRequest, startMockGateway } from "../support/mock-gateway.js";
+import {
+  forwardRequest,
+  type MockResponse,
+  startMockGateway,
+  startServer,
+} from "../support/mock-gateway.js";
 
 const cluster = await TestCluster.start();
 after(() => cluster.stop());
@@ -150,3 +159,125 @@ for (const [name, { alterQuery, alterPages = (pages: FeedPage[]) => pages }] of 
     );
   });
 }
+
+/** Starts a gateway that passes the responses to feed requests through `alter`. */
+function startFeedGateway(
+  context: TestContext,
+  alter: (json: MockResponse["json"]) => Promise<MockResponse["json"]>,
+) {
+  return startMockGateway(context, async (request) => {
+    const { status, json } = await forwardRequest(request, honestUrl);
+    return { status, json: request.url?.startsWith("/v1/results") ? await alter(json) : json };
+  });
+}
+
+test("a unit without a seat does not lower the end of a backfill", async (context) => {
+  const { registry } = honestClient;
+  const units = registry.nodes.filter(({ role }) => role === "compute");
+  const rows = encode(feedRowsCodec, []);
+  // Honest units sign this if the gateway asks for an empty range.
+  const signEmptyPage = async ({ statements }: FeedPage) => {
+    const { query, certifiedHeight } = getLast(statements).statement;
+    const outcome = {
+      kind: "rows",
+      end: query.after,
+      lastTime: 0n,
+      hash: hashObject(rows),
+    } as const;
+    const members = registry.getCommittee(query.shard);
+    const signPage = async ({ id, name }: (typeof units)[number]) => {
+      const statement = {
+        query,
+        outcome,
+        certifiedHeight: members.includes(id) ? certifiedHeight : 0n,
+      };
+      const keyFile = await readFile(join(cluster.directory, "nodes", name, "node.key"), "utf8");
+      const signature = await SecretKey.fromSeed(
+        /secret_key = "(\w+)"/.exec(keyFile)?.[1] ?? "",
+      ).signDigest(registry.networkId, hashPageStatement(statement));
+      return { signer: id, statement, signature };
+    };
+    return { rows, statements: await Promise.all(units.map(signPage)) };
+  };
+  const url = await startFeedGateway(context, async (json) => {
+    const pages = await Promise.all(
+      decode(feedPagesCodec, decodeBase64(String(json.proof))).map(signEmptyPage),
+    );
+    return { ...json, proof: encodeBase64(encode(feedPagesCodec, pages)), heights: [] };
+  });
+  assert.equal(
+    (await readFeed(await cluster.connectClient([url, honestUrl]))).length,
+    expected.length,
+  );
+});
+
+test("a backfill ends after a gateway has claimed a height that does not exist", async (context) => {
+  const url = await startFeedGateway(context, (json) =>
+    Promise.resolve({ ...json, heights: [1e12] }),
+  );
+  const signal = AbortSignal.timeout(60_000);
+  const items = await readFeed(await cluster.connectClient([url, honestUrl]), { signal });
+  assert.deepEqual([items.length, signal.aborted], [expected.length, false]);
+});
+
+test("a subscription leaves a gateway that sends only comments", async (context) => {
+  const url = await startServer(context, (request, response) => {
+    if (request.url?.includes("/events")) {
+      const timer = setInterval(() => response.write(":\n\n"), 50);
+      response.on("close", () => clearInterval(timer));
+    } else {
+      void forwardRequest(request, honestUrl).then(({ json }) =>
+        response.end(JSON.stringify(json)),
+      );
+    }
+  });
+  const client = await cluster.connectClient([url, honestUrl]);
+  const entries = client.subscribeLog(process, { signal: AbortSignal.timeout(60_000) });
+  assert.equal((await entries.next()).value?.slot, 1n);
+  await entries.return();
+});
+
+test("a slot from any log or feed makes an earlier answer stale", async (context) => {
+  const url = await startServer(context, ({ url = "" }, response) => {
+    const request = get(honestUrl + url.replace(/\/state.*/, "/state?slot=1"), (source) =>
+      source.pipe(response.writeHead(source.statusCode ?? 502, source.headers)),
+    );
+    request.on("error", () => response.destroy());
+    response.on("close", () => request.destroy());
+  });
+  const readFirst = async (items: AsyncIterable<unknown>) => {
+    for await (const item of items) return item;
+    return undefined;
+  };
+  const reads: ((client: Client) => Promise<unknown>)[] = [
+    (client) => client.readLog(process),
+    (client) => client.readResults(process),
+    (client) => readFirst(client.subscribeLog(process, { from: 2n })),
+    (client) => readFirst(client.subscribeResults(process, { from: 2n })),
+    readFeed,
+  ];
+  for (const read of reads) {
+    const client = await Client.connect({
+      genesis: cluster.genesis,
+      gatewayUrls: [url],
+      timeoutMs: 3000,
+    });
+    assert.equal((await client.readState(process)).slot, 1n);
+    await read(client);
+    await assert.rejects(client.readState(process), /precedes the known slot/);
+  }
+});
+
+test("a subscription from slot 0 is refused", async () => {
+  const options = { from: 0n, signal: AbortSignal.timeout(10_000) };
+  await assert.rejects(honestClient.subscribeLog(process, options).next(), InvalidInputError);
+  await assert.rejects(honestClient.subscribeResults(process, options).next(), InvalidInputError);
+});
+
+test("a gateway's time that is not a number is ignored", async (context) => {
+  const url = await startMockGateway(context, async (request) => {
+    const { status, json } = await forwardRequest(request, honestUrl);
+    return { status, json: { ...json, time: { toString: 0 } } };
+  });
+  assert.equal((await readFeed(await cluster.connectClient([url]))).length, expected.length);
+});

@@ -3,17 +3,12 @@
 import assert from "node:assert/strict";
 import { after, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { Client, InvalidInputError, SecretKey, verifyProcess } from "@veract/sdk";
+import { Client, SecretKey, verifyProcess } from "@veract/sdk";
 import { encodeUnsigned } from "../../src/vm/binary.js";
 import { TestCluster } from "../support/cluster.js";
 import { expectFailure } from "../support/expect-failure.js";
 import { readModule } from "../support/fixtures.js";
-import {
-  forwardRequest,
-  type MockResponse,
-  startMockGateway,
-  startServer,
-} from "../support/mock-gateway.js";
+import { startServer } from "../support/mock-gateway.js";
 
 const cluster = await TestCluster.start();
 after(() => cluster.stop());
@@ -65,24 +60,6 @@ test("a module with deep operand stacks is verified", async () => {
   expectFailure(() => assert.equal(error, undefined));
 });
 
-test("a query answer that precedes a slot read from the log is refused", async (context) => {
-  const { process } = await client.spawnProcess(key, await readModule("counter"));
-  const gatewayUrl = cluster.getNode("scheduler-0").http_url;
-  let firstAnswer: MockResponse | undefined;
-  const cachingUrl = await startMockGateway(context, async (request) => {
-    if (!request.url?.includes("/query")) return forwardRequest(request, gatewayUrl);
-    const answer = firstAnswer ?? (await forwardRequest(request, gatewayUrl));
-    if (answer.status === 200) firstAnswer = answer;
-    return answer;
-  });
-  const reader = await Client.connect({ genesis: cluster.genesis, gatewayUrls: [cachingUrl] });
-  assert.equal((await reader.runQuery(process, "")).slot, 1n);
-  await client.settleMessage(key, process, "");
-  assert.equal((await reader.readLog(process, { from: 2n, to: 2n })).entries[0]?.slot, 2n);
-  const answer = await reader.runQuery(process, "").catch(() => undefined);
-  expectFailure(() => assert.notEqual(answer?.slot, 1n));
-});
-
 test("a subscription yields a page that a slow link delivers in 25 s", async (context) => {
   const { process } = await client.spawnProcess(key, await readModule("counter"));
   const gatewayUrl = cluster.getNode("scheduler-0").http_url;
@@ -116,16 +93,6 @@ test("a subscription yields a page that a slow link delivers in 25 s", async (co
   expectFailure(() => assert.equal(slot, 1n));
 });
 
-test("a subscription from slot 0 is refused", async () => {
-  const { process } = await client.spawnProcess(key, await readModule("counter"));
-  await assert.rejects(client.readLog(process, { from: 0n }), InvalidInputError);
-  const outcome = await client
-    .subscribeLog(process, { from: 0n, signal: AbortSignal.timeout(3000) })
-    .next()
-    .catch((error: unknown) => error);
-  expectFailure(() => assert.ok(outcome instanceof InvalidInputError, "no refusal"));
-});
-
 test("the time for a message's expiry survives a step of the local clock", async (context) => {
   const sender = await cluster.connectClient();
   // A slow test must not reach the client's periodic check of its clock.
@@ -146,5 +113,5 @@ test("a cascade with 20 MB of control characters in its outputs settles", async 
     .settleMessage(key, process, `fanout 2 self fanout 10 self echo ${"\x01".repeat(1_000_000)}`)
     .then(({ outcome }) => outcome.status, String);
   assert.match(outcome, /success|response size in bytes/);
-  expectFailure(() => assert.equal(outcome, "success"));
+  assert.equal(outcome, "success");
 });

@@ -126,12 +126,11 @@ impl SignerArguments {
     fn apply_action(
         &self,
         options: &GlobalOptions,
-        build_action: impl FnOnce(&Policy) -> PolicyAction,
+        build_action: impl FnMut(&Policy) -> PolicyAction,
     ) -> CommandResult {
         let key = self.key.read_key()?;
         self.timeout.run_client(options, async |client| {
-            let action = build_action(client.registry().policy());
-            let version = client.change_policy(&key, action).await?;
+            let version = client.change_policy_with(&key, build_action).await?;
             options.output.print_result(&json!({ "registry_version": version }), || {
                 format!("applied in registry version {version}")
             });

@@ -1,0 +1,145 @@
+//! A repeated command sends the same bytes, whatever has changed in the network.
+
+use std::collections::BTreeSet;
+use std::fs::File;
+use std::time::Duration;
+
+use serde_json::json;
+use veract_client::{ClientError, get_wall_time};
+use veract_examples::COUNTER;
+use veract_protocol::{Action, SECOND, hash_object};
+
+use crate::Fixture;
+use crate::interfaces::build_echo_module;
+
+/// Runs a command whose standard output is full, and returns it with the retry options that it prints.
+fn run_with_printed_options(fixture: &Fixture, command: &[&str]) -> Vec<String> {
+    let stdout = File::create("/dev/full").unwrap();
+    let output = fixture.build_command(command).stdout(stdout).output().unwrap();
+    let stderr = String::from_utf8(output.stderr).unwrap();
+    assert_eq!(output.status.code(), Some(3), "{stderr}");
+    let (_, options) = stderr.split_once("repeat the command with ").expect(&stderr);
+    command.iter().copied().chain(options.split_whitespace()).map(str::to_owned).collect()
+}
+
+/// Runs a command with a nonce of the caller's choice, and returns it with those options.
+fn run_with_own_options(fixture: &Fixture, command: &[&str]) -> Vec<String> {
+    let (nonce, expires_at) =
+        (rand::random::<u64>().to_string(), (get_wall_time() + 500 * SECOND).to_string());
+    let command = [command, &["--nonce", &nonce, "--expires-at", &expires_at]].concat();
+    fixture.run_text(&command);
+    command.into_iter().map(str::to_owned).collect()
+}
+
+type FirstAttempt = fn(&Fixture, &[&str]) -> Vec<String>;
+
+const FIRST_ATTEMPTS: [FirstAttempt; 2] = [run_with_printed_options, run_with_own_options];
+
+fn repeat_command(fixture: &Fixture, command: &[String]) -> serde_json::Value {
+    fixture.run_json(&Vec::from_iter(command.iter().map(String::as_str)))
+}
+
+fn spawn_controlled(fixture: &Fixture, module: &str) -> String {
+    let spawned = fixture.run_json(&["spawn", module, "--controller", "self", "--wait"]);
+    spawned["process"].as_str().unwrap().to_owned()
+}
+
+fn write_modules(fixture: &Fixture) {
+    for (name, variants) in [
+        ("original", ["Deposit", "Withdraw"]),
+        ("swapped", ["Withdraw", "Deposit"]),
+        ("renamed", ["Credit", "Debit"]),
+    ] {
+        let message = json!({ "enum": variants.map(|variant| json!([variant, "u32"])) });
+        fixture.write_file(name, &build_echo_module(&json!({ "version": 2, "message": message })));
+    }
+}
+
+#[test]
+fn spawn_keeps_its_shard_when_its_scheduler_loses_shards() {
+    let fixture = Fixture::start();
+    let command = ["spawn", "example:counter", "--scheduler", "scheduler-0", "--wait"];
+    let commands =
+        Vec::from_iter(FIRST_ATTEMPTS.repeat(4).iter().map(|run| run(&fixture, &command)));
+    let list_processes = || {
+        let lines = fixture.run_text(&[
+            "processes",
+            "--module",
+            &hash_object(COUNTER.bytes).to_string(),
+            "--json",
+        ]);
+        let rows =
+            lines.lines().map(|line| serde_json::from_str::<serde_json::Value>(line).unwrap());
+        BTreeSet::from_iter(rows.map(|row| row["process"].to_string()))
+    };
+    let expected = list_processes();
+    assert_eq!(expected.len(), commands.len());
+    for change in ["add-node --role scheduler --host 127.0.0.1", "drain-node scheduler-0 --no-wait"]
+    {
+        fixture.run_text(&Vec::from_iter(["network"].into_iter().chain(change.split(' '))));
+        let processes =
+            commands.iter().map(|command| repeat_command(&fixture, command)["process"].to_string());
+        assert_eq!(BTreeSet::from_iter(processes), expected, "after {change}");
+    }
+}
+
+#[test]
+fn json_payload_keeps_its_encoding_after_upgrades_and_a_rollback() {
+    let fixture = Fixture::start();
+    write_modules(&fixture);
+    for run_first_attempt in FIRST_ATTEMPTS {
+        let process = spawn_controlled(&fixture, "original");
+        fixture.run_text(&["upgrade", &process, "swapped", "--allow-incompatible"]);
+        let command =
+            run_first_attempt(&fixture, &["send", &process, "--data-json", r#"{"Deposit":50}"#]);
+        for module in ["original", "renamed"] {
+            fixture.run_text(&["upgrade", &process, module, "--allow-incompatible"]);
+            assert_eq!(repeat_command(&fixture, &command)["slot"], 3, "under module {module}");
+        }
+        fixture.run_text(&["retire", &process]);
+        assert_eq!(repeat_command(&fixture, &command)["slot"], 3);
+    }
+}
+
+#[test]
+fn stored_operation_is_not_refused_by_a_check_that_fails_now() {
+    let fixture = Fixture::start();
+    write_modules(&fixture);
+    for run_first_attempt in FIRST_ATTEMPTS {
+        let [controller, process] = [(); 2].map(|()| spawn_controlled(&fixture, "original"));
+        let spawn =
+            run_first_attempt(&fixture, &["spawn", "original", "--controller", &controller]);
+        let upgrade = run_first_attempt(&fixture, &["upgrade", &process, "original"]);
+        fixture.run_text(&["upgrade", &process, "swapped", "--allow-incompatible"]);
+        let change = run_first_attempt(&fixture, &["set-controller", &process, &controller]);
+        fixture.run_text(&["retire", &controller]);
+        for (command, expected_slot) in [(spawn, 1), (upgrade, 2), (change, 4)] {
+            assert_eq!(repeat_command(&fixture, &command)["slot"], expected_slot, "{command:?}");
+        }
+    }
+}
+
+#[test]
+fn printed_options_skip_no_check_of_another_command() {
+    let fixture = Fixture::start();
+    write_modules(&fixture);
+    let process = spawn_controlled(&fixture, "original");
+    let mut command = run_with_printed_options(&fixture, &["upgrade", &process, "original"]);
+    command[2] = "swapped".to_owned();
+    let command = Vec::from_iter(command.iter().map(String::as_str));
+    fixture.assert_failure(&command, 2, "--allow-incompatible");
+}
+
+#[tokio::test]
+async fn error_of_a_call_that_signs_carries_its_message() {
+    let fixture = Fixture::start();
+    let process = fixture.spawn_example(&COUNTER, 0).await;
+    let units = Vec::from_iter((0..4).map(|index| format!("compute-{index}")));
+    units.iter().for_each(|unit| fixture.cluster.pause_node(unit).unwrap());
+    let client = fixture.client.with_timeout(Duration::from_secs(2));
+    let error: ClientError = client.retire_process(&fixture.key, process).await.unwrap_err();
+    units.iter().for_each(|unit| fixture.cluster.resume_node(unit).unwrap());
+    let message = error.get_signed_message().expect("the error has the message").clone();
+    assert_eq!(message.body, veract_protocol::Body::new(Action::Retire, ""));
+    assert_eq!(fixture.client.submit(message).await.unwrap().slot(), 2);
+}

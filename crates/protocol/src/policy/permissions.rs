@@ -1,0 +1,55 @@
+//! Keeps a refused command from applying later.
+//!
+//! A refusal leaves the command's sequence number free, and anyone who saw the command can submit it
+//! again. So the control lane's leader takes it only if its signer has gained no permission since it
+//! signed. Stored records are not checked again, because earlier releases lack this rule.
+
+use super::{Policy, PolicyAction, PolicyCommand, Scope};
+use crate::{PublicKey, RegistryVersion, Result, ensure};
+
+impl Policy {
+    /// Refuses `command` if the administrator may have lifted a refusal of it since its signer's last
+    /// command, and since the `confirmed_version` of any [`super::PolicyConfirmation`].
+    pub fn check_permission_version(
+        &self,
+        command: &PolicyCommand,
+        confirmed_version: Option<RegistryVersion>,
+    ) -> Result<()> {
+        let signer = self.find_owner(&command.signer);
+        let signed_version =
+            signer.map(|policy| policy.last_command_version).max(confirmed_version);
+        let resumes_process = matches!(command.action, PolicyAction::Resume(Scope::Process(_)));
+        let version = (signer.map_or(0, |policy| policy.permission_version))
+            .max(self.permission_version)
+            .max(if resumes_process { self.resumption_version } else { 0 });
+        ensure!(
+            version <= signed_version.unwrap_or(0),
+            Unauthorized,
+            "the permissions of key {} may have changed at registry version {version}, so its \
+             command needs a confirmation for that version or a later one",
+            command.signer
+        );
+        Ok(())
+    }
+
+    /// It precedes the `action`.
+    pub(super) fn record_administrator_action(
+        &mut self,
+        version: RegistryVersion,
+        action: PolicyAction,
+    ) {
+        match action {
+            // A revoked key may still stop and protect its processes.
+            PolicyAction::SetAdmitted(key, _) | PolicyAction::Resume(Scope::Owner(key)) => {
+                self.record_permission_change(version, key)
+            }
+            PolicyAction::Resume(Scope::Process(_)) => self.resumption_version = version,
+            PolicyAction::SetClosed(false) if self.is_closed => self.permission_version = version,
+            _ => {}
+        }
+    }
+
+    pub(super) fn record_permission_change(&mut self, version: RegistryVersion, key: PublicKey) {
+        self.update_owner(key, |policy| policy.permission_version = version)
+    }
+}
