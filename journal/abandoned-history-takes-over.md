@@ -11,7 +11,8 @@ leader is right.
 
 **Fix.** A poll that needs consent moves the logs to the terms of a new epoch, which the control lane records in the registry
 (docs/replication.md, Recoveries). Commands cover that record's hash, so an offer of the abandoned registry fails its first check. The status
-advises a refill only to a node whose log is of an earlier epoch than the leader's, and no remedy says to delete a file.
+names the node whose log is of an earlier epoch than the leader's, and says to keep its data. No remedy says to delete a registry file without a
+copy, and `restore` no longer deletes the one beside the key.
 
 **Rejected.** A record of each lane's last kept height: statements name no height. A new network id: it changes every log hash. An
 administrator's signature: storage hosts lack that key. Signing votes for a history: the term already names it, and a client with an old
@@ -19,6 +20,9 @@ registry can then tell that it must refresh.
 
 **Tests.** `host_of_an_abandoned_history_neither_leads_nor_closes_a_gate`, `backup_of_an_abandoned_history_does_not_take_over`,
 `added_host_of_an_abandoned_history_changes_no_registry`, `restore_keeps_the_changes_in_registry_files`.
+
+**Limit.** A restored node's incarnation is its clock in seconds. The first test above restarted leaders faster than once a second between two
+restores, and then counted one poll too many; it now waits a second after each restart.
 
 **Cost.** Registry change 7, which earlier programs refuse. Every registry keeps its records in memory. Two recoveries from one backup are
 ordered only by the storage nodes' clocks. Without a recovery, no signed or stored byte changes.

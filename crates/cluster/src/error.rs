@@ -17,7 +17,9 @@ pub enum ClusterError {
     UnknownNode(String),
     #[error("node {0} is not running")]
     NotRunning(String),
-    #[error("cannot reserve {port_count} loopback ports; delete unused cluster directories")]
+    #[error(
+        "cannot reserve {port_count} loopback ports; move or delete the directories of unused clusters"
+    )]
     PortsExhausted { port_count: usize },
     #[error(
         "node {name} already runs at {http_url} from another copy of this directory; copies share \

@@ -31,7 +31,10 @@ pub fn read_site_command(config_file: &Path) -> Result<Option<AdministratorComma
     let (&version, body) = bytes.split_first().unwrap_or((&0, &[]));
     check_version(path, version.into(), FILE_VERSION.into())?;
     decode(body).map(Some).map_err(|error| {
-        ConfigError::invalid_file(path, format_args!("{error}; the file can be deleted"))
+        ConfigError::invalid_file(
+            path,
+            format_args!("{error}; rename the file to go on without it"),
+        )
     })
 }
 

@@ -3,6 +3,7 @@
 mod error;
 mod host;
 mod http;
+mod log_positions;
 mod logging;
 mod monitor;
 mod node;

@@ -7,9 +7,10 @@ use veract_compute::{ComputeOptions, ComputeRole};
 use veract_config::NodeConfig;
 use veract_protocol::{LaneId, NodeRole, PublicKey, Registry};
 use veract_scheduler::SchedulerRole;
-use veract_storage::{StorageRole, read_stored_registry};
+use veract_storage::{DiskOrigin, StorageRole, read_stored_registry};
 use veract_store::{DirectoryDisk, Store, StoreOptions};
 
+use crate::log_positions::track_log_positions;
 use crate::pid_file::retry_while_busy;
 use crate::resources::get_disk_reserve_bytes;
 use crate::restored_disk::read_disk_origin;
@@ -51,7 +52,13 @@ pub fn run_node(config_file: &Path) -> Result<(), NodeError> {
             )
             .map_err(|error| describe_disk_error(config, error))?;
             node.sources.store = Some(store.clone());
-            let role = StorageRole::new(identity, store).with_disk_origin(node.disk_origin);
+            let is_rolled_back =
+                track_log_positions(&store, &node.registry, identity.node_id, &config.key_file);
+            let disk_origin = match node.disk_origin {
+                DiskOrigin::Live if is_rolled_back => DiskOrigin::Damaged,
+                origin => origin,
+            };
+            let role = StorageRole::new(identity, store).with_disk_origin(disk_origin);
             node.serve(role.with_speculation(is_speculative))
         }
     }

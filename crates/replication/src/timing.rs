@@ -11,6 +11,8 @@ pub const RECONNECTION_TIMEOUT: u64 = 20 * MILLISECOND;
 pub const RETRY_INTERVAL: u64 = 200 * MILLISECOND;
 /// The answers of a restart quorum expire after this long. It exceeds a slow disk's fsync.
 pub const POLL_ROUND_DURATION: u64 = 5 * SECOND;
+/// After an operator accepts data loss, a round still collects answers for this long.
+pub const OVERRIDE_DELAY: u64 = SECOND;
 /// How long a node must keep up before it gets a role, and a reason must last before a working leader moves.
 pub const STABILITY_PERIOD: u64 = 3 * SECOND;
 /// The most by which a large transfer extends a timeout.

@@ -24,6 +24,11 @@ impl NodeRoles {
         self.leads_cuts.load(Relaxed) || self.leads_control.load(Relaxed)
     }
 
+    /// Makes the replica of the control lane start a recovery, unless it has started one.
+    pub fn require_first_recovery(&self) {
+        self.required_epoch.fetch_max(1, Relaxed);
+    }
+
     /// Passes a data log's need for a recovery to the `replica` of the control lane.
     pub fn exchange_control_epochs(&self, context: &Context, replica: &mut Replica) {
         replica.start_recovery(context, self.required_epoch.load(Relaxed));

@@ -285,6 +285,11 @@ impl Store {
         self.lanes.read().iter().map(|(lane, log)| (*lane, log.get_last_height())).collect()
     }
 
+    /// Returns the lanes that are on the disk or have been opened.
+    pub fn list_lane_ids(&self) -> Vec<LaneId> {
+        self.lanes.read().keys().copied().collect()
+    }
+
     fn list_lanes(&self) -> Vec<LaneLog> {
         self.lanes.read().values().cloned().collect()
     }

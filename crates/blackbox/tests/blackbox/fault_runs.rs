@@ -52,6 +52,11 @@ async fn promises_hold_when_executed_blocks_are_lost() {
     assert!(report.passed, "{report:#?}");
 }
 
+/// Extends a fault to the file beside a node's key that would reveal it, if the node has written one.
+fn remove_log_positions(config_file: &std::path::Path) {
+    _ = std::fs::remove_file(config_file.with_file_name("node.key.positions"));
+}
+
 /// No protocol survives the loss of every disk, so this run must fail the check.
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn loss_of_every_disk_is_reported() {
@@ -63,6 +68,7 @@ async fn loss_of_every_disk_is_reported() {
 
     cluster.kill_all_nodes().unwrap();
     for node in cluster.nodes() {
+        remove_log_positions(&node.config);
         std::fs::remove_dir_all(node.data_directory).unwrap();
     }
     cluster.start_all_nodes().unwrap();
@@ -85,6 +91,7 @@ async fn state_of_a_lost_log_is_refused_after_every_disk_is_rolled_back() {
         nodes.retain(|node| node.role == NodeRole::Storage);
         cluster.stop_nodes(&nodes).unwrap();
         nodes.iter().try_for_each(change_disk).unwrap();
+        nodes.iter().for_each(|node| remove_log_positions(&node.config));
         cluster.start_all_nodes().unwrap();
     };
 

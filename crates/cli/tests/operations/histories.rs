@@ -1,5 +1,6 @@
 //! A network that has recovered from a loss of data, beside what is left of its abandoned history.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::path::Path;
 use std::process::Command;
@@ -8,7 +9,7 @@ use serde_json::Value;
 use veract_client::{Client, ClientError};
 use veract_cluster::Cluster;
 use veract_protocol::policy::{PolicyAction, PolicyCommand};
-use veract_protocol::{NodeRole, SecretKey};
+use veract_protocol::{Hash, Height, LaneId, NodeRole, SecretKey, decode};
 
 use crate::restore_inputs::remove_registry_files;
 use crate::support::*;
@@ -70,6 +71,19 @@ fn restore_network(directory: &Path, backup: &str, names: &[&str], keeps_registr
             run_json(directory, &format!("restore {backup} --config nodes/{name}/node.toml"));
             accept_data_loss(directory, name);
         }
+    }
+}
+
+/// Stops the storage nodes, and replaces their directories in `to` with those in `from`.
+fn copy_data_directories(cluster: &Cluster, from: &str, to: &str) {
+    let path = &cluster.directory().0;
+    fs::create_dir_all(path.join(to)).unwrap();
+    for name in ALL_STORAGE {
+        cluster.kill_node(name).unwrap();
+        _ = fs::remove_dir_all(path.join(to).join(name));
+        let mut command = Command::new("cp");
+        command.arg("-a").arg(path.join(from).join(name)).arg(path.join(to));
+        assert!(command.status().unwrap().success());
     }
 }
 
@@ -191,6 +205,18 @@ fn added_host_of_an_abandoned_history_changes_no_registry() {
     assert_eq!(wait_for_healthy_status(path)["nodes"].as_array().unwrap().len(), 8);
     grown.kill_node("storage-3").unwrap();
 
+    // Nor does that registry win from any node's own files.
+    run_json(path, "cluster down --dir .");
+    for name in ["storage-0", "storage-1", "compute-0", "compute-1", "scheduler-0"] {
+        for parent in ["data", "nodes"] {
+            fs::write(path.join(format!("{parent}/{name}/network.registry")), &lost_registry)
+                .unwrap();
+        }
+    }
+    run_json(path, "cluster up --dir .");
+    assert_eq!(settle_command(path, &process, "echo kept"), 3);
+    assert_eq!(wait_for_healthy_status(path)["nodes"].as_array().unwrap().len(), 8);
+
     fs::write(path.join("network.registry"), lost_registry).unwrap();
     assert_failure(path, "policy show", 1, "rename network.registry");
 }
@@ -259,15 +285,12 @@ fn results_of_lost_slots_are_not_printed_after_a_rollback_of_all_disks() {
     let path = directory.path();
     let process = spawn_process(path);
     let copy_disks = |from: &str, to: &str| {
-        fs::create_dir_all(path.join(to)).unwrap();
+        copy_data_directories(&cluster, from, to);
         for name in ALL_STORAGE {
-            cluster.kill_node(name).unwrap();
-            _ = fs::remove_dir_all(path.join(to).join(name));
-            let mut command = Command::new("cp");
-            command.arg("-a").arg(path.join(from).join(name)).arg(path.join(to));
-            assert!(command.status().unwrap().success());
+            // As after a snapshot of the whole host, nothing reveals the rollback.
+            _ = fs::remove_file(path.join(format!("nodes/{name}/node.key.positions")));
+            cluster.start_node(name).unwrap();
         }
-        ALL_STORAGE.iter().for_each(|name| cluster.start_node(name).unwrap());
         cluster.wait_until_ready(TEST_TIMEOUT).unwrap();
     };
     copy_disks("data", "snapshots");
@@ -283,4 +306,41 @@ fn results_of_lost_slots_are_not_printed_after_a_rollback_of_all_disks() {
         let (results, _) = list_message_ids(path, &format!("results {filter} --timeout 3"));
         assert!(log.starts_with(&results), "{filter}: {results:?}, expected {log:?}");
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn rollback_of_all_data_directories_binds_no_slot_without_consent() {
+    let (directory, cluster) = start_network("");
+    let path = directory.path();
+    let process = spawn_process(path);
+    copy_data_directories(&cluster, "data", "snapshots");
+    run_json(path, "cluster up --dir .");
+    assert_eq!(settle_command(path, &process, "echo lost"), 2);
+    let client = Client::new(cluster.registry().clone());
+    client.refresh_registry().await.unwrap();
+    // The start has added a block to the control lane, which the snapshots lack.
+    let height = client.get_lane_status(LaneId::CONTROL).await.unwrap().height;
+    for name in ALL_STORAGE {
+        wait_until("the node saves its log positions", || {
+            let bytes = fs::read(path.join(format!("nodes/{name}/node.key.positions")));
+            decode::<(u8, BTreeMap<LaneId, (u64, Height)>, Hash)>(&bytes.unwrap_or_default())
+                .is_ok_and(|(_, saved, _)| {
+                    saved.get(&LaneId::CONTROL).is_some_and(|last| last.1 >= height)
+                })
+        });
+    }
+
+    copy_data_directories(&cluster, "snapshots", "data");
+    ALL_STORAGE.iter().for_each(|name| cluster.start_node(name).unwrap());
+    assert_failure(path, &format!("send {process} --key user.key --timeout 3"), 3, "");
+    wait_until("the status names the disks", || read_status(path).contains("have lost records"));
+    ALL_STORAGE[..2].iter().for_each(|name| accept_data_loss(path, name));
+    cluster.wait_until_ready(TEST_TIMEOUT).unwrap();
+    assert_eq!(settle_command(path, &process, "echo kept"), 2);
+    // A client whose registry has lost no record follows the recovery.
+    let process = process.parse().unwrap();
+    let state = client.read_state(process, Some(2)).await.unwrap();
+    let page = client.read_log(process, 2..=2, false).await.unwrap();
+    assert_eq!(state.log_hash, page.entries[0].log_hash());
+    assert!(client.registry().recovery_epoch() > 0);
 }

@@ -181,7 +181,12 @@ pub async fn fetch_cursors(
                     "cursor at height {height} is not that of unit {unit} in lane {lane}"
                 );
                 record.verify_stored(&registry)?;
-                reader.add_record(&record.statement);
+                // Without cuts, a recovery may keep a cursor and lose deliveries that it counts as done.
+                let may_be_outdated =
+                    !registry.parameters().has_cuts() && registry.recovery_epoch() > 0;
+                if !may_be_outdated || record.verify(&registry).is_ok() {
+                    reader.add_record(&record.statement);
+                }
             }
             Ok(reader)
         };

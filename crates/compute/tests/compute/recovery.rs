@@ -45,6 +45,27 @@ fn restart_loads_only_processes_with_unfinished_work() {
 }
 
 #[test]
+fn delivery_that_a_recovery_has_lost_is_repeated_despite_the_cursors_of_its_source() {
+    let mut harness = Harness::new();
+    harness.backend.set_replication_factor(5);
+    harness.restart_all_units();
+    let (source, target) = (harness.spawn_process("owner", 0), harness.spawn_process("owner", 1));
+    harness.drop_deliveries(true);
+    harness.send_command(source, &format!("send {target} echo"));
+    harness.run_for(SECOND);
+    let backup = harness.backend.clone();
+    harness.drop_deliveries(false);
+    harness.run_until(10 * SECOND, |harness| harness.get_head_slot(target) == 2);
+    harness.run_for(10 * SECOND);
+
+    harness.backend.restore_other_lanes(backup, LaneId(0));
+    assert_eq!(harness.get_head_slot(target), 1);
+    harness.restart_all_units();
+    harness.run_until(SECOND, |harness| harness.get_head_slot(target) == 2);
+    harness.check_exactly_once();
+}
+
+#[test]
 fn idle_network_logs_nothing() {
     let mut harness = Harness::new();
     let process = harness.spawn_process("owner", 0);

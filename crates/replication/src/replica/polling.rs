@@ -9,14 +9,12 @@ use crate::{
     gate::{DiskOrigin, Gate, Poll, PollAnswer},
     incarnation::Incarnation,
     log::Position,
-    timing::{POLL_ROUND_DURATION, RETRY_INTERVAL},
+    timing::{OVERRIDE_DELAY, POLL_ROUND_DURATION, RETRY_INTERVAL},
     wire::Body,
 };
 
 /// A replica below its floor polls again after this long without a leader.
 const LEADERLESS_TIMEOUT: u64 = SECOND;
-/// After an operator accepts data loss, a round still collects answers for this long.
-const OVERRIDE_DELAY: u64 = SECOND;
 
 impl Replica {
     /// Tells the restart gate of this replica and of its peers where the log comes from. `Live` does
@@ -33,11 +31,6 @@ impl Replica {
         }
         self.is_data_loss_accepted =
             self.is_member() && matches!(self.gate, Gate::Polling | Gate::CatchingUp { .. });
-    }
-
-    /// Returns whether this process passed, or is passing, its gate by an operator's override.
-    pub fn is_gate_overridden(&self) -> bool {
-        self.is_gate_overridden
     }
 
     /// Closes the gate under an incarnation above every one that this replica knows of itself.

@@ -16,7 +16,7 @@ use veract_protocol::{
 };
 use veract_replication::{
     GateStatus, Replica, excludes_later_sets, is_restart_quorum,
-    timing::{POLL_ROUND_DURATION, RETRY_INTERVAL},
+    timing::{OVERRIDE_DELAY, POLL_ROUND_DURATION, RETRY_INTERVAL},
 };
 use veract_store::Store;
 
@@ -85,15 +85,11 @@ pub struct Adoption {
     progress: (Height, Instant),
     /// The members that have not answered, while the answers are no quorum.
     missing_nodes: Vec<NodeId>,
-    is_data_loss_accepted: bool,
+    /// When the first answer, the leader's own, was added.
+    started_at: Option<Instant>,
 }
 
 impl Adoption {
-    /// Lets the answers of a majority suffice, if the first cut is waiting for further members.
-    pub fn accept_data_loss(&mut self) {
-        self.is_data_loss_accepted = !self.missing_nodes.is_empty();
-    }
-
     /// Returns the wait for a quorum, which is that of a restart gate for the lanes' own logs.
     pub fn get_gate_status(&self) -> Option<GateStatus> {
         let waiting_for = self.missing_nodes.clone();
@@ -149,6 +145,10 @@ impl Adoption {
         self.answers.insert(node, read_tails(lanes)?);
         let replica_sets = registry.get_replica_sets(LaneId::CUTS);
         let has_answered = |member: NodeId| self.answers.contains_key(&member);
+        // Only an operator's consent leads to a recovery.
+        let started_at = *self.started_at.get_or_insert(context.now);
+        let is_data_loss_accepted =
+            registry.recovery_epoch() > 0 && context.now >= started_at + OVERRIDE_DELAY;
         let mut missing_nodes = BTreeSet::new();
         let choose_target = |index: usize| {
             let tails = self.answers.iter().map(|(source, tails)| (*source, tails[index]));
@@ -159,7 +159,7 @@ impl Adoption {
                 get_highest(|tail| tail.last_membership)?,
             );
             let latest = registry.get_replicas(LaneId::CUTS);
-            let is_overridden = (replica.is_gate_overridden() || self.is_data_loss_accepted)
+            let is_overridden = is_data_loss_accepted
                 && 2 * latest.iter().filter(|member| has_answered(**member)).count() > latest.len();
             let is_quorum = is_restart_quorum(node, replica_sets, memberships, has_answered)
                 && excludes_later_sets(

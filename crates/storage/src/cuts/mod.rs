@@ -131,11 +131,6 @@ impl Cuts {
         }
     }
 
-    /// Passes the operator's consent on to a first cut that waits for missing members.
-    pub fn accept_data_loss(&mut self) {
-        self.proposer.iter_mut().for_each(|proposer| proposer.adoption.accept_data_loss());
-    }
-
     /// On the cut leader, returns why no first cut can be proposed yet.
     pub fn get_adoption_status(&self) -> Option<GateStatus> {
         self.proposer.as_ref()?.adoption.get_gate_status()

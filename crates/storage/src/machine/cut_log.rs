@@ -135,7 +135,9 @@ impl StorageJob for CutMachine {
             }
             Input::AcceptDataLoss => {
                 self.replica.accept_data_loss();
-                cuts.accept_data_loss();
+                if cuts.get_adoption_status().is_some() && context.registry.recovery_epoch() == 0 {
+                    self.node.roles.require_first_recovery();
+                }
             }
             _ => {}
         }

@@ -221,9 +221,15 @@ fn network_opens_and_finishes_a_change_at_any_stage_in_each_lane() {
 #[test]
 fn first_cut_names_a_removed_member_and_adopts_every_block_with_the_operators_consent() {
     let progress = [Progress::Finished, Progress::NotStarted];
-    let (network, certified) = apply_changes(3, &[Change::Remove(1)], progress);
+    let (mut network, certified) = apply_changes(3, &[Change::Remove(1)], progress);
+    // The control lane has left that set too, and so needs no consent of its own.
+    network.append_block(LaneId::CONTROL, Vec::new());
     let node_ids = network.registry.get_replicas(LaneId::CUTS);
     let stores = [(); 2].map(|()| build_certified_store(&network, &certified));
+    let certificate = network.prove_blocks(LaneId::CONTROL, 1..=1).certificate.certificate.clone();
+    for store in &stores {
+        store.open_lane(LaneId::CONTROL).set_certificate((*certificate).clone());
+    }
     let mut nodes = start_nodes(&network.registry, LaneId::CUTS, node_ids, &stores);
     run_network(&mut nodes, SECOND, |_| true);
     assert!(stores.iter().all(|store| {
@@ -238,6 +244,13 @@ fn first_cut_names_a_removed_member_and_adopts_every_block_with_the_operators_co
     let operator = Address { peer: Peer::Operator, lane: LaneId::CUTS };
     let leader = leader.expect("one node names the removed member");
     leader.receive_packet(operator, LANES[1], Packet::AcceptDataLoss).unwrap();
+    // The first cut waits until the control lane, whose machines have not run yet, records a recovery.
     run_network(&mut nodes, SECOND, |_| true);
+    assert_eq!(stores[0].open_lane(LANES[1]).get_last_height(), network.get_height(LANES[1]));
+    for node in &mut nodes {
+        node.start_machine(LaneId::CONTROL);
+    }
+    run_network(&mut nodes, 2 * SECOND, |_| true);
+    assert!(nodes.iter().all(|node| node.context.registry.recovery_epoch() > 0));
     stores.iter().for_each(|store| assert_blocks_are_adopted(store, &network, "with consent"));
 }

@@ -141,9 +141,13 @@ impl Node {
         }
     }
 
-    fn push_event(&mut self, id: LaneId, event: Event) {
+    pub fn start_machine(&mut self, id: LaneId) {
         let create_machine = || self.role.create_machine(id, &self.context.registry, 0).unwrap();
         self.machines.entry(id).or_insert_with(create_machine);
+    }
+
+    fn push_event(&mut self, id: LaneId, event: Event) {
+        self.start_machine(id);
         self.inboxes.entry(id).or_default().push_back(event);
     }
 }

@@ -16,6 +16,7 @@ type CursorRecords = Vec<(Height, Signed<Cursor>)>;
 /// Sorts the messages of one source by sequence number.
 type MessageKey = (Option<ProcessId>, u64, MessageId);
 
+#[derive(Clone)]
 pub struct Backend {
     pub network: TestNetwork,
     /// The scheduler of every shard.
@@ -50,6 +51,23 @@ impl Backend {
             attested,
             checkpoint_signatures,
         }
+    }
+
+    /// Starts over as a network without cuts.
+    pub fn set_replication_factor(&mut self, factor: u16) {
+        let parameters = *self.network.registry.parameters();
+        *self = Self::new(Parameters { replication_factor: Some(factor), ..parameters });
+    }
+
+    /// Returns to `backup` and records a recovery. `kept_lane` keeps its later cursors.
+    pub fn restore_other_lanes(&mut self, mut backup: Self, kept_lane: LaneId) {
+        backup.network.lanes.insert(kept_lane, self.network.lanes[&kept_lane].clone());
+        backup.cursors.extend(self.cursors.extract_if(.., |(lane, _), _| *lane == kept_lane));
+        backup.network.time = self.network.time;
+        backup.network.record_recovery(backup.network.time / SECOND);
+        let lanes = backup.network.registry.parameters().lanes();
+        lanes.for_each(|lane| _ = backup.network.grant_lane(lane, NodeId(0)));
+        *self = backup;
     }
 
     pub fn get_leader(&self) -> NodeId {

@@ -1,0 +1,118 @@
+//! Detects a data directory that was emptied or rolled back by other means than `veract restore`.
+//!
+//! A storage node keeps the committed position of each of its Raft logs in a file beside its key.
+//! Without it, a tier whose data directories are all rolled back would pass its restart gate.
+
+use std::collections::BTreeMap;
+use std::error::Error;
+use std::fs::{self, File};
+use std::io::ErrorKind;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use veract_protocol::{
+    Hash, Height, LaneId, NetworkId, NodeId, Registry, decode, encode, hash_object,
+};
+use veract_store::{LaneLog, Store};
+
+const FILE_VERSION: u8 = 1;
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+const MIN_WRITE_INTERVAL: Duration = Duration::from_secs(1);
+
+/// The term and height of a block of each log. A recovery raises the term, so these only ascend.
+type Positions = BTreeMap<LaneId, (u64, Height)>;
+
+fn compute_checksum(network_id: NetworkId, positions: &Positions) -> Hash {
+    hash_object(&encode(&(network_id, positions)))
+}
+
+fn get_position(log: &LaneLog, height: Height) -> (u64, Height) {
+    (log.get_term(height).unwrap_or_default(), height)
+}
+
+/// Returns whether a log that `node_id` replicates ends before the position in the file beside
+/// `key_file`, and keeps that file current from now on.
+pub(crate) fn track_log_positions(
+    store: &Arc<Store>,
+    registry: &Arc<Registry>,
+    node_id: NodeId,
+    key_file: &Path,
+) -> bool {
+    let path = key_file.with_added_extension("positions");
+    let saved = read_positions(registry.network_id(), &path)
+        .inspect_err(|error| tracing::warn!(?path, %error, "ignoring the saved log positions"))
+        .unwrap_or_default();
+    let is_rolled_back = saved.iter().any(|(lane, position)| {
+        registry.get_replicas(*lane).contains(&node_id) && {
+            let log = store.open_lane(*lane);
+            get_position(&log, log.get_last_height()) < *position
+        }
+    });
+    if is_rolled_back {
+        tracing::warn!(?path, "the data directory lacks blocks that this node has stored");
+    }
+    start_writer(store.clone(), registry.clone(), path, saved);
+    is_rolled_back
+}
+
+fn read_positions(network_id: NetworkId, path: &Path) -> Result<Positions, Box<dyn Error>> {
+    let bytes = match fs::read(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Positions::new()),
+        result => result?,
+    };
+    let (version, positions, checksum): (u8, Positions, Hash) = decode(&bytes)?;
+    if (version, checksum) != (FILE_VERSION, compute_checksum(network_id, &positions)) {
+        return Err("the file is damaged, or of another version or network".into());
+    }
+    Ok(positions)
+}
+
+/// Starts the thread that updates the file at `path`, which holds `saved`.
+fn start_writer(store: Arc<Store>, registry: Arc<Registry>, path: PathBuf, mut saved: Positions) {
+    let mut has_failed = false;
+    std::thread::spawn(move || {
+        loop {
+            let mut positions = saved.clone();
+            let is_raft_log =
+                |lane: &LaneId| registry.parameters().get_committing_lane(*lane) == *lane;
+            for lane in store.list_lane_ids().into_iter().filter(is_raft_log) {
+                let log = store.open_lane(lane);
+                let position = positions.entry(lane).or_default();
+                *position = get_position(&log, log.get_committed_height()).max(*position);
+            }
+            if positions == saved {
+                std::thread::sleep(POLL_INTERVAL);
+                continue;
+            }
+            match save_positions(&store, registry.network_id(), &positions, &path) {
+                Ok(()) => (saved, has_failed) = (positions, false),
+                Err(_) if has_failed => {}
+                Err(error) => {
+                    tracing::warn!(?path, %error, "cannot save the log positions that reveal a rollback");
+                    has_failed = true;
+                }
+            }
+            std::thread::sleep(MIN_WRITE_INTERVAL);
+        }
+    });
+}
+
+fn save_positions(
+    store: &Store,
+    network_id: NetworkId,
+    positions: &Positions,
+    path: &Path,
+) -> Result<(), Box<dyn Error>> {
+    // A follower learns that a block is committed before its own copy is durable.
+    store.sync()?;
+    let bytes = encode(&(FILE_VERSION, positions, compute_checksum(network_id, positions)));
+    // A write in place commits no file system journal, which would delay the log's own fsyncs.
+    let file = File::options().write(true).create(true).truncate(false).open(path)?;
+    file.write_all_at(&bytes, 0)?;
+    if file.metadata()?.len() > bytes.len() as u64 {
+        file.set_len(bytes.len() as u64)?;
+    }
+    Ok(file.sync_data()?)
+}
