@@ -90,7 +90,7 @@ export function renderSender(message: Message): Content {
 export function renderFullSender(message: Message): Content {
   if (message.kind === "timer") return renderSender(message);
   if (message.kind === "delivery" && message.body.deferral) {
-    const suffix = `, and a pause deferred it in slot ${formatCount(message.sourceSlot)}`;
+    const suffix = `, and it was deferred in slot ${formatCount(message.sourceSlot)}`;
     return createElement("span", {}, renderCode(message.body.deferral.sender), suffix);
   }
   return message.kind === "client"

@@ -87,8 +87,12 @@ impl ControlArguments {
             let receipt = submission.submit_message(client, &key, &template, prepare).await?;
             receipt
                 .print(options.output, format!("{operation} has slot {}", receipt.assigned.slot()));
-            let result = receipt.cascade.as_ref().and_then(|cascade| cascade.root().result());
+            let result = receipt.cascade.as_ref().and_then(|cascade| cascade.find_final_result());
             match result.filter(|result| result.outcome.status != Status::Success) {
+                Some(result) if result.outcome.status == Status::Deferred => Err(anyhow!(
+                    "{operation} waits behind earlier messages, and runs after the pause; do not repeat it"
+                ))
+                .or_unavailable(),
                 Some(result) => Err(anyhow!(
                     "{operation} failed and changed nothing: {}",
                     format_outcome(&result.outcome)

@@ -55,11 +55,11 @@ impl Receipt {
         let cascade = self.cascade.as_ref();
         let view = ReceiptView {
             assignment: self.assigned.entry().into(),
-            effects: cascade.and_then(|cascade| cascade.root().result()).map(Into::into),
+            effects: cascade.and_then(Cascade::find_final_result).map(Into::into),
             cascade: cascade.map(Into::into),
         };
         let decoded = cascade
-            .and_then(|cascade| cascade.root().result())
+            .and_then(Cascade::find_final_result)
             .map_or_else(DecodedEffects::default, |result| {
                 DecodedEffects::new(interface, Role::Output, &result.outcome, &result.events)
             });

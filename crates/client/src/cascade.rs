@@ -8,7 +8,7 @@ use smallvec::SmallVec;
 use veract_protocol::limits::check_limit;
 use veract_protocol::{
     Attested, ExecutionResult, HashedEntry, LaneId, MessageId, NodeId, ProcessId, Registry,
-    RegistryVersion, Result, ensure, prefetch_value,
+    RegistryVersion, Result, Status, ensure, prefetch_value,
 };
 
 use crate::attestation::{AttestedResult, find_quorum};
@@ -105,6 +105,20 @@ impl Cascade {
 
     pub fn root(&self) -> &CascadeMessage {
         &self.messages[0]
+    }
+
+    /// Returns the result of the slot that ran the root's message, which is a later one if the
+    /// message was deferred. Its status is `Deferred` only if that slot has no result yet.
+    pub fn find_final_result(&self) -> Option<&ExecutionResult> {
+        let mut message = self.root();
+        // The copy is the last message of its slot's outbox.
+        while message.result()?.outcome.status == Status::Deferred
+            && let Some(copy) = self.messages[message.children.clone()].last()
+            && copy.result().is_some()
+        {
+            message = copy;
+        }
+        message.result()
     }
 
     /// The attested results, in the order of [`Self::messages`].

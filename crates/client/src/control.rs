@@ -151,6 +151,6 @@ impl Client {
         self.prepare_submission(process.shard()).await;
         let (_, cascade) =
             self.settle_control(self.sign_action(key, process, action, payload)).await?;
-        Ok(cascade.root().result().expect("the root has its result").clone())
+        Ok(cascade.find_final_result().expect("the root has its result").clone())
     }
 }

@@ -126,14 +126,15 @@ impl<T, K: Copy + Ord + Into<Peer>> FairQueue<T, K> {
     }
 
     /// Like [`FairQueue::pop_eligible`], but serves a client only while no eligible node has an item.
-    pub fn pop_nodes_first(&mut self, is_eligible: impl Fn(K) -> bool) -> Option<(K, T)> {
-        let keys = self.queues.keys().copied();
-        let mut node_keys = keys.take_while(|key| matches!((*key).into(), Peer::Node(_)));
-        match node_keys.find(|key| is_eligible(*key)) {
-            Some(key) => {
+    pub fn pop_nodes_first(&mut self, is_eligible: impl Fn(K, &T) -> bool) -> Option<(K, T)> {
+        let is_of_node = |(key, _): &(K, &T)| matches!((*key).into(), Peer::Node(_));
+        let node_head =
+            self.heads().take_while(is_of_node).find(|(key, item)| is_eligible(*key, item));
+        match node_head {
+            Some((key, _)) => {
                 Some((key, self.pop_at(self.rotation.iter().rposition(|other| *other == key)?)?))
             }
-            None => self.pop_eligible(|key, _| is_eligible(key)),
+            None => self.pop_eligible(is_eligible),
         }
     }
 }

@@ -45,14 +45,14 @@ pub struct ReplyRequest {
     pub attachment: Bytes,
 }
 
-/// Marks the copy of a message that the VM of a paused process sends to that process, to handle it later.
+/// Marks the copy of a message that the VM sends to the message's own target, to handle it later.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Deferral {
     /// The sender of the original, whom the guest sees and a reply reaches.
     pub sender: Controller,
-    /// The message's position in its sender's queue of deferred messages.
+    /// The message's position in its queue of deferred messages.
     pub sequence: u64,
-    /// That of the original's slot. Only the timers that were due then fire before the copy.
+    /// That of the original's slot. The guest sees it, and only the timers that were due then fire before the copy.
     pub timestamp: Timestamp,
 }
 

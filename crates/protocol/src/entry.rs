@@ -28,12 +28,15 @@ impl EntryFlags {
     /// A delivered upgrade, which fails if a process has sent it and the two modules' interfaces are
     /// incompatible. Every delivered upgrade has it, except in older logs.
     pub const CHECKED_INTERFACE: Self = Self(8);
+    /// Messages and timers run in the order of their arrival and wake times. Every entry has it, except in older logs.
+    pub const ARRIVAL_ORDER: Self = Self(16);
 
     pub fn new(message: &Message, is_module_missing: bool, is_paused: bool) -> Self {
         let select = |flag: Self, is_set| flag.0 * u8::from(is_set);
         let is_upgrade = message.body().is_some_and(Body::is_upgrade);
         Self(
-            select(Self::MODULE_MISSING, is_module_missing)
+            Self::ARRIVAL_ORDER.0
+                | select(Self::MODULE_MISSING, is_module_missing)
                 | select(Self::PAUSED, is_paused)
                 | select(Self::SCALED_LIMITS, is_upgrade)
                 | select(Self::CHECKED_INTERFACE, is_upgrade && message.source().is_some()),
@@ -52,7 +55,7 @@ impl EntryFlags {
 impl BorshDeserialize for EntryFlags {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         match u8::deserialize_reader(reader)? {
-            bits @ 0..16 => Ok(Self(bits)),
+            bits @ 0..32 => Ok(Self(bits)),
             _ => Err(io::Error::new(io::ErrorKind::InvalidData, "an entry has an unknown flag")),
         }
     }

@@ -184,7 +184,7 @@ pub struct ProcessCode {
     pub module: Option<Hash>,
     pub controller: Option<Controller>,
     pub is_retired: bool,
-    /// The messages that a pause deferred, and that the code has yet to handle.
+    /// The messages that were deferred, and that the code has yet to handle.
     pub deferred_count: u64,
 }
 

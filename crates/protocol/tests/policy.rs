@@ -350,7 +350,8 @@ fn pause_admits_only_the_operations_of_a_controller() {
 #[test]
 fn scheduler_can_neither_invent_a_pause_nor_withhold_the_limits_of_an_upgrade() {
     let Fixture { mut network, process, module, .. } = Fixture::new();
-    let check_entry = |network: &mut TestNetwork, action, flags| {
+    let check_entry = |network: &mut TestNetwork, action, flag_bits: u8| {
+        let flags: EntryFlags = borsh::from_slice(&[flag_bits]).unwrap();
         let message = network.sign_message(&derive_key("owner"), process, b"");
         let entry =
             network.build_entry(ClientMessage { body: Body::new(action, ""), ..message }.into());
@@ -358,11 +359,14 @@ fn scheduler_can_neither_invent_a_pause_nor_withhold_the_limits_of_an_upgrade() 
         let proposal = network.build_proposal(vec![entry]);
         admission::check_flags(&network.registry, &proposal, |_| Some(get_key("owner"))).is_ok()
     };
-    assert!(check_entry(&mut network, Action::Upgrade(module), EntryFlags::SCALED_LIMITS));
-    assert!(!check_entry(&mut network, Action::Upgrade(module), EntryFlags::default()));
-    assert!(!check_entry(&mut network, Action::Message, EntryFlags::PAUSED));
+    let [paused, scaled, ordered] = [2, 4, 16];
+    assert!(check_entry(&mut network, Action::Message, ordered));
+    assert!(!check_entry(&mut network, Action::Message, 0));
+    assert!(check_entry(&mut network, Action::Upgrade(module), ordered | scaled));
+    assert!(!check_entry(&mut network, Action::Upgrade(module), ordered));
+    assert!(!check_entry(&mut network, Action::Message, ordered | paused));
     network.change_policy("owner", Pause(Scope::Process(process))).unwrap();
-    assert!(check_entry(&mut network, Action::Message, EntryFlags::PAUSED));
+    assert!(check_entry(&mut network, Action::Message, ordered | paused));
 }
 
 #[test]
@@ -377,7 +381,9 @@ fn scheduler_cannot_withhold_the_interface_check_of_a_delivered_upgrade() {
         cascade: CascadeId([0; 16]),
         body: Body::new(Action::Upgrade(module), ""),
     }));
-    for (flags, is_admissible) in [(entry.flags, true), (EntryFlags::SCALED_LIMITS, false)] {
+    // `SCALED_LIMITS` and `ARRIVAL_ORDER`.
+    let unchecked_flags = borsh::from_slice(&[4 | 16]).unwrap();
+    for (flags, is_admissible) in [(entry.flags, true), (unchecked_flags, false)] {
         let entry = HashedEntry::new(Entry { flags, ..entry.clone().into_entry() });
         let proposal = network.build_proposal(vec![entry]);
         let result = admission::check_flags(&network.registry, &proposal, |_| None);

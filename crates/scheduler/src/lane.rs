@@ -535,7 +535,10 @@ impl LaneScheduler {
         self.abandon_sequencers(|sequencer| {
             !sequencer.is_active() && now >= sequencer.progressed_at + ACTIVATION_TIMEOUT
         });
-        self.sequencers.iter_mut().for_each(Sequencer::retry_early_timers);
+        for sequencer in self.sequencers.iter_mut() {
+            sequencer.drains.release_holds(now);
+            sequencer.retry_early_timers();
+        }
         let oldest =
             self.sequencers.iter().filter_map(|sequencer| sequencer.pipeline.pending().front());
         let storage_delay = oldest.map(|pending| now - pending.signed_at).max().unwrap_or(0);

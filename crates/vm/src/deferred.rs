@@ -1,4 +1,4 @@
-//! The order of the messages that a pause has deferred.
+//! The order of the messages that were deferred by entries without the flag `ARRIVAL_ORDER`.
 //!
 //! A deferred message waits in the process's own outbox. Its sender's later messages could reach the
 //! log first, so they are deferred behind it. The state holds only each queue's sequence numbers.

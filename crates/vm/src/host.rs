@@ -55,6 +55,8 @@ pub struct Call {
     pub payload: Payload,
     /// Present in both calls of an upgrade.
     pub transfer: Option<Box<StateTransfer>>,
+    /// That of a timer which fires in an entry with the flag `ARRIVAL_ORDER`.
+    pub wake_time: Option<Timestamp>,
 }
 
 impl From<veract_protocol::Controller> for Sender {
@@ -68,7 +70,7 @@ impl From<veract_protocol::Controller> for Sender {
 
 impl Call {
     pub fn new(kind: CallKind, sender: Sender, payload: Payload) -> Self {
-        Self { kind, sender, payload, transfer: None }
+        Self { kind, sender, payload, transfer: None, wake_time: None }
     }
 }
 

@@ -4,6 +4,7 @@
 //! modules and idle instances, and advances processes with [`Vm::apply`] from any number of
 //! threads. This crate performs no I/O and reads no clock.
 
+mod arrival_queue;
 mod checkpoint_rule;
 mod deferred;
 mod engine;

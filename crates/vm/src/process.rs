@@ -10,6 +10,7 @@ use veract_protocol::{
 };
 
 use crate::HostError;
+use crate::arrival_queue::ArrivalQueue;
 use crate::deferred::DeferredQueues;
 use crate::engine::{CompiledModule, Globals, MAX_SMALL_CHUNK_COUNT, Residence};
 use crate::limits::PAGE_BYTES;
@@ -58,6 +59,8 @@ pub(crate) struct GuestState {
     /// The latest upgrades, oldest first.
     pub upgrades: Option<Arc<[Upgrade]>>,
     /// `None` unless a message is deferred.
+    pub arrival_queue: Option<Box<ArrivalQueue>>,
+    /// The same for the entries of older logs. These messages precede those of `arrival_queue`.
     pub deferred: Option<Box<DeferredQueues>>,
     /// A retired process has no memory, globals, timers, deferred messages or controller.
     pub is_retired: bool,
@@ -77,11 +80,26 @@ impl GuestState {
             globals,
             timers,
             upgrades,
+            arrival_queue: None,
             deferred,
             is_retired,
             memory,
             residence,
         }
+    }
+
+    pub fn has_deferred_messages(&self) -> bool {
+        self.arrival_queue.is_some() || self.deferred.is_some()
+    }
+
+    fn count_deferred_messages(&self) -> u64 {
+        self.arrival_queue.as_deref().map_or(0, ArrivalQueue::count_messages)
+            + self.deferred.as_deref().map_or(0, DeferredQueues::count_messages)
+    }
+
+    /// Returns the time that the guest sees while messages wait in `arrival_queue`.
+    pub fn get_queue_timestamp(&self) -> Option<Timestamp> {
+        self.arrival_queue.as_ref().map(|queue| queue.timestamp)
     }
 
     /// Returns the state in which the init transaction starts.
@@ -193,8 +211,7 @@ impl Process {
             module: self.spawn().map(|spawn| spawn.module),
             controller: self.controller(),
             is_retired: self.is_retired(),
-            deferred_count: (self.guest.as_ref().and_then(|guest| guest.deferred.as_deref()))
-                .map_or(0, DeferredQueues::count_messages),
+            deferred_count: self.guest.as_ref().map_or(0, GuestState::count_deferred_messages),
         }
     }
 

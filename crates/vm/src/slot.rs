@@ -1,5 +1,6 @@
 //! The rules of one slot: which transactions run, and what each does to the state.
 
+mod arrival_order;
 mod control;
 mod deferral;
 mod timers;
@@ -60,7 +61,10 @@ pub(crate) fn apply_entry(
         Message::Delivery(delivery) => Some((Controller::Process(delivery.source), &delivery.body)),
         Message::Timer(_) => None,
     };
-    let outcome = executor.run_slot(&mut process.guest, input)?;
+    let outcome = match entry.flags.contains(EntryFlags::ARRIVAL_ORDER) {
+        true => executor.run_ordered_slot(&mut process.guest, input)?,
+        false => executor.run_slot(&mut process.guest, input)?,
+    };
     let total_fuel = executor.total_fuel;
     let cost =
         total_fuel + executor.comparison_cost + executor.written_chunk_count * WRITE_COST_PER_CHUNK;
@@ -94,8 +98,8 @@ pub(crate) fn run_query(
         return Ok(build_outcome(status.into(), 0));
     };
     check_payload(&payload)?;
-    let mut executor =
-        Executor::new(vm, &process.record, process.slot(), process.timestamp(), fuel_budget);
+    let timestamp = guest.get_queue_timestamp().unwrap_or(process.timestamp());
+    let mut executor = Executor::new(vm, &process.record, process.slot(), timestamp, fuel_budget);
     Ok(executor.run_and_discard(guest, Call::new(CallKind::Query, Sender::None, payload))?.0)
 }
 
@@ -259,10 +263,21 @@ impl<'a> Executor<'a> {
         if state.as_mut().is_some_and(|guest| self.defer_message(guest, sender, body)) {
             return Ok(build_outcome(Status::Deferred.into(), 0));
         }
-        let outcome = self.handle_message(state, sender.into(), body)?;
+        let outcome = self.handle_and_reply(state, sender, body)?;
         if let (Some(guest), Some(_)) = (state.as_mut(), deferral) {
             deferral::finish_deferral(guest, sender);
         }
+        Ok(outcome)
+    }
+
+    /// Handles `body`, and sends the reply that it requests.
+    fn handle_and_reply(
+        &mut self,
+        state: &mut Option<GuestState>,
+        sender: Controller,
+        body: &Body,
+    ) -> Result<Outcome, HostError> {
+        let outcome = self.handle_message(state, sender.into(), body)?;
         if let (Some(request), Controller::Process(source)) = (body.reply_request(), sender)
             && !(request.is_failure_only && outcome.status == Status::Success)
         {

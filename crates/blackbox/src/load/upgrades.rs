@@ -94,7 +94,7 @@ impl Upgrader {
             );
             let (assigned, cascade) =
                 self.client.settle_control(message).await.context("cannot upgrade")?;
-            let status = cascade.root().result().map(|result| result.outcome.status);
+            let status = cascade.find_final_result().map(|result| result.outcome.status);
             ensure!(status == Some(Status::Success), "the upgrade has the status {status:?}");
             upgrades.push(Upgrade { paused_at, slot: assigned.slot() });
             self.client.resume(&self.key, scope).await.context("cannot resume")?;

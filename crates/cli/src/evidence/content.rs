@@ -76,7 +76,7 @@ impl Decoder {
     ) -> String {
         let (text, omission) = (format_bytes(&output.bytes), output.format_omission());
         if status == Status::Deferred {
-            return format!("deferred by a pause in slot {slot}, to run in a later one");
+            return format!("deferred in slot {slot}, to run in a later one");
         }
         if status.is_failure() {
             return format!("failed in slot {slot} ({}) {text}{omission}", format_status(status));

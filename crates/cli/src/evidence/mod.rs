@@ -88,10 +88,9 @@ impl MessageAccount {
             Message::Client(message) => format!("key {}", message.sender),
             Message::Delivery(Delivery { source, source_slot, body, .. }) => {
                 match body.deferral() {
-                    Some(deferral) => format!(
-                        "{}, and a pause deferred it in slot {source_slot}",
-                        deferral.sender
-                    ),
+                    Some(deferral) => {
+                        format!("{}, and it was deferred in slot {source_slot}", deferral.sender)
+                    }
                     None => format!("process {source}, in its slot {source_slot}"),
                 }
             }

@@ -92,3 +92,29 @@ async fn messages_that_arrive_in_a_pause_run_the_code_of_its_upgrade() {
     }
     assert_eq!(fixture.run_json(&["audit"])["violations"], json!([]));
 }
+
+#[test]
+fn deferred_message_is_reported_with_the_outcome_of_its_copy() {
+    let fixture = Fixture::start();
+    let spawned = fixture.run_json(&["spawn", "example:stress", "--wait"]);
+    let process = spawned["process"].as_str().unwrap();
+    // Without compute units, no wake-up takes a slot between the two messages.
+    let units = Vec::from_iter(
+        fixture
+            .cluster
+            .nodes()
+            .into_iter()
+            .map(|node| node.name)
+            .filter(|name| name.starts_with("compute")),
+    );
+    units.iter().for_each(|name| fixture.cluster.pause_node(name).unwrap());
+    fixture.run_text(&["send", process, "--data", &"start-timers 1 0 ignore;".repeat(2_100)]);
+    let expires_at =
+        (fixture.client.get_network_time() + 500 * veract_protocol::SECOND).to_string();
+    let send = ["send", process, "--data", "echo bid", "--nonce", "1", "--expires-at", &expires_at];
+    fixture.run_text(&send);
+    units.iter().for_each(|name| fixture.cluster.resume_node(name).unwrap());
+    let receipt = fixture.run_json(&[&send[..], &["--wait"]].concat());
+    assert_eq!(receipt["messages"][0]["result"]["status"], "deferred");
+    assert_eq!([&receipt["status"], &receipt["output"]], ["success", "bid"]);
+}

@@ -169,7 +169,7 @@ pub(super) struct CodeView {
     #[schema(value_type = Option<String>)]
     controller: Option<Controller>,
     retired: bool,
-    /// The messages that a pause deferred, and that the code has yet to handle.
+    /// The messages that were deferred, and that the code has yet to handle.
     deferred_count: u64,
 }
 

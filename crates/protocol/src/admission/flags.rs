@@ -2,8 +2,8 @@
 
 use crate::{Body, EntryFlags, ProcessId, Proposal, PublicKey, Registry, Result, ensure};
 
-/// Refuses a proposal that withholds an upgrade's limits or check, or defers the messages of a process that
-/// is not paused. `find_owner` returns the owner of a process.
+/// Refuses a proposal that withholds the arrival order or an upgrade's limits or check, or defers the messages
+/// of a process that is not paused. `find_owner` returns the owner of a process.
 ///
 /// A registry has no history of its pauses, so those of a proposal with another version pass. The
 /// lane accepts an older version only for a short time.
@@ -13,6 +13,12 @@ pub fn check_flags(
     find_owner: impl Fn(ProcessId) -> Option<PublicKey>,
 ) -> Result<()> {
     for entry in &proposal.entries {
+        ensure!(
+            entry.flags.contains(EntryFlags::ARRIVAL_ORDER),
+            Inadmissible,
+            "the entry of message {} lacks the flag arrival_order",
+            entry.message_id()
+        );
         let is_upgrade = entry.message.body().is_some_and(Body::is_upgrade);
         ensure!(
             entry.flags.contains(EntryFlags::SCALED_LIMITS) == is_upgrade,

@@ -131,9 +131,10 @@ impl Sequencer {
         // A node's message is an escalation, whose deadline holds however many clients wait.
         while draft.has_capacity(divisor)
             && let Some((flow, Submission { client, message_id, message, received_at })) =
-                self.client_queue.pop_nodes_first(|flow| {
+                self.client_queue.pop_nodes_first(|flow, first| {
                     let has_credit = self.pipeline.account.has_client_capacity(&flow.owner);
                     window.is_admitted(draft.signed_at, flow, has_credit)
+                        && !self.drains.is_held(&first.message)
                 })
         {
             let cascade = message.get_cascade(message_id);
@@ -175,7 +176,7 @@ impl Sequencer {
             return;
         };
         let (message, message_id) = (quorum[0].message(), quorum[0].message_id());
-        if message.minimum_timestamp() > view.time {
+        if message.minimum_timestamp() > view.time || self.drains.is_held(message) {
             self.early_timers.insert(position);
             return;
         }
@@ -245,6 +246,7 @@ impl Sequencer {
             message_id,
         );
         state.append_entry(&entry, head);
+        self.drains.record_entry(draft.signed_at, &entry);
         draft.entries.push(entry);
         draft.previous_heads.push(head);
         Ok(draft.entries.len() as u16 - 1)

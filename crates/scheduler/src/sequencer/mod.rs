@@ -1,12 +1,14 @@
 //! The life of one grant: requested, loading the shards' state, then ordering their messages.
 
 mod builder;
+mod drain;
 mod paging;
 mod policy;
 mod renewal;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
+use drain::Drains;
 use paging::MissingPages;
 use veract_machine::{Address, FairQueue, Instant, Peer};
 use veract_protocol::{
@@ -82,8 +84,9 @@ pub struct Sequencer {
     pub pipeline: Pipeline,
     grant: Option<AdoptedGrant>,
     shards: BTreeMap<ShardId, ShardState>,
-    /// Attested timers whose wake time the lane has not reached.
+    /// Attested timers whose wake time the lane has not reached, and deliveries that have to wait.
     early_timers: BTreeSet<ChannelPosition>,
+    pub drains: Drains,
     /// The first arrival of each waiting delivery with an unknown module. A resend does not change it.
     unknown_module_arrivals: BTreeMap<MessageId, Instant>,
     /// Whether such a delivery has arrived after `LaneView::registry_current_at`.
@@ -105,6 +108,7 @@ impl Sequencer {
             early_timers: BTreeSet::new(),
             unknown_module_arrivals: BTreeMap::new(),
             needs_registry_probe: false,
+            drains: Drains::default(),
             limiter: ClientLimiter::default(),
         }
     }
@@ -240,7 +244,12 @@ impl Sequencer {
         let get_time = |(flow, _): (Flow, _)| {
             window.get_admission_time(flow, self.pipeline.account.has_client_capacity(&flow.owner))
         };
-        let list_times = || self.client_queue.heads().filter_map(get_time);
+        let list_times = || {
+            self.client_queue
+                .heads()
+                .filter(|(_, first)| !self.drains.is_held(&first.message))
+                .filter_map(get_time)
+        };
         list_times().find(|time| *time == 0).or_else(|| list_times().min())
     }
 

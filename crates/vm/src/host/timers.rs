@@ -11,8 +11,18 @@ use crate::limits::TIMER_FUEL;
 use crate::timers::TimerId;
 
 impl Transaction {
+    /// A message waits for every due timer, so the wake times in a chain of timers must pass its arrival.
+    fn adjust_wake_time(&self, wake_time: Timestamp) -> Timestamp {
+        match self.call.wake_time {
+            Some(fired) if (1..=fired).contains(&wake_time) => {
+                self.context.timestamp.max(fired.saturating_add(1))
+            }
+            _ => wake_time,
+        }
+    }
+
     pub fn set_timer(&mut self, wake_time: Timestamp) -> HostCallResult {
-        self.timers.default_wake_time = Some(wake_time);
+        self.timers.default_wake_time = Some(self.adjust_wake_time(wake_time));
         self.charge_fuel(0);
         NOTHING_WRITTEN
     }
@@ -28,7 +38,7 @@ impl Transaction {
         check_limit(length as usize <= MAX_ATTACHMENT_BYTES, "timer payload too large")?;
         check_limit(self.timers.has_capacity(), "too many timers")?;
         let payload = Bytes::copy_from_slice(read_bytes(memory, pointer, length as usize)?);
-        let id = self.timers.start_timer(wake_time.max(1), payload);
+        let id = self.timers.start_timer(self.adjust_wake_time(wake_time.max(1)), payload);
         let id_bytes = [id.wake_time, id.sequence].map(u64::to_le_bytes);
         let written = write_bytes(memory, id_pointer, id_bytes.as_flattened())?;
         self.charge_fuel(TIMER_FUEL + length as usize);

@@ -79,6 +79,9 @@ impl Executor<'_> {
                 if let (Some(queues), Some(controller)) = (&mut guest.deferred, controller) {
                     queues.mark_controller_queue(controller);
                 }
+                if let Some(queue) = &mut guest.arrival_queue {
+                    queue.mark_controller(queue.has_control_action());
+                }
             }
             Action::Retire => {
                 let spawn = Spawn { controller: None, ..guest.spawn };
@@ -129,6 +132,7 @@ impl Executor<'_> {
             Ok(upgraded) => GuestState {
                 timers: guest.timers.clone(),
                 deferred: guest.deferred.clone(),
+                arrival_queue: guest.arrival_queue.clone(),
                 ..upgraded
             },
             Err(failure) => return Ok(build_outcome(failure, 0)),

@@ -1,4 +1,5 @@
 //! The messages that reach a process during a pause, and wait for whichever code it has afterwards.
+//! These are the rules of entries without [`EntryFlags::ARRIVAL_ORDER`], which older logs contain.
 
 use veract_protocol::{Body, Controller, Deferral, EntryFlags, Timestamp};
 
@@ -46,7 +47,7 @@ impl Executor<'_> {
         true
     }
 
-    fn must_wait(&self, guest: &GuestState, sender: Controller, body: &Body) -> bool {
+    pub(super) fn must_wait(&self, guest: &GuestState, sender: Controller, body: &Body) -> bool {
         let is_paused = self.flags.contains(EntryFlags::PAUSED);
         let Some(queues) = &guest.deferred else { return is_paused && !body.is_control() };
         if let Some(deferral) = body.deferral() {

@@ -1,7 +1,7 @@
 //! The timers that run at the start of a slot.
 
-use veract_protocol::limits::{MAX_EVENTS_PER_CALL, MAX_SENDS_PER_MESSAGE};
-use veract_protocol::{FiredTimer, Timestamp};
+use veract_protocol::limits::{MAX_EVENTS_PER_CALL, MAX_SENDS_PER_MESSAGE, MAX_TIMERS_PER_SLOT};
+use veract_protocol::{EntryFlags, FiredTimer, Timestamp};
 
 use super::Executor;
 use crate::HostError;
@@ -20,13 +20,25 @@ impl Executor<'_> {
         cutoff: Timestamp,
     ) -> Result<(), HostError> {
         let mut result_bytes = 0;
-        for id in guest.timers.list_due_timers(cutoff) {
+        let is_ordered = self.flags.contains(EntryFlags::ARRIVAL_ORDER);
+        // In an older log, a timer that a timer sets waits for a later slot.
+        let mut listed_ids =
+            (!is_ordered).then(|| guest.timers.list_due_timers(cutoff).into_iter());
+        while self.timers.len() < MAX_TIMERS_PER_SLOT {
+            let next_id = match &mut listed_ids {
+                Some(ids) => ids.next(),
+                None => guest.timers.find_first_timer().filter(|id| id.wake_time <= cutoff),
+            };
+            let Some(id) = next_id else { break };
             let Some(payload) = guest.timers.take_timer(id, &self.context) else { continue };
             if self.total_fuel + self.timers.len() as u64 * TRANSACTION_COST > self.fuel_budget {
                 return Err(HostError::BudgetExceeded);
             }
             let (first_message, first_event) = (self.outbox.len(), self.events.len());
-            let call = Call::new(CallKind::Timer, Sender::None, payload.clone().into());
+            let call = Call {
+                wake_time: is_ordered.then_some(id.wake_time),
+                ..Call::new(CallKind::Timer, Sender::None, payload.clone().into())
+            };
             let outcome = self.run_and_commit(guest, call)?;
             result_bytes += payload.len() + outcome.output.len();
             self.timers.push(FiredTimer {

@@ -8,6 +8,7 @@ use veract_protocol::{Hash, Spawn, Timer, Timestamp, Upgrade, decode, encode};
 
 use super::objects::{ROOT_TAG, get_group_hashes};
 use crate::Process;
+use crate::arrival_queue::ArrivalQueue;
 use crate::deferred::DeferredQueues;
 use crate::limits::{MAX_GLOBAL_COUNT, MAX_LISTED_UPGRADE_COUNT, MAX_PAGE_COUNT};
 use crate::memory::{CHUNKS_PER_GROUP, CHUNKS_PER_PAGE, SparseMemory};
@@ -18,8 +19,10 @@ pub struct RootObject {
     record: HostRecord,
     guest: Option<GuestRecord>,
     extension: Extension,
-    /// What version 3 adds. A root has that version exactly if this is not empty.
+    /// What version 3 adds. In a root of that version it is not empty.
     deferred: DeferredQueues,
+    /// What version 4 adds. A root has that version exactly if this is present.
+    arrival_queue: Option<ArrivalQueue>,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -55,7 +58,13 @@ impl RootObject {
         let (record, channels) = (process.record, process.channels.clone());
         let Some(guest) = &process.guest else {
             let extension = Extension { unspawned_channels: channels, ..Extension::default() };
-            return Self { record, guest: None, extension, deferred: DeferredQueues::default() };
+            return Self {
+                record,
+                guest: None,
+                extension,
+                deferred: DeferredQueues::default(),
+                arrival_queue: None,
+            };
         };
         let extension = Extension {
             unspawned_channels: Channels::default(),
@@ -68,6 +77,7 @@ impl RootObject {
             }),
         };
         let deferred = guest.deferred.as_deref().cloned().unwrap_or_default();
+        let arrival_queue = guest.arrival_queue.as_deref().copied();
         let tree = guest.memory.to_tree();
         let groups = tree.iterate_groups();
         let guest = GuestRecord {
@@ -80,7 +90,7 @@ impl RootObject {
                 .map(|(index, group)| (index as u16, get_group_hashes(group).hash))
                 .collect(),
         };
-        Self { record, guest: Some(guest), extension, deferred }
+        Self { record, guest: Some(guest), extension, deferred, arrival_queue }
     }
 
     /// Returns the process, given the children of this root; `None` if its timers are invalid.
@@ -89,7 +99,7 @@ impl RootObject {
         memory: SparseMemory,
         timer_pages: Vec<Arc<TimerPage>>,
     ) -> Option<Process> {
-        let Self { record, guest, extension, deferred } = self;
+        let Self { record, guest, extension, deferred, arrival_queue } = self;
         let Some(GuestRecord { spawn, page_count, globals, timer: wakeup, channels, .. }) = guest
         else {
             return Some(Process { record, guest: None, channels: extension.unspawned_channels });
@@ -106,6 +116,7 @@ impl RootObject {
             timers,
             upgrades: (!extension.upgrades.is_empty()).then(|| extension.upgrades.into()),
             deferred: (!deferred.is_empty()).then(|| deferred.into()),
+            arrival_queue: arrival_queue.map(Box::new),
             is_retired: extension.is_retired,
             memory: memory.into(),
             ..GuestState::new(spawn, page_count, globals.into())
@@ -132,8 +143,10 @@ impl RootObject {
     }
 
     pub fn to_bytes(&self) -> Vec<u8> {
-        let Self { record, guest, extension, deferred } = self;
-        if !deferred.is_empty() {
+        let Self { record, guest, extension, deferred, arrival_queue } = self;
+        if let Some(queue) = arrival_queue {
+            encode(&(ROOT_TAG, 4_u8, record, guest, extension, deferred, queue))
+        } else if !deferred.is_empty() {
             encode(&(ROOT_TAG, 3_u8, record, guest, extension, deferred))
         } else if *extension == Extension::default() {
             encode(&(ROOT_TAG, 1_u8, record, guest))
@@ -144,16 +157,21 @@ impl RootObject {
 
     /// Decodes an untrusted object. The error describes the first violated rule.
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, String> {
+        let mut arrival_queue = None;
         let fields = match bytes {
             [ROOT_TAG, 1, body @ ..] => decode(body).map(|common| (common, Default::default())),
             [ROOT_TAG, 2, body @ ..] => {
                 decode(body).map(|(common, extension)| (common, (extension, Default::default())))
             }
             [ROOT_TAG, 3, body @ ..] => decode(body),
-            _ => return Err("expected a root object of VM version 1, 2 or 3".to_owned()),
+            [ROOT_TAG, 4, body @ ..] => decode(body).map(|(fields, queue)| {
+                arrival_queue = Some(queue);
+                fields
+            }),
+            _ => return Err("expected a root object of VM version 1 to 4".to_owned()),
         };
         let ((record, guest), (extension, deferred)) = fields.map_err(|error| error.to_string())?;
-        let root = Self { record, guest, extension, deferred };
+        let root = Self { record, guest, extension, deferred, arrival_queue };
         if (bytes[1] == 2 && root.extension == Extension::default())
             || (bytes[1] == 3 && root.deferred.is_empty())
         {
@@ -183,6 +201,7 @@ impl RootObject {
                 && !is_retired
                 && upgrades.is_empty()
                 && timers.is_none()
+                && self.arrival_queue.is_none()
                 && self.deferred.is_empty();
             return (!is_valid).then_some("extension");
         };
@@ -190,6 +209,7 @@ impl RootObject {
             && globals.is_empty()
             && timer.is_none()
             && timers.is_none()
+            && self.arrival_queue.is_none()
             && self.deferred.is_empty()
             && spawn.controller.is_none();
         let group_bound = self.get_chunk_bound().div_ceil(CHUNKS_PER_GROUP);
@@ -198,6 +218,7 @@ impl RootObject {
             ("is_retired", !is_retired || is_empty),
             ("upgrades", upgrades.len() <= MAX_LISTED_UPGRADE_COUNT),
             ("deferred", self.deferred.is_valid()),
+            ("arrival_queue", self.arrival_queue.is_none_or(|queue| queue.is_valid())),
             ("fuel_per_message", spawn.limits.fuel_per_message <= MAX_FUEL_PER_MESSAGE),
             ("memory_pages", spawn.limits.memory_pages <= MAX_PAGE_COUNT),
             ("page_count", *page_count <= spawn.limits.memory_pages),

@@ -82,8 +82,13 @@ impl Timers {
     }
 
     pub fn find_earliest_wake_time(&self) -> Option<Timestamp> {
+        self.find_first_timer().map(|id| id.wake_time)
+    }
+
+    pub fn find_first_timer(&self) -> Option<TimerId> {
+        let build_id = |wake_time| TimerId { wake_time, sequence: DEFAULT_SEQUENCE };
         let started = self.queue.as_ref().and_then(|queue| queue.ids().next());
-        started.map(|id| id.wake_time).into_iter().chain(self.default_wake_time).min()
+        started.into_iter().chain(self.default_wake_time.map(build_id)).min()
     }
 
     pub fn update_wakeup(&mut self, &SlotContext { process, slot: source_slot, .. }: &SlotContext) {

@@ -12,6 +12,7 @@ import {
   type ExecutionResult,
   executionResultCodec,
   hashExecutionResult,
+  type Outcome,
 } from "../protocol/statements.js";
 import { findQuorum } from "./answers.js";
 import { decodeField } from "./gateway.js";
@@ -136,4 +137,18 @@ export function buildCascade(entry: HashedEntry, results: Map<Hex, AttestedResul
   }
   const list = [...messages.values()];
   return { entry, messages: list, isSettled: list.every(({ result }) => result) };
+}
+
+/**
+ * Returns the outcome of the slot that ran the first message, which is a later one if the message was
+ * deferred. Its status is `deferred` only if that slot has no result yet.
+ */
+export function findFinalOutcome({ messages }: Cascade): Outcome | undefined {
+  let current = messages[0]?.result;
+  // The copy is the last message of its slot's outbox, and follows its parent in `messages`.
+  for (const { messageId, result } of messages) {
+    if (current?.outcome.status !== "deferred") break;
+    if (result && messageId === current.outbox.at(-1)?.messageId) current = result;
+  }
+  return current?.outcome;
 }

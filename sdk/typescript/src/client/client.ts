@@ -21,7 +21,13 @@ import {
 } from "./answers.js";
 import { encodeMessage, fetchBatchAnswer } from "./batch.js";
 import { fetchVerifiedBundle } from "./bundles.js";
-import { type AttestedResult, buildCascade, type Cascade, checkResults } from "./cascade.js";
+import {
+  type AttestedResult,
+  buildCascade,
+  type Cascade,
+  checkResults,
+  findFinalOutcome,
+} from "./cascade.js";
 import { Connection, type ConnectOptions, type RefusalRule } from "./connection.js";
 import { checkCursor, type Cursor, HistoryChangedError, parseCursor } from "./cursor.js";
 import {
@@ -253,7 +259,7 @@ export class Client {
     const rule = defineMessageRule(this.#connection, message);
     const settlement = this.#fetchCascade(request, rule, hashClientMessage(message), true);
     const cascade = await awaitSubmission(message, settlement);
-    const outcome = cascade.messages[0]?.result?.outcome;
+    const outcome = findFinalOutcome(cascade);
     ensure(outcome, "a settled cascade has no first result");
     return { ...cascade, outcome };
   }

@@ -7,7 +7,7 @@ import type { Hex } from "../protocol/bytes.js";
 import { type ClientMessage, isImmutable } from "../protocol/message.js";
 import { isPaused } from "../protocol/policy.js";
 import type { Outcome } from "../protocol/statements.js";
-import type { Cascade } from "./cascade.js";
+import { type Cascade, findFinalOutcome } from "./cascade.js";
 import type { Client } from "./client.js";
 import { readInterface } from "./interface.js";
 import { getProcessPath } from "./paths.js";
@@ -62,7 +62,7 @@ export async function settleControl(
   const readOutcome = async () => {
     await client.readResults(process, { from: slot, to: slot });
     const cascade = await client.readCascade(messageId, { process });
-    const outcome = cascade.messages[0]?.result?.outcome;
+    const outcome = findFinalOutcome(cascade);
     if (outcome) return { ...cascade, outcome };
     throw new UnavailableError(`message ${messageId} has slot ${slot}, but no result yet`);
   };

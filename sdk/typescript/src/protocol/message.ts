@@ -68,11 +68,12 @@ export const EntryFlag = {
   paused: 2,
   scaledLimits: 4,
   checkedInterface: 8,
+  arrivalOrder: 16,
 } as const;
 export const entryFlagsCodec: Codec<number> = {
   read(reader) {
     const flags = u8.read(reader);
-    ensureAtMost("flags of an entry", flags, 15);
+    ensureAtMost("flags of an entry", flags, 31);
     return flags;
   },
   write: (writer, flags) => u8.write(writer, flags),

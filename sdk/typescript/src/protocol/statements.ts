@@ -94,7 +94,7 @@ export const processCodeCodec = defineStruct({
   module: defineOption(hashCodec),
   controller: defineOption(controllerCodec),
   isRetired: bool,
-  /** The messages that a pause deferred, and that the code has yet to handle. */
+  /** The messages that were deferred, and that the code has yet to handle. */
   deferredCount: u64,
 });
 export type ProcessCode = Decoded<typeof processCodeCodec>;

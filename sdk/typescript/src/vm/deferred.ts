@@ -1,6 +1,7 @@
 /**
  * The order of the messages that a pause has deferred. A deferred message waits in the process's own
  * outbox. Its sender's later messages could reach the log first, so they are deferred behind it.
+ * These are the rules of entries without the flag `arrivalOrder`, which older logs contain.
  */
 
 import { type Body, type Deferral, PUBLIC_KEY_DIGITS } from "../protocol/body.js";
@@ -32,7 +33,7 @@ function findQueue(queues: DeferredQueues, sender: Hex) {
   return { id, queue: queues.find((queue) => queue.id === id) };
 }
 
-function isNext(queues: DeferredQueues, { sender, sequence }: Deferral): boolean {
+export function isNext(queues: DeferredQueues, { sender, sequence }: Deferral): boolean {
   return findQueue(queues, sender).queue?.start === sequence;
 }
 
@@ -58,9 +59,17 @@ export function findTimerCutoff(
   return deferral && isNext(queues, deferral) ? deferral.timestamp : null;
 }
 
-function mustWait(context: DeferralContext, sender: Hex, { action, deferral }: Body): boolean {
+export function isControlAction({ action }: Body): boolean {
+  return action !== undefined && action.kind !== "reply";
+}
+
+export function mustWait(
+  context: Omit<DeferralContext, "timestamp">,
+  sender: Hex,
+  body: Body,
+): boolean {
   const { queues, controller, isPaused, hasDueTimer } = context;
-  const isControl = action !== undefined && action.kind !== "reply";
+  const [isControl, { deferral }] = [isControlAction(body), body];
   if (queues.length === 0) return isPaused && !isControl;
   if (deferral) return isPaused || !isNext(queues, deferral);
   const isBehindTimer = !isPaused && hasDueTimer;

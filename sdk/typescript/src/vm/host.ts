@@ -20,6 +20,7 @@ import { deriveProcessId, getShard, MAX_PAYLOAD_BYTES } from "../protocol/messag
 import { MAX_EVENTS_PER_CALL, type Outcome, type ProcessEvent } from "../protocol/statements.js";
 import { formatTimerId, MAX_TIMER_COUNT, type TimerOperation, type TimerView } from "./timers.js";
 
+const MAX_TIMESTAMP = 2n ** 64n - 1n;
 export const PAGE_BYTES = 65_536;
 const TIMER_FUEL = 1000;
 const MAX_EVENT_BYTES = 1 << 20;
@@ -64,6 +65,8 @@ export interface Transaction {
   /** The limit of an exported state. */
   maxStateBytes: number;
   timers: TimerView;
+  /** That of a timer which fires in an entry with the flag `arrivalOrder`. */
+  wakeTime?: bigint;
   /** Empty except in a migration. */
   exportedState: Uint8Array;
 }
@@ -211,8 +214,15 @@ export class HostCall {
     this.#chargeFuel(tagLength + length);
   }
 
+  /** A message waits for every due timer, so the wake times in a chain of timers must pass its arrival. */
+  #adjustWakeTime(wakeTime: bigint): bigint {
+    const { wakeTime: fired = 0n, timestamp } = this.transaction;
+    if (wakeTime > fired) return wakeTime;
+    return timestamp > fired || timestamp === MAX_TIMESTAMP ? timestamp : fired + 1n;
+  }
+
   setTimer(wakeTime: bigint): void {
-    this.defaultWakeTime = wakeTime === 0n ? null : wakeTime;
+    this.defaultWakeTime = wakeTime === 0n ? null : this.#adjustWakeTime(wakeTime);
     this.#chargeFuel(0);
   }
 
@@ -222,7 +232,11 @@ export class HostCall {
     checkLimit(startedCount + this.#startedCount < MAX_TIMER_COUNT, "too many timers");
     const payload = this.#getRange(pointer, length).slice();
     const sequence = lastSequence + BigInt(++this.#startedCount);
-    const timer = { wakeTime: wakeTime === 0n ? 1n : wakeTime, sequence, payload };
+    const timer = {
+      wakeTime: this.#adjustWakeTime(wakeTime === 0n ? 1n : wakeTime),
+      sequence,
+      payload,
+    };
     const view = this.#getView(idPointer, 16);
     view.setBigUint64(0, timer.wakeTime, true);
     view.setBigUint64(8, sequence, true);

@@ -115,7 +115,8 @@ export class Process {
       : Object.assign(new Timers(), { defaultWakeTime: wakeTime });
     ensure(timers.findEarliestWakeTime() === wakeTime, "the state's timer is not its earliest one");
     const guest = root.isRetired ? null : await restoreGuest(environment, root.spawned, getObject);
-    process.#spawned = { spawn, guest, timers, upgrades: root.upgrades, deferred: root.deferred };
+    const { upgrades, deferred, arrivalQueue } = root;
+    process.#spawned = { spawn, guest, timers, upgrades, deferred, arrivalQueue };
     process.timer = timer;
     return process;
   }
@@ -132,7 +133,8 @@ export class Process {
 
   describeCode(): ProcessCode {
     const { controller, isRetired } = this.getCodeHistory();
-    const queues = this.#spawned?.deferred ?? [];
+    const { deferred = [], arrivalQueue } = this.#spawned ?? {};
+    const queues = arrivalQueue ? [...deferred, arrivalQueue] : deferred;
     const deferredCount = queues.reduce((count, { start, end }) => count + end - start, 0n);
     return { module: this.module, controller, isRetired, deferredCount };
   }
@@ -158,6 +160,7 @@ export class Process {
       unspawnedChannels: spawned ? [] : channels,
       timers: spawned?.timers.toRecord() ?? null,
       deferred: spawned?.deferred ?? [],
+      arrivalQueue: spawned?.arrivalQueue ?? null,
       ...this.getCodeHistory(),
     });
   }

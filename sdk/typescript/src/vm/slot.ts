@@ -5,7 +5,6 @@ import {
   type Body,
   type ControlAction,
   PUBLIC_KEY_DIGITS,
-  type Spawn,
   statusCodec,
   withController,
 } from "../protocol/body.js";
@@ -20,12 +19,15 @@ import {
   type ProcessEvent,
 } from "../protocol/statements.js";
 import {
-  deferMessage,
-  type DeferredQueues,
-  findTimerCutoff,
-  finishDeferral,
-  markControllerQueue,
-} from "./deferred.js";
+  advanceQueue,
+  buildCopy,
+  findNextCopy,
+  hasDeferredMessages,
+  markController,
+  mustWaitInPause,
+  type QueueState,
+} from "./arrival-order.js";
+import { deferMessage, findTimerCutoff, finishDeferral, markControllerQueue } from "./deferred.js";
 import { Guest } from "./guest.js";
 import {
   MAX_OUTBOX_MESSAGES,
@@ -44,21 +46,18 @@ const TRANSFER_FUEL_PER_BYTE = 1024n;
 const MAX_EXPORT_EXPANSION = 16;
 const replyPrefixCodec = defineStruct({ status: statusCodec, attachment: bytes });
 
-type Input = Pick<Transaction, "senderKind" | "sender" | "payload"> & {
+type Input = Pick<Transaction, "senderKind" | "sender" | "payload" | "wakeTime"> & {
   /** Present in both calls of an upgrade. */
   limits?: Pick<Transaction, "fuelLimit" | "maxStateBytes">;
 };
 const NO_SENDER = { senderKind: SenderKind.none, sender: "" };
 
 /** The part of the state that exists once a spawn has succeeded. */
-export interface SpawnedState {
-  /** With the current module and controller. */
-  spawn: Spawn;
+export interface SpawnedState extends QueueState {
   /** Null after retirement. */
   guest: Guest | null;
   timers: Timers;
   upgrades: Upgrade[];
-  deferred: DeferredQueues;
 }
 
 type RunningState = SpawnedState & { guest: Guest };
@@ -111,7 +110,10 @@ export class Executor {
   ) {}
 
   /** Fires the due timers, then handles the message of `entry`. */
-  async runSlot({ message, flags }: HashedEntry): Promise<Outcome> {
+  async runSlot(entry: HashedEntry): Promise<Outcome> {
+    const { message, flags } = entry;
+    if (this.state && flags & EntryFlag.arrivalOrder)
+      return this.#runOrderedSlot(this.state, entry);
     const { timestamp } = this.context;
     const wakeTime = this.state?.timers.findEarliestWakeTime() ?? null;
     const deferralContext = {
@@ -123,13 +125,13 @@ export class Executor {
     };
     const deferral = message.kind === "timer" ? undefined : message.body.deferral;
     const cutoff = findTimerCutoff(deferralContext, deferral);
-    if (cutoff !== null && wakeTime !== null && wakeTime <= cutoff) await this.#fireTimers(cutoff);
+    if (cutoff !== null && wakeTime !== null && wakeTime <= cutoff)
+      await this.#fireTimers(cutoff, false);
     if (message.kind === "timer") {
       // The log admits each wake-up once, so one that fired nothing needs a successor.
       this.haveTimersChanged ||= cutoff === null;
       return findPrincipalTimer(this.timers)?.outcome ?? createOutcome("success");
     }
-    const { payload, replyRequest } = message.body;
     const sender =
       deferral?.sender ?? (message.kind === "client" ? message.sender : message.source);
     const copy = this.state?.guest && deferMessage(deferralContext, sender, message.body);
@@ -137,9 +139,52 @@ export class Executor {
       this.outbox.push({ target: this.context.process, body: copy });
       return createOutcome("deferred");
     }
-    const senderKind = sender.length === PUBLIC_KEY_DIGITS ? SenderKind.key : SenderKind.process;
-    const outcome = await this.#handleMessage(message.body, { senderKind, sender, payload }, flags);
+    const outcome = await this.#handleAndReply(sender, message.body, flags);
     if (deferral && this.state) finishDeferral(this.state.deferred, sender);
+    return outcome;
+  }
+
+  /** It changes the timestamp of the context to the one that the guest sees. */
+  async #runOrderedSlot(
+    state: SpawnedState,
+    { message, flags, timestamp: arrivalTime }: HashedEntry,
+  ): Promise<Outcome> {
+    const isPaused = (flags & EntryFlag.paused) !== 0;
+    const nextCopy = message.kind === "timer" ? undefined : findNextCopy(state, message.body);
+    const time = (nextCopy ?? state.arrivalQueue)?.timestamp ?? arrivalTime;
+    this.context.timestamp = time;
+    // The queues of older logs do not record when their messages arrived.
+    const mayFire = !isPaused && (state.deferred.length === 0 || nextCopy);
+    if (mayFire && state.timers.findDueTimer(time)) await this.#fireTimers(time, true);
+    if (message.kind === "timer") {
+      // The log admits each wake-up once, so one that fired nothing needs a successor.
+      this.haveTimersChanged ||= isPaused || hasDeferredMessages(state);
+      return findPrincipalTimer(this.timers)?.outcome ?? createOutcome("success");
+    }
+    const { body } = message;
+    const sender =
+      body.deferral?.sender ?? (message.kind === "client" ? message.sender : message.source);
+    const isBlocked = isPaused
+      ? mustWaitInPause(state, sender, body)
+      : state.timers.findDueTimer(time) !== undefined || (hasDeferredMessages(state) && !nextCopy);
+    const isDeferred = isBlocked && isRunning(state) && !body.spawn;
+    if (isDeferred)
+      this.outbox.push({
+        target: this.context.process,
+        body: buildCopy(state, sender, body, arrivalTime),
+      });
+    const outcome = isDeferred
+      ? createOutcome("deferred")
+      : await this.#handleAndReply(sender, body, flags);
+    if (nextCopy && this.state) advanceQueue(this.state, nextCopy, isDeferred);
+    return outcome;
+  }
+
+  /** Handles `body`, and sends the reply that it requests. */
+  async #handleAndReply(sender: Hex, body: Body, flags: number): Promise<Outcome> {
+    const { payload, replyRequest } = body;
+    const senderKind = sender.length === PUBLIC_KEY_DIGITS ? SenderKind.key : SenderKind.process;
+    const outcome = await this.#handleMessage(body, { senderKind, sender, payload }, flags);
     const { status, output } = outcome;
     if (
       senderKind === SenderKind.process &&
@@ -155,15 +200,20 @@ export class Executor {
   async runQuery(payload: Uint8Array): Promise<Outcome> {
     if (!this.state) return createOutcome("not_spawned");
     if (!isRunning(this.state)) return createOutcome("retired");
+    this.context.timestamp = (this.state.arrivalQueue ?? this.context).timestamp;
     return (await this.#runCall(this.state, TransactionKind.query, { ...NO_SENDER, payload }))
       .outcome;
   }
 
-  async #fireTimers(cutoff: bigint): Promise<void> {
+  async #fireTimers(cutoff: bigint, isOrdered: boolean): Promise<void> {
     const { state } = this;
     if (!state || !isRunning(state)) return;
     let resultBytes = 0;
-    for (const id of state.timers.listDueTimers(cutoff)) {
+    // In an older log, a timer that a timer sets waits for a later slot.
+    const ids = isOrdered
+      ? state.timers.iterateDueTimers(cutoff)
+      : state.timers.listDueTimers(cutoff);
+    for (const id of ids) {
       const payload = state.timers.takeTimer(id);
       if (!payload) continue;
       this.haveTimersChanged = true;
@@ -171,6 +221,7 @@ export class Executor {
       const outcome = await this.#runAndCommit(state, TransactionKind.timer, {
         ...NO_SENDER,
         payload,
+        wakeTime: isOrdered ? id.wakeTime : undefined,
       });
       resultBytes += payload.length + outcome.output.length;
       this.timers.push({
@@ -195,8 +246,9 @@ export class Executor {
     if (!state) {
       if (!spawn) return createOutcome("not_spawned");
       if (flags & EntryFlag.moduleMissing) return createOutcome("module_missing");
-      return this.#startGuest({ spawn, timers: new Timers(), upgrades: [], deferred: [] }, (next) =>
-        this.#runAndCommit(next, TransactionKind.init, input),
+      return this.#startGuest(
+        { spawn, timers: new Timers(), upgrades: [], deferred: [], arrivalQueue: null },
+        (next) => this.#runAndCommit(next, TransactionKind.init, input),
       );
     }
     if (!isRunning(state)) return createOutcome("retired");
@@ -234,6 +286,8 @@ export class Executor {
     if (action.kind === "setController") {
       state.spawn = withController(spawn, action.controller);
       if (action.controller) markControllerQueue(state.deferred, action.controller);
+      const queue = state.arrivalQueue;
+      if (queue) markController(queue, queue.start < queue.controlEnd);
     } else {
       this.state = {
         spawn: withController(spawn, null),
@@ -241,6 +295,7 @@ export class Executor {
         timers: new Timers(),
         upgrades,
         deferred: [],
+        arrivalQueue: null,
       };
       this.haveTimersChanged = true;
     }
@@ -306,7 +361,7 @@ export class Executor {
   async #runCall(
     { spawn, guest, timers }: RunningState,
     kind: number,
-    { senderKind, sender, payload, limits }: Input,
+    { senderKind, sender, payload, wakeTime, limits }: Input,
     exportedState = EMPTY_BYTES,
   ): Promise<TransactionResult> {
     const { process, shardCount, slot, timestamp } = this.context;
@@ -323,6 +378,7 @@ export class Executor {
       firstOutboxIndex: this.outbox.length,
       ...(limits ?? { fuelLimit: spawn.fuelPerMessage, maxStateBytes: 0 }),
       timers: new TimerView(timers),
+      wakeTime,
       exportedState,
     });
     this.totalFuel += result.outcome.fuelUsed;

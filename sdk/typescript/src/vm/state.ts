@@ -23,6 +23,7 @@ import {
 import { hashCodec, hashObject, processIdCodec } from "../protocol/hash.js";
 import { isStrictlyAscending } from "../protocol/merkle.js";
 import { checkSpawnLimits, spawnCodec, timerCodec } from "../protocol/message.js";
+import { type ArrivalQueue, arrivalQueueCodec, isArrivalQueueValid } from "./arrival-order.js";
 import { areQueuesValid, type DeferredQueues, deferredQueuesCodec } from "./deferred.js";
 import { timersRecordCodec } from "./timers.js";
 
@@ -84,7 +85,8 @@ const rootCodec = defineStruct({
 });
 
 type Extension = Decoded<typeof extensionCodec>;
-export type RootObject = Decoded<typeof rootCodec> & Extension & { deferred: DeferredQueues };
+export type RootObject = Decoded<typeof rootCodec> &
+  Extension & { deferred: DeferredQueues; arrivalQueue: ArrivalQueue | null };
 /** A successful replacement of a process's code. */
 export type Upgrade = Decoded<typeof upgradeCodec>;
 type Groups = Decoded<typeof groupsCodec>;
@@ -96,6 +98,7 @@ function describesGuest({ isRetired, upgrades, timers }: Extension): boolean {
 }
 
 function getVersion(root: RootObject): number {
+  if (root.arrivalQueue) return 4;
   if (root.deferred.length > 0) return 3;
   return describesGuest(root) || root.unspawnedChannels.length > 0 ? 2 : 1;
 }
@@ -103,17 +106,18 @@ function getVersion(root: RootObject): number {
 export function hashRootObject(root: RootObject): Hex {
   const version = getVersion(root);
   const extension = version >= 2 ? encode(extensionCodec, root) : [];
-  const deferred = version === 3 ? encode(deferredQueuesCodec, root.deferred) : [];
+  const deferred = version >= 3 ? encode(deferredQueuesCodec, root.deferred) : [];
+  const queue = root.arrivalQueue ? encode(arrivalQueueCodec, root.arrivalQueue) : [];
   return hashObject(
-    concatenateBytes([[ROOT_TAG, version], encode(rootCodec, root), extension, deferred]),
+    concatenateBytes([[ROOT_TAG, version], encode(rootCodec, root), extension, deferred, queue]),
   );
 }
 
 export function decodeRootObject(object: Uint8Array): RootObject {
-  const [tag, version] = object;
+  const [tag, version = 0] = object;
   ensure(
-    tag === ROOT_TAG && (version === 1 || version === 2 || version === 3),
-    "the state root is not a root object of version 1, 2 or 3",
+    tag === ROOT_TAG && version >= 1 && version <= 4,
+    "the state root is not a root object of version 1 to 4",
   );
   const reader = new Reader(object.subarray(2));
   const root = {
@@ -121,7 +125,8 @@ export function decodeRootObject(object: Uint8Array): RootObject {
     ...(version >= 2
       ? extensionCodec.read(reader)
       : { unspawnedChannels: [], isRetired: false, upgrades: [], timers: null }),
-    deferred: version === 3 ? deferredQueuesCodec.read(reader) : [],
+    deferred: version >= 3 ? deferredQueuesCodec.read(reader) : [],
+    arrivalQueue: version === 4 ? arrivalQueueCodec.read(reader) : null,
   };
   ensureEqual("trailing byte count", reader.remainingLength, 0);
   ensureEqual("version of the root object", version, getVersion(root));
@@ -147,6 +152,10 @@ function checkRootObject(root: RootObject) {
   ensure(
     spawned && !root.isRetired ? areQueuesValid(root.deferred) : root.deferred.length === 0,
     "the state has invalid queues of deferred messages",
+  );
+  ensure(
+    !root.arrivalQueue || (spawned && !root.isRetired && isArrivalQueueValid(root.arrivalQueue)),
+    "the state has an invalid arrival queue",
   );
   if (!spawned) return;
   const { spawn, pageCount, globals, timer, groups } = spawned;

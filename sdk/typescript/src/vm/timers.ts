@@ -104,9 +104,29 @@ export class Timers {
   }
 
   findEarliestWakeTime(): bigint | null {
-    const started = this.#pages[0]?.[0]?.wakeTime ?? null;
-    if (started === null || this.defaultWakeTime === null) return started ?? this.defaultWakeTime;
-    return started < this.defaultWakeTime ? started : this.defaultWakeTime;
+    return this.#findFirstTimer()?.wakeTime ?? null;
+  }
+
+  /** Returns the first timer, if it is due at `time`. */
+  findDueTimer(time: bigint): TimerId | undefined {
+    const id = this.#findFirstTimer();
+    return id && id.wakeTime <= time ? id : undefined;
+  }
+
+  /** Like {@link listDueTimers}, but includes timers that are set meanwhile. The caller takes each. */
+  *iterateDueTimers(time: bigint): Generator<TimerId, void> {
+    for (let count = 0; count < MAX_TIMERS_PER_SLOT; count++) {
+      const id = this.findDueTimer(time);
+      if (!id) return;
+      yield id;
+    }
+  }
+
+  #findFirstTimer(): TimerId | undefined {
+    const started = this.#pages[0]?.[0];
+    if (this.defaultWakeTime === null) return started;
+    const id = { wakeTime: this.defaultWakeTime, sequence: DEFAULT_SEQUENCE };
+    return started && isBefore(started, id) ? started : id;
   }
 
   /** Returns the timers that a slot at `time` may fire, in order. */

@@ -1,12 +1,11 @@
 //! The order of messages and timers, and the time that a guest sees.
 
-#[macro_use]
-#[path = "../../../../cli/tests/known_issues/expect_failure.rs"]
-mod expect_failure;
-
 use std::collections::VecDeque;
 
-use veract_protocol::{Body, Controller, Entry, EntryFlags, HashedEntry, Message, ProcessId};
+use rand::prelude::*;
+use veract_protocol::{
+    Action, Body, Controller, Entry, EntryFlags, HashedEntry, Message, ProcessId,
+};
 
 use super::script::{Operation::*, SCRATCH, Script};
 use super::{PEER, create_process, spawn_controlled};
@@ -71,6 +70,16 @@ impl Scheduler {
         );
     }
 
+    fn send_action(&mut self, action: Action) {
+        self.schedule_message(self.process.build_message(Body::new(action, "")));
+    }
+
+    fn send_upgrade(&mut self) {
+        self.schedule_message(
+            self.process.build_upgrade(Script::default().add_call(WriteState, &[0, 1])),
+        );
+    }
+
     fn deliver_copy(&mut self) {
         let copy = self.outbox.pop_front().unwrap();
         self.schedule_message(copy);
@@ -116,14 +125,16 @@ fn messages_of_a_key_keep_their_order_after_a_pause() {
     scheduler.deliver_copy();
     scheduler.deliver_copy();
     scheduler.send_from_key(build_event(4));
-    expect_failure!(assert_eq!(scheduler.run_until_idle(), [1, 100, 2, 3, 4]));
+    assert_eq!(scheduler.run_until_idle(), [1, 100, 2, 3, 4]);
+    scheduler.process.check_golden_log_v2("arrival-order", 5);
 }
 
 #[test]
 fn timer_does_not_overtake_a_copy_that_is_deferred_again() {
     let mut scheduler = pause_across_timer();
     scheduler.deliver_copy();
-    expect_failure!(assert_eq!(scheduler.run_until_idle(), [1, 100, 2]));
+    assert_eq!(scheduler.run_until_idle(), [1, 100, 2]);
+    scheduler.process.check_golden_log_v2("second-pause", 5);
 }
 
 #[test]
@@ -136,7 +147,8 @@ fn message_waits_for_more_timers_than_a_slot_fires() {
     scheduler.send_from_key(build_event(100).defer_until(2_000, SCRATCH));
     scheduler.process.timestamp = 3_000;
     scheduler.send_from_key(build_event(1));
-    expect_failure!(assert_eq!(scheduler.run_until_idle(), [100, 1]));
+    assert_eq!(scheduler.run_until_idle(), [100, 1]);
+    scheduler.process.check_golden_log_v2("timer-backlog", 6);
 }
 
 #[test]
@@ -147,7 +159,8 @@ fn timer_that_a_timer_sets_fires_by_its_wake_time() {
     scheduler.send_from_key(build_event(101).defer_until(2_000, SCRATCH));
     scheduler.process.timestamp = 3_000;
     scheduler.send_from_key(build_event(1));
-    expect_failure!(assert_eq!(scheduler.run_until_idle(), [100, 101, 1]));
+    assert_eq!(scheduler.run_until_idle(), [100, 101, 1]);
+    scheduler.process.check_golden_log_v2("timer-chain", 3);
 }
 
 #[test]
@@ -157,5 +170,101 @@ fn deferred_message_sees_the_time_of_its_arrival() {
     scheduler.send_from_process(PEER, Script::default());
     (scheduler.is_paused, scheduler.process.timestamp) = (false, 3_000);
     scheduler.send_from_key(Script::default());
-    expect_failure!(assert_eq!(scheduler.run_until_idle(), [2_000, 3_000]));
+    assert_eq!(scheduler.run_until_idle(), [2_000, 3_000]);
+}
+
+#[test]
+fn time_does_not_decrease_after_a_migration_or_query_in_a_pause() {
+    let mut scheduler = Scheduler::with_clock_guest();
+    (scheduler.is_paused, scheduler.process.timestamp) = (true, 2_000);
+    scheduler.send_from_process(PEER, Script::default());
+    scheduler.process.timestamp = 3_000;
+    scheduler.send_action(Action::Upgrade(scheduler.process.spawn.module));
+    assert_eq!(scheduler.process.run_query(&[]).output[..], 2_000_u32.to_le_bytes());
+    assert_eq!(scheduler.run_until_idle(), [2_000, 2_000]);
+}
+
+#[test]
+fn timer_that_sets_a_past_time_for_ever_lets_messages_run() {
+    let mut scheduler = Scheduler::new(spawn_controlled());
+    // It starts a timer for time 1 with its own 36 bytes.
+    let endless = Script::default().add_call(StartTimer, &[0, 1_024, 36, SCRATCH, 1]);
+    scheduler.send_from_key(endless.defer_until(2_000, SCRATCH).repeat_call(1_100, 0));
+    scheduler.process.timestamp = 3_000;
+    scheduler.send_from_key(build_event(1));
+    scheduler.deliver_copy();
+    scheduler.deliver_copy();
+    assert_eq!(scheduler.events, [1]);
+    assert_eq!(scheduler.process.process.timer().unwrap().wake_time, 3_001);
+    scheduler.process.check_golden_log_v2("timer-loop", 1);
+}
+
+#[test]
+fn operations_of_a_key_keep_their_order_in_a_pause() {
+    let mut scheduler = pause_across_timer();
+    scheduler.send_from_key(build_event(3));
+    scheduler.send_upgrade();
+    assert_eq!(scheduler.process.process.upgrades().len(), 1);
+    scheduler.send_action(Action::SetController(Some(Controller::Key(OWNER))));
+    scheduler.send_upgrade();
+    scheduler.send_from_key(build_event(4));
+    scheduler.send_action(Action::Retire);
+    scheduler.send_from_process(PEER, build_event(5));
+    assert_eq!(scheduler.process.process.describe_code().deferred_count, 8);
+    assert_eq!(scheduler.run_until_idle(), [1, 100, 2, 3, 4]);
+    let state = &scheduler.process.process;
+    assert_eq!((state.is_retired(), state.upgrades().len()), (true, 2));
+    scheduler.process.check_golden_log_v2("ordered-control", 8);
+}
+
+#[test]
+fn messages_that_an_older_log_deferred_run_first() {
+    let mut scheduler = Scheduler::new(spawn_controlled());
+    scheduler.process.run_calls(&build_event(100).defer_until(2_000, SCRATCH));
+    let message =
+        scheduler.process.build_delivery(PEER, Body::from_payload(build_event(1).encode()));
+    let entry = scheduler.process.build_entry(message).into_entry();
+    let mut applied = scheduler
+        .process
+        .apply_entry(HashedEntry::new(Entry { flags: EntryFlags::PAUSED, ..entry }));
+    scheduler.outbox.push_back(Message::Delivery(applied.deliveries.remove(0).1));
+    (scheduler.is_paused, scheduler.process.timestamp) = (true, 3_000);
+    scheduler.send_from_key(build_event(2));
+    scheduler.deliver_copy();
+    assert_eq!(scheduler.run_until_idle(), [1, 100, 2]);
+    scheduler.process.check_golden_log_v2("mixed-queues", 4);
+}
+
+#[test]
+fn pauses_do_not_change_the_order_of_messages_and_timers() {
+    for seed in 0..20 {
+        let [expected, actual] = [false, true].map(|has_pauses| {
+            let (mut random, mut scheduler) =
+                (StdRng::seed_from_u64(seed), Scheduler::new(spawn_controlled()));
+            for time in (2_000..32_000).step_by(100) {
+                scheduler.process.timestamp = time.into();
+                scheduler.is_paused ^= random.random_bool(0.1) && has_pauses;
+                let mut script = build_event(time);
+                if random.random_bool(0.3) {
+                    let timer_count = if random.random_bool(0.03) { 1_100 } else { 1 };
+                    script = script
+                        .defer_until(time + random.random_range(0..2_000), SCRATCH)
+                        .repeat_call(timer_count, 0);
+                }
+                match random.random_range(0..3) {
+                    0 => scheduler.send_from_key(script),
+                    index => scheduler.send_from_process(ProcessId([index; 24]), script),
+                }
+                for _ in 0..scheduler.outbox.len().min(random.random_range(0..8)) {
+                    scheduler.deliver_copy();
+                }
+                if let (true, Some(wakeup)) = (random.random(), scheduler.find_due_wakeup()) {
+                    scheduler.schedule_message(wakeup);
+                }
+            }
+            scheduler.process.timestamp = 40_000;
+            scheduler.run_until_idle().to_vec()
+        });
+        assert!(expected.len() >= 300 && actual == expected, "seed {seed}");
+    }
 }

@@ -28,6 +28,9 @@ const SHARD_COUNT_OFFSET: usize = 26;
 const TIMESTAMP_OFFSET: usize = 68;
 /// The bits of `MODULE_MISSING`, `PAUSED` and `SCALED_LIMITS`, with the probability of each.
 const FLAG_PROBABILITIES: [(u8, f64); 3] = [(1, 0.05), (2, 0.1), (4, 0.5)];
+/// The same with `ARRIVAL_ORDER`, for the seeds from [`FIRST_ORDERED_SEED`] on.
+const ORDERED_FLAG_PROBABILITIES: [(u8, f64); 4] = [(1, 0.05), (2, 0.25), (4, 0.5), (16, 0.85)];
+const FIRST_ORDERED_SEED: u64 = 100;
 
 /// The calls module with a mutable global of each type: with 1, 2 and 5 pages of memory.
 static MODULES: LazyLock<[Vec<u8>; 3]> = LazyLock::new(|| {
@@ -183,11 +186,12 @@ impl Generator {
         })
     }
 
-    fn apply_generated_entry(&mut self) -> Value {
+    fn apply_generated_entry(&mut self, flag_probabilities: &[(u8, f64)]) -> Value {
         let message = self.generate_message();
-        let flags = FLAG_PROBABILITIES
-            .map(|(bit, probability)| bit * u8::from(self.random.random_bool(probability)));
-        let flags: EntryFlags = decode(&[flags.iter().sum()]).unwrap();
+        let flags = flag_probabilities
+            .iter()
+            .map(|&(bit, probability)| bit * u8::from(self.random.random_bool(probability)));
+        let flags: EntryFlags = decode(&[flags.sum()]).unwrap();
         let entry = Entry { flags, ..self.process.build_entry(message).into_entry() };
         let encoded = hex::encode(encode(&entry));
         let applied = self.process.apply_entry(HashedEntry::new(entry));
@@ -265,7 +269,11 @@ fn generate_log(seed: u64) -> Value {
         Generator { random, process, outbox: VecDeque::new(), listed_hashes: BTreeSet::new() };
     let generate_step = |index| match index > 3 && index % 3 == 0 {
         true => generator.restore_forged_state(),
-        false => generator.apply_generated_entry(),
+        false => generator.apply_generated_entry(if seed < FIRST_ORDERED_SEED {
+            &FLAG_PROBABILITIES
+        } else {
+            &ORDERED_FLAG_PROBABILITIES
+        }),
     };
     Value::from_iter((0..STEP_COUNT).map(generate_step))
 }
@@ -282,7 +290,7 @@ fn generated_logs_and_forged_states_keep_their_recorded_results() {
             "checkpoint_fuel": PARAMETERS.checkpoint_fuel,
             "process": create_process(0, None).process.id(),
             "modules": Value::from_iter(MODULES.iter().map(hex::encode)),
-            "logs": Value::from_iter((0..get_seed_count(100)).map(generate_log)),
+            "logs": Value::from_iter((0..get_seed_count(200)).map(generate_log)),
         });
         let mut encoder = GzEncoder::new(Vec::new(), Compression::best());
         encoder.write_all(file.to_string().as_bytes()).unwrap();

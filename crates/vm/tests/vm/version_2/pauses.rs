@@ -1,4 +1,4 @@
-//! Entries of a paused process, and the limits of an upgrade.
+//! Entries of a paused process without the flag `ARRIVAL_ORDER`, and the limits of an upgrade.
 
 use rand::prelude::*;
 use veract_protocol::{
@@ -12,13 +12,13 @@ use super::{PEER, assert_outcome, load_module, spawn_controlled};
 use crate::harness::TestProcess;
 
 impl TestProcess {
-    /// Applies `message` with the flags that a scheduler sets, except `CHECKED_INTERFACE`, which is
-    /// newer than the golden logs.
+    /// Applies `message` with the flags that a scheduler sets, except `CHECKED_INTERFACE` and
+    /// `ARRIVAL_ORDER`, which are newer than the golden logs.
     fn schedule_message(&mut self, message: impl Into<Message>, is_paused: bool) -> Applied {
         let entry = self.build_entry(message.into()).into_entry();
         let flags = EntryFlags::new(&entry.message, false, is_paused);
-        let flags =
-            decode(&[encode(&flags)[0] & !encode(&EntryFlags::CHECKED_INTERFACE)[0]]).unwrap();
+        let newer_bits = encode(&[EntryFlags::CHECKED_INTERFACE, EntryFlags::ARRIVAL_ORDER]);
+        let flags = decode(&[encode(&flags)[0] & !(newer_bits[0] | newer_bits[1])]).unwrap();
         self.apply_entry(HashedEntry::new(Entry { flags, ..entry }))
     }
 
@@ -36,7 +36,7 @@ impl TestProcess {
         })
     }
 
-    fn build_upgrade(&self, export: Script) -> Message {
+    pub(super) fn build_upgrade(&self, export: Script) -> Message {
         let script = export
             .restrict_kinds(EXPORT_ONLY)
             .add_call(ReadStateSize, &[SCRATCH])
