@@ -35,6 +35,14 @@ fn back_up_node(directory: &Path, name: &str) {
     run_json(directory, &format!("backup --config {config} --out backups/tuesday/{name}"));
 }
 
+/// Makes the backup of node `name` cover only the lanes whose names `is_kept` accepts.
+fn retain_lanes(directory: &Path, name: &str, is_kept: impl Fn(&str) -> bool) {
+    let backup = directory.join("backups/tuesday").join(name);
+    let mut record = BackupRecord::read(&backup).unwrap();
+    record.heights.retain(|lane, _| is_kept(lane));
+    BackupRecord::remove(&backup).and_then(|()| record.write(&backup)).unwrap();
+}
+
 /// Settles one cascade that visits each of `processes` twice.
 async fn settle_relay(cluster: &Cluster, processes: &[ProcessId]) {
     let (client, hop_count) = (create_client(cluster), 2 * processes.len());
@@ -71,21 +79,16 @@ fn move_storage_nodes(directory: &Path, cluster: &Cluster) {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn backups_of_different_times_give_one_consistent_prefix() {
-    let (directory, cluster) = start_layout(PARTIAL_LAYOUT);
-    let (path, registry) = (directory.path(), cluster.registry());
+    let (directory, cluster) = start_layout(Layout { storage_count: 3, ..PARTIAL_LAYOUT });
+    let path = directory.path();
     let processes = spawn_processes(&create_client(&cluster), &SecretKey::generate()).await;
     settle_relay(&cluster, &processes).await;
     let slot_count = count_audited_slots(path);
-    // The last backup is of a node that lacks a lane.
-    let mut nodes =
-        Vec::from_iter(registry.nodes().iter().filter(|node| node.role == NodeRole::Storage));
-    nodes.sort_by_key(|node| {
-        let lanes = registry.parameters().lanes();
-        lanes.filter(|lane| !registry.get_replicas(*lane).contains(&node.id)).count()
-    });
-    for node in nodes {
-        back_up_node(path, &node.name);
+    // Lane 0 is in the first backup, and the other lanes are in a later one.
+    for (name, has_first_lane) in [("storage-0", true), ("storage-1", false)] {
         settle_relay(&cluster, &processes).await;
+        back_up_node(path, name);
+        retain_lanes(path, name, |lane| (lane == "0") == has_first_lane);
     }
 
     run_documented_commands(path, RESTORE_ALL);
@@ -165,10 +168,7 @@ fn back_up_with_lagging_control_lane() -> (ClusterDirectory, String) {
     run_json(path, "spawn example:stress --key user.key --wait");
     back_up_node(path, "storage-1");
     for (name, has_control_lane) in [("storage-0", true), ("storage-1", false)] {
-        let backup = path.join("backups/tuesday").join(name);
-        let mut record = BackupRecord::read(&backup).unwrap();
-        record.heights.retain(|lane, _| (lane == "control") == has_control_lane);
-        BackupRecord::remove(&backup).and_then(|()| record.write(&backup)).unwrap();
+        retain_lanes(path, name, |lane| (lane == "control") == has_control_lane);
     }
     run_json(path, "cluster down --dir .");
     (directory, send)
@@ -270,9 +270,16 @@ fn each_node_gets_the_checkpoints_of_its_own_backup() {
     (0..2).for_each(|_| drop(run_json(path, &send)));
     let verify = format!("verify {process} --level segment");
     wait_until("the checkpoint counts", || run_json(path, &verify)["start_slot"] == 2);
+    let pack = "storage-1/objects/packs/0000000000.pack";
+    wait_until("storage-1 holds the checkpoint", || path.join("data").join(pack).exists());
     run_documented_commands(path, BACK_UP_ALL);
     // In a larger tier, the first backup is of a node that does not hold this checkpoint.
     _ = fs::remove_dir_all(path.join("backups/tuesday/storage-0/objects"));
-    run_documented_commands(path, RESTORE_ALL);
-    assert_eq!(run_json(path, &verify)["start_slot"], 2);
+    run_json(path, "cluster down --dir .");
+    fs::remove_dir_all(path.join("data/storage-1")).unwrap();
+    let backups = "backups/tuesday/storage-0 backups/tuesday/storage-1";
+    run_json(path, &format!("restore {backups} --config nodes/storage-1/node.toml"));
+    let [restored, saved] =
+        ["data", "backups/tuesday"].map(|root| fs::read(path.join(root).join(pack)).unwrap());
+    assert_eq!(restored, saved);
 }
