@@ -13,7 +13,8 @@ It names the lanes that no backup holds. A node may still rejoin a running tier 
 a backup of the survivors and a restore.
 
 **Limits.** The command sees only running nodes. An operator who restores some nodes with consent, and then starts others on their old
-disks, is not stopped. The search for deliveries assumes that the block times of two lanes differ by less than a minute.
+disks, is not stopped. If only one backup has a lane, and no certificate of its last block, deliveries from that block count as lacking their source.
+The search for deliveries assumes that the block times of two lanes differ by less than a minute.
 
 **Tests.** `backups_of_different_times_give_one_consistent_prefix`, `backups_that_lack_a_lane_are_refused` and
 `loss_in_one_lane_is_refused_and_the_survivors_are_restored_together`; store `copy_of_lanes_ends_at_any_sealed_or_unsealed_height`.

@@ -283,3 +283,20 @@ fn each_node_gets_the_checkpoints_of_its_own_backup() {
         ["data", "backups/tuesday"].map(|root| fs::read(path.join(root).join(pack)).unwrap());
     assert_eq!(restored, saved);
 }
+
+#[test]
+fn key_that_was_removed_before_a_restore_is_not_added_again() {
+    let directory = start_network();
+    let path = directory.path();
+    let add_node = "network add-node --role scheduler --host 127.0.0.1";
+    back_up_node(path, "storage-0");
+    let leaked_key = run_json(path, add_node)["public_key"].take();
+    // What a command leaves behind if its change applies after it has timed out.
+    fs::write(path.join("nodes/scheduler-2/add-node.pending"), "").unwrap();
+    run_json(path, "network remove-node scheduler-2 --no-wait");
+    run_json(path, "cluster down --dir .");
+    remove_registry_files(path);
+    run_documented_commands(path, RESTORE_ALL);
+    assert_failure(path, add_node, 2, "is not reused");
+    assert_ne!(run_json(path, &format!("{add_node} --name other"))["public_key"], leaked_key);
+}

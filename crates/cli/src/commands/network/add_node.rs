@@ -88,7 +88,7 @@ pub async fn run(arguments: Arguments, options: &GlobalOptions) -> CommandResult
 }
 
 /// The file that marks a node whose registration has an unknown outcome. It holds the request.
-fn get_pending_marker(directory: &NetworkDirectory, name: &str) -> PathBuf {
+pub(super) fn get_pending_marker(directory: &NetworkDirectory, name: &str) -> PathBuf {
     directory.node_config_file(name).with_file_name("add-node.pending")
 }
 
@@ -188,6 +188,14 @@ fn plan_node(mut group: NodeGroup, administrator: &Administrator) -> CommandResu
     let key_file = administrator.directory.node_key_file(&node.descriptor.name);
     if group.public_key.is_some() || !key_file.exists() {
         return Ok(node);
+    }
+    if !get_pending_marker(&administrator.directory, &node.descriptor.name).exists() {
+        return Err(Failure::invalid_input(anyhow::anyhow!(
+            "{} is a key that the registry does not list. It may be that of a node which was removed \
+             before a restore, so it is not reused. Pass another --name to get a new key, or \
+             --public-key to add this one",
+            key_file.display()
+        )));
     }
     // An earlier attempt wrote the key and was not applied.
     group.public_key = Some(read_key_file(&key_file)?.public_key());

@@ -6,12 +6,13 @@ use anyhow::anyhow;
 use futures::future::join_all;
 use serde_json::json;
 use veract_client::Client;
-use veract_config::format_lane;
+use veract_config::{ConfigError, format_lane, remove_file_durably};
 use veract_protocol::wire::Request;
 use veract_protocol::{
     AdministratorCommand, LaneId, MembershipChange, Node, NodeRole, NodeStatus, Registry,
 };
 
+use super::add_node::get_pending_marker;
 use super::administrator::{Administrator, AdministratorArguments};
 use crate::failure::{Classify, CommandResult};
 use crate::options::GlobalOptions;
@@ -127,6 +128,11 @@ async fn drain_node(administrator: &Administrator, arguments: &Arguments) -> Com
     if node.status >= NodeStatus::Draining {
         // An earlier attempt may have ended before it wrote the file.
         administrator.save_registry(administrator.client.registry().version()).await?;
+    }
+    // After a restore, a leftover marker would let `add-node` reuse the key.
+    let marker = get_pending_marker(&administrator.directory, &node.name);
+    if marker.exists() {
+        remove_file_durably(&marker).map_err(ConfigError::from_io("remove", &marker))?;
     }
     if !arguments.no_wait {
         let timeout = Duration::from_secs(arguments.timeout.into());
