@@ -9,6 +9,6 @@
 | `verify --message` named the wrong successor. | It searched in the order of the bids, not of their answers. | It takes the next output `leading`, and names only its slot if that bid is outside the searched slots. |
 | The explorer missed an unfunded bid with the tag `80 00`. | It read one byte, where the guest reads a variable-length integer. | It reads the integer. |
 
-**Tests.** `explorer/test/bid-reports.test.ts`, for the command line and Chromium. It defers bids by escalating them while the only scheduler is down.
+**Tests.** `explorer/test/bid-reports.test.ts`, for the command line and Chromium. It defers bids behind a message that arrived during a pause. A first version escalated them while the only scheduler was down, which never worked: the leader drops escalations at a pause.
 
 **Cost.** None on the message path. Rust's `Evidence` has a further field, `answers`.

@@ -2,9 +2,11 @@
 
 import assert from "node:assert/strict";
 import { after, test, type TestContext } from "node:test";
+import { setTimeout } from "node:timers/promises";
 import { decodeText, type HashedEntry, SecretKey } from "@veract/sdk";
 import { encodeBid } from "@veract/sdk/market";
 import { createMarket, TestCluster } from "../../sdk/typescript/test/support/cluster.js";
+import { readModule } from "../../sdk/typescript/test/support/fixtures.js";
 import { launchBrowser, openPage } from "./browser.js";
 
 interface Account {
@@ -62,4 +64,38 @@ test("an unfunded bid with a padded tag is unfunded", async (context) => {
   const text = await readVerifiedPage(context, entry);
   assert.match(text, /Unfunded/);
   assert.match(text, /amount 2,000,000,000,000/);
+});
+
+/** Returns bids of `amounts` that wait behind a message which arrived during a pause. */
+async function placeDeferredBids(amounts: bigint[]): Promise<HashedEntry[]> {
+  const { operator, bidder, escrow, auction } = await createMarket(client);
+  const sender = await client.spawnProcess(operator, await readModule("stress"));
+  const scope = { kind: "process", process: auction } as const;
+  await client.pause(operator, scope);
+  await client.sendMessage(operator, sender.process, `fanout 1 ${auction} x`);
+  while ((await client.readLog(auction)).lastSlot < 2n) await setTimeout(10);
+  const units = cluster.nodes.filter(({ name }) => name.startsWith("compute"));
+  // Without units, the copy of that message cannot take a slot before the bids.
+  for (const { pid } of units) process.kill(pid, "SIGSTOP");
+  try {
+    await client.resume(operator, scope);
+    return await Promise.all(
+      amounts.map((amount) => client.sendMessage(bidder, auction, encodeBid(escrow, amount))),
+    );
+  } finally {
+    for (const { pid } of units) process.kill(pid, "SIGCONT");
+  }
+}
+
+test("a deferred bid leads if its copy does, and is no rival if its copy is rejected", async (context) => {
+  const [leader, ...rejected] = await placeDeferredBids([69n, 0n, UNFUNDED_AMOUNT]);
+  assert(leader);
+  const slots = rejected.map(({ slot }) => Number(slot)).sort((left, right) => left - right);
+  const account = await readAccount(leader);
+  assert.match(account.standing, /^the bid leads/);
+  assert.deepEqual(account.rejected_slots, slots);
+  const text = await readVerifiedPage(context, leader);
+  assert.match(text, /still leading/);
+  assert.doesNotMatch(text, /Lost the lead|outbid since/);
+  assert(text.includes(`are no rivals: ${slots.join(", ")}.`), text);
 });

@@ -76,6 +76,18 @@ fn added_node_does_not_exit_on_the_registry_of_one_lagging_replica() {
     let directory = start_in_directory();
     let path = directory.path();
     directory.open_cluster().unwrap().pause_node("storage-0").unwrap();
+    // These uploads fill the paused node's sockets, so that they do not hold the addition.
+    run_json(path, "key generate --out client.key");
+    for index in 0..16 {
+        let padding_section =
+            [b"\0\x80\x80\x38\0".as_slice(), &vec![index; (0x38 << 14) - 1]].concat();
+        fs::write(
+            path.join("large.wasm"),
+            [veract_examples::COUNTER.bytes, &padding_section].concat(),
+        )
+        .unwrap();
+        run_json(path, "spawn large.wasm --key client.key");
+    }
     run_json(path, "network add-node --role compute --host 127.0.0.1 --name extra");
     let cluster = directory.open_cluster().unwrap();
     fs::remove_file(path.join("network.registry")).unwrap();
