@@ -35,6 +35,32 @@ test("a bid that a pause holds names the paused process", async (context) => {
   assert.equal(await page.getByText("is paused").count(), 0);
 });
 
+test("a held bid is not settled by a later response with fewer results", async (context) => {
+  const scope = { kind: "process", process: escrow.process } as const;
+  await client.pause(operator, scope);
+  const { messageId } = await client.sendMessage(bidder, auction, encodeBid(escrow, 210n));
+  const page = await openPage(context, browser, `${url}#/message/${messageId}`);
+  await page.getByRole("heading", { name: "held" }).waitFor();
+  const isCascade = (url: URL) => url.pathname.endsWith(`${messageId}/cascade`);
+  // The page sends the second request only after it has shown the first response.
+  const secondRequest = new Promise<void>((resolve) => {
+    let requestCount = 0;
+    void page.route(isCascade, async (route) => {
+      const json = (await (await route.fetch()).json()) as object;
+      await route.fulfill({ json: { ...json, results_proof: Buffer.alloc(4).toString("base64") } });
+      if (++requestCount === 2) resolve();
+    });
+  });
+  const settled = page.getByRole("heading", { name: "settled" });
+  const settlement = settled.waitFor({ timeout: 60_000 });
+  await Promise.race([secondRequest, settlement]);
+  const settledCount = await settled.count();
+  await page.unrouteAll({ behavior: "wait" });
+  await client.resume(operator, scope);
+  assert.equal(settledCount, 0);
+  await settlement;
+});
+
 test("a settled bid is not in progress while its results are unavailable", async (context) => {
   signalNodes("compute", "SIGSTOP");
   context.after(() => signalNodes("compute", "SIGCONT"));

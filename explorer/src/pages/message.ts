@@ -35,6 +35,15 @@ import { VerifySection } from "../verification-panel.js";
 /** Each row costs one request for its certified entry. */
 const ROWS_PER_PAGE = 100;
 
+/** Returns the steps from `firstId` on by depth, and within a depth in the order of the outboxes. */
+function sortSteps(steps: Map<Hex, Step>, firstId: Hex): Step[] {
+  const getSteps = (messageId: Hex) => steps.get(messageId) ?? [];
+  const sorted = [firstId].flatMap(getSteps);
+  for (const { result } of sorted)
+    sorted.push(...(result?.outbox ?? []).flatMap(({ messageId }) => getSteps(messageId)));
+  return sorted;
+}
+
 /** The steps of a cascade. Only those of the shown page get their entries. */
 class CascadeView {
   steps: Step[];
@@ -69,7 +78,9 @@ class CascadeView {
         result: message.result ?? step?.result ?? null,
       };
     };
-    const steps = messages.map(convertMessage).sort((first, second) => first.depth - second.depth);
+    // A response that lacks a known result also lacks its descendants, which may be unsettled.
+    for (const message of messages) known.set(message.messageId, convertMessage(message));
+    const steps = sortSteps(known, messageId);
     // The first page holds what the outcome needs. The timeline reports a failure to load it.
     await this.loadEntries(steps.slice(0, ROWS_PER_PAGE)).catch(() => undefined);
     this.steps = steps;
