@@ -49,6 +49,7 @@ pub enum Domain {
     Origin = 34,
     OriginDenial = 35,
     FeedPage = 36,
+    SlotDenial = 37,
     LaneReport = 40,
     PolicyCommand = 80,
     ModuleUpload = 81,

@@ -1,10 +1,11 @@
-//! Origins: the checkpointed states from which attested values follow.
+//! Origins: the checkpointed states from which attested values follow, and the denials of origins
+//! and slots that no lane has recorded.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    Domain, Error, Hash, NodeId, NodeRole, Parent, ProcessId, Registry, Result, Signature,
-    Statement, hash_value, merkle::Pruned, signed::verify_quorum,
+    Domain, Error, Hash, NodeId, NodeRole, Parent, ProcessId, Registry, Result, Signature, Slot,
+    Statement, hash_value, merkle::Pruned, signed::verify_quorum_in_history,
 };
 
 /// The origin of each item of a batch that has one. The other items follow from the empty state.
@@ -49,17 +50,55 @@ pub struct OriginClaim {
     pub signatures_hash: Hash,
 }
 
-/// States that no block for which the signer has voted records the origin of `claim` as a checkpoint.
+/// A slot that compute units have named.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct OriginDenial {
-    pub claim: OriginClaim,
+pub struct SlotClaim {
+    pub process: ProcessId,
+    pub slot: Slot,
+    /// The object hash of the signed statement and the proofs of its premises, so that a denial is
+    /// later than both.
+    pub evidence_hash: Hash,
+}
+
+/// A reference to a record in the lane of a process.
+pub trait Claim: BorshSerialize + Copy + Eq {
+    const DENIAL_DOMAIN: Domain;
+
+    fn process(&self) -> ProcessId;
+}
+
+impl Claim for OriginClaim {
+    const DENIAL_DOMAIN: Domain = Domain::OriginDenial;
+
+    fn process(&self) -> ProcessId {
+        self.process
+    }
+}
+
+impl Claim for SlotClaim {
+    const DENIAL_DOMAIN: Domain = Domain::SlotDenial;
+
+    fn process(&self) -> ProcessId {
+        self.process
+    }
+}
+
+/// States that no block for which the signer has voted has the checkpoint or slot of `claim`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Denial<C> {
+    pub claim: C,
     /// The replica set of the signer's last block.
     pub membership: u32,
 }
 
-impl Statement for OriginDenial {
-    const DOMAIN: Domain = Domain::OriginDenial;
+pub type OriginDenial = Denial<OriginClaim>;
+pub type SlotDenial = Denial<SlotClaim>;
+
+impl<C: Claim> Statement for Denial<C> {
+    const DOMAIN: Domain = C::DENIAL_DOMAIN;
     const SIGNER_ROLE: NodeRole = NodeRole::Storage;
+    /// A recovery can lose what an earlier history has recorded.
+    const IS_HISTORY_BOUND: bool = true;
 }
 
 /// Equal denials of a majority of a lane's replicas. The statement that they concern supplies the claim.
@@ -71,13 +110,20 @@ pub struct DenialQuorum {
 }
 
 impl DenialQuorum {
-    pub fn verify(&self, registry: &Registry, claim: OriginClaim) -> Result<()> {
-        let (lane, membership) = (registry.get_lane(claim.process.shard()), self.membership);
+    pub fn verify(&self, registry: &Registry, claim: impl Claim) -> Result<()> {
+        let (lane, membership) = (registry.get_lane(claim.process().shard()), self.membership);
         let replicas =
             registry.get_replica_sets(lane).get(membership as usize).ok_or_else(|| {
                 Error::StaleRegistry(format!("lane {lane} has no replica set {membership}"))
             })?;
-        let denial = OriginDenial { claim, membership };
-        verify_quorum(registry, &denial, &self.signatures, replicas, replicas.len() / 2 + 1)
+        let denial = Denial { claim, membership };
+        verify_quorum_in_history(
+            registry,
+            registry.history_id(),
+            &denial,
+            &self.signatures,
+            replicas,
+            replicas.len() / 2 + 1,
+        )
     }
 }

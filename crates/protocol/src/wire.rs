@@ -373,6 +373,8 @@ pub enum Request {
     ),
     /// To any replica of the process's lane. `CertifiedCheckpoint`: the last one at `slot`, revoked or not.
     ProveCheckpoint { process: ProcessId, slot: Slot },
+    /// To any replica of the process's lane. `SlotDenial`, unless its log has the slot.
+    DenySlot(crate::SlotClaim),
     /// Like `ChangePolicy`, for a key whose permissions may have changed since its last command.
     ChangeConfirmedPolicy(PolicyCommand, crate::policy::PolicyConfirmation),
 }
@@ -418,4 +420,5 @@ pub enum Response {
         Vec<Option<Signed<StateAnswer>>>,
     ),
     CertifiedCheckpoint(Box<crate::CertifiedCheckpoint>),
+    SlotDenial(Box<Signed<crate::SlotDenial>>),
 }

@@ -1,17 +1,21 @@
-//! Answers [`veract_protocol::wire::Request::DenyOrigin`].
+//! Answers [`veract_protocol::wire::Request::DenyOrigin`] and [`veract_protocol::wire::Request::DenySlot`].
 
-use std::sync::Arc;
-
-use veract_protocol::{OriginClaim, OriginDenial, Result, Signed, ensure, wire::Response};
-
-use crate::{
-    reader::MAX_LISTED_CHECKPOINTS, shared_lane::SharedNode, state_reader::StateReader, step::Step,
+use veract_protocol::{
+    Identity, OriginClaim, OriginDenial, Registry, Result, Signed, SlotClaim, SlotDenial, ensure,
+    wire::Response,
 };
+
+use crate::{reader::MAX_LISTED_CHECKPOINTS, state_reader::StateReader, step::Step};
+
+/// Returns `identity` in the history of `registry`. A storage node keeps running through a recovery.
+pub fn bind_identity(identity: &Identity, registry: &Registry) -> Identity {
+    Identity { history_id: registry.history_id(), ..identity.clone() }
+}
 
 /// Searches the whole log once it is certified. A revoked checkpoint is a valid origin too.
 pub fn plan_denial(
     claim: OriginClaim,
-    node: Arc<SharedNode>,
+    identity: Identity,
     state: &mut StateReader,
 ) -> Result<Step> {
     let OriginClaim { process, origin, .. } = claim;
@@ -29,6 +33,22 @@ pub fn plan_denial(
             origin.slot,
             origin.state_root
         );
-        Ok(Response::Denial(Box::new(Signed::new(&node.identity, denial))).into())
+        Ok(Response::Denial(Box::new(Signed::new(&identity, denial))).into())
     })))
+}
+
+/// Includes the uncertified blocks, since another replica may already have their certificate.
+pub fn plan_slot_denial(
+    claim: SlotClaim,
+    identity: Identity,
+    state: &mut StateReader,
+) -> Result<Step> {
+    let (SlotClaim { process, slot, .. }, lane) = (claim, state.lane);
+    let (membership, last_slot) = state.read(1, |ledger| {
+        let head = ledger.state.get_shard(process.shard())?.get_head(process);
+        Ok((lane.get_replica_state().membership, head.slot))
+    })?;
+    ensure!(!(1..=last_slot).contains(&slot), Inadmissible, "process {process} has slot {slot}");
+    let denial = Signed::new(&identity, SlotDenial { claim, membership });
+    state.defer_step(Response::SlotDenial(Box::new(denial)))
 }

@@ -15,7 +15,7 @@ use veract_protocol::{
 use veract_store::Store;
 
 use crate::{
-    denial::plan_denial,
+    denial::{bind_identity, plan_denial, plan_slot_denial},
     ledger::Ledger,
     reader::{Reader, convert_store_error},
     report::plan_report,
@@ -72,7 +72,12 @@ pub fn plan_request(
             let membership = lane.get_replica_state().membership;
             plan_report(query, &registry, node.clone(), ledger, membership, build_status(ledger))
         })?,
-        Request::DenyOrigin(claim) => plan_denial(claim, node.clone(), state)?,
+        Request::DenyOrigin(claim) => {
+            plan_denial(claim, bind_identity(&node.identity, &registry), state)?
+        }
+        Request::DenySlot(claim) => {
+            plan_slot_denial(claim, bind_identity(&node.identity, &registry), state)?
+        }
         Request::ReadLog { process, first_slot, last_slot, with_provenance } => {
             let head_slot = state.read_head(process)?.slot;
             let slots = first_slot.max(1)..=last_slot.min(head_slot);

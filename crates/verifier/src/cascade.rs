@@ -152,6 +152,9 @@ impl Verifier<'_> {
                     "slot {slot} of process {source}, the sender of message {}",
                     entry.message_id()
                 );
+                // The replica that reported the last slot may lag, so only a proof is a verdict.
+                let is_refuted = self.refute_message(entry.message_id()).is_ok();
+                ensure!(!is_refuted, InvalidProof, "{item}, did not send it");
                 return Err(Error::Source(protocol::Error::NotFound(item)));
             }
             entry = self.read_entry(source, slot)?;

@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 
 use serde::Serialize;
 use veract_protocol::{
-    self as protocol, BlockId, BlockProof, CountedCheckpoint, DenialQuorum, ExecutionResult, Hash,
-    MessageId, NodeId, NodeStatus, OriginClaim, Parent, ProcessId, ProposalSlice, Signed, Slot,
-    StateAnswer, StateValue,
+    self as protocol, BlockId, BlockProof, Claim, CountedCheckpoint, Denial, DenialQuorum,
+    ExecutionResult, Hash, MessageId, NodeId, NodeStatus, Parent, ProcessId, ProposalSlice, Signed,
+    Slot, StateAnswer, StateValue,
 };
 use veract_vm::Process;
 
@@ -34,7 +34,9 @@ impl Verifier<'_> {
     /// that checkpoint instead.
     pub fn refute_statement(&self, statement: ComputeStatement) -> Result<Refutation> {
         let mut subject @ Subject { process, slot, log_hash, .. } = statement.get_subject()?;
-        self.resolve_slot(process, Some(slot))?;
+        if let Err(error) = self.resolve_slot(process, Some(slot)) {
+            return self.refute_slot(statement).ok_or(error);
+        }
         let entry = self.read_entry(process, slot)?;
         // Only a segment can hold the record of a checkpoint.
         if log_hash.is_some_and(|signed| signed != entry.log_hash())
@@ -46,7 +48,8 @@ impl Verifier<'_> {
         let mut refutation = self.refute_execution(statement.clone(), &subject, None);
         if refutation.is_err()
             && let Some(claim) = statement.get_origin_claim()?
-            && let Some(denial) = self.collect_denials(claim)
+            && let Some(denial) =
+                self.collect_denials(claim, |replica| self.source.read_denial(replica, claim))
         {
             subject.basis = Basis::Unbound;
             refutation = self.refute_execution(statement, &subject, Some(denial));
@@ -65,13 +68,26 @@ impl Verifier<'_> {
         refutation
     }
 
-    /// Returns the denials of a majority, if the lane has not recorded the origin of `claim`.
-    fn collect_denials(&self, claim: OriginClaim) -> Option<DenialQuorum> {
+    /// Returns the proof against `statement`, if a majority of its lane denies its slot.
+    fn refute_slot(&self, statement: ComputeStatement) -> Option<Refutation> {
+        let premises = self.prove_premises(&statement).ok()?;
+        let claim = statement.get_slot_claim(&premises).ok()?;
+        let denial =
+            self.collect_denials(claim, |replica| self.source.read_slot_denial(replica, claim))?;
+        self.finish_proof(FraudProof::FalseSlot { denial, statement, premises }).ok()
+    }
+
+    /// Returns the denials of a majority, if the lane has not recorded what `claim` names.
+    fn collect_denials<C: Claim>(
+        &self,
+        claim: C,
+        read_denial: impl Fn(NodeId) -> protocol::Result<Signed<Denial<C>>>,
+    ) -> Option<DenialQuorum> {
         let registry = self.get_registry();
-        let replicas = registry.get_replicas(registry.get_lane(claim.process.shard()));
+        let replicas = registry.get_replicas(registry.get_lane(claim.process().shard()));
         let mut quorums = BTreeMap::new();
         replicas.iter().find_map(|replica| {
-            let denial = self.source.read_denial(*replica, claim).ok()?;
+            let denial = read_denial(*replica).ok()?;
             let is_valid = (denial.signer, denial.statement.claim) == (*replica, claim)
                 && denial.verify(&registry).is_ok();
             let membership = is_valid.then_some(denial.statement.membership)?;
@@ -101,11 +117,7 @@ impl Verifier<'_> {
         let records = Vec::from_iter(start_record.or_else(|| self.prove_accused(&statement)));
         let segment =
             self.build_segment(&start, records, subject.get_last_slot(), LogDetail::Entries)?;
-        let premises = statement
-            .list_premises()
-            .into_iter()
-            .map(|id| self.prove_block(id))
-            .collect::<Result<_>>()?;
+        let premises = self.prove_premises(&statement)?;
         self.finish_proof(match denial {
             None => FraudProof::FalseExecution { statement, premises, checkpoint, segment },
             Some(denial) => {
@@ -142,6 +154,10 @@ impl Verifier<'_> {
             }
         }
         Err(build_invalid_proof("no certified entry contradicts the proposal"))
+    }
+
+    fn prove_premises(&self, statement: &ComputeStatement) -> Result<Vec<BlockProof>> {
+        statement.list_premises().into_iter().map(|id| self.prove_block(id)).collect()
     }
 
     /// Returns the proof of the certified block at the lane and height of `id`.

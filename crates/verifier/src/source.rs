@@ -4,7 +4,7 @@ use veract_protocol::{
     Assignment, Attested, BlockRange, Bytes, CertifiedCheckpoint, CertifiedGrant,
     CountedCheckpoint, ExecutionResult, Hash, Height, LaneId, LogPage, MessageId, NodeId,
     OriginClaim, OriginDenial, ProcessId, RegistryUpdate, RegistryVersion, Result, Signed, Slot,
-    StateAnswer,
+    SlotClaim, SlotDenial, StateAnswer,
 };
 
 /// What a log page proves.
@@ -101,6 +101,9 @@ pub trait DataSource: Sync {
 
     /// Asks the storage node `replica` to state that its lane has not recorded the origin of `claim`.
     fn read_denial(&self, replica: NodeId, claim: OriginClaim) -> Result<Signed<OriginDenial>>;
+
+    /// Asks the storage node `replica` to state that its lane lacks the slot of `claim`.
+    fn read_slot_denial(&self, replica: NodeId, claim: SlotClaim) -> Result<Signed<SlotDenial>>;
 
     /// Asks the compute unit `unit` for the state root after `slot`.
     fn read_state_root(

@@ -81,6 +81,19 @@ impl MemorySource {
     fn get_process_blocks(&self, process: ProcessId) -> &[Arc<HashedBlock>] {
         self.process_blocks.get(&process).map_or(&[], Vec::as_slice)
     }
+
+    fn sign_denial<C: Claim>(
+        &self,
+        replica: NodeId,
+        claim: C,
+        is_absent: bool,
+    ) -> Result<Signed<Denial<C>>> {
+        let identity =
+            self.replicas.iter().find(|identity| identity.node_id == replica && is_absent);
+        let identity =
+            identity.ok_or_else(|| Error::Unavailable(format!("denial of node {replica}")))?;
+        Ok(Signed::new(identity, Denial { claim, membership: 0 }))
+    }
 }
 
 impl DataSource for MemorySource {
@@ -252,11 +265,12 @@ impl DataSource for MemorySource {
         let recorded = self.list_checkpoints(process, origin.slot, origin.slot)?;
         let is_absent =
             recorded.iter().all(|counted| counted.checkpoint.state_root != origin.state_root);
-        let identity =
-            self.replicas.iter().find(|identity| identity.node_id == replica && is_absent);
-        let identity =
-            identity.ok_or_else(|| Error::Unavailable(format!("denial of node {replica}")))?;
-        Ok(Signed::new(identity, OriginDenial { claim, membership: 0 }))
+        self.sign_denial(replica, claim, is_absent)
+    }
+
+    fn read_slot_denial(&self, replica: NodeId, claim: SlotClaim) -> Result<Signed<SlotDenial>> {
+        let slots = 1..=self.get_last_slot(claim.process)?;
+        self.sign_denial(replica, claim, !slots.contains(&claim.slot))
     }
 
     fn read_state_root(

@@ -7,7 +7,7 @@ use veract_protocol::{
     Assignment, Attested, BlockRange, CertifiedCheckpoint, CertifiedGrant, CountedCheckpoint,
     Error, ExecutionResult, Hash, Height, LaneId, LogPage, MessageId, NodeId, OriginClaim,
     OriginDenial, ProcessId, Registry, RegistryUpdate, RegistryVersion, Result, Signed, Slot,
-    StateAnswer, ensure,
+    SlotClaim, SlotDenial, StateAnswer, ensure,
 };
 use veract_verifier::{DataSource, LogDetail, Verifier, Vm};
 
@@ -211,6 +211,11 @@ impl DataSource for NetworkSource {
         let request = Request::ProveCheckpoint { process, slot };
         let extract = |_: &Registry, response| expect_response!(response, CertifiedCheckpoint);
         Ok(*self.wait_for(self.requester.request_leader_first(lane, request, extract))?)
+    }
+
+    fn read_slot_denial(&self, replica: NodeId, claim: SlotClaim) -> Result<Signed<SlotDenial>> {
+        let response = self.request_unit(replica, claim.process, Request::DenySlot(claim))?;
+        expect_response!(response, SlotDenial).map(|denial| *denial)
     }
 
     fn read_denial(&self, replica: NodeId, claim: OriginClaim) -> Result<Signed<OriginDenial>> {

@@ -1,4 +1,4 @@
-//! Denials of origins.
+//! Denials of origins and slots.
 
 use veract_protocol::{wire::*, *};
 
@@ -33,6 +33,25 @@ fn replica_denies_exactly_the_origins_that_its_lane_has_not_recorded() {
                 quorum.verify(&network.registry, claim).unwrap();
             }
             Err(Error::Inadmissible(_)) if is_recorded => {}
+            response => panic!("unexpected response to {claim:?}: {response:?}"),
+        }
+    }
+}
+
+#[test]
+fn replica_denies_exactly_the_slots_that_its_log_lacks() {
+    let (mut network, process) = build_network();
+    let mut harness = Harness::new(&mut network, LaneId(0));
+    for slot in 0..=2 {
+        let claim = SlotClaim { process, slot, evidence_hash: Hash::ZERO };
+        match harness.fetch_response(CLIENT, Request::DenySlot(claim)) {
+            Ok(Response::SlotDenial(denial)) if slot != 1 => {
+                let signatures = vec![(denial.signer, denial.signature)];
+                DenialQuorum { membership: 0, signatures }
+                    .verify(&network.registry, claim)
+                    .unwrap();
+            }
+            Err(Error::Inadmissible(_)) if slot == 1 => {}
             response => panic!("unexpected response to {claim:?}: {response:?}"),
         }
     }

@@ -44,6 +44,9 @@ pub enum FraudProof {
         checkpoint: Option<CountedCheckpoint>,
         segment: Compressed,
     },
+    /// A statement about a slot that its lane lacked after the statement was signed and its premises
+    /// were certified. An honest unit signs only for a slot that is certified or in a premise.
+    FalseSlot { denial: DenialQuorum, statement: ComputeStatement, premises: Vec<BlockProof> },
 }
 
 /// What a valid fraud proof establishes.
@@ -132,6 +135,14 @@ impl FraudProof {
                     segment,
                 )?;
                 Ok(FraudVerdict { fraud: "false_origin", ..verdict })
+            }
+            Self::FalseSlot { denial, statement, premises } => {
+                statement.verify_signatures(registry)?;
+                statement.verify_premises(registry, premises)?;
+                let claim = statement.get_slot_claim(premises)?;
+                denial.verify(registry, claim)?;
+                let cause = format!("the log had no slot {} when it was signed", claim.slot);
+                convict_signers(registry, "false_slot", statement, cause)
             }
         }
     }

@@ -6,8 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use veract_protocol::{
     Attestable, Attested, BlockId, BlockProof, Bytes, CountedCheckpoint, ExecutionResult,
     ExecutionResultV1, FiredTimer, Hash, Message, NodeId, NodeRole, OriginClaim, Outcome, Parent,
-    ProcessId, Registry, Signed, Slot, StateAnswer, StateValue, Statement, encode, ensure,
-    hash_object, limits::check_limit,
+    ProcessId, Registry, Signed, Slot, SlotClaim, StateAnswer, StateValue, Statement, encode,
+    ensure, hash_object, limits::check_limit,
 };
 use veract_vm::Vm;
 
@@ -169,6 +169,19 @@ impl ComputeStatement {
             origin,
             signatures_hash: hash_object(&encode(&signatures)),
         }))
+    }
+
+    /// Returns the slot that this statement names, bound to it and to the proofs of its `premises`.
+    pub(crate) fn get_slot_claim(&self, premises: &[BlockProof]) -> Result<SlotClaim> {
+        let Subject { process, slot, .. } = self.get_subject()?;
+        let needs_slot = match self {
+            // No lane admits a checkpoint beyond the head, and a recovery does not void its signatures.
+            Self::Checkpoint(_) => false,
+            Self::State { .. } => slot > 0,
+            _ => true,
+        };
+        ensure!(needs_slot, InvalidProof, "a denial of slot {slot} does not refute the statement");
+        Ok(SlotClaim { process, slot, evidence_hash: hash_object(&encode(&(self, premises))) })
     }
 
     /// Returns one statement for each origin among the attestations of a message.

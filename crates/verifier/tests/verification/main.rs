@@ -8,6 +8,7 @@ mod cascade_bundle;
 mod compute_fraud;
 mod cuts;
 mod dispute;
+mod false_slots;
 mod file_vectors;
 mod known_issues;
 mod modules;

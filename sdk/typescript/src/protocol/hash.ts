@@ -32,6 +32,7 @@ export const HashTag = {
   origin: 34,
   originDenial: 35,
   feedPage: 36,
+  slotDenial: 37,
   laneReport: 40,
   policyCommand: 80,
   moduleUpload: 81,

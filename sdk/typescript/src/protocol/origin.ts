@@ -69,27 +69,54 @@ const hashDenial = defineHash(
     membership: u32,
   }),
 );
+const hashSlotDenial = defineHash(
+  HashTag.slotDenial,
+  defineStruct({ process: processIdCodec, slot: u64, evidenceHash: hashCodec, membership: u32 }),
+);
 
 /** Checks that a storage majority lacked the checkpoint `origin` after units made `unitSignatures`. */
 export function checkDenial(
   context: CheckContext,
-  { membership, signatures }: Decoded<typeof denialCodec>,
+  denial: Decoded<typeof denialCodec>,
   process: Hex,
   origin: Decoded<typeof parentCodec>,
   unitSignatures: Hex[],
+): void {
+  const signaturesHash = hashObject(encode(defineList(signatureCodec), unitSignatures));
+  const digest = hashDenial({ process, origin, signaturesHash, membership: denial.membership });
+  checkDenialQuorum(context, denial, process, digest);
+}
+
+/** Checks that a storage majority lacked `slot` after the bytes `evidence` existed. */
+export function checkSlotDenial(
+  context: CheckContext,
+  denial: Decoded<typeof denialCodec>,
+  process: Hex,
+  slot: bigint,
+  evidence: Uint8Array,
+): void {
+  const evidenceHash = hashObject(evidence);
+  const digest = hashSlotDenial({ process, slot, evidenceHash, membership: denial.membership });
+  checkDenialQuorum(context, denial, process, digest);
+}
+
+function checkDenialQuorum(
+  context: CheckContext,
+  { membership, signatures }: Decoded<typeof denialCodec>,
+  process: Hex,
+  digest: Hex,
 ): void {
   const { registry } = context;
   const replicas = registry.getReplicaSet(
     getShard(process) % registry.parameters.laneCount,
     membership,
   );
-  const signaturesHash = hashObject(encode(defineList(signatureCodec), unitSignatures));
-  const digest = hashDenial({ process, origin, signaturesHash, membership });
   context.requireQuorum(
     "storage",
     signatures,
     digest,
     replicas,
     Math.floor(replicas.length / 2) + 1,
+    registry.version,
   );
 }

@@ -36,17 +36,17 @@ class CheckContext {
     this.required.set(publicKey + digest + signature + id, required);
   }
 
-  /** A compute unit's signature must belong to the history of registry `version`. */
+  /** With a registry `version`, the signature must belong to its history. */
   requireNodeSignature(
     role: Role,
     { signer, signature }: NodeSignature,
     digest: Hex,
-    version = this.registry.version,
+    version = role === "compute" ? this.registry.version : undefined,
   ): void {
     const { registry } = this;
     const node = registry.getNode(signer);
     ensure(node.role === role, () => `signer ${node.name} does not have the role ${role}`);
-    const id = role === "compute" ? registry.getHistoryId(version) : registry.networkId;
+    const id = version === undefined ? registry.networkId : registry.getHistoryId(version);
     this.requireSignature(node.publicKey, digest, signature, node.name, id);
   }
 
@@ -56,7 +56,7 @@ class CheckContext {
     digest: Hex,
     members: readonly number[],
     quorumSize: number,
-    version = this.registry.version,
+    version?: bigint,
   ): void {
     ensure(
       signatures.length >= quorumSize,

@@ -22,7 +22,7 @@ import {
 import { hashObject } from "../protocol/hash.js";
 import { isStrictlyAscending } from "../protocol/merkle.js";
 import { hashMessage, hashTimer, messageCodec } from "../protocol/message.js";
-import { checkDenial, denialCodec } from "../protocol/origin.js";
+import { checkDenial, checkSlotDenial, denialCodec } from "../protocol/origin.js";
 import type { Registry } from "../protocol/registry.js";
 import {
   type CheckContext,
@@ -79,6 +79,12 @@ export const falseOriginCodec = defineStruct({
   denial: denialCodec,
   execution: falseExecutionCodec,
 });
+
+const slotEvidenceCodec = defineStruct({
+  statement: statementCodec,
+  premises: defineList(blockProofCodec),
+});
+export const falseSlotCodec = defineStruct({ denial: denialCodec, evidence: slotEvidenceCodec });
 
 type Statement = Decoded<typeof statementCodec>;
 
@@ -312,6 +318,22 @@ export async function verifyFalseLogHash(
     cause,
     revokesCheckpoint: await isCountedCheckpoint(registry, statement),
   };
+}
+
+/** An honest unit signs only for a slot that is certified or in a premise. */
+export function checkFalseSlot(
+  context: CheckContext,
+  { denial, evidence }: Decoded<typeof falseSlotCodec>,
+): Finding {
+  const { statement, premises } = evidence;
+  const { process, slot, culprits } = checkStatement(context, statement);
+  checkPremises(context, statement, premises);
+  ensure(
+    statement.kind !== "checkpoint" && (statement.kind !== "answer" || slot > 0n),
+    `a denial of slot ${slot} does not refute the statement`,
+  );
+  checkSlotDenial(context, denial, process, slot, encode(slotEvidenceCodec, evidence));
+  return { process, slot, culprits, cause: `the log had no slot ${slot} when it was signed` };
 }
 
 /** With a `denial` of its origin, the statement is replayed like one that names none. */

@@ -5,9 +5,11 @@ import { type Decoded, defineUnion } from "../protocol/codec.js";
 import type { Registry } from "../protocol/registry.js";
 import { runChecks } from "../protocol/signatures.js";
 import {
+  checkFalseSlot,
   falseExecutionCodec,
   falseLogHashCodec,
   falseOriginCodec,
+  falseSlotCodec,
   verifyFalseExecution,
   verifyFalseLogHash,
 } from "./compute-fraud.js";
@@ -28,6 +30,7 @@ export const fraudProofCodec = defineUnion({
   false_log_hash: falseLogHashCodec,
   false_execution: falseExecutionCodec,
   false_origin: falseOriginCodec,
+  false_slot: falseSlotCodec,
 });
 type FraudProof = Decoded<typeof fraudProofCodec>;
 
@@ -65,6 +68,8 @@ function findFraud(
       return verifyFalseExecution(registry, proof, options);
     case "false_origin":
       return verifyFalseExecution(registry, proof.execution, options, proof.denial);
+    case "false_slot":
+      return runChecks(registry, (context) => checkFalseSlot(context, proof));
   }
 }
 

@@ -23,7 +23,12 @@ interface FileVectors {
 }
 
 export const fileVectors = readJson("docs/spec/vectors/proof-files.json") as FileVectors;
-for (const name of ["proof-files-2.json", "proof-files-3.json", "proof-files-recovery.json"])
+for (const name of [
+  "proof-files-2.json",
+  "proof-files-3.json",
+  "proof-files-slots.json",
+  "proof-files-recovery.json",
+])
   fileVectors.files.push(...(readJson(`docs/spec/vectors/${name}`) as FileVectors).files);
 export const fileVectorGenesis = parseGenesis(JSON.stringify(fileVectors.genesis));
 
