@@ -14,7 +14,7 @@ log hash differs from the one that it holds for that slot. Both clients fetch th
 they skip an upload, and ask a majority if it is missing. `verify --file` says when a file precedes a recovery in `network.registry`.
 
 **Tests.** `results_of_lost_slots_are_not_printed_after_a_rollback_of_all_disks`,
-`nothing_that_was_signed_or_seen_before_a_restore_counts_after_it`, and two tests in `cursors.test.ts`.
+`nothing_that_was_signed_or_seen_before_a_restore_counts_after_it`, and three tests in `cursors.test.ts`.
 
 **Cost.** One more read from storage for each page of several results, one record and its proof in each refresh, and one round trip
 before a skipped upload.

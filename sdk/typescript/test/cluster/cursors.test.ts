@@ -58,6 +58,7 @@ for (const process of [longer, equal, shorter, await spawnCounter()]) {
 const lostProof = await fetchResultProof(longer, 3);
 const staleClient = await Client.connect({ genesis, timeoutMs: 5000 });
 await staleClient.readState(shorter);
+await staleClient.readState(equal);
 const lostState = (await (
   await fetch(`${gatewayUrl}/v1/processes/${equal}/state`)
 ).json()) as Record<string, unknown>;
@@ -142,6 +143,10 @@ test("an answer about a lost slot is refused", async (context) => {
   const deceived = await cluster.connectClient([url]);
   assert.equal((await deceived.readLog(equal)).entries.length, 3);
   await assert.rejects(deceived.readState(equal), VerificationError);
+});
+
+test("a client that has verified a lost slot refuses the state of its replacement", async () => {
+  await assert.rejects(staleClient.readState(equal), HistoryChangedError);
 });
 
 test("a client whose registry has lost records reports no upload", async () => {
