@@ -92,7 +92,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "The disk of {{ $labels.instance }} returned damaged data"
-          remedy: The node fetches it from its peers. Replace the disk if it happens again.
+          remedy: The node fetches it from its peers. If it happens again, replace the disk, and keep the old one until the node is ready.
       - alert: VeractSlowSettlement
         expr: histogram_quantile(0.99, sum by (job, le) (rate(veract_settlement_seconds_bucket[5m]))) > 2.5
         for: 5m

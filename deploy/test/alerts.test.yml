@@ -124,7 +124,7 @@ tests:
           - exp_labels: { job: veract, severity: warning, instance: a }
             exp_annotations:
               summary: "The disk of a returned damaged data"
-              remedy: The node fetches it from its peers. Replace the disk if it happens again.
+              remedy: The node fetches it from its peers. If it happens again, replace the disk, and keep the old one until the node is ready.
       - alertname: VeractDiskLow
         eval_time: 6m
         exp_alerts:
