@@ -1,5 +1,7 @@
 //! The time of new blocks. It follows the voters' wall clocks, and never decreases or stops.
 
+use std::ops::RangeInclusive;
+
 use veract_machine::Instant;
 use veract_protocol::{SECOND, Timestamp};
 
@@ -14,36 +16,55 @@ const SLOWDOWN_FACTOR: u64 = 2;
 pub(crate) struct BlockClock {
     /// A reading and when it was taken.
     anchor: Option<(Timestamp, Instant)>,
-    is_ahead: bool,
+    /// By how much that reading was ahead of the wall clocks.
+    lead: u64,
+    /// Whether a majority of the voters showed `lead`. A follower has only an upper estimate.
+    is_lead_confirmed: bool,
     jump_started_at: Option<Instant>,
+    /// The time of the last block in the node's other log. No reading is lower.
+    pub minimum_time: Timestamp,
 }
 
 impl BlockClock {
     /// Returns `None` until the clock has followed a leader or a median.
     pub fn read_time(&self, now: Instant) -> Option<Timestamp> {
-        self.extrapolate(now, if self.is_ahead { SLOWDOWN_FACTOR } else { 1 })
+        self.extrapolate(now, if self.is_lead_confirmed { self.lead } else { 0 })
     }
 
-    /// Adopts the `median` of the wall clocks, as a leader whose last block has `block_time`.
-    pub fn follow_median(&mut self, now: Instant, median: Timestamp, block_time: Timestamp) {
-        let current = self.read_time(now);
-        let is_jump = current.is_some_and(|time| median > time.saturating_add(MAX_IMMEDIATE_JUMP));
+    /// Moves towards the range that holds the `median` of the wall clocks, as a leader whose last
+    /// block has `block_time`.
+    pub fn follow_median(
+        &mut self,
+        now: Instant,
+        median: RangeInclusive<Timestamp>,
+        block_time: Timestamp,
+    ) {
+        let (current, (lower_bound, upper_bound)) = (self.read_time(now), median.into_inner());
+        let is_jump =
+            current.is_some_and(|time| lower_bound > time.saturating_add(MAX_IMMEDIATE_JUMP));
         let started_at = self.jump_started_at.unwrap_or(now);
         self.jump_started_at = is_jump.then_some(started_at);
-        let target = if is_jump && now < started_at + JUMP_CONFIRMATION_TIME { 0 } else { median };
-        let time = current.unwrap_or(0).max(block_time).max(target);
-        (self.anchor, self.is_ahead) = (Some((time, now)), time > median);
+        let target =
+            if is_jump && now < started_at + JUMP_CONFIRMATION_TIME { 0 } else { lower_bound };
+        let time = current.unwrap_or(self.minimum_time).max(block_time).max(target);
+        self.anchor = Some((time, now));
+        (self.lead, self.is_lead_confirmed) = (time.saturating_sub(upper_bound), true);
     }
 
-    /// Adopts the `time` in a leader's message, which may have been delayed.
-    pub fn follow_leader(&mut self, now: Instant, time: Timestamp) {
-        let lower_bound = self.extrapolate(now, SLOWDOWN_FACTOR).unwrap_or(0);
-        *self = Self { anchor: Some((time.max(lower_bound), now)), ..Self::default() };
+    /// Adopts the `time` in a leader's message, which may have been delayed. `wall_time` is the
+    /// lower of the two nodes' wall clocks.
+    pub fn follow_leader(&mut self, now: Instant, time: Timestamp, wall_time: Timestamp) {
+        let time = time.max(self.extrapolate(now, self.lead).unwrap_or(0));
+        (self.anchor, self.jump_started_at) = (Some((time, now)), None);
+        (self.lead, self.is_lead_confirmed) = (time.saturating_sub(wall_time), false);
     }
 
-    fn extrapolate(&self, now: Instant, divisor: u64) -> Option<Timestamp> {
+    /// Returns the time at `now` if the clock has been slow until it lost `lead`.
+    fn extrapolate(&self, now: Instant, lead: u64) -> Option<Timestamp> {
         let (time, instant) = self.anchor?;
-        Some(time.saturating_add(now.saturating_sub(instant) / divisor))
+        let elapsed = now.saturating_sub(instant);
+        let advance = (elapsed / SLOWDOWN_FACTOR).max(elapsed.saturating_sub(lead));
+        Some(time.saturating_add(advance).max(self.minimum_time))
     }
 }
 
@@ -56,8 +77,9 @@ mod tests {
     /// Follows clocks that are `offset` ahead during `seconds`, and returns the clock's own offset.
     fn run_clock(clock: &mut BlockClock, seconds: std::ops::Range<u64>, offset: u64) -> u64 {
         let end = (seconds.end - 1) * SECOND;
-        seconds
-            .for_each(|second| clock.follow_median(second * SECOND, second * SECOND + offset, 0));
+        for now in seconds.map(|second| second * SECOND) {
+            clock.follow_median(now, now + offset..=now + offset, 0);
+        }
         clock.read_time(end).unwrap() - end
     }
 
@@ -73,7 +95,7 @@ mod tests {
     #[test]
     fn time_that_is_ahead_advances_at_half_speed_until_the_clocks_meet_it() {
         let mut clock = BlockClock::default();
-        clock.follow_median(0, 0, HOUR);
+        clock.follow_median(0, 0..=0, HOUR);
         assert_eq!(run_clock(&mut clock, 1..3_601, 0), HOUR / 2);
         assert_eq!(run_clock(&mut clock, 3_601..7_300, 0), 0);
     }

@@ -27,7 +27,7 @@ pub(crate) struct Header {
     /// Empty in an append, and when the receiver's last message had the same digest.
     pub incarnations: IncarnationMap,
     pub wall_time: Timestamp,
-    /// From a leader, the time that a block would get now; otherwise 0.
+    /// The time that a block would get now; 0 until the sender has led or followed a leader.
     pub block_time: Timestamp,
     pub certified_height: Height,
     pub is_ready: bool,

@@ -182,7 +182,13 @@ impl Lane {
     }
 
     pub fn has_queued_records(&self, ledger: &Ledger) -> bool {
-        self.leader.as_ref().is_some_and(|leader| leader.has_queued_records(ledger))
+        self.leader.as_ref().is_some_and(|leader| {
+            leader.has_queued_records(ledger) || self.is_block_required(ledger)
+        })
+    }
+
+    fn is_block_required(&self, ledger: &Ledger) -> bool {
+        ledger.state.metadata().time < self.shared.view.lock().required_block_time
     }
 
     /// Fills the empty `block` and applies it to `ledger`; `None` if nothing is admissible. The
@@ -193,9 +199,11 @@ impl Lane {
         ledger: &mut LedgerGuard,
         block: Block,
     ) -> Option<Arc<HashedBlock>> {
-        let leader = self.leader.as_mut()?;
-        let (block, responses) =
-            ledger.with_upgraded(|ledger| leader.build_block(context, ledger, block))?;
+        let required_time = std::mem::take(&mut self.shared.view.lock().required_block_time);
+        let (leader, is_required) =
+            (self.leader.as_mut()?, ledger.state.metadata().time < required_time);
+        let (block, responses) = ledger
+            .with_upgraded(|ledger| leader.build_block(context, ledger, block, is_required))?;
         context.observe_latencies(&BLOCK_WAIT, self.proposal_times.drain(..));
         let has_heavy_block = ledger.tail_bytes() >= HEAVY_BLOCK_BYTES
             && ledger.tail().any(|block| block.bytes().len() >= HEAVY_BLOCK_BYTES);

@@ -3,11 +3,16 @@
 use std::sync::Arc;
 
 use veract_protocol::{
-    LaneReport, Registry, ReportQuery, Result, Signed, ensure,
+    LaneId, LaneReport, Registry, ReportQuery, Result, Signed, ensure,
+    limits::MAX_TIMESTAMP_SKEW,
     wire::{LaneStatus, Response},
 };
 
-use crate::{ledger::Ledger, shared_lane::SharedNode, step::Step};
+use crate::{
+    ledger::Ledger,
+    shared_lane::{SharedLane, SharedNode},
+    step::Step,
+};
 
 /// Describes the whole log, and answers once all of it is certified. A report that omitted a block
 /// for which this replica has voted would let a client refuse a stored message.
@@ -51,4 +56,22 @@ pub fn plan_report(
         Ok(Response::Report(Box::new(report)).into())
     }));
     Ok(Step::AfterCertification(*block, Box::new(sign_report)))
+}
+
+/// A restart forgets the clock's time, so a message is expired for good only by a block. A leader
+/// whose last block is old therefore appends one. Until then it does not name itself in `status`,
+/// without which no report's `clock_time` proves an expiry.
+pub fn require_recent_block(
+    lane: &SharedLane,
+    node: &SharedNode,
+    ledger: &Ledger,
+    status: &mut LaneStatus,
+) {
+    let required_time = status.time.saturating_sub(MAX_TIMESTAMP_SKEW);
+    if lane.id != LaneId::CONTROL
+        && ledger.state.metadata().time < required_time
+        && status.leader.take_if(|leader| *leader == node.identity.node_id).is_some()
+    {
+        lane.view.lock().required_block_time = required_time;
+    }
 }

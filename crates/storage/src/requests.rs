@@ -18,7 +18,7 @@ use crate::{
     denial::{bind_identity, plan_denial, plan_slot_denial},
     ledger::Ledger,
     reader::{Reader, convert_store_error},
-    report::plan_report,
+    report::{plan_report, require_recent_block},
     shared_lane::SharedNode,
     state_reader::StateReader,
     step::{Append, Step},
@@ -70,7 +70,11 @@ pub fn plan_request(
         }
         Request::GetReport(query) => state.read(1, |ledger| {
             let membership = lane.get_replica_state().membership;
-            plan_report(query, &registry, node.clone(), ledger, membership, build_status(ledger))
+            let mut status = build_status(ledger);
+            if query.process.and(query.message_id).is_some() {
+                require_recent_block(lane, node, ledger, &mut status);
+            }
+            plan_report(query, &registry, node.clone(), ledger, membership, status)
         })?,
         Request::DenyOrigin(claim) => {
             plan_denial(claim, bind_identity(&node.identity, &registry), state)?

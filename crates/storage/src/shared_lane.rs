@@ -127,6 +127,8 @@ pub struct LaneView {
     pub backlog_bytes: Option<usize>,
     /// The request machines that hold requests until the lane's next commits.
     pub waiting_machines: Vec<LaneId>,
+    /// The leader appends a block, even an empty one, if its last is earlier than this.
+    pub required_block_time: Timestamp,
 }
 
 pub struct SharedLane {

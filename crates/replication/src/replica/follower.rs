@@ -201,7 +201,8 @@ impl Replica {
         self.renew_lease();
         if let Some(peer) = self.peers.get(&from) {
             self.balancer.predecessor_latency = peer.header.get_latency();
-            self.block_clock.follow_leader(context.now, peer.header.block_time);
+            let wall_time = context.wall_time.min(peer.header.wall_time);
+            self.block_clock.follow_leader(context.now, peer.header.block_time, wall_time);
         }
         let Some(certificate) = certificate else { return };
         let height = certificate.vote.height;

@@ -1,4 +1,4 @@
-//! A term of leadership: block production, pacing, block time and timers.
+//! A term of leadership: block production, pacing and timers.
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -7,9 +7,7 @@ use std::{
 
 use raft::StateRole;
 use veract_machine::{BaseLatency, Context, LatencyHistogram, define_histogram};
-use veract_protocol::{
-    Block, BlockMetadata, HashedBlock, Height, LaneId, MILLISECOND, NodeId, Timestamp,
-};
+use veract_protocol::{Block, BlockMetadata, HashedBlock, Height, LaneId, MILLISECOND, NodeId};
 
 use super::{
     Completion, Replica, balancing::Transfer, certification::Tally, messaging::Peer,
@@ -164,13 +162,6 @@ impl Replica {
         }
     }
 
-    /// Returns the time of a block that began now: the leader's, or before one is known the local
-    /// wall clock. The result is never below the time of the last block.
-    pub fn get_block_time<C>(&self, context: &Context<C>) -> Timestamp {
-        let time = self.block_clock.read_time(context.now).unwrap_or(context.wall_time);
-        time.max(self.get_last_block_time())
-    }
-
     /// On the leader, returns the time that a commit takes when it meets no queue.
     pub fn get_commit_latency(&self) -> u64 {
         self.leadership
@@ -184,15 +175,6 @@ impl Replica {
         let oldest =
             self.leadership.as_ref().and_then(|leadership| leadership.proposal_times.front());
         oldest.map_or(0, |(_, proposed_at, _)| self.clock.get_elapsed(*proposed_at))
-    }
-
-    fn get_last_block_time(&self) -> Timestamp {
-        self.log().get_last_metadata().map_or(0, |previous| previous.time)
-    }
-
-    fn update_block_clock<C>(&mut self, context: &Context<C>) {
-        let median = self.estimate_median_time(context).unwrap_or(0);
-        self.block_clock.follow_median(context.now, median, self.get_last_block_time());
     }
 
     pub(super) fn get_uncertified_count(&self) -> u64 {
@@ -217,24 +199,8 @@ impl Replica {
         Some(Block { metadata, records: Vec::new() })
     }
 
-    fn get_connected_peer(&self, node: NodeId) -> Option<&Peer> {
+    pub(super) fn get_connected_peer(&self, node: NodeId) -> Option<&Peer> {
         self.peers.get(&node).filter(|peer| self.get_silence(peer.received_at) < QUORUM_TIMEOUT)
-    }
-
-    /// Returns the lower median of the wall clocks of a quorum or more, so that a minority of
-    /// them can neither advance block time nor stop it.
-    pub(super) fn estimate_median_time<C>(&self, context: &Context<C>) -> Option<Timestamp> {
-        let voters = self.membership.get_voters();
-        let peers = voters.iter().filter_map(|node| self.get_connected_peer(*node));
-        let mut times: Vec<i128> = peers
-            .map(|peer| peer.clock_offset + i128::from(context.now))
-            .chain([context.wall_time.into()])
-            .collect();
-        if times.len() < raft::majority(voters.len()) {
-            return None;
-        }
-        let median_index = (times.len() - 1) / 2;
-        (*times.select_nth_unstable(median_index).1).try_into().ok()
     }
 
     /// Appends a block without records under replica set `membership`, or steps down.
@@ -282,7 +248,9 @@ impl Replica {
         let term_offset = if is_sole_voter { self.sync_queue.get_written_offset() } else { 0 };
         let started_at = self.clock.uptime;
         self.leadership = Some(Leadership { started_at, term_offset, ..Leadership::default() });
-        self.update_block_clock(context);
+        if !self.start_block_clock(context) {
+            return self.step_down(self.raft.term);
+        }
         self.append_empty_block(context, application, *self.get_active_memberships().end() as u32);
     }
 

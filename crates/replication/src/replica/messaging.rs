@@ -26,8 +26,8 @@ pub(super) const RESPONSE_TIMEOUT: u64 = 300 * MILLISECOND;
 pub(super) struct Peer {
     pub header: Header,
     pub received_at: Uptime,
-    /// The peer's wall clock minus the local monotonic clock. Network delay only lowers it.
-    pub clock_offset: i128,
+    /// The same on the local monotonic clock, which includes stalls.
+    pub received_instant: veract_machine::Instant,
     /// Since when the peer has been responsive and able to lead, with the same other roles.
     pub eligible_since: Uptime,
     /// Whether its connection has closed since.
@@ -60,10 +60,15 @@ impl Replica {
             .get_responsive_peer(from)
             .filter(|peer| peer.header.can_lead && peer.header.other_roles == header.other_roles);
         let eligible_since = eligible.map_or(received_at, |peer| peer.eligible_since);
-        let clock_offset = i128::from(header.wall_time) - i128::from(context.now);
         self.peers.insert(
             from,
-            Peer { header, received_at, clock_offset, eligible_since, is_disconnected: false },
+            Peer {
+                header,
+                received_at,
+                received_instant: context.now,
+                eligible_since,
+                is_disconnected: false,
+            },
         );
         true
     }
@@ -134,7 +139,10 @@ impl Replica {
                 BTreeMap::new()
             },
             wall_time: context.wall_time,
-            block_time: self.leadership.as_ref().map_or(0, |_| self.get_block_time(context)),
+            block_time: self
+                .block_clock
+                .read_time(context.now)
+                .map_or(0, |_| self.get_block_time(context)),
             certified_height: self.log().get_certified_height(),
             is_ready: self.is_ready(),
             can_lead: self.can_lead(),

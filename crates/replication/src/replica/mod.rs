@@ -1,6 +1,7 @@
 //! The replica's state and entry points. Each submodule implements one part of the protocol.
 
 mod balancing;
+mod block_time;
 mod certification;
 mod durability;
 mod election;

@@ -111,7 +111,9 @@ impl Replica {
 
     /// Only the clocks order two recoveries from one backup, so a single wrong one must not decide.
     fn start_epoch<C>(&mut self, context: &Context<C>, floor_term: u64) {
-        let time = self.estimate_median_time(context).unwrap_or(context.wall_time);
+        let times = self.list_wall_times(context);
+        let has_majority = times.len() >= raft::majority(self.membership.get_voters().len());
+        let time = if has_majority { times[(times.len() - 1) / 2] } else { context.wall_time };
         let logged_epoch = get_term_epoch(floor_term.max(self.log().get_last().term));
         let known_epoch = logged_epoch.max(self.epochs.recorded).max(self.epochs.started);
         self.epochs.started = (time / SECOND).max(known_epoch + 1);

@@ -4,7 +4,7 @@
 #[path = "../../../cli/tests/known_issues/expect_failure.rs"]
 mod expect_failure;
 
-use veract_protocol::{SECOND, testing::START_TIME};
+use veract_protocol::SECOND;
 
 use crate::cluster::Cluster;
 use crate::membership::{add_node, drain_node};
@@ -23,16 +23,4 @@ fn node_joins_after_the_removal_of_nodes_that_never_started() {
     };
     assert!(is_joined_after(1));
     expect_failure!(assert!(is_joined_after(3)));
-}
-
-#[test]
-fn block_time_is_current_after_a_long_loss_of_the_quorum() {
-    let mut cluster = Cluster::start(3);
-    cluster.connect_only(&[]);
-    cluster.run_for(300 * SECOND);
-    cluster.blocked_links.clear();
-    cluster.wait_until_converged(5 * SECOND);
-    cluster.commit_blocks(1);
-    let skew = cluster.get_process(0).get_last_metadata().time.abs_diff(START_TIME + cluster.now);
-    expect_failure!(assert!(skew < SECOND, "block time is wrong by {skew} us"));
 }

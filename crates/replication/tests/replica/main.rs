@@ -1,6 +1,7 @@
 //! Runs replicas of one lane on simulated links, disks and clocks.
 
 mod balancing;
+mod block_time;
 mod cluster;
 mod failover;
 mod input;

@@ -1,7 +1,9 @@
-//! Wall clocks that are wrong on every node.
+//! Wall clocks that are wrong.
 
 use veract_machine::Peer;
-use veract_protocol::{Body, ClientMessage, MILLISECOND, SECOND, testing::derive_key};
+use veract_protocol::{
+    Body, ClientMessage, LaneId, MILLISECOND, NodeId, NodeRole, SECOND, testing::derive_key,
+};
 use veract_sim::{Fault, World};
 
 use crate::support::Simulation;
@@ -57,4 +59,71 @@ fn messages_and_timers_work_after_fast_clocks_are_corrected() {
     let entry = world.oracle.get_entry(*process, world.oracle.get_last_slot(*process)).unwrap();
     let lead = entry.timestamp - world.get_time();
     assert!((OFFSET - 10 * SECOND..OFFSET - 5 * SECOND).contains(&lead), "the lead is {lead} us");
+}
+
+#[test]
+fn two_fast_clocks_of_five_do_not_move_time_while_two_other_nodes_are_paused() {
+    let mut simulation = Simulation::new(1);
+    let world = &mut simulation.world;
+    let leader = world.find_leader(LaneId::CUTS).unwrap();
+    let mut followers: Vec<NodeId> = world.list_nodes(NodeRole::Storage);
+    followers.retain(|node| *node != leader);
+    for node in &followers[..2] {
+        world.start_fault(Fault::ClockJump(*node, 55 * SECOND as i64));
+    }
+    world.run_for(SECOND);
+    for node in &followers[2..] {
+        world.inject_fault(Fault::Pause(*node), 2 * SECOND);
+    }
+    world.run_for(4 * SECOND);
+    simulation.assign_command("", 10 * SECOND);
+    let Simulation { world, process, .. } = &simulation;
+    let entry = world.oracle.get_entry(*process, world.oracle.get_last_slot(*process)).unwrap();
+    let skew = entry.timestamp.abs_diff(world.get_time());
+    assert!(skew <= 2 * SECOND, "the timestamp is wrong by {skew} us");
+}
+
+#[test]
+fn proven_expiry_outlasts_a_restart_with_corrected_clocks() {
+    let mut simulation = Simulation::new(1);
+    let Simulation { world, process, .. } = &mut simulation;
+    world.run_for(60 * SECOND);
+    let storage_nodes = world.list_nodes(NodeRole::Storage);
+    for node in &storage_nodes {
+        world.inject_fault(Fault::ClockJump(*node, 55 * SECOND as i64), 10 * SECOND);
+    }
+    let (network_id, key) = (world.oracle.registry().network_id(), derive_key("client"));
+    let expires_at = world.get_time() + 45 * SECOND;
+    let message =
+        ClientMessage::sign(network_id, &key, *process, 0, expires_at, Body::from_payload(""));
+    world.probe_message(&message);
+    world.run_for(9 * SECOND);
+    assert!(world.client.probes.refusals.contains_key(&message.compute_id()));
+    world.inject_fault(Fault::Kill(storage_nodes), 2 * SECOND);
+    world.run_for(10 * SECOND);
+    world.submit_messages([message.clone()]);
+    world.run_for(10 * SECOND);
+    assert_eq!(world.oracle.find_slot(message.compute_id()), None);
+}
+
+/// A client takes the time for its expiry from the control lane, which is idle here.
+#[test]
+fn control_lane_keeps_the_time_of_the_data_lanes_in_a_restart_with_corrected_clocks() {
+    let mut simulation = Simulation::new(1);
+    let Simulation { world, process, .. } = &mut simulation;
+    let (network_id, key) = (world.oracle.registry().network_id(), derive_key("client"));
+    let assign_message = |world: &mut World, time: u64| {
+        let (expires_at, body) = (time + 60 * SECOND, Body::from_payload(""));
+        world.submit_messages([ClientMessage::sign(
+            network_id, &key, *process, 0, expires_at, body,
+        )]);
+        world.wait_until("the assignment", 10 * SECOND, |world| world.client.is_idle());
+    };
+    advance_all_clocks(world, 40 * SECOND);
+    world.run_for(38 * SECOND);
+    assign_message(world, world.get_time() + OFFSET);
+    world.inject_fault(Fault::Kill(world.list_nodes(NodeRole::Storage)), 3 * SECOND);
+    world.run_for(10 * SECOND);
+    let time = world.oracle.get_lane_blocks(LaneId::CONTROL).last().unwrap().metadata.time;
+    assign_message(world, time);
 }

@@ -7,9 +7,7 @@ mod expect_failure;
 use veract_machine::Peer;
 use veract_protocol::testing::derive_key;
 use veract_protocol::wire::Packet;
-use veract_protocol::{
-    Body, ClientMessage, LaneId, MILLISECOND, NodeId, NodeRole, SECOND, Timestamp,
-};
+use veract_protocol::{Body, ClientMessage, MILLISECOND, NodeRole, SECOND, Timestamp};
 use veract_sim::{Conditions, CutKind, Fault, Layout};
 
 use crate::support::Simulation;
@@ -109,26 +107,4 @@ fn majority_with_intact_disks_continues_after_a_restart_beside_two_lost_nodes() 
     assert!(simulation.is_assigned_within(10 * SECOND));
     simulation.world.inject_fault(Fault::Kill(vec![storage_nodes[0]]), SECOND);
     expect_failure!(assert!(simulation.is_assigned_within(45 * SECOND)));
-}
-
-#[test]
-fn two_fast_clocks_of_five_do_not_move_time_while_two_other_nodes_are_paused() {
-    let mut simulation = Simulation::new(1);
-    let world = &mut simulation.world;
-    let leader = world.find_leader(LaneId::CUTS).unwrap();
-    let mut followers: Vec<NodeId> = world.list_nodes(NodeRole::Storage);
-    followers.retain(|node| *node != leader);
-    for node in &followers[..2] {
-        world.start_fault(Fault::ClockJump(*node, 55 * SECOND as i64));
-    }
-    world.run_for(SECOND);
-    for node in &followers[2..] {
-        world.inject_fault(Fault::Pause(*node), 2 * SECOND);
-    }
-    world.run_for(4 * SECOND);
-    simulation.assign_command("", 10 * SECOND);
-    let Simulation { world, process, .. } = &simulation;
-    let entry = world.oracle.get_entry(*process, world.oracle.get_last_slot(*process)).unwrap();
-    let skew = entry.timestamp.abs_diff(world.get_time());
-    expect_failure!(assert!(skew <= 2 * SECOND, "the timestamp is wrong by {skew} us"));
 }

@@ -125,6 +125,7 @@ impl BlockBuilder {
         context: &mut Context,
         ledger: &mut Ledger,
         mut block: Block,
+        is_required: bool,
         mut handle_refusal: impl FnMut(ProposalHeader),
     ) -> Option<(Arc<HashedBlock>, Responses)> {
         self.update_required_version(context.now);
@@ -168,7 +169,7 @@ impl BlockBuilder {
             draft.add_pending(context, pending, &mut handle_refusal);
         }
         let Draft { block, undo, responses, .. } = draft;
-        if block.records.is_empty() {
+        if block.records.is_empty() && !is_required {
             ledger.state.revert_block(&block, undo);
             // These answer changes that the committed registry already has.
             responses

@@ -349,16 +349,19 @@ impl Leader {
             && (self.lane != LaneId::CONTROL || ledger.tail().len() == 0)
     }
 
-    /// Fills the empty `block` from the queue and applies it to `ledger`; `None` if nothing is admissible.
+    /// Fills the empty `block` from the queue and applies it to `ledger`; `None` if nothing is
+    /// admissible, unless it `is_required`.
     pub fn build_block(
         &mut self,
         context: &mut Context,
         ledger: &mut Ledger,
         block: Block,
+        is_required: bool,
     ) -> Option<(Arc<HashedBlock>, Responses)> {
-        let (block, responses) = self.builder.build_block(context, ledger, block, |header| {
-            self.grants.handle_refusal(self.clock.uptime(), header.grant, header.scheduler)
-        })?;
+        let (block, responses) =
+            self.builder.build_block(context, ledger, block, is_required, |header| {
+                self.grants.handle_refusal(self.clock.uptime(), header.grant, header.scheduler)
+            })?;
         self.clock.add_block(context.now, block.height());
         self.grants.service.record_block(&block);
         for record in &block.records {

@@ -1,0 +1,10 @@
+# A restart after a clock jump expired valid messages
+
+An independent model tester of the core reported this. Only the title of the report survived, so its steps may have differed from these: all clocks run two hours fast,
+a message is stored, and the storage tier restarts with corrected clocks. New messages are then refused as expired.
+
+**Cause.** Each Raft log resumed from its own last block. The idle control lane, from which clients take the time, fell two hours behind the cuts, by whose time messages expire.
+
+**Fix.** On each node, the last block of either log is a lower bound for the time of the other. No format changed.
+
+**Test.** The simulator's `control_lane_keeps_the_time_of_the_data_lanes_in_a_restart_with_corrected_clocks`.
