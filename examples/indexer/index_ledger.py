@@ -5,6 +5,8 @@ Usage: index_ledger.py DATABASE PROCESS [OPTIONS OF `veract results`, such as --
        index_ledger.py DATABASE --owner KEY [--module MODULE] [OPTIONS]
 
 The second form follows every ledger of an owner with one feed, those that are spawned later included.
+A ledger is a process that has ever run MODULE, by default any release's build of example:ledger. All of
+its slots count, also those before and after an upgrade.
 
 `veract results` verifies each slot. A slot's events are stored in one transaction with its
 cursor, so the index can be stopped at any time, and resumes without a gap or a repetition. If the
@@ -15,11 +17,17 @@ SQLite's integers end at 2^63, and the ledger's do not. A larger amount or balan
 
 import argparse
 import base64
+import hashlib
 import json
+import re
 import sqlite3
 import subprocess
 import sys
+from collections.abc import Callable
+from pathlib import Path
 from typing import Any
+
+Result = dict[str, Any]
 
 SCHEMA = """
 PRAGMA journal_mode = WAL;
@@ -30,66 +38,143 @@ CREATE TABLE IF NOT EXISTS movements (
 );
 -- The key of a feed of many processes is "OWNER MODULE".
 CREATE TABLE IF NOT EXISTS cursors (process TEXT PRIMARY KEY, cursor TEXT);
+CREATE TABLE IF NOT EXISTS ledgers (feed TEXT, process TEXT, PRIMARY KEY (feed, process));
 CREATE TABLE IF NOT EXISTS balances (process TEXT, account TEXT, balance, PRIMARY KEY (process, account));
-PRAGMA user_version = 1;
+PRAGMA user_version = 2;
 """
 # Version 0 summed 64-bit amounts in a view. The feed has all that is needed to rebuild it.
 REMOVAL_OF_VERSION_0 = "DROP VIEW balances; DROP TABLE movements; DROP TABLE IF EXISTS cursors;"
+# In version 1, the rows of an owner's feed may be of processes that are no ledgers, so that feed starts over.
+MIGRATION_FROM_VERSION_1 = """
+DELETE FROM cursors WHERE process GLOB '*[^0-9a-f]*';
+DELETE FROM movements WHERE process NOT IN (SELECT process FROM cursors);
+DELETE FROM balances WHERE process NOT IN (SELECT process FROM cursors);
+PRAGMA user_version = 2;
+"""
 SIGNS = {"credit": 1, "debit": -1}
+TAG_OPTIONS = [f"--tag={tag}" for tag in SIGNS]
+# A balance is the sum over all slots, and these options omit some.
+FORBIDDEN_OPTIONS = {"--from", "--after", "--failed", "--tag"}
+EXAMPLE_LEDGER = "example:ledger"
+# The domain byte of a module's hash; see docs/spec/protocol.md.
+OBJECT_DOMAIN = b"\x02"
 
 
 def encode_integer(value: int) -> int | str:
     return value if -(2**63) <= value < 2**63 else str(value)
 
 
-def store_result(database: sqlite3.Connection, feed_name: str, result: dict[str, Any]) -> None:
-    process = result.get("process", feed_name)
+def open_database(path: str) -> sqlite3.Connection:
+    database = sqlite3.connect(path)
+    if database.execute("SELECT 1 FROM sqlite_master WHERE type = 'view' AND name = 'balances'").fetchone():
+        database.executescript(f"BEGIN; {REMOVAL_OF_VERSION_0} COMMIT;")
+    if database.execute("PRAGMA user_version").fetchone() == (1,):
+        database.executescript(f"BEGIN; {MIGRATION_FROM_VERSION_1} COMMIT;")
+    database.executescript(SCHEMA)
+    return database
+
+
+def read_results(options: list[str], store_result: Callable[[Result], None]) -> None:
+    """Calls `store_result` for each line of `veract results`, and exits with its code if it fails."""
+    with subprocess.Popen(["veract", "results", "--json", *options], stdout=subprocess.PIPE) as feed:
+        try:
+            for line in feed.stdout or []:
+                if not line.endswith(b"\n"):
+                    break  # The command was killed within a line.
+                if "slot" in (result := json.loads(line)):
+                    store_result(result)
+        except BaseException:
+            feed.kill()
+            raise
+    if feed.returncode != 0:
+        sys.exit(feed.returncode)
+
+
+def read_cursor_options(database: sqlite3.Connection, feed_name: str) -> list[str]:
+    rows = database.execute("SELECT cursor FROM cursors WHERE process = ?", (feed_name,))
+    return [f"--after={cursor}" for (cursor,) in rows]
+
+
+def store_slot(database: sqlite3.Connection, feed_name: str, process: str, result: Result) -> None:
     with database:
         database.execute("REPLACE INTO cursors VALUES (?, ?)", (feed_name, result["cursor"]))
+        database.execute("INSERT OR IGNORE INTO ledgers VALUES (?, ?)", (feed_name, process))
         for event_index, event in enumerate(result["events"]):
-            if event["tag"] in SIGNS:
-                account, digits = base64.b64decode(event["data_base64"]).decode().split(" ")
-                amount, key = SIGNS[event["tag"]] * int(digits), (process, account)
-                row = (process, result["slot"], event_index, account, encode_integer(amount))
-                database.execute("INSERT INTO movements VALUES (?, ?, ?, ?, ?)", row)
+            if event["tag"] not in SIGNS:
+                continue
+            match = re.fullmatch(rb"([^ ]+) ([0-9]{1,39})", base64.b64decode(event["data_base64"]))
+            if not match:
+                position = f"event {event_index} in slot {result['slot']} of process {process}"
+                print(f"warning: {position} is not `ACCOUNT AMOUNT`, and is skipped", file=sys.stderr)
+                continue
+            account, amount = match[1].decode(errors="backslashreplace"), SIGNS[event["tag"]] * int(match[2])
+            row = (process, result["slot"], event_index, account, encode_integer(amount))
+            # Another feed in this database may have stored the movement.
+            if database.execute("INSERT OR IGNORE INTO movements VALUES (?, ?, ?, ?, ?)", row).rowcount:
+                key = (process, account)
                 rows = database.execute("SELECT balance FROM balances WHERE process = ? AND account = ?", key)
                 balance = amount + sum(int(balance) for (balance,) in rows)
                 database.execute("REPLACE INTO balances VALUES (?, ?, ?)", (*key, encode_integer(balance)))
 
 
+def index_process(database: sqlite3.Connection, process: str, options: list[str]) -> None:
+    options = [process, *options, *TAG_OPTIONS, *read_cursor_options(database, process)]
+    read_results(options, lambda result: store_slot(database, process, process, result))
+
+
+def index_owner(database: sqlite3.Connection, owner: str, module: str, options: list[str]) -> None:
+    feed_name = f"{owner} {module}"
+
+    def store_result(result: Result) -> None:
+        process = result["process"]
+        key = (feed_name, process)
+        if not database.execute("SELECT 1 FROM ledgers WHERE feed = ? AND process = ?", key).fetchone():
+            is_example = module == EXAMPLE_LEDGER and result.get("module_name") == "ledger"
+            if not is_example and module != result["module"]:
+                return
+            if "previous_module" in result:
+                # The upgrade has kept the balances of the slots that this feed has skipped.
+                index_process(database, process, [*options, f"--to={result['slot']}"])
+        store_slot(database, feed_name, process, result)
+
+    # A filter by module would omit the slots beyond an upgrade, and one by tag the spawns and upgrades.
+    read_results([f"--owner={owner}", *options, *read_cursor_options(database, feed_name)], store_result)
+
+
+def resolve_module(module: str) -> str:
+    """Returns `example:ledger` unchanged, and the hash of any other `module`."""
+    if module == EXAMPLE_LEDGER or re.fullmatch("[0-9a-fA-F]{64}", module):
+        return module.lower()
+    try:
+        return hashlib.sha256(OBJECT_DOMAIN + Path(module).read_bytes()).hexdigest()
+    except OSError as error:
+        raise argparse.ArgumentTypeError(error) from error
+
+
 def main() -> int:
-    if len(sys.argv) < 3:
+    parser = argparse.ArgumentParser(add_help=False, allow_abbrev=False)
+    parser.add_argument("--owner", type=str.lower)
+    parser.add_argument("--module", type=resolve_module)
+    selection, arguments = parser.parse_known_args(sys.argv[2:])
+    processes = [argument for argument in arguments if re.fullmatch("[0-9a-fA-F]{48}", argument)]
+    options = [argument for argument in arguments if argument not in processes]
+    if forbidden_options := FORBIDDEN_OPTIONS.intersection(option.split("=")[0] for option in options):
+        print(f"error: {min(forbidden_options)} would omit slots from the balances", file=sys.stderr)
+        return 2
+    if len(processes) == 1 and not selection.owner and not selection.module:
+        database, process = open_database(sys.argv[1]), processes[0].lower()
+        index_process(database, process, options)
+        rows = database.execute("SELECT account, balance FROM balances WHERE process = ? ORDER BY 1", (process,))
+    elif selection.owner and not processes:
+        database, module = open_database(sys.argv[1]), selection.module or EXAMPLE_LEDGER
+        index_owner(database, selection.owner, module, options)
+        query = "SELECT process, account, balance FROM balances JOIN ledgers USING (process) WHERE feed = ?"
+        rows = database.execute(f"{query} ORDER BY 1, 2", (f"{selection.owner} {module}",))
+    else:
         print(__doc__, file=sys.stderr)
         return 2
-    _, database_path, *options = sys.argv
-    process = None if options[0].startswith("-") else options[0]
-    parser = argparse.ArgumentParser(add_help=False, allow_abbrev=False)
-    parser.add_argument("--owner", default="")
-    parser.add_argument("--module", default="")
-    selection = parser.parse_known_args(options)[0]
-    feed_name = process or f"{selection.owner} {selection.module}"
-    database = sqlite3.connect(database_path)
-    if database.execute("SELECT 1 FROM sqlite_master WHERE type = 'view' AND name = 'balances'").fetchone():
-        database.executescript(f"BEGIN; {REMOVAL_OF_VERSION_0} COMMIT;")
-    database.executescript(SCHEMA)
-    command = ["veract", "results", "--json", *options]
-    if row := database.execute("SELECT cursor FROM cursors WHERE process = ?", (feed_name,)).fetchone():
-        command.append(f"--after={row[0]}")
-    command += [f"--tag={tag}" for tag in SIGNS]
-    with subprocess.Popen(command, stdout=subprocess.PIPE) as feed:
-        for line in feed.stdout or []:
-            if not line.endswith(b"\n"):
-                break  # The command was killed within a line.
-            result = json.loads(line)
-            if "slot" in result:
-                store_result(database, feed_name, result)
-    if feed.returncode != 0:
-        return feed.returncode
-    for ledger, account, balance in database.execute("SELECT * FROM balances ORDER BY process, account"):
-        if process is None:
-            print(ledger, account, balance)
-        elif ledger == process:
-            print(account, balance)
+    for row in rows:
+        print(*row)
     return 0
 
 

@@ -1,6 +1,6 @@
 //! The modules in `examples/modules`, embedded by name.
 
-use std::sync::OnceLock;
+use std::sync::{LazyLock, OnceLock};
 
 use veract_protocol::{Hash, hash_object};
 
@@ -53,7 +53,7 @@ pub fn find_module(name: &str) -> Option<&'static ExampleModule> {
 
 /// The builds of earlier releases. Their processes run for ever, and the current builds still decode
 /// their messages.
-const RELEASED_HASHES: [(&str, &str); 14] = [
+const RELEASED_HASHES: [(&str, &str); 21] = [
     ("auction", "81d18da302e35aaf1033bb75a16dde6083d547a858898aedf3f80f050601f620"),
     ("chain", "b7842dac5b844229a4c8e5d589efe4537b43df97e958ceb7814a318bfcf6088e"),
     ("counter", "50fe2d3d862d8ce81217fab8104902bb8f4977410fa3bbc6109712f63dedb005"),
@@ -68,6 +68,13 @@ const RELEASED_HASHES: [(&str, &str); 14] = [
     ("ledger", "196892669eb6de6b6b5964a7868fe7893ca2e32a02e0ed0596e35fad107c9362"),
     ("price-bot", "0d4a7ea10e391203b149ae1e8703ff4ece876654d5eb4b14d31fc0b9f4e24f01"),
     ("stress", "80b4df0de5d7fe38116e827ea184c5121c4feeeed91714fb3bc9cb4d6036797f"),
+    ("auction", "68bec9db8c681dd6fe15997ce8b5b5988edf9dd222836652b13c00a44d603b1e"),
+    ("chain", "25ec6e6063ac27eb38a06644f2cd3b686057f3e38d7618579b5b12e57a755534"),
+    ("counter", "3bb2898f25e9f7163997bfa1da5d16ccf470966897fdccd87899c9b1c536da1f"),
+    ("escrow", "ac3fef8da4ff52a9aa4f7e3882ee17a93c6ca6dda2526c64bf74de409dbe926e"),
+    ("ledger", "513c1da0a728dc9ca3103eae3ba71eaa16d0a101715b2f32c468a3d4ca3a29c6"),
+    ("price-bot", "4d06147ca6d67e27cafb2f168f0bda55ca510094641bf1e10867f2f7ff402aae"),
+    ("stress", "d318048e34b7d5ac83070c91df4d9f6453c308c383c63e6bc6e4b08847659865"),
 ];
 
 /// Iterates over the content hash of every current and released build, with its example.
@@ -80,5 +87,7 @@ pub fn list_known_builds() -> impl Iterator<Item = (Hash, &'static ExampleModule
 
 /// Returns the example of which `hash` is a current or released build.
 pub fn find_module_by_hash(hash: Hash) -> Option<&'static ExampleModule> {
-    list_known_builds().find_map(|(known, module)| (known == hash).then_some(module))
+    static BUILDS: LazyLock<Vec<(Hash, &ExampleModule)>> =
+        LazyLock::new(|| list_known_builds().collect());
+    BUILDS.iter().find_map(|&(known, module)| (known == hash).then_some(module))
 }

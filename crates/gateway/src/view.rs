@@ -252,6 +252,9 @@ pub struct FeedItemView {
     /// The module of the process after the slot, or that of a failed spawn.
     #[schema(value_type = String)]
     module: Hash,
+    /// The name of the example of which `module` is this or an earlier release's build.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    module_name: Option<&'static str>,
     /// In the slot of a successful upgrade, the replaced module. It ran the slot's timers.
     #[schema(value_type = Option<String>)]
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -264,7 +267,8 @@ impl From<&veract_client::FeedItem> for FeedItemView {
     fn from(item: &veract_client::FeedItem) -> Self {
         let veract_client::FeedRow { module, previous_module, ref result, .. } = item.row;
         let view = SlotResultView { cursor: item.build_cursor().to_string(), ..result.into() };
-        Self { process: result.process, module, previous_module, result: view }
+        let module_name = veract_examples::find_module_by_hash(module).map(|example| example.name);
+        Self { process: result.process, module, module_name, previous_module, result: view }
     }
 }
 

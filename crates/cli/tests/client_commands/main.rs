@@ -6,6 +6,7 @@ mod debugging;
 mod dishonest_unit;
 mod failover;
 mod gateway;
+mod indexer;
 mod interfaces;
 mod invalid_input;
 mod outputs;

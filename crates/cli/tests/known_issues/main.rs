@@ -6,7 +6,6 @@
 #[macro_use]
 mod expect_failure;
 
-mod feeds;
 mod host_faults;
 mod interfaces;
 mod marker;

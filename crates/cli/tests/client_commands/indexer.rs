@@ -1,0 +1,90 @@
+//! The example indexer counts every slot of each ledger, and no other process.
+
+use std::process::Command;
+
+use veract_examples::LEDGER;
+
+use crate::results::build_indexer;
+use crate::{Fixture, get_stdout};
+
+fn read_index(fixture: &Fixture, arguments: &[&str]) -> String {
+    get_stdout(build_indexer(fixture, arguments).output().unwrap())
+}
+
+fn spawn_process(fixture: &Fixture, module: &str) -> String {
+    let spawned = fixture.run_json(&["spawn", module, "--controller", "self", "--wait"]);
+    spawned["process"].as_str().unwrap().to_owned()
+}
+
+fn send_text(fixture: &Fixture, process: &str, text: &str) {
+    fixture.run_text(&["send", process, "--data", text, "--wait"]);
+}
+
+/// Returns a cluster, its only ledger, in which alice has 5, and the owner of that.
+fn start_ledger() -> (Fixture, String, String) {
+    let fixture = Fixture::start();
+    let ledger = spawn_process(&fixture, "example:ledger");
+    send_text(&fixture, &ledger, "mint alice 5");
+    let owner = fixture.run_json(&["processes"])["owner"].as_str().unwrap().to_owned();
+    (fixture, ledger, owner)
+}
+
+#[test]
+fn indexer_counts_only_the_ledgers_of_an_owner() {
+    let (fixture, ledger, owner) = start_ledger();
+    let other = spawn_process(&fixture, "example:stress");
+    send_text(&fixture, &other, "event credit alice 1000");
+    send_text(&fixture, &other, "event credit thanks");
+    let expected = format!("{ledger} alice 5\n");
+    assert_eq!(read_index(&fixture, &["--owner", &owner]), expected);
+
+    // A database of version 1 loses the balance that it has invented.
+    let run_python = |statement: &str| {
+        let program =
+            format!("import sqlite3; database = sqlite3.connect('index.sqlite'); {statement}");
+        let mut python = Command::new("python3");
+        get_stdout(
+            python.args(["-c", &program]).current_dir(&fixture.home_directory).output().unwrap(),
+        )
+    };
+    run_python(&format!(
+        "database.executescript(\"DROP TABLE ledgers; PRAGMA user_version = 1; \
+         INSERT INTO balances VALUES ('{other}', 'alice', 1000)\")"
+    ));
+    assert_eq!(read_index(&fixture, &["--owner", &owner]), expected);
+    assert_eq!(run_python("print(*database.execute('SELECT balance FROM balances'))"), "(5,)\n");
+}
+
+#[test]
+fn indexer_counts_the_slots_before_and_after_an_upgrade() {
+    let (fixture, first, owner) = start_ledger();
+    // An empty custom section changes only the module's hash.
+    fixture.write_file("other.wasm", &[LEDGER.bytes, b"\0\x02\x01x"].concat());
+    let second = spawn_process(&fixture, "other.wasm");
+    send_text(&fixture, &second, "mint alice 5");
+    let mut expected =
+        [(first, "other.wasm"), (second, "example:ledger")].map(|(ledger, module)| {
+            fixture.run_text(&["upgrade", &ledger, module]);
+            send_text(&fixture, &ledger, "mint alice 2");
+            format!("{ledger} alice 7\n")
+        });
+    expected.sort();
+    for module in ["example:ledger", "other.wasm"] {
+        assert_eq!(
+            read_index(&fixture, &["--owner", &owner, "--module", module]),
+            expected.concat()
+        );
+    }
+}
+
+#[test]
+fn feeds_share_a_database_and_print_only_their_own_ledgers() {
+    let (fixture, ledger, owner) = start_ledger();
+    assert_eq!(read_index(&fixture, &["--timeout", "60", &ledger]), "alice 5\n");
+    send_text(&fixture, &ledger, "mint alice 1");
+    assert_eq!(read_index(&fixture, &["--owner", &owner]), format!("{ledger} alice 6\n"));
+    assert_eq!(read_index(&fixture, &[&ledger]), "alice 6\n");
+    assert_eq!(read_index(&fixture, &["--owner", &fixture.key.public_key().to_string()]), "");
+    let partial = build_indexer(&fixture, &[&ledger, "--failed"]).output().unwrap();
+    assert_eq!((partial.status.code(), partial.stdout), (Some(2), Vec::new()));
+}
