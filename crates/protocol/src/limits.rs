@@ -37,6 +37,8 @@ pub const MAX_PROPOSAL_BYTES: usize = 12 << 20;
 /// A module or published fraud proof.
 pub const MAX_BLOB_BYTES: usize = 24 << 20;
 pub const MAX_FRAME_BYTES: usize = 32 << 20;
+/// The answer to a dry run, which leaves room for the header of its frame.
+pub const MAX_ANSWER_BYTES: usize = MAX_FRAME_BYTES - 1_024;
 /// Largest distance between an entry's timestamp and the time of its block.
 pub const MAX_TIMESTAMP_SKEW: u64 = 2 * SECOND;
 /// Longest time from a block to the expiry of a client message in it.

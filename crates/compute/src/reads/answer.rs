@@ -3,7 +3,9 @@
 use veract_machine::TaskKind;
 use veract_protocol::{
     Attestable, Attested, Delivery, DryRunAnswer, Error, MessageId, Parent, Result, SECOND, Signed,
-    Slot, StateAnswer, StateValue, hash_object, wire::Response,
+    Slot, StateAnswer, StateValue, get_encoded_size, hash_object,
+    limits::{MAX_ANSWER_BYTES, check_limit},
+    wire::Response,
 };
 use veract_vm::{DryRun, HostError};
 
@@ -103,7 +105,11 @@ async fn answer_question(
         .run_on_worker(replay.kind, move |io| sign_answer(io, snapshot, question, query_fuel))
         .await
     {
-        Ok(response) => Ok(Some(response)),
+        Ok(response) => {
+            // In a dry run, the timers and the message each have their own limits.
+            check_limit("answer size in bytes", get_encoded_size(&response), MAX_ANSWER_BYTES)?;
+            Ok(Some(response))
+        }
         Err(HostError::BudgetExceeded) => Ok(None),
         Err(error) => Err(Error::Unavailable(error.to_string())),
     }

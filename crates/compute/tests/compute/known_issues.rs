@@ -8,7 +8,6 @@ use veract_compute::ComputeOptions;
 use veract_examples::{COUNTER, STRESS};
 use veract_machine::Peer;
 use veract_protocol::{
-    limits::MAX_FRAME_BYTES,
     policy::{OwnerLimits, PolicyAction, Runaway, Usage},
     testing::derive_key,
     wire::*,
@@ -136,21 +135,6 @@ fn spawns_in_flight_at_the_process_limit_do_not_block_other_processes() {
     harness.send_command(sibling, "relay 1");
     harness.run_for(20 * SECOND);
     expect_failure!(assert_eq!(harness.get_head_slot(sibling), 3));
-}
-
-/// A due timer and the message each send 16 MiB. An answer and a refusal are both correct.
-#[test]
-fn response_to_a_dry_run_fits_in_a_frame() {
-    let mut harness = Harness::new();
-    let process = harness.spawn_process("owner", 0);
-    let command = format!("fanout 4096 {process} {:x<1$}", "ignore ", 4_096);
-    harness.drop_deliveries(true);
-    harness.send_command(process, &format!("timer 0 {command}"));
-    harness.run_for(100 * MILLISECOND);
-    let unit = harness.list_members(process)[0];
-    let response = harness.send_read(unit, process, build_dry_run(process, 2, command));
-    let byte_count = get_encoded_size(&response);
-    expect_failure!(assert!(byte_count <= MAX_FRAME_BYTES, "the response has {byte_count} bytes"));
 }
 
 /// Messages have this bound, on which the documented memory of a lane rests.

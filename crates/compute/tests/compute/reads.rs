@@ -219,3 +219,18 @@ fn equal_queries_of_one_slot_share_their_execution() {
     }
     assert!(harness.get_counter("compute_cached_answers") >= 280);
 }
+
+#[test]
+fn dry_run_whose_answer_exceeds_a_frame_is_refused() {
+    let mut harness = Harness::new();
+    let process = harness.spawn_process("owner", 0);
+    let command = format!("fanout 4096 {process} {:x<1$}", "ignore ", 4_096);
+    harness.drop_deliveries(true);
+    harness.send_command(process, &format!("timer 0 {command}"));
+    harness.run_for(100 * MILLISECOND);
+    let unit = harness.list_members(process)[0];
+    let sender = derive_key("owner").public_key();
+    let request = Request::DryRun { process, slot: 2, sender, payload: command.into() };
+    let error = harness.send_read(unit, process, request).err();
+    assert!(matches!(error, Some(Error::LimitExceeded { .. })), "{error:?}");
+}
