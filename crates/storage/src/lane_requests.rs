@@ -159,6 +159,16 @@ impl LaneRequests {
             state.item_count += update.as_ref().map_or(0, |update| update.records.len());
             return Ok(Some(Response::Registry(update).into()));
         }
+        // A client with only the genesis file learns of a drained node's successors from that node.
+        if let Request::GetRegistry { after_version } = request
+            && !self.shared.is_replica(&registry)
+        {
+            self.node.check_spare_capacity(&registry, &self.shared, caller.address.peer)?;
+            if let Some(update) = self.shared.read_registry_update(after_version)? {
+                state.item_count += update.records.len();
+                return Ok(Some(Response::Registry(Some(update)).into()));
+            }
+        }
         state.read(0, |ledger| self.shared.get_reader(ledger))?;
         // Objects are on few nodes, and do not depend on the log.
         if !matches!(request, Request::GetObjects(_) | Request::PutObjects(_)) {

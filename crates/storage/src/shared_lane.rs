@@ -185,6 +185,11 @@ impl SharedLane {
         reader.read_registry_update(&registry_log, version)
     }
 
+    /// Whether `registry` makes this node a replica of the lane.
+    pub fn is_replica(&self, registry: &Registry) -> bool {
+        registry.get_replicas(self.id).contains(&self.node_id)
+    }
+
     pub fn get_leader_id(&self) -> Option<NodeId> {
         let view = self.view.lock();
         view.leader_hint.filter(|leader| *leader != self.node_id || view.backlog_bytes.is_some())

@@ -101,6 +101,11 @@ impl FrameDecoder {
         Self { limit, hello_limit: None, reservation, header, header_length: 0, body: Vec::new() }
     }
 
+    /// Returns how much of the next frame's body has arrived.
+    pub fn count_partial_bytes(&self) -> usize {
+        self.body.len()
+    }
+
     pub fn has_partial_frame(&self) -> bool {
         self.header_length > 0
     }

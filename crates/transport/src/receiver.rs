@@ -67,6 +67,23 @@ impl FrameReceiver {
         Ok(self.frames.pop_front().expect("poll_frames left a frame"))
     }
 
+    /// Like [`Self::receive`], and calls `on_progress` whenever an incomplete frame has grown.
+    pub async fn receive_with_progress(
+        &mut self,
+        on_progress: impl Fn(),
+    ) -> Result<Bytes, TransportError> {
+        poll_fn(|context| {
+            let byte_count = self.decoder.count_partial_bytes();
+            let poll = self.poll_frames(context);
+            if self.decoder.count_partial_bytes() > byte_count {
+                on_progress();
+            }
+            poll
+        })
+        .await?;
+        self.receive().await
+    }
+
     /// Waits for a frame, and returns all that arrived with it. Cancelling loses nothing.
     pub async fn receive_batch(&mut self) -> Result<Vec<Bytes>, TransportError> {
         poll_fn(|context| self.poll_frames(context)).await?;

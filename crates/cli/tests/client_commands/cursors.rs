@@ -182,3 +182,26 @@ async fn restored_network_ends_every_stream_and_refuses_every_lost_cursor() {
     assert!(events.contains(&format!("id: {last_cursor}\n")), "{events}");
     assert_eq!(fetch(stream, &last_cursor), (204, String::new()));
 }
+
+#[test]
+fn gateway_checks_a_cursor_at_or_beyond_the_end_of_its_range() {
+    let fixture = Fixture::start();
+    let ledger = fixture.run_text(&["spawn", "example:ledger"]);
+    let ledger = ledger.trim();
+    mint_amounts(&fixture, ledger, &[100]);
+    let cursor = read_cursor(&fixture, ledger, "2");
+    let agent: ureq::Agent =
+        ureq::Agent::config_builder().proxy(None).http_status_as_error(false).build().into();
+    let url = fixture.cluster.find_node("storage-0").unwrap().http_url;
+    for (resource, field) in [("results", "results"), ("log", "entries")] {
+        let fetch_page = |query: String| {
+            agent.get(format!("{url}/v1/processes/{ledger}/{resource}?{query}")).call().unwrap()
+        };
+        // Slot 92 with the log hash of the head.
+        assert_eq!(fetch_page(format!("after=9{cursor}")).status(), 409);
+        assert_eq!(fetch_page(format!("to=2&after=2-{}", "0".repeat(64))).status(), 409);
+        let body = fetch_page(format!("to=2&after={cursor}")).body_mut().read_to_string().unwrap();
+        let page: Value = serde_json::from_str(&body).unwrap();
+        assert!(page[field] == Value::Array(Vec::new()) && page["cursor"] == cursor, "{page}");
+    }
+}

@@ -1,10 +1,9 @@
 //! Storage nodes that are replaced or drained.
 
 use std::fs;
-use std::time::Duration;
 
 use veract_client::Client;
-use veract_cluster::{Cluster, Layout};
+use veract_cluster::Layout;
 
 use crate::support::*;
 use crate::user::{MINIMAL_LAYOUT, User, wait_for_checkpoint};
@@ -40,34 +39,6 @@ fn wait_for_storage_nodes(user: &User, count: u64) {
         let is_complete = |lane: &serde_json::Value| lane["ready_replica_count"] == count;
         status["lanes"].as_array().is_some_and(|lanes| lanes.iter().all(is_complete))
     });
-}
-
-#[test]
-fn client_with_only_the_genesis_file_connects_through_a_drained_node() {
-    let directory = ClusterDirectory::new();
-    let path = directory.path();
-    let cluster = Cluster::open_or_create(EXECUTABLE.as_ref(), path, &MINIMAL_LAYOUT).unwrap();
-    run_json(path, "cluster up --dir .");
-    let user = User::new(&cluster);
-    let process = user.spawn_process("example:counter");
-    run_json(path, "network add-node --role storage --host 127.0.0.1 --name new-storage");
-    run_json(path, "cluster up --dir .");
-    run_json(path, "network drain-node storage-0 --timeout 90");
-    user.run_lines(&format!("send {process} --wait"));
-    wait_for_storage_nodes(&user, 1);
-    // The drained node may learn late that it has left the control lane, so every attempt counts.
-    let failure = (0..20).find_map(|index| {
-        std::thread::sleep(Duration::from_millis(250));
-        // A new directory has no `network.registry`, which would name the new node.
-        let client_directory = path.join(format!("client-{index}"));
-        fs::create_dir(&client_directory).unwrap();
-        fs::copy(cluster.network_file(), client_directory.join("network.toml")).unwrap();
-        let arguments = format!("send {process} --key ../user.key");
-        let output = build_command(&client_directory, &arguments).output().unwrap();
-        assert!(matches!(output.status.code(), Some(0 | 3)), "{output:?}");
-        (!output.status.success()).then_some(output)
-    });
-    expect_failure!(assert!(failure.is_none(), "{failure:?}"));
 }
 
 #[test]

@@ -126,3 +126,25 @@ fn command_that_precedes_the_nodes_own_records_the_sites_of_the_inventory() {
     let registry = read_registry(&path.join("network.toml")).unwrap();
     assert_eq!(registry.get_site_name(veract_protocol::SiteId(0)), Some("eu"));
 }
+
+#[test]
+fn client_with_only_the_genesis_file_connects_through_a_drained_node() {
+    let directory = ClusterDirectory::new();
+    let path = directory.path();
+    run_json(path, "cluster up --dir . --schedulers 1 --compute 3 --storage 1");
+    run_json(path, "key generate --out user.key");
+    let spawned = run_json(path, "spawn example:counter --key user.key");
+    run_json(path, "network add-node --role storage --host 127.0.0.1 --name new-storage");
+    run_json(path, "cluster up --dir .");
+    run_json(path, "network drain-node storage-0 --timeout 90");
+    // The drained node may learn late that it has left the control lane, so every attempt counts.
+    for index in 0..20 {
+        std::thread::sleep(Duration::from_millis(250));
+        // A new directory has no `network.registry`, which would name the new node.
+        let client_directory = path.join(format!("client-{index}"));
+        fs::create_dir(&client_directory).unwrap();
+        fs::copy(path.join("network.toml"), client_directory.join("network.toml")).unwrap();
+        let process = spawned["process"].as_str().unwrap();
+        run_json(&client_directory, &format!("send {process} --key ../user.key"));
+    }
+}

@@ -78,6 +78,8 @@ struct Exchanges {
     waiters: Mutex<Option<HashMap<u64, Waiter>>>,
     /// When the connection opened, or last delivered a response.
     progressed_at: Mutex<Instant>,
+    /// When a response that is still incomplete last grew.
+    chunk_received_at: Mutex<Option<Instant>>,
     /// Present if response times are samples of the node's round trip.
     estimator: Option<(Peers, NodeId)>,
 }
@@ -102,6 +104,7 @@ impl Connection {
         let exchanges = Arc::new(Exchanges {
             waiters: Mutex::new(Some(HashMap::default())),
             progressed_at: Mutex::new(Instant::now()),
+            chunk_received_at: Mutex::default(),
             estimator: (class == TrafficClass::Interactive).then_some((peers, node)),
         });
         tokio::spawn(exchanges.clone().read_responses(receiver));
@@ -117,6 +120,11 @@ impl Connection {
             stall_watch: Default::default(),
             next_request_id: AtomicU64::new(0),
         }))
+    }
+
+    /// Returns `None` unless a part of a response has arrived.
+    pub fn get_last_chunk_time(&self) -> Option<Instant> {
+        *self.exchanges.chunk_received_at.lock()
     }
 
     pub async fn send_packet(&self, lane: LaneId, packet: Packet) -> Result<()> {
@@ -213,7 +221,9 @@ impl Exchanges {
 
     async fn read_responses(self: Arc<Self>, mut receiver: FrameReceiver) {
         let decoders = Arc::new(Semaphore::new(MAX_BULK_REQUESTS));
-        while let Ok(frame) = receiver.receive().await {
+        let record_chunk = || *self.chunk_received_at.lock() = Some(Instant::now());
+        while let Ok(frame) = receiver.receive_with_progress(&record_chunk).await {
+            *self.chunk_received_at.lock() = None;
             if frame.len() > MAX_INLINE_DECODE_BYTES
                 && let Ok(permit) = decoders.clone().try_acquire_owned()
             {

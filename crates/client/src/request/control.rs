@@ -26,6 +26,7 @@ const MAX_REGISTRY_AGE: Duration = Duration::from_secs(10);
 /// The latest verified registry.
 pub(super) struct RegistryCache {
     current: RwLock<Arc<Registry>>,
+    created_at: Instant,
     /// The end of the last attempt to synchronize.
     refreshed_at: Mutex<Option<Instant>>,
     /// Locked during a refresh, so that concurrent calls share one.
@@ -36,6 +37,7 @@ impl RegistryCache {
     pub fn new(registry: Arc<Registry>) -> Self {
         Self {
             current: RwLock::new(registry),
+            created_at: Instant::now(),
             refreshed_at: Mutex::new(None),
             refresh: Arc::default(),
         }
@@ -296,6 +298,16 @@ impl Requester {
     /// Starts a background refresh unless the last one was recent.
     pub(crate) fn refresh_old_registry(&self) {
         if self.shared.registry.get_age() > BACKGROUND_REFRESH_AGE {
+            self.start_registry_refresh();
+        }
+    }
+
+    /// Every round of a request calls this, since the registry may name nodes that are gone. A new
+    /// client is about to load the registry itself.
+    pub(super) fn refresh_expired_registry(&self) {
+        if !self.has_recent_registry()
+            && self.shared.registry.created_at.elapsed() > MAX_REGISTRY_AGE
+        {
             self.start_registry_refresh();
         }
     }

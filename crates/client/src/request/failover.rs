@@ -43,6 +43,7 @@ struct Attempt {
     stage_started_at: Instant,
     /// Whether another node is asked in its place. Its response still counts.
     is_late: bool,
+    connection: Option<Arc<Connection>>,
 }
 
 /// The attempts of one request. A node has at most one in flight.
@@ -75,6 +76,7 @@ impl<'a, F: Fn() -> Vec<NodeId>> Failover<'a, F> {
         needed_count: usize,
         list_candidates: F,
     ) -> Self {
+        requester.refresh_expired_registry();
         Self {
             requester,
             lane,
@@ -166,12 +168,21 @@ impl<'a, F: Fn() -> Vec<NodeId>> Failover<'a, F> {
             return None;
         }
         let mut delay = self.requester.peers().get_estimator(Some(attempt.node)).get_hedge_delay();
+        let mut progressed_at = attempt.stage_started_at;
         if TrafficClass::from_request(&self.request) != TrafficClass::Interactive {
             delay += BULK_ALLOWANCE;
+            // A second download would share a slow link with the first. The slow link may be the
+            // node's, so the last third of the timeout remains for the others.
+            let chunk_time =
+                attempt.connection.as_ref().and_then(|connection| connection.get_last_chunk_time());
+            if let Some(time) = chunk_time {
+                let duration = (time - self.started_at).min(self.requester.timeout / 3 * 2);
+                progressed_at = progressed_at.max(self.started_at + duration);
+            }
         }
         // The delay grows, so that a slow replica set is not asked all at once.
         let late_count = self.in_flight.iter().filter(|attempt| attempt.is_late).count();
-        Some(attempt.stage_started_at + delay * late_count.max(1) as u32)
+        Some(progressed_at + delay * late_count.max(1) as u32)
     }
 
     /// Returns when to look at `attempt` again. A handshake replaces the estimate, so that is sooner.
@@ -206,6 +217,9 @@ impl<'a, F: Fn() -> Vec<NodeId>> Failover<'a, F> {
     ) -> Result<Option<Response>, Error> {
         let (stage, next_step) = match step? {
             Step::Connected(connection) => {
+                for attempt in self.in_flight.iter_mut().filter(|attempt| attempt.node == node) {
+                    attempt.connection = Some(connection.clone());
+                }
                 let reservation = connection.reserve_window();
                 (
                     Stage::Queued,
@@ -230,6 +244,7 @@ impl<'a, F: Fn() -> Vec<NodeId>> Failover<'a, F> {
 
     fn start_attempts(&mut self, now: Instant) {
         if self.next_round_at.take_if(|next_round_at| now >= *next_round_at).is_some() {
+            self.requester.refresh_expired_registry();
             let is_idle = |node: &NodeId| {
                 !self.excluded.contains(node)
                     && self.in_flight.iter().all(|busy| busy.node != *node)
@@ -248,7 +263,13 @@ impl<'a, F: Fn() -> Vec<NodeId>> Failover<'a, F> {
                 return;
             };
             let stage = Stage::Connecting;
-            self.in_flight.push(Attempt { node, stage, stage_started_at: now, is_late: false });
+            self.in_flight.push(Attempt {
+                node,
+                stage,
+                stage_started_at: now,
+                is_late: false,
+                connection: None,
+            });
             let dial =
                 self.requester.get_connection(node, TrafficClass::from_request(&self.request));
             self.steps.push(dial.map(move |result| (node, result.map(Step::Connected))).boxed());

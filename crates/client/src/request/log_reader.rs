@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 use std::ops::RangeInclusive;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tokio::task::JoinHandle;
 use veract_protocol::{ProcessId, Slot};
@@ -15,13 +15,21 @@ use crate::timing::Backoff;
 
 /// Pages that are fetched and verified while the caller works on an earlier one.
 const MAX_PREFETCHED_PAGES: usize = 4;
+/// Prefetched pages share the link and one timeout, so each must take less than this fraction of it.
+const PAGE_TIMEOUT_DIVISOR: u32 = 4 * MAX_PREFETCHED_PAGES as u32;
 
 impl Requester {
     /// Returns a reader that pages through `slots` of `process`.
     pub fn open_log(&self, process: ProcessId, slots: RangeInclusive<Slot>) -> LogReader {
         let (next_slot, end_slot) = slots.into_inner();
         let position = LogPosition::new(self.clone(), process, next_slot);
-        LogReader { position, end_slot, head_slot: 0, prefetched_pages: VecDeque::new() }
+        LogReader {
+            position,
+            end_slot,
+            head_slot: 0,
+            prefetched_pages: VecDeque::new(),
+            longest_wait: Duration::ZERO,
+        }
     }
 }
 
@@ -34,6 +42,8 @@ pub struct LogReader {
     head_slot: Slot,
     /// Requests for disjoint ranges in ascending order, each with its first slot.
     prefetched_pages: VecDeque<(Slot, JoinHandle<Result<LogEntries>>)>,
+    /// The longest wait for a page since the last decision to prefetch or not.
+    longest_wait: Duration,
 }
 
 impl LogReader {
@@ -50,7 +60,9 @@ impl LogReader {
 
     /// Returns the next page, or `None` at the end of the range or of the log.
     pub async fn read_page(&mut self) -> Result<Option<LogEntries>> {
+        let started_at = Instant::now();
         let page = self.advance_page(false).await?;
+        self.longest_wait = self.longest_wait.max(started_at.elapsed());
         Ok(page.inspect(|page| self.prefetch_pages(page.entries.len() as u64)))
     }
 
@@ -110,7 +122,8 @@ impl LogReader {
 
     /// Requests the next ranges of `slot_count` slots, once the earlier requests are used up.
     fn prefetch_pages(&mut self, slot_count: u64) {
-        if !self.prefetched_pages.is_empty() {
+        let max_wait = self.position.requester.timeout / PAGE_TIMEOUT_DIVISOR;
+        if !self.prefetched_pages.is_empty() || std::mem::take(&mut self.longest_wait) > max_wait {
             return;
         }
         let (process, end_slot) = (self.position.process, self.end_slot.min(self.head_slot));

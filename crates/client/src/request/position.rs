@@ -73,8 +73,10 @@ impl LogPosition {
     /// history has changed, so the head is compared with the cursor.
     pub async fn read_last_slot(&self) -> Result<Slot> {
         let head = self.requester.get_heads(&[self.process]).await?[0];
-        let is_doubtful =
-            |cursor: &Cursor| head.slot <= cursor.slot && head.log_hash != cursor.log_hash;
+        let is_doubtful = |cursor: &Cursor| {
+            head.slot < cursor.slot
+                || (head.slot == cursor.slot && head.log_hash != cursor.log_hash)
+        };
         // A head has no proof, and may be stale. Only a proven change ends the reader.
         if let Some(cursor) = self.cursor().filter(is_doubtful)
             && let Err(error @ ClientError::HistoryChanged(_)) =

@@ -1,22 +1,27 @@
 //! A loopback proxy with the delays of a long path.
 
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::mpsc;
+use tokio::sync::{Mutex, mpsc};
 use tokio::time::{Instant, sleep, sleep_until};
 
+/// The transmission time of one byte on a link, which is locked while it transmits.
+pub type Link = Arc<Mutex<Duration>>;
+
 /// Returns an address that leads to `target`, with `round_trip` for the handshake and each exchange.
-pub fn start_proxy(target: SocketAddr, round_trip: Duration) -> SocketAddr {
+pub fn start_proxy(target: SocketAddr, round_trip: Duration, downlink: Link) -> SocketAddr {
     let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
     listener.set_nonblocking(true).unwrap();
     let listener = TcpListener::from_std(listener).unwrap();
     let address = listener.local_addr().unwrap();
     tokio::spawn(async move {
         while let Ok((client, _)) = listener.accept().await {
+            let downlink = downlink.clone();
             tokio::spawn(async move {
                 sleep(round_trip).await;
                 let server = TcpStream::connect(target).await.unwrap();
@@ -25,8 +30,8 @@ pub fn start_proxy(target: SocketAddr, round_trip: Duration) -> SocketAddr {
                     stream.into_split()
                 });
                 tokio::join!(
-                    forward_bytes(client.0, server.1, round_trip / 2),
-                    forward_bytes(server.0, client.1, round_trip / 2)
+                    forward_bytes(client.0, server.1, round_trip / 2, Link::default()),
+                    forward_bytes(server.0, client.1, round_trip / 2, downlink)
                 );
             });
         }
@@ -34,12 +39,24 @@ pub fn start_proxy(target: SocketAddr, round_trip: Duration) -> SocketAddr {
     address
 }
 
-async fn forward_bytes(mut source: OwnedReadHalf, mut target: OwnedWriteHalf, delay: Duration) {
+async fn forward_bytes(
+    mut source: OwnedReadHalf,
+    mut target: OwnedWriteHalf,
+    delay: Duration,
+    link: Link,
+) {
     let (sender, mut receiver) = mpsc::unbounded_channel::<(Instant, Vec<u8>)>();
     tokio::spawn(async move {
         while let Some((due_at, bytes)) = receiver.recv().await {
             sleep_until(due_at).await;
-            let _ = target.write_all(&bytes).await;
+            for chunk in bytes.chunks(4_096) {
+                if let byte_time = link.lock().await
+                    && !byte_time.is_zero()
+                {
+                    sleep(*byte_time * chunk.len() as u32).await;
+                }
+                let _ = target.write_all(chunk).await;
+            }
         }
     });
     let mut buffer = vec![0; 64 << 10];

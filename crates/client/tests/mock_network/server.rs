@@ -14,7 +14,7 @@ use veract_protocol::{Bytes, NodeId, Parameters, PublicKey, decode, encode};
 use veract_transport::{Contact, Endpoint, EndpointOptions, Handler, Limits, TransportError};
 
 use crate::model::Model;
-use crate::proxy::start_proxy;
+use crate::proxy::{Link, start_proxy};
 
 pub struct MockNetwork {
     model: Mutex<Model>,
@@ -29,6 +29,11 @@ impl MockNetwork {
 
     /// Puts a [`start_proxy`] with `round_trip` before each node, unless that is zero.
     pub fn start_with_round_trip(round_trip: Duration) -> (Arc<Self>, Client) {
+        Self::start_with_downlink(round_trip, Link::default())
+    }
+
+    /// Like [`Self::start_with_round_trip`], and the responses of all nodes share `downlink`.
+    pub fn start_with_downlink(round_trip: Duration, downlink: Link) -> (Arc<Self>, Client) {
         let mut genesis = build_genesis(Parameters::default(), 4, 5, 5);
         let mut listeners = Vec::new();
         for node in &mut genesis.nodes {
@@ -37,9 +42,12 @@ impl MockNetwork {
             listener.set_reuseaddr(true).unwrap();
             listener.bind(([127, 0, 0, 1], 0).into()).unwrap();
             let address = listener.local_addr().unwrap();
-            node.address =
-                if round_trip.is_zero() { address } else { start_proxy(address, round_trip) }
-                    .to_string();
+            node.address = if round_trip.is_zero() {
+                address
+            } else {
+                start_proxy(address, round_trip, downlink.clone())
+            }
+            .to_string();
         }
         let ledger = TestNetwork::from_genesis(genesis);
         let registry = ledger.registry.clone();

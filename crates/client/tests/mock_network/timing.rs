@@ -10,6 +10,7 @@ use veract_protocol::wire::{Holder, Request, Response};
 use veract_protocol::{Message, NodeId, SECOND, ShardId};
 
 use crate::model::{INITIAL_LEADER, Model, build_process};
+use crate::proxy::Link;
 use crate::server::MockNetwork;
 use crate::{SHORT_TIMEOUT, sign_tree};
 
@@ -205,4 +206,40 @@ async fn new_holder_is_found_although_a_deposed_leader_names_the_old_one() {
         };
     });
     client.submit(sign_tree(&client, 1)).await.unwrap();
+}
+
+#[tokio::test]
+async fn client_that_only_reads_storage_refreshes_its_registry_and_clock() {
+    const CLOCK_STEP: u64 = 3_600 * SECOND;
+    let (network, client) = MockNetwork::start();
+    client.synchronize().await.unwrap();
+    network.update(|model| {
+        model.clock_errors = (9..).map(NodeId).zip([CLOCK_STEP as i64; 5]).collect();
+        model.requests.clear();
+    });
+    let deadline = Instant::now() + Duration::from_secs(60);
+    while client.get_network_time() < get_wall_time() + CLOCK_STEP / 2 {
+        assert!(Instant::now() < deadline, "the clock was not checked again");
+        client.get_heads(&[build_process(0)]).await.unwrap();
+        tokio::time::sleep(Duration::from_millis(200)).await;
+    }
+    let is_refresh = |request: &Request| matches!(request, Request::GetRegistry { .. });
+    assert!(network.update(|model| count_requests(model, is_refresh)) > 0);
+}
+
+/// A page takes 8 s of the timeout of 20 s, so neither hedged nor prefetched ones would arrive.
+#[tokio::test]
+async fn log_is_read_over_a_slow_link() {
+    let downlink = Link::default();
+    let (_network, client) =
+        MockNetwork::start_with_downlink(Duration::from_millis(2), downlink.clone());
+    for _ in 0..10 {
+        client.send(&derive_key("sender"), build_process(0), vec![0; 100_000]).await.unwrap();
+    }
+    *downlink.lock().await = Duration::from_micros(40);
+    let mut reader = client.open_log(build_process(0), 1..=10);
+    for expected_slot in [1, 3] {
+        let page = tokio::time::timeout(Duration::from_secs(20), reader.read_page()).await;
+        assert_eq!(page.unwrap().unwrap().unwrap().entries[0].slot, expected_slot);
+    }
 }

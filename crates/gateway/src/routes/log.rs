@@ -1,5 +1,6 @@
 //! Log pages, and subscriptions as server-sent events.
 
+use axum::Json;
 use axum::extract::{Path, Query, State};
 use axum::http::HeaderMap;
 use axum::response::sse::{Event, KeepAlive, Sse};
@@ -7,7 +8,7 @@ use axum::response::{IntoResponse, Response};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 use veract_client::{Client, Cursor, LogEntries, LogReader};
-use veract_protocol::Slot;
+use veract_protocol::{LogPage, Slot};
 
 use super::processes::ProcessPath;
 use super::start::Start;
@@ -68,6 +69,15 @@ pub(super) async fn get_log(
     Query(parameters): Query<LogParameters>,
 ) -> ApiResult<Response> {
     let start = Start::from_parameters(parameters.from, parameters.after)?;
+    if start.is_after(parameters.to) {
+        start.check_cursor(&client, path.process).await?;
+        let last_slot = client.get_head(path.process).await?.slot;
+        let page = LogPage { entries: Vec::new(), anchor: None, provenance: Vec::new(), last_slot };
+        let (cursor, proof) = (start.cursor, Base64::encode(&page));
+        return Ok(
+            Json(LogResponse { last_slot, cursor, entries: Vec::new(), proof }).into_response()
+        );
+    }
     let slots = start.slot..=parameters.to.unwrap_or(Slot::MAX);
     let page = client.read_log(path.process, slots, parameters.provenance).await?;
     if page.entries.first().map(|entry| entry.previous)

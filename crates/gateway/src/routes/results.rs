@@ -84,9 +84,15 @@ pub(super) async fn get_results(
     Query(parameters): Query<ResultParameters>,
 ) -> ApiResult<Response> {
     let start = Start::from_parameters(parameters.from, parameters.after)?;
-    let mut reader = open_reader(&client, path.process, start, parameters.to)?;
-    let mut page = reader.read_page().await?.unwrap_or_default();
-    page.last_slot = reader.head_slot();
+    let (page, last_slot) = if start.is_after(parameters.to) {
+        start.check_cursor(&client, path.process).await?;
+        (None, client.get_head(path.process).await?.slot)
+    } else {
+        let mut reader = open_reader(&client, path.process, start, parameters.to)?;
+        (reader.read_page().await?, reader.head_slot())
+    };
+    let mut page = page.unwrap_or_default();
+    page.last_slot = last_slot;
     serialize_response(estimate_page_size(&page), move || ResultsResponse::new(&page, parameters))
         .await
 }
@@ -111,7 +117,9 @@ pub(super) async fn subscribe_results(
     start.check_cursor(&client, path.process).await?;
     client.get_head(path.process).await?;
     // An `EventSource` reconnects whenever a stream ends, until it gets this status.
-    if resumption.is_some() && parameters.to.is_some_and(|to| start.slot > to) {
+    if start.is_after(parameters.to)
+        || (resumption.is_some() && parameters.to.is_some_and(|to| start.slot > to))
+    {
         return Ok(StatusCode::NO_CONTENT.into_response());
     }
     let reader = open_reader(&client, path.process, start, parameters.to)?;

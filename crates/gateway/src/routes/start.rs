@@ -39,6 +39,11 @@ impl Start {
         Self::from_parameters(None, Some(cursor)).map(Some)
     }
 
+    /// Whether the caller has consumed `end_slot`, so that the rest of its range is empty.
+    pub fn is_after(self, end_slot: Option<Slot>) -> bool {
+        self.cursor.is_some_and(|cursor| Some(cursor.slot) == end_slot)
+    }
+
     /// Refuses a cursor that the log of `process` does not contain.
     pub async fn check_cursor(self, client: &Client, process: ProcessId) -> ApiResult<()> {
         let Some(cursor) = self.cursor else { return Ok(()) };
