@@ -34,7 +34,7 @@ pub struct SubmissionArguments {
 pub struct Receipt {
     pub assigned: AssignedMessage,
     pub cascade: Option<Cascade>,
-    /// The interface that encoded the payload, which also decodes the output and events.
+    /// For a JSON payload, the interface of the module that ran it, which decodes the output and events.
     pub interface: Option<Interface>,
 }
 
@@ -105,6 +105,13 @@ impl SubmissionArguments {
             _ => Failure { error: anyhow!("{error}; {retry_hint}"), ..error.into() },
         })?;
         set_output_failure_note(format!("the message has slot {}; {retry_hint}", assigned.slot()));
+        let interface = match cascade.as_ref().and_then(Cascade::find_final_result) {
+            // An upgrade may have preceded the slot.
+            Some(result) if interface.is_some() && !result.process.is_immutable() => {
+                client.read_interface(result.process, Some(result.slot)).await.ok().flatten()
+            }
+            _ => interface,
+        };
         let receipt = Receipt { assigned, cascade, interface };
         if let Some(path) = &self.out {
             let saved = save_assignment(client, &receipt.assigned, path).await;

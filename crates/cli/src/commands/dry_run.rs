@@ -39,9 +39,10 @@ pub fn run(
     let input = payload.read_input()?;
     let sender = sender.map_or_else(|| key.read_key().map(|key| key.public_key()), Ok)?;
     timeout.run_client(options, async |client| {
+        let slot = Some(client.pin_slot(state.process, state.slot).await?);
         let (payload, interface) =
-            input.encode_for_process(client, state.process, state.slot, Role::Message).await?;
-        let answer = client.dry_run(state.process, state.slot, sender, payload).await?;
+            input.encode_for_process(client, state.process, slot, Role::Message).await?;
+        let answer = client.dry_run(state.process, slot, sender, payload).await?;
         let decoded = DecodedEffects::new(
             interface.as_ref(),
             Role::Output,

@@ -34,9 +34,10 @@ pub fn run(
 ) -> CommandResult {
     let input = payload.read_input()?;
     timeout.run_client(options, async |client| {
+        let slot = Some(client.pin_slot(state.process, state.slot).await?);
         let (payload, interface) =
-            input.encode_for_process(client, state.process, state.slot, Role::Query).await?;
-        let answer = client.query(state.process, state.slot, payload.clone()).await?;
+            input.encode_for_process(client, state.process, slot, Role::Query).await?;
+        let answer = client.query(state.process, slot, payload.clone()).await?;
         let decoded =
             DecodedEffects::new(interface.as_ref(), Role::Answer(&payload), &answer.value, &[]);
         options.output.print_result(&decoded.annotate(&QueryView::from(&answer)), || {

@@ -135,3 +135,34 @@ async fn incompatible_upgrade_is_refused_by_default_and_names_the_difference() {
     fixture.write_file("scenario.toml", allowed.as_bytes());
     assert_eq!(fixture.run_json(&["test"])["passed"], true);
 }
+
+#[test]
+fn output_is_decoded_with_the_module_of_its_slot_during_upgrades() {
+    const NAMES: [&str; 2] = ["cents", "euros"];
+    let fixture = Fixture::start();
+    for name in NAMES {
+        let value = json!({ "struct": [[name, "u8"]] });
+        let description = json!({ "version": 2, "message": "u8", "output": value });
+        fixture.write_file(name, &build_echo_module(&description));
+    }
+    let spawned = fixture.run_json(&["spawn", NAMES[0], "--controller", "self", "--wait"]);
+    let process = spawned["process"].as_str().unwrap();
+    let upgrade_process = |index: usize| {
+        let command = ["upgrade", process, NAMES[index % 2], "--allow-incompatible"];
+        fixture.run_json(&command)["slot"].as_u64()
+    };
+    std::thread::scope(|scope| {
+        let upgrades = scope.spawn(|| Vec::from_iter((1..=30).map(upgrade_process)));
+        let mut answers = Vec::new();
+        while answers.is_empty() || !upgrades.is_finished() {
+            answers.push(fixture.run_json(&["send", process, "--data-json", "1", "--wait"]));
+            answers.push(fixture.run_json(&["dry-run", process, "--data-json", "1"]));
+        }
+        let upgrade_slots = upgrades.join().unwrap();
+        for answer in answers {
+            let upgrade_count =
+                upgrade_slots.partition_point(|slot| *slot <= answer["slot"].as_u64());
+            assert_eq!(answer["output_json"], json!({ NAMES[upgrade_count % 2]: 1 }));
+        }
+    });
+}
