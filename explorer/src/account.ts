@@ -9,7 +9,7 @@ import {
   selectRivals,
   type TrustedState,
 } from "@veract/sdk";
-import { findNeighborOutcome, isBid } from "./bid.js";
+import { type BidOutcome, findNeighborOutcome, isBid } from "./bid.js";
 import { type Code, selectOutputCode, UNKNOWN_CODE } from "./code.js";
 import {
   describeMessage,
@@ -75,9 +75,8 @@ export function describeEvidence(
   };
 }
 
-function renderRivalOutcome(rival: Neighbor, code: Code): Content {
+function renderRivalOutcome(rival: Neighbor, code: Code, bid: BidOutcome | undefined): Content {
   const { answer, status, slot, message } = rival;
-  const bid = findNeighborOutcome(rival, code);
   if (bid) return renderBadge(bid.tone, bid.title.toLowerCase());
   if (!status) return "unknown";
   if (!answer)
@@ -91,17 +90,23 @@ function renderRivalOutcome(rival: Neighbor, code: Code): Content {
   return createElement("div", {}, renderValue(outputCode, "output", answer.bytes), omission);
 }
 
-/** `code` is that of the entry, and `getCode` returns that of another module. */
+/**
+ * `code` is that of the entry, and `getCode` returns that of another module. `cascadeOutcomes` has,
+ * by message id, the outcomes of bids that `evidence` does not decide.
+ */
 export function renderRivals(
   evidence: Evidence,
   code: Code,
   getCode: (module: Hex | null) => Code,
+  cascadeOutcomes?: ReadonlyMap<Hex, BidOutcome | undefined>,
 ): Content[] {
+  const findOutcome = (neighbor: Neighbor) =>
+    findNeighborOutcome(neighbor, getCode(neighbor.module)) ??
+    cascadeOutcomes?.get(neighbor.messageId);
   const { entry, neighbors, searchedSlots } = evidence;
   const range = `slots ${searchedSlots.map(formatCount).join(" to ")}`;
   const isRejected = (neighbor: Neighbor) =>
-    hasFailed(neighbor) ||
-    findNeighborOutcome(neighbor, getCode(neighbor.module))?.tone === "failure";
+    hasFailed(neighbor) || findOutcome(neighbor)?.tone === "failure";
   const rejectedLinks = neighbors
     .filter(isRejected)
     .flatMap((neighbor) => [", ", renderMessageLink(neighbor, formatCount(neighbor.slot))]);
@@ -129,7 +134,8 @@ export function renderRivals(
     Order: describeOrder(rival),
     From: renderSender(rival.message),
     Content: renderContent(rival.message, "answer" in rival ? getCode(rival.module) : code),
-    Outcome: "answer" in rival ? renderRivalOutcome(rival, getCode(rival.module)) : "",
+    Outcome:
+      "answer" in rival ? renderRivalOutcome(rival, getCode(rival.module), findOutcome(rival)) : "",
   }));
   return [
     renderNote(`The nearest signed messages to the same process, in ${range}.`),

@@ -126,7 +126,8 @@ export function startApplication(): void {
   const header = createElement("header", {}, createElement("strong", {}, "Veract"));
   if (!isSavedCopy()) header.append(createElement("nav", {}, ...links), renderSearch(openPage));
   document.body.classList.remove("disconnected");
-  document.body.append(header, isSavedCopy() ? "" : watchServingNode(), router.main);
+  // In a saved copy they then precede the script, so they are parsed before it removes them.
+  document.body.prepend(header, isSavedCopy() ? "" : watchServingNode(), router.main);
   addEventListener("hashchange", openPage);
   showPage();
 }

@@ -8,15 +8,11 @@ import {
   type Message,
   type Neighbor,
 } from "@veract/sdk";
+import { fetchAuctionStatus, isStatusFinal } from "./auction.js";
 import type { Code } from "./code.js";
 import { createElement, renderBadge, type Tone } from "./dom.js";
 import { formatCount } from "./format.js";
-import {
-  type AuctionStatus,
-  decodeAuctionStatus,
-  decodeMarketMessage,
-  STATUS_QUERY,
-} from "./market.js";
+import { type AuctionStatus, decodeMarketMessage } from "./market.js";
 
 export interface BidOutcome {
   tone: Tone;
@@ -40,6 +36,11 @@ export const OVERTAKEN: BidOutcome = {
   title: "Lost the lead",
   meaning: "Its funds were reserved and it led for a time, but it is no longer the leading bid.",
 };
+export const OUTBID: BidOutcome = {
+  tone: "warning",
+  title: "Outbid",
+  meaning: "Another funded bid was higher, or equal and earlier, or the auction had ended.",
+};
 export const REJECTED = defineRejection("Rejected", "The auction refused it");
 export const NO_ESCROW = defineRejection(
   "No escrow account",
@@ -52,15 +53,7 @@ export const UNRESERVED = defineRejection(
 
 const OUTPUT_OUTCOMES = new Map<string | undefined, BidOutcome>([
   ["leading", LEADING],
-  [
-    "outbid",
-    {
-      tone: "warning",
-      title: "Outbid",
-      meaning:
-        "Another funded bid was higher, or equal and earlier, or the auction had ended. Its funds were released.",
-    },
-  ],
+  ["outbid", OUTBID],
   ["unfunded", defineRejection("Unfunded", "The bidder's escrow agent lacked the funds")],
   ["closed", defineRejection("Too late", "The auction had closed")],
 ]);
@@ -84,6 +77,8 @@ export function findNeighborOutcome(neighbor: Neighbor, code: Code): BidOutcome 
 export interface Standing extends AuctionStatus {
   slot: bigint;
   isLeading: boolean;
+  /** Whether the leader can no longer change. */
+  isFinal: boolean;
 }
 
 /** `cascade` has the bid's messages. A deferred bid runs in the slot of a later one. */
@@ -92,25 +87,22 @@ export async function fetchStanding(
   bid: HashedEntry,
   cascade: { result: ExecutionResult | null }[],
 ): Promise<Standing> {
-  const { outcome, slot } = await client.runQuery(bid.process, STATUS_QUERY);
-  if (outcome.status !== "success")
-    throw new Error(`the auction's status query ended with ${outcome.status}`);
-  const status = decodeAuctionStatus(outcome.output);
+  const status = await fetchAuctionStatus(client, bid.process);
   const isLeading = cascade.some(
     ({ result }) => result?.process === bid.process && result.slot === status.leader?.slot,
   );
-  return { ...status, slot, isLeading };
+  return { ...status, isLeading, isFinal: await isStatusFinal(client, bid.process, status) };
 }
 
-export function renderStanding({ phase, isLeading, leader, slot }: Standing): HTMLElement {
-  const isClosed = phase === "closed";
+export function renderStanding({ phase, isLeading, isFinal, leader, slot }: Standing): HTMLElement {
+  const caveat = phase === "closed" && !isFinal ? ", but its seller is not paid yet" : "";
   const badge = isLeading
-    ? renderBadge(isClosed ? "success" : "neutral", isClosed ? "won" : "still leading")
-    : renderBadge("warning", isClosed ? "lost" : "outbid since");
+    ? renderBadge(isFinal ? "success" : "neutral", isFinal ? "won" : "still leading")
+    : renderBadge("warning", phase === "closed" ? "lost" : "outbid since");
   const bid = leader
     ? `the bid of ${formatCount(leader.amount)} in slot ${formatCount(leader.slot)}`
     : "no bid";
-  const state = `${phase}, and ${bid} ${isClosed ? "has won" : "leads"}`;
+  const state = `${phase}${caveat}, and ${bid} ${isFinal ? "has won" : "leads"}`;
   return createElement(
     "p",
     {},

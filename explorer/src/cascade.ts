@@ -12,6 +12,7 @@ import {
   convertBidOutput,
   isBid,
   NO_ESCROW,
+  OUTBID,
   REJECTED,
   UNRESERVED,
 } from "./bid.js";
@@ -31,6 +32,8 @@ import { decodeMarketMessage, ESCROW_ROLES } from "./market.js";
 
 /** A bid's `Reserve` is the fourth message that runs. Until its answer, the cascade has no branch. */
 const RESERVE_INDEX = 3;
+/** The answer to a funded bid ends its slot's outbox with a `Release` and two notices. */
+const RELEASE_OUTBOX_INDEX = -3;
 /** Further outputs and failures are left to the timeline. */
 const MAX_LISTED_ITEMS = 3;
 
@@ -62,11 +65,26 @@ export function listAnswers(steps: Step[]): (Step & { result: ExecutionResult })
   );
 }
 
+/** Returns whether the message `messageId`, or its deferred copy, has run successfully. */
+function hasSucceeded(steps: Step[], messageId: Hex | undefined): boolean {
+  const result = steps.find((step) => step.messageId === messageId)?.result;
+  return result?.outcome.status === "deferred"
+    ? hasSucceeded(steps, result.outbox.at(-1)?.messageId)
+    : result?.outcome.status === "success";
+}
+
 /** Returns undefined unless the first step is a bid that has been decided. */
 export function findBidOutcome(steps: Step[]): BidOutcome | undefined {
   if (!steps[0] || !isBid(steps[0].entry?.message, steps[0].code)) return undefined;
   const [answer] = listAnswers(steps);
-  if (answer) return convertBidOutput(answer.result.outcome.output);
+  if (answer) {
+    const outcome = convertBidOutput(answer.result.outcome.output);
+    if (outcome !== OUTBID) return outcome;
+    const funds = hasSucceeded(steps, answer.result.outbox.at(RELEASE_OUTBOX_INDEX)?.messageId)
+      ? "Its funds were released."
+      : "Its escrow agent still holds its funds.";
+    return { ...OUTBID, meaning: `${OUTBID.meaning} ${funds}` };
+  }
   const outcomes = steps
     .flatMap(({ result }) => result?.outcome ?? [])
     .filter(({ status }) => status !== "deferred");

@@ -21,6 +21,7 @@ import {
 const PREVIEW_CHARACTERS = 40;
 const VALUE_PREVIEW_CHARACTERS = 100;
 const SHORT_ID_DIGITS = 10;
+const SHORT_ESCAPES: Partial<Record<string, string>> = { "\t": "\\t", "\n": "\\n", "\r": "\\r" };
 
 export function formatCount(count: number | bigint): string {
   return count.toLocaleString("en-US");
@@ -78,12 +79,17 @@ export function renderMessageLink(
   );
 }
 
-/** Makes the characters visible that hide or reorder text. */
-export function escapeText(text: string): string {
+/** Escapes the characters that are invisible, look like a space, or reorder text. */
+function escapeInvisibleCharacters(text: string): string {
   return text.replace(
-    /[^\P{Cc}\t\n]|\p{Bidi_Control}/gu,
-    (character) => `\\u{${character.charCodeAt(0).toString(16)}}`,
+    /(?! )[\p{Cc}\p{Cf}\p{Z}\p{Default_Ignorable_Code_Point}\u2800]/gu,
+    (character) => SHORT_ESCAPES[character] ?? `\\u{${character.codePointAt(0)?.toString(16)}}`,
   );
+}
+
+/** Returns a text of visible characters, which differs for each `text`. */
+export function escapeText(text: string): string {
+  return escapeInvisibleCharacters(text.replaceAll("\\", "\\\\"));
 }
 
 /** Renders `text` after `label`, or else in quotes. On a screen, a long one starts collapsed. */
@@ -122,7 +128,7 @@ export function renderValue(
 ): Content {
   const value = decodeValue(code, role, bytes);
   if (value === undefined) return renderBytes(bytes, previewLength);
-  const text = escapeText(JSON.stringify(value));
+  const text = escapeInvisibleCharacters(JSON.stringify(value));
   return renderText(text, "decoded", previewLength ?? VALUE_PREVIEW_CHARACTERS);
 }
 

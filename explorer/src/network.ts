@@ -7,6 +7,7 @@ import {
   decodeGenesis,
   type Genesis,
   getSpawn,
+  type HashedEntry,
   type Hex,
 } from "@veract/sdk";
 import { raceWithTimeout } from "../../sdk/typescript/src/client/gateway-pool.js";
@@ -16,6 +17,8 @@ import { findEscrowHolder } from "./market.js";
 /** What a process's spawn says about it. */
 export interface ProcessInfo {
   owner: Hex;
+  /** The slot of the spawn. Messages may reach an id before it. */
+  slot: bigint;
   /** The module of the spawn. */
   module: Hex;
   /** Whether it was spawned without a controller, so that `module` never changes. */
@@ -30,9 +33,13 @@ const REQUEST_TIMEOUT_MS = 10_000;
 const EXPORT_TIMEOUT_MS = 40_000;
 /** Entries are shown without their description while the compute units are slower than this. */
 const MODULE_TIMEOUT_MS = 1500;
+/** One search for a spawn reads this many pages. The next one continues after them. */
+const MAX_SEARCHED_PAGES = 4;
 
 let client: Promise<Client> | undefined;
 const processInfos = new Map<Hex, Promise<ProcessInfo | undefined>>();
+/** The last slot that is known to hold no spawn, for each process whose spawn has not been found. */
+const searchedSlots = new Map<Hex, bigint>();
 const codes = new Map<Hex, Promise<Code>>();
 
 function readMetadata(name: string): string {
@@ -92,21 +99,40 @@ export function getModuleName(module: Hex | null): string {
   return pairs.find(([hash]) => hash === module)?.[1] ?? "";
 }
 
+async function findSpawnEntry(client: Client, process: Hex): Promise<HashedEntry | undefined> {
+  for (let pageCount = 0; pageCount < MAX_SEARCHED_PAGES; pageCount++) {
+    const from = (searchedSlots.get(process) ?? 0n) + 1n;
+    const { entries } = await client.readLog(process, { from, to: from === 1n ? 1n : undefined });
+    const entry = entries.find(({ message }) => getSpawn(message));
+    if (entry || entries.length === 0) return entry;
+    searchedSlots.set(process, from + BigInt(entries.length - 1));
+  }
+  return undefined;
+}
+
 async function fetchProcessInfo(client: Client, process: Hex): Promise<ProcessInfo | undefined> {
-  const [entry] = (await client.readLog(process, { to: 1n })).entries;
+  const entry = await findSpawnEntry(client, process);
   const spawn = entry && getSpawn(entry.message);
   if (!spawn || entry.message.kind === "timer") return undefined;
   const moduleName = getModuleName(spawn.module);
   const holder = findEscrowHolder(moduleName, entry.message.body.payload);
   const name = holder ? `${moduleName} of key ${holder.slice(0, 6)}…` : moduleName;
   const label = spawn.controller && name ? `spawned as ${name}` : name;
-  return { owner: spawn.owner, module: spawn.module, isImmutable: !spawn.controller, label };
+  return {
+    owner: spawn.owner,
+    slot: entry.slot,
+    module: spawn.module,
+    isImmutable: !spawn.controller,
+    label,
+  };
 }
 
-/** Returns undefined if the first entry is unavailable or no spawn. A failure is not remembered. */
+/** Returns undefined while no spawn is found. That result is not remembered. */
 export function getProcessInfo(client: Client, process: Hex): Promise<ProcessInfo | undefined> {
   const forgetFailure = () => void processInfos.delete(process);
-  const info = processInfos.get(process) ?? fetchProcessInfo(client, process).catch(forgetFailure);
+  const info =
+    processInfos.get(process) ??
+    fetchProcessInfo(client, process).then((info) => info ?? forgetFailure(), forgetFailure);
   processInfos.set(process, info);
   return info;
 }
@@ -136,8 +162,8 @@ export async function findFixedModule(client: Client, process: Hex): Promise<Hex
 
 /** Returns the module of `process` after `slot`, or null if that is not known in time. */
 export async function findModule(client: Client, process: Hex, slot: bigint): Promise<Hex | null> {
-  const fixedModule = await findFixedModule(client, process);
-  if (fixedModule) return fixedModule;
+  const info = await getProcessInfo(client, process);
+  if (info?.isImmutable) return slot < info.slot ? null : info.module;
   const answer = client.readCode(process, { slot }).catch(() => undefined);
   return (await raceWithTimeout([answer], MODULE_TIMEOUT_MS))?.module ?? null;
 }

@@ -7,6 +7,8 @@ import { getClient, getGatewayUrl } from "./network.js";
 
 const PROBE_INTERVAL_MS = 500;
 const PROBE_TIMEOUT_MS = 2000;
+/** A longer interval between two answers means that the tab was hidden or the machine suspended. */
+const MAX_ANSWER_AGE_MS = 5000;
 const MAX_LISTED_GATEWAYS = 12;
 
 async function probeNode(): Promise<boolean> {
@@ -52,6 +54,7 @@ export function watchServingNode(): HTMLElement {
   const element = createElement("div", { class: "connection", role: "alert" });
   let answerTime = Date.now();
   const updateNotice = async () => {
+    if (Date.now() - answerTime > MAX_ANSWER_AGE_MS) expireVolatileContent();
     if (!document.hidden) {
       const isConnected = await probeNode();
       if (isConnected) answerTime = Date.now();
@@ -61,6 +64,7 @@ export function watchServingNode(): HTMLElement {
     }
     setTimeout(() => void updateNotice(), PROBE_INTERVAL_MS);
   };
+  document.addEventListener("visibilitychange", expireVolatileContent);
   void updateNotice();
   return element;
 }

@@ -5,7 +5,7 @@ use veract_gateway::view::decode_text;
 use veract_protocol::{FiredTimer, Outcome, ProcessEvent, Status};
 use veract_verifier::{CodeHistory, Excerpt, SlotEffects};
 
-use crate::output::escape_text;
+use crate::output::escape_invisible_text;
 
 const MAX_EXCERPT_CHARACTERS: usize = 100;
 /// Deeper branches are not indented further, so that the output stays linear in the message count.
@@ -18,18 +18,25 @@ pub fn format_bytes(bytes: &[u8]) -> String {
 
 /// Returns the start of `bytes` on one line.
 pub fn format_excerpt(bytes: &[u8]) -> String {
-    shorten_text(format_bytes(bytes), bytes.len())
+    shorten_text(format_bytes(bytes).replace('\\', r"\\"), bytes.len())
 }
 
 /// Like [`format_excerpt`], for bytes of which only the start is known.
 pub fn format_partial_bytes(excerpt: &Excerpt) -> String {
-    shorten_text(format_bytes(&excerpt.bytes), excerpt.size)
+    shorten_text(format_bytes(&excerpt.bytes).replace('\\', r"\\"), excerpt.size)
+}
+
+/// Like [`format_excerpt`], for JSON or other `text` whose backslashes are already escaped.
+pub fn format_quoted_excerpt(text: &str) -> String {
+    shorten_text(text.to_owned(), text.len())
 }
 
 fn shorten_text(text: String, byte_count: usize) -> String {
     match text.char_indices().nth(MAX_EXCERPT_CHARACTERS) {
-        Some((end, _)) => format!("{}... ({byte_count} bytes)", escape_text(&text[..end])),
-        None => escape_text(&text),
+        Some((end, _)) => {
+            format!("{}... ({byte_count} bytes)", escape_invisible_text(&text[..end]))
+        }
+        None => escape_invisible_text(&text),
     }
 }
 
@@ -46,7 +53,11 @@ pub fn format_outcome(outcome: &Outcome) -> String {
         }
         // The reason of a panic follows its location.
         output => {
-            format!("{}: {}", format_status(outcome.status), escape_text(&format_bytes(output)))
+            format!(
+                "{}: {}",
+                format_status(outcome.status),
+                escape_invisible_text(&format_bytes(output))
+            )
         }
     }
 }
@@ -55,7 +66,7 @@ pub fn format_outcome(outcome: &Outcome) -> String {
 pub fn format_effects(outcome: &Outcome, timers: &[FiredTimer], events: &[ProcessEvent]) -> String {
     let timers = timers.iter().map(|timer| format!("  [timer {}]", format_outcome(&timer.outcome)));
     let events = (events.iter()).map(|event| {
-        format!("  [event {}: {}]", escape_text(&event.tag), format_excerpt(&event.data))
+        format!("  [event {}: {}]", escape_invisible_text(&event.tag), format_excerpt(&event.data))
     });
     [format_outcome(outcome)].into_iter().chain(timers).chain(events).collect()
 }
@@ -63,10 +74,18 @@ pub fn format_effects(outcome: &Outcome, timers: &[FiredTimer], events: &[Proces
 /// Returns one line for each timer and event of a replayed slot. Each starts with a line break.
 pub fn format_replayed_effects(effects: &SlotEffects) -> String {
     let timers = effects.timers.iter().map(|timer| {
-        format!("\ntimer       {}: {}", format_status(timer.status), escape_text(&timer.output))
+        format!(
+            "\ntimer       {}: {}",
+            format_status(timer.status),
+            escape_invisible_text(&timer.output)
+        )
     });
     let events = (effects.events.iter()).map(|event| {
-        format!("\nevent       {}: {}", escape_text(&event.tag), escape_text(&event.data))
+        format!(
+            "\nevent       {}: {}",
+            escape_invisible_text(&event.tag),
+            escape_invisible_text(&event.data)
+        )
     });
     timers.chain(events).collect()
 }
@@ -147,6 +166,8 @@ mod tests {
     #[test]
     fn excerpt_is_one_short_line() {
         assert_eq!(format_excerpt(b"a\nb"), r"a\nb");
+        assert_eq!(format_excerpt(br"a\nb"), r"a\\nb");
+        assert_eq!(format_excerpt("a \u{200b}\u{a0}b".as_bytes()), r"a \u{200b}\u{a0}b");
         assert_eq!(format_excerpt(&[0, 255]), "0x00ff");
         assert_eq!(
             format_excerpt("é".repeat(101).as_bytes()),

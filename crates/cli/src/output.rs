@@ -79,9 +79,18 @@ impl Output {
 
 /// Escapes control characters, line breaks included, so that `text` occupies part of one line.
 pub fn escape_text(text: &str) -> String {
+    escape_characters(text, is_terminal_control)
+}
+
+/// Like [`escape_text`], and also escapes the characters that are invisible or look like a space.
+pub fn escape_invisible_text(text: &str) -> String {
+    escape_characters(text, |character| is_terminal_control(character) || is_invisible(character))
+}
+
+fn escape_characters(text: &str, is_escaped: impl Fn(char) -> bool) -> String {
     let mut escaped = String::with_capacity(text.len());
     for character in text.chars() {
-        if is_terminal_control(character) {
+        if is_escaped(character) {
             escaped.extend(character.escape_default());
         } else {
             escaped.push(character);
@@ -112,6 +121,15 @@ fn escape_lines(text: &str) -> String {
 fn is_terminal_control(character: char) -> bool {
     character.is_control()
         || matches!(character, '\u{61c}' | '\u{200e}' | '\u{200f}' | '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}')
+}
+
+/// Unicode's default-ignorable code points, and blanks other than the space.
+fn is_invisible(character: char) -> bool {
+    (character.is_whitespace() && character != ' ')
+        || matches!(character, '\u{ad}' | '\u{34f}' | '\u{115f}' | '\u{1160}' | '\u{17b4}' | '\u{17b5}'
+            | '\u{180b}'..='\u{180f}' | '\u{200b}'..='\u{200f}' | '\u{2060}'..='\u{206f}' | '\u{2800}'
+            | '\u{3164}' | '\u{fe00}'..='\u{fe0f}' | '\u{feff}' | '\u{ffa0}' | '\u{fff0}'..='\u{fffb}'
+            | '\u{1bca0}'..='\u{1bca3}' | '\u{1d173}'..='\u{1d17a}' | '\u{e0000}'..='\u{e0fff}')
 }
 
 fn print_json<T: Serialize>(value: &T) {

@@ -3,10 +3,12 @@
 //! If every node surveyed every other, one scrape of 1,000 nodes would cost a million requests. So a
 //! few storage nodes survey, and the other nodes ask them.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use tokio::sync::{Notify, watch};
 use tokio::time::Instant;
 use veract_client::Client;
@@ -23,6 +25,8 @@ const REFRESH_INTERVAL_PER_NODE: Duration = Duration::from_millis(3);
 const DEMAND_PERIOD: Duration = Duration::from_secs(65);
 /// A surveyor that was idle runs a survey before it answers.
 const SURVEYOR_TIMEOUT: Duration = ANSWER_TIMEOUT.saturating_add(Duration::from_millis(500));
+/// The wait for the other surveyors once a majority has answered. The answers age meanwhile.
+const MINORITY_TIMEOUT: Duration = Duration::from_millis(250);
 
 fn list_surveyors(registry: &Registry) -> Vec<NodeId> {
     let nodes = registry.nodes().iter();
@@ -36,11 +40,33 @@ fn list_surveyors(registry: &Registry) -> Vec<NodeId> {
 pub async fn fetch_assessment(client: &Client) -> Assessment {
     let client = &client.with_timeout(SURVEYOR_TIMEOUT);
     let ask_surveyor = |node| fetch_json::<Assessment>(client, node, Request::GetAssessment);
-    let answers = join_all(list_surveyors(&client.registry()).into_iter().map(ask_surveyor)).await;
-    match answers.into_iter().flatten().rev().max_by_key(|answer| answer.answering_node_count) {
+    let answers =
+        collect_answers(list_surveyors(&client.registry()).into_iter().map(ask_surveyor).collect())
+            .await;
+    match answers.into_iter().rev().max_by_key(|answer| answer.answering_node_count) {
         Some(assessment) => assessment,
         None => Survey::collect(client).await.assess(),
     }
+}
+
+/// Returns the successful answers in the order of `requests`. A silent minority delays them by
+/// [`MINORITY_TIMEOUT`] at most.
+async fn collect_answers<T, E>(requests: Vec<impl Future<Output = Result<T, E>>>) -> Vec<T> {
+    let (majority, mut answers) = (requests.len() / 2 + 1, BTreeMap::new());
+    let mut pending = FuturesUnordered::new();
+    for (index, request) in requests.into_iter().enumerate() {
+        pending.push(async move { Some((index, request.await.ok()?)) });
+    }
+    while answers.len() < majority
+        && let Some(answer) = pending.next().await
+    {
+        answers.extend(answer);
+    }
+    let deadline = Instant::now() + MINORITY_TIMEOUT;
+    while let Ok(Some(answer)) = tokio::time::timeout_at(deadline, pending.next()).await {
+        answers.extend(answer);
+    }
+    answers.into_values().collect()
 }
 
 /// One node's assessment. It does no work while nobody asks. Clones share it.
@@ -112,5 +138,29 @@ impl Assessor {
             nodes: vec![name],
         };
         Assessment::new(vec![problem], assessment.shard_count, assessment.shard_count, 1)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    async fn answer_after(delay: Duration, answer: Result<u8, ()>) -> Result<u8, ()> {
+        tokio::time::sleep(delay).await;
+        answer
+    }
+
+    #[tokio::test]
+    async fn silent_surveyor_is_awaited_only_without_a_majority() {
+        for (delay, second_answer, expected) in
+            [(DEMAND_PERIOD, Ok(2), [2, 3]), (2 * MINORITY_TIMEOUT, Err(()), [1, 3])]
+        {
+            let requests = vec![
+                answer_after(delay, Ok(1)),
+                answer_after(Duration::ZERO, second_answer),
+                answer_after(Duration::ZERO, Ok(3)),
+            ];
+            assert_eq!(collect_answers(requests).await, expected);
+        }
     }
 }

@@ -8,7 +8,20 @@ use crate::number::{parse_f32, parse_f64, parse_integer};
 use crate::types::{IntegerType, Type};
 use crate::{InterfaceError, Result};
 
-pub(crate) fn encode_value(value_type: &Type, value: Json, output: &mut Vec<u8>) -> Result<()> {
+/// The order in which the items of sets and maps are written.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum ItemOrder {
+    Given,
+    /// By their bytes, so that equal values have equal encodings.
+    Sorted,
+}
+
+pub(crate) fn encode_value(
+    value_type: &Type,
+    value: Json,
+    order: ItemOrder,
+    output: &mut Vec<u8>,
+) -> Result<()> {
     let refuse = |expected: &str| build_mismatch(expected, value);
     match value_type {
         Type::Unit => value.is_null().then_some(()).ok_or_else(|| refuse("null"))?,
@@ -45,33 +58,36 @@ pub(crate) fn encode_value(value_type: &Type, value: Json, output: &mut Vec<u8>)
         Type::Option(inner) => {
             output.push((!value.is_null()).into());
             if !value.is_null() {
-                encode_value(inner, value, output)?;
+                encode_value(inner, value, order, output)?;
             }
         }
         Type::List(item_type) => {
-            encode_list(value, output, |_, item, output| encode_value(item_type, item, output))?
+            encode_list(value, ItemOrder::Given, output, |_, item, output| {
+                encode_value(item_type, item, order, output)
+            })?
         }
         Type::Set(item_type) => {
             let mut keys = UniqueKeys::default();
-            encode_list(value, output, |index, item, output| {
-                keys.encode_key(index, item_type, item, output)
+            encode_list(value, order, output, |index, item, output| {
+                keys.encode_key(index, item_type, item, order, output)
             })?
         }
         Type::Map(pair) => {
             let mut keys = UniqueKeys::default();
-            encode_list(value, output, |index, item, output| {
+            encode_list(value, order, output, |index, item, output| {
                 let items = split_tuple(item, 2)?;
-                keys.encode_key(index, &pair[0], items[0], output)
+                keys.encode_key(index, &pair[0], items[0], order, output)
                     .map_err(|error| error.within(0))?;
-                encode_value(&pair[1], items[1], output).map_err(|error| error.within(1))
+                encode_value(&pair[1], items[1], order, output).map_err(|error| error.within(1))
             })?
         }
         Type::Tuple(types) => {
             for (index, item) in split_tuple(value, types.len())?.into_iter().enumerate() {
-                encode_value(&types[index], item, output).map_err(|error| error.within(index))?;
+                encode_value(&types[index], item, order, output)
+                    .map_err(|error| error.within(index))?;
             }
         }
-        Type::Struct(fields) => encode_struct(fields, value, output)?,
+        Type::Struct(fields) => encode_struct(fields, value, order, output)?,
         Type::Enum(variants) => {
             let found = split_variant(value).and_then(|(name, content)| {
                 Some((variants.iter().position(|(candidate, _)| *candidate == name)?, content))
@@ -80,7 +96,8 @@ pub(crate) fn encode_value(value_type: &Type, value: Json, output: &mut Vec<u8>)
                 found.ok_or_else(|| refuse(&format!("one of {}", list_names(variants))))?;
             let (name, content_type) = &variants[index];
             write_varint(index as u128, output);
-            encode_value(content_type, content, output).map_err(|error| error.within(name))?;
+            encode_value(content_type, content, order, output)
+                .map_err(|error| error.within(name))?;
         }
         integer => {
             encode_integer(integer.as_integer().expect("the other types are above"), value, output)?
@@ -99,11 +116,17 @@ impl UniqueKeys {
         index: usize,
         key_type: &Type,
         key: Json,
+        order: ItemOrder,
         output: &mut Vec<u8>,
     ) -> Result<()> {
         let start = output.len();
-        encode_value(key_type, key, output)?;
-        match self.0.insert(output[start..].to_vec(), index) {
+        encode_value(key_type, key, order, output)?;
+        let mut sorted_key = Vec::new();
+        match order {
+            ItemOrder::Given => encode_value(key_type, key, ItemOrder::Sorted, &mut sorted_key)?,
+            ItemOrder::Sorted => sorted_key.extend(&output[start..]),
+        }
+        match self.0.insert(sorted_key, index) {
             Some(first) => Err(InterfaceError::new(format!("it repeats the key of item {first}"))),
             None => Ok(()),
         }
@@ -125,18 +148,30 @@ fn split_tuple(value: Json<'_>, length: usize) -> Result<Vec<Json<'_>>> {
 
 fn encode_list(
     value: Json,
+    order: ItemOrder,
     output: &mut Vec<u8>,
     mut encode_item: impl FnMut(usize, Json, &mut Vec<u8>) -> Result<()>,
 ) -> Result<()> {
     let items = value.list_items().ok_or_else(|| build_mismatch("an array", value))?;
     write_varint(items.len() as u128, output);
+    let (start, mut sorted_items) = (output.len(), Vec::new());
     for (index, item) in items.into_iter().enumerate() {
         encode_item(index, item, output).map_err(|error| error.within(index))?;
+        if order == ItemOrder::Sorted {
+            sorted_items.push(output.split_off(start));
+        }
     }
+    sorted_items.sort_unstable();
+    output.extend(sorted_items.concat());
     Ok(())
 }
 
-fn encode_struct(fields: &[(String, Type)], value: Json, output: &mut Vec<u8>) -> Result<()> {
+fn encode_struct(
+    fields: &[(String, Type)],
+    value: Json,
+    order: ItemOrder,
+    output: &mut Vec<u8>,
+) -> Result<()> {
     let listed_members = value
         .list_members()
         .ok_or_else(|| build_mismatch(format!("an object with {}", list_names(fields)), value))?;
@@ -158,7 +193,7 @@ fn encode_struct(fields: &[(String, Type)], value: Json, output: &mut Vec<u8>) -
             None if !matches!(field_type, Type::Option(_)) => {
                 Err(InterfaceError::new("the field is missing"))
             }
-            member => encode_value(field_type, *member.unwrap_or(&Json::NULL), output),
+            member => encode_value(field_type, *member.unwrap_or(&Json::NULL), order, output),
         };
         result.map_err(|error| error.within(name))?;
     }

@@ -151,7 +151,7 @@ impl Interface {
     pub fn encode_text(&self, role: Role, text: &JsonText) -> Result<Vec<u8>> {
         let mut bytes = Vec::new();
         self.convert(role, |value_type| {
-            encode::encode_value(value_type, text.get_root(), &mut bytes)
+            encode::encode_value(value_type, text.get_root(), encode::ItemOrder::Given, &mut bytes)
         })?;
         Ok(bytes)
     }

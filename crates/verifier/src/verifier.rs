@@ -192,7 +192,7 @@ impl<'a> Verifier<'a> {
         })
     }
 
-    pub(crate) fn read_entry(&self, process: ProcessId, slot: Slot) -> Result<HashedEntry> {
+    pub fn read_entry(&self, process: ProcessId, slot: Slot) -> Result<HashedEntry> {
         let entries =
             self.read_entries(process, slot..slot.saturating_add(1), LogDetail::Provenance)?;
         entries.into_iter().next().ok_or_else(|| {

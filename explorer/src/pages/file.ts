@@ -203,9 +203,13 @@ export function renderFilePage(): Content[] {
   // A drop that misses the target must not leave the verdict on an earlier file in place.
   addEventListener("dragover", (event) => page.isConnected && event.preventDefault());
   addEventListener("drop", (event) => {
-    if (!page.isConnected || event.target === genesisInput || event.target === idInput) return;
+    const files = [...(event.dataTransfer?.files ?? [])];
+    const isHandledByInput =
+      (event.target === idInput && files.length === 0) ||
+      (event.target === genesisInput && files.length === 1);
+    if (!page.isConnected || isHandledByInput) return;
     event.preventDefault();
-    void chooseFiles([...(event.dataTransfer?.files ?? [])]);
+    void chooseFiles(files);
   });
   return [page];
 }

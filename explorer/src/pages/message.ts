@@ -6,9 +6,7 @@ import {
   findFirstEntry,
   type HashedEntry,
   type Hex,
-  readEvidence,
 } from "@veract/sdk";
-import { describeEntry, describeEvidence, renderRivals } from "../account.js";
 import { fetchStanding, LEADING, renderStanding } from "../bid.js";
 import { findBidOutcome, renderOutcome, renderTimeline, type Step } from "../cascade.js";
 import { type Code, selectOutputCode, UNKNOWN_CODE } from "../code.js";
@@ -29,8 +27,8 @@ import { describeEffects } from "../effects.js";
 import { formatCount, renderMessageLink, renderOutput } from "../format.js";
 import { LiveContent } from "../live.js";
 import { findFixedModule, findModule, getModuleCode } from "../network.js";
-import { listNodeNames } from "../registry.js";
 import { VerifySection } from "../verification-panel.js";
+import { createAccount } from "./message-rivals.js";
 
 /** Each row costs one request for its certified entry. */
 const ROWS_PER_PAGE = 100;
@@ -192,20 +190,7 @@ export async function renderMessagePage(
     getKey: () => (view.isSettled ? "settled" : undefined),
   });
 
-  let hasAllOutcomes = false;
-  const renderAccount = async () => {
-    const evidence = await readEvidence(client, process, slot, module);
-    hasAllOutcomes = evidence.neighbors.every(({ status }) => status);
-    return [
-      renderFields(describeEvidence(evidence, code, listNodeNames(client.registry))),
-      ...renderRivals(evidence, code, (other) => (other ? code : UNKNOWN_CODE)),
-    ];
-  };
-  const account = new LiveContent(renderAccount, {
-    placeholder: [renderFields(describeEntry(entry, code)), renderNote("Loading…")],
-    keepsPlaceholder: true,
-    getKey: () => (hasAllOutcomes ? String(view.isSettled) : undefined),
-  });
+  const account = createAccount(client, entry, module, code);
   const verification = new VerifySection(
     () => ({ kind: "cascade", messageId, process }),
     async (client, level) => ({

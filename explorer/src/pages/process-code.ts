@@ -1,16 +1,17 @@
-/** Which module a process runs now, and who can change that. */
+/** Which module a process runs at a slot, and who can change that. */
 
-import type { Client, Hex } from "@veract/sdk";
+import type { Client, Hex, ProcessCode } from "@veract/sdk";
 import {
   type Content,
   createElement,
   type Fields,
   renderCode,
   renderFields,
+  renderNote,
   renderNotice,
 } from "../dom.js";
-import { renderProcessLink } from "../format.js";
-import { getModuleName, type ProcessInfo } from "../network.js";
+import { formatCount, renderProcessLink } from "../format.js";
+import { getModuleName, getProcessInfo, type ProcessInfo } from "../network.js";
 
 const PUBLIC_KEY_DIGITS = 64;
 
@@ -29,15 +30,10 @@ function describeControl(controller: Hex | null): Fields {
   };
 }
 
-/** The spawn of a process without a controller says everything, so that needs no compute unit. */
-export async function renderProcessCode(
-  client: Client,
-  process: Hex,
+function renderCodeFields(
+  { module, controller, isRetired }: ProcessCode,
   info: ProcessInfo | undefined,
-): Promise<Content[]> {
-  if (info?.isImmutable)
-    return [renderFields({ Module: renderModule(info.module), ...describeControl(null) })];
-  const { module, controller, isRetired } = await client.readCode(process);
+): Content[] {
   if (!module) return [renderNotice("warning", "Not spawned", "No code has started at this id.")];
   if (isRetired) {
     return [
@@ -52,4 +48,19 @@ export async function renderProcessCode(
       ...describeControl(controller),
     }),
   ];
+}
+
+/** Even for an immutable process, only the committee knows whether its spawn has succeeded. */
+export async function renderProcessCode(
+  client: Client,
+  process: Hex,
+  slot: bigint,
+  lastSlot: bigint,
+): Promise<Content[]> {
+  const [code, info] = await Promise.all([
+    client.readCode(process, { slot }),
+    getProcessInfo(client, process),
+  ]);
+  const note = `The code and its control as of slot ${formatCount(slot)}, which later slots may have changed:`;
+  return [slot < lastSlot ? renderNote(note) : "", ...renderCodeFields(code, info)];
 }

@@ -7,6 +7,7 @@ import {
   type HashedEntry,
   type Hex,
   readEntries,
+  UnavailableError,
 } from "@veract/sdk";
 import { type Code, selectOutputCode, UNKNOWN_CODE } from "../code.js";
 import { describeMessage, renderPayload, renderSender } from "../content.js";
@@ -94,6 +95,8 @@ export class ProcessLog {
       this.#entries[0]?.slot === slot
         ? this.#entries
         : (await readEntries(this.client, process, firstSlot, slot)).reverse();
+    if (entries[0]?.slot !== slot)
+      throw new UnavailableError(`the gateway lacks slot ${slot} of ${process}`);
     this.#entries = entries;
     const [codes] = await Promise.all([
       this.#loadCodes(entries),

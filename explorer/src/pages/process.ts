@@ -138,12 +138,16 @@ export class ProcessPage {
 
   async render(client: Client): Promise<Content[]> {
     const { process } = this;
-    await this.#refreshLastSlot(client);
-    const info = await getProcessInfo(client, process);
-    const code = new LiveContent(() => renderProcessCode(client, process, info), {
-      placeholder: [],
-      getKey: () => String(this.#lastSlot),
-    });
+    const loadInfo = async () => {
+      // The client's own refreshes of the registry, which holds the pauses, are 10 s apart.
+      await Promise.all([this.#refreshLastSlot(client), client.refreshRegistry()]);
+      return getProcessInfo(client, process);
+    };
+    const info = await loadInfo();
+    const code = new LiveContent(
+      () => renderProcessCode(client, process, this.#getSlot(), this.#lastSlot),
+      { placeholder: [], getKey: () => `${this.#getSlot()}/${this.#getSlot() < this.#lastSlot}` },
+    );
     const isExample = info !== undefined && info.isImmutable && info.label !== "";
     const state = new LiveContent(() => this.#renderState(client), {
       getKey: () => String(this.#getSlot()),
@@ -156,14 +160,13 @@ export class ProcessPage {
     }));
     const reloadSummary = async () => {
       await this.#checkHistory(client, log.lastEntry);
-      await this.#refreshLastSlot(client);
-      return this.#renderSummary(client, info);
+      return this.#renderSummary(client, await loadInfo());
     };
     const summary = new LiveContent(reloadSummary, {
       placeholder: this.#renderSummary(client, info),
       keepsPlaceholder: true,
     });
-    this.#parts = [summary, state, query.answer, log.content];
+    this.#parts = [summary, code, state, query.answer, log.content];
     this.#verification = new VerifySection(
       () => ({ kind: "process", process, slot: this.#getSlot() }),
       async (client, level) => {

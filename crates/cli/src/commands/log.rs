@@ -7,7 +7,7 @@ use veract_gateway::view::EntryView;
 use veract_protocol::{Action, Body, HashedEntry, Message, ProcessId, Slot};
 
 use crate::connection::TimeoutArguments;
-use crate::display::{format_excerpt, format_status};
+use crate::display::{format_excerpt, format_quoted_excerpt, format_status};
 use crate::failure::CommandResult;
 use crate::json_payload::LogDecoder;
 use crate::options::GlobalOptions;
@@ -110,7 +110,7 @@ fn format_entry(entry: &HashedEntry, last_slot: Slot, value: Option<&Value>) -> 
     };
     let payload = value.map_or_else(
         || format_excerpt(entry.message.payload()),
-        |value| format_excerpt(value.to_string().as_bytes()),
+        |value| format_quoted_excerpt(&value.to_string()),
     );
     format!("{}/{last_slot}  {}  {action} {sender}  {payload}", entry.slot, entry.message_id())
         .trim_end()

@@ -1,11 +1,13 @@
 //! What the example auction's messages and outputs mean for a bid.
 
 use veract_examples::messages::auction::{AuctionMessage, AuctionStatus, Phase};
+use veract_examples::messages::escrow::EscrowMessage;
 use veract_examples::messages::{STATUS_QUERY, decode_payload};
 use veract_examples::{AUCTION, find_module_by_hash};
 use veract_protocol::{Action, Hash, Message, Slot, Status};
 use veract_verifier::{
-    CascadeReport, Evidence, Level, Neighbor, ReplayOptions, Result, VerifiedMessage, Verifier,
+    CascadeReport, Evidence, Level, Neighbor, ProcessReport, ReplayOptions, Result,
+    VerifiedMessage, Verifier,
 };
 
 /// A bid's `Reserve` is the fourth message that runs. Until its answer, the cascade has no branch.
@@ -86,6 +88,48 @@ pub fn explain_bid(report: &CascadeReport, evidence: &Evidence) -> Option<String
     executed.enumerate().find_map(explain_message)
 }
 
+/// Replays the auction of `evidence` to `slot`, by default the last.
+fn replay_status(
+    verifier: &Verifier,
+    evidence: &Evidence,
+    slot: Option<Slot>,
+) -> Result<(ProcessReport, Option<AuctionStatus>)> {
+    let options = ReplayOptions { level: Level::Segment, slot, ..ReplayOptions::default() };
+    let (report, state) = verifier.replay_process(evidence.entry.process(), &options)?;
+    let answer = verifier.run_query(&state, STATUS_QUERY)?;
+    Ok((report, decode_payload(&answer.output).ok().filter(|_| state.module() == evidence.module)))
+}
+
+/// Whether the seller's `Credit` has succeeded. If it fails, the auction removes and refunds its
+/// leader. The auction has closed after `open_slot`, and by `closed_slot`.
+fn is_seller_paid(
+    verifier: &Verifier,
+    evidence: &Evidence,
+    mut open_slot: Slot,
+    mut closed_slot: Slot,
+) -> Result<bool> {
+    while open_slot + 1 < closed_slot {
+        let slot = open_slot.midpoint(closed_slot);
+        match replay_status(verifier, evidence, Some(slot))?.1 {
+            Some(AuctionStatus { phase: Phase::Closed, .. }) => closed_slot = slot,
+            _ => open_slot = slot,
+        }
+    }
+    let mut sender = verifier.read_entry(evidence.entry.process(), closed_slot)?.message_id();
+    for message in verifier.verify_cascade(sender, Level::Segment)?.messages {
+        if message.parent == Some(sender)
+            && let entry = verifier.read_entry(message.process, message.slot)?
+            && let Ok(EscrowMessage::Credit { .. }) = decode_payload(entry.message.payload())
+        {
+            match message.status {
+                Status::Deferred => sender = message.message_id,
+                status => return Ok(status == Status::Success),
+            }
+        }
+    }
+    Ok(false)
+}
+
 /// For a bid, replays its auction to the last slot, and says whether the bid leads or has won.
 /// `cascade_slots` are the auction's slots in the bid's cascade: a deferred bid runs in a later one.
 pub fn read_standing(
@@ -97,26 +141,27 @@ pub fn read_standing(
     if !is_bid(&entry.message, *module) {
         return Ok(None);
     }
-    let options = ReplayOptions { level: Level::Segment, ..ReplayOptions::default() };
-    let (report, state) = verifier.replay_process(entry.process(), &options)?;
-    let answer = verifier.run_query(&state, STATUS_QUERY)?;
-    let status = decode_payload(&answer.output).ok().filter(|_| state.module() == *module);
+    let (report, status) = replay_status(verifier, evidence, None)?;
     let Some(AuctionStatus { phase, leader, .. }) = status else { return Ok(None) };
     let is_closed = phase == Phase::Closed;
-    let verdict =
-        match (leader.is_some_and(|leader| cascade_slots.contains(&leader.slot)), is_closed) {
-            (true, true) => "the bid won",
-            (true, false) => "the bid leads, and has not won yet",
-            (false, true) => "the bid lost",
-            (false, false) => "the bid does not lead",
-        };
+    let is_final = match leader {
+        Some(leader) if is_closed => is_seller_paid(verifier, evidence, leader.slot, report.slot)?,
+        _ => is_closed,
+    };
+    let verdict = match leader.is_some_and(|leader| cascade_slots.contains(&leader.slot)) {
+        true if is_final => "the bid won",
+        true => "the bid leads, and has not won yet",
+        false if is_closed => "the bid lost",
+        false => "the bid does not lead",
+    };
     let leader = leader.map_or("no bid".to_owned(), |leader| {
         format!("the bid of {} in slot {}", leader.amount, leader.slot)
     });
     let phase = match phase {
         Phase::Open => "open, and is led by",
         Phase::Closing => "closing, and is led by",
-        Phase::Closed => "closed, and was won by",
+        Phase::Closed if is_final => "closed, and was won by",
+        Phase::Closed => "closed, but its seller is not paid yet, and it is led by",
     };
     Ok(Some(format!(
         "{verdict}: at its last slot, {}, the auction is {phase} {leader} (replayed from slot {})",

@@ -23,8 +23,8 @@ use veract_verifier::{
 
 use self::auction::{explain_bid, is_bid, is_rejected_bid, read_standing};
 use self::content::Decoder;
-use crate::display::{format_bytes, format_excerpt, format_status};
-use crate::output::{escape_text, format_table};
+use crate::display::{format_bytes, format_quoted_excerpt, format_status};
+use crate::output::{escape_invisible_text, format_table};
 use crate::verification::format_nodes;
 
 /// Further outcomes and trusted states are only counted.
@@ -324,7 +324,7 @@ impl Account {
                 std::cmp::Ordering::Equal => "this message".to_owned(),
                 std::cmp::Ordering::Greater => format!("{distance} after"),
             };
-            let content = format_excerpt(message.content.as_bytes());
+            let content = format_quoted_excerpt(&message.content);
             let outcome = message.outcome.clone().unwrap_or_default();
             [message.slot.to_string(), order, message.sender.clone(), content, outcome]
         };
@@ -357,10 +357,11 @@ impl fmt::Display for Account {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { process, message, scheduler, .. } = self;
         let join_lines = |lines: &[String]| {
-            Vec::from_iter(lines.iter().map(|line| escape_text(line))).join("\n            ")
+            Vec::from_iter(lines.iter().map(|line| escape_invisible_text(line)))
+                .join("\n            ")
         };
         writeln!(formatter, "who         {}", message.sender)?;
-        let content = escape_text(&message.content);
+        let content = escape_invisible_text(&message.content);
         writeln!(formatter, "sent        {content}, as message {}", message.message_id)?;
         // The words for a message that a module describes need not hold all of its bytes.
         if message.payload_json.is_some() || self.module_name == Some(AUCTION.name) {
@@ -381,7 +382,7 @@ impl fmt::Display for Account {
             writeln!(
                 formatter,
                 "since then  {}; no bundle of the bid proves this",
-                escape_text(standing)
+                escape_invisible_text(standing)
             )?;
         }
         writeln!(formatter, "trusts      {}", join_lines(&self.trusts))?;

@@ -54,6 +54,8 @@ function listGenesisUrls({ nodes }: Genesis): string[] {
 
 export class Connection {
   #refreshTime = -Infinity;
+  /** The wall clock at `#refreshTime`. */
+  #refreshWallTime = 0;
   /** From this machine's clock to the network's. */
   #clockOffsetMs = 0;
   /** Whether the time that a gateway last reported differs from the corrected clock. */
@@ -98,7 +100,7 @@ export class Connection {
       if (next === base) break;
       if (next.version > this.registry.version) this.registry = next;
     }
-    this.#refreshTime = performance.now();
+    [this.#refreshTime, this.#refreshWallTime] = [performance.now(), Date.now()];
     return this.registry;
   }
 
@@ -148,7 +150,10 @@ export class Connection {
   }
 
   get #hasRecentRegistry(): boolean {
-    return performance.now() - this.#refreshTime <= MAX_REGISTRY_AGE_MS;
+    const ageMs = performance.now() - this.#refreshTime;
+    // After a step of the wall clock or a suspension, both the age and the clock's offset are unknown.
+    const stepUs = (Date.now() - this.#refreshWallTime - ageMs) * 1000;
+    return ageMs <= MAX_REGISTRY_AGE_MS && Math.abs(stepUs) <= MAX_TIMESTAMP_SKEW;
   }
 
   /** Refreshes the registry unless it is recent, and returns its version. */

@@ -11,7 +11,7 @@ import type { Client } from "./client.js";
 import { raceWithTimeout } from "./gateway-pool.js";
 
 /** Slots on each side of a message that are searched for its rivals. */
-const SEARCHED_SLOT_COUNT = 32n;
+export const SEARCHED_SLOT_COUNT = 32n;
 /** A position needs no compute unit, so results that take longer are reported as unknown. */
 const RESULT_TIMEOUT_MS = 3000;
 
@@ -27,7 +27,8 @@ export async function readEntries(
     const start = entries.length > 0 ? { after: entries.at(-1) } : { from };
     const page = await client.readLog(process, { ...start, to });
     entries.push(...page.entries);
-    if (page.entries.length === 0 || from + BigInt(entries.length) > page.lastSlot) break;
+    // `lastSlot` may be that of a lagging replica. A gateway confirms only an empty page with the leader.
+    if (page.entries.length === 0) break;
   }
   return entries;
 }
@@ -77,6 +78,8 @@ export async function readEvidence(
     client.readLog(process, { from: slot, to: slot, provenance: true }),
     readEntries(client, process, from, slot + SEARCHED_SLOT_COUNT),
   ]);
+  if (schedulers.length === 0 || from + BigInt(entries.length) <= slot)
+    throw new UnavailableError(`the gateway lacks slot ${slot} of ${process}`);
   const results = await readTimelyResults(client, entries);
   const codeSlots = entries.flatMap(({ message, slot }) =>
     message.kind !== "timer" && getModule(message.body) ? slot : [],

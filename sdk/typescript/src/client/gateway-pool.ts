@@ -12,6 +12,10 @@ import { OutageDiagnosis } from "./health.js";
 const INITIAL_HEDGE_DELAY_MS = 2000;
 /** Without a bound, four paused gateways in a row would use up the default timeout. */
 const MAX_HEDGE_DELAY_MS = 4000;
+/** A response whose chunks are further apart has stalled. */
+const MAX_CHUNK_INTERVAL_MS = 1500;
+/** In this last part of the timeout, a response that still trickles in delays no other attempt. */
+const RESERVED_TIMEOUT_SHARE = 1 / 3;
 const INITIAL_BACKOFF_MS = 50;
 const MAX_BACKOFF_MS = 1000;
 /** A refusal without proof ends a request only if a second gateway agrees. */
@@ -72,27 +76,40 @@ export class GatewayPool {
    */
   async runOperation<T>(operation: (gateway: Gateway) => Promise<T>): Promise<T> {
     const controller = new AbortController();
-    const startAttempt = (url: string) =>
-      operation(new Gateway(url, controller.signal)).then(
+    const gateways = new Map<string, Gateway>();
+    const startAttempt = (url: string) => {
+      const gateway = new Gateway(url, controller.signal);
+      gateways.set(url, gateway);
+      return operation(gateway).then(
         (value) => ({ url, value }),
         (error: unknown) => ({ url, error }),
       );
+    };
+    const isDownloading = () =>
+      [...gateways.values()].some(
+        ({ lastChunkTime }) => performance.now() - lastChunkTime < MAX_CHUNK_INTERVAL_MS,
+      );
     const startDiagnosis = () => this.#diagnosis.startLookup(this.#urls, controller.signal);
     const diagnosisTimer = setTimeout(startDiagnosis, this.timeoutMs / 2);
-    return this.#runAttempts(startAttempt).finally(() => {
+    return this.#runAttempts(startAttempt, isDownloading).finally(() => {
       clearTimeout(diagnosisTimer);
       controller.abort();
     });
   }
 
-  async #runAttempts<T>(startAttempt: (url: string) => Promise<Attempt<T>>): Promise<T> {
+  async #runAttempts<T>(
+    startAttempt: (url: string) => Promise<Attempt<T>>,
+    isDownloading: () => boolean,
+  ): Promise<T> {
     const deadline = performance.now() + this.timeoutMs;
     const idleUrls = [...this.#urls];
     const attempts = new Map<string, Promise<Attempt<T>>>();
     const failures = new Map<string, Error>();
     let backoffMs = INITIAL_BACKOFF_MS;
     while (performance.now() < deadline) {
-      const url = idleUrls.shift();
+      // A second download would share a slow link with the first.
+      const hasSpareTime = deadline - performance.now() > this.timeoutMs * RESERVED_TIMEOUT_SHARE;
+      const url = hasSpareTime && isDownloading() ? undefined : idleUrls.shift();
       if (url) attempts.set(url, startAttempt(url));
       const hedgeDelayMs = Math.min(
         INITIAL_HEDGE_DELAY_MS * 2 ** (attempts.size - 1),

@@ -72,6 +72,11 @@ function parseJson(text: string): unknown {
 
 /** A gateway for the duration of one attempt, which `signal` ends. */
 export class Gateway {
+  /** The bytes of all response bodies so far. */
+  receivedByteCount = 0;
+  /** The time of the last chunk of a response that has not ended yet. */
+  lastChunkTime = -Infinity;
+
   constructor(
     readonly url: string,
     private readonly signal: AbortSignal,
@@ -130,13 +135,22 @@ export class Gateway {
   async *#readChunks(response: Response): AsyncGenerator<Uint8Array> {
     const reader = response.body?.getReader();
     if (!reader) return;
+    // Node's `fetch` stops following the signal once its request is garbage-collected.
+    const cancelReader = () => void reader.cancel().catch(() => undefined);
+    this.signal.addEventListener("abort", cancelReader);
+    if (this.signal.aborted) cancelReader();
     try {
       for (;;) {
         const { done, value } = await reader.read().catch(this.#throwUnavailable);
+        if (this.signal.aborted) this.#throwUnavailable(this.signal.reason);
         if (done) return;
+        this.receivedByteCount += value.length;
+        this.lastChunkTime = performance.now();
         yield value;
       }
     } finally {
+      this.lastChunkTime = -Infinity;
+      this.signal.removeEventListener("abort", cancelReader);
       await reader.cancel().catch(() => undefined);
     }
   }

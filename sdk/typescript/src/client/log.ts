@@ -28,6 +28,8 @@ import { defineReadRule } from "./refusals.js";
 const STREAM_IDLE_TIMEOUT_MS = 20_000;
 /** Comments prove nothing, so after this many in a row another gateway is asked. */
 const MAX_KEEP_ALIVE_COUNT = 4;
+/** Bounds a page whose bytes keep arriving. It doubles whenever it ends one, so any link suffices. */
+const INITIAL_PAGE_TIMEOUT_MS = 60_000;
 const RECONNECT_DELAY_MS = 100;
 
 export interface LogRange extends Start {
@@ -40,7 +42,7 @@ export interface LogRange extends Start {
 export interface LogEntries {
   /** A prefix of the requested range. */
   entries: HashedEntry[];
-  /** The end of the log according to the gateway. It has no proof. */
+  /** The end of the log according to the gateway, which has no proof, or a later slot that the client has verified. */
   lastSlot: bigint;
   /** With `provenance`, the node that signed each entry's slot. Otherwise it is empty. */
   schedulers: number[];
@@ -72,11 +74,16 @@ export async function readLog(
   knownSlot: bigint,
 ): Promise<LogEntries> {
   const { from, cursor } = resolveStart(start);
-  checkRange(from, to);
+  checkRange(cursor?.slot ?? from, to);
   if (cursor) await checkCursor(connection, process, cursor);
   const request = {
     path: `${getProcessPath(process)}/log`,
-    query: { from, to, provenance, proof_only: true },
+    query: {
+      ...(cursor && cursor.slot === to ? { after: formatCursor(cursor) } : { from }),
+      to,
+      provenance,
+      proof_only: true,
+    },
   };
   const rule = defineReadRule(connection, { process, slot: 1n });
   return connection.fetchVerified(request, rule, (context, json) => {
@@ -89,7 +96,11 @@ export async function readLog(
     if (provenance) checkProvenance(context, page, entries);
     const requested = entries.filter(({ slot }) => slot <= (to ?? slot));
     const schedulers = provenance ? listSchedulers(page).slice(0, requested.length) : [];
-    return { entries: requested, lastSlot: page.lastSlot, schedulers };
+    const lastSlot = [knownSlot, entries.at(-1)?.slot ?? 0n].reduce(
+      (highest, slot) => (slot > highest ? slot : highest),
+      page.lastSlot,
+    );
+    return { entries: requested, lastSlot, schedulers };
   });
 }
 
@@ -110,6 +121,7 @@ async function* streamPages<T extends Cursor>(
   url: string,
   path: string,
   position: Position,
+  limits: { pageTimeoutMs: number },
   signal: AbortSignal | undefined,
   check: PageCheck<T>,
 ): AsyncGenerator<T[]> {
@@ -130,10 +142,22 @@ async function* streamPages<T extends Cursor>(
       check(context, value, sinceVersion, position),
     );
   };
+  const waitForPage = async () => {
+    const [reading, startTime] = [readPage().then((page) => ({ page })), performance.now()];
+    for (;;) {
+      const byteCount = gateway.receivedByteCount;
+      const outcome = await raceWithTimeout([reading], STREAM_IDLE_TIMEOUT_MS);
+      if (outcome || gateway.receivedByteCount === byteCount) return outcome?.page;
+      if (performance.now() - startTime >= limits.pageTimeoutMs) {
+        limits.pageTimeoutMs *= 2;
+        return undefined;
+      }
+    }
+  };
   try {
     let emptyPageCount = 0;
     while (!signal?.aborted && emptyPageCount < MAX_KEEP_ALIVE_COUNT) {
-      const page = await raceWithTimeout([readPage()], STREAM_IDLE_TIMEOUT_MS);
+      const page = await waitForPage();
       if (!page) return;
       if (page.length > 0) Object.assign(position, resolveStart({ after: page.at(-1) }));
       emptyPageCount = page.length > 0 ? 0 : emptyPageCount + 1;
@@ -158,6 +182,7 @@ export async function* subscribePages<T extends Cursor>(
   const [path, position] = [getProcessPath(process), resolveStart(start)];
   checkRange(position.from, undefined);
   const rule = defineReadRule(connection, { process, slot: 1n });
+  const limits = { pageTimeoutMs: INITIAL_PAGE_TIMEOUT_MS };
   while (!signal?.aborted) {
     // A stream of another history fails like any invalid one, and this check then names the cause.
     if (position.cursor) await checkCursor(connection, process, position.cursor);
@@ -170,7 +195,15 @@ export async function* subscribePages<T extends Cursor>(
       }
       return gateway.url;
     });
-    yield* streamPages(connection, url, `${path}/${resource}/events`, position, signal, check);
+    yield* streamPages(
+      connection,
+      url,
+      `${path}/${resource}/events`,
+      position,
+      limits,
+      signal,
+      check,
+    );
     connection.pool.demoteGateway(url);
     await raceWithTimeout([], RECONNECT_DELAY_MS);
   }

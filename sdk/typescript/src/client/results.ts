@@ -78,8 +78,9 @@ export async function readResults(
   knownSlot: bigint,
 ): Promise<AttestedResult[]> {
   const { from, cursor } = resolveStart(start);
-  checkRange(from, to);
+  checkRange(cursor?.slot ?? from, to);
   if (cursor) await checkCursor(connection, process, cursor);
+  if (from > (to ?? from)) return [];
   const request = {
     path: `${getProcessPath(process)}/results`,
     query: { from, to, proof_only: true },

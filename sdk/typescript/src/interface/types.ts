@@ -1,7 +1,8 @@
 /** Checks the types of an interface description, and builds their converters. */
 
 import { describeError, ensure, InvalidInputError } from "../errors.js";
-import { encodeHex, encodePayload, getTypeTag } from "../protocol/bytes.js";
+import { decodeHex, encodeHex, encodePayload, getTypeTag } from "../protocol/bytes.js";
+import { Writer } from "../protocol/codec.js";
 import {
   type Converter,
   defineFixedBytes,
@@ -102,20 +103,36 @@ function defineList(item: Converter): Converter {
   };
 }
 
+/** Sets and maps write their items to it in the order of their bytes, so that equal values have equal encodings. */
+class SortingWriter extends Writer {}
+
+/** Writes `value`, and returns the bytes that it has added in hexadecimal. */
+function writeAndReadBack(converter: Converter, writer: Writer, value: unknown): string {
+  const start = writer.length;
+  converter.write(writer, value);
+  return encodeHex(writer.getBytes().subarray(start));
+}
+
 /** A list of what `defineItem` builds around `key`. A guest would keep only one of two equal keys. */
 function defineKeyedList(key: Converter, defineItem: (key: Converter) => Converter): Converter {
   return {
     read: defineList(defineItem(key)).read,
     write(writer, value) {
+      const isSorted = writer instanceof SortingWriter;
       const indexes = new Map<string, number>();
-      const writeKey: Converter["write"] = (_, element) => {
-        const start = writer.length;
-        key.write(writer, element);
-        const encoded = encodeHex(writer.getBytes().subarray(start));
+      const writeKey: Converter["write"] = (output, element) => {
+        const written = writeAndReadBack(key, output, element);
+        const encoded = isSorted ? written : writeAndReadBack(key, new SortingWriter(), element);
         ensure(!indexes.has(encoded), () => `it repeats the key of item ${indexes.get(encoded)}`);
         indexes.set(encoded, indexes.size);
       };
-      defineList(defineItem({ ...key, write: writeKey })).write(writer, value);
+      const item = defineItem({ ...key, write: writeKey });
+      const items: string[] = [];
+      const recordItem: Converter["write"] = (output, element) =>
+        void items.push(writeAndReadBack(item, output, element));
+      defineList(isSorted ? { ...item, write: recordItem } : item).write(writer, value);
+      const sortedBytes = decodeHex(items.sort().join(""));
+      writer.bytes.set(sortedBytes, writer.length - sortedBytes.length);
     },
   };
 }

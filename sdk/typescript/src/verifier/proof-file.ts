@@ -56,6 +56,7 @@ export async function openProofFile(registry: Registry, file: Uint8Array) {
     decodeText(file.subarray(0, MAGIC.length)) === MAGIC,
     "the file is not a Veract proof file",
   );
+  ensure(file.length > MAGIC.length, `the file ends after ${file.length} bytes`);
   ensureEqual("proof file version", file[MAGIC.length] ?? 0, FILE_VERSION);
   const { networkId, registryUpdate, proof } = decode(proofFileCodec, file);
   ensureEqual("network id of the file", networkId, registry.networkId);

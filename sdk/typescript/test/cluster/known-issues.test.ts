@@ -2,13 +2,11 @@
 
 import assert from "node:assert/strict";
 import { after, test } from "node:test";
-import { setTimeout as sleep } from "node:timers/promises";
 import { Client, SecretKey, verifyProcess } from "@veract/sdk";
 import { encodeUnsigned } from "../../src/vm/binary.js";
 import { TestCluster } from "../support/cluster.js";
 import { expectFailure } from "../support/expect-failure.js";
 import { readModule } from "../support/fixtures.js";
-import { startServer } from "../support/mock-gateway.js";
 
 const cluster = await TestCluster.start();
 after(() => cluster.stop());
@@ -60,50 +58,6 @@ test("a module with deep operand stacks is verified", async () => {
   expectFailure(() => assert.equal(error, undefined));
 });
 
-test("a subscription yields a page that a slow link delivers in 25 s", async (context) => {
-  const { process } = await client.spawnProcess(key, await readModule("counter"));
-  const gatewayUrl = cluster.getNode("scheduler-0").http_url;
-  const readFirstSlot = async (delaySeconds: number) => {
-    const controller = new AbortController();
-    const { signal } = controller;
-    const slowUrl = await startServer(context, ({ url = "" }, response) => {
-      const forwardSlowly = async () => {
-        const { body } = await fetch(gatewayUrl + url, { signal });
-        let slowByteCount = url.includes("/events") ? delaySeconds : 0;
-        if (slowByteCount > 0) response.on("close", () => controller.abort());
-        for await (let chunk of body as AsyncIterable<Uint8Array>) {
-          for (; slowByteCount > 0 && chunk.length > 0; slowByteCount--) {
-            response.write(chunk.subarray(0, 1));
-            chunk = chunk.subarray(1);
-            await sleep(1000, undefined, { signal });
-          }
-          response.write(chunk);
-        }
-        response.end();
-      };
-      forwardSlowly().catch(() => response.destroy());
-    });
-    const reader = await Client.connect({ genesis: cluster.genesis, gatewayUrls: [slowUrl] });
-    const { value } = await reader.subscribeLog(process, { signal }).next();
-    controller.abort();
-    return value?.slot;
-  };
-  assert.equal(await readFirstSlot(1), 1n);
-  const slot = await readFirstSlot(25);
-  expectFailure(() => assert.equal(slot, 1n));
-});
-
-test("the time for a message's expiry survives a step of the local clock", async (context) => {
-  const sender = await cluster.connectClient();
-  // A slow test must not reach the client's periodic check of its clock.
-  const uptimeMs = performance.now();
-  context.mock.method(performance, "now", () => uptimeMs);
-  const initialTimeMs = await sender.getNetworkTime();
-  context.mock.method(Date, "now", () => initialTimeMs - 3_600_000);
-  const timeMs = await sender.getNetworkTime();
-  expectFailure(() => assert.ok(timeMs > initialTimeMs - 30_000, "the time follows the step"));
-});
-
 test("a cascade with 20 MB of control characters in its outputs settles", async () => {
   const { genesis } = cluster;
   const gatewayUrls = [cluster.getNode("scheduler-0").http_url];
@@ -114,4 +68,27 @@ test("a cascade with 20 MB of control characters in its outputs settles", async 
     .then(({ outcome }) => outcome.status, String);
   assert.match(outcome, /success|response size in bytes/);
   assert.equal(outcome, "success");
+});
+
+test("a feed with a large result in each of many shards is read", async (context) => {
+  const shardCount = 104;
+  const layout = "--schedulers 1 --compute 3 --storage 1";
+  const wideCluster = await TestCluster.startWithShards(shardCount, layout.split(" "));
+  context.after(() => wideCluster.stop());
+  const { genesis } = wideCluster;
+  const gatewayUrls = [wideCluster.getNode("scheduler-0").http_url];
+  const reader = await Client.connect({ genesis, gatewayUrls, timeoutMs: 180_000 });
+  const module = await reader.uploadModule(await readModule("stress"), key);
+  const payload = `echo ${"x".repeat(1_040_000)}`;
+  for (let firstShard = 0; firstShard < shardCount; firstShard += 8) {
+    const spawnProcess = (_: unknown, index: number) =>
+      reader.spawnProcess(key, module, { shard: firstShard + index, payload });
+    await Promise.all(Array.from({ length: 8 }, spawnProcess));
+  }
+  const outcome = await reader
+    .readProcessFeed({ owner: key.publicKey })
+    .next()
+    .then(({ value }) => value?.outcome.status, String);
+  assert.match(String(outcome), /success|response size in bytes/);
+  expectFailure(() => assert.equal(outcome, "success"));
 });

@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { execFile } from "node:child_process";
-import { mkdtemp, readFile, rm } from "node:fs/promises";
+import { mkdtemp, readdir, readFile, rm, writeFile } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { Client, type Genesis, parseGenesis, SecretKey } from "@veract/sdk";
@@ -60,7 +60,30 @@ export class TestCluster {
   ) {}
 
   static async start(layout = SMALL_LAYOUT): Promise<TestCluster> {
-    const directory = await mkdtemp(join(tmpdir(), "veract-typescript-"));
+    return TestCluster.#startIn(await mkdtemp(join(tmpdir(), "veract-typescript-")), layout);
+  }
+
+  /** Only an inventory sets `shardCount`. It names the ports that a first cluster has reserved. */
+  static async startWithShards(shardCount: number, layout: string[]): Promise<TestCluster> {
+    const { directory, genesis } = await TestCluster.start(layout);
+    await runClusterCommand(directory, "down");
+    for (const name of await readdir(directory))
+      await rm(join(directory, name), { recursive: true });
+    const nodes = genesis.nodes.map(
+      ({ role, address }) =>
+        `[[nodes]]\nrole = "${role}"\nhosts = ["127.0.0.1"]\nport = ${address.split(":")[1]}\n`,
+    );
+    const path = join(directory, "inventory.toml");
+    await writeFile(
+      path,
+      `admission = "open"\n[parameters]\nshard_count = ${shardCount}\n${nodes.join("")}`,
+    );
+    const { exitCode, stderr } = await runVeract("network", "init", path, "--out", directory);
+    assert.equal(exitCode, 0, stderr);
+    return TestCluster.#startIn(directory, []);
+  }
+
+  static async #startIn(directory: string, layout: string[]): Promise<TestCluster> {
     await runClusterCommand(directory, "up", ...layout);
     const { nodes } = (await runClusterCommand(directory, "status")) as { nodes: NodeStatus[] };
     const networkFile = join(directory, "network.toml");

@@ -1,0 +1,61 @@
+/** Responses that arrive slowly or never end. */
+
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import type { ServerResponse } from "node:http";
+import { test } from "node:test";
+import { GatewayPool } from "../../src/client/gateway-pool.js";
+import { Gateway } from "../../src/client/gateway.js";
+import { startServer } from "../support/mock-gateway.js";
+
+test("a response that a slow link can carry within the timeout arrives", async (context) => {
+  // The responses share one byte per 100 ms, so one of 60 bytes takes 6 s by itself.
+  const transfers: { response: ServerResponse; byteCount: number }[] = [];
+  const timer = setInterval(() => {
+    const transfer = transfers.shift();
+    if (!transfer) return;
+    if (++transfer.byteCount === 60) return void transfer.response.end("1");
+    transfer.response.write(" ");
+    transfers.push(transfer);
+  }, 100);
+  context.after(() => clearInterval(timer));
+  const startGateway = () =>
+    startServer(context, ({ url }, response) => {
+      if (url === "/v1/network") transfers.push({ response, byteCount: 0 });
+      else response.destroy();
+    });
+  const outcome = await new GatewayPool(await Promise.all([1, 2, 3].map(startGateway)), 9000)
+    .runOperation((gateway) => gateway.fetchJson({ path: "network" }))
+    .catch(String);
+  assert.equal(outcome, 1);
+});
+
+test("a request passes a gateway whose response trickles without end", async (context) => {
+  const slowUrl = await startServer(context, (_, response) => {
+    const timer = setInterval(() => response.write(" "), 100);
+    response.on("close", () => clearInterval(timer));
+  });
+  const honestUrl = await startServer(context, (_, response) => response.end("1"));
+  const pool = new GatewayPool([slowUrl, honestUrl], 15_000);
+  assert.equal(await pool.runOperation((gateway) => gateway.fetchJson({ path: "network" })), 1);
+});
+
+test(
+  "an aborted stream closes although fetch has lost its signal",
+  { timeout: 30_000 },
+  async (context) => {
+    let closure: Promise<unknown> | undefined;
+    const url = await startServer(context, (_, response) => {
+      closure = once(response, "close");
+      response.write("data:1\n");
+    });
+    const originalFetch = fetch;
+    context.mock.method(globalThis, "fetch", (input: URL) => originalFetch(input));
+    const controller = new AbortController();
+    const events = new Gateway(url, controller.signal).streamEvents({ path: "events" });
+    assert.equal((await events.next()).value, 1);
+    controller.abort();
+    await closure;
+    await assert.rejects(events.next(), /aborted/);
+  },
+);
