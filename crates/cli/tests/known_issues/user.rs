@@ -27,15 +27,14 @@ pub fn start_closed_network(host: &str) -> ClusterDirectory {
 
 pub struct User<'a> {
     pub directory: &'a Path,
-    pub public_key: String,
 }
 
 impl<'a> User<'a> {
     /// Creates `user.key` in the directory of `cluster`.
     pub fn new(cluster: &'a Cluster) -> Self {
         let directory = &cluster.directory().0;
-        let key = run_json(directory, "key generate --out user.key");
-        Self { directory, public_key: key["public_key"].as_str().unwrap().to_owned() }
+        run_json(directory, "key generate --out user.key");
+        Self { directory }
     }
 
     /// Builds `veract ARGUMENTS --json`, which signs with this user's key.

@@ -1,6 +1,6 @@
 /** Collects the signatures that synchronous checks require, and verifies them concurrently. */
 
-import { ensure } from "../errors.js";
+import { ensure, StaleAnswerError } from "../errors.js";
 import type { Hex } from "./bytes.js";
 import { type Decoded, defineList, defineStruct, u16 } from "./codec.js";
 import type { Role } from "./genesis.js";
@@ -86,7 +86,22 @@ export async function runChecks<T>(
   onProgress?: (completed: number, total: number) => void,
 ): Promise<T> {
   const context = new CheckContext(registry);
-  const result = check(context);
+  let result: T;
+  try {
+    result = check(context);
+  } catch (error) {
+    // Only an answer with valid signatures is merely stale.
+    if (error instanceof StaleAnswerError) await verifyRequiredSignatures(context);
+    throw error;
+  }
+  await verifyRequiredSignatures(context, onProgress);
+  return result;
+}
+
+async function verifyRequiredSignatures(
+  context: CheckContext,
+  onProgress?: (completed: number, total: number) => void,
+): Promise<void> {
   const required = [...context.required.values()];
   for (let start = 0; start < required.length; start += MAX_CONCURRENT_VERIFICATIONS) {
     const batch = required.slice(start, start + MAX_CONCURRENT_VERIFICATIONS);
@@ -98,5 +113,4 @@ export async function runChecks<T>(
     );
     onProgress?.(start + batch.length, required.length);
   }
-  return result;
 }
