@@ -44,7 +44,7 @@ impl PortableModule {
         );
         let module = Module::new(&engine, veract_vm::rewrite_module(bytes).unwrap()).unwrap();
         let mut linker = build_linker(&engine).unwrap();
-        // This host implements version 1. It refuses to redefine those imports, and stubs the others.
+        // This host implements version 1 and `read_payload_prefix`. It stubs the other imports.
         for import in module.imports() {
             let (name, signature) = (import.name().to_owned(), import.ty().func().unwrap().clone());
             _ = linker.func_new("veract", import.name(), signature, move |_, _, _| {
@@ -146,6 +146,7 @@ fn build_linker(engine: &Engine) -> Result<Linker<CallData>, Error> {
             Ok(data.payload.len() as u32)
         })
     })?;
+    linker.func_wrap("veract", "read_payload_prefix", read_payload_prefix)?;
     linker.func_wrap("veract", "send", send_message)?;
     linker.func_wrap("veract", "spawn", spawn_process)?;
     linker.func_wrap("veract", "set_timer", |caller: HostCaller, wake_time: u64| {
@@ -172,6 +173,14 @@ fn build_linker(engine: &Engine) -> Result<Linker<CallData>, Error> {
         })
     })?;
     Ok(linker)
+}
+
+fn read_payload_prefix(caller: HostCaller, pointer: u32, length: u32) -> Result<(), Error> {
+    run_host_call(caller, |memory, data| {
+        require_limit(length as usize <= data.payload.len(), "read beyond the payload")?;
+        get_range(memory, pointer, length)?.copy_from_slice(&data.payload[..length as usize]);
+        Ok(length)
+    })
 }
 
 fn send_message(
