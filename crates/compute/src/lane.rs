@@ -3,6 +3,7 @@
 mod shards;
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::{Arc, atomic::AtomicBool};
 
 use veract_machine::{Address, Instant, LatencyHistogram, MachineStatus, Peer, define_histogram};
 use veract_protocol::{
@@ -40,6 +41,8 @@ pub struct LaneUnit {
     join_count: u64,
     /// Whether the next recovery is the first, and its seats are from the registry of the node's start.
     is_registry_cached: bool,
+    /// Whether any lane of this node has compared its registry with that of another site.
+    has_asked_other_site: Arc<AtomicBool>,
     /// Finished recoveries whose obligations the executor takes over in steps.
     recoveries: VecDeque<(u64, Recovery)>,
     /// The joined shards whose recovery waits for the site's storage.
@@ -77,6 +80,7 @@ impl LaneUnit {
         options: ComputeOptions,
         seed: u64,
         is_registry_cached: bool,
+        has_asked_other_site: Arc<AtomicBool>,
     ) -> Self {
         Self {
             memory_budget_bytes: options.memory_budget_bytes,
@@ -85,6 +89,7 @@ impl LaneUnit {
             recovering: BTreeMap::new(),
             join_count: 0,
             is_registry_cached,
+            has_asked_other_site,
             recoveries: VecDeque::new(),
             unstarted: Vec::new(),
             site: SiteMonitor::default(),

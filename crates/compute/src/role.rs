@@ -1,6 +1,6 @@
 //! Connects the compute unit's logic to its host.
 
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, atomic::AtomicBool};
 
 use veract_machine::{Address, Instant, Machine, MachineStatus, Peer, RegistryFollower, Role};
 use veract_protocol::{
@@ -18,6 +18,7 @@ pub struct ComputeRole {
     options: ComputeOptions,
     modules: OnceLock<Result<Arc<ModuleCache>>>,
     startup_registry_version: OnceLock<RegistryVersion>,
+    has_asked_other_site: Arc<AtomicBool>,
 }
 
 impl ComputeRole {
@@ -27,6 +28,7 @@ impl ComputeRole {
             options,
             modules: OnceLock::new(),
             startup_registry_version: OnceLock::new(),
+            has_asked_other_site: Arc::default(),
         }
     }
 
@@ -59,7 +61,13 @@ impl Role for ComputeRole {
         });
         let io = Io::new(self.identity.clone(), lane, modules.clone()?, registry, seed);
         let is_registry_cached = registry.version() == startup_version;
-        let unit = LaneUnit::new(io, self.options.clone(), seed, is_registry_cached);
+        let unit = LaneUnit::new(
+            io,
+            self.options.clone(),
+            seed,
+            is_registry_cached,
+            self.has_asked_other_site.clone(),
+        );
         Ok(ComputeMachine::Lane(Box::new(unit)))
     }
 }

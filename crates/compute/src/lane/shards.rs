@@ -1,6 +1,7 @@
 //! Joins and leaves shards as the registry and the control lane's leader require.
 
 use std::collections::BTreeSet;
+use std::sync::atomic::Ordering::Relaxed;
 
 use veract_machine::{Address, Instant};
 use veract_protocol::{
@@ -218,9 +219,13 @@ impl LaneUnit {
         let number = self.join_count;
         self.recovering.extend(shards.iter().map(|shard| (*shard, number)));
         let is_registry_cached = std::mem::take(&mut self.is_registry_cached);
+        let has_asked_other_site = self.has_asked_other_site.clone();
         self.io.start_task(async move |io| {
-            if is_registry_cached {
+            // A unit may learn of its site, and of its seats there, from a lagging replica.
+            let has_site = io.registry().get_site(io.identity.node_id).is_some();
+            if is_registry_cached || (has_site && !has_asked_other_site.load(Relaxed)) {
                 storage::wait_for_registry(&io).await;
+                has_asked_other_site.fetch_or(has_site, Relaxed);
             }
             let (registry, unit) = (io.registry(), io.identity.node_id);
             let is_followed = |shard: &ShardId| {
