@@ -10,9 +10,9 @@
 | An earlier slot showed today's module and controller. | The request named no slot. | It does, and the page says so. |
 | "Its funds were released" while they were held. | The text followed from the output `outbid`. | It follows from the result of the `Release`. |
 | A rival without an escrow stayed undecided. | It fails outside the auction's log. | The page reads its cascade. |
-| With all schedulers down, storage nodes were told to check their disks. | Their shards were unserved, so they were demoted. | Open. |
+| With all schedulers down, storage nodes were told to check their disks. | Their shards were unserved, so they were demoted. | That notice is omitted while a whole role is down. |
 | A file of 8 bytes had "a newer format". | The missing version was read as 0. | It is reported as incomplete. |
 
-**Tests.** `explorer/test/accuracy.test.ts`; `excerpt_is_one_short_line`.
+**Tests.** `explorer/test/accuracy.test.ts`; `excerpt_is_one_short_line`; `storage_node_is_not_blamed_while_all_schedulers_are_down`.
 
 **Cost.** The module of an immutable process is shown only while its committee answers. Excerpts in the command line's text output double each backslash.

@@ -162,12 +162,16 @@ fn describe_low_disk(node: &Node, disks: &Disks) -> Option<Problem> {
 
 pub(crate) fn list_problems(survey: &Survey) -> Vec<Problem> {
     let mut problems = Vec::new();
+    // No leader can serve a shard while a whole role is down, so a demotion then blames nobody.
+    let is_role_running = |role| survey.list_answers().any(|(node, _)| node.role == role);
+    let has_workers = is_role_running(NodeRole::Scheduler) && is_role_running(NodeRole::Compute);
     for node in survey.registry.nodes() {
         // A drained node has no work, so its failure costs nothing.
         let severity = if node.status == NodeStatus::Draining { Notice } else { Degraded };
         match survey.answers.get(&node.id) {
             Some(Ok(answer)) => {
                 let mut local_problems = list_local_problems(node, &answer.observation);
+                local_problems.retain(|problem| has_workers || problem.kind != Demoted);
                 local_problems.extend(describe_suspension(node));
                 if let Some(problem) = describe_displacement(survey, node, &answer.observation) {
                     local_problems.retain(|other| other.kind != NodeUnready);

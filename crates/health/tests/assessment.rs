@@ -420,3 +420,13 @@ fn accusation_counts_only_from_the_role_that_can_observe_it() {
     let nodes = survey.assess().problems.into_iter().flat_map(|problem| problem.nodes);
     assert_eq!(Vec::from_iter(nodes), ["scheduler-1", "compute-2"]);
 }
+
+#[test]
+fn storage_node_is_not_blamed_while_all_schedulers_are_down() {
+    let mut survey = build_survey(3);
+    let lanes = &mut get_answer(&mut survey, "storage-0").observation.report.lanes;
+    lanes[0].gauges.insert("replication_is_demoted".to_owned(), 1);
+    stop_node(&mut survey, "scheduler-0");
+    stop_node(&mut survey, "scheduler-1");
+    assert_problems(&survey, &[(Outage, NoScheduler), (Degraded, NodeDown), (Degraded, NodeDown)]);
+}
