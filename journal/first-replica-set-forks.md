@@ -23,7 +23,8 @@ under the tolerance of set 0, although the registry listed later sets. A node th
 
 **What cannot be detected.** A node that has only the genesis file and its key, with no other file that it ever wrote, is in exactly the state
 of its first start, at which it must be able to start the network. That takes a host that is set up again from the files of
-`network init`, or a key directory that the node cannot write, and it takes a majority of the original nodes. The operations guide says to
+`network init`, or a key directory that the node cannot write, and no answer to its poll may come from a node that has the registry.
+This fix alone did not achieve the latter: see [polls-omit-later-sets.md](polls-omit-later-sets.md). The operations guide says to
 copy `network.registry` to such a host. The copy beside the key is written in the background, just after the change.
 
 **Tests.** `membership::only_original_node_with_an_empty_disk_waits_for_the_added_nodes` and

@@ -7,6 +7,7 @@
 **Fix.** Replicas beyond a minority of a lane go to a site that has at least half of the storage nodes, if there is one. Placement decides which certificates are valid, so
 the rule cannot change for stored records. It applies from the new administrator command `set_sites_v2`, which `network init`, `set-site` and `add-node --site` use
 in a network with a `replication_factor`. An existing network changes with its next such command, and then moves its replicas one at a time.
+Until then [its status says so](upgrade-keeps-minority-site-placement.md).
 
 Some layouts have no solution: with a factor of 4 and three sites of equal size, one site holds half of each lane.
 

@@ -11,6 +11,9 @@ members that answer. Until then it waits, and at its timeout it exits 3 with the
 number voids it if another change comes between. Counting admitted keys would not be enough: a member that is down for good, and not yet removed,
 strands the lane just as well.
 
+That check was wrong in both directions: see [removal-counts-gated-replica.md](removal-counts-gated-replica.md) and
+[cancelled-additions-block-lanes.md](cancelled-additions-block-lanes.md).
+
 The registry cannot enforce this itself, because it does not know which set each lane has reached, and its rules must stay those under which stored records were accepted.
 
 **Test.** `grown_tiers::removal_without_waiting_is_refused_while_a_lane_needs_the_node_for_a_quorum`.

@@ -52,6 +52,8 @@ pub enum ProblemKind {
     Demoted,
     SlowSettlement,
     DiskLow,
+    RegistryUnsaved,
+    PlacementOutdated,
     Throttled,
     Paused,
 }

@@ -50,7 +50,7 @@ fn build_problem(
 
 /// Returns the replicas of `lane` whose fsyncs explain `commit_ms`, if no quorum avoids them.
 fn blame_disks(survey: &Survey, lane: LaneId, commit_ms: u64) -> Option<(Vec<String>, String)> {
-    let replicas = survey.registry.get_replicas(lane);
+    let replicas = survey.get_active_replicas(lane);
     let get_sync_ms =
         |node: &NodeId| Some(survey.find_answer(*node)?.observation.disks.volumes.first()?.sync_ms);
     // A commit waits for the fsync in progress, and then for its own.

@@ -14,6 +14,7 @@ mod observation;
 mod policy_rules;
 mod rules;
 mod settlement_rules;
+mod site_rules;
 mod survey;
 
 pub use assessment::{Assessment, Problem, ProblemKind, Severity};

@@ -64,6 +64,7 @@ pub fn list_local_problems(node: &Node, observation: &Observation) -> Vec<Proble
         }),
         describe_demotion(node, observation),
         describe_low_disk(node, &observation.disks),
+        describe_unsaved_registry(node, observation),
     ];
     problems.into_iter().flatten().collect()
 }
@@ -158,6 +159,15 @@ fn describe_low_disk(node: &Node, disks: &Disks) -> Option<Problem> {
     );
     let remedy = "Enlarge the disk, add a volume, or pause the busiest owners.";
     Some(build_problem(Notice, DiskLow, node, predicate, remedy))
+}
+
+fn describe_unsaved_registry(node: &Node, observation: &Observation) -> Option<Problem> {
+    let error = sanitize_text(observation.registry_file_error.as_ref()?);
+    let predicate =
+        format!("may not know the current storage nodes after the loss of its disk: {error}");
+    let remedy = "Let it write the directory of its key, or copy the current network.registry \
+                  there. Then restart it.";
+    Some(build_problem(Notice, RegistryUnsaved, node, predicate, remedy))
 }
 
 pub(crate) fn list_problems(survey: &Survey) -> Vec<Problem> {

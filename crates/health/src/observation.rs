@@ -34,6 +34,8 @@ pub struct Observation {
     pub stalled_percent: u8,
     /// What this node has repeatedly seen other nodes do in the last seconds.
     pub accusations: Vec<(Misconduct, NodeId)>,
+    /// Why the registry file beside this storage node's key lacks the last membership change.
+    pub registry_file_error: Option<String>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -120,6 +122,7 @@ impl Observation {
             moved_lanes,
             stalled_percent,
             accusations,
+            registry_file_error: None,
         }
     }
 }

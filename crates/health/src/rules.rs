@@ -2,6 +2,7 @@
 
 use crate::{
     Assessment, Survey, conduct_rules, latency_rules, node_rules, policy_rules, settlement_rules,
+    site_rules,
 };
 
 impl Survey {
@@ -15,6 +16,7 @@ impl Survey {
         problems.extend(conduct_rules::list_problems(self));
         problems.extend(latency_rules::list_problems(self));
         problems.extend(policy_rules::list_problems(&self.registry));
+        problems.extend(site_rules::describe_outdated_placement(&self.registry));
         Assessment::new(problems, shard_count, blocked_shard_count, self.list_answers().count())
     }
 }

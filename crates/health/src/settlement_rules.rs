@@ -91,7 +91,7 @@ impl Findings<'_> {
         let mut failures = BTreeMap::<(ProblemKind, String, Inabilities), Vec<LaneId>>::new();
         let (mut working_lanes, mut stalled_lanes) = (Vec::new(), Vec::new());
         for lane in registry.parameters().lanes().chain([LaneId::CONTROL]) {
-            let replicas = registry.get_replicas(lane);
+            let replicas = survey.get_active_replicas(lane);
             let inabilities = list_inabilities(survey, replicas, lane);
             let (working_count, quorum) =
                 (replicas.len() - inabilities.len(), replicas.len() / 2 + 1);

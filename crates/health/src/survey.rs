@@ -149,10 +149,24 @@ impl Survey {
         let predecessor = replicas.iter().find(|(node, other)| *node != leader && has_moved(other));
         let is_new = self.find_answer(leader).is_some_and(|answer| has_moved(&answer.observation));
         let silent = || {
-            let mut replicas = self.registry.get_replicas(lane).iter().copied();
+            let mut replicas = self.get_active_replicas(lane).iter().copied();
             replicas.find(|node| is_new && self.find_answer(*node).is_none())
         };
         Some(self.get_name(predecessor.map(|(node, _)| *node).or_else(silent).unwrap_or(leader)))
+    }
+
+    /// Returns the replica set that the ready replicas of `lane` have reached, or else the latest.
+    pub(crate) fn get_active_replicas(&self, lane: LaneId) -> &[NodeId] {
+        let answers = self.list_answers().filter(|(node, _)| node.role == NodeRole::Storage);
+        let reports = answers.flat_map(|(_, answer)| &answer.observation.report.lanes);
+        let reports = reports
+            .filter(|report| report.lane == lane && report.get_gauge("replication_is_gated") == 0);
+        let gauges = ["replication_membership", "replication_is_changing_membership"];
+        let active = match reports.map(|report| gauges.map(|name| report.get_gauge(name))).max() {
+            Some([membership, 1]) => self.registry.get_replica_sets(lane).get(membership as usize),
+            _ => None,
+        };
+        active.map_or(self.registry.get_replicas(lane), Vec::as_slice)
     }
 
     /// Returns the schedulers that hold a shard of `lane` and answered, each once.

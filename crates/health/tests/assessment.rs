@@ -10,8 +10,8 @@ use veract_health::{
 use veract_protocol::testing::{build_descriptor, build_genesis, derive_key};
 use veract_protocol::wire::{Holder, LaneStatus};
 use veract_protocol::{
-    AdministratorCommand, Conviction, Hash, LaneId, MembershipChange, Node, NodeId, NodeRole,
-    Parameters, Registry, RegistryChange, SECOND,
+    AdministratorCommand, Conviction, Genesis, Hash, LaneId, MembershipChange, Node, NodeId,
+    NodeRole, Parameters, Registry, RegistryChange, SECOND, SiteAssignment,
 };
 
 const TIME: u64 = 1_000_000 * SECOND;
@@ -32,7 +32,10 @@ fn build_answer(registry: &Registry, node: &Node) -> Answer {
 
 /// Returns the survey of a healthy network with two schedulers and three storage nodes.
 fn build_survey(compute_count: usize) -> Survey {
-    let genesis = build_genesis(Parameters::default(), 2, compute_count, 3);
+    build_healthy_survey(build_genesis(Parameters::default(), 2, compute_count, 3))
+}
+
+fn build_healthy_survey(genesis: Genesis) -> Survey {
     let registry = Registry::new(genesis).unwrap();
     let build_status = |lane| {
         let holder = Some(Holder { scheduler: NodeId(0), epoch: 1 });
@@ -429,4 +432,53 @@ fn storage_node_is_not_blamed_while_all_schedulers_are_down() {
     stop_node(&mut survey, "scheduler-0");
     stop_node(&mut survey, "scheduler-1");
     assert_problems(&survey, &[(Outage, NoScheduler), (Degraded, NodeDown), (Degraded, NodeDown)]);
+}
+
+fn change_membership(survey: &mut Survey, change: MembershipChange) {
+    let (registry, key) = (&survey.registry, derive_key("administrator"));
+    let command =
+        AdministratorCommand::sign(registry.network_id(), &key, registry.command_count(), change);
+    change_registry(survey, RegistryChange::Membership(command));
+}
+
+#[test]
+fn added_storage_nodes_count_for_a_quorum_only_once_a_lane_has_reached_their_set() {
+    let mut survey = build_survey(3);
+    for index in 3..6 {
+        let descriptor = build_descriptor(NodeRole::Storage, index);
+        change_membership(&mut survey, MembershipChange::Add(descriptor));
+        stop_node(&mut survey, &format!("storage-{index}"));
+    }
+    for (membership, can_settle) in [(0, true), (3, false)] {
+        let gauges =
+            [("replication_membership", membership), ("replication_is_changing_membership", 1)];
+        for index in 0..3 {
+            let report =
+                &mut get_answer(&mut survey, &format!("storage-{index}")).observation.report;
+            for lane in &mut report.lanes {
+                lane.gauges.extend(gauges.map(|(name, value)| (name.to_owned(), value)));
+            }
+        }
+        assert_eq!(survey.assess().can_settle, can_settle);
+    }
+}
+
+#[test]
+fn earlier_placement_of_a_quorum_in_a_minority_site_is_a_notice() {
+    let parameters = Parameters {
+        lane_count: 4,
+        shard_count: 8,
+        replication_factor: Some(3),
+        ..Parameters::default()
+    };
+    let mut survey = build_healthy_survey(build_genesis(parameters, 4, 3, 5));
+    let (large, small) = survey.registry.get_replicas(LaneId::CONTROL).split_at(3);
+    let assignments = [("large", large), ("small", small)]
+        .map(|(site, nodes)| SiteAssignment { site: Some(site.to_owned()), nodes: nodes.to_vec() });
+    change_membership(&mut survey, MembershipChange::SetSites(assignments.to_vec()));
+    let assessment = assert_problems(&survey, &[(Notice, PlacementOutdated)]);
+    assert!(assessment.problems[0].remedy.contains("set-site large=storage-0"));
+    let change = survey.registry.build_site_change(assignments[..1].to_vec());
+    change_membership(&mut survey, change);
+    assert_problems(&survey, &[]);
 }

@@ -131,10 +131,15 @@ impl Node {
             tokio::task::spawn_blocking(|| remove_record_when_ready(host, data_directory));
         }
         let cache_file = self.config.data_directory.join(registry_cache::FILE_NAME);
-        tokio::spawn(maintain_registry_cache(host.subscribe_registry(), cache_file));
+        tokio::spawn(maintain_registry_cache(
+            host.subscribe_registry(),
+            cache_file,
+            Arc::default(),
+        ));
         if self.descriptor.role == veract_protocol::NodeRole::Storage {
             let registry_file = get_node_registry_path(&self.config.key_file);
-            tokio::spawn(maintain_registry_cache(host.subscribe_registry(), registry_file));
+            let error = self.sources.registry_file_error.clone();
+            tokio::spawn(maintain_registry_cache(host.subscribe_registry(), registry_file, error));
             let data_directory = self.config.data_directory.clone();
             tokio::spawn(crate::registry_offers::offer_registry(host.clone(), data_directory));
         }

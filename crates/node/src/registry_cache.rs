@@ -11,6 +11,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tokio::sync::watch;
 use veract_client::Client;
 use veract_config::{
@@ -23,6 +24,9 @@ const RETRY_DELAY: Duration = Duration::from_secs(5);
 /// After these errors, only the next change causes another attempt.
 const READ_ONLY_ERRORS: [ErrorKind; 2] =
     [ErrorKind::PermissionDenied, ErrorKind::ReadOnlyFilesystem];
+
+/// Why the last write of a registry file failed.
+pub(crate) type WriteError = Arc<Mutex<Option<String>>>;
 
 /// Returns `registry` with the cached records applied. They are verified, and damage is ignored.
 pub(crate) fn apply_cached_registry(
@@ -53,6 +57,7 @@ fn count_changes(registry: &Registry) -> (u64, usize, RecoveryEpoch) {
 pub(crate) async fn maintain_registry_cache(
     mut registries: watch::Receiver<Arc<Registry>>,
     path: PathBuf,
+    write_error: WriteError,
 ) {
     let (genesis, saved_path) = (registries.borrow().genesis().clone(), path.clone());
     let read_saved = move || apply_registry_file(Registry::new(genesis).ok()?, &saved_path).ok();
@@ -62,7 +67,10 @@ pub(crate) async fn maintain_registry_cache(
         let changed = registries.wait_for(|registry| count_changes(registry) != saved_counts);
         let Ok(registry) = changed.await.map(|registry| registry.clone()) else { return };
         let client = Client::new(registry.clone());
-        match save_registry(&client, registry.version(), path.clone()).await {
+        let result = save_registry(&client, registry.version(), path.clone()).await;
+        let file_error = result.as_ref().err().filter(|error| error.is::<ConfigError>());
+        *write_error.lock() = file_error.map(ToString::to_string);
+        match result {
             Ok(()) => saved_counts = count_changes(&registry),
             Err(error) => {
                 tracing::warn!(%error, "cannot cache the registry");

@@ -74,9 +74,11 @@ pub(crate) fn apply_stored_registry(
     if registry.find_node_by_key(key).is_some() || !config.data_directory.join("wal").exists() {
         return Ok(registry);
     }
-    let store =
-        Store::open(Arc::new(open_disk(config)?), registry.network_id(), StoreOptions::default())
-            .map_err(|error| describe_disk_error(config, error))?;
+    let disk = Arc::new(open_disk(config)?);
+    // The store refuses a restored directory before this call.
+    read_disk_origin(&config.data_directory)?;
+    let store = Store::open(disk, registry.network_id(), StoreOptions::default())
+        .map_err(|error| describe_disk_error(config, error))?;
     let stored = read_stored_registry(&store, &registry)
         .map_err(|error| describe_disk_error(config, error))?;
     Ok(if stored.is_later_than(&registry) { Arc::unwrap_or_clone(stored) } else { registry })

@@ -1,18 +1,12 @@
 //! The restart gate's state and thresholds. `veract-models` checks these rules.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    ops::RangeInclusive,
-};
+use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use veract_protocol::{LaneId, NodeId, Registry, get_term_epoch};
 
 use crate::{
-    clock::Uptime,
-    later_sets::excludes_later_sets,
-    log::Position,
-    membership::{get_active_range, has_majority},
+    clock::Uptime, later_sets::KnownSets, log::Position, membership::has_majority,
     sync_queue::WriteOffset,
 };
 
@@ -66,6 +60,7 @@ pub(crate) struct PollAnswer {
     pub origin: DiskOrigin,
     pub term: u64,
     pub last: Position,
+    /// The latest replica set that the log shows to be certified.
     pub certified_membership: u32,
     pub last_membership: u32,
 }
@@ -83,6 +78,8 @@ pub(crate) struct Poll {
     pub answers: BTreeMap<NodeId, PollAnswer>,
     /// The index of the replica set that counts instead of those which the answers report.
     pub forced_membership: Option<u32>,
+    /// The latest replica sets that a member has sent because the poller's registry lacked them.
+    pub later_sets: Option<Box<KnownSets>>,
 }
 
 /// Returns how many of `member_count` disks may be rolled back and not yet caught up at once.
@@ -108,30 +105,39 @@ pub(crate) fn intersects_quorums(
 }
 
 /// Returns whether the members that answered `poller`, all of which may have restarted, hold every
-/// committed block of a log. The memberships are the highest that they reported.
+/// committed block of a log that skips no set. The memberships are the highest that they reported.
 pub fn is_restart_quorum(
     poller: NodeId,
     replica_sets: &[Vec<NodeId>],
     (certified_membership, last_membership): (u32, u32),
     has_answered: impl Fn(NodeId) -> bool,
 ) -> bool {
-    let sets = replica_sets.get(get_active_range(certified_membership, last_membership));
+    let first = certified_membership.clamp(last_membership.saturating_sub(1), last_membership);
+    let sets = replica_sets.get(first as usize..=last_membership as usize);
     sets.is_some_and(|sets| sets.iter().all(|set| intersects_quorums(poller, set, &has_answered)))
 }
 
 impl Poll {
     /// Returns the indexes of the replica sets in which an earlier incarnation may have counted.
-    pub fn get_memberships(&self) -> RangeInclusive<usize> {
+    pub fn get_memberships(&self) -> BTreeSet<usize> {
         if let Some(forced) = self.forced_membership {
-            return get_active_range(forced, forced);
+            return BTreeSet::from([forced as usize]);
         }
         // A log of an earlier epoch may name sets of an abandoned registry.
         let get_epoch = |answer: &PollAnswer| get_term_epoch(answer.last.term);
         let epoch = self.answers.values().map(get_epoch).max();
         let answers = self.answers.values().filter(|answer| Some(get_epoch(answer)) == epoch);
         let certified = answers.clone().map(|answer| answer.certified_membership).max();
-        let last = answers.map(|answer| answer.last_membership).max();
-        get_active_range(certified.unwrap_or(0), last.unwrap_or(0))
+        let certified = certified.unwrap_or(0);
+        // Leaders with different registries may have proposed different successors of that set.
+        let current = answers.filter(|answer| answer.certified_membership == certified);
+        let indexes = current.map(|answer| answer.last_membership).chain([certified]);
+        indexes.map(|index| index as usize).collect()
+    }
+
+    /// Returns the sets of [`Self::get_memberships`], unless `replica_sets` lacks one.
+    fn select_sets<'a>(&self, replica_sets: &'a [Vec<NodeId>]) -> Option<Vec<&'a Vec<NodeId>>> {
+        self.get_memberships().into_iter().map(|index| replica_sets.get(index)).collect()
     }
 
     /// Returns the poll that decides on a loss. It counts the latest of `replica_sets` if that holds
@@ -185,34 +191,42 @@ impl Poll {
                 || intersects_quorums(poller, members, |member| self.answers.contains_key(&member))
                     && (!has_restored_disk || intact.count() > count_minority(members))
         };
-        replica_sets.get(self.get_memberships()).is_some_and(|sets| sets.iter().all(covers_set))
+        self.select_sets(replica_sets).is_some_and(|sets| sets.into_iter().all(covers_set))
     }
 
     /// Returns whether the answers show that `lane` has not gone on in a later set than they report.
     pub fn has_latest_membership(&self, poller: NodeId, registry: &Registry, lane: LaneId) -> bool {
-        let last_membership = *self.get_memberships().end();
-        let Some(members) = registry.get_replica_sets(lane).get(last_membership) else {
-            return false;
+        let Some(sets) = self.select_sets(registry.get_replica_sets(lane)) else { return false };
+        let has_ready_witness = |members: &Vec<NodeId>| {
+            let answers = members.iter().filter_map(|member| self.answers.get(member));
+            answers.filter(|answer| answer.is_ready).count() > count_minority(members)
         };
-        let answers = members.iter().filter_map(|member| self.answers.get(member));
+        if sets.into_iter().all(has_ready_witness) {
+            return true;
+        }
+        let own = KnownSets::new(registry, lane);
+        let later = self.later_sets.as_deref().filter(|later| later.version > own.version);
         let has_answered = |node| self.answers.contains_key(&node);
-        answers.filter(|answer| answer.is_ready).count() > count_minority(members)
-            || excludes_later_sets(poller, registry, lane, last_membership, has_answered)
+        later.unwrap_or(&own).excludes_unreported_sets(
+            poller,
+            &self.get_memberships(),
+            has_answered,
+        )
     }
 
     /// Returns whether operators have accepted data loss on a majority of every replica set.
     pub fn is_overridden(&self, replica_sets: &[Vec<NodeId>]) -> bool {
         let is_overridden =
             |member| self.answers.get(&member).is_some_and(|answer| answer.is_overridden);
-        let sets = replica_sets.get(self.get_memberships());
+        let sets = self.select_sets(replica_sets);
         sets.is_some_and(|sets| sets.iter().all(|members| has_majority(members, is_overridden)))
     }
 
     /// Returns the most up-to-date log of a voter. A learner's log could never win an election.
     pub fn get_floor(&self, replica_sets: &[Vec<NodeId>]) -> Position {
-        let voters =
-            replica_sets.get(self.get_memberships()).unwrap_or(replica_sets).iter().flatten();
-        voters
+        let sets = self.select_sets(replica_sets).unwrap_or_else(|| replica_sets.iter().collect());
+        sets.into_iter()
+            .flatten()
             .filter_map(|voter| self.answers.get(voter))
             .map(|answer| answer.last)
             .max()

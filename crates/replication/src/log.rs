@@ -11,6 +11,8 @@ use raft::{
 use veract_protocol::{BlockMetadata, Certificate, HashedBlock, Height, LaneId, Vote};
 use veract_store::{LaneLog, Store};
 
+use crate::membership::ActiveMemberships;
+
 /// Blocks in one message.
 pub(crate) const MAX_BATCH_BLOCKS: usize = 512;
 /// Block bytes in one message, unless it holds a single block.
@@ -37,6 +39,8 @@ pub(crate) struct Log {
     last_block: Option<Arc<HashedBlock>>,
     /// All blocks from this height on name the same replica set.
     membership_height: Height,
+    /// The replica set from which the log has moved to that of its last block.
+    previous_membership: u32,
     committed_height: Height,
     certificate: Option<Arc<Certificate>>,
     /// The replica set that counts as certified before the first certificate. The log of cuts
@@ -71,6 +75,13 @@ pub fn read_batch(lane_log: &LaneLog, heights: RangeInclusive<Height>) -> Vec<By
     })
 }
 
+/// Returns the set whose quorum the change in block `first` needs besides that of its own set.
+fn get_previous_membership(parent: Option<BlockMetadata>, first: BlockMetadata) -> u32 {
+    // The first block of a term changes the set only in a recovery, or as the seed of the cuts.
+    let parent = parent.filter(|parent| parent.term == first.term);
+    parent.map_or(first.membership.saturating_sub(1), |parent| parent.membership)
+}
+
 impl Log {
     /// Blocking.
     pub fn open(store: &Store, lane: LaneId, raft_id: u64) -> Self {
@@ -85,6 +96,7 @@ impl Log {
             last: Position::default(),
             last_block: None,
             membership_height: 0,
+            previous_membership: 0,
             committed_height: lane_log.get_committed_height(),
             certificate: lane_log.get_certificate().map(Arc::new),
             lane_log,
@@ -99,6 +111,34 @@ impl Log {
         self.last = Position { term: self.lane_log.get_term(height).unwrap_or(0), height };
         self.last_block = self.lane_log.read_block(height).ok();
         self.membership_height = height;
+        self.previous_membership = self.read_previous_membership().unwrap_or_default();
+    }
+
+    /// Searches the uncommitted blocks for the last change. Returns `None` if the certificate names
+    /// the previous set, or if a block is damaged.
+    fn read_previous_membership(&self) -> Option<u32> {
+        let mut first = self.last_block.as_ref()?.metadata;
+        if first.membership <= self.get_certified_membership().saturating_add(1) {
+            return None;
+        }
+        while first.height > self.committed_height {
+            let parent = match first.height {
+                1 => None,
+                height => Some(self.lane_log.read_block(height - 1).ok()?.metadata),
+            };
+            match parent {
+                Some(parent) if parent.membership == first.membership => first = parent,
+                _ => return Some(get_previous_membership(parent, first)),
+            }
+        }
+        Some(first.membership)
+    }
+
+    pub fn get_active_memberships(&self) -> ActiveMemberships {
+        let last = self.get_last_membership();
+        // A leader leaves only a certified set, although this log may lack that certificate.
+        let certified = self.get_certified_membership().max(self.previous_membership).min(last);
+        ActiveMemberships { certified, last }
     }
 
     pub fn get_last(&self) -> Position {
@@ -167,8 +207,11 @@ impl Log {
 
     pub fn append(&mut self, block: Arc<HashedBlock>) {
         let BlockMetadata { term, height, membership, .. } = block.metadata;
-        if self.get_last_metadata().is_none_or(|previous| previous.membership != membership) {
+        let parent = self.get_last_metadata();
+        if parent.is_none_or(|parent| parent.membership != membership) {
             self.membership_height = height;
+            self.previous_membership =
+                parent.map_or(0, |parent| get_previous_membership(Some(parent), block.metadata));
         }
         self.last = Position { term, height };
         self.last_block = Some(block.clone());

@@ -1,24 +1,19 @@
 //! Which nodes vote in a lane, which only receive its blocks, and which should lead it.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    ops::RangeInclusive,
-};
+use std::collections::{BTreeMap, BTreeSet};
 
 use veract_protocol::{LaneId, NodeId, RecoveryEpoch, Registry, RegistryVersion, SiteId};
 
 use crate::compute_short_hash;
 
-/// Returns the indexes of the replica sets that must each supply a quorum.
+/// The indexes of the replica sets that must each supply a quorum. They differ during a change.
 ///
 /// A set takes effect with its first block. Until one of its blocks is certified, the previous set
-/// must agree too, so that a poll of the previous set cannot miss the change.
-pub(crate) fn get_active_range(
-    certified_membership: u32,
-    last_membership: u32,
-) -> RangeInclusive<usize> {
-    let first = certified_membership.clamp(last_membership.saturating_sub(1), last_membership);
-    first as usize..=last_membership as usize
+/// must agree too, so that neither an election nor a poll of the previous set can miss the change.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct ActiveMemberships {
+    pub certified: u32,
+    pub last: u32,
 }
 
 /// Replicas of one site, of which one passes packets on to the others.
@@ -46,11 +41,13 @@ fn assign_relay_groups(
 #[derive(Default)]
 pub(crate) struct Membership {
     /// The arguments from which this view was derived.
-    source: Option<(RangeInclusive<usize>, u32, RegistryVersion, RecoveryEpoch)>,
+    source: Option<(ActiveMemberships, u32, RegistryVersion, RecoveryEpoch)>,
     /// One set, or two during a change. Empty while the registry is behind the log.
     active_sets: Vec<Vec<NodeId>>,
     /// The next step towards the registry's latest set.
     pub next_set: Option<Vec<NodeId>>,
+    /// The index of `next_set`.
+    pub next_membership: u32,
     /// The nodes of the active sets and the next set.
     pub replicas: BTreeSet<NodeId>,
     /// The nodes of the last certified set and all later sets.
@@ -69,15 +66,20 @@ impl Membership {
     pub fn new(
         registry: &Registry,
         lane: LaneId,
-        active: RangeInclusive<usize>,
+        active: ActiveMemberships,
         announced: u32,
         max_fan_out: usize,
     ) -> Self {
         let sets = registry.get_replica_sets(lane);
-        let active_sets = sets.get(active.clone()).unwrap_or_default().to_vec();
-        let next_set = sets.get(active.end() + 1).cloned();
+        let certified = if announced == active.last { announced } else { active.certified };
+        let indexes = BTreeSet::from([certified as usize, active.last as usize]);
+        let active_sets: Option<Vec<_>> =
+            indexes.into_iter().map(|index| sets.get(index).cloned()).collect();
+        let active_sets = active_sets.unwrap_or_default();
+        let next_index = registry.find_next_membership(lane, active.last as usize);
+        let next_set = next_index.map(|index| sets[index].clone());
         let first_known =
-            sets.len().saturating_sub(1).min((announced as usize).max(*active.start()));
+            sets.len().saturating_sub(1).min(announced.max(active.certified) as usize);
         let is_shared_log = lane.0 >= registry.parameters().lane_count;
         let leaders = select_preferred_leaders(registry, is_shared_log);
         let mut ranking = registry.get_replicas(lane).to_vec();
@@ -103,13 +105,14 @@ impl Membership {
             relay_candidates,
             active_sets,
             next_set,
+            next_membership: next_index.unwrap_or_default() as u32,
         }
     }
 
     pub fn is_current(
         &self,
         registry: &Registry,
-        active: RangeInclusive<usize>,
+        active: ActiveMemberships,
         announced: u32,
     ) -> bool {
         self.source == Some((active, announced, registry.version(), registry.recovery_epoch()))
@@ -118,6 +121,15 @@ impl Membership {
     /// Returns the set that the last block names.
     pub fn get_voters(&self) -> &[NodeId] {
         self.active_sets.last().map_or(&[], Vec::as_slice)
+    }
+
+    /// Returns the voters of the `raft` crate, of which every quorum of the active sets is a majority.
+    /// It elects a sole voter without ballots, so during a change that one gets the previous set too.
+    pub fn list_library_voters(&self) -> BTreeSet<NodeId> {
+        match self.get_voters() {
+            [_] => self.active_sets.iter().flatten().copied().collect(),
+            voters => voters.iter().copied().collect(),
+        }
     }
 
     pub fn is_changing(&self) -> bool {

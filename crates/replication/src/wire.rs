@@ -12,6 +12,7 @@ use veract_protocol::{
 use crate::{
     gate::PollAnswer,
     incarnation::{Incarnation, IncarnationMap},
+    later_sets::{KnownSets, SetsVersion},
     log::{MAX_BATCH_BLOCKS, Position},
 };
 
@@ -125,15 +126,18 @@ pub(crate) enum Body {
     /// Asks the receiver to record the header's incarnation durably and to report its state.
     Poll {
         round: u64,
+        sets_version: SetsVersion,
     },
     PollAnswer {
         incarnation: Incarnation,
         round: u64,
         answer: PollAnswer,
+        /// Present if their version is above the poll's.
+        later_sets: Option<Box<KnownSets>>,
     },
     /// The receiver's incarnation is below the one in the header's map.
     Superseded,
-    /// Replica set `membership` is certified, and the receiver is in neither it nor a later one.
+    /// Replica set `membership` is certified, and the receiver or the sender is in no set from it on.
     Removed {
         membership: u32,
     },
@@ -248,7 +252,9 @@ impl Prepared {
                     _ => Ok(()),
                 }
             }
-            Body::PollAnswer { answer, .. } => {
+            Body::PollAnswer { answer, later_sets, .. } => {
+                let mut sets = later_sets.iter().flat_map(|known| &known.sets);
+                ensure!(sets.all(|set| !set.is_empty()), Malformed, "a replica set is empty");
                 check_limit("reported term", answer.term, MAX_COUNTER)
             }
             _ => Ok(()),

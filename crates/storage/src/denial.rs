@@ -5,7 +5,10 @@ use veract_protocol::{
     wire::Response,
 };
 
-use crate::{reader::MAX_LISTED_CHECKPOINTS, state_reader::StateReader, step::Step};
+use crate::{
+    reader::MAX_LISTED_CHECKPOINTS, report::require_membership, state_reader::StateReader,
+    step::Step,
+};
 
 /// Returns `identity` in the history of `registry`. A storage node keeps running through a recovery.
 pub fn bind_identity(identity: &Identity, registry: &Registry) -> Identity {
@@ -20,7 +23,8 @@ pub fn plan_denial(
 ) -> Result<Step> {
     let OriginClaim { process, origin, .. } = claim;
     state.read(1, |ledger| ledger.state.get_shard(process.shard()).map(drop))?;
-    let denial = OriginDenial { claim, membership: state.lane.get_replica_state().membership };
+    let membership = require_membership(state.lane.get_replica_state().membership)?;
+    let denial = OriginDenial { claim, membership };
     state.defer_step(Step::Read(Box::new(move |reader| {
         let recorded = reader.list_checkpoints(process, origin.slot..=origin.slot)?;
         ensure!(
@@ -46,7 +50,7 @@ pub fn plan_slot_denial(
     let (SlotClaim { process, slot, .. }, lane) = (claim, state.lane);
     let (membership, last_slot) = state.read(1, |ledger| {
         let head = ledger.state.get_shard(process.shard())?.get_head(process);
-        Ok((lane.get_replica_state().membership, head.slot))
+        Ok((require_membership(lane.get_replica_state().membership)?, head.slot))
     })?;
     ensure!(!(1..=last_slot).contains(&slot), Inadmissible, "process {process} has slot {slot}");
     let denial = Signed::new(&identity, SlotDenial { claim, membership });

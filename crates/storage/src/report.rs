@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use veract_protocol::{
-    LaneId, LaneReport, Registry, ReportQuery, Result, Signed, ensure,
+    Error, LaneId, LaneReport, Registry, ReportQuery, Result, Signed, ensure,
     limits::MAX_TIMESTAMP_SKEW,
     wire::{LaneStatus, Response},
 };
@@ -21,7 +21,7 @@ pub fn plan_report(
     registry: &Registry,
     node: Arc<SharedNode>,
     ledger: &Ledger,
-    membership: u32,
+    membership: Option<u32>,
     status: LaneStatus,
 ) -> Result<Step> {
     let block = ledger.state.metadata();
@@ -37,7 +37,7 @@ pub fn plan_report(
     let head = query.process.map(get_head).transpose()?;
     let report = LaneReport {
         query,
-        membership,
+        membership: require_membership(membership)?,
         term: block.term,
         block_time: block.time,
         clock_time: status.time,
@@ -74,4 +74,9 @@ pub fn require_recent_block(
     {
         lane.view.lock().required_block_time = required_time;
     }
+}
+
+/// Refuses a statement about absence while the replica has no `membership` to name in it.
+pub fn require_membership(membership: Option<u32>) -> Result<u32> {
+    membership.ok_or_else(|| Error::Unavailable("the replica set is changing".to_owned()))
 }

@@ -99,8 +99,8 @@ pub struct ReplicaState {
     pub can_write_blocks: bool,
     /// The leader of its Raft log.
     pub leader: Option<NodeId>,
-    /// The replica set of its last block.
-    pub membership: u32,
+    /// The replica set of its last block, except while that block skips sets and is uncertified.
+    pub membership: Option<u32>,
     /// The time that a block would have got at that instant.
     pub block_time: (Timestamp, Instant),
 }
@@ -112,7 +112,7 @@ impl ReplicaState {
             is_far_behind: replica.is_far_behind(context),
             can_write_blocks: replica.can_write_blocks(true),
             leader: replica.get_leader(),
-            membership: replica.get_last_membership(),
+            membership: replica.get_reportable_membership(),
             block_time: (replica.get_block_time(context), context.now),
         }
     }

@@ -30,6 +30,7 @@ use self::history::History;
 use self::latency::LatencyTracker;
 use self::stalls::StallMeter;
 use crate::host::{Host, Snapshot};
+use crate::registry_cache::WriteError;
 
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 /// A failed dial is reported for this long. A node with traffic for the peer fails again sooner.
@@ -54,6 +55,8 @@ pub(crate) struct RoleSources {
     pub disk: Option<Arc<DirectoryDisk>>,
     /// Only a compute unit fills it.
     pub workload: Arc<WorkloadTracker>,
+    /// That of the file beside a storage node's key.
+    pub registry_file_error: WriteError,
 }
 
 /// The node at one moment.
@@ -108,6 +111,7 @@ pub(crate) struct Monitor {
     conduct: Mutex<ConductTracker>,
     stall_meter: StallMeter,
     is_duplicate: AtomicBool,
+    registry_file_error: WriteError,
 }
 
 impl Monitor {
@@ -116,7 +120,7 @@ impl Monitor {
         host: &Arc<Host<R>>,
         client: Client,
         node_id: NodeId,
-        RoleSources { store, disk, workload }: RoleSources,
+        RoleSources { store, disk, workload, registry_file_error }: RoleSources,
     ) -> Arc<Self> {
         let sampled_host = host.clone();
         let monitor = Arc::new(Self {
@@ -134,6 +138,7 @@ impl Monitor {
             conduct: Mutex::default(),
             stall_meter: StallMeter::start(),
             is_duplicate: AtomicBool::new(false),
+            registry_file_error,
         });
         let server = monitor.clone();
         host.serve_monitoring(Box::new(move |request| {
@@ -185,6 +190,7 @@ impl Monitor {
             latencies: self.latencies.lock().list_latencies(),
             stalled_percent: self.stall_meter.get_stalled_percent(),
             accusations: self.conduct.lock().list_accusations(),
+            registry_file_error: self.registry_file_error.lock().clone(),
             ..Observation::from_report(snapshot.report.clone(), self.instance_id, 0)
         };
         let registry = self.client.registry();

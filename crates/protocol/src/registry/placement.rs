@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use super::{
-    Node, NodeStatus,
+    Node, NodeStatus, Registry,
     sites::{
         LaneSites, Site, assign_lane_sites, count_lanes_by_site, count_replicas_by_site,
         group_members,
@@ -39,6 +39,23 @@ pub(super) struct Placement {
     pub avoids_minority_sites: bool,
     target_replicas: Groups,
     pub replica_sets: BTreeMap<LaneId, Vec<Vec<NodeId>>>,
+}
+
+impl Registry {
+    /// Returns the index of the replica set to which `lane` moves from set `membership`.
+    ///
+    /// The nodes that the latest set lacks may be down for good. So a lane skips each set that would
+    /// add one of them, and each that drops a member while it needs one of them for a quorum.
+    pub fn find_next_membership(&self, lane: LaneId, membership: usize) -> Option<usize> {
+        let sets = self.get_replica_sets(lane);
+        let (current, latest) = (sets.get(membership)?, sets.last()?);
+        (membership + 1..sets.len()).find(|index| {
+            let set = &sets[*index];
+            set.iter().all(|id| current.contains(id) || latest.contains(id))
+                && (current.iter().all(|id| set.contains(id))
+                    || 2 * set.iter().filter(|id| latest.contains(id)).count() > set.len())
+        })
+    }
 }
 
 impl Placement {

@@ -142,6 +142,7 @@ impl Replica {
         }
         self.raft.leader_id = raft::INVALID_ID;
         self.schedule_campaign(RETRY_TIMEOUT);
+        self.request_removal_notice(context);
         if self.can_campaign() {
             context.count("replication_campaigns", 1);
             self.election.ballots.clear();

@@ -251,7 +251,7 @@ impl Replica {
         if !self.start_block_clock(context) {
             return self.step_down(self.raft.term);
         }
-        self.append_empty_block(context, application, *self.get_active_memberships().end() as u32);
+        self.append_empty_block(context, application, self.get_active_memberships().last);
     }
 
     pub(super) fn end_leadership(&mut self) {

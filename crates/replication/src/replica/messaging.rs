@@ -194,7 +194,11 @@ impl Replica {
             RaftBody::HeartbeatResponse { is_waiting: true } => self.observe_term(term),
             RaftBody::HeartbeatResponse { .. } => self.handle_heartbeat_response(from, term),
             RaftBody::BallotRequest { kind, last } => {
-                self.notify_removed_node(context, from);
+                match self.is_member() {
+                    true => self.notify_removed_node(context, from),
+                    // Only this node may hold the certificate that makes its ballot unnecessary.
+                    false => self.send_certified_membership(context, from),
+                }
                 self.handle_ballot_request(from, term, kind, last);
             }
             RaftBody::Ballot { is_granted: false, .. } => self.observe_term(term),

@@ -244,9 +244,11 @@ impl Replica {
             Body::Raft { term, body } => {
                 self.handle_raft_message(context, application, from, term, body, &blocks)
             }
-            Body::Poll { round } => self.handle_poll(context, from, round),
-            Body::PollAnswer { incarnation, round, answer } => {
-                self.handle_poll_answer(from, incarnation, round, answer)
+            Body::Poll { round, sets_version } => {
+                self.handle_poll(context, from, round, sets_version)
+            }
+            Body::PollAnswer { incarnation, round, answer, later_sets } => {
+                self.handle_poll_answer(from, incarnation, round, answer, later_sets)
             }
             Body::Probe { sent_at } => {
                 send_probe_message(context, from, Body::ProbeAnswer { sent_at })

@@ -8,6 +8,7 @@ use crate::{
     GateStatus, compute_short_hash,
     gate::{DiskOrigin, Gate, Poll, PollAnswer},
     incarnation::Incarnation,
+    later_sets::{KnownSets, SetsVersion},
     log::Position,
     timing::{OVERRIDE_DELAY, POLL_ROUND_DURATION, RETRY_INTERVAL},
     wire::Body,
@@ -70,12 +71,30 @@ impl Replica {
         }
     }
 
-    pub(super) fn handle_poll<C>(&mut self, context: &mut Context<C>, from: NodeId, round: u64) {
+    pub(super) fn send_poll<C>(
+        &self,
+        context: &mut Context<C>,
+        recipients: Vec<NodeId>,
+        round: u64,
+    ) {
+        let sets_version = SetsVersion::new(&context.registry, self.lane);
+        self.send(context, recipients, Body::Poll { round, sets_version }, &[]);
+    }
+
+    pub(super) fn handle_poll<C>(
+        &mut self,
+        context: &mut Context<C>,
+        from: NodeId,
+        round: u64,
+        sets_version: SetsVersion,
+    ) {
         self.notify_removed_node(context, from);
-        let incarnation = self.incarnations.get(from);
+        let (incarnation, answer) = (self.incarnations.get(from), self.build_poll_answer());
+        let later_sets = (SetsVersion::new(&context.registry, self.lane) > sets_version)
+            .then(|| Box::new(KnownSets::new(&context.registry, self.lane)));
         self.send_after_sync(
             vec![from],
-            Body::PollAnswer { incarnation, round, answer: self.build_poll_answer() },
+            Body::PollAnswer { incarnation, round, answer, later_sets },
         );
         // The sender has just started, so it missed this replica's own request.
         if let Some(poll) = &mut self.poll
@@ -83,7 +102,7 @@ impl Replica {
             && poll.prompted.insert(from)
         {
             let round = poll.started_at;
-            self.send(context, vec![from], Body::Poll { round }, &[]);
+            self.send_poll(context, vec![from], round);
         }
     }
 
@@ -93,12 +112,15 @@ impl Replica {
         incarnation: Incarnation,
         round: u64,
         answer: PollAnswer,
+        later_sets: Option<Box<KnownSets>>,
     ) {
         if let Some(poll) = &mut self.poll
             && poll.started_at == round
             && incarnation == self.incarnations.get(self.identity.node_id)
         {
             poll.answers.insert(from, answer);
+            let known = poll.later_sets.take().into_iter().chain(later_sets);
+            poll.later_sets = known.max_by_key(|known| known.version);
         }
     }
 
@@ -134,6 +156,7 @@ impl Replica {
         let recovery_poll = poll.to_recovery_poll(replica_sets);
         if has_all_segments
             && recovery_poll.is_complete_with_consent(self.identity.node_id, replica_sets)
+            && recovery_poll.has_latest_membership(self.identity.node_id, &registry, self.lane)
             && self.prepare_recovery(context, &recovery_poll)
         {
             tracing::warn!(lane = %self.lane, "continuing from restored disks");
@@ -154,7 +177,8 @@ impl Replica {
         }
         if now >= poll.retry_at {
             poll.retry_at = now + RETRY_INTERVAL;
-            // Once the lane has a leader, a member that answered from behind its gate may be past it.
+            // Once the lane has a leader, a member that answered from behind its gate may be past it,
+            // and one that answered in an earlier term may have discarded a change of the set.
             let has_leader = self.get_leader().is_some();
             let others = self
                 .membership
@@ -163,9 +187,11 @@ impl Replica {
                 .copied()
                 .filter(|node| *node != self.identity.node_id);
             let recipients = others.filter(|node| {
-                poll.answers.get(node).is_none_or(|answer| has_leader && !answer.is_ready)
+                poll.answers.get(node).is_none_or(|answer| {
+                    has_leader && (!answer.is_ready || answer.term < self.raft.term)
+                })
             });
-            self.send(context, recipients.collect(), Body::Poll { round: poll.started_at }, &[]);
+            self.send_poll(context, recipients.collect(), poll.started_at);
         }
         self.poll = Some(poll);
     }
@@ -234,12 +260,10 @@ impl Replica {
             let has_answered = |node: &NodeId| {
                 self.poll.as_ref().is_some_and(|poll| poll.answers.contains_key(node))
             };
-            let others = self
-                .membership
-                .members
-                .iter()
-                .copied()
-                .filter(|node| *node != self.identity.node_id);
+            let mut members = self.membership.members.clone();
+            let latest = self.poll.as_ref().and_then(|poll| poll.later_sets.as_ref()?.sets.last());
+            members.extend(latest.into_iter().flatten());
+            let others = members.into_iter().filter(|node| *node != self.identity.node_id);
             let waiting_for = others.filter(|node| !has_answered(node)).collect();
             let list_nodes = |origin| {
                 let answers = self.poll.iter().flat_map(|poll| &poll.answers);

@@ -21,7 +21,7 @@ impl Replica {
     /// Derives the membership again if the log or the registry has changed it.
     pub(super) fn refresh_membership(&mut self, registry: &Registry) {
         let active = self.get_active_memberships();
-        if self.membership.is_current(registry, active.clone(), self.announced_membership) {
+        if self.membership.is_current(registry, active, self.announced_membership) {
             return;
         }
         self.membership = Membership::new(
@@ -31,7 +31,7 @@ impl Replica {
             self.announced_membership,
             self.max_fan_out,
         );
-        let voters = self.membership.get_voters().to_vec();
+        let voters = self.membership.list_library_voters();
         if voters.is_empty() {
             return;
         }
@@ -60,13 +60,32 @@ impl Replica {
     /// Informs a node that missed its own removal, which would otherwise poll or campaign for ever.
     pub(super) fn notify_removed_node<C>(&self, context: &mut Context<C>, node: NodeId) {
         if !self.membership.members.contains(&node) {
-            self.send(
-                context,
-                vec![node],
-                Body::Removed { membership: self.log().get_certified_membership() },
-                &[],
-            );
+            self.send_certified_membership(context, node);
         }
+    }
+
+    pub(super) fn send_certified_membership<C>(&self, context: &mut Context<C>, node: NodeId) {
+        let membership = self.log().get_certified_membership();
+        self.send(context, vec![node], Body::Removed { membership }, &[]);
+    }
+
+    /// Asks whether the log has skipped the sets of this node, which would stay a learner for ever.
+    pub(super) fn request_removal_notice<C>(&self, context: &mut Context<C>) {
+        let (node_id, latest) = (self.identity.node_id, &self.membership.ranking);
+        if self.is_member()
+            && self.poll.is_none()
+            && !self.membership.is_voter(node_id)
+            && !latest.contains(&node_id)
+        {
+            self.send_poll(context, latest.clone(), self.clock.uptime);
+        }
+    }
+
+    /// Returns the index of a replica set whose majority has voted for every certified block, as far
+    /// as this log shows. There is none while the log skips sets, whose quorums need not intersect.
+    pub fn get_reportable_membership(&self) -> Option<u32> {
+        let active = self.log().get_active_memberships();
+        (active.last - active.certified <= 1).then_some(active.last)
     }
 
     fn configure_node(&mut self, node: NodeId, change_type: ConfChangeType) {
@@ -104,19 +123,16 @@ impl Replica {
         {
             return;
         }
-        // A node that a later set removes again may never start, so nothing waits for it.
-        let is_lagging_learner = |node: &NodeId| {
-            !self.membership.is_voter(*node)
-                && self.membership.ranking.contains(node)
-                && !self.is_caught_up(*node)
-        };
-        if !next_set.contains(&node_id)
+        let is_voter = |node: &NodeId| self.membership.is_voter(*node);
+        let is_lagging_learner = |node: &NodeId| !is_voter(node) && !self.is_caught_up(*node);
+        // A leader that leaves first transfers leadership to a voter that stays, if there is one.
+        if !next_set.contains(&node_id) && self.membership.ranking.iter().any(is_voter)
             || next_set.iter().any(is_lagging_learner)
             || !has_majority(next_set, |node| node == node_id || self.is_caught_up(node))
         {
             return;
         }
-        let membership = self.log().get_last_membership() + 1;
+        let membership = self.membership.next_membership;
         tracing::info!(lane = %self.lane, membership, "changing the replica set");
         context.count("replication_membership_changes", 1);
         self.append_empty_block(context, application, membership);

@@ -4,13 +4,11 @@
 //! A data log continues only in the registry's epoch. Every block of an epoch is more up to date than
 //! all blocks of earlier ones, so an abandoned log wins no election.
 
-use std::ops::RangeInclusive;
-
 use veract_machine::Context;
 use veract_protocol::{LaneId, RecoveryEpoch, SECOND, get_first_term, get_term_epoch};
 
 use super::Replica;
-use crate::{gate::Poll, membership::get_active_range};
+use crate::{gate::Poll, membership::ActiveMemberships};
 
 #[derive(Default)]
 pub(super) struct Epochs {
@@ -74,14 +72,13 @@ impl Replica {
     }
 
     /// Returns the indexes of the replica sets that must each supply a quorum.
-    pub(super) fn get_active_memberships(&self) -> RangeInclusive<usize> {
-        let (certified, last) =
-            (self.log().get_certified_membership(), self.log().get_last_membership());
+    pub(super) fn get_active_memberships(&self) -> ActiveMemberships {
+        let active = self.log().get_active_memberships();
         match self.epochs.forced_membership {
-            Some(forced) if certified < forced && last <= forced => {
-                get_active_range(forced, forced)
+            Some(forced) if active.last <= forced => {
+                ActiveMemberships { certified: forced, last: forced }
             }
-            _ => get_active_range(certified, last),
+            _ => active,
         }
     }
 

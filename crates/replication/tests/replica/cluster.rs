@@ -94,7 +94,8 @@ impl Cluster {
     pub fn start_node(&mut self, index: usize) {
         let node = &mut self.nodes[index];
         node.start_count += 1;
-        node.process = Some(Process::start(node, &self.registry, self.lane, self.random.random()));
+        let registry = node.stale_registry.as_ref().unwrap_or(&self.registry);
+        node.process = Some(Process::start(node, registry, self.lane, self.random.random()));
         self.schedule(0, index, Event::Flush);
     }
 
@@ -254,7 +255,8 @@ impl Cluster {
         }
         let Some(Process { replica, application, .. }) = &mut node.process else { return };
         let wall_time = (START_TIME + self.now).saturating_add_signed(node.wall_clock_offset);
-        let mut context = Context::new(self.now, wall_time, self.registry.clone());
+        let registry = node.stale_registry.as_ref().unwrap_or(&self.registry);
+        let mut context = Context::new(self.now, wall_time, registry.clone());
         match event {
             Event::Message { from, bytes } => {
                 match Replica::prepare(&self.registry, self.lane, bytes) {

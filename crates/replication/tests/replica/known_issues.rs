@@ -7,20 +7,32 @@ mod expect_failure;
 use veract_protocol::SECOND;
 
 use crate::cluster::Cluster;
-use crate::membership::{add_node, drain_node};
+use crate::membership::{add_node, remove_node};
+
+/// Restarts `indexes` with intact disks, and returns whether all pass their gates.
+fn is_ready_after_restart(mut cluster: Cluster, indexes: &[usize]) -> bool {
+    (0..cluster.nodes.len()).for_each(|index| cluster.kill_node(index));
+    indexes.iter().for_each(|index| cluster.start_node(*index));
+    cluster.run_for(20 * SECOND);
+    indexes.iter().all(|index| cluster.get_replica(*index).is_ready())
+}
 
 #[test]
-fn node_joins_after_the_removal_of_nodes_that_never_started() {
-    let is_joined_after = |absent_count: usize| {
+fn tier_restarts_before_it_has_left_the_set_of_a_removed_node() {
+    let is_ready_after = |delay: u64| {
         let mut cluster = Cluster::start(3);
-        let absent_nodes = Vec::from_iter((0..absent_count).map(|_| add_node(&mut cluster)));
-        absent_nodes.into_iter().for_each(|index| drain_node(&mut cluster, index));
-        let index = add_node(&mut cluster);
-        cluster.start_node(index);
-        cluster.run_for(60 * SECOND);
-        let set_count = cluster.registry.get_replica_sets(cluster.lane).len();
-        cluster.get_replica(0).get_status().membership as usize == set_count - 1
+        remove_node(&mut cluster, 1);
+        cluster.run_for(delay);
+        is_ready_after_restart(cluster, &[0, 2])
     };
-    assert!(is_joined_after(1));
-    expect_failure!(assert!(is_joined_after(3)));
+    assert!(is_ready_after(SECOND));
+    expect_failure!(assert!(is_ready_after(0)));
+}
+
+#[test]
+fn only_node_restarts_without_an_added_node_that_never_started() {
+    let mut cluster = Cluster::start(1);
+    add_node(&mut cluster);
+    let is_ready = is_ready_after_restart(cluster, &[0]);
+    expect_failure!(assert!(is_ready));
 }

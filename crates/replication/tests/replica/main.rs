@@ -12,4 +12,5 @@ mod random_faults;
 mod relay;
 mod restart_gate;
 mod restores;
+mod skipped_sets;
 mod storage_faults;

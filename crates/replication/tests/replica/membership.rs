@@ -6,7 +6,7 @@ use veract_protocol::{
     AdministratorCommand, MembershipChange, NodeRole, RegistryChange, SECOND,
     testing::{build_descriptor, derive_key},
 };
-use veract_replication::GateStatus;
+use veract_replication::{DiskOrigin, GateStatus};
 
 use crate::{cluster::Cluster, node::Node};
 
@@ -33,6 +33,10 @@ pub fn add_node(cluster: &mut Cluster) -> usize {
 
 pub fn drain_node(cluster: &mut Cluster, index: usize) {
     change_registry(cluster, MembershipChange::Drain(cluster.nodes[index].id));
+}
+
+pub fn remove_node(cluster: &mut Cluster, index: usize) {
+    change_registry(cluster, MembershipChange::Remove(cluster.nodes[index].id));
 }
 
 #[track_caller]
@@ -167,6 +171,8 @@ fn assert_first_set_waits(mut cluster: Cluster, early_indexes: &[usize], lost_in
         let gate = cluster.get_replica(index).get_status().gate;
         assert!(matches!(gate, GateStatus::Polling { .. }), "node {index}: {gate}");
     }
+    // The added nodes offer their registry to those that refuse their keys.
+    cluster.nodes.iter_mut().for_each(|node| node.stale_registry = None);
     indexes
         .filter(|index| !early_indexes.contains(index))
         .for_each(|index| cluster.start_node(index));
@@ -187,6 +193,43 @@ fn original_nodes_with_empty_or_stale_disks_wait_for_the_added_nodes() {
     cluster.kill_node(2);
     grow_cluster(&mut cluster, 5);
     assert_first_set_waits(cluster, &[0, 1, 2], &[0, 1]);
+}
+
+#[test]
+fn original_nodes_wait_for_added_nodes_that_only_one_registry_lists() {
+    for informed_index in 0..3 {
+        let mut cluster = Cluster::start(3);
+        let genesis = cluster.registry.clone();
+        cluster.kill_node(2);
+        grow_cluster(&mut cluster, 5);
+        for index in (0..3).filter(|index| *index != informed_index) {
+            cluster.nodes[index].stale_registry = Some(genesis.clone());
+        }
+        assert_first_set_waits(cluster, &[0, 1, 2], &[0, 1]);
+    }
+}
+
+#[test]
+fn tier_restarts_if_only_one_registry_lists_a_node_that_never_started() {
+    let mut cluster = Cluster::start(3);
+    (1..3).for_each(|index| cluster.nodes[index].stale_registry = Some(cluster.registry.clone()));
+    add_node(&mut cluster);
+    (0..3).for_each(|index| cluster.kill_node(index));
+    (0..3).for_each(|index| cluster.start_node(index));
+    cluster.commit_blocks(1);
+}
+
+#[test]
+fn stored_consent_does_not_start_a_replica_set_that_was_replaced() {
+    let mut cluster = Cluster::start(1);
+    let backup = cluster.nodes[0].disk.take_snapshot();
+    grow_cluster(&mut cluster, 4);
+    drain_node(&mut cluster, 0);
+    wait_for_latest_set(&mut cluster, 2 * SECOND);
+    cluster.cut_power(0);
+    cluster.nodes[0].disk.restore_snapshot(&backup);
+    cluster.nodes[0].disk_origin = DiskOrigin::RestoredWithConsent;
+    assert_first_set_waits(cluster, &[0], &[]);
 }
 
 #[test]

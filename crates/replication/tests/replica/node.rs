@@ -62,6 +62,8 @@ pub struct Node {
     pub id: NodeId,
     pub disk: Arc<MemoryDisk>,
     pub disk_origin: DiskOrigin,
+    /// If present, the node has this registry instead of the cluster's.
+    pub stale_registry: Option<Arc<Registry>>,
     pub process: Option<Process>,
     /// Tells the current process's tasks from those of earlier ones.
     pub start_count: u64,
@@ -79,6 +81,7 @@ impl Node {
             id,
             disk,
             disk_origin: DiskOrigin::Live,
+            stale_registry: None,
             process: None,
             start_count: 0,
             paused_until: 0,

@@ -11,10 +11,11 @@ use veract_store::DiskSnapshot;
 
 use crate::{
     cluster::Cluster,
-    membership::{add_node, drain_node, wait_for_latest_set},
+    membership::{add_node, drain_node, remove_node, wait_for_latest_set},
 };
 
 const FAULT_COUNT: usize = 60;
+const MAX_NODE_COUNT: usize = 13;
 
 struct FaultInjector {
     cluster: Cluster,
@@ -22,6 +23,8 @@ struct FaultInjector {
     /// The nodes that have not passed their gate since their disk went back.
     rolled_back: BTreeSet<usize>,
     snapshots: BTreeMap<usize, DiskSnapshot>,
+    /// Added nodes that never start.
+    absent: BTreeSet<usize>,
 }
 
 impl FaultInjector {
@@ -77,6 +80,9 @@ impl FaultInjector {
         if self.rolled_back.len() == self.rollback_tolerance && !self.rolled_back.contains(&index) {
             return;
         }
+        if self.absent.contains(&index) {
+            return;
+        }
         self.rolled_back.insert(index);
         cluster.cut_power(index);
         match self.snapshots.get(&index) {
@@ -93,14 +99,42 @@ impl FaultInjector {
         cluster.blocked_links.clear();
         (cluster.loss_probability, cluster.jitter) = (0.0, 0);
         for index in 0..cluster.nodes.len() {
-            if cluster.nodes[index].process.is_none() {
+            if cluster.nodes[index].process.is_none() && !self.absent.contains(&index) {
                 cluster.start_node(index);
             }
         }
     }
 }
 
-fn run_seed(seed: u64, max_fan_out: usize) -> BTreeMap<&'static str, u64> {
+/// Adds a node that may never start, drains a node, or delays or updates one node's registry.
+fn change_membership(injector: &mut FaultInjector) {
+    let cluster = &mut injector.cluster;
+    let index = cluster.random.random_range(0..cluster.nodes.len());
+    let latest = cluster.registry.get_replicas(cluster.lane).to_vec();
+    let present_count = (cluster.nodes.iter().enumerate())
+        .filter(|(index, node)| latest.contains(&node.id) && !injector.absent.contains(index))
+        .count();
+    match cluster.random.random_range(0..8) {
+        0 | 1 if cluster.nodes.len() < MAX_NODE_COUNT => {
+            let index = add_node(cluster);
+            match cluster.random.random() {
+                true => cluster.start_node(index),
+                false => _ = injector.absent.insert(index),
+            }
+        }
+        2..=7 if injector.absent.contains(&index) => remove_node(cluster, index),
+        2..=4 if present_count > 2 * injector.rollback_tolerance + 1 => drain_node(cluster, index),
+        5 => cluster.nodes[index].stale_registry = Some(cluster.registry.clone()),
+        _ => cluster.nodes[index].stale_registry = None,
+    }
+}
+
+/// `after_fault` runs after each fault.
+fn run_seed(
+    seed: u64,
+    max_fan_out: usize,
+    after_fault: fn(&mut FaultInjector),
+) -> BTreeMap<&'static str, u64> {
     let (node_count, rollback_tolerance) =
         [(3, 1), (4, 1), (5, 2), (5, 2), (7, 2), (11, 2)][seed as usize % 6];
     let mut cluster = Cluster::new(node_count, LaneId(0), seed);
@@ -115,6 +149,7 @@ fn run_seed(seed: u64, max_fan_out: usize) -> BTreeMap<&'static str, u64> {
         rollback_tolerance,
         rolled_back: BTreeSet::new(),
         snapshots: BTreeMap::new(),
+        absent: BTreeSet::new(),
     };
     injector.heal_cluster();
     for _ in 0..FAULT_COUNT {
@@ -125,9 +160,12 @@ fn run_seed(seed: u64, max_fan_out: usize) -> BTreeMap<&'static str, u64> {
         cluster.run_for(duration);
         cluster.run_maintenance();
         injector.inject_fault();
+        after_fault(&mut injector);
     }
     injector.heal_cluster();
     let mut cluster = injector.cluster;
+    cluster.nodes.iter_mut().for_each(|node| node.stale_registry = None);
+    injector.absent.iter().for_each(|index| remove_node(&mut cluster, *index));
     wait_for_latest_set(&mut cluster, 10 * SECOND);
     cluster.commit_blocks(5);
     cluster.wait_until_converged(10 * SECOND);
@@ -142,21 +180,29 @@ fn run_seed(seed: u64, max_fan_out: usize) -> BTreeMap<&'static str, u64> {
 
 #[test]
 fn certified_blocks_survive_random_faults() {
-    run_seeds(DEFAULT_MAX_FAN_OUT);
+    run_seeds(DEFAULT_MAX_FAN_OUT, |_| {});
 }
 
 #[test]
 fn certified_blocks_survive_random_faults_with_relays() {
-    assert!(run_seeds(2).contains_key("replication_relayed_appends"));
+    assert!(run_seeds(2, |_| {}).contains_key("replication_relayed_appends"));
+}
+
+#[test]
+fn certified_blocks_survive_random_faults_with_cancelled_changes_and_stale_registries() {
+    run_seeds(DEFAULT_MAX_FAN_OUT, change_membership);
 }
 
 /// Returns the sums of the counters.
-fn run_seeds(max_fan_out: usize) -> BTreeMap<&'static str, u64> {
+fn run_seeds(
+    max_fan_out: usize,
+    after_fault: fn(&mut FaultInjector),
+) -> BTreeMap<&'static str, u64> {
     let seeds = std::env::var("REPLICATION_SEEDS").unwrap_or_else(|_| "0..36".to_owned());
     let (first, end) = seeds.split_once("..").expect("REPLICATION_SEEDS has the form FIRST..END");
     let mut totals = BTreeMap::<_, u64>::new();
     for seed in first.parse().unwrap()..end.parse().unwrap() {
-        let counters = std::panic::catch_unwind(|| run_seed(seed, max_fan_out))
+        let counters = std::panic::catch_unwind(|| run_seed(seed, max_fan_out, after_fault))
             .unwrap_or_else(|_| panic!("seed {seed} failed"));
         counters.into_iter().for_each(|(name, count)| *totals.entry(name).or_default() += count);
     }

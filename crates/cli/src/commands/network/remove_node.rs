@@ -1,5 +1,6 @@
 //! `veract network drain-node` and `remove-node`.
 
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use anyhow::anyhow;
@@ -7,9 +8,9 @@ use futures::future::join_all;
 use serde_json::json;
 use veract_client::Client;
 use veract_config::{ConfigError, format_lane, remove_file_durably};
-use veract_protocol::wire::Request;
+use veract_health::fetch_answer;
 use veract_protocol::{
-    AdministratorCommand, LaneId, MembershipChange, Node, NodeRole, NodeStatus, Registry,
+    AdministratorCommand, LaneId, MembershipChange, Node, NodeId, NodeRole, NodeStatus, Registry,
 };
 
 use super::add_node::get_pending_marker;
@@ -19,6 +20,9 @@ use crate::options::GlobalOptions;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long a removal with `--no-wait` lets the lanes leave the sets of a storage node. Until they
+/// have, a restart of another member may need that node.
+const DRAIN_GRACE_PERIOD: Duration = Duration::from_secs(3);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -44,6 +48,10 @@ pub async fn run_remove(arguments: Arguments, options: &GlobalOptions) -> Comman
     let administrator = Administrator::connect(&arguments.administrator, options).await?;
     let node = drain_node(&administrator, &arguments).await?;
     if node.can_connect() {
+        if arguments.no_wait && node.role == NodeRole::Storage {
+            let drain = wait_until_drained(&administrator.client, &node);
+            let _ = tokio::time::timeout(DRAIN_GRACE_PERIOD, drain).await;
+        }
         let command = sign_safe_removal(&administrator, &node, arguments.timeout).await?;
         administrator.apply_command(command).await?;
     }
@@ -77,41 +85,58 @@ async fn sign_safe_removal(
     }
 }
 
-/// Describes a current or future replica set in which `node` is a member, and the other members that
-/// answer are no majority.
+/// Describes a lane that has, or is about to have, a replica set without a quorum besides `node`.
 async fn find_lost_quorum(client: &Client, node: &Node) -> CommandResult<Option<String>> {
-    let registry = client.registry();
-    let mut sets = Vec::new();
-    for lane in registry.parameters().lanes().chain([LaneId::CONTROL]) {
-        let lane_sets = registry.get_replica_sets(lane);
-        if lane_sets.iter().any(|set| set.contains(&node.id)) {
-            let membership = client.get_certified_membership(lane).await?.unwrap_or(0);
-            let remaining = lane_sets.iter().skip(membership as usize);
-            sets.extend(remaining.filter(|set| set.contains(&node.id)).map(|set| (lane, set)));
-        }
+    let (registry, prober) = (client.registry(), client.with_timeout(PROBE_TIMEOUT));
+    let lanes = registry.parameters().lanes().chain([LaneId::CONTROL]);
+    let has_node =
+        |lane: &LaneId| registry.get_replica_sets(*lane).iter().any(|set| set.contains(&node.id));
+    let lanes = Vec::from_iter(lanes.filter(has_node));
+    if lanes.is_empty() {
+        return Ok(None);
     }
-    let prober = client.with_timeout(PROBE_TIMEOUT);
-    let probe_node = async |other: &Node| {
-        let answer = prober.request_node(other.id, LaneId::CONTROL, Request::GetObservation).await;
-        answer.is_ok().then_some(other.id)
+    // A leader with an earlier registry may choose another next set, so these are read first.
+    let statuses = join_all(lanes.iter().map(|lane| prober.get_lane_status(*lane))).await;
+    let fetch_report = async |other: &Node| {
+        Some((other.id, fetch_answer(&prober, other.id).await.ok()?.observation.report))
     };
     let others = registry.nodes().iter().filter(|other| {
-        other.id != node.id
-            && other.can_connect()
-            && sets.iter().any(|(_, set)| set.contains(&other.id))
+        other.id != node.id && other.role == NodeRole::Storage && other.can_connect()
     });
-    let live_ids = Vec::from_iter(join_all(others.map(probe_node)).await.into_iter().flatten());
-    Ok(sets.into_iter().find_map(|(lane, set)| {
-        let live_count = set.iter().filter(|id| live_ids.contains(id)).count();
-        (2 * live_count <= set.len()).then(|| {
-            let nodes = registry.nodes().iter().filter(|member| set.contains(&member.id));
-            let names = Vec::from_iter(nodes.map(|member| member.name.as_str())).join(", ");
-            format!(
-                "lane {} needs a majority of {names}, and without it {live_count} of them answer",
-                format_lane(lane)
-            )
-        })
-    }))
+    let reports =
+        BTreeMap::from_iter(join_all(others.map(fetch_report)).await.into_iter().flatten());
+    for (lane, status) in lanes.into_iter().zip(statuses) {
+        // A replica behind its restart gate does not vote, and may need `node` to pass it.
+        let find_ready_membership = |id: &NodeId| {
+            let report = reports.get(id)?.lanes.iter().find(|report| report.lane == lane)?;
+            let membership = report.get_gauge("replication_membership") as usize;
+            report.unready_reason.is_none().then_some(membership)
+        };
+        let certified = client.get_certified_membership(lane).await?.unwrap_or(0) as usize;
+        let last = reports.keys().filter_map(find_ready_membership).fold(certified, usize::max);
+        for index in (certified..=last).chain(registry.find_next_membership(lane, last)) {
+            // A later set follows from a later command, which voids the removal.
+            let Some(set) = registry.get_replica_sets(lane).get(index) else { break };
+            let is_available = |id: &&NodeId| match index > last {
+                true => reports.contains_key(id),
+                false => find_ready_membership(id) >= Some(index),
+            };
+            let available_count = set.iter().filter(is_available).count();
+            if set.contains(&node.id) && 2 * available_count <= set.len() {
+                let nodes = registry.nodes().iter().filter(|member| set.contains(&member.id));
+                let names = Vec::from_iter(nodes.map(|member| member.name.as_str())).join(", ");
+                return Ok(Some(format!(
+                    "lane {} needs a majority of {names}, and without it {available_count} of them work",
+                    format_lane(lane)
+                )));
+            }
+        }
+        if !status.is_ok_and(|status| status.registry_version >= registry.version()) {
+            let lane = format_lane(lane);
+            return Ok(Some(format!("lane {lane} has no leader with the current registry")));
+        }
+    }
+    Ok(None)
 }
 
 pub fn find_node(registry: &Registry, name: &str) -> CommandResult<Node> {
