@@ -4,6 +4,7 @@
 //! of its proof, which callers verify against the genesis file. The gateway itself gets its data
 //! through a verifying [`Client`].
 
+mod budget;
 mod diagnosis;
 mod encoding;
 mod error;

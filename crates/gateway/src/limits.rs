@@ -1,16 +1,15 @@
 //! Bounds the memory of concurrent requests, separately for each class of routes.
 
-use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Json;
-use axum::body::{Body, BodyDataStream, Bytes, HttpBody};
+use axum::body::{Body, BodyDataStream, HttpBody};
 use axum::extract::{DefaultBodyLimit, Request, State};
-use axum::http::{HeaderValue, StatusCode};
+use axum::http::{HeaderValue, StatusCode, header::CONTENT_LENGTH};
 use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
-use futures::StreamExt;
+use futures::{StreamExt, stream};
 use http_body_util::BodyExt;
 use serde::Serialize;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -20,6 +19,7 @@ use veract_client::{Client, ClientLimits};
 use veract_protocol::limits::check_limit;
 use veract_verifier::{DEFAULT_MAX_FUEL, ExportLimits};
 
+use crate::budget::{Budget, CHUNK_BYTES};
 use crate::error::{ApiError, ApiResult};
 
 /// The limits for a gateway's client, which shares the memory of a node and serves anonymous callers.
@@ -39,8 +39,6 @@ const MAX_INLINE_CONTENT_BYTES: usize = 256 << 10;
 
 /// The estimated memory of the requests of one class.
 const CLASS_BUDGET_BYTES: usize = 256 << 20;
-/// Time that a request waits for its share of the budget before it is refused.
-const ADMISSION_TIMEOUT: Duration = Duration::from_secs(2);
 const MIN_BODY_BYTES_PER_SECOND: u32 = 32 << 10;
 /// The time by which a request body may fall behind that rate.
 const BODY_READ_TIMEOUT: Duration = Duration::from_secs(10);
@@ -57,7 +55,7 @@ pub(crate) struct RouteClass {
 
 impl RouteClass {
     pub fn limit_routes(self, routes: OpenApiRouter<Client>) -> OpenApiRouter<Client> {
-        let [requests, events] = [(); 2].map(|()| Arc::new(Semaphore::new(CLASS_BUDGET_BYTES)));
+        let [requests, events] = [(); 2].map(|()| Arc::new(Budget::new(CLASS_BUDGET_BYTES)));
         routes.route_layer(DefaultBodyLimit::max(self.max_body_bytes)).route_layer(
             middleware::from_fn_with_state((self, Budgets { requests, events }), admit_request),
         )
@@ -66,9 +64,9 @@ impl RouteClass {
 
 #[derive(Clone)]
 struct Budgets {
-    requests: Arc<Semaphore>,
+    requests: Arc<Budget>,
     /// For the events of streams. Idle streams can use up `requests`, and must not starve each other.
-    events: Arc<Semaphore>,
+    events: Arc<Budget>,
 }
 
 async fn admit_request(
@@ -78,7 +76,7 @@ async fn admit_request(
 ) -> ApiResult<Response> {
     let (parts, body) = request.into_parts();
     let (bytes, mut reservation) = read_body(body, class.max_body_bytes, &budget).await?;
-    reservation.merge(reserve_bytes(&budget, class.overhead_bytes).await?);
+    reservation.merge(budget.reserve_bytes(class.overhead_bytes).await?);
     let request = Request::from_parts(parts, bytes.into());
     let response = tokio::time::timeout(HANDLER_TIMEOUT, next.run(request)).await;
     let response = response
@@ -86,7 +84,13 @@ async fn admit_request(
     let (mut parts, body) = response.into_parts();
     if body.size_hint().exact().is_some() {
         let bytes = body.collect().await.map_err(ApiError::from_unavailable)?.to_bytes();
-        return Ok(Response::from_parts(parts, charge_bytes(bytes, reservation)?.into()));
+        let body = if bytes.len() <= CHUNK_BYTES {
+            budget.charge_bytes(bytes, reservation)?.into()
+        } else {
+            parts.headers.insert(CONTENT_LENGTH, bytes.len().into());
+            Body::from_stream(budget.start_transfer(bytes, reservation)?)
+        };
+        return Ok(Response::from_parts(parts, body));
     }
     // nginx otherwise holds events back until its buffer is full.
     parts.headers.insert("x-accel-buffering", HeaderValue::from_static("no"));
@@ -95,50 +99,21 @@ async fn admit_request(
 
 /// Keeps `reservation` while the stream lasts, and ends it with an error event if it fails or an
 /// event is beyond `budget`.
-fn charge_events(body: Body, reservation: OwnedSemaphorePermit, budget: Arc<Semaphore>) -> Body {
+fn charge_events(body: Body, reservation: OwnedSemaphorePermit, budget: Arc<Budget>) -> Body {
     let charge_next = move |state: Option<(BodyDataStream, OwnedSemaphorePermit)>| {
-        let empty = budget.clone().try_acquire_many_owned(0).expect("the budget is never closed");
+        let budget = budget.clone();
         async move {
             let (mut events, reservation) = state?;
             let event = events.next().await?.map_err(ApiError::from_stream_error);
-            let (bytes, state) = match event.and_then(|event| charge_bytes(event, empty)) {
-                Ok(bytes) => (bytes, Some((events, reservation))),
-                Err(error) => (error.to_event().into(), None),
-            };
-            Some((Ok::<_, Infallible>(bytes), state))
+            let empty = budget.create_empty_reservation();
+            Some(match event.and_then(|event| budget.start_transfer(event, empty)) {
+                Ok(chunks) => (chunks.left_stream(), Some((events, reservation))),
+                Err(error) => (stream::iter([Ok(error.to_event().into())]).right_stream(), None),
+            })
         }
     };
-    Body::from_stream(futures::stream::unfold(
-        Some((body.into_data_stream(), reservation)),
-        charge_next,
-    ))
-}
-
-/// The server drops a body as soon as it has queued the bytes, so the bytes own their reservation.
-struct ChargedBytes {
-    bytes: Bytes,
-    _reservation: OwnedSemaphorePermit,
-}
-
-impl AsRef<[u8]> for ChargedBytes {
-    fn as_ref(&self) -> &[u8] {
-        &self.bytes
-    }
-}
-
-/// Resizes `reservation` to the length of `bytes`, and keeps it until they are written or dropped.
-fn charge_bytes(bytes: Bytes, mut reservation: OwnedSemaphorePermit) -> ApiResult<Bytes> {
-    let (byte_count, reserved_count) = (bytes.len(), reservation.num_permits());
-    drop(reservation.split(reserved_count.saturating_sub(byte_count)));
-    let missing_count =
-        u32::try_from(byte_count.saturating_sub(reserved_count)).unwrap_or(u32::MAX);
-    let extension = reservation.semaphore().clone().try_acquire_many_owned(missing_count);
-    reservation.merge(extension.map_err(|_| {
-        ApiError::from_unavailable(format!(
-            "overloaded: no memory for a response of {byte_count} bytes"
-        ))
-    })?);
-    Ok(Bytes::from_owner(ChargedBytes { bytes, _reservation: reservation }))
+    let events = stream::unfold(Some((body.into_data_stream(), reservation)), charge_next);
+    Body::from_stream(events.flatten())
 }
 
 /// Runs `serialize`, which converts `content_bytes` of encoded data to JSON.
@@ -171,9 +146,9 @@ pub(crate) async fn serialize_response<T: Serialize>(
 async fn read_body(
     mut body: Body,
     max_bytes: usize,
-    budget: &Arc<Semaphore>,
+    budget: &Budget,
 ) -> ApiResult<(Vec<u8>, OwnedSemaphorePermit)> {
-    let (mut bytes, mut reservation) = (Vec::new(), reserve_bytes(budget, 0).await?);
+    let (mut bytes, mut reservation) = (Vec::new(), budget.create_empty_reservation());
     let mut deadline = Instant::now() + BODY_READ_TIMEOUT;
     loop {
         let total_bytes = body.size_hint().lower().saturating_add(bytes.len() as u64);
@@ -187,43 +162,9 @@ async fn read_body(
         let Some(frame) = frame else { return Ok((bytes, reservation)) };
         let frame = frame.map_err(|error| ApiError::new(StatusCode::BAD_REQUEST, error))?;
         let data = frame.into_data().unwrap_or_default();
-        reservation.merge(reserve_bytes(budget, data.len()).await?);
+        reservation.merge(budget.reserve_bytes(data.len()).await?);
         bytes.extend_from_slice(&data);
         let extension = Duration::from_secs(data.len() as u64) / MIN_BODY_BYTES_PER_SECOND;
         deadline = (deadline + extension).min(Instant::now() + BODY_READ_TIMEOUT);
-    }
-}
-
-async fn reserve_bytes(
-    budget: &Arc<Semaphore>,
-    byte_count: usize,
-) -> ApiResult<OwnedSemaphorePermit> {
-    let reservation = budget.clone().acquire_many_owned(byte_count as u32);
-    match tokio::time::timeout(ADMISSION_TIMEOUT, reservation).await {
-        Ok(Ok(reservation)) => Ok(reservation),
-        _ => {
-            Err(ApiError::from_unavailable("overloaded: too many concurrent requests of this kind"))
-        }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn bytes_are_charged_their_length_until_the_last_slice_is_dropped() {
-        let budget = Arc::new(Semaphore::new(100));
-        for (byte_count, expected_free) in [(5, 95), (100, 0), (101, 100)] {
-            let reservation = budget.clone().try_acquire_many_owned(10).unwrap();
-            let remainder =
-                charge_bytes(vec![0; byte_count].into(), reservation).map(|bytes| bytes.slice(1..));
-            assert_eq!(
-                (remainder.is_ok(), budget.available_permits()),
-                (byte_count <= 100, expected_free)
-            );
-            drop(remainder);
-            assert_eq!(budget.available_permits(), 100);
-        }
     }
 }

@@ -129,3 +129,13 @@ async fn bundle_export_is_limited_by_process_memory() {
     }
     cluster.assert_healthy().await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn unread_downloads_do_not_keep_out_other_readers() {
+    let cluster = CappedCluster::start(1_000).await;
+    let module = cluster.client.upload_module(pad_module(MAX_MODULE_BYTES)).await.unwrap();
+    let path = format!("modules/{module}");
+    let _downloads = Vec::from_iter((0..32).map(|_| start_get(&cluster, &path)));
+    assert_eq!(start_get(&cluster, &format!("processes/{}/log", cluster.process)).0, 200);
+    cluster.assert_healthy().await;
+}

@@ -4,9 +4,9 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use serde_json::Value;
-use veract_client::Client;
+use veract_client::{Client, Completion, EventKind, StreamOptions};
 use veract_config::read_key_file;
-use veract_protocol::{LaneId, ProcessId, SecretKey};
+use veract_protocol::{LaneId, ProcessId, SecretKey, policy::Scope};
 
 use crate::support::*;
 
@@ -259,4 +259,29 @@ async fn backlog_of_one_owner_does_not_delay_another_user_of_the_same_client() {
         client.settle(client.sign_message(&user, process, "relay 3")).await.unwrap();
     }
     assert!(flood.iter().filter(|task| task.is_finished()).count() < 4_000);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn held_cascades_of_many_keys_do_not_block_another_user_of_the_same_client() {
+    let cluster = start_cluster(SMALL_LAYOUT);
+    let (client, owner) = (Client::new(cluster.registry().clone()), SecretKey::generate());
+    let module = client.upload_module(veract_examples::STRESS.bytes).await.unwrap();
+    let process = client.spawn(&owner, module, None, "").await.unwrap();
+    let paused = client.spawn(&owner, module, None, "").await.unwrap();
+    client.pause(&owner, Scope::Process(paused)).await.unwrap();
+    let (submitter, mut events) = client.open_stream(StreamOptions {
+        completion: Completion::Settled,
+        capacity: u32::MAX,
+        timeout: Duration::from_secs(300),
+    });
+    const WINDOW_SIZE: u64 = 8_192;
+    for tag in 0..WINDOW_SIZE {
+        let message =
+            client.sign_message(&SecretKey::generate(), process, format!("send {paused}"));
+        submitter.submit(message, tag).await;
+    }
+    for _ in 0..WINDOW_SIZE {
+        assert!(matches!(events.receive().await.unwrap().kind, EventKind::Assigned(_)));
+    }
+    client.settle(client.sign_message(&owner, process, "echo")).await.unwrap();
 }

@@ -30,6 +30,9 @@ const MAX_SUBMIT_INTERVAL: Duration = Duration::from_millis(3);
 const MAX_MESSAGES_PER_PACKET: usize = 1_024;
 /// Keys below their share may exceed the window by one part in this many.
 const RESERVE_DIVISOR: usize = 8;
+/// A message with a slot leaves the window this long after it was sent. The policy can hold its cascade
+/// for any time, and a gateway's other users need the window.
+const SETTLEMENT_TIMEOUT: Duration = Duration::from_secs(2);
 
 type Submissions = HashMap<CascadeId, Box<Submission>>;
 
@@ -41,8 +44,8 @@ pub(super) struct Link {
     pub queue: VecDeque<CascadeId>,
     pub new_watches: Vec<CascadeId>,
     pub finished_watches: Vec<CascadeId>,
-    /// Sent messages, from the oldest that awaits its answer.
-    unanswered: VecDeque<CascadeId>,
+    /// Sent messages, from the oldest that awaits its answer, each with the time of sending.
+    unanswered: VecDeque<(CascadeId, Instant)>,
     pub window: SendWindow,
     /// The number of messages at the front of `queue` that may pass a full window.
     priority_count: usize,
@@ -101,12 +104,16 @@ impl Link {
         for cascades in std::mem::take(&mut self.new_watches).chunks(MAX_BATCH_ITEMS) {
             self.enqueue_packet(Packet::Watch(cascades.to_vec()));
         }
-        while self.unanswered.pop_front_if(|cascade| is_answered(submissions, cascade)).is_some() {}
+        while self
+            .unanswered
+            .pop_front_if(|(cascade, _)| is_answered(submissions, cascade))
+            .is_some()
+        {}
         let (now, queued_count) = (Instant::now(), self.queue.len());
         let window_size = self.window.update_size(now, step_time);
         while now >= self.next_submit_at
             && sender.get_queued_bytes() < MAX_QUEUED_BYTES
-            && let Some(packet) = self.build_submit_packet(submissions, window_size)
+            && let Some(packet) = self.build_submit_packet(submissions, window_size, now)
         {
             self.enqueue_packet(packet);
         }
@@ -119,7 +126,11 @@ impl Link {
     /// Ends the finished watches, except those of messages that were submitted again.
     pub fn end_watches(&mut self, submissions: &Submissions) {
         // One long cascade at the front must not keep completed ones in the window.
-        self.unanswered.retain(|cascade| !is_answered(submissions, cascade));
+        let now = Instant::now();
+        self.unanswered.retain(|(cascade, sent_at)| {
+            !is_answered(submissions, cascade)
+                && (now < *sent_at + SETTLEMENT_TIMEOUT || submissions[cascade].assigned.is_none())
+        });
         self.promote_light_senders(submissions);
         let mut finished = std::mem::take(&mut self.finished_watches);
         finished.retain(|cascade| {
@@ -140,10 +151,10 @@ impl Link {
         }
         let find_sender = |cascade: &CascadeId| Some(submissions.get(cascade)?.message.sender);
         let mut counts = HashMap::<_, usize>::default();
-        for sender in self.unanswered.iter().filter_map(find_sender) {
+        for sender in self.unanswered.iter().filter_map(|(cascade, _)| find_sender(cascade)) {
             *counts.entry(sender).or_default() += 1;
         }
-        let share = size / (counts.len() + 1);
+        let share = (size / (counts.len() + 1)).max(1);
         let capacity = (size + size / RESERVE_DIVISOR).saturating_sub(sent_count);
         let mut promoted = Vec::new();
         self.queue.retain(|cascade| {
@@ -163,6 +174,7 @@ impl Link {
         &mut self,
         submissions: &mut Submissions,
         window_size: usize,
+        now: Instant,
     ) -> Option<Packet> {
         let (mut messages, mut byte_count, mut watch) = (Vec::new(), 0, None);
         while messages.len() < MAX_MESSAGES_PER_PACKET
@@ -179,7 +191,7 @@ impl Link {
                 }
                 submission.is_queued = false;
                 submission.sent_count += 1;
-                self.unanswered.push_back(*cascade);
+                self.unanswered.push_back((*cascade, now));
                 byte_count += submission.message.body.payload.len();
                 messages.push(submission.message.clone());
             }
