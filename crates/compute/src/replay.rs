@@ -43,6 +43,7 @@ const SMALL_REPLAY_SLICE: SliceLimits = SliceLimits {
     first_entry_fuel: MAX_SMALL_ENTRY_FUEL,
     entry_fuel: MAX_SMALL_ENTRY_FUEL,
     total_fuel: MAX_SMALL_ENTRY_FUEL,
+    growth_bytes: MAX_SMALL_REPLAY_BYTES,
     ..REPLAY_SLICE
 };
 
@@ -248,7 +249,7 @@ impl Replay {
             SliceEnd::Error(HostError::ModuleNotLoaded(module)) => {
                 load_module(io, module).await.map(|()| false)
             }
-            SliceEnd::Error(HostError::BudgetExceeded) => {
+            SliceEnd::Error(HostError::BudgetExceeded | HostError::GrowthExceeded) => {
                 permit.acquire(&io.replay_gate, self.kind).await;
                 Ok(false)
             }

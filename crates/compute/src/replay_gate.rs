@@ -2,7 +2,7 @@
 //!
 //! A replay is small until it needs more than [`MAX_SMALL_REPLAY_BYTES`] or meets an entry above
 //! [`MAX_SMALL_ENTRY_FUEL`]. It then waits for a permit, which it keeps until it ends. So does a
-//! slow message that grows its memory by that much.
+//! message, query or dry run that may add that much memory.
 
 use std::sync::Arc;
 
@@ -49,6 +49,11 @@ impl ReplayPermit {
 
     pub fn is_acquired(&self) -> bool {
         self.guards.is_some()
+    }
+
+    /// Returns the memory in bytes that a guest may add.
+    pub fn get_growth_limit(&self) -> usize {
+        if self.is_acquired() { usize::MAX } else { MAX_SMALL_REPLAY_BYTES }
     }
 
     pub async fn acquire(&mut self, ReplayGate(semaphores): &ReplayGate, kind: TaskKind) {

@@ -15,6 +15,8 @@ use veract_protocol::{
 use crate::checkpoint_rule::is_early_checkpoint;
 use crate::engine::Instance;
 use crate::host::{Call, CallKind, Failure, Sender, SlotContext, StateTransfer, Transaction};
+use crate::limits::PAGE_BYTES;
+use crate::memory::CHUNK_BYTES;
 use crate::process::{Channels, GuestState, HostRecord};
 use crate::{HostError, Process, Vm};
 
@@ -24,6 +26,8 @@ const WRITE_COST_PER_CHUNK: u64 = 1_000;
 /// than this (32 MiB) gets only a part of a node-local budget.
 const LARGE_MEMORY_PAGE_COUNT: u32 = 512;
 const LARGE_MEMORY_BUDGET_DIVISOR: u64 = 16;
+/// A loop that stores once in each 4 KiB page of the host occupies this much memory per unit of fuel.
+const TOUCHED_BYTES_PER_FUEL: usize = 512;
 
 /// The effects of one slot.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -92,6 +96,7 @@ pub(crate) fn run_query(
     process: &Process,
     payload: Payload,
     fuel_budget: u64,
+    max_growth_bytes: usize,
 ) -> Result<Outcome, HostError> {
     let Some(guest) = process.guest.as_ref().filter(|guest| !guest.is_retired) else {
         let status = if process.is_retired() { Status::Retired } else { Status::NotSpawned };
@@ -100,6 +105,7 @@ pub(crate) fn run_query(
     check_payload(&payload)?;
     let timestamp = guest.get_queue_timestamp().unwrap_or(process.timestamp());
     let mut executor = Executor::new(vm, &process.record, process.slot(), timestamp, fuel_budget);
+    executor.max_growth_bytes = max_growth_bytes;
     Ok(executor.run_and_discard(guest, Call::new(CallKind::Query, Sender::None, payload))?.0)
 }
 
@@ -108,9 +114,11 @@ pub(crate) fn run_dry_run(
     process: &Process,
     sender: PublicKey,
     payload: Payload,
+    max_growth_bytes: usize,
 ) -> Result<DryRun, HostError> {
     let slot = process.slot().saturating_add(1);
     let mut executor = Executor::new(vm, &process.record, slot, process.timestamp(), u64::MAX);
+    executor.max_growth_bytes = max_growth_bytes;
     let input = (Controller::Key(sender), &Body::from_payload(payload));
     let outcome = executor.run_slot(&mut process.guest.clone(), Some(input))?;
     Ok(DryRun {
@@ -163,6 +171,15 @@ fn advance_record(
         (record.checkpoint_slot, record.fuel_since_checkpoint) = (record.slot, 0);
     }
     is_checkpoint_slot
+}
+
+/// Returns the fuel with which `guest` occupies at most `growth_bytes` of its unwritten memory.
+fn compute_growth_fuel(guest: &GuestState, growth_bytes: usize) -> u64 {
+    let written_bytes = guest.memory.tree.get_chunk_count() * CHUNK_BYTES;
+    match (guest.page_count as usize * PAGE_BYTES).saturating_sub(written_bytes) > growth_bytes {
+        true => (growth_bytes / TOUCHED_BYTES_PER_FUEL) as u64,
+        false => u64::MAX,
+    }
 }
 
 fn build_outcome(Failure { status, output }: Failure, fuel_used: u64) -> Outcome {
@@ -386,12 +403,15 @@ impl<'a> Executor<'a> {
         } else {
             1
         };
-        let available_fuel = fuel_limit.min(self.fuel_budget / divisor);
-        let mut instance = self.vm.acquire_instance(guest, self.fuel_budget)?;
+        let growth_bytes =
+            self.max_growth_bytes.saturating_sub(self.written_chunk_count as usize * CHUNK_BYTES);
+        let growth_fuel = compute_growth_fuel(guest, growth_bytes);
+        let available_fuel = fuel_limit.min(self.fuel_budget / divisor).min(growth_fuel);
+        let mut instance = self.vm.acquire_instance(guest, self.fuel_budget, growth_bytes)?;
         let (spawn, timers) = (guest.spawn.clone(), guest.timers.begin_changes());
         let transaction = Transaction::new(self.context, call, spawn, timers, self.outbox.len());
         let (mut transaction, fuel_used) =
-            instance.run_transaction(guest, transaction, available_fuel, self.max_growth_bytes)?;
+            instance.run_transaction(guest, transaction, available_fuel, growth_bytes)?;
         self.written_chunk_count += instance.count_dirty_chunks() as u64;
         self.total_fuel = self.total_fuel.saturating_add(fuel_used.min(fuel_limit));
         let result = match transaction
@@ -400,6 +420,7 @@ impl<'a> Executor<'a> {
             .or_else(|| control::check_transfer(&transaction.call))
         {
             _ if fuel_used > fuel_limit => Ok(build_outcome(Status::OutOfFuel.into(), fuel_limit)),
+            _ if fuel_used > growth_fuel => Err(HostError::GrowthExceeded),
             _ if fuel_used > available_fuel => Err(HostError::BudgetExceeded),
             Some(failure) => Ok(build_outcome(failure, fuel_used)),
             None => {

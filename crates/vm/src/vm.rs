@@ -7,6 +7,7 @@ use parking_lot::RwLock;
 use veract_protocol::{Hash, HashedEntry, Outcome, Parameters, Payload, PublicKey, hash_object};
 
 use crate::engine::{CompiledModule, Compiler, Instance, InstanceCache, MAX_SMALL_CHUNK_COUNT};
+use crate::memory::CHUNK_BYTES;
 use crate::process::GuestState;
 use crate::{Applied, DryRun, HostError, LoadError, Process, Trace, slot};
 
@@ -128,8 +129,9 @@ impl Vm {
         self.apply_with_limits(process, entry, fuel_budget, usize::MAX)
     }
 
-    /// Like [`Vm::apply_with_budget`], but also fails, with [`HostError::GrowthExceeded`], before a
-    /// transaction grows its memory by more than `max_growth_bytes`. That never changes a result either.
+    /// Like [`Vm::apply_with_budget`], but also fails, with [`HostError::GrowthExceeded`], if the
+    /// slot may add more than `max_growth_bytes` of memory: by growing it, by writing to unused pages, or
+    /// by loading its state into another instance. That never changes a result either.
     pub fn apply_with_limits(
         &self,
         process: &mut Process,
@@ -152,7 +154,19 @@ impl Vm {
         payload: &[u8],
         fuel_budget: u64,
     ) -> Result<Outcome, HostError> {
-        slot::run_query(self, process, Payload::copy_from_slice(payload), fuel_budget)
+        self.query_with_limits(process, payload, fuel_budget, usize::MAX)
+    }
+
+    /// Like [`Vm::query`], with the limits of [`Vm::apply_with_limits`].
+    pub fn query_with_limits(
+        &self,
+        process: &Process,
+        payload: &[u8],
+        fuel_budget: u64,
+        max_growth_bytes: usize,
+    ) -> Result<Outcome, HostError> {
+        let payload = Payload::copy_from_slice(payload);
+        slot::run_query(self, process, payload, fuel_budget, max_growth_bytes)
     }
 
     /// Returns what a message from `sender` would do in the next slot, at the current timestamp.
@@ -162,7 +176,19 @@ impl Vm {
         sender: PublicKey,
         payload: &[u8],
     ) -> Result<DryRun, HostError> {
-        slot::run_dry_run(self, process, sender, Payload::copy_from_slice(payload))
+        self.dry_run_with_limit(process, sender, payload, usize::MAX)
+    }
+
+    /// Like [`Vm::dry_run`], with the `max_growth_bytes` of [`Vm::apply_with_limits`].
+    pub fn dry_run_with_limit(
+        &self,
+        process: &Process,
+        sender: PublicKey,
+        payload: &[u8],
+        max_growth_bytes: usize,
+    ) -> Result<DryRun, HostError> {
+        let payload = Payload::copy_from_slice(payload);
+        slot::run_dry_run(self, process, sender, payload, max_growth_bytes)
     }
 
     pub(crate) fn get_module(&self, hash: Hash) -> Result<Arc<CompiledModule>, HostError> {
@@ -175,6 +201,7 @@ impl Vm {
         &self,
         guest: &GuestState,
         fuel_budget: u64,
+        max_growth_bytes: usize,
     ) -> Result<Box<Instance>, HostError> {
         #[cfg(feature = "testing")]
         self.injected_failures.check_transaction()?;
@@ -183,6 +210,9 @@ impl Vm {
         let resident = InstanceCache::take_resident_instance(guest);
         let mut instance = match resident.filter(|instance| instance.is_traced() == is_tracing) {
             Some(instance) => instance,
+            None if guest.memory.tree.get_chunk_count() * CHUNK_BYTES > max_growth_bytes => {
+                return Err(HostError::GrowthExceeded);
+            }
             None => self.acquire_shared_instance(guest, fuel_budget)?,
         };
         instance.load_state(guest)?;

@@ -16,7 +16,7 @@ use veract_vm::Applied;
 use super::{
     Executor, ProcessKey,
     metering::Charges,
-    record::{Activity, Hold, ProcessRecord, Quota},
+    record::{Activity, Hold, ProcessRecord, Quota, QuotaReleases},
 };
 
 /// What a process pays for its release, in advance of what it sends. It bounds how many are released
@@ -116,13 +116,15 @@ impl Executor {
             let owner = self.owners.get_public_key(record.owner);
             let pauses =
                 [&previous, policy].map(|policy| policy.find_pause(record.id, owner).is_some());
-            let has_new_runaway = || {
-                HoldRules::new(&previous, owner).runaway_count
-                    < HoldRules::new(policy, owner).runaway_count
+            let has_new_hold = || {
+                let [old, new] = [&previous, policy].map(|policy| HoldRules::new(policy, owner));
+                old.runaway_count < new.runaway_count
+                    || (new.is_unadmitted && !old.is_unadmitted)
+                    || (new.is_at_process_limit && !old.is_at_process_limit)
             };
-            // A paused process's deliveries could take seconds to drain. Those of a runaway may never
+            // A paused process's deliveries could take seconds to drain. Those under a new hold may never
             // get a second attestation, now that the other members have stopped too.
-            if record.unconfirmed_bytes > 0 && (pauses == [false, true] || has_new_runaway()) {
+            if record.unconfirmed_bytes > 0 && (pauses == [false, true] || has_new_hold()) {
                 restarted.push(key);
                 continue;
             }
@@ -175,10 +177,11 @@ impl Executor {
         }
         // A process whose next entry waits in the log is examined again after its load.
         let entry = record.queue.front().filter(|entry| entry.slot == record.next_slot);
-        let Some(entry) = entry.filter(|_| !record.is_released) else { return false };
+        let Some(entry) = entry else { return false };
         let (item, shard) = ((entry.timestamp, record.id, key), record.id.shard());
         for (owner, quota) in self.list_quotas(now, record, entry) {
-            if let Some(queue) = self.quotas.0.get_mut(&(owner, shard, quota))
+            if !record.quota_releases[quota as usize]
+                && let Some(queue) = self.quotas.0.get_mut(&(owner, shard, quota))
                 && !(queue.waiting.is_empty() && queue.bucket.has_tokens(now))
             {
                 queue.waiting.insert(item);
@@ -201,6 +204,7 @@ impl Executor {
         let owner = self.owners.get_public_key(record.owner)?;
         let mut deliveries = executed.first()?.1.deliveries.iter();
         (self.has_output_rules(record)
+            && record.next_slot > record.scheduled_slot
             && deliveries.any(|(_, delivery)| self.policy.is_output_held(&owner, &delivery.body)))
         .then_some(Hold::Output)
     }
@@ -215,6 +219,9 @@ impl Executor {
         let record = &mut self.records[key];
         record.activity = Activity::Held(hold);
         self.held_count += 1;
+        if !matches!(hold, Hold::Quota(_)) {
+            record.quota_releases = QuotaReleases::default();
+        }
         // Its timer would be resent until it runs again, which then registers the current one.
         self.outbox.timers.replace_timer(&mut record.timer, None);
         let kept_count = match hold {
@@ -258,30 +265,30 @@ impl Executor {
                 let activity = self.records.get(key).map(|record| record.activity);
                 if activity == Some(Activity::Held(Hold::Quota(*quota))) && released.insert(key) {
                     bucket.take_tokens(now, RELEASE_BYTES);
+                    self.records[key].quota_releases[*quota as usize] = true;
                 }
             }
             !(waiting.is_empty() && bucket.is_full(now))
         });
         for key in released {
-            self.records[key].is_released = true;
             self.release_process(key);
         }
     }
 
-    /// Charges the quotas of `owner` in `shard`. A slice `is_prepaid` if a quota has released it.
+    /// Charges the quotas of `owner` in `shard`. The slice has prepaid those in `releases`.
     pub(super) fn charge_quotas(
         &mut self,
         now: Instant,
         (owner, shard): (PublicKey, ShardId),
         charges: Charges,
-        is_prepaid: bool,
+        releases: QuotaReleases,
     ) {
-        let prepaid_bytes = RELEASE_BYTES * u64::from(is_prepaid);
         for (quota, byte_count) in [
             (Quota::Runaways, charges.runaway_bytes),
             (Quota::Bytes, charges.total_bytes),
             (Quota::Bulk, charges.bulk_bytes),
         ] {
+            let prepaid_bytes = RELEASE_BYTES * u64::from(releases[quota as usize]);
             if byte_count > prepaid_bytes
                 && let Some(rate) = get_rate(&self.policy, owner, quota, self.shard_count)
             {

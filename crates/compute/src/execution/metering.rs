@@ -111,6 +111,8 @@ pub struct Meters {
     pub remote_timers: RemoteTimers,
     /// The owners whose processes are counted.
     counted_owners: BTreeSet<PublicKey>,
+    /// The runaways of all owners.
+    throttled_runaways: BTreeSet<Runaway>,
     next_sweep: Instant,
     has_news: bool,
     is_reporting: bool,
@@ -123,6 +125,8 @@ impl Meters {
         let counted = policy.owners().filter(|(_, rules)| rules.needs_process_count());
         self.counted_owners = counted.map(|(owner, _)| *owner).collect();
         self.has_news |= !(self.counted_owners.is_empty() && self.reported.is_empty());
+        self.throttled_runaways =
+            policy.owners().flat_map(|(_, rules)| rules.runaways.iter().copied()).collect();
         // A runaway whose throttle is lifted starts again from zero.
         for (key @ (owner, runaway, _), meter) in &mut self.sent {
             if policy.find_owner(owner).is_some_and(|rules| rules.runaways.contains(runaway)) {
@@ -239,6 +243,20 @@ impl Meters {
         meter.byte_count
     }
 
+    /// Adds bytes that count for no limit. In a cascade, other owners may answer them, so its meter is
+    /// reported even if it began after the throttle.
+    fn add_throttled_bytes(&mut self, key @ (_, runaway, _): MeterKey, byte_count: u64) {
+        if runaway != Runaway::Timers {
+            // The throttle identifies the cause of the flood, whose first slots this unit may not have seen.
+            self.sent.entry(key).or_default().onset = Onset::FanOut(0);
+            self.has_news |= self.reported.insert(key);
+        }
+        if let Some(meter) = self.sent.get_mut(&key) {
+            meter.past_bytes += byte_count;
+            meter.idle_sweep_count = 0;
+        }
+    }
+
     fn remove_idle_meters(&mut self, now: Instant) {
         self.next_sweep = now + SWEEP_INTERVAL;
         self.bulk.retain(|key| self.sent[key].idle_sweep_count == 0);
@@ -248,6 +266,10 @@ impl Meters {
         self.sent.retain(|key @ (_, runaway, _), meter| {
             if *runaway == Runaway::Timers {
                 meter.byte_count -= meter.byte_count / TIMER_DECAY_DIVISOR;
+            } else if self.throttled_runaways.contains(runaway) {
+                // The answers to an endless flood must stay bounded, since a restart can lose its meter.
+                meter.byte_count -= meter.byte_count / TIMER_DECAY_DIVISOR;
+                meter.past_bytes -= meter.past_bytes / TIMER_DECAY_DIVISOR;
             }
             meter.idle_sweep_count += 1;
             if meter.idle_sweep_count > MAX_IDLE_SWEEPS {
@@ -269,7 +291,7 @@ impl Executor {
     /// Adds a slice of the process `key` to the meters and quotas of its owner.
     pub(super) fn account_slice(&mut self, now: Instant, key: ProcessKey, usage: SliceUsage) {
         let record = &mut self.records[key];
-        let (shard, is_prepaid) = (record.id.shard(), std::mem::take(&mut record.is_released));
+        let (shard, releases) = (record.id.shard(), std::mem::take(&mut record.quota_releases));
         let Some(owner) = self.owners.get_public_key(record.owner) else { return };
         let mut charges = Charges::default();
         for slot in usage.slots {
@@ -291,7 +313,7 @@ impl Executor {
         if !charges.is_bulk && charges.runaway_bytes == 0 {
             self.meters.contention.add_messages(now, owner, usage.slot_count);
         }
-        self.charge_quotas(now, (owner, shard), charges, is_prepaid);
+        self.charge_quotas(now, (owner, shard), charges, releases);
     }
 
     /// Adds `byte_count`, which `cascade` has caused outside its slots here, to the meter `key` and to
@@ -307,7 +329,7 @@ impl Executor {
             (Onset::default(), byte_count, Charges::default());
         let cost = Cost { cascade, onset, metered_bytes, byte_count, spawn_count: 0 };
         self.meter_cost(now, key, cost, &mut charges);
-        self.charge_quotas(now, (owner, shard), charges, false);
+        self.charge_quotas(now, (owner, shard), charges, Default::default());
     }
 
     fn meter_cost(&mut self, now: Instant, key: MeterKey, cost: Cost, charges: &mut Charges) {
@@ -317,10 +339,7 @@ impl Executor {
         if rules.is_some_and(|rules| is_throttled(rules, cost.cascade, runaway == Runaway::Timers))
         {
             charges.runaway_bytes += cost.byte_count + cost.spawn_count * THROTTLED_SPAWN_BYTES;
-            if let Some(meter) = meters.sent.get_mut(&key) {
-                meter.past_bytes += cost.metered_bytes;
-                meter.idle_sweep_count = 0;
-            }
+            meters.add_throttled_bytes(key, cost.metered_bytes);
             return;
         }
         // The slot that makes its cascade bulk traffic is free, so a single fan-out waits for nothing.

@@ -5,6 +5,7 @@ mod checkpointing;
 mod early_load;
 mod eviction;
 mod forks;
+mod held_output;
 mod holding;
 mod keys;
 mod load_queue;
@@ -71,6 +72,8 @@ pub enum ExecutionEvent {
     /// The delay after a host failure has passed.
     RetryDue(ProcessKey),
     CheckpointPublished(ProcessKey, ChainLink),
+    /// A message of this slot, which an output rule holds, is in its target's log.
+    OutputScheduled(ProcessKey, Slot),
     UsageReported,
 }
 
@@ -260,6 +263,7 @@ impl Executor {
             ExecutionEvent::SpeculationFinished(output) => {
                 self.finish_speculative_worker(context.now, *output)
             }
+            ExecutionEvent::OutputScheduled(key, slot) => self.release_scheduled_output(key, slot),
             ExecutionEvent::RetryDue(key) => self.schedule_process(key),
             ExecutionEvent::CheckpointPublished(key, link) => {
                 self.account_checkpoint(context.now, key, link.stored_bytes);

@@ -14,7 +14,12 @@ use super::{
     load_queue::{Load, TYPICAL_ENTRY_BYTES},
     slice::{INLINE_ENTRY_FUEL, SliceEnd, SliceLimits, run_slice},
 };
-use crate::{replay::Snapshot, replay_gate::MAX_SMALL_ENTRY_FUEL, storage, tasks::Io};
+use crate::{
+    replay::Snapshot,
+    replay_gate::{MAX_SMALL_ENTRY_FUEL, MAX_SMALL_REPLAY_BYTES},
+    storage,
+    tasks::Io,
+};
 
 /// A longer log may have a checkpoint, and its round trip is a small part of its cost.
 const MAX_PREFETCHED_SLOTS: Slot = 256;
@@ -28,7 +33,7 @@ const CHEAP_REPLAY: SliceLimits = SliceLimits {
     entry_fuel: INLINE_ENTRY_FUEL,
     total_fuel: MAX_SMALL_ENTRY_FUEL,
     output_bytes: usize::MAX,
-    growth_bytes: usize::MAX,
+    growth_bytes: MAX_SMALL_REPLAY_BYTES,
 };
 /// So are those after this much for one request. It bounds their wait and their memory.
 const MAX_REQUEST_FUEL: u64 = 16 * MAX_SMALL_ENTRY_FUEL;

@@ -27,6 +27,8 @@ pub enum Quota {
     Bulk,
 }
 
+pub type QuotaReleases = [bool; Quota::Bulk as usize + 1];
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Hold {
     Pause,
@@ -119,6 +121,8 @@ pub struct ProcessRecord {
     pub backlog_time: Instant,
     /// The slots up to this one do not yield as bulk traffic, because a third party waits for it.
     pub expedited_slot: Slot,
+    /// No output rule holds the slots up to this one, because a message of it is already scheduled.
+    pub scheduled_slot: Slot,
     /// Some of the backlog, in ascending slot order. The rest waits in the log.
     pub queue: VecDeque<HashedEntry>,
     /// The size of `queue` and of the entries lent to a worker.
@@ -135,8 +139,8 @@ pub struct ProcessRecord {
     pub last_fork: (Slot, Instant),
     /// Whether the next entries run on a worker.
     pub is_slow: bool,
-    /// Whether a quota has admitted its next slice.
-    pub is_released: bool,
+    /// Whether each quota has admitted its next slice, indexed by [`Quota`].
+    pub quota_releases: QuotaReleases,
     /// The number of eviction scans that the state survives unused.
     pub eviction_credit: u8,
 }
@@ -160,6 +164,7 @@ impl ProcessRecord {
             backlog_height: 0,
             backlog_time: 0,
             expedited_slot: 0,
+            scheduled_slot: 0,
             queue: VecDeque::new(),
             queued_bytes: 0,
             state_bytes: 0,
@@ -169,7 +174,7 @@ impl ProcessRecord {
             checkpoints: None,
             last_fork: (head_slot, 0),
             is_slow: false,
-            is_released: false,
+            quota_releases: QuotaReleases::default(),
             eviction_credit: 0,
         }
     }

@@ -9,7 +9,7 @@ use veract_vm::{Applied, HostError};
 use super::{
     ExecutionEvent, ExecutionLog, Executor, OwnerKey, ProcessKey,
     forks::SpeculativeFork,
-    record::{Activity, ProcessRecord, SpeculativeWorker, TentativeSource},
+    record::{Activity, Hold, ProcessRecord, SpeculativeWorker, TentativeSource},
     slice::{INLINE_ENTRY_FUEL, Slice, SliceEnd, SliceLimits, run_slice},
     slot_usage::SliceUsage,
     worker::{MAX_WORKER_ENTRIES, WorkerSlice, run_worker_slice},
@@ -17,6 +17,7 @@ use super::{
 use crate::{
     delivery::{Outbox, PendingDelivery},
     reads::is_fork_due,
+    replay_gate::MAX_SMALL_REPLAY_BYTES,
 };
 
 /// One owner's turn on the lane's thread.
@@ -25,7 +26,7 @@ const INLINE_SLICE: SliceLimits = SliceLimits {
     entry_fuel: INLINE_ENTRY_FUEL,
     total_fuel: 500_000,
     output_bytes: 256 << 10,
-    growth_bytes: usize::MAX,
+    growth_bytes: MAX_SMALL_REPLAY_BYTES,
 };
 /// Inline execution after which the machine sends its deliveries and takes new input.
 pub(super) const FLUSH_FUEL: u64 = 8_000_000;
@@ -204,6 +205,9 @@ impl Executor {
         let WorkerSlice { state, executed, unexecuted, slice } = output;
         let Some(record) = self.records.get(key) else { return };
         if let Some(hold) = self.find_output_hold(record, &executed) {
+            if hold == Hold::Output {
+                self.check_held_output(key, &executed[0].1);
+            }
             return self.hold_process(key, hold);
         }
         let record = &mut self.records[key];

@@ -19,7 +19,7 @@ pub struct SliceLimits {
     pub entry_fuel: u64,
     pub total_fuel: u64,
     pub output_bytes: usize,
-    /// By how much one transaction may grow its memory.
+    /// The memory that one slot may add; see [`Vm::apply_with_limits`].
     pub growth_bytes: usize,
 }
 

@@ -18,6 +18,7 @@ use super::{
     running::FLUSH_FUEL,
     slice::{INLINE_ENTRY_FUEL, MESSAGE_OVERHEAD_FUEL},
 };
+use crate::replay_gate::MAX_SMALL_REPLAY_BYTES;
 
 /// Speculative sends bypass the channel windows. A process with this many bytes of unconfirmed
 /// deliveries therefore waits for certificates.
@@ -187,7 +188,12 @@ impl Executor {
             return false;
         }
         let Some(mut fork) = record.open_fork(source.premise, entry) else { return false };
-        let output = self.io.vm().apply_with_budget(&mut fork.state, entry, INLINE_ENTRY_FUEL);
+        let output = self.io.vm().apply_with_limits(
+            &mut fork.state,
+            entry,
+            INLINE_ENTRY_FUEL,
+            MAX_SMALL_REPLAY_BYTES,
+        );
         let is_executed = output.is_ok();
         match output {
             Ok((applied, slot_cost)) => {

@@ -17,6 +17,7 @@ use super::{
 use crate::{
     modules::load_module,
     replay::{Replay, ResultCollector, Snapshot},
+    replay_gate::ReplayPermit,
     tasks::Io,
 };
 
@@ -101,17 +102,23 @@ async fn answer_question(
     {
         load_module(io, module).await?;
     }
-    match io
-        .run_on_worker(replay.kind, move |io| sign_answer(io, snapshot, question, query_fuel))
-        .await
-    {
-        Ok(response) => {
-            // In a dry run, the timers and the message each have their own limits.
-            check_limit("answer size in bytes", get_encoded_size(&response), MAX_ANSWER_BYTES)?;
-            Ok(Some(response))
+    let mut permit = ReplayPermit::new(None);
+    loop {
+        let (snapshot, question) = (snapshot.clone(), question.clone());
+        let max_growth_bytes = permit.get_growth_limit();
+        let work = move |io: &Io| sign_answer(io, snapshot, question, query_fuel, max_growth_bytes);
+        match io.run_on_worker(replay.kind, work).await {
+            Ok(response) => {
+                // In a dry run, the timers and the message each have their own limits.
+                check_limit("answer size in bytes", get_encoded_size(&response), MAX_ANSWER_BYTES)?;
+                return Ok(Some(response));
+            }
+            Err(HostError::GrowthExceeded) if replay.kind == TaskKind::ExpensiveRead => {
+                permit.acquire(&io.replay_gate, replay.kind).await
+            }
+            Err(HostError::BudgetExceeded | HostError::GrowthExceeded) => return Ok(None),
+            Err(error) => return Err(Error::Unavailable(error.to_string())),
         }
-        Err(HostError::BudgetExceeded) => Ok(None),
-        Err(error) => Err(Error::Unavailable(error.to_string())),
     }
 }
 
@@ -120,18 +127,20 @@ fn sign_answer(
     Snapshot { state, parent }: Snapshot,
     question: Question,
     query_fuel: u64,
+    max_growth_bytes: usize,
 ) -> Result<Response, HostError> {
     let (process, slot, log_hash) = (state.id(), state.slot(), state.log_hash());
     let value = match question {
         Question::StateRoot => StateValue::Root(state.get_state_root()),
         Question::Code => StateValue::Code(state.describe_code()),
         Question::Query(query) => {
-            let outcome = io.vm().query_with_budget(&state, &query, query_fuel)?;
+            let outcome =
+                io.vm().query_with_limits(&state, &query, query_fuel, max_growth_bytes)?;
             StateValue::Query { query: hash_object(&query), outcome }
         }
         Question::DryRun { sender, payload } => {
             let DryRun { outcome, outbox, timers, events } =
-                io.vm().dry_run(&state, sender, &payload)?;
+                io.vm().dry_run_with_limit(&state, sender, &payload, max_growth_bytes)?;
             let answer = DryRunAnswer {
                 process,
                 slot,

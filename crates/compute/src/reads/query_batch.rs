@@ -7,7 +7,7 @@ use veract_protocol::{
 use super::cheap_replay::apply_cheap_entries;
 use crate::{
     replay::{Replay, Snapshot},
-    replay_gate::MAX_SMALL_ENTRY_FUEL,
+    replay_gate::{MAX_SMALL_ENTRY_FUEL, MAX_SMALL_REPLAY_BYTES},
     tasks::Io,
 };
 
@@ -59,7 +59,7 @@ fn answer_query(
     apply_cheap_entries(io.vm(), replay, slot, fuel).ok()?;
     let Snapshot { state, parent } = &replay.snapshot;
     assert_eq!(state.slot(), slot, "the plan has every entry up to the slot");
-    let outcome = io.vm().query_with_budget(state, query, *fuel).ok()?;
+    let outcome = io.vm().query_with_limits(state, query, *fuel, MAX_SMALL_REPLAY_BYTES).ok()?;
     *fuel = fuel.saturating_sub(outcome.fuel_used);
     let value = StateValue::Query { query: hash_object(query), outcome };
     let (process, log_hash, parent) = (state.id(), state.log_hash(), *parent);

@@ -161,3 +161,20 @@ fn spawn_counts_as_several_messages() {
     harness.run_with_metering(SECOND);
     assert_eq!(harness.list_throttled_owners(), ["flooder"]);
 }
+
+#[test]
+fn target_of_a_throttled_flood_is_not_throttled_after_a_restart() {
+    let mut harness = Harness::new();
+    let [flooder, target] = harness.spawn_pair([0, 1], 64 << 10);
+    let route = format!("{target} {target} {target} {target} {flooder}");
+    harness.send_command(flooder, &format!("fanout 16 {target} relay 1000000000 {route}"));
+    harness.run_with_metering(SECOND);
+    assert_eq!(harness.list_throttled_owners(), ["flooder"]);
+    harness.restart_all_units();
+    harness.recorded.clear();
+    let initial_slot = harness.get_head_slot(target);
+    harness.run_with_metering(10 * SECOND);
+    assert_eq!(harness.list_throttled_owners(), ["flooder"]);
+    let byte_count = (harness.get_head_slot(target) - initial_slot) * (256 + route.len() as u64);
+    assert!(byte_count > 17 * (64 << 10), "the target has sent only {byte_count} bytes");
+}

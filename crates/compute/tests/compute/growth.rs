@@ -1,7 +1,7 @@
 //! Guests that add much memory at once.
 
 use veract_compute::ComputeOptions;
-use veract_protocol::*;
+use veract_protocol::{testing::derive_key, wire::Request, *};
 
 use crate::harness::Harness;
 
@@ -23,4 +23,70 @@ fn only_two_messages_of_a_lane_grow_at_a_time_and_states_stay_near_the_budget() 
     // Each state counts 36 MB, and a lane's share of the budget is 25 MB.
     assert!(harness.get_peak_gauge("compute_state_bytes") < 80 << 20);
     harness.check_exactly_once();
+}
+
+/// Spawns a guest that fills 24 MiB of its initial memory, and sends to the process in the payload.
+fn spawn_filler(harness: &mut Harness) -> ProcessId {
+    let text = r#"(module
+        (import "veract" "read_payload" (func $read_payload (param i32)))
+        (import "veract" "send" (func $send (param i32 i32 i32)))
+        (memory (export "memory") 400)
+        (func (export "veract_handle") (param $kind i32) (param $length i32)
+            (br_if 0 (i32.eqz (local.get $length)))
+            (memory.fill (i32.const 0) (i32.const 7) (i32.const 25165824))
+            (call $read_payload (i32.const 0))
+            (call $send (i32.const 0) (i32.const 0) (i32.const 0))))"#;
+    let network = &mut harness.backend.network;
+    let module = wat::parse_str(text).unwrap();
+    if harness.backend.objects.insert(hash_object(&module), module.clone().into()).is_none() {
+        network.upload_module(&module);
+    }
+    let spawn = network.sign_spawn(&derive_key("owner"), ShardId(0), hash_object(&module), b"");
+    let process = spawn.target;
+    harness.backend.schedule_messages(vec![spawn.into()]);
+    harness.run_for(100 * MILLISECOND);
+    process
+}
+
+/// Sends `request` eight times, and returns how many of those run at once.
+fn count_concurrent_reads(harness: &mut Harness, process: ProcessId, request: Request) -> usize {
+    harness.start_requests(harness.list_members(process)[0], LaneId(0), vec![request; 8]);
+    // Each task takes one step, so concurrent reads end in the same step.
+    let count_answers = |harness: &Harness| harness.client_responses.values().flatten().count();
+    harness.run_until(10 * SECOND, |harness| count_answers(harness) > 0);
+    let concurrent_count = count_answers(harness);
+    harness.run_until(10 * SECOND, |harness| count_answers(harness) == 8);
+    concurrent_count
+}
+
+#[test]
+fn only_two_messages_of_a_lane_fill_reserved_memory_at_a_time() {
+    let mut harness = Harness::with_settings(20_000, ComputeOptions::default());
+    let receiver = harness.spawn_process("owner", 0);
+    for process in [(); 6].map(|()| spawn_filler(&mut harness)) {
+        let message =
+            harness.backend.network.sign_message(&derive_key("client"), process, &receiver.0);
+        harness.backend.schedule_messages(vec![message.into()]);
+    }
+    harness.run_until(SECOND, |harness| harness.get_head_slot(receiver) > 1);
+    assert_eq!(harness.get_head_slot(receiver), 1 + 2);
+    harness.run_until(SECOND, |harness| harness.get_head_slot(receiver) == 1 + 6);
+}
+
+#[test]
+fn only_two_dry_runs_of_a_lane_grow_at_a_time() {
+    let options = ComputeOptions { memory_budget_bytes: 64 << 20, ..ComputeOptions::default() };
+    let mut harness = Harness::with_settings(20_000, options);
+    let process = harness.spawn_process("owner", 0);
+    let sender = derive_key("owner").public_key();
+    let request = Request::DryRun { process, slot: 1, sender, payload: "grow 17000".into() };
+    assert_eq!(count_concurrent_reads(&mut harness, process, request), 2);
+}
+
+#[test]
+fn only_two_queries_of_a_lane_fill_reserved_memory_at_a_time() {
+    let mut harness = Harness::new();
+    let process = spawn_filler(&mut harness);
+    let request = Request::ReadState { process, slot: 1, query: Some("fill".into()) };
+    assert_eq!(count_concurrent_reads(&mut harness, process, request), 2);
 }

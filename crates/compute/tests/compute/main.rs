@@ -10,6 +10,7 @@ mod growth;
 mod harness;
 mod known_issues;
 mod modules;
+mod owner_limits;
 mod pacing;
 mod policy;
 mod reads;

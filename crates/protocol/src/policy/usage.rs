@@ -141,7 +141,9 @@ fn compute_allowance(
     });
     // A restarted unit has lost the meter of a throttled owner.
     let throttled = policy.owners().filter(|(_, rules)| rules.runaways.contains(&runaway));
-    let throttled_bytes = throttled.map(|(other, _)| policy.get_max_cascade_bytes(other));
+    let throttled_bytes = throttled.map(|(other, _)| {
+        policy.get_max_cascade_bytes(other).max(sums.get(other).map_or(0, |sum| sum.total))
+    });
     earlier_bytes.chain(throttled_bytes).max().unwrap_or(0).saturating_mul(ANSWER_FACTOR)
 }
 

@@ -27,7 +27,7 @@ use super::{
 use crate::{
     modules::load_module,
     replay::{Replay, Snapshot},
-    replay_gate::MAX_SMALL_REPLAY_BYTES,
+    replay_gate::{MAX_SMALL_REPLAY_BYTES, ReplayPermit},
     storage::{self, unpack_response},
     tasks::Io,
 };
@@ -135,13 +135,14 @@ impl PageTask {
     async fn run_chunk(&self, io: &Io, mut writer: RowWriter) -> (RowWriter, Result<Stop>) {
         let kind = if writer.bases.is_empty() { TaskKind::Read } else { TaskKind::ExpensiveRead };
         let mut outcome = self.prepare_bases(io, &mut writer).await;
+        let mut permit = ReplayPermit::new(None);
         loop {
             if let Err(error) = outcome {
                 return (writer, Err(error));
             }
-            let states = self.states.clone();
+            let (states, max_growth_bytes) = (self.states.clone(), permit.get_growth_limit());
             let run_steps = move |io: &Io| {
-                let stop = writer.run_steps(io.vm());
+                let stop = writer.run_steps(io.vm(), max_growth_bytes);
                 if !matches!(stop, Stop::NeedsBase(_) | Stop::NeedsSpawn(..) | Stop::Failed(_)) {
                     writer.release_states(&states);
                 }
@@ -149,6 +150,8 @@ impl PageTask {
             };
             let stop;
             (writer, stop) = io.run_on_worker(kind, run_steps).await;
+            // The replay of a base acquires a permit of its own.
+            permit = ReplayPermit::new(None);
             io.count("compute_replayed_slots", std::mem::take(&mut writer.replayed_slot_count));
             outcome = match stop {
                 Stop::NeedsBase(process) => match writer.bases.get_mut(&process) {
@@ -162,6 +165,10 @@ impl PageTask {
                 }
                 Stop::Failed(HostError::ModuleNotLoaded(module)) => {
                     load_module(io, module).await.map(drop)
+                }
+                Stop::Failed(HostError::GrowthExceeded) => {
+                    permit.acquire(&io.replay_gate, kind).await;
+                    self.check_caller(io)
                 }
                 Stop::Failed(error) => Err(Error::Unavailable(error.to_string())),
                 stop => return (writer, Ok(stop)),

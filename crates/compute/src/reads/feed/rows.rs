@@ -74,12 +74,12 @@ impl RowWriter {
         (self.query, self.bytes.into())
     }
 
-    /// Consumes `steps` in order.
-    pub fn run_steps(&mut self, vm: &Vm) -> Stop {
+    /// Consumes `steps` in order. No replayed slot adds more than `max_growth_bytes`.
+    pub fn run_steps(&mut self, vm: &Vm, max_growth_bytes: usize) -> Stop {
         while let Some(((position, entry), step)) = self.steps.pop_front() {
             let (mut code, result) = match step {
                 Step::Executed(executed) => *executed,
-                Step::Replay => match self.replay_entry(vm, &entry) {
+                Step::Replay => match self.replay_entry(vm, &entry, max_growth_bytes) {
                     Ok(replayed) => replayed,
                     Err(stop) => {
                         self.steps.push_front(((position, entry), Step::Replay));
@@ -142,6 +142,7 @@ impl RowWriter {
         &mut self,
         vm: &Vm,
         entry: &HashedEntry,
+        max_growth_bytes: usize,
     ) -> Result<(Option<SlotCode>, ExecutionResult), Stop> {
         if self.grown_bytes > MAX_SMALL_REPLAY_BYTES {
             return Err(Stop::Memory);
@@ -154,7 +155,9 @@ impl RowWriter {
             self.replayed_slot_count += replay.snapshot.slot() - base_slot;
             match outcome {
                 Ok(()) if replay.snapshot.slot() == *slot => {}
-                Ok(()) | Err(HostError::BudgetExceeded) => return Err(Stop::NeedsBase(process)),
+                Ok(()) | Err(HostError::BudgetExceeded | HostError::GrowthExceeded) => {
+                    return Err(Stop::NeedsBase(process));
+                }
                 Err(error) => return Err(Stop::Failed(error)),
             }
             self.grown_bytes += replay.snapshot.state.resident_bytes();
@@ -162,7 +165,8 @@ impl RowWriter {
         }
         let Base::Ready(snapshot) = base else { unreachable!("the base was just made ready") };
         let initial_bytes = snapshot.state.resident_bytes();
-        let result = vm.apply(&mut snapshot.state, entry).map_err(Stop::Failed)?.result;
+        let output = vm.apply_with_limits(&mut snapshot.state, entry, u64::MAX, max_growth_bytes);
+        let result = output.map_err(Stop::Failed)?.0.result;
         self.grown_bytes += snapshot.state.resident_bytes().saturating_sub(initial_bytes);
         self.replayed_slot_count += 1;
         Ok((SlotCode::find(entry, result.outcome.status, &snapshot.state), result))

@@ -203,6 +203,9 @@ impl Backend {
                     records.filter(|(height, _)| *height > after_height).cloned().collect(),
                 )
             }
+            Request::GetBlob(hash) if self.objects.contains_key(&hash) => {
+                Response::Blob(self.objects[&hash].clone())
+            }
             Request::GetBlob(hash) => {
                 let mut modules = veract_examples::EXAMPLE_MODULES.iter();
                 Response::Blob(modules.find(|module| module.hash() == hash).unwrap().bytes.into())

@@ -1,0 +1,75 @@
+//! The administrator's limits, together with throttles and restarts.
+
+use veract_examples::STRESS;
+use veract_protocol::{
+    policy::{OwnerLimits, PolicyAction, Runaway, Usage},
+    testing::derive_key,
+    *,
+};
+
+use crate::harness::Harness;
+
+fn get_owner() -> PublicKey {
+    derive_key("owner").public_key()
+}
+
+/// Gives the owner a limit of `process_count`, and records that it has that many processes.
+fn reach_process_limit(harness: &mut Harness, process_count: u64) {
+    let limits = OwnerLimits { max_processes: Some(process_count), ..Default::default() };
+    harness.change_policy("administrator", PolicyAction::SetLimits(get_owner(), limits));
+    let usage = Usage::Processes { process_count, shard_count: 1 };
+    harness.change_registry(RegistryChange::Usage(get_owner(), usage));
+}
+
+#[test]
+fn timer_fires_after_a_restart_at_the_process_limit_if_the_spawn_was_delivered() {
+    let mut harness = Harness::new();
+    let process = harness.spawn_process("owner", 0);
+    harness.send_command(process, &format!("spawn {} inherit; timer 20000000 echo", STRESS.hash()));
+    harness.run_for(10 * SECOND);
+    assert_eq!((harness.backend.logs.len(), harness.get_head_slot(process)), (2, 2));
+    reach_process_limit(&mut harness, 2);
+    harness.restart_all_units();
+    harness.run_for(20 * SECOND);
+    assert_eq!(harness.get_head_slot(process), 3);
+}
+
+/// Only one member executes the spawns before the limit applies, so they are never confirmed.
+#[test]
+fn spawns_in_flight_at_the_process_limit_do_not_block_other_processes() {
+    let mut harness = Harness::new();
+    let [sibling, parents @ ..] = [0; 5].map(|shard| harness.spawn_process("owner", shard));
+    let members = harness.list_members(sibling);
+    members[1..].iter().for_each(|unit| harness.stop_unit(*unit));
+    let command = format!("spawn {} inherit ignore {}", STRESS.hash(), "x".repeat(40_000));
+    parents.iter().for_each(|parent| harness.send_commands(*parent, &command, 80));
+    harness.run_for(SECOND);
+    reach_process_limit(&mut harness, 5);
+    harness.restart_unit(members[1]);
+    harness.run_for(3 * SECOND);
+    assert_eq!(harness.backend.logs.len(), 5);
+    harness.send_command(sibling, "relay 1");
+    harness.run_for(20 * SECOND);
+    assert_eq!(harness.get_head_slot(sibling), 3);
+}
+
+#[test]
+fn byte_limit_applies_to_a_throttled_runaway() {
+    const BYTES_PER_SECOND: u64 = 10_000;
+    let mut harness = Harness::new();
+    let process = harness.spawn_process("owner", 0);
+    let route = format!(" {process}").repeat(80);
+    harness.send_command(process, &format!("relay 1000000000{route}"));
+    let entry = &harness.backend.logs[&process][1];
+    let runaway = Runaway::Cascade(entry.message.get_cascade(entry.message_id()));
+    harness.change_registry(RegistryChange::Usage(get_owner(), Usage::Runaway(runaway)));
+    harness.run_for(3 * SECOND);
+    let limits = OwnerLimits { bytes_per_second: Some(BYTES_PER_SECOND), ..Default::default() };
+    harness.change_policy("administrator", PolicyAction::SetLimits(get_owner(), limits));
+    harness.run_for(5 * SECOND);
+    let initial_slot = harness.get_head_slot(process);
+    harness.run_for(10 * SECOND);
+    let byte_count = (harness.get_head_slot(process) - initial_slot) * route.len() as u64;
+    // A burst of one second and one more message are allowed.
+    assert!(byte_count <= 12 * BYTES_PER_SECOND, "{byte_count} bytes in 10 s");
+}

@@ -1,0 +1,15 @@
+# Spawns in flight at the process limit blocked a unit
+
+**Found by** an independent model tester of throttles and limits.
+
+**How it showed.** One member kept over 8 MiB of unconfirmed spawns and skipped their owner, or all owners. With another member down,
+nothing settled.
+
+**Cause.** Members see the limit at different slots, so spawns that only one has executed never get a second attestation.
+
+**Fix.** When an owner reaches its limit or loses its admission, a unit drops its unconfirmed messages and executes those slots again, as
+for a pause.
+
+**Tests.** `spawns_in_flight_at_the_process_limit_do_not_block_other_processes`.
+
+**Cost.** The owner's processes with messages in flight are loaded again once.
