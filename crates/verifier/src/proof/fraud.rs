@@ -317,7 +317,7 @@ fn verify_false_execution(
             check_start(context.registry, statement, counted)?,
         ),
     };
-    let segment = segment.expand(context.max_expanded_bytes)?;
+    let segment = segment.expand_fraud_segment(context.max_expanded_bytes)?;
     if let Some(counted) = checkpoint {
         segment.check_unrevoked(context, process, get_checkpoint_state(counted), checkpoint)?;
     }

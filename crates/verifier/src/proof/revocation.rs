@@ -76,7 +76,8 @@ impl FraudProof {
         };
         let Some(counted) = find_convicted_checkpoint(registry, statement) else { return Ok(()) };
         let (process, parent) = (counted.checkpoint.process, get_checkpoint_state(counted));
-        let segment = segment.map(|segment| segment.expand(max_expanded_bytes)).transpose()?;
+        let segment =
+            segment.map(|segment| segment.expand_fraud_segment(max_expanded_bytes)).transpose()?;
         let record =
             segment.map(|segment| segment.find_checkpoint_record(registry, process, parent));
         ensure!(

@@ -19,7 +19,7 @@ use crate::{
 };
 
 /// Twice the leaves of the largest state.
-const MAX_OBJECT_COUNT: usize = 1 << 17;
+pub(super) const MAX_OBJECT_COUNT: usize = 1 << 17;
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Segment {
