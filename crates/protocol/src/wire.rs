@@ -377,6 +377,8 @@ pub enum Request {
     DenySlot(crate::SlotClaim),
     /// Like `ChangePolicy`, for a key whose permissions may have changed since its last command.
     ChangeConfirmedPolicy(PolicyCommand, crate::policy::PolicyConfirmation),
+    /// Like `ChangeConfirmedPolicy`, with the assignment of a spawn that the command's signer owns.
+    ChangeOwnerPolicy(PolicyCommand, Option<crate::policy::PolicyConfirmation>, Box<Assignment>),
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

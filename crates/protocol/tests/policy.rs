@@ -1,3 +1,7 @@
+#[macro_use]
+#[path = "../../cli/tests/known_issues/expect_failure.rs"]
+mod expect_failure;
+
 use veract_protocol::{
     admission::ShardState,
     policy::{PolicyAction::*, *},
@@ -36,6 +40,14 @@ impl Fixture {
         let message = self.network.sign_spawn(&derive_key(owner), ShardId(0), self.module, b"");
         let process = message.target;
         self.submit_message(message.into()).map(|()| process)
+    }
+
+    /// Replaces `process` with one of "owner" that `controller` controls.
+    fn spawn_controlled_process(&mut self, controller: &str) {
+        let (key, controller) = (get_key("owner"), Some(Controller::Key(get_key(controller))));
+        let spawn = Spawn { controller, ..Spawn::new(self.module, key) };
+        self.process = spawn.derive_process_id(ShardId(0), Creator::Key { key, nonce: 0 }, b"");
+        self.send_action("owner", Action::Spawn(spawn)).unwrap();
     }
 
     fn send_bytes(&mut self, sender: &str, size: usize) -> Result<()> {
@@ -266,11 +278,20 @@ struct ControlLane {
 
 impl ControlLane {
     fn apply_action(&mut self, key: &SecretKey, action: PolicyAction) -> Result<()> {
+        self.apply_owner_action(key, action, None)
+    }
+
+    fn apply_owner_action(
+        &mut self,
+        key: &SecretKey,
+        action: PolicyAction,
+        process_age: Option<u64>,
+    ) -> Result<()> {
         let sequence = self.registry.policy().get_next_sequence(&key.public_key());
         let command = PolicyCommand::sign(self.registry.network_id(), key, sequence, action);
         let record = self.registry.build_record(RegistryChange::Policy(command));
         let next = self.registry.apply_record(&record)?;
-        self.limiter.admit_change(&self.registry, self.now, &record.change)?;
+        self.limiter.admit_change(&self.registry, self.now, &record.change, process_age)?;
         self.registry = next;
         Ok(())
     }
@@ -332,13 +353,14 @@ fn rate_limit_delays_no_pause_until_a_key_has_thousands() {
 #[test]
 fn pause_admits_only_the_operations_of_a_controller() {
     let mut fixture = Fixture::new();
+    fixture.spawn_controlled_process("controller");
     fixture.network.change_policy("owner", Pause(Scope::Process(fixture.process))).unwrap();
     assert!(fixture.send_bytes("owner", 0).is_err());
     for action in [Action::Upgrade(fixture.module), Action::SetController(None), Action::Retire] {
         assert_eq!(fixture.send_action("controller", action), Ok(()));
     }
     let send_upgrade = |fixture: &mut Fixture, size| {
-        let message = fixture.network.sign_message(&derive_key("owner"), fixture.process, b"");
+        let message = fixture.network.sign_message(&derive_key("controller"), fixture.process, b"");
         let body = Body::new(Action::Upgrade(fixture.module), vec![0; size]);
         fixture.submit_message(ClientMessage { body, ..message }.into()).is_ok()
     };
@@ -402,4 +424,77 @@ fn deferred_upgrade_does_not_need_the_admission_of_its_target() {
     let sender = Controller::Process(ProcessId([1; 24]));
     upgrade.set_deferral(Deferral { sender, sequence: 0, timestamp: 0 });
     assert!(!policy.is_output_held(&owner, &upgrade));
+}
+
+#[test]
+fn stranger_cannot_write_to_a_paused_log() {
+    let mut fixture = Fixture::new();
+    fixture.network.change_policy(ADMINISTRATOR, Pause(Scope::Process(fixture.process))).unwrap();
+    assert_error(fixture.send_action("stranger", Action::Retire), "paused by the administrator");
+
+    fixture.spawn_controlled_process("controller");
+    let pass_control = |name| Action::SetController(Some(Controller::Key(get_key(name))));
+    fixture.send_action("stranger", pass_control("stranger")).unwrap();
+    fixture.network.change_policy("owner", Pause(Scope::Process(fixture.process))).unwrap();
+    fixture.send_action("controller", pass_control("heir")).unwrap();
+    let state = &fixture.state;
+    let log_parts =
+        (0..state.count_log_parts()).map(|index| state.export_log_part(index)).collect();
+    for parts in [state.export_snapshot(), log_parts] {
+        fixture.state = ShardState::new(fixture.network.registry.network_id());
+        parts.into_iter().for_each(|part| fixture.state.import_snapshot(part));
+        assert_error(fixture.send_action("stranger", Action::Retire), "is not its controller");
+        fixture.send_action("heir", Action::Retire).unwrap();
+    }
+}
+
+#[test]
+fn flooder_whose_messages_exceed_the_burst_keeps_nobody_out() {
+    let owner = get_key("owner");
+    let bounds = StrangerBounds { max_payload_bytes: None, messages_per_second: Some(1) };
+    let limits = OwnerLimits { bytes_per_second: Some(4_000), ..Default::default() };
+    for action in [SetStrangerBounds(Scope::Owner(owner), Some(bounds)), SetLimits(owner, limits)] {
+        let mut fixture = Fixture::new();
+        fixture.network.change_policy(ADMINISTRATOR, action).unwrap();
+        for sender in ["first bidder", "second bidder", "owner"] {
+            assert!(fixture.count_admitted("flooder", 16_000) <= 11);
+            // The bucket is emptiest just after a message of the flooder.
+            while fixture.send_bytes("flooder", 16_000).is_err() {
+                fixture.now += 100 * MILLISECOND;
+            }
+            let is_admitted = fixture.send_bytes(sender, 10).is_ok();
+            assert!(is_admitted, "{sender} is kept out under {action:?}");
+        }
+    }
+}
+
+/// Returns a lane in which new keys have used up the totals, and the rate of each of `process_ages`.
+fn flood_control_lane(process_ages: &[Option<u64>]) -> ControlLane {
+    let registry = TestNetwork::new(Parameters::default()).registry;
+    let mut lane = ControlLane { registry, limiter: RecordLimiter::default(), now: 0 };
+    let mut keys = (0..).map(|index| derive_key(&format!("flooder {index}")));
+    for age in process_ages {
+        keys.find(|key| {
+            lane.apply_owner_action(key, Pause(Scope::Owner(key.public_key())), *age).is_err()
+        });
+    }
+    lane
+}
+
+#[test]
+fn keys_with_no_process_or_a_newer_one_do_not_block_the_pause_of_an_owner() {
+    let (mut lane, owner) = (flood_control_lane(&[None, Some(30 * SECOND)]), derive_key("owner"));
+    let scope = Scope::Owner(owner.public_key());
+    assert_error(lane.apply_action(&owner, Pause(scope)), "one registry record per 20 s");
+    for action in [Pause(scope), Resume(scope)] {
+        lane.apply_owner_action(&owner, action, Some(60 * SECOND)).unwrap();
+    }
+}
+
+#[test]
+fn keys_with_equally_old_processes_do_not_block_the_pause_of_an_owner() {
+    let (age, owner) = (Some(60 * SECOND), derive_key("owner"));
+    let pause = Pause(Scope::Owner(owner.public_key()));
+    let result = flood_control_lane(&[age]).apply_owner_action(&owner, pause, age);
+    expect_failure!(assert_eq!(result, Ok(())));
 }

@@ -5,7 +5,7 @@ use veract_protocol::{LaneId, Result};
 
 use crate::{
     Completion, Context,
-    step::{Caller, Job},
+    step::{Caller, Job, Validation},
 };
 
 /// The queue size charged for a request besides its own bytes.
@@ -13,6 +13,8 @@ pub const JOB_OVERHEAD_BYTES: usize = 1 << 10;
 pub const MAX_QUEUED_BYTES_PER_PEER: usize = 8 << 20;
 const READ_WORKER_COUNT: usize = 16;
 const VALIDATION_WORKER_COUNT: usize = 2;
+/// An anonymous proof can hold a segment of 512 MiB and replay a process of 1 GiB.
+const FRAUD_PROOF_WORKER_COUNT: usize = 1;
 /// Callers ask another replica after a second. Without this limit, a full queue would serve only
 /// reads for which nobody waits any more.
 pub const MAX_READ_QUEUE_DELAY: u64 = 500 * veract_protocol::MILLISECOND;
@@ -20,6 +22,7 @@ pub const MAX_READ_QUEUE_DELAY: u64 = 500 * veract_protocol::MILLISECOND;
 pub struct JobQueues {
     reads: JobQueue,
     validations: JobQueue,
+    fraud_proofs: JobQueue,
 }
 
 impl JobQueues {
@@ -27,6 +30,7 @@ impl JobQueues {
         Self {
             reads: JobQueue::new(lane, read_kind, READ_WORKER_COUNT),
             validations: JobQueue::new(lane, TaskKind::Execution(0), VALIDATION_WORKER_COUNT),
+            fraud_proofs: JobQueue::new(lane, TaskKind::Execution(1), FRAUD_PROOF_WORKER_COUNT),
         }
     }
 
@@ -40,8 +44,17 @@ impl JobQueues {
         self.reads.push(caller, request_size, now + MAX_READ_QUEUE_DELAY, job)
     }
 
-    pub fn push_validation(&mut self, caller: Caller, request_size: usize, job: Job) -> Result<()> {
-        self.validations.push(caller, request_size, Instant::MAX, job)
+    pub fn push_validation(
+        &mut self,
+        caller: Caller,
+        request_size: usize,
+        validation: Validation,
+    ) -> Result<()> {
+        let (queue, job) = match validation {
+            Validation::Change(job) => (&mut self.validations, job),
+            Validation::FraudProof(job) => (&mut self.fraud_proofs, job),
+        };
+        queue.push(caller, request_size, Instant::MAX, job)
     }
 
     pub fn start_jobs(&mut self, context: &mut Context) {
@@ -60,7 +73,7 @@ impl JobQueues {
     }
 
     fn iter_mut(&mut self) -> impl Iterator<Item = &mut JobQueue> {
-        [&mut self.reads, &mut self.validations].into_iter()
+        [&mut self.reads, &mut self.validations, &mut self.fraud_proofs].into_iter()
     }
 }
 

@@ -24,7 +24,7 @@ use crate::{
 /// covers it before a majority holds it, so it delays only its own lane.
 pub const HEAVY_BLOCK_BYTES: usize = 512 << 10;
 /// Version of [`Snapshot`]. A snapshot of another version is ignored and rebuilt from the blocks.
-const SNAPSHOT_VERSION: u8 = 2;
+const SNAPSHOT_VERSION: u8 = 3;
 /// A snapshot is due after the lane's share of this many canonical block bytes, plus
 /// [`SNAPSHOT_BYTES_PER_ITEM`] per state item. So a restart replays in proportion to the state, and
 /// snapshots add about a tenth to the writes.

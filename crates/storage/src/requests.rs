@@ -7,9 +7,9 @@ use std::sync::Arc;
 use veract_machine::Instant;
 use veract_protocol::{
     Bytes, Checkpoint, Error, Hash, LaneId, Parent, Registry, RegistryChange, Result, Signed,
-    ensure, hash_object,
+    Timestamp, ensure, hash_object,
     limits::TARGET_BATCH_BYTES,
-    policy::UploadSignature,
+    policy::{PolicyCommand, PolicyConfirmation, UploadSignature, verify_ownership},
     wire::{Request, Response},
 };
 use veract_store::Store;
@@ -21,7 +21,7 @@ use crate::{
     report::{plan_report, require_recent_block},
     shared_lane::SharedNode,
     state_reader::StateReader,
-    step::{Append, Step},
+    step::{Append, Step, Validation},
 };
 
 fn read_response(read: impl FnOnce(Reader) -> Result<Response> + Send + 'static) -> Step {
@@ -177,18 +177,19 @@ fn plan_control_request(
         Request::UploadSignedModule(module, signature) => {
             plan_upload(registry, module, Some(signature))
         }
-        Request::ChangePolicy(command) => {
-            command.verify_signature(registry.history_id())?;
-            Append::Policy(command, None).into()
-        }
+        Request::ChangePolicy(command) => plan_policy_change(&registry, command, None, None)?,
         Request::ChangeConfirmedPolicy(command, confirmation) => {
-            command.verify_signature(registry.history_id())?;
-            confirmation.verify(registry.network_id(), &command)?;
-            Append::Policy(command, Some(confirmation.registry_version)).into()
+            plan_policy_change(&registry, command, Some(confirmation), None)?
+        }
+        Request::ChangeOwnerPolicy(command, confirmation, spawn) => {
+            Step::Read(Box::new(move |_| {
+                let spawn_time = verify_ownership(&registry, command.signer, &spawn)?;
+                plan_policy_change(&registry, command, confirmation, Some(spawn_time))
+            }))
         }
         Request::SubmitFraudProof(proof) => {
             let registry_log = state.read(1, |ledger| Ok(ledger.registry_log.clone()))?;
-            Step::Validate(Box::new(move || {
+            Step::Validate(Validation::FraudProof(Box::new(move || {
                 // A VM of its own frees the proof's module afterwards.
                 let vm = veract_vm::Vm::new(registry.parameters())
                     .map_err(|error| Error::Unavailable(error.to_string()))?;
@@ -197,19 +198,35 @@ fn plan_control_request(
                 let conviction =
                     veract_verifier::verify_fraud_proof(&registry, records, &vm, &proof)?;
                 Ok(Append::Registry(RegistryChange::Conviction(conviction), Some(proof)).into())
-            }))
+            })))
         }
-        Request::ChangeMembership(command) => Step::Validate(Box::new(move || {
-            let change = RegistryChange::Membership(command);
-            registry.apply_record(&registry.build_record(change.clone()))?;
-            Ok(Append::Registry(change, None).into())
-        })),
+        Request::ChangeMembership(command) => {
+            Step::Validate(Validation::Change(Box::new(move || {
+                let change = RegistryChange::Membership(command);
+                registry.apply_record(&registry.build_record(change.clone()))?;
+                Ok(Append::Registry(change, None).into())
+            })))
+        }
         _ => return Err(Error::Malformed("only a compute unit serves this request".to_owned())),
     })
 }
 
+fn plan_policy_change(
+    registry: &Registry,
+    command: PolicyCommand,
+    confirmation: Option<PolicyConfirmation>,
+    spawn_time: Option<Timestamp>,
+) -> Result<Step> {
+    command.verify_signature(registry.history_id())?;
+    if let Some(confirmation) = confirmation {
+        confirmation.verify(registry.network_id(), &command)?;
+    }
+    let confirmed_version = confirmation.map(|confirmation| confirmation.registry_version);
+    Ok(Append::Policy(command, confirmed_version, spawn_time).into())
+}
+
 fn plan_upload(registry: Arc<Registry>, module: Bytes, signature: Option<UploadSignature>) -> Step {
-    Step::Validate(Box::new(move || {
+    Step::Validate(Validation::Change(Box::new(move || {
         let (hash, owner) = (hash_object(&module), signature.map(|signature| signature.owner));
         if !registry.has_module(hash) {
             signature.map_or(Ok(()), |signature| signature.verify(registry.network_id(), hash))?;
@@ -222,7 +239,7 @@ fn plan_upload(registry: Arc<Registry>, module: Bytes, signature: Option<UploadS
             None => RegistryChange::Module(hash),
         };
         Ok(Append::Registry(change, Some(module)).into())
-    }))
+    })))
 }
 
 /// Accepts a checkpoint's signature only once its parent counts. The parent state of a counted

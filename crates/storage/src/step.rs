@@ -53,7 +53,7 @@ pub enum Step {
     /// Run with the latest certificate.
     Read(Box<dyn FnOnce(Reader) -> Result<Step> + Send>),
     /// Run a check whose cost an anonymous caller controls.
-    Validate(Job),
+    Validate(Validation),
     Append(Box<Append>),
 }
 
@@ -76,8 +76,18 @@ pub enum Append {
     Checkpoint(Signed<Checkpoint>, RegistryVersion),
     /// A change, with the blob that it names.
     Registry(RegistryChange, Option<Bytes>),
-    /// With the registry version of its confirmation.
-    Policy(veract_protocol::policy::PolicyCommand, Option<RegistryVersion>),
+    /// With the registry version of its confirmation, and the time of a spawn that its signer owns.
+    Policy(
+        veract_protocol::policy::PolicyCommand,
+        Option<RegistryVersion>,
+        Option<veract_protocol::Timestamp>,
+    ),
+}
+
+/// Each variant has workers of its own, so anonymous proofs delay no upload or membership change.
+pub enum Validation {
+    Change(Job),
+    FraudProof(Job),
 }
 
 /// A step that continues once `block` is certified.

@@ -9,7 +9,6 @@ mod expect_failure;
 mod host_faults;
 mod interfaces;
 mod marker;
-mod policy;
 mod replacements;
 #[allow(dead_code, reason = "the suite `operations` uses the remaining items")]
 #[path = "../operations/support.rs"]

@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use veract_protocol::policy::{Policy, PolicyAction, PolicyCommand, PolicyConfirmation, Scope};
-use veract_protocol::wire::{Request, Response};
+use veract_protocol::wire::{ProcessFilter, Request, Response};
 use veract_protocol::{
-    ClientMessage, Error, LaneId, NodeId, ProcessId, PublicKey, Registry, RegistryChange,
-    RegistryVersion, SecretKey, ShardId,
+    Assignment, ClientMessage, Error, LaneId, NodeId, ProcessId, PublicKey, Registry,
+    RegistryChange, RegistryVersion, SecretKey, ShardId, Slot,
 };
 
 use super::Requester;
@@ -18,6 +18,8 @@ use crate::{ClientError, Result};
 const EXPLANATION_TIMEOUT: Duration = Duration::from_millis(500);
 const EFFECT_TIMEOUT: Duration = Duration::from_millis(1_500);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// Messages may reach an id before its spawn.
+const MAX_SPAWN_SEARCH_SLOT: Slot = 64;
 
 impl Requester {
     /// Holds the outboxes and timers of `scope`, and makes it refuse client messages. `key` is the
@@ -168,11 +170,19 @@ impl Requester {
         command: PolicyCommand,
         confirmation: Option<PolicyConfirmation>,
     ) -> Result<RegistryVersion> {
-        let request = match confirmation {
-            Some(confirmation) => Request::ChangeConfirmedPolicy(command.clone(), confirmation),
-            None => Request::ChangePolicy(command.clone()),
-        };
         self.check_process_owner(&command).await?;
+        // The command is valid without the proof, whose lane may be down.
+        let lookup = tokio::time::timeout(self.timeout / 2, self.find_ownership_proof(&command));
+        let spawn = Box::pin(lookup).await.ok().and_then(Result::ok).flatten();
+        let request = match (spawn, confirmation) {
+            (Some(spawn), _) => {
+                Request::ChangeOwnerPolicy(command.clone(), confirmation, spawn.into())
+            }
+            (None, Some(confirmation)) => {
+                Request::ChangeConfirmedPolicy(command.clone(), confirmation)
+            }
+            (None, None) => Request::ChangePolicy(command.clone()),
+        };
         let claim = match self.change_registry(request).await {
             Err(ClientError::Rejected(claim)) => claim,
             outcome => return outcome,
@@ -205,6 +215,27 @@ impl Requester {
         check_command().map_err(ClientError::Rejected)?;
         let cause = format!("a storage node refused a valid command: {claim}");
         Err(ClientError::Timeout { timeout: self.timeout, cause })
+    }
+
+    /// Returns the assignment of a spawn that the signer of `command` owns, if its rate depends on one.
+    async fn find_ownership_proof(&self, command: &PolicyCommand) -> Result<Option<Assignment>> {
+        if !self.registry().policy().needs_ownership_proof(&command.signer) {
+            return Ok(None);
+        }
+        let process = match find_target_process(command.action) {
+            Some(process) => process,
+            None => {
+                let filter = ProcessFilter { owner: Some(command.signer), module: None };
+                let page = self.find_processes(filter, None).await?;
+                let Some((process, _)) = page.processes.first() else { return Ok(None) };
+                *process
+            }
+        };
+        let page = self.read_log(process, 1..=MAX_SPAWN_SEARCH_SLOT, false).await?;
+        let Some(spawn) = page.entries.iter().find(|entry| entry.message.spawn().is_some()) else {
+            return Ok(None);
+        };
+        Ok(Some(self.find_message(spawn.message_id(), Some(process)).await?.to_assignment()))
     }
 
     /// Returns why the outbox and timer of `process` may be waiting, by this client's registry.
@@ -254,12 +285,7 @@ impl Requester {
 
     /// Refuses a command about another owner's process. The registry would record it without effect.
     async fn check_process_owner(&self, command: &PolicyCommand) -> Result<()> {
-        let (PolicyAction::Pause(Scope::Process(process))
-        | PolicyAction::Resume(Scope::Process(process))
-        | PolicyAction::SetStrangerBounds(Scope::Process(process), _)) = command.action
-        else {
-            return Ok(());
-        };
+        let Some(process) = find_target_process(command.action) else { return Ok(()) };
         let (signer, owner) = (command.signer, self.get_owner(process).await?);
         if signer == owner || signer == self.registry().administrator() {
             return Ok(());
@@ -274,5 +300,14 @@ impl Requester {
         Err(ClientError::Rejected(Error::Unauthorized(format!(
             "key {signer} is neither the administrator nor the owner of process {process}, {owner}"
         ))))
+    }
+}
+
+fn find_target_process(action: PolicyAction) -> Option<ProcessId> {
+    match action {
+        PolicyAction::Pause(Scope::Process(process))
+        | PolicyAction::Resume(Scope::Process(process))
+        | PolicyAction::SetStrangerBounds(Scope::Process(process), _) => Some(process),
+        _ => None,
     }
 }

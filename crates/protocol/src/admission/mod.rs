@@ -6,6 +6,7 @@
 mod authorization;
 mod flags;
 mod lane_state;
+mod named_controllers;
 mod partitioned_map;
 mod premises;
 mod probing_table;

@@ -4,10 +4,13 @@ use std::{collections::BTreeMap, iter::empty, num::NonZeroU64};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::partitioned_map::{MapCopy, PartitionedMap};
+use super::{
+    named_controllers::{NamedController, NamedControllers},
+    partitioned_map::{MapCopy, PartitionedMap},
+};
 use crate::{
-    ChannelPosition, Error, Hash, HashedEntry, Message, MessageId, NetworkId, ProcessId, PublicKey,
-    Result, SECOND, Slot, Timestamp, compute_initial_log_hash, ensure,
+    ChannelPosition, Controller, Error, Hash, HashedEntry, Message, MessageId, NetworkId,
+    ProcessId, PublicKey, Result, SECOND, Slot, Timestamp, compute_initial_log_hash, ensure,
     limits::{MAX_TIMESTAMP_SKEW, MAX_TTL, check_limit},
 };
 
@@ -42,6 +45,7 @@ pub enum ShardSnapshot {
     Channels(Vec<(ProcessId, u64)>),
     /// Each client message's slot and expiry time.
     ClientMessages(Vec<(MessageId, (Slot, Timestamp))>),
+    Controllers(Vec<NamedController>),
 }
 
 impl ShardSnapshot {
@@ -50,6 +54,7 @@ impl ShardSnapshot {
             Self::Heads(items) => items.len(),
             Self::Channels(items) => items.len(),
             Self::ClientMessages(items) => items.len(),
+            Self::Controllers(items) => items.len(),
         }
     }
 }
@@ -79,6 +84,9 @@ pub struct ShardState {
     new_message_count: usize,
     /// The number of `heads` with each owner.
     process_counts: BTreeMap<PublicKey, u64>,
+    controllers: NamedControllers,
+    /// `controllers` as of [`ShardState::begin_copy`], until that copy ends.
+    copied_controllers: NamedControllers,
 }
 
 /// A [`ShardState`] as of [`ShardState::begin_copy`].
@@ -86,12 +94,18 @@ pub(super) struct ShardCopy {
     heads: MapCopy<ProcessId, Head>,
     channels: MapCopy<ProcessId, NonZeroU64>,
     client_messages: MapCopy<MessageId, (Slot, Timestamp)>,
+    controllers: NamedControllers,
 }
 
 impl ShardCopy {
     pub fn into_snapshot(self) -> Vec<ShardSnapshot> {
-        let Self { heads, channels, client_messages } = self;
-        build_snapshot(heads.into_items(), channels.into_items(), client_messages.into_items())
+        let Self { heads, channels, client_messages, controllers } = self;
+        build_snapshot(
+            heads.into_items(),
+            channels.into_items(),
+            client_messages.into_items(),
+            controllers.0.into_iter(),
+        )
     }
 }
 
@@ -114,6 +128,7 @@ fn build_snapshot(
     heads: impl Iterator<Item = (ProcessId, Head)>,
     channels: impl Iterator<Item = (ProcessId, NonZeroU64)>,
     client_messages: impl Iterator<Item = (MessageId, (Slot, Timestamp))>,
+    controllers: impl Iterator<Item = NamedController>,
 ) -> Vec<ShardSnapshot> {
     fn split_items<T>(mut items: impl Iterator<Item = T>) -> impl Iterator<Item = Vec<T>> {
         std::iter::repeat_with(move || Vec::from_iter(items.by_ref().take(SNAPSHOT_PART_ITEMS)))
@@ -122,6 +137,7 @@ fn build_snapshot(
     (split_items(heads).map(ShardSnapshot::Heads))
         .chain(split_items(channels.map(export_channel)).map(ShardSnapshot::Channels))
         .chain(split_items(client_messages).map(ShardSnapshot::ClientMessages))
+        .chain(split_items(controllers).map(ShardSnapshot::Controllers))
         .collect()
 }
 
@@ -136,6 +152,8 @@ impl ShardState {
             expiry_queue,
             new_message_count: 0,
             process_counts,
+            controllers: NamedControllers::default(),
+            copied_controllers: NamedControllers::default(),
         }
     }
 
@@ -168,6 +186,11 @@ impl ShardState {
     /// Returns the number of spawned processes of `owner`.
     pub fn get_process_count(&self, owner: &PublicKey) -> u64 {
         self.process_counts.get(owner).copied().unwrap_or(0)
+    }
+
+    /// Whether the log has ever given `key` control of `process`, or tried to.
+    pub fn is_named_controller(&self, process: ProcessId, key: PublicKey) -> bool {
+        self.controllers.contains(process, Controller::Key(key))
     }
 
     /// The number of heads, channels and client messages held.
@@ -291,6 +314,7 @@ impl ShardState {
             Message::Delivery(delivery) => self.set_sequence(delivery.source, delivery.sequence),
             Message::Timer(timer) => head.timer_slot = timer.source_slot,
         }
+        self.controllers.append_entry(entry);
         if let Some(owner) = find_new_owner(entry, &head) {
             (head.is_spawned, head.owner) = (true, Some(owner));
             *self.process_counts.entry(owner).or_default() += 1;
@@ -309,6 +333,7 @@ impl ShardState {
             }
             Message::Timer(_) => {}
         }
+        self.controllers.revert_entry(entry);
         if let Some(owner) = find_new_owner(entry, &previous_head) {
             self.process_counts.entry(owner).and_modify(|count| *count -= 1);
         }
@@ -342,31 +367,36 @@ impl ShardState {
             self.heads.iter().map(copy_item),
             self.channels.iter().map(copy_item),
             self.client_messages.iter().map(copy_item),
+            self.controllers.0.iter().map(copy_item),
         )
     }
 
-    /// Returns the number of parts that hold the heads and channels.
+    /// Returns the number of parts that hold the heads, channels and controllers.
     pub fn count_log_parts(&self) -> usize {
         self.heads.count_chunks(LOG_PART_PARTITIONS)
             + self.channels.count_chunks(LOG_PART_PARTITIONS)
+            + self.controllers.0.len().div_ceil(SNAPSHOT_PART_ITEMS)
     }
 
     /// Returns one of those parts. They fit together only if no entry is appended or reverted meanwhile.
     pub fn export_log_part(&self, index: usize) -> ShardSnapshot {
-        match index.checked_sub(self.heads.count_chunks(LOG_PART_PARTITIONS)) {
-            None => ShardSnapshot::Heads(self.heads.copy_chunk(LOG_PART_PARTITIONS, index)),
-            Some(index) => {
-                let channels = self.channels.copy_chunk(LOG_PART_PARTITIONS, index);
-                ShardSnapshot::Channels(channels.into_iter().map(export_channel).collect())
-            }
-        }
+        let Some(index) = index.checked_sub(self.heads.count_chunks(LOG_PART_PARTITIONS)) else {
+            return ShardSnapshot::Heads(self.heads.copy_chunk(LOG_PART_PARTITIONS, index));
+        };
+        let Some(index) = index.checked_sub(self.channels.count_chunks(LOG_PART_PARTITIONS)) else {
+            let channels = self.channels.copy_chunk(LOG_PART_PARTITIONS, index);
+            return ShardSnapshot::Channels(channels.into_iter().map(export_channel).collect());
+        };
+        let controllers = self.controllers.0.iter().skip(index * SNAPSHOT_PART_ITEMS);
+        ShardSnapshot::Controllers(controllers.take(SNAPSHOT_PART_ITEMS).map(copy_item).collect())
     }
 
     /// Returns the parts that hold the client messages, except for those that expire before the
     /// returned time. [`ShardState::export_page`] supplies those.
     pub fn export_recent_messages(&self) -> (Vec<ShardSnapshot>, Timestamp) {
-        let build_parts =
-            |messages: &mut dyn Iterator<Item = _>| build_snapshot(empty(), empty(), messages);
+        let build_parts = |messages: &mut dyn Iterator<Item = _>| {
+            build_snapshot(empty(), empty(), messages, empty())
+        };
         if self.expiry_queue.values().any(|ids| ids.len() > MAX_PAGED_SECOND_ITEMS) {
             return (build_parts(&mut self.client_messages.iter().map(copy_item)), 0);
         }
@@ -388,6 +418,7 @@ impl ShardState {
     }
 
     pub(super) fn begin_copy(&mut self) {
+        self.copied_controllers = self.controllers.clone();
         self.heads.begin_copy();
         self.channels.begin_copy();
         self.client_messages.begin_copy();
@@ -405,6 +436,7 @@ impl ShardState {
             heads: self.heads.finish_copy()?,
             channels: self.channels.finish_copy()?,
             client_messages: self.client_messages.finish_copy()?,
+            controllers: std::mem::take(&mut self.copied_controllers),
         })
     }
 
@@ -422,6 +454,7 @@ impl ShardState {
             ShardSnapshot::ClientMessages(messages) => {
                 messages.into_iter().for_each(|(id, value)| self.insert_client_message(id, value));
             }
+            ShardSnapshot::Controllers(controllers) => self.controllers.0.extend(controllers),
         }
     }
 

@@ -51,6 +51,16 @@ impl TokenBucket {
     }
 
     pub fn take_tokens(&mut self, now: u64, count: u64) {
-        self.full_at = self.full_at.max(now) + (count * SECOND).div_ceil(self.rate.max(1));
+        self.full_at = self.full_at.max(now) + self.get_refill_time(count);
+    }
+
+    /// Returns the time in which the bucket gains `count` tokens.
+    pub(super) fn get_refill_time(&self, count: u64) -> u64 {
+        (count * SECOND).div_ceil(self.rate.max(1))
+    }
+
+    /// Returns the refill time of those of `count` tokens that exceed half of the bucket.
+    pub(super) fn get_excess_time(&self, count: u64) -> u64 {
+        self.get_refill_time(count).saturating_sub(self.burst_period / 2)
     }
 }

@@ -1,6 +1,6 @@
 //! Applies the policy to client messages: at a scheduler, and at a lane leader for escalations.
 
-use foldhash::{HashMap, HashSet};
+use foldhash::HashMap;
 
 use super::{ContentionMeter, DEFAULT_STRANGER_BYTES_PER_SECOND, OwnerPolicy, Policy, TokenBucket};
 use crate::{
@@ -9,7 +9,9 @@ use crate::{
     ensure,
 };
 
-/// Time for which a sender counts as recent, and between removals of full buckets.
+/// Time for which a sender counts as recent, beyond the refill time of its message.
+const RECENT_PERIOD: u64 = SECOND;
+/// Time between removals of full buckets.
 const SWEEP_INTERVAL: u64 = SECOND;
 /// A larger message delays everything that shares its block. While other owners contend, such messages
 /// to one owner get [`LARGE_BYTES_PER_SECOND`] from each scheduler.
@@ -58,13 +60,20 @@ impl Charge {
     }
 }
 
+struct QuotaState {
+    bucket: TokenBucket,
+    /// The largest excess time of a stranger's message since `bucket` was full, and its sender. That
+    /// message has used up the reserve, so other senders may overdraw the bucket by this much.
+    max_excess: Option<(u64, PublicKey)>,
+}
+
 /// Times are microseconds on any monotonic clock.
 #[derive(Default)]
 pub struct ClientLimiter {
-    buckets: HashMap<Quota, TokenBucket>,
-    /// The strangers that have used a quota since the last sweep. The lower half of its bucket is
+    buckets: HashMap<Quota, QuotaState>,
+    /// Until when each stranger counts as a recent user of a quota. The lower half of its bucket is
     /// reserved for the others, so one sender cannot keep them out.
-    recent_senders: HashSet<(Quota, PublicKey)>,
+    recent_senders: HashMap<(Quota, PublicKey), u64>,
     next_sweep: u64,
     contention: ContentionMeter,
     /// Whether it sees only escalations, and so must assume contention.
@@ -83,6 +92,16 @@ impl ClientLimiter {
             && let Some(owner) = find_owner(&state.get_head(message.target()), message)
         {
             policy.check_message(client_message, owner, state.get_process_count(&owner))?;
+            let (sender, target) = (client_message.sender, client_message.target);
+            if client_message.body.is_control()
+                && let Some(pause) = policy.find_pause(target, Some(owner))
+            {
+                ensure!(
+                    state.is_named_controller(target, sender),
+                    Refused,
+                    "{pause}, and key {sender} is not its controller"
+                );
+            }
         }
         Ok(())
     }
@@ -102,11 +121,15 @@ impl ClientLimiter {
         }
         self.remove_full_buckets(now);
         for charge in self.list_charges(policy, now, &state.get_head(message.target()), message) {
-            let Some(bucket) = self.buckets.get_mut(&charge.quota) else { continue };
-            let is_recent = self.recent_senders.contains(&(charge.quota, client_message.sender));
-            let bucket = bucket.set_rate(charge.rate);
-            let has_quota =
-                if is_recent { bucket.is_half_full(now) } else { bucket.has_tokens(now) };
+            let Some(quota) = self.buckets.get_mut(&charge.quota) else { continue };
+            let recent_until = self.recent_senders.get(&(charge.quota, client_message.sender));
+            let bucket = quota.bucket.set_rate(charge.rate);
+            let has_quota = if recent_until.is_some_and(|time| now < *time) {
+                bucket.is_half_full(now)
+            } else {
+                let excess = quota.max_excess.filter(|(_, key)| *key != client_message.sender);
+                bucket.has_tokens(now + excess.map_or(0, |(time, _)| time))
+            };
             ensure!(has_quota, RateLimited, "{}", charge.describe_quota());
         }
         Ok(())
@@ -124,16 +147,25 @@ impl ClientLimiter {
         }
         self.remove_full_buckets(now);
         for Charge { quota, rate, token_count } in self.list_charges(policy, now, head, message) {
-            let create_bucket = || match quota {
+            let bucket = match quota {
                 // A lane leader admits at most two large escalations at a time.
                 Quota::LargeBytes(_) if !self.is_for_escalations => TokenBucket::for_bulk_traffic(),
                 _ => TokenBucket::default(),
             };
-            let bucket = self.buckets.entry(quota).or_insert_with(create_bucket).set_rate(rate);
-            match (message, quota) {
-                (Message::Client(_), Quota::OwnerBytes(..) | Quota::LargeBytes(_)) => {}
-                (Message::Client(message), _) => {
-                    self.recent_senders.insert((quota, message.sender));
+            let QuotaState { bucket, max_excess } =
+                self.buckets.entry(quota).or_insert(QuotaState { bucket, max_excess: None });
+            if bucket.set_rate(rate).is_full(now) {
+                *max_excess = None;
+            }
+            match message {
+                Message::Client(client) if Some(client.sender) == find_owner(head, message) => {}
+                Message::Client(client) => {
+                    let excess_time = bucket.get_excess_time(token_count);
+                    if max_excess.is_none_or(|(time, _)| time <= excess_time) {
+                        *max_excess = Some((excess_time, client.sender));
+                    }
+                    let recent_until = now + RECENT_PERIOD + bucket.get_refill_time(token_count);
+                    self.recent_senders.insert((quota, client.sender), recent_until);
                 }
                 // Deliveries are never refused, so their debt would have no bound.
                 _ if !bucket.has_tokens(now) => continue,
@@ -165,8 +197,8 @@ impl ClientLimiter {
     fn remove_full_buckets(&mut self, now: u64) {
         if now >= self.next_sweep {
             self.next_sweep = now + SWEEP_INTERVAL;
-            self.buckets.retain(|_, bucket| !bucket.is_full(now));
-            self.recent_senders.clear();
+            self.buckets.retain(|_, quota| !quota.bucket.is_full(now));
+            self.recent_senders.retain(|_, recent_until| now < *recent_until);
         }
     }
 }

@@ -19,7 +19,7 @@ pub use client_limiter::ClientLimiter;
 pub use command::*;
 pub use contention::ContentionMeter;
 use imbl::{OrdMap, OrdSet};
-pub use record_limiter::RecordLimiter;
+pub use record_limiter::{RecordLimiter, verify_ownership};
 pub use usage::*;
 pub use view::{OwnerView, PolicyView};
 
@@ -353,6 +353,7 @@ impl Policy {
         // A pause is the time to fix the code, but an owner must not fill the log past the administrator's.
         let is_exempt = |pause: &Pause| {
             body.is_control()
+                && !target.is_immutable()
                 && (!pause.is_by_administrator || body.payload.len() <= MAX_PAUSED_PAYLOAD_BYTES)
         };
         let refusal = match self.find_pause(*target, Some(owner)).filter(|pause| !is_exempt(pause))

@@ -11,7 +11,7 @@ use super::{
     UNPACED_OWNER_COMMAND_COUNT,
 };
 use crate::{
-    PublicKey, Registry, RegistryChange, Result, SECOND, ensure,
+    Assignment, Error, PublicKey, Registry, RegistryChange, Result, SECOND, Timestamp, ensure,
     limits::{MAX_MODULE_COUNT, check_limit},
 };
 
@@ -19,20 +19,45 @@ use crate::{
 const RECORD_INTERVAL: u64 = 20 * SECOND;
 const BURST_RECORD_COUNT: u64 = 100;
 
+/// Who shares one rate. Keys and processes cost nothing to create, but the age of a process cannot be forged.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Bucket {
+    Key(PublicKey),
+    /// The unlisted owners of a process whose age in seconds has this binary logarithm.
+    Owners(u32),
+    OtherKeys,
+}
+
+impl std::fmt::Display for Bucket {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match self {
+            Self::Key(key) => write!(formatter, "key {key}"),
+            Self::Owners(_) => {
+                formatter.write_str("all unadmitted owners whose processes are of a similar age")
+            }
+            Self::OtherKeys => {
+                formatter.write_str("all keys that the administrator has not admitted")
+            }
+        }
+    }
+}
+
 /// Times are microseconds on any monotonic clock.
 #[derive(Default)]
 pub struct RecordLimiter {
-    /// When each bucket is full again. Keys that cost nothing to create share the bucket `None`.
-    full_times: BTreeMap<Option<PublicKey>, u64>,
+    /// When each bucket is full again.
+    full_times: BTreeMap<Bucket, u64>,
 }
 
 impl RecordLimiter {
-    /// Charges `change`, which is valid and follows `registry`, or refuses it.
+    /// Charges `change`, which is valid and follows `registry`, or refuses it. The signer of a
+    /// command has shown that it owns a process of `process_age`.
     pub fn admit_change(
         &mut self,
         registry: &Registry,
         now: u64,
         change: &RegistryChange,
+        process_age: Option<u64>,
     ) -> Result<()> {
         let policy = registry.policy();
         let check_module_count =
@@ -42,18 +67,22 @@ impl RecordLimiter {
                 if is_exempt_pause(policy, command) {
                     return Ok(());
                 } else if command.sequence >= UNPACED_COMMAND_COUNT_PER_OWNER {
-                    Some(command.signer)
+                    Bucket::Key(command.signer)
                 } else if policy.owner_command_count < UNPACED_OWNER_COMMAND_COUNT {
                     return Ok(());
+                } else if is_listed(policy.find_owner(&command.signer)) {
+                    Bucket::Key(command.signer)
+                } else if let Some(age) = process_age {
+                    Bucket::Owners((age / SECOND).max(1).ilog2())
                 } else {
-                    is_listed(policy.find_owner(&command.signer)).then_some(command.signer)
+                    Bucket::OtherKeys
                 }
             }
             RegistryChange::Module(_) => return check_module_count(),
             RegistryChange::OwnedModule(_, owner) if *owner != policy.administrator => {
                 let is_admitted = policy.find_owner(owner).is_some_and(|rules| rules.is_admitted);
                 match check_module_count() {
-                    Err(_) if is_admitted => Some(*owner),
+                    Err(_) if is_admitted => Bucket::Key(*owner),
                     result => return result,
                 }
             }
@@ -64,15 +93,36 @@ impl RecordLimiter {
         ensure!(
             *full_at + RECORD_INTERVAL <= now + BURST_RECORD_COUNT * RECORD_INTERVAL,
             RateLimited,
-            "{} may add one registry record per {} s",
-            bucket.map_or("all keys that the administrator has not admitted".into(), |key| {
-                format!("key {key}")
-            }),
+            "{bucket} may add one registry record per {} s",
             RECORD_INTERVAL / SECOND
         );
         *full_at += RECORD_INTERVAL;
         Ok(())
     }
+}
+
+impl Policy {
+    /// Whether a command of `signer` shares its rate with all unlisted keys, unless it comes with a spawn.
+    pub fn needs_ownership_proof(&self, signer: &PublicKey) -> bool {
+        self.owner_command_count >= UNPACED_OWNER_COMMAND_COUNT
+            && *signer != self.administrator
+            && !is_listed(self.find_owner(signer))
+    }
+}
+
+/// Returns the timestamp of the spawn in `assignment` whose process belongs to `owner`.
+pub fn verify_ownership(
+    registry: &Registry,
+    owner: PublicKey,
+    assignment: &Assignment,
+) -> Result<Timestamp> {
+    assignment.verify(registry)?;
+    let mut entries = assignment.entries();
+    let entry =
+        entries.find(|entry| entry.message.spawn().is_some_and(|spawn| spawn.owner == owner));
+    let build_error =
+        || Error::InvalidProof(format!("the assignment has no spawn of owner {owner}"));
+    Ok(entry.ok_or_else(build_error)?.timestamp)
 }
 
 fn is_listed(rules: Option<&OwnerPolicy>) -> bool {

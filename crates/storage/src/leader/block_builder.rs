@@ -42,6 +42,7 @@ pub enum Pending {
     Policy {
         command: PolicyCommand,
         confirmed_version: Option<RegistryVersion>,
+        spawn_time: Option<veract_protocol::Timestamp>,
         caller: Caller,
     },
 }
@@ -241,19 +242,21 @@ impl Draft<'_> {
                     tracing::error!(%lane, %error, "an offered grant is inadmissible");
                 }
             }
-            Pending::Policy { command, confirmed_version, caller } => {
+            Pending::Policy { command, confirmed_version, spawn_time, caller } => {
                 let policy = self.registry.policy();
                 if !policy.has_command(&command)
                     && let Err(error) = policy.check_permission_version(&command, confirmed_version)
                 {
                     return caller.send_response(context, Err(error));
                 }
-                let (change, caller) = (RegistryChange::Policy(command), Some(caller));
-                let pending = Pending::Registry { change, blob: None, caller };
-                self.add_pending(context, pending, handle_refusal)
+                let age = spawn_time.map(|time| self.block.metadata.time.saturating_sub(time));
+                let change = RegistryChange::Policy(command);
+                let result = self.add_registry_change(context.now, change, None, age);
+                let response = result.map(|()| Response::Registered(self.registry.version()));
+                self.add_response(context, caller, response)
             }
             Pending::Registry { change, blob, caller } => {
-                let result = self.add_registry_change(context.now, change, blob);
+                let result = self.add_registry_change(context.now, change, blob, None);
                 if let Some(caller) = caller {
                     self.add_response(
                         context,
@@ -296,13 +299,14 @@ impl Draft<'_> {
         now: Instant,
         change: RegistryChange,
         blob: Option<Bytes>,
+        process_age: Option<u64>,
     ) -> Result<()> {
         if is_recorded(&self.registry, &change) {
             return Ok(());
         }
         let record = self.registry.build_record(change);
         let registry = self.registry.apply_record(&record)?;
-        self.record_limiter.admit_change(&self.registry, now, &record.change)?;
+        self.record_limiter.admit_change(&self.registry, now, &record.change, process_age)?;
         self.registry = Arc::new(registry);
         blob.map(Record::Blob)
             .into_iter()

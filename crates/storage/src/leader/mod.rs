@@ -313,8 +313,8 @@ impl Leader {
             Append::Registry(change, blob) => {
                 Pending::Registry { change, blob, caller: Some(caller) }
             }
-            Append::Policy(command, confirmed_version) => {
-                Pending::Policy { command, confirmed_version, caller }
+            Append::Policy(command, confirmed_version, spawn_time) => {
+                Pending::Policy { command, confirmed_version, spawn_time, caller }
             }
             Append::Checkpoint(signed, version) => {
                 // The child of a checkpoint that was revoked meanwhile would escape that revocation.

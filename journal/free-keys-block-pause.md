@@ -1,0 +1,19 @@
+# New keys blocked an owner's pause
+
+**Found by** an independent model tester of the clients and limits.
+
+**How it showed.** In an open network, 20,000 `policy bound` commands of new keys took 35 s. While more arrived, an unlisted owner's `pause` and
+`resume` timed out.
+
+**Cause.** After the network's 20,000th command, all unlisted keys shared one record per 20 s, whether or not they owned a process.
+
+**Fix.** From that point on, a client adds the assignment of a spawn that the signer owns. Owners share a rate only with those whose process is of
+the same age within a factor of two. So keys without a process, or with new ones, cannot block an established owner.
+
+**Still open.** Many keys whose processes are as old as the owner's can use up its rate, until the administrator admits that owner. A rate for each
+owner was rejected: spawns are free in an open network, so the registry, which every node holds, would grow without a bound.
+
+**Tests.** `keys_with_no_process_or_a_newer_one_do_not_block_the_pause_of_an_owner`, and the expected failure
+`keys_with_equally_old_processes_do_not_block_the_pause_of_an_owner`.
+
+**Cost.** One more request type, and three more reads for such a command. Unlisted keys can add one record per 20 s for each of about 25 ages.
