@@ -10,6 +10,9 @@ nothing settled.
 **Fix.** When an owner reaches its limit or loses its admission, a unit drops its unconfirmed messages and executes those slots again, as
 for a pause.
 
+**First attempt.** With only that, the reproduction still failed in one of six runs. By reading, speculative forks and worker slices from before the
+limit were adopted without a check. They are now discarded too; no deterministic test covers that part.
+
 **Tests.** `spawns_in_flight_at_the_process_limit_do_not_block_other_processes`.
 
 **Cost.** The owner's processes with messages in flight are loaded again once.

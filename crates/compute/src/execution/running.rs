@@ -139,6 +139,10 @@ impl Executor {
             self.enqueue_load(key, true);
             return 0;
         }
+        if needs_fork {
+            // They ran ahead before the output rules applied.
+            record.forks = VecDeque::new();
+        }
         if !record.forks.is_empty() {
             match record.take_confirmed_fork() {
                 Some(fork) => {
@@ -204,6 +208,11 @@ impl Executor {
     pub(super) fn finish_worker(&mut self, now: Instant, key: ProcessKey, output: WorkerSlice) {
         let WorkerSlice { state, executed, unexecuted, slice } = output;
         let Some(record) = self.records.get(key) else { return };
+        if executed.len() > 1 && self.has_output_rules(record) {
+            // The slice began before those rules applied, so its slots run again one at a time.
+            self.hold_process(key, Hold::Output);
+            return self.release_process(key);
+        }
         if let Some(hold) = self.find_output_hold(record, &executed) {
             if hold == Hold::Output {
                 self.check_held_output(key, &executed[0].1);
