@@ -18,3 +18,5 @@ they skip an upload, and ask a majority if it is missing. `verify --file` says w
 
 **Cost.** One more read from storage for each page of several results, one record and its proof in each refresh, and one round trip
 before a skipped upload.
+
+The Rust client's upload at first took an unanswered check of its registry for a confirmation. That is the likely cause of one failure of `nothing_that_was_signed_or_seen_before_a_restore_counts_after_it` on a busy machine. It now needs the answer.

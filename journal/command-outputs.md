@@ -11,4 +11,6 @@
 
 **Tests.** `client_commands/outputs.rs`, and `json_results_name_a_directory_that_is_not_utf8`.
 
-**Cost.** To replace an output file, its directory must be writable and have room for both versions.
+An independent model tester of the fix found that a rename fails for a mount point. Such a file, and one in a directory that is not writable, is still written in place (`export_writes_a_file_that_is_a_mount_point`).
+
+**Cost.** To replace an output file, its disk needs room for both versions.

@@ -13,6 +13,9 @@ For the last, a command comes with a signed confirmation of a registry version, 
 themselves keep working until their permissions change. A command with a later sequence can still apply, so its outcome is reported as unknown. TypeScript cannot prove a
 gateway's refusal of a command, and now reports it as unproven, as it does the policy's refusal of a message.
 
+An independent model tester of the fix applied a command twice across a recovery: its signature was checked under the new history before the search. The search now comes first, and
+no command is signed again once the history has changed (`command_that_a_recovery_has_kept_is_recognized_when_it_is_repeated`).
+
 | Rejected | Reason |
 | --- | --- |
 | An expiry time in the command | A refusal would not be final until the expiry, and every verifier would need a new stored format. |

@@ -17,9 +17,11 @@ processes out of 8. `send --data-json` ran twice after an upgrade. A stored `set
 | Keep signed messages in a local file | The retry may run on another machine, or follow a full disk. |
 | Bisect the process's modules by slot | It misses an upgrade that was rolled back. |
 
+A first version generated a plain random nonce beside `--expires-at`, and an independent model tester of the fix ran such a message twice. It now does so only for a message without a binding.
+
 **What is left.** With a caller's own nonce, a first copy that has no slot yet cannot be seen, so a change of the network in those seconds still gives other bytes. Nothing in such a command names the first binding.
 
 **Tests.** `client_commands/retries.rs`, each case with printed and with own options.
 
 **Cost.** None without `--nonce`. With it, one round to a storage majority. With an own nonce, `spawn --scheduler` also replays the registry, and `--data-json` to a process with a
-controller reads up to 11 minutes of its log. A generated nonce has 32 random bits, beside an expiry in microseconds.
+controller reads up to 11 minutes of its log. A generated nonce has 32 random bits, beside an expiry in microseconds. So two equal JSON messages with one `--expires-at` merge with a probability of 2^-32.

@@ -52,12 +52,13 @@ impl RetryArguments {
         let (Some(nonce), Some(expires_at)) = (self.nonce, self.expires_at) else {
             let seed = rand::random();
             let binding = bind_new_message(seed).await?;
-            // Half a nonce tells equal messages apart only together with their own expiry times.
-            let (nonce, expires_at) =
-                self.expires_at.map(|time| (seed, time)).unwrap_or_else(|| {
-                    let expires_at = client.get_network_time() + DEFAULT_TTL;
-                    (derive_nonce(seed, expires_at, template_hash, binding), expires_at)
-                });
+            let expires_at =
+                self.expires_at.unwrap_or_else(|| client.get_network_time() + DEFAULT_TTL);
+            // Without a binding, all 64 bits can tell equal messages with one expiry time apart.
+            let nonce = match (self.expires_at, binding) {
+                (Some(_), Binding::None) => seed,
+                _ => derive_nonce(seed, expires_at, template_hash, binding),
+            };
             return sign_content(binding, nonce, expires_at).await;
         };
 

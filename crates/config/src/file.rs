@@ -101,6 +101,7 @@ fn write_atomically(
 /// Like [`fs::write`], and then syncs the file and its directory. A failure leaves an earlier file
 /// as it was. It follows a symbolic link, and `path` may be a pipe or a device, which is not synced.
 pub fn write_file_durably(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    use io::ErrorKind::{PermissionDenied, ReadOnlyFilesystem, ResourceBusy};
     // Such a path names an open file, whose holder would not see a replacement.
     let is_descriptor = ["/dev/stdout", "/dev/stderr", "/dev/fd", "/proc"]
         .iter()
@@ -110,12 +111,18 @@ pub fn write_file_durably(path: &Path, bytes: &[u8]) -> io::Result<()> {
     {
         // A rename would also replace a read-only file.
         File::options().write(true).open(path)?;
-        return write_atomically(
+        match write_atomically(
             &path.canonicalize()?,
             bytes,
             metadata.permissions(),
             WriteMode::Replace,
-        );
+        ) {
+            // No rename replaces a mount point, or a file in a directory that is not writable.
+            Err(error)
+                if matches!(error.kind(), ResourceBusy | PermissionDenied | ReadOnlyFilesystem) => {
+            }
+            result => return result,
+        }
     }
     let mut file = File::create(path)?;
     file.write_all(bytes)?;

@@ -55,3 +55,17 @@ async fn log_is_complete_after_its_reader_has_paused_beyond_the_timeout() {
     std::thread::sleep(Duration::from_secs(7));
     assert_eq!((lines.count(), log.wait().unwrap().code()), (60, Some(0)));
 }
+
+#[tokio::test]
+async fn export_writes_a_file_that_is_a_mount_point() {
+    let fixture = Fixture::start();
+    let process = fixture.spawn_example(&COUNTER, 0).await.to_string();
+    ["source", "target"].into_iter().for_each(|name| fixture.write_file(name, b""));
+    let script = r#"mount --bind source target && exec "$0" dispute export "$1" --out target"#;
+    let mut command = Command::new("unshare");
+    command.args(["--map-root-user", "--mount", "sh", "-c", script, EXECUTABLE, &process]);
+    command.current_dir(&fixture.home_directory).env("HOME", fixture.home_directory.path());
+    let output = command.env("VERACT_NETWORK", fixture.cluster.network_file()).output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+    fixture.run_text(&["verify", "--file", "source"]);
+}

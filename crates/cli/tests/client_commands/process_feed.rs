@@ -49,6 +49,7 @@ async fn feed_has_each_slot_of_the_selected_processes_once_from_any_cursor() {
             line["process"] = process.clone().into();
             let example = if process == processes[0].to_string() { &STRESS } else { &COUNTER };
             line["module"] = example.hash().to_string().into();
+            line["module_name"] = example.name.into();
             line
         }));
     }

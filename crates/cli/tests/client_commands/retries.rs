@@ -143,3 +143,24 @@ async fn error_of_a_call_that_signs_carries_its_message() {
     assert_eq!(message.body, veract_protocol::Body::new(Action::Retire, ""));
     assert_eq!(fixture.client.submit(message).await.unwrap().slot(), 2);
 }
+
+#[test]
+fn printed_nonce_names_the_encoding_of_a_message_with_an_own_expiry_and_no_slot() {
+    let fixture = Fixture::start();
+    write_modules(&fixture);
+    let process = spawn_controlled(&fixture, "original");
+    let expires_at = (get_wall_time() + 500 * SECOND).to_string();
+    let send = ["send", &process, "--data-json", r#"{"Deposit":50}"#];
+    let schedulers = ["scheduler-0", "scheduler-1"];
+    schedulers.into_iter().for_each(|name| fixture.cluster.kill_node(name).unwrap());
+    let mut command = fixture.build_command(&send);
+    let output = command.args(["--expires-at", &expires_at, "--timeout", "3"]).output().unwrap();
+    let stderr = String::from_utf8(output.stderr).unwrap();
+    let (_, options) = stderr.split_once("--nonce ").expect(&stderr);
+    let nonce = options.split(' ').next().unwrap();
+    // The restart drops the escalated copy.
+    fixture.cluster.restart_all_nodes().unwrap();
+    fixture.run_text(&["upgrade", &process, "renamed", "--allow-incompatible"]);
+    let options = ["--nonce", nonce, "--expires-at", &expires_at];
+    assert_eq!(fixture.run_json(&[send, options].concat())["slot"], 3);
+}

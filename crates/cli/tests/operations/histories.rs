@@ -250,6 +250,23 @@ async fn nothing_that_was_signed_or_seen_before_a_restore_counts_after_it() {
     assert_failure(path, "verify --file lost.assignment", 1, "a restore has lost its records");
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn command_that_a_recovery_has_kept_is_recognized_when_it_is_repeated() {
+    let (directory, cluster) = start_network("");
+    let path = directory.path();
+    let administrator = veract_config::read_key_file(&path.join("administrator.key")).unwrap();
+    let action = PolicyAction::SetAdmitted(SecretKey::generate().public_key(), true);
+    let command = PolicyCommand::sign(cluster.registry().history_id(), &administrator, 0, action);
+    let submit_command = async || {
+        Client::new(cluster.registry().clone()).submit_policy_command(command.clone()).await
+    };
+    let version = submit_command().await.unwrap();
+    create_backup(path, "saved");
+    restore_network(path, "saved", &ALL_STORAGE, false);
+    run_json(path, "cluster up --dir .");
+    assert_eq!(submit_command().await.unwrap(), version);
+}
+
 #[test]
 fn restore_keeps_the_changes_in_registry_files() {
     let (directory, _) = start_network("");

@@ -102,15 +102,19 @@ impl Requester {
     /// Fails if a restore has lost `version`, which this client's registry has reached, or replaced
     /// its last record. An unreachable network is no failure.
     async fn check_stored_version(&self, version: RegistryVersion) -> Result<()> {
-        let Some(previous_version) = version.checked_sub(1) else { return Ok(()) };
-        let outcome = match self.get_registry_update(previous_version).await {
-            // That replica may only lag.
-            Ok(None) => self.get_current_registry().await.map(drop),
-            outcome => outcome.map(drop),
-        };
-        match outcome {
+        match self.require_stored_version(version).await {
             Err(error @ ClientError::InvalidAnswer(_)) => Err(error),
             _ => Ok(()),
+        }
+    }
+
+    /// Like [`Self::check_stored_version`], and also fails without an answer.
+    async fn require_stored_version(&self, version: RegistryVersion) -> Result<()> {
+        let Some(previous_version) = version.checked_sub(1) else { return Ok(()) };
+        match self.get_registry_update(previous_version).await? {
+            // That replica may only lag.
+            None => self.get_current_registry().await.map(drop),
+            Some(_) => Ok(()),
         }
     }
 
@@ -188,7 +192,7 @@ impl Requester {
         let hash = hash_object(&module);
         if self.registry().has_module(hash) {
             // A recovery may have lost it since the last refresh.
-            self.with_lookup_timeout(1).check_stored_version(self.registry().version()).await?;
+            self.require_stored_version(self.registry().version()).await?;
         }
         if !self.registry().has_module(hash) {
             let request = match signature {

@@ -63,7 +63,11 @@ impl Requester {
             let confirmation = PolicyConfirmation::sign(network_id, key, &command, version);
             let outcome =
                 self.submit_confirmed_policy_command(command.clone(), Some(confirmation)).await;
-            registry = self.registry();
+            let history_id = std::mem::replace(&mut registry, self.registry()).history_id();
+            // The command may have applied in the history that a recovery has abandoned.
+            if registry.history_id() != history_id {
+                return outcome;
+            }
             // A concurrent command may have taken the sequence number, or voided the confirmation.
             let is_overtaken = registry.policy().get_next_sequence(&signer) > sequence
                 || registry.policy().check_permission_version(&command, Some(version)).is_err();
@@ -189,7 +193,6 @@ impl Requester {
         };
         let registry = self.get_current_registry().await?;
         let (network_id, change) = (registry.network_id(), RegistryChange::Policy(command.clone()));
-        command.verify_signature(registry.history_id()).map_err(ClientError::Rejected)?;
         let next_sequence = registry.policy().get_next_sequence(&command.signer);
         // An attempt whose response was lost may have applied it, and later commands may follow it.
         if command.sequence < next_sequence
@@ -197,6 +200,8 @@ impl Requester {
         {
             return Ok(version);
         }
+        // A stored command may be of the history before a recovery, so this check follows the search.
+        command.verify_signature(registry.history_id()).map_err(ClientError::Rejected)?;
         let confirmed_version = confirmation.map(|confirmation| confirmation.registry_version);
         if command.sequence > next_sequence || confirmed_version > Some(registry.version()) {
             let cause = format!(
