@@ -10,7 +10,7 @@ use veract_protocol::{
     Action, Bytes, Controller, FiredTimer, Hash, MILLISECOND, Outcome, ProcessId, Spawn, Status,
 };
 
-use crate::{Harness, HarnessError, Race, Trace, derive_public_key};
+use crate::{Execution, Harness, HarnessError, Race, Trace, derive_public_key};
 
 const DEFAULT_SENDER: &str = "default";
 
@@ -172,6 +172,19 @@ impl Scenario {
     }
 }
 
+/// Returns the outcome of the slot that ran a step's own message, whose first slot had `outcome`.
+fn find_final_outcome(outcome: Outcome, executions: &[Execution]) -> Outcome {
+    // No key has sent a later message.
+    let last_copy = executions.iter().rfind(|execution| {
+        let deferral = execution.message.body().and_then(|body| body.deferral());
+        deferral.is_some_and(|deferral| matches!(deferral.sender, Controller::Key(_)))
+    });
+    match last_copy {
+        Some(copy) if outcome.status == Status::Deferred => copy.result.outcome.clone(),
+        _ => outcome,
+    }
+}
+
 struct Runner {
     harness: Harness,
     /// Process ids and module hashes, in hexadecimal.
@@ -189,6 +202,7 @@ impl Runner {
             self.harness.advance_time(duration_us)?
         };
         let trace = self.harness.take_trace();
+        let outcome = outcome.map(|outcome| find_final_outcome(outcome, &executions));
         let outcomes: Vec<_> = outcome
             .iter()
             .chain(timers.iter().map(|timer| &timer.outcome))
@@ -210,7 +224,7 @@ impl Runner {
             Some(value) => self.is_json_output(step, value, expected),
             None => output == expected,
         };
-        let trap = outcomes.iter().find(|outcome| outcome.status != Status::Success);
+        let trap = outcomes.iter().find(|outcome| outcome.status.is_failure());
         let trap = trap.map(|outcome| {
             // A trap and an exhausted limit have no output, but the trace knows their cause.
             let mut failures = trace.calls.iter().filter_map(|call| call.failure.as_ref());

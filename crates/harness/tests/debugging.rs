@@ -57,3 +57,10 @@ fn fuel_by_function_is_kept_for_a_failed_step_or_on_request() {
     assert_eq!(list_profiled(false), [false, false, false, true]);
     assert_eq!(list_profiled(true), [true; 4]);
 }
+
+#[test]
+fn deferral_is_no_trap() {
+    let timers = "start-timers 1 0;".repeat(1_100);
+    let steps = format!("{{send='a', data='{timers} send self echo bid'}}");
+    assert_eq!(run_scenario(&steps, &RunOptions::default()).get_failure(), None);
+}

@@ -46,6 +46,8 @@ pub struct SlotContext {
     pub shard_count: u16,
     pub slot: Slot,
     pub timestamp: Timestamp,
+    /// The microseconds by which the entry's timestamp exceeds `timestamp`.
+    pub delay: u64,
 }
 
 /// One call of the guest's entry point.
@@ -55,7 +57,7 @@ pub struct Call {
     pub payload: Payload,
     /// Present in both calls of an upgrade.
     pub transfer: Option<Box<StateTransfer>>,
-    /// That of a timer which fires in an entry with the flag `ARRIVAL_ORDER`.
+    /// For a timer in a loop that does not advance, the latest wake time that its slot has fired.
     pub wake_time: Option<Timestamp>,
 }
 

@@ -120,7 +120,14 @@ pub(crate) fn run_dry_run(
     let mut executor = Executor::new(vm, &process.record, slot, process.timestamp(), u64::MAX);
     executor.max_growth_bytes = max_growth_bytes;
     let input = (Controller::Key(sender), &Body::from_payload(payload));
-    let outcome = executor.run_slot(&mut process.guest.clone(), Some(input))?;
+    let mut state = process.guest.clone();
+    // The message would wait, and the deferred ones decide which timers fire before it.
+    let outcome = if state.as_ref().is_some_and(|guest| guest.arrival_queue.is_some()) {
+        executor.flags = EntryFlags::PAUSED;
+        executor.run_ordered_slot(&mut state, Some(input))?
+    } else {
+        executor.run_slot(&mut state, Some(input))?
+    };
     Ok(DryRun {
         outcome,
         outbox: executor.outbox,
@@ -221,6 +228,7 @@ impl<'a> Executor<'a> {
             shard_count: record.shard_count,
             slot,
             timestamp,
+            delay: 0,
         };
         Self {
             vm,

@@ -2,7 +2,7 @@
 
 use smallvec::SmallVec;
 use veract_protocol::{
-    Action, CascadeId, Delivery, HashedEntry, Message, MessageId, policy::Onset,
+    Action, CascadeId, Delivery, EntryFlags, HashedEntry, Message, MessageId, policy::Onset,
 };
 use veract_vm::Applied;
 
@@ -42,6 +42,7 @@ pub struct SliceUsage {
 fn get_requested_bytes(delivery: &Delivery) -> usize {
     let excess = delivery.body.payload.len().saturating_sub(MAX_REQUESTED_OUTPUT_BYTES);
     match delivery.body.action() {
+        _ if delivery.body.deferral().is_some() => 0,
         Action::Reply { .. } => estimate_delivery_size(delivery) - excess,
         _ => 0,
     }
@@ -70,13 +71,16 @@ impl SliceUsage {
         };
         let entry_bytes = match &entry.message {
             Message::Client(_) => 0,
-            Message::Delivery(delivery) if delivery.body.deferral().is_some() => 0,
             Message::Delivery(delivery) => get_requested_bytes(delivery),
             Message::Timer(_) => entry.message.estimate_size(),
         };
         usage.add_message(entry.message_id(), entry_bytes);
-        // The copy of a deferred message is not the process's doing, and its sender has paid once.
-        let sent = applied.deliveries.iter().filter(|(_, sent)| sent.body.deferral().is_none());
+        // A sender has paid for its message's first copy. Further ones outside a pause follow from the
+        // process's timers.
+        let is_repeated = entry.message.body().is_some_and(|body| body.deferral().is_some())
+            && !entry.flags.contains(EntryFlags::PAUSED);
+        let sent = (applied.deliveries.iter())
+            .filter(|(_, sent)| is_repeated || sent.body.deferral().is_none());
         for (message_id, delivery) in sent {
             let size = estimate_delivery_size(delivery) - get_requested_bytes(delivery);
             let is_spawn = delivery.body.spawn().is_some();

@@ -178,3 +178,14 @@ fn target_of_a_throttled_flood_is_not_throttled_after_a_restart() {
     let byte_count = (harness.get_head_slot(target) - initial_slot) * (256 + route.len() as u64);
     assert!(byte_count > 17 * (64 << 10), "the target has sent only {byte_count} bytes");
 }
+
+#[test]
+fn owner_pays_for_the_copies_that_its_timers_repeat() {
+    let mut harness = Harness::new();
+    let [flooder, _] = harness.spawn_pair([0, 1], 64 << 10);
+    // The message and its first copy are below the limit.
+    let (timers, payload) = ("start-timers 1 0;".repeat(16_000), "x".repeat(30_000));
+    harness.send_command(flooder, &format!("{timers} send self ignore {payload}"));
+    harness.run_with_metering(SECOND);
+    assert_eq!(harness.list_throttled_owners(), ["flooder"]);
+}

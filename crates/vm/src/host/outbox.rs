@@ -90,6 +90,10 @@ impl Transaction {
         let (_, body) = last.ok_or(Failure::from_limit("no message to request a reply to"))?;
         let attachment = Bytes::copy_from_slice(read_bytes(memory, pointer, length)?);
         body.set_reply_request(ReplyRequest { is_failure_only: is_failure_only != 0, attachment });
+        // The request leaves only now, however long ago the guest's time is.
+        if is_failure_only == 0 && self.timers.message_count == self.outbox.len() {
+            self.timers.postpone_timeout(self.context.delay);
+        }
         self.outbox_bytes += length;
         self.charge_fuel(length);
         NOTHING_WRITTEN

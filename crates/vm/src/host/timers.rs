@@ -39,6 +39,7 @@ impl Transaction {
         check_limit(self.timers.has_capacity(), "too many timers")?;
         let payload = Bytes::copy_from_slice(read_bytes(memory, pointer, length as usize)?);
         let id = self.timers.start_timer(self.adjust_wake_time(wake_time.max(1)), payload);
+        self.timers.message_count = self.outbox.len();
         let id_bytes = [id.wake_time, id.sequence].map(u64::to_le_bytes);
         let written = write_bytes(memory, id_pointer, id_bytes.as_flattened())?;
         self.charge_fuel(TIMER_FUEL + length as usize);

@@ -7,7 +7,7 @@ use veract_protocol::{Body, Controller, Deferral, EntryFlags, Outcome, Status, T
 
 use super::{Executor, build_outcome, check_payload, deferral::finish_deferral};
 use crate::HostError;
-use crate::arrival_queue::ArrivalQueue;
+use crate::arrival_queue::{ArrivalQueue, decode_filler};
 use crate::process::GuestState;
 
 impl Executor<'_> {
@@ -20,24 +20,37 @@ impl Executor<'_> {
         let Some(guest) = state.as_mut() else { return self.handle_input(state, input) };
         let (arrival_time, is_paused) =
             (self.context.timestamp, self.flags.contains(EntryFlags::PAUSED));
-        let next_copy = input.and_then(|(_, body)| find_next_copy(guest, body));
-        self.context.timestamp = (next_copy.map(|deferral| deferral.timestamp))
-            .or(guest.get_queue_timestamp())
-            .unwrap_or(arrival_time);
+        // A filler fires the same timers as the copy that it precedes.
+        let next_copy = (input.and_then(|(_, body)| body.deferral()))
+            .map(|deferral| decode_filler(deferral).unwrap_or(deferral))
+            .filter(|deferral| is_next_copy(guest, *deferral));
+        // Older entries may have shown the guest a time after the arrival of their copies.
+        self.context.timestamp = (next_copy
+            .filter(|deferral| ArrivalQueue::is_origin_of(*deferral)))
+        .map(|deferral| deferral.timestamp)
+        .or(guest.get_queue_timestamp())
+        .unwrap_or(arrival_time);
+        self.context.delay = arrival_time.saturating_sub(self.context.timestamp);
+        let cutoff = next_copy.map_or(self.context.timestamp, |deferral| deferral.timestamp);
         // The queues of older logs do not record when their messages arrived.
         let may_fire = !is_paused && (guest.deferred.is_none() || next_copy.is_some());
-        if !(may_fire && guest.timers.has_due_timer(self.context.timestamp)) {
+        if !(may_fire && guest.timers.has_due_timer(cutoff)) {
             // The log admits each wake-up once, so one that fired nothing needs a successor.
             if input.is_none() && (is_paused || guest.has_deferred_messages()) {
                 guest.timers.update_wakeup(&self.context);
             }
-            return self.handle_ordered_input(state, input, arrival_time);
+            return self.handle_ordered_input(state, input, arrival_time, false);
         }
         // The transactions run on a fork, so that a host error in one undoes the earlier ones.
         let mut guest = guest.clone();
-        self.fire_timers(&mut guest, self.context.timestamp)?;
+        self.fire_timers(&mut guest, cutoff)?;
+        let is_timer_due = guest.timers.has_due_timer(cutoff);
+        if is_timer_due && let Some(queue) = &mut guest.arrival_queue {
+            queue.record_batch();
+        }
         let mut next_state = Some(guest);
-        let outcome = self.handle_ordered_input(&mut next_state, input, arrival_time)?;
+        let outcome =
+            self.handle_ordered_input(&mut next_state, input, arrival_time, is_timer_due)?;
         *state = next_state;
         Ok(outcome)
     }
@@ -47,15 +60,24 @@ impl Executor<'_> {
         state: &mut Option<GuestState>,
         input: Option<(Controller, &Body)>,
         arrival_time: Timestamp,
+        is_timer_due: bool,
     ) -> Result<Outcome, HostError> {
         let (Some(guest), Some((sender, body))) = (state.as_mut(), input) else {
             return self.handle_input(state, input);
         };
         check_payload(&body.payload)?;
+        if let Some(deferral) = body.deferral().and_then(decode_filler) {
+            if is_next_copy(guest, deferral) {
+                advance_queue(guest, deferral, true);
+            }
+            return Ok(build_outcome(Status::Deferred.into(), 0));
+        }
         let sender = body.deferral().map_or(sender, |deferral| deferral.sender);
-        let next_copy = find_next_copy(guest, body);
-        let is_deferred = self.must_wait_in_order(guest, sender, body, next_copy.is_some());
+        let next_copy = body.deferral().filter(|deferral| is_next_copy(guest, *deferral));
+        let is_blocked = is_timer_due || (guest.has_deferred_messages() && next_copy.is_none());
+        let is_deferred = self.must_wait_in_order(guest, sender, body, is_blocked);
         let outcome = if is_deferred {
+            self.send_fillers(guest, body, next_copy.is_some());
             let copy = build_copy(guest, sender, body, arrival_time);
             self.outbox.push((self.context.process, copy));
             build_outcome(Status::Deferred.into(), 0)
@@ -68,19 +90,36 @@ impl Executor<'_> {
         Ok(outcome)
     }
 
+    /// Sends the fillers of `body`, if it is a copy of the arrival queue that waits again outside a pause.
+    fn send_fillers(&mut self, guest: &mut GuestState, body: &Body, is_next: bool) {
+        let deferral = body.deferral().filter(|deferral| {
+            ArrivalQueue::is_origin_of(*deferral) && !self.flags.contains(EntryFlags::PAUSED)
+        });
+        let (Some(queue), Some(deferral)) = (&mut guest.arrival_queue, deferral) else { return };
+        if is_next {
+            queue.record_rotation();
+        }
+        // No report may attribute a filler to the message's sender.
+        let sender = Controller::Process(self.context.process);
+        for deferral in queue.list_fillers(Deferral { sender, ..deferral }) {
+            let mut filler = Body::from_payload("");
+            filler.set_deferral(deferral);
+            self.outbox.push((self.context.process, filler));
+        }
+    }
+
     fn must_wait_in_order(
         &self,
         guest: &GuestState,
         sender: Controller,
         body: &Body,
-        is_next_copy: bool,
+        is_blocked: bool,
     ) -> bool {
         if guest.is_retired || body.spawn().is_some() {
             return false;
         }
         if !self.flags.contains(EntryFlags::PAUSED) {
-            return guest.timers.has_due_timer(self.context.timestamp)
-                || (guest.has_deferred_messages() && !is_next_copy);
+            return is_blocked;
         }
         if !body.is_control() || body.deferral().is_some() || self.must_wait(guest, sender, body) {
             return true;
@@ -95,12 +134,12 @@ impl Executor<'_> {
     }
 }
 
-/// Returns the deferral of `body` if it is a copy that no deferred message precedes.
-fn find_next_copy(guest: &GuestState, body: &Body) -> Option<Deferral> {
-    body.deferral().filter(|deferral| match &guest.deferred {
-        Some(queues) => queues.is_next(*deferral),
-        None => guest.arrival_queue.as_ref().is_some_and(|queue| queue.is_next(*deferral)),
-    })
+/// Whether no deferred message precedes the copy with `deferral`.
+fn is_next_copy(guest: &GuestState, deferral: Deferral) -> bool {
+    match &guest.deferred {
+        Some(queues) => queues.is_next(deferral),
+        None => guest.arrival_queue.as_ref().is_some_and(|queue| queue.is_next(deferral)),
+    }
 }
 
 /// Returns the copy of `body`. An original joins the queue of `guest`.
@@ -113,10 +152,9 @@ fn build_copy(
     let mut copy = body.clone();
     if body.deferral().is_none() {
         let queue = guest.arrival_queue.get_or_insert_with(|| ArrivalQueue::new(timestamp).into());
-        copy.set_deferral(Deferral { sender, sequence: queue.push_message(), timestamp });
-        if guest.spawn.controller == Some(sender) {
-            queue.mark_controller(body.is_control());
-        }
+        let is_controller = guest.spawn.controller == Some(sender);
+        let sequence = queue.push_message(sender, is_controller, body.is_control());
+        copy.set_deferral(Deferral { sender, sequence, timestamp });
     }
     copy
 }

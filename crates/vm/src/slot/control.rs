@@ -80,7 +80,7 @@ impl Executor<'_> {
                     queues.mark_controller_queue(controller);
                 }
                 if let Some(queue) = &mut guest.arrival_queue {
-                    queue.mark_controller(queue.has_control_action());
+                    queue.set_controller(controller);
                 }
             }
             Action::Retire => {

@@ -8,6 +8,7 @@ use crate::HostError;
 use crate::host::{Call, CallKind, Sender};
 use crate::limits::MAX_TIMER_BATCH_BYTES;
 use crate::process::GuestState;
+use crate::timers::DEFAULT_SEQUENCE;
 
 /// What a further transaction counts against a node-local budget, besides its fuel.
 const TRANSACTION_COST: u64 = 5_000;
@@ -24,6 +25,8 @@ impl Executor<'_> {
         // In an older log, a timer that a timer sets waits for a later slot.
         let mut listed_ids =
             (!is_ordered).then(|| guest.timers.list_due_timers(cutoff).into_iter());
+        let last_sequence = guest.timers.queue.as_ref().map_or(0, |queue| queue.last_sequence());
+        let (mut latest_wake_time, mut has_default_fired) = (0, false);
         while self.timers.len() < MAX_TIMERS_PER_SLOT {
             let next_id = match &mut listed_ids {
                 Some(ids) => ids.next(),
@@ -35,8 +38,15 @@ impl Executor<'_> {
                 return Err(HostError::BudgetExceeded);
             }
             let (first_message, first_event) = (self.outbox.len(), self.events.len());
+            let is_default = id.sequence == DEFAULT_SEQUENCE;
+            let is_new = id.sequence > last_sequence || (is_default && has_default_fired);
+            // A loop whose every call ends a slot shows only in the length of the wait.
+            let is_loop = (is_new && id.wake_time <= latest_wake_time)
+                || guest.arrival_queue.as_ref().is_some_and(|queue| queue.is_stalled());
+            latest_wake_time = latest_wake_time.max(id.wake_time);
+            has_default_fired |= is_default;
             let call = Call {
-                wake_time: is_ordered.then_some(id.wake_time),
+                wake_time: (is_ordered && is_loop).then_some(latest_wake_time),
                 ..Call::new(CallKind::Timer, Sender::None, payload.clone().into())
             };
             let outcome = self.run_and_commit(guest, call)?;

@@ -77,7 +77,7 @@ impl RootObject {
             }),
         };
         let deferred = guest.deferred.as_deref().cloned().unwrap_or_default();
-        let arrival_queue = guest.arrival_queue.as_deref().copied();
+        let arrival_queue = guest.arrival_queue.as_deref().cloned();
         let tree = guest.memory.to_tree();
         let groups = tree.iterate_groups();
         let guest = GuestRecord {
@@ -218,7 +218,7 @@ impl RootObject {
             ("is_retired", !is_retired || is_empty),
             ("upgrades", upgrades.len() <= MAX_LISTED_UPGRADE_COUNT),
             ("deferred", self.deferred.is_valid()),
-            ("arrival_queue", self.arrival_queue.is_none_or(|queue| queue.is_valid())),
+            ("arrival_queue", self.arrival_queue.as_ref().is_none_or(ArrivalQueue::is_valid)),
             ("fuel_per_message", spawn.limits.fuel_per_message <= MAX_FUEL_PER_MESSAGE),
             ("memory_pages", spawn.limits.memory_pages <= MAX_PAGE_COUNT),
             ("page_count", *page_count <= spawn.limits.memory_pages),

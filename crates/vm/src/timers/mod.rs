@@ -2,6 +2,9 @@
 //!
 //! The network knows only the wake-up, a [`Timer`] with the earliest wake time. The slot that
 //! reaches it fires the due timers and sets the next wake-up.
+//!
+//! A postponed timeout keeps the id that the guest knows, through an alias: an entry with the same
+//! sequence number, the last possible wake time, and both other wake times as its payload.
 
 mod queue;
 
@@ -11,13 +14,17 @@ use std::sync::Arc;
 use bytes::Bytes;
 pub use queue::{TimerId, TimerPage, TimerQueue};
 use veract_protocol::limits::MAX_TIMERS_PER_SLOT;
-use veract_protocol::{Timer, Timestamp};
+use veract_protocol::{Timer, Timestamp, decode, encode};
 
 use crate::host::SlotContext;
 use crate::limits::MAX_TIMER_COUNT;
 
 /// The sequence number of the default timer. Those of started timers count from 1.
-const DEFAULT_SEQUENCE: u64 = 0;
+pub const DEFAULT_SEQUENCE: u64 = 0;
+
+fn get_alias_id(id: TimerId) -> TimerId {
+    TimerId { wake_time: Timestamp::MAX, ..id }
+}
 
 #[derive(Clone, Default)]
 pub struct Timers {
@@ -51,7 +58,10 @@ impl Timers {
             self.default_wake_time.take_if(|wake_time| *wake_time == id.wake_time)?;
             Bytes::new()
         } else {
-            Arc::make_mut(self.queue.as_mut()?).remove_timer(id)?
+            let queue = Arc::make_mut(self.queue.as_mut()?);
+            let payload = queue.remove_timer(id)?;
+            queue.remove_timer(get_alias_id(id));
+            payload
         };
         self.update_wakeup(context);
         Some(payload)
@@ -111,6 +121,10 @@ pub struct TimerChanges {
     /// Whether each timer of `operations` is pending.
     is_pending: BTreeMap<TimerId, bool>,
     started_count: usize,
+    /// The messages that the transaction had sent at its last `start_timer`.
+    pub message_count: usize,
+    /// The new id of each timeout that the transaction has postponed.
+    postponed_ids: BTreeMap<TimerId, TimerId>,
 }
 
 impl TimerChanges {
@@ -128,8 +142,46 @@ impl TimerChanges {
         id
     }
 
+    /// Adds `delay` to the wake time of the last operation, if that starts a timer.
+    pub fn postpone_timeout(&mut self, delay: u64) {
+        if delay == 0 || !self.has_capacity() {
+            return;
+        }
+        let Some((id, Some(_))) = self.operations.last_mut() else { return };
+        let (original, wake_time) = (*id, id.wake_time.saturating_add(delay));
+        if wake_time == Timestamp::MAX {
+            return;
+        }
+        id.wake_time = wake_time;
+        let alias_id = get_alias_id(original);
+        self.is_pending.extend([(original, false), (*id, true), (alias_id, true)]);
+        self.postponed_ids.insert(original, *id);
+        self.operations.push((alias_id, Some(encode(&(original.wake_time, wake_time)).into())));
+        self.started_count += 1;
+    }
+
+    fn find_postponed_id(&self, id: TimerId) -> Option<TimerId> {
+        self.postponed_ids.get(&id).copied().or_else(|| {
+            let alias = self.base.as_ref()?.get_payload(get_alias_id(id))?;
+            let (original, wake_time): (Timestamp, Timestamp) = decode(alias).ok()?;
+            (original == id.wake_time && wake_time != Timestamp::MAX)
+                .then_some(TimerId { wake_time, ..id })
+        })
+    }
+
     /// Returns whether the timer `id` was pending.
     pub fn cancel_timer(&mut self, id: TimerId) -> bool {
+        if self.remove_timer(id) {
+            return true;
+        }
+        let was_pending = self.find_postponed_id(id).is_some_and(|id| self.remove_timer(id));
+        if was_pending {
+            self.remove_timer(get_alias_id(id));
+        }
+        was_pending
+    }
+
+    fn remove_timer(&mut self, id: TimerId) -> bool {
         let is_in_base = || self.base.as_ref().is_some_and(|queue| queue.has_timer(id));
         let was_pending = self.is_pending.get(&id).copied().unwrap_or_else(is_in_base);
         if was_pending {

@@ -102,7 +102,12 @@ impl TimerQueue {
     }
 
     pub fn has_timer(&self, id: TimerId) -> bool {
-        self.pages.get(self.find_page(id)).is_some_and(|page| page.locate_timer(id).is_ok())
+        self.get_payload(id).is_some()
+    }
+
+    pub fn get_payload(&self, id: TimerId) -> Option<&Bytes> {
+        let page = self.pages.get(self.find_page(id))?;
+        Some(&page.timers[page.locate_timer(id).ok()?].1)
     }
 
     /// Estimates the bytes of the pages that `other` does not share.

@@ -4,9 +4,15 @@
  * that were due then. A message that cannot run yet waits in the process's own outbox.
  */
 
-import { type Body, type Deferral, PUBLIC_KEY_DIGITS, type Spawn } from "../protocol/body.js";
-import type { Hex } from "../protocol/bytes.js";
-import { type Decoded, defineStruct, u64 } from "../protocol/codec.js";
+import {
+  type Body,
+  controllerCodec,
+  type Deferral,
+  PUBLIC_KEY_DIGITS,
+  type Spawn,
+} from "../protocol/body.js";
+import { EMPTY_BYTES, type Hex } from "../protocol/bytes.js";
+import { type Decoded, defineList, defineStruct, u16, u64 } from "../protocol/codec.js";
 import {
   type DeferredQueues,
   finishDeferral,
@@ -17,18 +23,35 @@ import {
 
 /** Lower sequence numbers belong to {@link DeferredQueues}. */
 const FIRST_SEQUENCE = 1n << 56n;
+/** A filler is an empty message whose slot fires timers. Its sequence number exceeds its copy's by this. */
+const FILLER_OFFSET = FIRST_SEQUENCE;
+const MAX_FILLER_COUNT = 1024;
+const MAX_SENDER_COUNT = 1024;
+/** After this many slots of timers without a message, every timer counts as part of a loop. */
+const STALLED_BATCH_COUNT = 16;
 
-/**
- * `start` is the sequence number of the next message to handle, and `end` of the next to defer. The
- * controller's messages are all below `controllerEnd`, and its control actions below `controlEnd`.
- * The guest sees `timestamp`, before which no message in the queue arrived.
- */
+/** A sender's messages are all below `messageEnd`, and its control actions below `controlEnd`. */
+const senderEndsCodec = defineStruct({ messageEnd: u64, controlEnd: u64 });
+type SenderEnds = Decoded<typeof senderEndsCodec>;
+const ZERO_ENDS: SenderEnds = { messageEnd: 0n, controlEnd: 0n };
+
 export const arrivalQueueCodec = defineStruct({
+  /** The sequence number of the next message to handle. */
   start: u64,
+  /** That of the next message to defer. */
   end: u64,
-  controllerEnd: u64,
-  controlEnd: u64,
+  controllerEnds: senderEndsCodec,
+  /** The time that the guest sees. No message in the queue arrived earlier. */
   timestamp: u64,
+  /** The slots since the last handled message that left a timer due. */
+  batchCount: u16,
+  /** Doubles each time that timers make the next copy wait again. */
+  fillerLimit: u16,
+  /** The latest senders, in the order of their last messages. */
+  senders: defineList(
+    defineStruct({ sender: controllerCodec, ends: senderEndsCodec }),
+    MAX_SENDER_COUNT,
+  ),
 });
 export type ArrivalQueue = Decoded<typeof arrivalQueueCodec>;
 
@@ -41,18 +64,16 @@ export interface QueueState {
   deferred: DeferredQueues;
 }
 
-export function isArrivalQueueValid({
-  start,
-  end,
-  controllerEnd,
-  controlEnd,
-}: ArrivalQueue): boolean {
+export function isArrivalQueueValid(queue: ArrivalQueue): boolean {
+  const { start, end, controllerEnds, batchCount, fillerLimit, senders } = queue;
   return (
     FIRST_SEQUENCE <= start &&
     start < end &&
     end < 2n * FIRST_SEQUENCE &&
-    controllerEnd <= end &&
-    controlEnd <= end
+    Math.max(batchCount, fillerLimit) <= MAX_FILLER_COUNT &&
+    [controllerEnds, ...senders.map(({ ends }) => ends)].every(
+      ({ messageEnd, controlEnd }) => messageEnd <= end && controlEnd <= end,
+    )
   );
 }
 
@@ -60,16 +81,55 @@ export function hasDeferredMessages({ arrivalQueue, deferred }: QueueState): boo
   return arrivalQueue !== null || deferred.length > 0;
 }
 
-/** Records that any message now in `queue` may be the controller's, and if `isControl` a control action. */
-export function markController(queue: ArrivalQueue, isControl: boolean): void {
-  queue.controllerEnd = queue.end;
-  if (isControl) queue.controlEnd = queue.end;
+/** Returns upper bounds for the sequence numbers of the messages of `sender`. */
+export function findSenderEnds({ senders }: ArrivalQueue, sender: Hex | null): SenderEnds {
+  const listed = senders.findLast((other) => other.sender === sender);
+  if (listed) return listed.ends;
+  if (sender === null || senders.length < MAX_SENDER_COUNT) return ZERO_ENDS;
+  // An evicted sender's messages precede the last one of every listed sender.
+  const messageEnd = senders[0]?.ends.messageEnd ?? 0n;
+  return { messageEnd, controlEnd: messageEnd };
 }
 
-/** Returns the deferral of a copy that no deferred message precedes. */
+/** Returns the deferral of the message for which `body` is a filler, if it is one. */
+export function decodeFiller({ deferral }: Body): Deferral | undefined {
+  if (!deferral || deferral.sequence < FIRST_SEQUENCE + FILLER_OFFSET) return undefined;
+  return { ...deferral, sequence: deferral.sequence - FILLER_OFFSET };
+}
+
+export function isFromArrivalQueue({ sequence }: Deferral): boolean {
+  return sequence >= FIRST_SEQUENCE;
+}
+
+/** Records a slot that left a timer due. */
+export function recordBatch(queue: ArrivalQueue): void {
+  queue.batchCount = Math.min(queue.batchCount + 1, MAX_FILLER_COUNT);
+}
+
+export function isStalled({ arrivalQueue }: QueueState): boolean {
+  return arrivalQueue !== null && arrivalQueue.batchCount >= STALLED_BATCH_COUNT;
+}
+
+/** Returns the fillers of `body`, which waits outside a pause. The next copy raises their limit. */
+export function buildFillers(
+  { arrivalQueue: queue }: QueueState,
+  process: Hex,
+  { deferral }: Body,
+  isNextCopy: boolean,
+): Body[] {
+  if (!queue || !deferral || !isFromArrivalQueue(deferral)) return [];
+  if (isNextCopy) queue.fillerLimit = Math.min(2 * queue.fillerLimit || 1, MAX_FILLER_COUNT);
+  return Array.from({ length: Math.min(queue.batchCount, queue.fillerLimit) }, () => ({
+    spawn: null,
+    payload: EMPTY_BYTES,
+    deferral: { ...deferral, sender: process, sequence: deferral.sequence + FILLER_OFFSET },
+  }));
+}
+
+/** Returns `deferral` if no deferred message precedes its copy. */
 export function findNextCopy(
   { arrivalQueue, deferred }: QueueState,
-  { deferral }: Body,
+  deferral: Deferral | undefined,
 ): Deferral | undefined {
   if (!deferral) return undefined;
   const isFirst =
@@ -89,7 +149,8 @@ export function mustWaitInPause(
   if (sender !== controller) return true;
   // A key's message that met the pause must get the new code too.
   const isKeyUpgrade = sender.length === PUBLIC_KEY_DIGITS && body.action?.kind === "upgrade";
-  return arrivalQueue.start < (isKeyUpgrade ? arrivalQueue.controlEnd : arrivalQueue.controllerEnd);
+  const { messageEnd, controlEnd } = arrivalQueue.controllerEnds;
+  return arrivalQueue.start < (isKeyUpgrade ? controlEnd : messageEnd);
 }
 
 /** Returns the copy of `body`. An original joins the queue of `state`. */
@@ -99,22 +160,34 @@ export function buildCopy(state: QueueState, sender: Hex, body: Body, timestamp:
   const queue = (state.arrivalQueue ??= {
     start,
     end,
-    controllerEnd: 0n,
-    controlEnd: 0n,
+    controllerEnds: ZERO_ENDS,
     timestamp,
+    batchCount: 0,
+    fillerLimit: 0,
+    senders: [],
   });
   const sequence = queue.end++;
-  if (sender === state.spawn.controller) markController(queue, isControlAction(body));
+  const isController = sender === state.spawn.controller;
+  const earlier = isController ? queue.controllerEnds : findSenderEnds(queue, sender);
+  const ends = {
+    messageEnd: queue.end,
+    controlEnd: isControlAction(body) ? queue.end : earlier.controlEnd,
+  };
+  if (isController) queue.controllerEnds = ends;
+  const others = queue.senders.filter((other) => other.sender !== sender);
+  queue.senders = [...others, { sender, ends }].slice(-MAX_SENDER_COUNT);
   return { ...body, deferral: { sender, sequence, timestamp } };
 }
 
 /** Records that the next copy, which has `deferral`, was handled or `isDeferred` again. */
 export function advanceQueue(state: QueueState, deferral: Deferral, isDeferred: boolean): void {
   const queue = state.arrivalQueue;
-  if (deferral.sequence < FIRST_SEQUENCE) {
+  if (!isFromArrivalQueue(deferral)) {
     if (!isDeferred) finishDeferral(state.deferred, deferral.sender);
   } else if (queue) {
     queue.timestamp = deferral.timestamp;
-    if (!isDeferred && ++queue.start === queue.end) state.arrivalQueue = null;
+    if (isDeferred) return;
+    queue.batchCount = 0;
+    if (++queue.start === queue.end) state.arrivalQueue = null;
   }
 }

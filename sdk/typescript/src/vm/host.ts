@@ -15,12 +15,20 @@ import {
   type Spawn,
   withController,
 } from "../protocol/body.js";
-import { decode } from "../protocol/codec.js";
+import { decode, encode } from "../protocol/codec.js";
 import { deriveProcessId, getShard, MAX_PAYLOAD_BYTES } from "../protocol/message.js";
 import { MAX_EVENTS_PER_CALL, type Outcome, type ProcessEvent } from "../protocol/statements.js";
-import { formatTimerId, MAX_TIMER_COUNT, type TimerOperation, type TimerView } from "./timers.js";
+import {
+  aliasCodec,
+  formatTimerId,
+  getAliasId,
+  MAX_TIMER_COUNT,
+  MAX_TIMESTAMP,
+  type TimerId,
+  type TimerOperation,
+  type TimerView,
+} from "./timers.js";
 
-const MAX_TIMESTAMP = 2n ** 64n - 1n;
 export const PAGE_BYTES = 65_536;
 const TIMER_FUEL = 1000;
 const MAX_EVENT_BYTES = 1 << 20;
@@ -65,8 +73,10 @@ export interface Transaction {
   /** The limit of an exported state. */
   maxStateBytes: number;
   timers: TimerView;
-  /** That of a timer which fires in an entry with the flag `arrivalOrder`. */
+  /** For a timer in a loop that does not advance, the latest wake time that its slot has fired. */
   wakeTime?: bigint;
+  /** The microseconds by which the entry's timestamp exceeds `timestamp`. */
+  delay?: bigint;
   /** Empty except in a migration. */
   exportedState: Uint8Array;
 }
@@ -110,6 +120,10 @@ export class HostCall {
   #isPending: Map<string, boolean> | undefined;
   #isTransferUsed = false;
   #startedCount = 0;
+  /** The length of `outbox` at the last `startTimer`. */
+  #messageCountAtStart = 0;
+  /** The new id of each timeout that the transaction has postponed. */
+  #postponedIds: Map<string, TimerId> | undefined;
   #eventBytes = 0;
   #stateBytes = 0;
   #outboxBytes = 0;
@@ -192,8 +206,25 @@ export class HostCall {
     const body = this.outbox.at(-1)?.body;
     checkLimit(body !== undefined && !body.replyRequest, "no message to request a reply to");
     body.replyRequest = { isFailureOnly, attachment: this.#getRange(pointer, length).slice() };
+    if (!isFailureOnly && this.#messageCountAtStart === this.outbox.length) this.#postponeTimeout();
     this.#outboxBytes += length;
     this.#chargeFuel(length);
+  }
+
+  /** The request leaves only now, however long ago the guest's time is. */
+  #postponeTimeout(): void {
+    const { delay = 0n, timers } = this.transaction;
+    const timer = this.timerOperations.at(-1);
+    if (delay === 0n || !timer?.payload || timer.wakeTime + delay >= MAX_TIMESTAMP) return;
+    if (timers.startedCount + this.#startedCount >= MAX_TIMER_COUNT) return;
+    const id = { wakeTime: timer.wakeTime + delay, sequence: timer.sequence };
+    this.timerOperations.pop();
+    this.#isPending?.set(formatTimerId(timer), false);
+    (this.#postponedIds ??= new Map()).set(formatTimerId(timer), id);
+    this.#recordOperation({ ...timer, ...id });
+    const payload = encode(aliasCodec, { originalWakeTime: timer.wakeTime, wakeTime: id.wakeTime });
+    this.#recordOperation({ ...getAliasId(id), payload });
+    this.#startedCount++;
   }
 
   emitEvent(tagPointer: number, tagLength: number, pointer: number, length: number): void {
@@ -241,16 +272,22 @@ export class HostCall {
     view.setBigUint64(0, timer.wakeTime, true);
     view.setBigUint64(8, sequence, true);
     this.#recordOperation(timer);
+    this.#messageCountAtStart = this.outbox.length;
     this.#chargeFuel(TIMER_FUEL + length);
   }
 
   cancelTimer(idPointer: number, resultPointer: number): void {
     const view = this.#getView(idPointer, 16);
     const id = { wakeTime: view.getBigUint64(0, true), sequence: view.getBigUint64(8, true) };
-    const wasPending =
-      this.#isPending?.get(formatTimerId(id)) ?? this.transaction.timers.hasTimer(id);
+    const isTimerPending = (timer: TimerId) =>
+      this.#isPending?.get(formatTimerId(timer)) ?? this.transaction.timers.hasTimer(timer);
+    const currentId = isTimerPending(id)
+      ? id
+      : (this.#postponedIds?.get(formatTimerId(id)) ?? this.transaction.timers.findPostponedId(id));
+    const wasPending = currentId !== undefined && isTimerPending(currentId);
     this.#getRange(resultPointer, 1).fill(Number(wasPending));
-    if (wasPending) this.#recordOperation(id);
+    if (wasPending) this.#recordOperation(currentId);
+    if (wasPending && currentId !== id) this.#recordOperation(getAliasId(id));
     this.#chargeFuel(TIMER_FUEL);
   }
 

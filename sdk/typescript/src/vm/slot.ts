@@ -21,11 +21,16 @@ import {
 import {
   advanceQueue,
   buildCopy,
+  buildFillers,
+  decodeFiller,
   findNextCopy,
+  findSenderEnds,
   hasDeferredMessages,
-  markController,
+  isFromArrivalQueue,
+  isStalled,
   mustWaitInPause,
   type QueueState,
+  recordBatch,
 } from "./arrival-order.js";
 import { deferMessage, findTimerCutoff, finishDeferral, markControllerQueue } from "./deferred.js";
 import { Guest } from "./guest.js";
@@ -38,7 +43,7 @@ import {
 } from "./host.js";
 import type { CompiledModule, TransactionResult } from "./instance.js";
 import { MAX_LISTED_UPGRADE_COUNT, type Upgrade } from "./state.js";
-import { Timers, TimerView } from "./timers.js";
+import { DEFAULT_SEQUENCE, Timers, TimerView } from "./timers.js";
 
 /** A slot fires no further timer once its outputs, events and payloads have this many bytes. */
 const MAX_TIMER_BATCH_BYTES = 1 << 20;
@@ -103,6 +108,8 @@ export class Executor {
   haveTimersChanged = false;
   /** The size of `events` and of the payloads and attachments in `outbox`. */
   #sentBytes = 0;
+  /** The microseconds by which the entry's timestamp exceeds the one that the guest sees. */
+  #delay = 0n;
 
   constructor(
     private readonly context: SlotContext,
@@ -150,29 +157,45 @@ export class Executor {
     { message, flags, timestamp: arrivalTime }: HashedEntry,
   ): Promise<Outcome> {
     const isPaused = (flags & EntryFlag.paused) !== 0;
-    const nextCopy = message.kind === "timer" ? undefined : findNextCopy(state, message.body);
-    const time = (nextCopy ?? state.arrivalQueue)?.timestamp ?? arrivalTime;
+    const filler = message.kind === "timer" ? undefined : decodeFiller(message.body);
+    // A filler fires the same timers as the copy that it precedes.
+    const nextCopy =
+      message.kind === "timer" ? undefined : findNextCopy(state, filler ?? message.body.deferral);
+    // Older entries may have shown the guest a time after the arrival of their copies.
+    const time =
+      (nextCopy && isFromArrivalQueue(nextCopy) ? nextCopy : state.arrivalQueue)?.timestamp ??
+      arrivalTime;
     this.context.timestamp = time;
+    this.#delay = arrivalTime > time ? arrivalTime - time : 0n;
+    const cutoff = nextCopy?.timestamp ?? time;
     // The queues of older logs do not record when their messages arrived.
-    const mayFire = !isPaused && (state.deferred.length === 0 || nextCopy);
-    if (mayFire && state.timers.findDueTimer(time)) await this.#fireTimers(time, true);
+    const mayFire = !isPaused && (state.deferred.length === 0 || nextCopy !== undefined);
+    if (mayFire && state.timers.findDueTimer(cutoff)) await this.#fireTimers(cutoff, true);
+    const isTimerDue = mayFire && state.timers.findDueTimer(cutoff) !== undefined;
+    if (isTimerDue && state.arrivalQueue) recordBatch(state.arrivalQueue);
     if (message.kind === "timer") {
       // The log admits each wake-up once, so one that fired nothing needs a successor.
       this.haveTimersChanged ||= isPaused || hasDeferredMessages(state);
       return findPrincipalTimer(this.timers)?.outcome ?? createOutcome("success");
+    }
+    if (filler) {
+      if (nextCopy) advanceQueue(state, nextCopy, true);
+      return createOutcome("deferred");
     }
     const { body } = message;
     const sender =
       body.deferral?.sender ?? (message.kind === "client" ? message.sender : message.source);
     const isBlocked = isPaused
       ? mustWaitInPause(state, sender, body)
-      : state.timers.findDueTimer(time) !== undefined || (hasDeferredMessages(state) && !nextCopy);
+      : isTimerDue || (hasDeferredMessages(state) && !nextCopy);
     const isDeferred = isBlocked && isRunning(state) && !body.spawn;
-    if (isDeferred)
-      this.outbox.push({
-        target: this.context.process,
-        body: buildCopy(state, sender, body, arrivalTime),
-      });
+    if (isDeferred) {
+      const fillers = isPaused
+        ? []
+        : buildFillers(state, this.context.process, body, nextCopy !== undefined);
+      for (const sent of [...fillers, buildCopy(state, sender, body, arrivalTime)])
+        this.outbox.push({ target: this.context.process, body: sent });
+    }
     const outcome = isDeferred
       ? createOutcome("deferred")
       : await this.#handleAndReply(sender, body, flags);
@@ -213,15 +236,23 @@ export class Executor {
     const ids = isOrdered
       ? state.timers.iterateDueTimers(cutoff)
       : state.timers.listDueTimers(cutoff);
+    const { lastSequence } = state.timers;
+    let [latestWakeTime, hasDefaultFired] = [0n, false];
     for (const id of ids) {
       const payload = state.timers.takeTimer(id);
       if (!payload) continue;
       this.haveTimersChanged = true;
       const [firstMessage, firstEvent] = [this.outbox.length, this.events.length];
+      const isDefault = id.sequence === DEFAULT_SEQUENCE;
+      const isNew = id.sequence > lastSequence || (isDefault && hasDefaultFired);
+      // A loop whose every call ends a slot shows only in the length of the wait.
+      const isLoop = (isNew && id.wakeTime <= latestWakeTime) || isStalled(state);
+      if (id.wakeTime > latestWakeTime) latestWakeTime = id.wakeTime;
+      hasDefaultFired ||= isDefault;
       const outcome = await this.#runAndCommit(state, TransactionKind.timer, {
         ...NO_SENDER,
         payload,
-        wakeTime: isOrdered ? id.wakeTime : undefined,
+        wakeTime: isOrdered && isLoop ? latestWakeTime : undefined,
       });
       resultBytes += payload.length + outcome.output.length;
       this.timers.push({
@@ -287,7 +318,7 @@ export class Executor {
       state.spawn = withController(spawn, action.controller);
       if (action.controller) markControllerQueue(state.deferred, action.controller);
       const queue = state.arrivalQueue;
-      if (queue) markController(queue, queue.start < queue.controlEnd);
+      if (queue) queue.controllerEnds = findSenderEnds(queue, action.controller);
     } else {
       this.state = {
         spawn: withController(spawn, null),
@@ -379,6 +410,7 @@ export class Executor {
       ...(limits ?? { fuelLimit: spawn.fuelPerMessage, maxStateBytes: 0 }),
       timers: new TimerView(timers),
       wakeTime,
+      delay: this.#delay,
       exportedState,
     });
     this.totalFuel += result.outcome.fuelUsed;

@@ -20,7 +20,9 @@ import { MAX_TIMERS_PER_SLOT } from "../protocol/statements.js";
 export const MAX_TIMER_COUNT = 1 << 18;
 const MAX_TIMERS_PER_PAGE = 128;
 const PAGE_TAG = "T".charCodeAt(0);
-const DEFAULT_SEQUENCE = 0n;
+export const DEFAULT_SEQUENCE = 0n;
+export const MAX_TIMESTAMP = 2n ** 64n - 1n;
+const ALIAS_BYTES = 16;
 const SEQUENCE_BOUND = 1n << 63n;
 
 const pageCodec = defineStruct({
@@ -45,6 +47,13 @@ export interface TimerId {
 type StartedTimer = TimerId & { payload: Uint8Array };
 /** With a payload it starts the timer, and otherwise it cancels it. */
 export type TimerOperation = TimerId & { payload?: Uint8Array };
+
+/** The payload of an alias: the entry by which a postponed timeout keeps the id that the guest knows. */
+export const aliasCodec = defineStruct({ originalWakeTime: u64, wakeTime: u64 });
+
+export function getAliasId({ sequence }: TimerId): TimerId {
+  return { wakeTime: MAX_TIMESTAMP, sequence };
+}
 
 function isBefore(first: TimerId, second: TimerId): boolean {
   return first.wakeTime === second.wakeTime
@@ -158,6 +167,21 @@ export class Timers {
       this.defaultWakeTime = null;
       return EMPTY_BYTES;
     }
+    const payload = this.#removeTimer(id);
+    if (payload) this.#removeTimer(getAliasId(id));
+    return payload;
+  }
+
+  findPostponedId(id: TimerId): TimerId | undefined {
+    const { page, end, isFound } = this.#locateTimer(getAliasId(id));
+    const payload = page[end - 1]?.payload;
+    if (!isFound || payload?.length !== ALIAS_BYTES) return undefined;
+    const { originalWakeTime, wakeTime } = decode(aliasCodec, payload);
+    const isMatch = originalWakeTime === id.wakeTime && wakeTime !== MAX_TIMESTAMP;
+    return isMatch ? { wakeTime, sequence: id.sequence } : undefined;
+  }
+
+  #removeTimer(id: TimerId): Uint8Array | undefined {
     const { pageIndex, page, end, isFound } = this.#locateTimer(id);
     if (!isFound) return undefined;
     const [timer] = page.splice(end - 1, 1);
@@ -168,7 +192,7 @@ export class Timers {
   }
 
   applyOperation({ payload, ...id }: TimerOperation): void {
-    if (!payload) return void this.takeTimer(id);
+    if (!payload) return void this.#removeTimer(id);
     const { pageIndex, page, end } = this.#locateTimer(id);
     page.splice(end, 0, { ...id, payload });
     this.#pages[pageIndex] = page;
@@ -201,6 +225,7 @@ export class TimerView {
   readonly lastSequence: bigint;
   readonly startedCount: number;
   #answers: Map<string, boolean> | undefined;
+  #postponedIds: Map<string, TimerId | undefined> | undefined;
 
   constructor(private readonly timers: Timers) {
     this.lastSequence = timers.lastSequence;
@@ -212,6 +237,13 @@ export class TimerView {
     const answer = this.#answers?.get(key) ?? this.timers.hasStartedTimer(id);
     (this.#answers ??= new Map()).set(key, answer);
     return answer;
+  }
+
+  findPostponedId(id: TimerId): TimerId | undefined {
+    const key = formatTimerId(id);
+    this.#postponedIds ??= new Map();
+    if (!this.#postponedIds.has(key)) this.#postponedIds.set(key, this.timers.findPostponedId(id));
+    return this.#postponedIds.get(key);
   }
 }
 

@@ -1,10 +1,15 @@
 //! The order of messages and timers, and the time that a guest sees.
 
+#[macro_use]
+#[path = "../../../../cli/tests/known_issues/expect_failure.rs"]
+mod expect_failure;
+
 use std::collections::VecDeque;
 
 use rand::prelude::*;
 use veract_protocol::{
-    Action, Body, Controller, Entry, EntryFlags, HashedEntry, Message, ProcessId,
+    Action, Body, Controller, Entry, EntryFlags, HashedEntry, Message, ProcessId, ReplyRequest,
+    Status,
 };
 
 use super::script::{Operation::*, SCRATCH, Script};
@@ -17,12 +22,20 @@ struct Scheduler {
     is_paused: bool,
     /// The messages that the process has sent itself.
     outbox: VecDeque<Message>,
+    /// The bodies of its messages to others.
+    sent_bodies: Vec<Body>,
     events: Vec<u32>,
 }
 
 impl Scheduler {
     fn new(process: TestProcess) -> Self {
-        Self { process, is_paused: false, outbox: VecDeque::new(), events: Vec::new() }
+        Self {
+            process,
+            is_paused: false,
+            outbox: VecDeque::new(),
+            sent_bodies: Vec::new(),
+            events: Vec::new(),
+        }
     }
 
     /// Spawns a guest that emits and outputs the timestamp of each later call.
@@ -57,7 +70,12 @@ impl Scheduler {
         let events = applied.result.events.iter();
         self.events
             .extend(events.map(|event| u32::from_le_bytes(event.data[..].try_into().unwrap())));
-        self.outbox.extend(applied.deliveries.into_iter().map(|(_, copy)| Message::Delivery(copy)));
+        for (_, delivery) in applied.deliveries {
+            match delivery.target == delivery.source {
+                true => self.outbox.push_back(Message::Delivery(delivery)),
+                false => self.sent_bodies.push(delivery.body),
+            }
+        }
     }
 
     fn send_from_key(&mut self, script: Script) {
@@ -78,6 +96,19 @@ impl Scheduler {
         self.schedule_message(
             self.process.build_upgrade(Script::default().add_call(WriteState, &[0, 1])),
         );
+    }
+
+    fn deliver_body(&mut self, source: ProcessId, body: Body) {
+        self.schedule_message(self.process.build_delivery(source, body));
+    }
+
+    fn deliver_upgrade(&mut self, source: ProcessId) {
+        let upgrade = self.process.build_upgrade(Script::default().add_call(WriteState, &[0, 1]));
+        self.deliver_body(source, upgrade.body().unwrap().clone());
+    }
+
+    fn count_upgrades(&self) -> usize {
+        self.process.process.upgrades().len()
     }
 
     fn deliver_copy(&mut self) {
@@ -192,8 +223,8 @@ fn timer_that_sets_a_past_time_for_ever_lets_messages_run() {
     scheduler.send_from_key(endless.defer_until(2_000, SCRATCH).repeat_call(1_100, 0));
     scheduler.process.timestamp = 3_000;
     scheduler.send_from_key(build_event(1));
-    scheduler.deliver_copy();
-    scheduler.deliver_copy();
+    // Each loop fires four times, which takes five slots.
+    (0..6).for_each(|_| scheduler.deliver_copy());
     assert_eq!(scheduler.events, [1]);
     assert_eq!(scheduler.process.process.timer().unwrap().wake_time, 3_001);
     scheduler.process.check_golden_log_v2("timer-loop", 1);
@@ -267,4 +298,232 @@ fn pauses_do_not_change_the_order_of_messages_and_timers() {
         });
         assert!(expected.len() >= 300 && actual == expected, "seed {seed}");
     }
+}
+
+#[test]
+fn slots_grow_linearly_with_messages_that_each_start_several_batches_of_timers() {
+    // Its events end a slot.
+    let timer = build_event(u32::MAX).repeat_call(1_024, 0);
+    for (message_count, batch_count) in [(100_u32, 2), (100, 5), (3, 2)] {
+        let (mut scheduler, mut expected) = (Scheduler::new(spawn_controlled()), Vec::new());
+        for number in 0..message_count {
+            // Only a slot that knows the next message's arrival may fire these timers.
+            scheduler.process.timestamp = (2_000 + 10 * number).into();
+            let data = [&number.to_le_bytes()[..], b"t", &timer.encode()].concat();
+            let length = data.len() as u32 - 5;
+            let script = Script::with_data(data)
+                .add_call(EmitEvent, &[Script::DATA + 4, 1, Script::DATA, 4])
+                .add_call(StartTimer, &[0, Script::DATA + 5, length, SCRATCH, 2_005 + 10 * number])
+                .repeat_call(batch_count, 0);
+            scheduler.send_from_key(script);
+            expected.push(number);
+            expected.extend(vec![u32::MAX; 1_024 * batch_count as usize]);
+        }
+        scheduler.process.timestamp = 9_000;
+        assert!(scheduler.run_until_idle() == expected);
+        let slot_count = scheduler.process.process.slot();
+        assert!(slot_count <= (4 * message_count * batch_count).into(), "{slot_count} slots");
+        if message_count == 3 {
+            scheduler.process.check_golden_log_v2("fillers", 1);
+        }
+    }
+}
+
+#[test]
+fn copies_of_a_message_grow_logarithmically_with_a_backlog_of_timers() {
+    let mut scheduler = Scheduler::new(spawn_controlled());
+    for _ in 0..60 {
+        scheduler
+            .send_from_key(Script::default().defer_until(1_500, SCRATCH).repeat_call(1_024, 0));
+    }
+    scheduler.process.timestamp = 3_000;
+    scheduler.send_from_key(build_event(1));
+    assert_eq!(scheduler.run_until_idle(), [1]);
+    let bodies = scheduler.process.entries.iter().filter_map(|entry| entry.message.body());
+    let copies = bodies.filter(|body| body.deferral().is_some() && !body.payload.is_empty());
+    assert_eq!(copies.count(), 7);
+}
+
+#[test]
+fn timeout_of_a_deferred_request_counts_from_the_slot_that_sends_it() {
+    let mut scheduler = Scheduler::new(spawn_controlled());
+    let timeout = build_event(100).encode();
+    let build_request = |id_address, is_failure_only| {
+        let length = timeout.len() as u32;
+        Script::with_data([&PEER.0[..], &timeout].concat())
+            .add_call(Send, &[Script::DATA, 0, 0])
+            .add_call(StartTimer, &[0, Script::DATA + 24, length, id_address, 2_500])
+            .add_call(RequestReply, &[is_failure_only, 0, 0])
+    };
+    // It emits 1 if the timer was pending, and otherwise 0.
+    let build_cancellation = |id_address| {
+        Script::with_data(*b"t")
+            .add_call(CancelTimer, &[id_address, SCRATCH + 64])
+            .add_call(EmitEvent, &[Script::DATA, 1, SCRATCH + 64, 4])
+    };
+    (scheduler.is_paused, scheduler.process.timestamp) = (true, 2_000);
+    scheduler.send_from_key(build_request(SCRATCH, 0));
+    scheduler.send_from_key(build_request(SCRATCH + 16, 0));
+    scheduler.send_from_key(
+        build_request(SCRATCH + 32, 0).add_call(CancelTimer, &[SCRATCH + 32, SCRATCH + 64]),
+    );
+    // A request for a failure reply has no timeout, so its timer is a deadline.
+    scheduler.send_from_key(build_request(SCRATCH + 32, 1));
+    scheduler.process.timestamp = 9_000;
+    assert_eq!(scheduler.run_until_idle(), [100]);
+    assert_eq!(scheduler.process.process.timer().unwrap().wake_time, 9_500);
+    scheduler.send_from_key(build_cancellation(SCRATCH + 16));
+    scheduler.send_from_key(build_cancellation(SCRATCH + 16));
+    scheduler.process.timestamp = 10_000;
+    scheduler.send_from_key(build_cancellation(SCRATCH));
+    assert_eq!(scheduler.run_until_idle(), [100, 1, 0, 100, 0]);
+    assert_eq!(scheduler.process.process.timer(), None);
+    scheduler.process.check_golden_log_v2("postponed-timeout", 8);
+}
+
+/// Returns a script that starts a timer for 2,001 which emits 2, and then one for 2,000 which emits 1.
+fn build_past_timers() -> Script {
+    let [first, second] = [1, 2].map(|number| build_event(number).encode());
+    let length = first.len() as u32;
+    Script::with_data([first, second].concat())
+        .add_call(StartTimer, &[0, Script::DATA + length, length, SCRATCH, 2_001])
+        .add_call(StartTimer, &[0, Script::DATA, length, SCRATCH, 2_000])
+}
+
+#[test]
+fn timers_that_a_timer_sets_for_past_times_fire_by_those_times() {
+    let mut scheduler = Scheduler::new(spawn_controlled());
+    let parent = build_past_timers();
+    scheduler.send_from_key(parent.defer_until(2_000, SCRATCH).repeat_call(2, 0));
+    scheduler.process.timestamp = 3_000;
+    assert_eq!(scheduler.run_until_idle(), [1, 1, 2, 2]);
+    scheduler.process.check_golden_log_v2("past-wake-times", 2);
+}
+
+#[test]
+fn timer_loop_whose_every_call_ends_a_slot_lets_messages_run() {
+    let mut scheduler = Scheduler::new(spawn_controlled());
+    let script = build_event(100).repeat_call(1_024, 0);
+    let length = script.encode().len() as u32;
+    let endless = script.add_call(StartTimer, &[0, 1_024, length, SCRATCH, 1]);
+    scheduler.send_from_key(endless.defer_until(2_000, SCRATCH));
+    scheduler.process.timestamp = 3_000;
+    scheduler.send_from_key(build_event(1));
+    while !scheduler.events.contains(&1) {
+        scheduler.deliver_copy();
+        assert!(scheduler.process.process.slot() < 40);
+    }
+    scheduler.process.check_golden_log_v2("stalled-queue", 10);
+}
+
+#[test]
+fn dry_run_fires_no_timer_while_messages_are_deferred() {
+    let scheduler = pause_across_timer();
+    let dry_run = SHARED_VM.dry_run(&scheduler.process.process, OWNER, &[]).unwrap();
+    assert_eq!((dry_run.outcome.status, dry_run.timers.len()), (Status::Deferred, 0));
+}
+
+#[test]
+fn time_does_not_decrease_for_a_message_that_an_older_log_deferred() {
+    let mut scheduler = Scheduler::with_clock_guest();
+    let message = scheduler.process.build_delivery(PEER, Body::from_payload(""));
+    let entry = scheduler.process.build_entry(message).into_entry();
+    let mut applied = scheduler
+        .process
+        .apply_entry(HashedEntry::new(Entry { flags: EntryFlags::PAUSED, ..entry }));
+    scheduler.outbox.push_back(Message::Delivery(applied.deliveries.remove(0).1));
+    (scheduler.is_paused, scheduler.process.timestamp) = (true, 3_000);
+    scheduler.send_action(Action::Upgrade(scheduler.process.spawn.module));
+    scheduler.process.timestamp = 4_000;
+    assert_eq!(scheduler.run_until_idle(), [3_000, 4_000]);
+}
+
+#[test]
+fn deferred_request_gets_one_reply_after_the_upgrade() {
+    let mut scheduler = pause_across_timer();
+    let mut request = Body::from_payload(build_event(3).encode());
+    request.set_reply_request(ReplyRequest { is_failure_only: false, attachment: "a".into() });
+    scheduler.deliver_body(PEER, request);
+    let wakeup = scheduler.find_due_wakeup().unwrap();
+    scheduler.schedule_message(wakeup.clone());
+    assert_ne!(scheduler.find_due_wakeup().unwrap(), wakeup);
+    scheduler.send_upgrade();
+    assert_eq!(scheduler.count_upgrades(), 1);
+    assert!(scheduler.events.is_empty() && scheduler.sent_bodies.is_empty());
+    assert_eq!(scheduler.run_until_idle(), [1, 100, 2, 3]);
+    let reply = Action::Reply { status: Status::Success, attachment: "a".into() };
+    assert_eq!(scheduler.sent_bodies, [Body::new(reply, "")]);
+}
+
+#[test]
+fn retirement_in_a_pause_fails_a_deferred_request() {
+    let mut scheduler = pause_across_timer();
+    let mut request = Body::from_payload("");
+    request.set_reply_request(ReplyRequest { is_failure_only: true, attachment: "a".into() });
+    scheduler.deliver_body(PEER, request);
+    scheduler.send_action(Action::Retire);
+    assert!(scheduler.run_until_idle().is_empty());
+    let reply = Action::Reply { status: Status::Retired, attachment: "a".into() };
+    assert_eq!(scheduler.sent_bodies, [Body::new(reply, "")]);
+}
+
+#[test]
+fn control_action_in_a_pause_waits_only_behind_the_messages_of_its_sender() {
+    let mut scheduler = pause_across_timer();
+    // It has the last byte of `PEER`.
+    let successor = ProcessId([PEER.0[23]; 24]);
+    let build_transfer = |target| Action::SetController(Some(Controller::Process(target)));
+    scheduler.send_action(build_transfer(successor));
+    scheduler.deliver_upgrade(successor);
+    assert_eq!(scheduler.count_upgrades(), 1);
+    scheduler.deliver_body(successor, Body::new(build_transfer(PEER), ""));
+    // The first message preceded its sender's control of the process.
+    scheduler.deliver_upgrade(PEER);
+    scheduler.send_from_process(PEER, build_event(3));
+    scheduler.deliver_body(PEER, Body::new(Action::Retire, ""));
+    assert_eq!(scheduler.count_upgrades(), 1);
+    assert_eq!(scheduler.run_until_idle(), [1, 100, 2, 3]);
+    assert_eq!((scheduler.process.process.is_retired(), scheduler.count_upgrades()), (true, 2));
+    scheduler.process.check_golden_log_v2("new-controller", 4);
+}
+
+#[test]
+fn new_controller_keeps_its_order_behind_more_senders_than_the_queue_lists() {
+    let mut scheduler = pause_across_timer();
+    for index in 0..1_024_u16 {
+        let mut source = ProcessId([0; 24]);
+        source.0[22..].copy_from_slice(&index.to_le_bytes());
+        scheduler.send_from_process(source, Script::default());
+    }
+    scheduler.send_action(Action::SetController(Some(Controller::Process(PEER))));
+    scheduler.deliver_body(PEER, Body::new(Action::Retire, ""));
+    assert_eq!(scheduler.run_until_idle(), [1, 100, 2]);
+    assert!(scheduler.process.process.is_retired());
+}
+
+#[test]
+fn own_timeout_of_a_deferred_message_waits_for_its_answer() {
+    let mut scheduler = Scheduler::new(spawn_controlled());
+    let timeout = build_event(100).encode();
+    // Without a reply request, the host cannot distinguish this timer from a deadline.
+    let script = Script::with_data([&PEER.0[..], &timeout].concat())
+        .add_call(Send, &[Script::DATA, 0, 0])
+        .add_call(StartTimer, &[0, Script::DATA + 24, timeout.len() as u32, SCRATCH, 2_500]);
+    (scheduler.is_paused, scheduler.process.timestamp) = (true, 2_000);
+    scheduler.send_from_key(script);
+    (scheduler.is_paused, scheduler.process.timestamp) = (false, 9_000);
+    scheduler.deliver_copy();
+    assert_eq!(scheduler.sent_bodies.len(), 1);
+    scheduler.send_from_process(PEER, build_event(1));
+    expect_failure!(assert_eq!(scheduler.run_until_idle(), [1]));
+}
+
+#[test]
+fn second_generation_of_timers_for_past_times_fires_by_those_times() {
+    let mut scheduler = Scheduler::new(spawn_controlled());
+    let parent = build_past_timers().defer_until(2_000, SCRATCH);
+    scheduler.send_from_key(parent.defer_until(2_000, SCRATCH));
+    scheduler.process.timestamp = 3_000;
+    assert_eq!(scheduler.run_until_idle().len(), 2);
+    expect_failure!(assert_eq!(scheduler.events, [1, 2]));
 }
