@@ -15,7 +15,7 @@ registry versions in the data lanes with the control lane.
 - `restore` leaves out the blocks that need missing registry records, and `accept-data-loss` refuses such a survivor.
 - `--allow-incomplete` copies a survivor of a loss, which the refusals would otherwise strand.
 
-**Limits.** A drained node still answers `/ready` with 200.
+**Limits.** A drained node still answers `/ready` with 200. The first version [took the node's lanes from the wrong replica set](backup-omits-moving-lanes.md).
 
 **Tests.** The module `backup_completeness`; `blocks_that_need_a_later_control_lane_are_left_out` and
 `loss_of_registry_records_that_a_lane_needs_is_refused`; replication `member_that_hears_no_leader_is_not_reported_ready`.

@@ -7,7 +7,8 @@ at a time with `network restart` erased every copy of the sealed log.
 
 **Fix.** A start opens every segment, and checks its root and first height. While one is lost, the replica does not complete its poll, so it signs
 no vote and casts no ballot, and its status gives the number. A node that loses segments while it runs reports the same status. The scrub
-clears the damage of a segment that can be read again, so a volume that returns needs no peer. `accept-data-loss` passes the gate if no peer has the blocks.
+clears the damage of a segment that can be read again, so a volume that returns needs no peer. `accept-data-loss` passes the gate if no peer has the blocks,
+which [does not make the network healthy](accepted-segment-loss-does-not-last.md).
 
 **Rejected.** Closing the gate of a running node. One flipped bit in a footer would then stop a tier of three while another node is down, since a poll
 needs both peers. Such a node keeps voting for new blocks, which it does store.

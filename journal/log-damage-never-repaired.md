@@ -14,7 +14,8 @@ log. The gate assumes few rolled-back disks, and had no way to learn that there 
 - In both cases it writes `store.damaged`. The gate treats the disk like a restored one, so the tier stops unless a majority is unmarked.
 
 **Limits.** Damage to the very last batch of a stopped node, or the loss of its newest file, still looks like a crash. It counts against the gate's
-tolerance without a mark.
+tolerance without a mark. This fix judged a file by its first bytes, which was wrong for [a zeroed sector](zeroed-sector-deletes-log.md) and
+for [a spare file](flipped-bit-in-spare-log-file.md).
 
 **Tests.** The store's `log_damage` module, and replication `tier_stops_if_a_majority_knows_of_lost_records`. The seeded crash test now also
 requires that no crash counts as damage.

@@ -12,8 +12,8 @@ It names the lanes that no backup holds. A node may still rejoin a running tier 
 `accept-data-loss` refuses a lane that may have lost blocks, also if restored disks would continue beside running lanes, and points to
 a backup of the survivors and a restore.
 
-**Limits.** The command sees only running nodes. An operator who restores some nodes with consent, and then starts others on their old
-disks, is not stopped. If only one backup has a lane, and no certificate of its last block, deliveries from that block count as lacking their source.
+**Limits.** The command sees only running nodes. Its first version also took any later recovery for a restore; see
+[the correction](partial-restore-gets-consent.md), and [that for empty copies](empty-backup-hides-lane.md). If only one backup has a lane, and no certificate of its last block, deliveries from that block count as lacking their source.
 The search for deliveries assumes that the block times of two lanes differ by less than a minute.
 
 **Tests.** `backups_of_different_times_give_one_consistent_prefix`, `backups_that_lack_a_lane_are_refused` and

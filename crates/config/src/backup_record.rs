@@ -7,14 +7,15 @@ use std::fmt;
 use std::path::Path;
 
 use serde::{Deserialize, Serialize};
-use veract_protocol::{Height, LaneId, NetworkId, PublicKey};
+use veract_protocol::{Height, LaneId, NetworkId, PublicKey, RecoveryEpoch};
 
 use crate::file::{WriteMode, check_version, read_toml, write_file, write_toml};
 use crate::{ConfigError, Result, format_lane};
 
 const BACKUP_RECORD_VERSION: u32 = 1;
 const FILE_NAME: &str = "backup.toml";
-/// An empty file, present once an operator has accepted the loss of the blocks after the backup.
+const CONSENT_VERSION: u32 = 1;
+/// Present once an operator has accepted the loss of the blocks after the backup.
 const CONSENT_FILE_NAME: &str = "backup.accepted";
 /// The public key of the node that was copied. Backups of earlier releases lack it.
 const NODE_FILE_NAME: &str = "backup.node";
@@ -29,6 +30,20 @@ pub struct BackupRecord {
     /// The height of the last block of each lane that the backup covers. In a restored directory,
     /// these are the lanes of all backups from which it was filled.
     pub heights: BTreeMap<String, Height>,
+}
+
+/// Earlier releases wrote an empty file, which reads as the default.
+#[derive(Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+struct Consent {
+    version: u32,
+    known_epoch: RecoveryEpoch,
+}
+
+impl Default for Consent {
+    fn default() -> Self {
+        Self { version: CONSENT_VERSION, known_epoch: 0 }
+    }
 }
 
 impl BackupRecord {
@@ -78,13 +93,25 @@ impl BackupRecord {
     }
 
     /// Records in the restored `directory` that the blocks after the backup may be lost.
-    pub fn write_consent(directory: &Path) -> Result<()> {
-        write_file(&directory.join(CONSENT_FILE_NAME), &[], WriteMode::Replace)
+    /// `known_epoch` is that of the last recovery so far. An earlier consent is kept.
+    pub fn write_consent(directory: &Path, known_epoch: RecoveryEpoch) -> Result<()> {
+        if let Ok(Some(_)) = Self::read_consent(directory) {
+            return Ok(());
+        }
+        let comment = "Written by `veract network accept-data-loss`.";
+        let consent = Consent { version: CONSENT_VERSION, known_epoch };
+        write_toml(&directory.join(CONSENT_FILE_NAME), comment, &consent, WriteMode::Replace)
     }
 
-    pub fn has_consent(directory: &Path) -> Result<bool> {
+    /// Returns the `known_epoch` of [`Self::write_consent`], or `None` without a consent.
+    pub fn read_consent(directory: &Path) -> Result<Option<RecoveryEpoch>> {
         let path = directory.join(CONSENT_FILE_NAME);
-        path.try_exists().map_err(ConfigError::from_io("read", &path))
+        if !path.try_exists().map_err(ConfigError::from_io("read", &path))? {
+            return Ok(None);
+        }
+        let consent: Consent = read_toml(&path)?;
+        check_version(&path, consent.version, CONSENT_VERSION)?;
+        Ok(Some(consent.known_epoch))
     }
 
     pub fn write(&self, directory: &Path) -> Result<()> {

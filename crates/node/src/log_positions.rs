@@ -18,6 +18,7 @@ use veract_protocol::{
 use veract_store::{LaneLog, Store};
 
 const FILE_VERSION: u8 = 1;
+const FILE_EXTENSION: &str = "positions";
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const MIN_WRITE_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -40,7 +41,7 @@ pub(crate) fn track_log_positions(
     node_id: NodeId,
     key_file: &Path,
 ) -> bool {
-    let path = key_file.with_added_extension("positions");
+    let path = key_file.with_added_extension(FILE_EXTENSION);
     let saved = read_positions(registry.network_id(), &path)
         .inspect_err(|error| tracing::warn!(?path, %error, "ignoring the saved log positions"))
         .unwrap_or_default();
@@ -55,6 +56,12 @@ pub(crate) fn track_log_positions(
     }
     start_writer(store.clone(), registry.clone(), path, saved);
     is_rolled_back
+}
+
+/// Returns the term and height that each log of the node with `key_file` has reached on any disk.
+/// As at a start, an unreadable file is ignored.
+pub fn read_log_positions(network_id: NetworkId, key_file: &Path) -> Positions {
+    read_positions(network_id, &key_file.with_added_extension(FILE_EXTENSION)).unwrap_or_default()
 }
 
 fn read_positions(network_id: NetworkId, path: &Path) -> Result<Positions, Box<dyn Error>> {

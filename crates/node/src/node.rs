@@ -106,7 +106,7 @@ impl Node {
         };
         let store = self.sources.store.clone();
         let host = Host::new(role, options);
-        host.set_accepts_offers(self.disk_origin != DiskOrigin::RestoredWithConsent);
+        host.set_accepts_offers(!self.disk_origin.has_consent());
         let _runtime_guard = self.client_runtime.enter();
         let monitor = Monitor::start(
             &host,

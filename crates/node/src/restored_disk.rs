@@ -22,8 +22,10 @@ pub(crate) fn read_disk_origin(data_directory: &Path) -> Result<DiskOrigin, Conf
     }
     Ok(match BackupRecord::find(data_directory)? {
         None => DiskOrigin::Live,
-        Some(_) if BackupRecord::has_consent(data_directory)? => DiskOrigin::RestoredWithConsent,
-        Some(_) => DiskOrigin::Restored,
+        Some(_) => match BackupRecord::read_consent(data_directory)? {
+            Some(known_epoch) => DiskOrigin::RestoredWithConsent { known_epoch },
+            None => DiskOrigin::Restored,
+        },
     })
 }
 

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use veract_protocol::{LaneId, NodeId, Registry, get_term_epoch};
+use veract_protocol::{LaneId, NodeId, RecoveryEpoch, Registry, get_term_epoch};
 
 use crate::{
     clock::Uptime, later_sets::KnownSets, log::Position, membership::has_majority,
@@ -45,10 +45,21 @@ pub enum DiskOrigin {
     Live,
     /// The disk was filled from a backup, and so lacks every later block.
     Restored,
-    /// Like `Restored`, and an operator has accepted the loss of those blocks.
-    RestoredWithConsent,
+    /// Like `Restored`, and an operator has accepted the loss of those blocks. `known_epoch` is that of
+    /// the last recovery that the host knew of at that time.
+    RestoredWithConsent { known_epoch: RecoveryEpoch },
     /// A start found that records which were durable are gone.
     Damaged,
+}
+
+impl DiskOrigin {
+    pub fn has_consent(self) -> bool {
+        matches!(self, Self::RestoredWithConsent { .. })
+    }
+
+    pub(crate) fn is_restored(self) -> bool {
+        self == Self::Restored || self.has_consent()
+    }
 }
 
 /// A member's state, taken after it recorded the poller's incarnation.
@@ -145,9 +156,7 @@ impl Poll {
     pub fn to_recovery_poll(&self, replica_sets: &[Vec<NodeId>]) -> Self {
         let forced =
             Self { forced_membership: Some(replica_sets.len() as u32 - 1), ..self.clone() };
-        let restored = self.answers.values().filter(|answer| {
-            matches!(answer.origin, DiskOrigin::Restored | DiskOrigin::RestoredWithConsent)
-        });
+        let restored = self.answers.values().filter(|answer| answer.origin.is_restored());
         match restored.map(|answer| answer.last).max() {
             Some(last) if last <= forced.get_floor(replica_sets) => forced,
             _ => self.clone(),
@@ -165,10 +174,35 @@ impl Poll {
 
     /// Like [`Self::is_complete`], if disks whose loss an operator has accepted count as intact.
     pub fn is_complete_with_consent(&self, poller: NodeId, replica_sets: &[Vec<NodeId>]) -> bool {
-        self.answers.values().any(|answer| answer.origin == DiskOrigin::RestoredWithConsent)
+        self.answers.values().any(|answer| answer.origin.has_consent())
             && self.covers_sets(poller, replica_sets, |answer| {
-                matches!(answer.origin, DiskOrigin::Live | DiskOrigin::RestoredWithConsent)
+                answer.origin == DiskOrigin::Live || answer.origin.has_consent()
             })
+    }
+
+    /// Returns whether a lane may keep deliveries from the slots that the restored disks lack.
+    ///
+    /// A consent on a stopped node presumes that every storage node is restored. All of them are members
+    /// of the control lane, so its poll checks that, and a data lane waits for the control lane's recovery.
+    pub fn may_be_partial_restore(&self, registry: &Registry, lane: LaneId) -> bool {
+        let parameters = registry.parameters();
+        if parameters.has_cuts() || parameters.lane_count == 1 {
+            return false;
+        }
+        let known_epochs = self.answers.values().filter_map(|answer| match answer.origin {
+            DiskOrigin::RestoredWithConsent { known_epoch } => Some(known_epoch),
+            _ => None,
+        });
+        let Some(known_epoch) = known_epochs.max() else { return false };
+        if lane != LaneId::CONTROL && registry.recovery_epoch() <= known_epoch {
+            return true;
+        }
+        let mut answers = registry.get_replicas(lane).iter().filter_map(|id| self.answers.get(id));
+        answers.any(|answer| {
+            answer.origin == DiskOrigin::Live
+                && answer.last.height > 0
+                && get_term_epoch(answer.last.term) <= known_epoch
+        })
     }
 
     pub fn has_restored_disk(&self) -> bool {

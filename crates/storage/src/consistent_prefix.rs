@@ -9,8 +9,8 @@ use std::{
 };
 
 use veract_protocol::{
-    Block, Cut, Generation, Height, LaneId, Message, NodeId, ProcessId, Registry, RegistryUpdate,
-    Result, SECOND, Slot, Timestamp, ensure,
+    Block, Cut, Generation, Height, LaneId, Message, NodeId, ProcessId, PublicKey, Registry,
+    RegistryUpdate, Result, SECOND, Slot, Timestamp, ensure,
 };
 use veract_store::{LaneLog, StoreImage};
 
@@ -42,22 +42,25 @@ pub struct LanePrefix<'a> {
     final_height: Height,
 }
 
+/// A lane of an image, and the key of the node that stored it, if that is known.
+type LaneCopy<'a> = (&'a StoreImage, LaneId, Option<PublicKey>);
+
 /// The lowest height that each other lane must have; `Height::MAX` if no height suffices.
 type Dependencies = BTreeMap<LaneId, Height>;
 
 impl<'a> Prefix<'a> {
-    /// Selects among `copies` of lanes, at most one per lane and node, and leaves out the blocks that
-    /// name registry records which the control lane lacks. `registry` supplies the genesis. Blocking.
-    pub fn select(copies: &[(&'a StoreImage, LaneId)], registry: &Registry) -> Result<Self> {
+    /// Selects among `copies` of lanes, and leaves out the blocks that name registry records which the
+    /// control lane lacks. `registry` supplies the genesis. Blocking.
+    pub fn select(copies: &[LaneCopy<'a>], registry: &Registry) -> Result<Self> {
         let parameters = registry.parameters();
-        for (image, _) in copies.iter().filter(|(_, lane)| *lane == LaneId::CUTS) {
+        for (image, ..) in copies.iter().filter(|(_, lane, _)| *lane == LaneId::CUTS) {
             CutLog::open(image.store(), parameters.lane_count.into());
         }
         let mut lanes = BTreeMap::new();
-        for lane in BTreeSet::from_iter(copies.iter().map(|(_, lane)| *lane)) {
-            let images = copies.iter().filter(|copy| copy.1 == lane).map(|copy| copy.0);
+        for lane in BTreeSet::from_iter(copies.iter().map(|(_, lane, _)| *lane)) {
+            let lane_copies = Vec::from_iter(copies.iter().filter(|copy| copy.1 == lane).copied());
             let replica_count = registry.get_replicas(lane).len();
-            lanes.insert(lane, select_copy(lane, &Vec::from_iter(images), replica_count)?);
+            lanes.insert(lane, select_copy(lane, &lane_copies, replica_count)?);
         }
         let (registry, registry_update) = match lanes.get(&LaneId::CONTROL) {
             Some(control) => replay_registry(&control.log, registry)?,
@@ -212,17 +215,17 @@ impl<'a> Prefix<'a> {
 /// Returns the copy of `lane` that would win an election, which has every certified block of the others.
 fn select_copy<'a>(
     lane: LaneId,
-    images: &[&'a StoreImage],
+    copies: &[LaneCopy<'a>],
     replica_count: usize,
 ) -> Result<LanePrefix<'a>> {
-    let logs = Vec::from_iter(images.iter().map(|image| image.store().open_lane(lane)));
+    let logs = Vec::from_iter(copies.iter().map(|(image, ..)| image.store().open_lane(lane)));
     let get_position = |log: &LaneLog| (log.get_term(log.get_last_height()), log.get_last_height());
-    let copies = images.iter().zip(&logs).rev();
-    let (image, log) =
-        copies.max_by_key(|(_, log)| get_position(log)).expect("the lane has a copy");
+    let candidates = copies.iter().zip(&logs).rev();
+    let ((image, ..), log) =
+        candidates.max_by_key(|(_, log)| get_position(log)).expect("the lane has a copy");
     let (term, height) = get_position(log);
     let (mut final_height, mut same_term_heights) = (0, Vec::new());
-    for other in &logs {
+    for (other, (.., node_key)) in logs.iter().zip(copies) {
         let committed_height = other.get_committed_height();
         ensure!(
             committed_height <= height
@@ -233,11 +236,15 @@ fn select_copy<'a>(
         );
         final_height = final_height.max(committed_height);
         let (other_term, other_height) = get_position(other);
-        same_term_heights.extend((other_term == term).then_some(other_height));
+        same_term_heights.extend((other_term == term).then_some((other_height, *node_key)));
     }
     // A certificate reaches the disk only with the next block. A majority in one term implies it.
     same_term_heights.sort_unstable_by(|left, right| right.cmp(left));
-    final_height = final_height.max(same_term_heights.get(replica_count / 2).copied().unwrap_or(0));
+    // Two copies from one node are one replica.
+    let mut node_keys = BTreeSet::new();
+    same_term_heights.retain(|(_, node_key)| node_key.is_none_or(|key| node_keys.insert(key)));
+    final_height =
+        final_height.max(same_term_heights.get(replica_count / 2).map_or(0, |copy| copy.0));
     Ok(LanePrefix { image, log: log.clone(), height, final_height })
 }
 

@@ -34,7 +34,18 @@ pub fn copy_store(
     destination: Arc<dyn Disk>,
     network_id: NetworkId,
 ) -> Result<CopySummary> {
+    copy_store_with_optional_lanes(source, destination, network_id, &[])
+}
+
+/// Like [`copy_store`], and leaves out the missing or damaged segments of `optional_lanes`.
+pub fn copy_store_with_optional_lanes(
+    source: Arc<dyn Disk>,
+    destination: Arc<dyn Disk>,
+    network_id: NetworkId,
+    optional_lanes: &[LaneId],
+) -> Result<CopySummary> {
     let mut copier = Copier::new(Files::new(source, network_id.0), destination);
+    copier.optional_lanes = optional_lanes.to_vec();
     // Refuses a store of another network before anything is written.
     let (manifests, _) = capture_state(&copier.source)?;
     copier.write_file(RESTORE_MARKER_NAME, Placement::Primary, &[])?;
@@ -95,13 +106,20 @@ struct Copier {
     destination: Files,
     /// How many segments of each lane `destination` is known to have.
     segment_counts: BTreeMap<LaneId, u32>,
+    optional_lanes: Vec<LaneId>,
     written_bytes: u64,
 }
 
 impl Copier {
     fn new(source: Files, destination: Arc<dyn Disk>) -> Self {
         let destination = Files::new(destination, source.network_id);
-        Self { source, destination, segment_counts: BTreeMap::new(), written_bytes: 0 }
+        Self {
+            source,
+            destination,
+            segment_counts: BTreeMap::new(),
+            optional_lanes: Vec::new(),
+            written_bytes: 0,
+        }
     }
 
     fn copy_objects(&mut self) -> Result<()> {
@@ -157,6 +175,9 @@ impl Copier {
                     .copy_file(&file_name, Placement::AnyVolume)
                     .and_then(|()| verify(&self.destination))
                 {
+                    Err(error) if is_damage(&error) && self.optional_lanes.contains(&lane) => {
+                        self.destination.disk.remove_file(&file_name)?;
+                    }
                     Err(error) if is_damage(&error) => {
                         return Err(StoreError::DamagedSource { file_name });
                     }

@@ -24,7 +24,7 @@ mod segment;
 mod store;
 mod wal;
 
-pub use backup::{CopySummary, copy_lanes, copy_store};
+pub use backup::{CopySummary, copy_lanes, copy_store, copy_store_with_optional_lanes};
 pub use compression::Compression;
 pub use disk::{
     DirectoryDisk, Disk, DiskFile, DiskSnapshot, MemoryDisk, Placement, ReadOnlyDisk, VolumeStatus,

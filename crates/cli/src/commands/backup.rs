@@ -2,6 +2,7 @@
 
 mod base;
 mod completeness;
+mod former_lanes;
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -16,11 +17,13 @@ use veract_config::{
 };
 use veract_protocol::{LaneId, NetworkId, PublicKey, Registry};
 use veract_store::{
-    CopySummary, DirectoryDisk, Disk, ReadOnlyDisk, StoreError, StoreImage, copy_store,
+    CopySummary, DirectoryDisk, Disk, ReadOnlyDisk, StoreError, StoreImage,
+    copy_store_with_optional_lanes,
 };
 
 use self::base::read_base_ends;
 use self::completeness::Requirements;
+use self::former_lanes::list_unreplicated_lanes;
 use crate::failure::{Classify, CommandResult, Failure};
 use crate::options::GlobalOptions;
 
@@ -70,6 +73,10 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> CommandResult {
         true => None,
         false => Some(Requirements::wait_until_met(&config, &source, &registry)?),
     };
+    let unreplicated_lanes = match &requirements {
+        Some(requirements) => requirements.unreplicated_lanes.clone(),
+        None => list_unreplicated_lanes(&config, &source, &registry, |_| None)?,
+    };
     if let Some(base) = &base {
         link_segments(base, &output_directory)
             .with_context(|| format!("cannot link to the segments of {}", base.display()))
@@ -78,9 +85,13 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> CommandResult {
 
     let registry_cache = fs::read(data_directory.join(REGISTRY_CACHE_NAME)).ok();
     let destination: Arc<dyn Disk> = Arc::new(destination);
-    let CopySummary { mut heights, written_bytes } =
-        copy_store(source, destination.clone(), network_id)
-            .map_err(|error| describe_copy_error(error, data_directory, &output_directory))?;
+    let CopySummary { mut heights, written_bytes } = copy_store_with_optional_lanes(
+        source,
+        destination.clone(),
+        network_id,
+        &unreplicated_lanes,
+    )
+    .map_err(|error| describe_copy_error(error, data_directory, &output_directory))?;
     let image = open_image(destination, &output_directory, network_id)?;
     let check_copy = || {
         requirements.iter().try_for_each(|requirements| requirements.check_image(&image))?;
@@ -94,7 +105,7 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> CommandResult {
         }
     })?;
     // A node keeps the old blocks of a lane that it has left.
-    heights.retain(|lane, _| requirements.iter().all(|required| required.lanes.contains(lane)));
+    heights.retain(|lane, _| !unreplicated_lanes.contains(lane));
     if let Some(bytes) = registry_cache {
         write_file_durably(&output_directory.join(REGISTRY_CACHE_NAME), &bytes).or_unavailable()?;
     }

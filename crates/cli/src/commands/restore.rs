@@ -6,13 +6,14 @@
 
 mod registry;
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::anyhow;
 use veract_config::{BackupRecord, NodeConfig, format_lane, read_key_file, read_registry};
-use veract_protocol::{LaneId, NodeRole, PublicKey, Registry};
+use veract_protocol::{LaneId, NodeRole, PublicKey, RecoveryEpoch, Registry};
 use veract_storage::Prefix;
 use veract_store::{ReadOnlyDisk, StoreImage, copy_lanes, copy_store};
 
@@ -36,14 +37,15 @@ const EXAMPLES: &str = "Examples:
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
 pub struct Arguments {
-    /// Directories that `veract backup` wrote, at most one per storage node. Together they must hold
-    /// every lane. Checkpoints come from this node's own backup, or else from the first
+    /// Directories that `veract backup` wrote. Together they must hold every lane.
+    /// Checkpoints come from this node's own backup, or else from the first
     #[arg(required = true, value_name = "BACKUP")]
     backups: Vec<PathBuf>,
     /// The storage node's configuration
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
-    /// Restore as empty each lane that no backup holds, and leave out the blocks that depend on it
+    /// Restore each lane that no backup holds from a former replica's copy or as empty, and leave out
+    /// the blocks that depend on the rest of it
     #[arg(long)]
     allow_incomplete: bool,
 }
@@ -55,26 +57,45 @@ struct Backup {
     image: StoreImage,
 }
 
+impl Backup {
+    /// A node that has lost its disk lists its lanes without any block.
+    fn has_lane(&self, lane: LaneId, registry: &Registry) -> bool {
+        let committing_lane = registry.parameters().get_committing_lane(lane);
+        let has_blocks = |lane| self.record.get_height(lane) > Some(0);
+        self.record.get_height(lane).is_some() && (has_blocks(lane) || has_blocks(committing_lane))
+    }
+}
+
 pub fn run(arguments: Arguments, options: &GlobalOptions) -> CommandResult {
     let config = NodeConfig::read(&arguments.config)?;
     let known = read_registry(&config.network_file)?;
     let (network_id, all_lanes) = (known.network_id(), list_all_lanes(&known));
     let key = read_key_file(&config.key_file)?.public_key();
     let backups = open_backups(&arguments.backups, &known, &key)?;
-    let copies = backups.iter().flat_map(|Backup { record, image, .. }| {
-        let lanes = all_lanes.iter().filter(|lane| record.get_height(**lane).is_some());
-        lanes.map(move |lane| (image, *lane))
-    });
-    let mut prefix = Prefix::select(&Vec::from_iter(copies), &known).or_check_failed()?;
+    // The data of release 0.1 has no log of cuts.
+    let is_missing = |lane: &&LaneId| {
+        **lane != LaneId::CUTS && !backups.iter().any(|backup| backup.has_lane(**lane, &known))
+    };
+    let missing_lanes = Vec::from_iter(all_lanes.iter().filter(is_missing).copied());
+    let mut copies = Vec::new();
+    for Backup { record, image, node_key, .. } in &backups {
+        let stored_heights = image.list_heights();
+        let is_fallback = |lane: &LaneId| {
+            arguments.allow_incomplete
+                && missing_lanes.contains(lane)
+                && stored_heights.contains_key(lane)
+                && image.store().open_lane(*lane).get_damaged_ranges().is_empty()
+        };
+        let is_usable = |lane: &&LaneId| record.get_height(**lane).is_some() || is_fallback(lane);
+        copies.extend(all_lanes.iter().filter(is_usable).map(|lane| (image, *lane, *node_key)));
+    }
+    let mut prefix = Prefix::select(&copies, &known).or_check_failed()?;
     let latest = LatestRegistry::find(&config, &backups, &prefix)?;
     let node = latest.registry.find_node_by_key(&key);
     if let Some(node) = node.filter(|node| node.role != NodeRole::Storage) {
         return Err(Failure::invalid_input(anyhow!("{} is not a storage node", node.name)));
     }
     let own_lanes = list_node_lanes(&latest.registry, &key).unwrap_or(all_lanes.clone());
-    // The data of release 0.1 has no log of cuts.
-    let is_missing = |lane: &&LaneId| **lane != LaneId::CUTS && !prefix.lanes.contains_key(lane);
-    let missing_lanes = Vec::from_iter(all_lanes.iter().filter(is_missing).copied());
     let mut heights = BTreeMap::new();
     if missing_lanes.is_empty() || arguments.allow_incomplete {
         prefix.exclude_orphaned_deliveries().or_check_failed()?;
@@ -83,6 +104,7 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> CommandResult {
         check_missing_lanes(&missing_lanes, &own_lanes, &latest.registry)?;
     }
     heights.extend(prefix.lanes.iter().map(|(lane, selected)| (*lane, selected.height)));
+    heights.retain(|lane, _| arguments.allow_incomplete || !missing_lanes.contains(lane));
 
     fill_directory(&config, &backups, &prefix, &own_lanes)?;
     let registry_note = latest.install(&config)?;
@@ -107,7 +129,7 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> CommandResult {
     Ok(())
 }
 
-/// Opens each of `directories` once. The backup of the node with `key` comes first.
+/// Opens each of `directories` once. The largest backup of the node with `key` comes first.
 fn open_backups(
     directories: &[PathBuf],
     registry: &Registry,
@@ -122,18 +144,9 @@ fn open_backups(
     };
     let mut backups =
         directories.iter().filter(is_new).map(open).collect::<CommandResult<Vec<_>>>()?;
-    // Two copies from one node would count as two replicas of a block.
-    let mut directories_by_key = BTreeMap::new();
-    for Backup { directory, node_key, .. } in &backups {
-        if let Some(other) = node_key.and_then(|key| directories_by_key.insert(key, directory)) {
-            return Err(Failure::invalid_input(anyhow!(
-                "{} and {} are backups of the same node; pass only the later one",
-                other.display(),
-                directory.display()
-            )));
-        }
-    }
-    backups.sort_by_key(|backup| backup.node_key != Some(*key));
+    backups.sort_by_key(|Backup { node_key, record, .. }| {
+        Reverse((*node_key == Some(*key)).then(|| record.heights.values().sum::<u64>()))
+    });
     Ok(backups)
 }
 
@@ -192,6 +205,7 @@ pub(super) fn format_lanes(lanes: &[LaneId]) -> String {
 pub(super) fn accept_restore(
     config: &NodeConfig,
     record: &BackupRecord,
+    known_epoch: RecoveryEpoch,
     is_confirmed: bool,
 ) -> CommandResult {
     if !is_confirmed {
@@ -200,7 +214,7 @@ pub(super) fn accept_restore(
              repeat this command with --yes."
         )));
     }
-    Ok(BackupRecord::write_consent(&config.data_directory)?)
+    Ok(BackupRecord::write_consent(&config.data_directory, known_epoch)?)
 }
 
 fn describe_consent(config_file: &Path) -> String {

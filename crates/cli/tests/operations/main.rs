@@ -20,6 +20,7 @@ mod logging;
 mod membership;
 mod mistakes;
 mod monitoring;
+mod partial_replication;
 mod policy;
 mod recovery;
 mod restore_inputs;

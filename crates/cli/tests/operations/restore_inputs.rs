@@ -13,12 +13,12 @@ use crate::backup::{run_documented_commands, spawn_counter, start_network};
 use crate::load::spawn_processes;
 use crate::support::*;
 
-const BACK_UP_ALL: &str = "### Backing up every node";
-const RESTORE_ALL: &str = "### Restoring the whole network";
-const PARTIAL_LAYOUT: Layout =
+pub const BACK_UP_ALL: &str = "### Backing up every node";
+pub const RESTORE_ALL: &str = "### Restoring the whole network";
+pub const PARTIAL_LAYOUT: Layout =
     Layout { storage_count: 5, replication_factor: Some(3), ..SMALL_LAYOUT };
 
-fn start_layout(layout: Layout) -> (ClusterDirectory, Cluster) {
+pub fn start_layout(layout: Layout) -> (ClusterDirectory, Cluster) {
     let directory = ClusterDirectory::new();
     let cluster = Cluster::open_or_create(EXECUTABLE.as_ref(), directory.path(), &layout).unwrap();
     run_json(directory.path(), "cluster up --dir .");
@@ -26,11 +26,11 @@ fn start_layout(layout: Layout) -> (ClusterDirectory, Cluster) {
     (directory, cluster)
 }
 
-fn create_client(cluster: &Cluster) -> Client {
+pub fn create_client(cluster: &Cluster) -> Client {
     Client::new(cluster.registry().clone()).with_timeout(TEST_TIMEOUT)
 }
 
-fn back_up_node(directory: &Path, name: &str) {
+pub fn back_up_node(directory: &Path, name: &str) {
     let config = format!("nodes/{name}/node.toml");
     run_json(directory, &format!("backup --config {config} --out backups/tuesday/{name}"));
 }
@@ -44,7 +44,7 @@ fn retain_lanes(directory: &Path, name: &str, is_kept: impl Fn(&str) -> bool) {
 }
 
 /// Settles one cascade that visits each of `processes` twice.
-async fn settle_relay(cluster: &Cluster, processes: &[ProcessId]) {
+pub async fn settle_relay(cluster: &Cluster, processes: &[ProcessId]) {
     let (client, hop_count) = (create_client(cluster), 2 * processes.len());
     let route = Vec::from_iter(processes.iter().map(ProcessId::to_string)).join(" ");
     let payload = format!("relay {hop_count} {route}");
@@ -53,7 +53,7 @@ async fn settle_relay(cluster: &Cluster, processes: &[ProcessId]) {
     assert_eq!(cascade.messages().len(), 1 + hop_count);
 }
 
-fn count_audited_slots(directory: &Path) -> u64 {
+pub fn count_audited_slots(directory: &Path) -> u64 {
     let audit = run_json(directory, "audit");
     assert_eq!(audit["violations"], Value::Array(Vec::new()));
     audit["slot_count"].as_u64().unwrap()

@@ -157,6 +157,7 @@ impl Replica {
         if has_all_segments
             && recovery_poll.is_complete_with_consent(self.identity.node_id, replica_sets)
             && recovery_poll.has_latest_membership(self.identity.node_id, &registry, self.lane)
+            && !recovery_poll.may_be_partial_restore(&registry, self.lane)
             && self.prepare_recovery(context, &recovery_poll)
         {
             tracing::warn!(lane = %self.lane, "continuing from restored disks");
@@ -172,7 +173,7 @@ impl Replica {
             tracing::warn!(lane = %self.lane, answer_count = poll.answers.len() - 1, "operator overrode the restart gate");
             context.count("replication_gate_overrides", 1);
             self.is_gate_overridden = true;
-            self.repair.accepted_segment_count = self.repair.lost_segment_count;
+            self.accept_lost_segments(&registry);
             return self.complete_poll(context, &recovery_poll);
         }
         if now >= poll.retry_at {
@@ -233,6 +234,9 @@ impl Replica {
         {
             tracing::info!(lane = %self.lane, height = self.log().get_last().height, "passed the restart gate");
             context.count("replication_gate_passes", 1);
+            if self.disk_origin.is_restored() {
+                context.count("replication_restores", 1);
+            }
             self.gate = Gate::Ready;
             self.disk_origin = DiskOrigin::Live;
             self.is_data_loss_accepted = false;
@@ -247,7 +251,7 @@ impl Replica {
                 true => GateStatus::Abandoned { height },
                 false => GateStatus::Diverged { height },
             }
-        } else if self.repair.lost_segment_count > self.repair.accepted_segment_count {
+        } else if self.repair.lost_segment_count > 0 {
             GateStatus::Repairing { segment_count: self.repair.lost_segment_count }
         } else if self.epochs.is_required
             || self.gate == Gate::Ready && !self.is_in_current_history()
@@ -264,18 +268,24 @@ impl Replica {
             let latest = self.poll.as_ref().and_then(|poll| poll.later_sets.as_ref()?.sets.last());
             members.extend(latest.into_iter().flatten());
             let others = members.into_iter().filter(|node| *node != self.identity.node_id);
-            let waiting_for = others.filter(|node| !has_answered(node)).collect();
+            let waiting_for = Vec::from_iter(others.filter(|node| !has_answered(node)));
             let list_nodes = |origin| {
                 let answers = self.poll.iter().flat_map(|poll| &poll.answers);
                 let answers = answers.filter(|(_, answer)| answer.origin == origin);
                 Vec::from_iter(answers.map(|(node, _)| *node))
             };
+            let answers = self.poll.iter().flat_map(|poll| &poll.answers);
+            let consenting = answers.filter(|(_, answer)| answer.origin.has_consent());
+            let consenting = Vec::from_iter(consenting.map(|(node, _)| *node));
             match [DiskOrigin::Restored, DiskOrigin::Damaged].map(list_nodes) {
                 [restored, _] if !restored.is_empty() => {
                     GateStatus::AwaitingConsent { restored, waiting_for }
                 }
                 [_, damaged] if !damaged.is_empty() => {
                     GateStatus::LostRecords { damaged, waiting_for }
+                }
+                _ if waiting_for.is_empty() && !consenting.is_empty() => {
+                    GateStatus::AwaitingConsent { restored: consenting, waiting_for }
                 }
                 _ => GateStatus::Polling { waiting_for },
             }

@@ -22,8 +22,6 @@ pub(super) struct Repair {
     served_peers: BTreeSet<NodeId>,
     /// The segments of the repaired lanes of which no block can be read, as of the last check.
     pub lost_segment_count: usize,
-    /// How many of those an operator has given up.
-    pub accepted_segment_count: usize,
 }
 
 impl Replica {
@@ -37,8 +35,12 @@ impl Replica {
         let count_segments = |lane| self.store.open_lane(lane).count_lost_segments();
         self.repair.lost_segment_count =
             self.list_repaired_lanes(registry).map(count_segments).sum();
-        self.repair.accepted_segment_count =
-            self.repair.accepted_segment_count.min(self.repair.lost_segment_count);
+    }
+
+    pub(super) fn accept_lost_segments(&mut self, registry: &Registry) {
+        let logs = self.list_repaired_lanes(registry).map(|lane| self.store.open_lane(lane));
+        logs.for_each(|log| log.accept_lost_segments());
+        self.update_lost_segment_count(registry);
     }
 
     /// Tells the store that this log has passed its gate, and which other logs have to.

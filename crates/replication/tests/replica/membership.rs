@@ -228,7 +228,7 @@ fn stored_consent_does_not_start_a_replica_set_that_was_replaced() {
     wait_for_latest_set(&mut cluster, 2 * SECOND);
     cluster.cut_power(0);
     cluster.nodes[0].disk.restore_snapshot(&backup);
-    cluster.nodes[0].disk_origin = DiskOrigin::RestoredWithConsent;
+    cluster.nodes[0].disk_origin = DiskOrigin::RestoredWithConsent { known_epoch: 0 };
     assert_first_set_waits(cluster, &[0], &[]);
 }
 

@@ -88,7 +88,7 @@ fn restore_tier(cluster: &mut Cluster, backup: &DiskSnapshot, indexes: &[usize])
     cluster.run_for(2 * SECOND);
     for &index in indexes {
         cluster.nodes[index].disk.restore_snapshot(backup);
-        cluster.nodes[index].disk_origin = DiskOrigin::RestoredWithConsent;
+        cluster.nodes[index].disk_origin = DiskOrigin::RestoredWithConsent { known_epoch: 0 };
         cluster.start_node(index);
     }
 }
@@ -142,9 +142,12 @@ fn host_of_an_abandoned_history_neither_leads_nor_closes_a_gate() {
 #[test]
 fn needless_consent_starts_no_recovery() {
     let mut cluster = start_log(3, LaneId::CONTROL);
-    restore_disks(&mut cluster, &[1], DiskOrigin::RestoredWithConsent, |cluster| {
-        cluster.commit_blocks(5)
-    });
+    restore_disks(
+        &mut cluster,
+        &[1],
+        DiskOrigin::RestoredWithConsent { known_epoch: 0 },
+        |cluster| cluster.commit_blocks(5),
+    );
     cluster.start_node(1);
     cluster.wait_until_converged(2 * SECOND);
     assert_eq!(get_term_epoch(cluster.get_replica(1).get_term()), 0);

@@ -122,6 +122,14 @@ fn members_without_segments_form_no_quorum_until_an_operator_accepts_the_loss() 
     assert_eq!(cluster.find_leader(), None);
     accept_data_loss(&mut cluster);
     assert_eq!(cluster.get_replica(0).get_status().gate, GateStatus::Ready);
+
+    // The consent outlasts a restart.
+    (0..2).for_each(|_| cluster.run_maintenance());
+    cluster.kill_node(0);
+    cluster.start_node(0);
+    cluster.wait_until(5 * SECOND, |cluster| {
+        cluster.get_replica(0).get_status().gate == GateStatus::Ready
+    });
 }
 
 #[test]

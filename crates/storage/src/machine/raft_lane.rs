@@ -5,7 +5,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use veract_machine::{Address, Instant, MachineStatus, Peer};
 use veract_protocol::{HashedBlock, Height, LaneId, NodeId, Registry, Result, ensure};
-use veract_replication::{Admission, Application, DiskOrigin, Prepared, Replica};
+use veract_replication::{Admission, Application, Prepared, Replica};
 
 use super::{job::StorageJob, maintenance::Maintenance};
 use crate::{
@@ -44,7 +44,7 @@ impl RaftLaneMachine {
         let shared = node.open_lane(registry, id, Arc::clone(&replica_state))?;
         // A recovery continues in the replica sets of `registry`, so it must be able to keep its records.
         ensure!(
-            node.disk_origin != DiskOrigin::RestoredWithConsent
+            !node.disk_origin.has_consent()
                 || registry.is_compatible_with(shared.ledger.read().registry_log.registry()),
             Inadmissible,
             "the backup and a network.registry of this node are of different histories; to go on \

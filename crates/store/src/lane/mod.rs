@@ -1,5 +1,6 @@
 //! One lane's log of blocks: sealed segments, then a tail in memory and in the write-ahead log.
 
+mod accepted_losses;
 mod blocks;
 mod entries;
 mod fingerprint_index;
@@ -18,7 +19,7 @@ mod state;
 mod tail;
 mod tree;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -37,7 +38,7 @@ use crate::cache::Cache;
 use crate::disk::Placement;
 use crate::error::Result;
 use crate::files::Files;
-use crate::index::{Index, PageCache, list_run_files};
+use crate::index::{Index, PageCache, SourceId, list_run_files};
 use crate::segment::{IndexedBlock, Segment};
 use crate::wal::Wal;
 use crate::{StoreOptions, StoreStatistics};
@@ -91,6 +92,8 @@ struct Lane {
     state: RwLock<LaneState>,
     index: Index,
     damaged_segments: Mutex<BTreeMap<u32, SegmentDamage>>,
+    /// The segments whose loss is durably accepted.
+    saved_losses: Mutex<BTreeSet<SourceId>>,
     /// Rises when a segment file is replaced, which invalidates the lane's open segments.
     segment_generation: AtomicU64,
     /// Held by whoever writes the lane's segments, index or manifest.
@@ -112,6 +115,7 @@ impl LaneLog {
             shared,
             state: RwLock::new(state),
             damaged_segments: Mutex::default(),
+            saved_losses: Mutex::default(),
             segment_generation: AtomicU64::new(0),
             maintenance: Mutex::default(),
             pending_manifest: Mutex::default(),

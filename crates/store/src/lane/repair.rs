@@ -24,6 +24,7 @@ pub(super) struct SegmentDamage {
     replacements: BTreeMap<Height, Arc<IndexedBlock>>,
     /// Whether the file is missing, cannot be opened or holds other blocks.
     pub is_file_lost: bool,
+    pub is_loss_accepted: bool,
 }
 
 type HeightSet = rangemap::RangeInclusiveSet<Height>;
@@ -37,9 +38,11 @@ impl LaneLog {
     }
 
     /// Returns the number of segments of which no block can be read, as after the loss of a volume.
-    /// It is complete when the store has been opened, and the scrub finds later losses.
+    /// It is complete when the store has been opened, and the scrub finds later losses. It excludes
+    /// those of [`Self::accept_lost_segments`].
     pub fn count_lost_segments(&self) -> usize {
-        self.0.damaged_segments.lock().values().filter(|damage| damage.is_file_lost).count()
+        let segments = self.0.damaged_segments.lock();
+        segments.values().filter(|damage| damage.is_file_lost && !damage.is_loss_accepted).count()
     }
 
     /// Opens each segment, and records those that are lost.
@@ -54,7 +57,7 @@ impl LaneLog {
                 return Err(error);
             }
         }
-        Ok(())
+        self.load_accepted_losses()
     }
 
     /// Takes untrusted replacements for damaged blocks, in any number of calls, and ignores other

@@ -20,6 +20,7 @@ const MIN_SEGMENT_DIVISOR: u64 = 8;
 /// A bounded unit of a lane's maintenance, in order of priority.
 enum LaneTask {
     Seal,
+    SaveAcceptedLosses,
     RewriteSegment(u32),
     IndexSegment(u32),
     MergeRuns,
@@ -36,6 +37,7 @@ impl LaneLog {
         let result = match self.find_task() {
             None => return Ok(false),
             Some(LaneTask::Seal) => self.seal_segment(),
+            Some(LaneTask::SaveAcceptedLosses) => self.save_accepted_losses(),
             Some(LaneTask::RewriteSegment(number)) => self.rewrite_segment(number),
             Some(LaneTask::IndexSegment(number)) => self.index_segment(number),
             Some(LaneTask::MergeRuns) => {
@@ -84,6 +86,9 @@ impl LaneLog {
             || self.count_sealable_bytes() >= self.get_sealing_threshold()
         {
             return Some(LaneTask::Seal);
+        }
+        if self.has_unsaved_losses() {
+            return Some(LaneTask::SaveAcceptedLosses);
         }
         let (index, segment_count) = (&self.0.index, self.get_manifest().get_segment_count());
         let is_intact = |number: &u32| !self.0.damaged_segments.lock().contains_key(number);

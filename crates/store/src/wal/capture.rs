@@ -2,8 +2,9 @@
 
 use super::file::{
     FileEnd, VERSION_FILE_SEQUENCE, WAL_DIRECTORY, WAL_SUFFIX, WalHeader, find_header_end,
-    get_file_name, is_header_damaged, parse_sequences,
+    get_file_name, parse_sequences,
 };
+use super::usage::{FileUsage, classify_file};
 use crate::error::{Result, StoreError, ignore_damage};
 use crate::files::Files;
 
@@ -41,7 +42,7 @@ pub(crate) fn capture_log<T>(
             return Ok(None);
         }
         let Some(header) = WalHeader::parse(files, sequence, &bytes)? else {
-            if is_header_damaged(&bytes) {
+            if classify_file(files, sequence, &bytes) == FileUsage::Used {
                 return Ok(None);
             }
             has_unused_file = true;

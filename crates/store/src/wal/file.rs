@@ -120,6 +120,7 @@ pub(crate) struct FileEnd {
 }
 
 /// An open file under a durable name.
+#[derive(Clone)]
 pub(super) struct WalFile {
     pub sequence: u64,
     pub handle: Arc<dyn DiskFile>,

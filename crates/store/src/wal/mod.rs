@@ -9,6 +9,7 @@ mod pool;
 mod recovery;
 mod scrub;
 mod upgrade;
+mod usage;
 mod writer;
 
 use std::time::Duration;

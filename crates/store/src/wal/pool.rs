@@ -6,9 +6,11 @@ use std::io;
 use parking_lot::Mutex;
 
 use super::WalPosition;
-use super::file::{FileEnd, WalFile, get_file_name};
+use super::file::{FileEnd, WalFile, get_file_name, is_header_damaged};
+use super::scrub::PAGE_BYTES;
 use crate::StoreOptions;
 use crate::disk::Placement;
+use crate::error::ignore_unreadable;
 use crate::files::Files;
 
 /// Each restart adds a small file, so the file count needs a limit of its own.
@@ -102,6 +104,25 @@ impl FilePool {
     pub(super) fn ensure_spare_file(&self) -> io::Result<()> {
         let has_spare_file = !self.state.lock().spare_files.is_empty();
         if has_spare_file { Ok(()) } else { self.create_spare_file(self.max_file_bytes / 16) }
+    }
+
+    /// Zeroes the first page of each spare file in which a start could take damage for lost records.
+    pub(super) fn scrub_spare_files(&self) -> io::Result<()> {
+        let spare_files = self.state.lock().spare_files.clone();
+        for file in spare_files {
+            file.handle.discard_cached_range(0..PAGE_BYTES);
+            if ignore_unreadable(file.read_start())?.is_some_and(|bytes| !is_header_damaged(&bytes))
+            {
+                continue;
+            }
+            // The lock keeps the writer from taking the file during the write.
+            let state = self.state.lock();
+            if state.spare_files.iter().any(|spare| spare.sequence == file.sequence) {
+                file.handle.write_at(0, &vec![0; file.length.min(PAGE_BYTES) as usize])?;
+                file.handle.sync_data()?;
+            }
+        }
+        Ok(())
     }
 
     pub(super) fn mark_damaged(&self, sequence: u64) {

@@ -6,10 +6,11 @@ use std::io;
 use super::WalPosition;
 use super::file::{
     FileEnd, Nonce, VERSION_FILE_SEQUENCE, WAL_DIRECTORY, WAL_FORMAT, WAL_SUFFIX, WalFile,
-    WalHeader, find_header_end, get_file_name, is_header_damaged, parse_sequences,
+    WalHeader, find_header_end, get_file_name, parse_sequences,
 };
 use super::pool::RetiredFile;
 use super::upgrade::{SealedBlockScanner, find_imitated_records};
+use super::usage::{FileUsage, classify_file, has_intact_envelope};
 use super::writer::WalWriter;
 use crate::disk::Placement;
 use crate::error::{Result, StoreError, add_file_name};
@@ -78,12 +79,20 @@ impl StoredLog {
             };
             let bytes = read_start().map_err(add_file_name(&name))?;
             let header = WalHeader::parse(files, sequence, &bytes)?;
-            if header.is_none() && sequence != previous_sequence && !is_header_damaged(&bytes) {
+            let usage = if header.is_some() || sequence == previous_sequence {
+                FileUsage::Used
+            } else if has_intact_envelope(&bytes) {
+                FileUsage::Unused
+            } else {
+                let content = files.disk.open_file(&name).and_then(|file| file.read_all());
+                classify_file(files, sequence, &content.map_err(add_file_name(&name))?)
+            };
+            if usage == FileUsage::Unused {
                 log.unused_sequences.push(sequence);
                 continue;
             }
             log.used_sequences.push(sequence);
-            if sequence <= previous_sequence {
+            if usage == FileUsage::Used && sequence <= previous_sequence {
                 log.chain.insert(0, (sequence, header));
                 previous_sequence = header.map_or(sequence, |header| header.previous_end.sequence);
             }

@@ -10,7 +10,7 @@ use crate::error::{create_damage_error, is_unreadable};
 use crate::files::Files;
 
 /// The page cache is discarded in whole pages.
-const PAGE_BYTES: u64 = 4096;
+pub(super) const PAGE_BYTES: u64 = 4096;
 
 impl Wal {
     /// Checks about `max_bytes` of the durable records from `cursor` on, and advances `cursor`. No
@@ -46,7 +46,7 @@ impl Wal {
             }
         }
         *cursor = FileEnd::default();
-        Ok(())
+        self.pool.scrub_spare_files()
     }
 
     /// Starts a new file if the active one is damaged, so that the pool can release it.

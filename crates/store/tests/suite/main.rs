@@ -11,6 +11,7 @@ mod faulty_disk;
 mod imitation;
 mod io_errors;
 mod log_damage;
+mod log_headers;
 mod model;
 mod released_segments;
 mod resources;

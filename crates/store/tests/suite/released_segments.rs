@@ -32,13 +32,11 @@ fn index_of_a_released_segment_stays_valid_when_a_repair_makes_the_segment_compa
     load_directory(&disk, &root, &root);
     let wal_file = disk.open_file("wal/0000000000000007.wal").unwrap();
     let network_id = NetworkId(wal_file.read_range(20, 32).unwrap().try_into().unwrap());
-    let open_log = || {
-        let store = Store::open(Arc::new(disk.clone()), network_id, StoreOptions::for_simulation());
-        let store = store.unwrap();
-        // Runs of version 1 name no segments, so they are rebuilt.
-        finish_maintenance(&store);
-        store.open_lane(LaneId(0))
-    };
+    let open_store =
+        || Store::open(Arc::new(disk.clone()), network_id, StoreOptions::for_simulation()).unwrap();
+    // Runs of version 1 name no segments, so they are rebuilt. No later start may rebuild any.
+    finish_maintenance(&open_store());
+    let open_log = || open_store().open_lane(LaneId(0));
     let log = open_log();
     let entry_count = check_entries(&log);
     let blocks = (1..=log.get_last_height()).map(|height| log.read_block(height).unwrap());

@@ -150,3 +150,25 @@ fn indexes_of_another_nodes_volume_are_rebuilt() {
     model.assert_equal(&log);
     assert!(store.get_objects(&hashes).unwrap().iter().flatten().eq(&objects));
 }
+
+#[test]
+fn accepted_loss_of_a_segment_outlasts_a_restart_and_ends_with_its_repair() {
+    let (disk, mut model) = (veract_store::MemoryDisk::new(1), LaneModel::new(LANE));
+    let open_store = || crate::model::open_store(&disk);
+    let remove_segment =
+        |number: u32| disk.remove_file(&format!("lane-0/segments/{number:010}.segment")).unwrap();
+    extend_lane(&open_store(), &mut model, 100);
+    remove_segment(0);
+    let store = open_store();
+    store.open_lane(LANE).accept_lost_segments();
+    finish_maintenance(&store);
+    assert_eq!(open_store().open_lane(LANE).count_lost_segments(), 0);
+
+    remove_segment(1);
+    let store = open_store();
+    assert_eq!(store.open_lane(LANE).count_lost_segments(), 1);
+    store.open_lane(LANE).repair(&model.blocks).unwrap();
+    finish_maintenance(&store);
+    remove_segment(0);
+    assert_eq!(open_store().open_lane(LANE).count_lost_segments(), 1);
+}

@@ -24,7 +24,7 @@ pub(super) fn read_base_ends(base: &Path, registry: &Registry) -> CommandResult<
     let (record, image) = open_backup(base, registry.network_id())?;
     let lanes =
         list_all_lanes(registry).into_iter().filter(|lane| record.get_height(*lane).is_some());
-    let copies = Vec::from_iter(lanes.map(|lane| (&image, lane)));
+    let copies = Vec::from_iter(lanes.map(|lane| (&image, lane, None)));
     let prefix = Prefix::select(&copies, registry).or_check_failed()?;
     let read_end = |(&lane, selected): (&LaneId, &LanePrefix)| {
         let (position, committed_height) =

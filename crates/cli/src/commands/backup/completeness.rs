@@ -13,7 +13,8 @@ use veract_protocol::{HashedBlock, Height, LaneId, NodeStatus, Record, Registry}
 use veract_storage::{LanePrefix, Prefix};
 use veract_store::{DAMAGE_MARKER_NAME, Disk, StoreImage};
 
-use super::{create_client, list_all_lanes, list_node_lanes, open_image};
+use super::former_lanes::list_unreplicated_lanes;
+use super::{create_client, list_all_lanes, open_image};
 use crate::commands::block_on;
 use crate::failure::{Classify, CommandResult, Failure, FailureKind};
 
@@ -24,7 +25,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 pub(super) struct Requirements {
     registry: Registry,
     /// The lanes that the node replicates.
-    pub lanes: Vec<LaneId>,
+    lanes: Vec<LaneId>,
+    pub unreplicated_lanes: Vec<LaneId>,
     /// The certified height of each of `lanes` whose leader has answered.
     heights: BTreeMap<LaneId, Height>,
 }
@@ -36,7 +38,8 @@ impl Requirements {
         disk: &Arc<dyn Disk>,
         registry: &Registry,
     ) -> CommandResult<Self> {
-        let (requirements, network_id) = (Self::fetch(config, registry)?, registry.network_id());
+        let (requirements, network_id) =
+            (Self::fetch(config, disk, registry)?, registry.network_id());
         let start_time = Instant::now();
         loop {
             let report = fetch_local_report(config, network_id).ok();
@@ -62,7 +65,7 @@ impl Requirements {
     }
 
     pub fn check_image(&self, image: &StoreImage) -> CommandResult {
-        let copies = Vec::from_iter(self.lanes.iter().map(|lane| (image, *lane)));
+        let copies = Vec::from_iter(self.lanes.iter().map(|lane| (image, *lane, None)));
         let prefix = Prefix::select(&copies, &self.registry).or_check_failed()?;
         block_on(async {
             let client = create_client(self.registry.clone());
@@ -80,7 +83,11 @@ impl Requirements {
         })
     }
 
-    fn fetch(config: &NodeConfig, registry: &Registry) -> CommandResult<Self> {
+    fn fetch(
+        config: &NodeConfig,
+        disk: &Arc<dyn Disk>,
+        registry: &Registry,
+    ) -> CommandResult<Self> {
         let key = read_key_file(&config.key_file).map(|key| key.public_key());
         block_on(async {
             let client = create_client(registry.clone());
@@ -97,10 +104,26 @@ impl Requirements {
                 let cause = format!("{} is drained or removed, and gets no new blocks", node.name);
                 return Err(describe_shortfall(cause));
             }
-            let lanes = key.and_then(|key| list_node_lanes(&registry, &key));
-            let lanes = lanes.unwrap_or(list_all_lanes(&registry));
+            // A lane may have left the node while that was down.
+            let may_have_left = |lane: &LaneId| {
+                let (sets, latest) =
+                    (registry.get_replica_sets(*lane), registry.get_replicas(*lane));
+                node.is_some_and(|node| {
+                    !latest.contains(&node.id) && sets.iter().any(|set| set.contains(&node.id))
+                })
+            };
+            let fetch_membership =
+                async |lane| Some((lane, client.get_certified_membership(lane).await.ok()??));
+            let moved_lanes = heights.iter().flatten().map(|(lane, _)| *lane).filter(may_have_left);
+            let memberships = join_all(moved_lanes.map(fetch_membership)).await;
+            let memberships = BTreeMap::from_iter(memberships.into_iter().flatten());
+            let get_membership = |lane| memberships.get(&lane).copied();
+            let unreplicated_lanes =
+                list_unreplicated_lanes(config, disk, &registry, get_membership)?;
+            let mut lanes = list_all_lanes(&registry);
+            lanes.retain(|lane| !unreplicated_lanes.contains(lane));
             let heights = heights.into_iter().flatten().filter(|(lane, _)| lanes.contains(lane));
-            Ok(Self { heights: heights.collect(), lanes, registry })
+            Ok(Self { heights: heights.collect(), lanes, unreplicated_lanes, registry })
         })
     }
 

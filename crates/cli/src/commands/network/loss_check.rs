@@ -4,11 +4,13 @@
 //! the other logs to fit it.
 
 use std::cell::OnceCell;
+use std::collections::BTreeMap;
+use std::path::Path;
 
 use anyhow::anyhow;
 use veract_cluster::fetch_reports;
 use veract_config::{BackupRecord, LaneReport, NodeReport};
-use veract_protocol::{LaneId, NodeId, NodeRole, Registry, get_term_epoch};
+use veract_protocol::{Height, LaneId, NodeId, NodeRole, RecoveryEpoch, Registry, get_term_epoch};
 
 use crate::commands::restore::format_lanes;
 use crate::failure::{CommandResult, Failure};
@@ -19,6 +21,8 @@ pub(super) struct LossCheck<'a> {
     own_report: Option<&'a NodeReport>,
     /// Present if that node was restored, and has not caught up since.
     backup: Option<&'a BackupRecord>,
+    /// The term and height that each log of that node has reached, also on an earlier disk.
+    positions: BTreeMap<LaneId, (u64, Height)>,
     peer_reports: OnceCell<Vec<NodeReport>>,
 }
 
@@ -27,8 +31,16 @@ impl<'a> LossCheck<'a> {
         registry: &'a Registry,
         own_report: Option<&'a NodeReport>,
         backup: Option<&'a BackupRecord>,
+        key_file: &Path,
     ) -> Self {
-        Self { registry, own_report, backup, peer_reports: OnceCell::new() }
+        let positions = veract_node::read_log_positions(registry.network_id(), key_file);
+        Self { registry, own_report, backup, positions, peer_reports: OnceCell::new() }
+    }
+
+    /// Returns the epoch of the last recovery that the files of this host show.
+    pub fn get_known_epoch(&self) -> RecoveryEpoch {
+        let logged_epochs = self.positions.values().map(|(term, _)| get_term_epoch(*term));
+        logged_epochs.fold(self.registry.recovery_epoch(), RecoveryEpoch::max)
     }
 
     /// Fails if one of `gated_lanes` may lose slots whose messages another lane keeps.
@@ -47,11 +59,12 @@ impl<'a> LossCheck<'a> {
                     format_lanes(&missing_lanes)
                 )));
             }
-            if !self.has_unrestored_replica(record) {
-                return Ok(());
-            }
         }
-        let is_lossy = |lane: &LaneId| gated_lanes.contains(lane) && self.can_lose_blocks(*lane);
+        let is_lossy = |lane: &LaneId| {
+            (gated_lanes.contains(lane) || self.awaits_recovery(*lane))
+                && self.can_lose_blocks(*lane)
+                && self.backup.is_none_or(|record| self.has_unrestored_replica(record, *lane))
+        };
         match &Vec::from_iter(parameters.lanes().filter(is_lossy))[..] {
             [] => Ok(()),
             lossy_lanes => Err(describe_refusal(format!(
@@ -82,16 +95,40 @@ impl<'a> LossCheck<'a> {
         }
     }
 
-    /// Whether a running replica of a data lane is neither restored nor past a recovery that
-    /// followed the backup of `record`.
-    fn has_unrestored_replica(&self, record: &BackupRecord) -> bool {
+    /// Whether a data lane runs on, unless it does so from a restore that followed the backup of
+    /// `record`, and in which this node's copy of `restored_lane` has not grown yet.
+    fn has_unrestored_replica(&self, record: &BackupRecord, restored_lane: LaneId) -> bool {
+        let mut own_lanes = self.own_report.iter().flat_map(|report| &report.lanes);
+        let is_refilled = own_lanes.any(|own| own.lane == restored_lane && has_intact_disk(own));
+        let lost_position = self.positions.get(&restored_lane).filter(|_| !is_refilled);
+        let min_epoch = lost_position.map_or(0, |(term, _)| get_term_epoch(*term) + 1);
+        let min_epoch = min_epoch.max(record.created_at);
         self.registry.parameters().lanes().any(|lane| {
-            self.list_replicas(lane).any(|(node, report)| {
-                self.registry.get_replicas(lane).contains(&node)
-                    && has_intact_disk(report)
-                    && get_term_epoch(report.get_gauge("replication_term")) < record.created_at
-            })
+            let is_member = |node: &NodeId, report: &LaneReport| {
+                let sets = self.registry.get_replica_sets(lane).iter();
+                let mut sets = sets.skip(report.get_gauge("replication_membership") as usize);
+                self.registry.get_replicas(lane).contains(node)
+                    || sets.any(|set| set.contains(node))
+            };
+            let replicas = self.list_replicas(lane);
+            let intact = replicas
+                .filter(|(node, report)| is_member(node, report) && has_intact_disk(report));
+            let intact = Vec::from_iter(intact.map(|(_, report)| report));
+            let was_restored =
+                |report: &&LaneReport| report.counters.get("replication_restores") > Some(&0);
+            let is_earlier = |report: &&LaneReport| {
+                get_term_epoch(report.get_gauge("replication_term")) < min_epoch
+            };
+            !intact.is_empty()
+                && (intact.iter().any(is_earlier) || !intact.iter().any(was_restored))
         })
+    }
+
+    /// Whether `lane` is gated on an old disk. A recovery of any other lane may let it continue.
+    fn awaits_recovery(&self, lane: LaneId) -> bool {
+        let gauges = ["replication_is_gated", "replication_has_old_disk"];
+        self.list_replicas(lane)
+            .any(|(_, report)| gauges.map(|name| report.get_gauge(name)) == [1, 1])
     }
 
     /// Whether some quorum of `lane` has no running member with an intact disk.

@@ -1,0 +1,53 @@
+//! The lost segments that an operator has given up. A restart keeps that consent, and a repair ends it.
+
+use std::collections::BTreeSet;
+
+use super::LaneLog;
+use super::manifest::get_lane_path;
+use crate::error::Result;
+use crate::files::Format;
+use crate::index::SourceId;
+
+const ACCEPTED_LOSSES_FORMAT: Format = Format { magic: *b"VRCT-LOS", version: 1 };
+const FILE_NAME: &str = "accepted-losses";
+
+impl LaneLog {
+    /// Excludes the segments that are lost now from [`Self::count_lost_segments`]. They are still
+    /// repaired if possible. Does no I/O: the next maintenance call makes it durable.
+    pub fn accept_lost_segments(&self) {
+        for damage in self.0.damaged_segments.lock().values_mut() {
+            damage.is_loss_accepted = damage.is_file_lost;
+        }
+    }
+
+    /// Applies the saved consent to the segments that a start has found lost.
+    pub(super) fn load_accepted_losses(&self) -> Result<()> {
+        let (name, manifest) = (get_lane_path(self.0.id, FILE_NAME), self.get_manifest());
+        let saved: BTreeSet<SourceId> =
+            self.0.shared.files.read_value(&name, ACCEPTED_LOSSES_FORMAT)?.unwrap_or_default();
+        for (number, damage) in self.0.damaged_segments.lock().iter_mut() {
+            damage.is_loss_accepted = saved.contains(&manifest.get_source_id(*number));
+        }
+        *self.0.saved_losses.lock() = saved;
+        Ok(())
+    }
+
+    pub(super) fn has_unsaved_losses(&self) -> bool {
+        self.list_accepted_losses() != *self.0.saved_losses.lock()
+    }
+
+    pub(super) fn save_accepted_losses(&self) -> Result<()> {
+        let (name, losses) = (get_lane_path(self.0.id, FILE_NAME), self.list_accepted_losses());
+        self.0.shared.files.write_value(&name, ACCEPTED_LOSSES_FORMAT, &losses)?;
+        *self.0.saved_losses.lock() = losses;
+        Ok(())
+    }
+
+    fn list_accepted_losses(&self) -> BTreeSet<SourceId> {
+        let segments = self.0.damaged_segments.lock();
+        let accepted = segments.iter().filter(|(_, damage)| damage.is_loss_accepted);
+        let numbers = Vec::from_iter(accepted.map(|(number, _)| *number));
+        drop(segments);
+        numbers.into_iter().map(|number| self.get_manifest().get_source_id(number)).collect()
+    }
+}

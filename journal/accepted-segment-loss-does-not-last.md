@@ -1,0 +1,16 @@
+# An accepted loss of segments did not last
+
+**Found by** an independent model tester of the disk and backup fixes. After every node had lost a segment and got consent, a restart closed the gate again.
+The compute units never became ready.
+
+**Cause.** The consent was a count in memory. The units wait for blocks that nobody has.
+
+**Fix.** The store saves which segments were given up, and forgets each once it is repaired. Any other loss closes the gate again.
+
+**Open.** The units stay unready, and `backup` refuses such a node. No fix was tried. A unit that skipped unreadable blocks by itself would drop deliveries during any
+storage outage, so the loss would have to be certified in the log. The manual now advises a restore, and names these effects. The expected failure is
+`units_become_ready_after_an_accepted_loss_of_segments`.
+
+**Tests.** Store `accepted_loss_of_a_segment_outlasts_a_restart_and_ends_with_its_repair`; replication `members_without_segments_form_no_quorum_until_an_operator_accepts_the_loss`.
+
+**Cost.** A new file, `lane-LANE/accepted-losses`. A crash before the next maintenance call needs the consent again.
