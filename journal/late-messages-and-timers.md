@@ -12,3 +12,6 @@ Dry runs on a state without that queue keep the older rules, so an answer that w
 **Cost.** A message behind more timers than a slot fires takes further slots. A timer that a deferred message starts counts from its arrival, so it can be due at once, unless it is [a request's timeout](deferred-request-timed-out.md).
 
 **Tests.** `crates/vm/tests/vm/version_2/arrival_order.rs`.
+
+**Open.** The queues of the previous release have no order among senders, so a timer can overtake a message that it deferred if that copy is deferred again. Holding timers back until those queues are empty
+would let late messages pass instead. The expected failure is `timer_does_not_overtake_an_older_log_copy_that_is_deferred_again`.

@@ -527,3 +527,22 @@ fn second_generation_of_timers_for_past_times_fires_by_those_times() {
     assert_eq!(scheduler.run_until_idle().len(), 2);
     expect_failure!(assert_eq!(scheduler.events, [1, 2]));
 }
+
+#[test]
+fn timer_does_not_overtake_an_older_log_copy_that_is_deferred_again() {
+    let mut scheduler = Scheduler::new(spawn_controlled());
+    scheduler.process.run_calls(&build_event(100).defer_until(2_000, SCRATCH));
+    for (number, source) in [(1, PEER), (2, ProcessId([0; 24]))] {
+        let body = Body::from_payload(build_event(number).encode());
+        let message = scheduler.process.build_delivery(source, body);
+        let entry = scheduler.process.build_entry(message).into_entry();
+        let entry = HashedEntry::new(Entry { flags: EntryFlags::PAUSED, ..entry });
+        let (_, copy) = scheduler.process.apply_entry(entry).deliveries.remove(0);
+        scheduler.outbox.push_back(Message::Delivery(copy));
+        scheduler.process.timestamp = 3_000;
+    }
+    scheduler.is_paused = true;
+    scheduler.deliver_copy();
+    assert_eq!(scheduler.run_until_idle().len(), 3);
+    expect_failure!(assert_eq!(scheduler.events, [1, 100, 2]));
+}
