@@ -224,6 +224,8 @@ impl RootObject {
             ("page_count", *page_count <= spawn.limits.memory_pages),
             ("globals", globals.len() as u64 <= MAX_GLOBAL_COUNT),
             ("timer", timer.is_none_or(|timer| timer.process == record.process)),
+            // A unit attests the timer of a restored state, and so vouches that its slot exists.
+            ("timer", timer.is_none_or(|timer| (1..=record.slot).contains(&timer.source_slot))),
             ("channels", are_channels_valid(channels)),
             ("groups", is_ascending_below(groups.iter().map(|group| group.0), group_bound)),
         ];

@@ -171,3 +171,23 @@ fn diff_reports_fields_and_memory_ranges() {
     let memory = SHARED_VM.export_memory(&process.process).unwrap();
     assert_eq!((memory.len(), &memory[address..][..12]), (2 << 16, &b"xxxxxx image"[..]));
 }
+
+#[test]
+fn state_with_a_timer_of_a_slot_that_its_log_lacks_is_refused() {
+    let mut process = TestProcess::spawn_script();
+    process.send_payload(encode_timer_script(2_000, &[]));
+    let (timer, slot) = (process.process.timer().unwrap(), process.process.slot());
+    let mut objects: Objects = process.process.export_objects(None).collect();
+    let (root, encoded) =
+        (objects[&process.process.get_state_root()].to_vec(), veract_protocol::encode(&timer));
+    let offset = root.windows(encoded.len()).position(|window| window == encoded).unwrap();
+    for (source_slot, is_valid) in [(0, false), (1, true), (slot, true), (slot + 1, false)] {
+        let mut altered = root.clone();
+        let timer = veract_protocol::encode(&veract_protocol::Timer { source_slot, ..timer });
+        altered[offset..][..timer.len()].copy_from_slice(&timer);
+        let state_root = hash_object(&altered);
+        objects.insert(state_root, altered.into());
+        let restored = restore_process(state_root, |hash| objects.get(&hash));
+        assert_eq!(restored.is_ok(), is_valid, "source slot {source_slot}");
+    }
+}

@@ -161,7 +161,13 @@ function checkRootObject(root: RootObject) {
   const { spawn, pageCount, globals, timer, groups } = spawned;
   checkSpawnLimits(spawn);
   ensureAtMost("page count of the state", pageCount, spawn.memoryPages);
-  if (timer) ensureEqual("target of the state's timer", timer.target, process);
+  if (timer) {
+    ensureEqual("target of the state's timer", timer.target, process);
+    ensure(
+      timer.sourceSlot >= 1n && timer.sourceSlot <= position.slot,
+      "the state's timer is not from one of its slots",
+    );
+  }
   const isEmpty =
     pageCount + globals.length + groups.length === 0 && !timer && !root.timers && !spawn.controller;
   ensure(!root.isRetired || isEmpty, "the state of a retired process is not empty");
