@@ -163,6 +163,11 @@ async fn backup_of_an_emptied_node_neither_holds_a_lane_nor_displaces_its_earlie
     cluster.start_node(&names[0]).unwrap();
     wait_for_lane(&cluster, &names[0], LANE, |reason| reason.is_some());
     run_documented_commands(path, "### After a loss");
+    // The node lists the empty lane only once it has stored its metadata, which depends on timing.
+    let backup = path.join("backups/tuesday").join(&names[0]);
+    let mut record = veract_config::BackupRecord::read(&backup).unwrap();
+    assert_eq!(*record.heights.entry(LANE.to_string()).or_default(), 0);
+    veract_config::BackupRecord::remove(&backup).and_then(|()| record.write(&backup)).unwrap();
 
     let restore = format_restore(path, &names[1]);
     assert_failure(path, &restore, 2, "no backup holds lanes 0");
